@@ -1,0 +1,1 @@
+"""Simulate and train quantum circuits on a statevector sharded over many processes."""

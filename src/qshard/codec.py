@@ -1,0 +1,36 @@
+"""Typed MessagePack for everything that is stored or sent. Decoding never runs code."""
+
+import hashlib
+from typing import Any, TypeVar
+
+import msgspec
+import numpy as np
+
+T = TypeVar("T")
+
+
+def encode(value: object) -> bytes:
+    """Equal values give equal bytes, so the result can be hashed."""
+    return msgspec.msgpack.encode(value, enc_hook=_encode_array, order="deterministic")
+
+
+def decode(data: bytes | bytearray | memoryview, kind: type[T]) -> T:
+    """Raises `msgspec.DecodeError` unless `data` holds a `kind`."""
+    return msgspec.msgpack.decode(data, type=kind, dec_hook=_decode_array)
+
+
+def content_hash(data: bytes) -> str:
+    return hashlib.sha256(data).hexdigest()
+
+
+def _encode_array(value: object) -> object:
+    if isinstance(value, np.ndarray):
+        return value.dtype.str, value.shape, value.tobytes()
+    if isinstance(value, np.generic):
+        return value.item()
+    raise NotImplementedError(f"cannot encode a {type(value).__name__}")
+
+
+def _decode_array(_: type, fields: Any) -> object:
+    dtype, shape, data = fields
+    return np.frombuffer(data, dtype).reshape(shape).copy()

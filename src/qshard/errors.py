@@ -1,0 +1,34 @@
+"""The failures that qshard reports, each with its exit code."""
+
+
+class QshardError(Exception):
+    """A failure whose message is meant for the user."""
+
+    exit_code = 1
+
+
+class InputError(QshardError, ValueError):
+    """A file, option or argument is wrong. Retrying cannot help."""
+
+    exit_code = 2
+
+
+class RefusedError(QshardError):
+    """There are too few ranks or too little memory. The message gives the numbers."""
+
+    exit_code = 3
+
+
+class AttemptError(QshardError):
+    """One attempt at a step failed, and another may succeed.
+
+    `suspects` are the ranks on whose machines or links the fault may lie.
+    """
+
+    def __init__(self, message: str, suspects: tuple[int, ...] = ()) -> None:
+        super().__init__(message)
+        self.suspects = suspects
+
+
+class CorruptionError(AttemptError):
+    """A checksum, digest or invariant of the state did not hold."""

@@ -1,0 +1,1 @@
+"""Compiled arithmetic on local memory. Kernels know no sockets and no plans."""

@@ -1,0 +1,117 @@
+"""A rank's threads, and the tickets by which they share out work inside one kernel call.
+
+A team kernel starts with `(tickets, thread, ...)`. It calls `take` until the tickets run out
+and `finish` after each. A call may span many passes: `wait_until(tickets, n)` holds a thread
+until n tickets are finished. No thread is ever waited for unless it holds a ticket.
+"""
+
+import mmap
+import threading
+from collections.abc import Callable
+from queue import SimpleQueue
+from typing import Any
+
+import numpy as np
+from llvmlite import ir
+from numba import types
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.vector import ARRAY, call_llvm, instruction
+from qshard.numerics.jit import inlined
+
+_TAKEN, _FINISHED = 0, 16  # in different cache lines
+_SPINS_BEFORE_YIELD = 2000
+_HUGE_PAGE_BYTES = 2 << 20
+
+
+@instruction(types.int64, ARRAY, types.intp, types.int64)
+def fetch_add(builder: Any, data: Any, index: Any, amount: Any) -> Any:
+    return builder.atomic_rmw("add", builder.gep(data, [index]), amount, "seq_cst")
+
+
+@instruction(types.int64, ARRAY, types.intp)
+def load_acquire(builder: Any, data: Any, index: Any) -> Any:
+    return builder.load_atomic(builder.gep(data, [index]), "acquire", 8)
+
+
+@instruction(types.void)
+def yield_cpu(builder: Any) -> None:
+    call_llvm(builder, "sched_yield", ir.IntType(32))
+
+
+@inlined
+def take(tickets: Ints) -> int:
+    ticket: int = fetch_add(tickets, _TAKEN, 1)
+    return ticket
+
+
+@inlined
+def finish(tickets: Ints) -> None:
+    fetch_add(tickets, _FINISHED, 1)
+
+
+@inlined
+def wait_until(tickets: Ints, finished: int) -> None:
+    spins = 0
+    while load_acquire(tickets, _FINISHED) < finished:
+        spins += 1
+        if spins > _SPINS_BEFORE_YIELD:
+            yield_cpu()
+
+
+def allocate(doubles: int) -> Floats:
+    """Zeroed private memory, aligned to huge pages and backed by them where that pays."""
+    memory = mmap.mmap(-1, 8 * doubles + _HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
+    if 8 * doubles >= _HUGE_PAGE_BYTES // 2:
+        memory.madvise(mmap.MADV_HUGEPAGE)
+    whole = np.frombuffer(memory, np.float64)
+    start = -whole.ctypes.data % _HUGE_PAGE_BYTES // 8
+    return whole[start : start + doubles]
+
+
+class Team:
+    """`size` threads, the caller's included. Create it after forking."""
+
+    def __init__(self, size: int) -> None:
+        self.size = size
+        self._tickets = np.zeros(2 * _FINISHED, np.int64)
+        self._finished_before = 0
+        self._scratch = allocate(0).reshape(size, 0)
+        self._calls: SimpleQueue[tuple[Callable[..., None], tuple[Any, ...]]] = SimpleQueue()
+        self._returns: SimpleQueue[BaseException | None] = SimpleQueue()
+        for _ in range(size - 1):
+            threading.Thread(target=self._serve, daemon=True).start()
+
+    @property
+    def progress(self) -> int:
+        """A number that changes for as long as work gets done. Any thread may read it."""
+        return self._finished_before + int(self._tickets[_FINISHED])
+
+    def scratch(self, doubles: int) -> Floats:
+        """One row of at least `doubles` for each thread, shared by all kernels. Not cleared."""
+        if self._scratch.shape[1] < doubles:
+            width = -(-doubles // 512) * 512
+            self._scratch = allocate(self.size * width).reshape(self.size, width)
+        return self._scratch
+
+    def run(self, kernel: Callable[..., None], *arguments: Any, threads: int | None = None) -> None:
+        """Call `kernel(tickets, thread, *arguments)` on up to `threads` threads and wait."""
+        self._finished_before = self.progress + 1
+        self._tickets[:] = 0
+        others = range(1, min(threads or self.size, self.size))
+        for thread in others:
+            self._calls.put((kernel, (self._tickets, thread, *arguments)))
+        kernel(self._tickets, 0, *arguments)
+        for error in [self._returns.get() for _ in others]:
+            if error:
+                raise error
+
+    def _serve(self) -> None:
+        while True:
+            kernel, arguments = self._calls.get()
+            try:
+                kernel(*arguments)
+            except BaseException as error:
+                self._returns.put(error)
+            else:
+                self._returns.put(None)

@@ -1,0 +1,145 @@
+"""An explicit vector of 8 doubles for Numba, with the same bits on every instruction set.
+
+`+`, `-` and `*` round once each and are never contracted; `fma` is the only fused operation.
+Indices count doubles. A lane mask is an integer whose bit k stands for lane k.
+"""
+
+import functools
+import operator
+from collections.abc import Callable
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic, models, overload, register_model
+
+LANES = 8
+LANE_BITS = 3
+
+DOUBLES = ir.VectorType(ir.DoubleType(), LANES)
+WORDS = ir.VectorType(ir.IntType(64), LANES)
+_I32 = ir.IntType(32)
+
+Vector = Any
+"""For annotations: a value of the Numba type `vector`."""
+
+
+class _VectorType(types.Type):  # type: ignore[misc]
+    pass
+
+
+vector = _VectorType("Vector")
+
+
+@register_model(_VectorType)
+class _VectorModel(models.PrimitiveModel):  # type: ignore[misc]
+    def __init__(self, manager: Any, kind: Any) -> None:
+        super().__init__(manager, kind, DOUBLES)
+
+
+ARRAY = object()
+"""In `instruction`: any contiguous array. The emitter gets a pointer to its first element."""
+
+
+def instruction(result: Any, *parameters: Any) -> Callable[[Callable[..., Any]], Any]:
+    """Turn `emit(builder, *llvm_values)` into a function that compiled code can call."""
+
+    def define(emit: Callable[..., Any]) -> Any:
+        def generate(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+            operands = [
+                context.make_array(kind)(context, builder, value).data
+                if wanted is ARRAY
+                else context.cast(builder, value, kind, wanted)
+                for wanted, kind, value in zip(parameters, signature.args, values, strict=True)
+            ]
+            value = emit(builder, *operands)
+            return context.get_dummy_value() if result is types.void else value
+
+        def resolve(_: Any, *kinds: Any) -> Any:
+            return result(*kinds), generate
+
+        return intrinsic(functools.wraps(emit)(resolve))
+
+    return define
+
+
+def call_llvm(builder: Any, name: str, result: Any, *operands: Any) -> Any:
+    kind = ir.FunctionType(result, [operand.type for operand in operands])
+    return builder.call(cgutils.get_or_insert_function(builder.module, kind, name), operands)
+
+
+def vector_pointer(builder: Any, data: Any, index: Any) -> Any:
+    return builder.bitcast(builder.gep(data, [index]), DOUBLES.as_pointer())
+
+
+def broadcast(builder: Any, value: Any) -> Any:
+    empty = ir.VectorType(value.type, LANES)(None)
+    first = builder.insert_element(empty, value, _I32(0))
+    return builder.shuffle_vector(first, empty, ir.VectorType(_I32, LANES)(None))
+
+
+def lane_flags(builder: Any, mask: Any) -> Any:
+    flags = ir.VectorType(ir.IntType(1), LANES)
+    return builder.bitcast(builder.trunc(mask, ir.IntType(LANES)), flags)
+
+
+@instruction(vector, ARRAY, types.intp)
+def load(builder: Any, data: Any, index: Any) -> Any:
+    return builder.load(vector_pointer(builder, data, index), align=8)
+
+
+@instruction(types.void, ARRAY, types.intp, vector)
+def store(builder: Any, data: Any, index: Any, value: Any) -> None:
+    builder.store(value, vector_pointer(builder, data, index), align=8)
+
+
+@instruction(types.void, ARRAY, types.intp)
+def prefetch(builder: Any, data: Any, index: Any) -> None:
+    """Ask for the cache line in L2. An index out of range is harmless."""
+    address = builder.bitcast(builder.gep(data, [index]), cgutils.voidptr_t)
+    call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), address, _I32(0), _I32(2), _I32(1))
+
+
+@instruction(vector, types.float64)
+def splat(builder: Any, value: Any) -> Any:
+    return broadcast(builder, value)
+
+
+@instruction(vector, vector, vector, vector)
+def fma(builder: Any, a: Any, b: Any, c: Any) -> Any:
+    """a * b + c, rounded once."""
+    return call_llvm(builder, "llvm.fma.v8f64", DOUBLES, a, b, c)
+
+
+@instruction(vector, types.int64, vector, vector)
+def select(builder: Any, mask: Any, chosen: Any, other: Any) -> Any:
+    return builder.select(lane_flags(builder, mask), chosen, other)
+
+
+@instruction(vector, types.int64, vector)
+def negate_lanes(builder: Any, mask: Any, value: Any) -> Any:
+    return builder.select(lane_flags(builder, mask), builder.fneg(value), value)
+
+
+@instruction(types.float64, vector)
+def lane_sum(builder: Any, value: Any) -> Any:
+    """Adds the lanes pairwise, in a fixed order."""
+    terms = [builder.extract_element(value, _I32(lane)) for lane in range(LANES)]
+    while len(terms) > 1:
+        half = len(terms) // 2
+        terms = [builder.fadd(a, b) for a, b in zip(terms[:half], terms[half:], strict=True)]
+    return terms[0]
+
+
+def _define_operator(python_operator: Any, opcode: str) -> None:
+    apply = instruction(vector, vector, vector)(lambda builder, a, b: getattr(builder, opcode)(a, b))
+
+    def choose(a: Any, b: Any) -> Any:
+        return (lambda a, b: apply(a, b)) if a == b == vector else None
+
+    overload(python_operator, strict=False, jit_options={"forceinline": True})(choose)
+
+
+for _operator, _opcode in (operator.add, "fadd"), (operator.sub, "fsub"), (operator.mul, "fmul"):
+    _define_operator(_operator, _opcode)

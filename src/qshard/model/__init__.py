@@ -1,0 +1,1 @@
+"""What a user describes: circuits, gates, angle expressions and Pauli sums."""

@@ -1,0 +1,27 @@
+"""A circuit as the user wrote it: a flat list of gates from the gate table."""
+
+from msgspec import Struct
+
+from qshard.arrays import Complexes
+from qshard.model.expression import Angle
+
+
+class Gate(Struct, frozen=True, array_like=True, omit_defaults=True):
+    name: str
+    qubits: tuple[int, ...]
+    angles: tuple[Angle, ...] = ()
+    controls: tuple[tuple[int, int], ...] = ()
+    """Extra controls, each a qubit and the value that it must have."""
+    inverse: bool = False
+    paulis: str = ""
+    """For "pauli_rotation": one letter for each qubit."""
+    matrix: Complexes | None = None
+    """For "unitary": `qubits[k]` is bit k of a row or column number."""
+
+
+class Circuit(Struct):
+    """Acts on |0...0>. Qubit k is bit k of an amplitude's index."""
+
+    qubits: int
+    parameters: list[str] = []
+    gates: list[Gate] = []

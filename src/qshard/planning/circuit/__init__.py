@@ -1,0 +1,1 @@
+"""From a circuit to passes over the state."""

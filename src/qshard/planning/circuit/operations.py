@@ -1,0 +1,66 @@
+"""The few operations that every circuit is lowered to. Masks are sets of qubits."""
+
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from qshard.arrays import Complexes
+from qshard.model.expression import Angle
+
+Condition: TypeAlias = tuple[int, int]
+"""(mask, value): holds on the basis states whose bits in mask have that parity."""
+
+
+class Rotation(Struct, frozen=True, array_like=True, tag=True):
+    """exp(-i angle/2 P) where all conditions hold, and the identity elsewhere.
+
+    P is the Pauli string (x, z) as in `PauliSum`, and may be diagonal or the identity. Flipping
+    x changes no condition. The rotation is real if P has an odd number of Y.
+    """
+
+    x: int
+    z: int
+    conditions: tuple[Condition, ...]
+    angle: int
+    """An index into `LoweredCircuit.angles`. No two rotations share one."""
+
+
+class Flip(Struct, frozen=True, array_like=True, tag=True):
+    """X on `target` where all qubits in `controls` are 1: X, CX, CCX and so on."""
+
+    target: int
+    controls: int
+
+
+class Sign(Struct, frozen=True, array_like=True, tag=True):
+    """-1 where all `qubits` are 1: Z, CZ, CCZ and so on."""
+
+    qubits: int
+
+
+class Unitary(Struct, frozen=True, array_like=True, tag=True):
+    """A constant matrix on one or two qubits, where all conditions (on other qubits) hold."""
+
+    qubits: tuple[int, ...]
+    matrix: Complexes
+    conditions: tuple[Condition, ...] = ()
+
+
+Operation: TypeAlias = Rotation | Flip | Sign | Unitary
+
+
+class LoweredCircuit(Struct, frozen=True):
+    """`operations` applied to the basis state `initial` give the circuit's state, phase included.
+
+    Swaps are relabellings, moved to the front, so that at the end axis k is the user's qubit k.
+    """
+
+    qubits: int
+    initial: int
+    operations: tuple[Operation, ...]
+    angles: tuple[Angle, ...]
+    real: bool
+    start_axes: tuple[int, ...]
+    """The axis that holds each of the user's qubits at the start."""
+    charges: tuple[int, ...] = ()
+    """Disjoint masks whose number of ones no operation changes."""

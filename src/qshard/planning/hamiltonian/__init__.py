@@ -1,0 +1,1 @@
+"""From a Pauli sum to passes over the state."""

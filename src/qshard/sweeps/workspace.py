@@ -1,0 +1,56 @@
+"""What a sweep works on, and what a sweep is."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.team import Team
+
+
+class Stream(Protocol):
+    def __call__(
+        self,
+        vectors: Sequence[Floats],
+        flip: int,
+        tile_bits: int,
+        consume: Callable[[int, Sequence[Floats]], None],
+    ) -> None:
+        """Show every block of this rank its partner, which may be on another rank.
+
+        `flip` is a mask of physical bits, all at or above `tile_bits`. `consume(offset, copies)`
+        is called once for each block, a run of whole tiles: `copies[v][i]` is the value that
+        vector v had at physical index `(first_index + offset + i) ^ flip` before the stream began.
+        `consume` may change that block only, and may use the team.
+        """
+
+
+@dataclass
+class Workspace:
+    """A rank's run of whole shards. Vectors are aligned to cache lines."""
+
+    team: Team
+    psi: Floats
+    lam: Floats | None
+    """H psi, and then the adjoint state. None when only the energy is wanted."""
+    first_index: int
+    """The physical index of `psi[0]`."""
+    angles: Floats
+    """This step's value of each of the lowered circuit's angles."""
+    angle_sums: Ints
+    """One exact sum for each angle. The adjoint sweep adds Re <lam| dU/d(angle) |psi>."""
+    energy_sum: Ints
+    """An exact sum. Hamiltonian sweeps add Re <psi|H|psi>, without H's constant."""
+    stream: Stream
+
+
+class Sweep(Protocol):
+    """Consecutive passes with no move between them, bound to a layout and a shard size.
+
+    It is built once on a machine, before ranks are forked, and holds nothing of one rank.
+    """
+
+    scratch_doubles: int
+    """What it asks of `Team.scratch`."""
+
+    def run(self, work: Workspace) -> None: ...
