@@ -1,0 +1,1 @@
+"""Optimizers as pure functions on one rank's block of parameters."""

@@ -1,0 +1,66 @@
+"""The choice of optimizer. It is stored with a run, and every field is part of its identity."""
+
+import math
+from typing import Literal, TypeAlias, get_args
+
+from msgspec import Struct
+from msgspec.structs import asdict
+
+from qshard.errors import InputError
+
+Method: TypeAlias = Literal["adam", "lbfgs", "sgd", "spsa"]
+Schedule: TypeAlias = Literal["constant", "cosine", "exponential", "inverse"]
+
+_LARGEST_HISTORY = 200
+
+
+class OptimizerSettings(Struct, frozen=True):
+    name: Method = "adam"
+    learning_rate: float = 0.01
+    """For L-BFGS, the length of the first trial step."""
+    schedule: Schedule = "constant"
+    decay_steps: int = 1000
+    """The schedule's time scale. It is not the run's length, which can be extended."""
+    warmup_steps: int = 0
+    momentum: float = 0.9
+    """SGD's momentum, and Adam's beta 1."""
+    beta2: float = 0.999
+    epsilon: float = 1e-8
+    history: int = 10
+    """How many pairs of vectors L-BFGS remembers."""
+    perturbation: float = 1e-3
+    """How far SPSA moves each parameter to probe."""
+    seed: int = 0
+    gradient_tolerance: float = 0.0
+    """Converged once the gradient's 2-norm is below this."""
+    energy_tolerance: float = 0.0
+    """Converged once `patience` iterates in a row each change the energy by less than this."""
+    patience: int = 5
+
+    def __post_init__(self) -> None:
+        fields = asdict(self)
+        for names, rule, holds in _RULES:
+            for name in names.split():
+                if not holds(fields[name]):
+                    label = "optimizer" if name == "name" else name.replace("_", " ")
+                    raise InputError(f"the {label} is {fields[name]!r}, but must be {rule}")
+        if self.name == "spsa" and self.gradient_tolerance:
+            raise InputError("SPSA computes no gradient; give an energy tolerance instead")
+        if self.name == "lbfgs" and (self.schedule != "constant" or self.warmup_steps):
+            raise InputError("L-BFGS finds its own step lengths, and takes no schedule or warm-up")
+
+
+def needs_gradient(settings: OptimizerSettings) -> bool:
+    return settings.name != "spsa"
+
+
+_RULES = (
+    ("name", "one of " + ", ".join(get_args(Method)), lambda v: v in get_args(Method)),
+    ("schedule", "one of " + ", ".join(get_args(Schedule)), lambda v: v in get_args(Schedule)),
+    ("learning_rate epsilon perturbation", "positive and finite", lambda v: 0 < v < math.inf),
+    ("decay_steps patience", "at least 1", lambda v: 1 <= v < 1 << 53),
+    ("warmup_steps seed", "between 0 and 2^63", lambda v: 0 <= v < 1 << 63),
+    ("momentum beta2", "at least 0 and below 1", lambda v: 0 <= v < 1),
+    ("history", f"between 1 and {_LARGEST_HISTORY}", lambda v: 1 <= v <= _LARGEST_HISTORY),
+    ("gradient_tolerance energy_tolerance", "at least 0", lambda v: 0 <= v < math.inf),
+)
