@@ -1,0 +1,151 @@
+"""The cluster file: where the coordinators are, where things are kept, and the secret."""
+
+import os
+import secrets
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated, Literal, TypeAlias
+
+import msgspec
+from msgspec import Meta, Struct, field
+
+from qshard.errors import InputError
+
+LOOPBACK = "127.0.0.1"
+
+Port: TypeAlias = Annotated[int, Meta(ge=1, le=65535)]
+Seconds: TypeAlias = Annotated[float, Meta(gt=0, le=86400)]
+
+
+class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """A misspelt key is an error, never a silent default."""
+
+
+class Coordinator(_Table, frozen=True):
+    """One coordinator. The two etcd ports are used only with `OwnEtcd`."""
+
+    host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]+$")]
+    port: Port
+    etcd_client_port: Port | None = None
+    etcd_peer_port: Port | None = None
+
+
+class SharedDirectory(_Table, frozen=True, tag_field="kind", tag="directory"):
+    """The ledger is a folder that every coordinator sees."""
+
+    path: str
+
+
+class OwnEtcd(_Table, frozen=True, tag_field="kind", tag="etcd"):
+    """Each coordinator node runs one etcd member on its own disk."""
+
+
+class SiteEtcd(_Table, frozen=True, tag_field="kind", tag="site-etcd"):
+    """An etcd that others run, reached by TLS with a client certificate."""
+
+    endpoints: Annotated[
+        tuple[Annotated[str, Meta(pattern=r"^https://[^/]+:[0-9]{1,5}/?$")], ...],
+        Meta(min_length=1),
+    ]
+    ca_file: str
+    cert_file: str
+    key_file: str
+    prefix: str = "/qshard"
+
+
+LedgerChoice: TypeAlias = SharedDirectory | OwnEtcd | SiteEtcd
+
+
+class Timeouts(_Table, frozen=True):
+    connect_s: Seconds = 10.0
+    """To open and authenticate a connection."""
+    heartbeat_s: Seconds = 1.0
+    silence_s: Seconds = 8.0
+    """A node or leader that says nothing for this long is given up."""
+    stall_s: Seconds = 30.0
+    """A transfer between ranks that moves nothing for this long ends the epoch."""
+    ledger_s: Seconds = 30.0
+    """For one ledger operation, with all its retries."""
+
+
+class ClusterFile(_Table, frozen=True, kw_only=True):
+    version: Literal[1] = 1
+    secret: Annotated[str, Meta(pattern=r"^[0-9a-f]{64}$")] = field(
+        default_factory=lambda: secrets.token_hex(32)
+    )
+    listen: str = LOOPBACK
+    """The address that every port binds to."""
+    data_folder: str
+    """Each node keeps its own folder inside this one."""
+    shard_folder: str | None = None
+    """A folder that all nodes share. Without it, shard files go to each node's own folder."""
+    coordinators: Annotated[tuple[Coordinator, ...], Meta(min_length=1)]
+    ledger: LedgerChoice
+    timeouts: Timeouts = field(default_factory=Timeouts)
+
+    def __post_init__(self) -> None:
+        ports = list(self._ports())
+        if len(set(ports)) < len(ports):
+            raise InputError("two of the coordinators' ports are the same on one host")
+        if not isinstance(self.ledger, OwnEtcd):
+            return
+        if len(self.coordinators) not in (1, 3, 5):
+            raise InputError(f"etcd needs 1, 3 or 5 coordinators, not {len(self.coordinators)}")
+        if len(ports) < 3 * len(self.coordinators):
+            raise InputError("each coordinator needs an etcd_client_port and an etcd_peer_port")
+
+    def __repr__(self) -> str:
+        """Leaves the secret out of logs and tracebacks."""
+        return f"ClusterFile(coordinators={self.coordinators}, ledger={self.ledger})"
+
+    @property
+    def key(self) -> bytes:
+        return bytes.fromhex(self.secret)
+
+    def _ports(self) -> Iterator[tuple[str, int]]:
+        for one in self.coordinators:
+            for port in (one.port, one.etcd_client_port, one.etcd_peer_port):
+                if port is not None:
+                    yield one.host, port
+
+
+def read_cluster_file(path: Path) -> ClusterFile:
+    """Refuses a file that everybody can read. A group may share one."""
+    try:
+        if path.stat().st_mode & 0o007:
+            raise InputError(
+                f"{path} holds the cluster's secret and is open to all users. Run: chmod 600 {path}"
+            )
+        text = path.read_text(encoding="utf-8-sig")
+        if "secret" not in msgspec.toml.decode(text):
+            raise InputError(f"{path} has no secret. Make one with: qshard cluster init")
+        return msgspec.toml.decode(text, type=ClusterFile)
+    except OSError as error:
+        raise InputError(f"cannot read the cluster file {path}: {error.strerror}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"{path} is not a valid cluster file: {error}") from error
+
+
+def write_cluster_file(path: Path, cluster: ClusterFile) -> None:
+    """Never overwrites: the old secret may be the only way into a ledger."""
+    text = msgspec.toml.encode(_without_nones(msgspec.to_builtins(cluster)))
+    try:
+        msgspec.toml.decode(text, type=ClusterFile)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
+            file.write(text)
+            file.flush()
+            os.fsync(file.fileno())
+    except OSError as error:
+        raise InputError(f"cannot create the cluster file {path}: {error.strerror}") from error
+    except msgspec.ValidationError as error:
+        raise InputError(f"the cluster's settings are not valid: {error}") from error
+
+
+def _without_nones(value: object) -> object:
+    """TOML has no null."""
+    if isinstance(value, dict):
+        return {key: _without_nones(item) for key, item in value.items() if item is not None}
+    if isinstance(value, list | tuple):
+        return [_without_nones(item) for item in value]
+    return value
