@@ -1,5 +1,110 @@
-"""Named points at which tests can make a process fail."""
+"""Named points at which tests can make a process fail.
+
+A test names a folder in `QSHARD_FAULTS` before it starts the processes, and may then `arm`
+points in that folder at any time. Without the variable a point costs one comparison.
+"""
+
+import errno
+import os
+import signal
+import threading
+import uuid
+from pathlib import Path
+from typing import Literal, TypeAlias
+
+import msgspec
+
+FOLDER_VARIABLE = "QSHARD_FAULTS"
+
+Action: TypeAlias = Literal["kill", "pause", "hang", "disk_full", "io_error", "damage"]
+"""SIGKILL; SIGSTOP; block the calling thread for ever; ENOSPC; EIO; make the point return True."""
+
+Where: TypeAlias = dict[str, int | str]
+
+_folder = os.environ.get(FOLDER_VARIABLE)
+_context: Where = {}
 
 
-def fault_point(name: str, **where: int) -> None:
-    """Mark a dangerous point, such as `fault_point("remap.halfway", rank=3)`."""
+class Firing(msgspec.Struct, frozen=True):
+    pid: int
+    where: Where
+
+
+class Fault(msgspec.Struct, frozen=True):
+    """An armed point."""
+
+    path: str
+    action: Action
+    times: int
+    where: Where
+
+    @property
+    def firings(self) -> list[Firing]:
+        marks = (self._mark(number) for number in range(self.times))
+        return [
+            msgspec.json.decode(str(mark.readlink()), type=Firing)
+            for mark in marks
+            if mark.is_symlink()
+        ]
+
+    def disarm(self) -> None:
+        Path(self.path).unlink(missing_ok=True)
+
+    def claim(self, where: Where) -> bool:
+        """Take one of the firings that are left. A link is made atomically, with its content."""
+        record = msgspec.json.encode(Firing(os.getpid(), where)).decode()
+        for number in range(self.times):
+            try:
+                self._mark(number).symlink_to(record)
+            except FileExistsError:
+                continue
+            return True
+        return False
+
+    def _mark(self, number: int) -> Path:
+        return Path(self.path).with_suffix(f".fired-{number}")
+
+
+def arm(folder: Path, name: str, action: Action, times: int = 1, **where: int | str) -> Fault:
+    """Make the next `times` arrivals at point `name` fail, counting those that match `where`."""
+    path = folder / name / f"{uuid.uuid4().hex}.armed"
+    path.parent.mkdir(parents=True, exist_ok=True)
+    fault = Fault(str(path), action, times, where)
+    draft = path.with_suffix(".draft")
+    draft.write_bytes(msgspec.json.encode(fault))
+    draft.rename(path)
+    return fault
+
+
+def fault_context(**where: int | str) -> None:
+    """Say where this process is (node, rank, epoch, step, phase), for all its later points."""
+    _context.update(where)
+
+
+def fault_point(name: str, **where: int | str) -> bool:
+    """Mark a dangerous point, such as `fault_point("remap.halfway", rank=3)`.
+
+    True asks the caller to damage its data now.
+    """
+    if _folder is None:
+        return False
+    here = _context | where
+    for path in Path(_folder, name).glob("*.armed"):
+        try:
+            fault = msgspec.json.decode(path.read_bytes(), type=Fault)
+        except FileNotFoundError:
+            continue
+        if fault.where.items() <= here.items() and fault.claim(here):
+            return _act(fault.action)
+    return False
+
+
+def _act(action: Action) -> bool:
+    if action in ("kill", "pause"):
+        signal.raise_signal(signal.SIGKILL if action == "kill" else signal.SIGSTOP)
+    elif action == "hang":
+        threading.Event().wait()
+    elif action in ("disk_full", "io_error"):
+        code = errno.ENOSPC if action == "disk_full" else errno.EIO
+        raise OSError(code, os.strerror(code))
+    return action == "damage"
