@@ -1,0 +1,116 @@
+"""L-BFGS with one reduction over the ranks a step.
+
+The two-loop recursion runs on coefficients, from dot products that are all summed at once. They
+are computed as if the trial will be accepted, which it nearly always is.
+
+The vectors are the iterate, its gradient, the search direction, and then the remembered pairs of
+a move and the change of gradient over it, oldest first. The scalars are the line search.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arrays import Floats
+from qshard.optimizers.line_search import Sample, Search
+from qshard.optimizers.method import Move, Observation
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.optimizers.state import OptimizerState
+
+_SMALLEST_GRADIENT = 1e-12
+"""Below this a gradient is rounding noise, and no direction can be found."""
+
+
+class _Pair(NamedTuple):
+    move: Floats
+    change: Floats
+
+
+class _Products(NamedTuple):
+    """For pairs i <= j, `move_change[i, j]` is s_i . y_j and `change_change[i, j]` is y_i . y_j."""
+
+    slope: float
+    gradient_squared: float
+    move_gradient: list[float]
+    change_gradient: list[float]
+    move_change: dict[tuple[int, int], float]
+    change_change: dict[tuple[int, int], float]
+
+
+def start_lbfgs(_: OptimizerSettings, params: Floats) -> OptimizerState:
+    return OptimizerState(params, np.zeros((0, len(params))), ())
+
+
+def move_lbfgs(settings: OptimizerSettings, state: OptimizerState, seen: Observation) -> Move:
+    if not state.scalars:
+        return _iterate(settings, state.point, seen, [], _products(seen, seen.gradient, []))
+    search = Search.from_scalars(state.scalars)
+    iterate, gradient, direction, *rows = state.vectors
+    pairs = [*map(_Pair, rows[::2], rows[1::2])]
+    pairs = [*pairs, _Pair(state.point - iterate, seen.gradient - gradient)][-settings.history :]
+    products = _products(seen, direction, pairs)
+    trial = Sample(search.length, seen.energy, products.slope)
+    if search.accepts(trial):
+        newest = len(pairs) - 1
+        convex = products.move_change[newest, newest] > 0 < products.change_change[newest, newest]
+        return _iterate(settings, state.point, seen, pairs if convex else [], products)
+    if search.exhausted:
+        # Start afresh at the iterate. If even steepest descent failed, that is the minimum.
+        return Move(start_lbfgs(settings, iterate), accepted=False, converged=not rows)
+    search = search.after(trial)
+    point = iterate + search.length * direction
+    return Move(OptimizerState(point, state.vectors, search.to_scalars()), accepted=False)
+
+
+def _iterate(
+    settings: OptimizerSettings,
+    point: Floats,
+    seen: Observation,
+    pairs: list[_Pair],
+    products: _Products,
+) -> Move:
+    """Take `point` as the iterate, and begin a line search from it."""
+    norm = math.sqrt(products.gradient_squared)
+    if not norm >= _SMALLEST_GRADIENT:
+        return Move(start_lbfgs(settings, point), converged=True)
+    direction, slope = _quasi_newton(seen.gradient, pairs, products) if pairs else (point, 0.0)
+    if not slope < 0:
+        scale = -settings.learning_rate / norm
+        direction, slope, pairs = scale * seen.gradient, scale * products.gradient_squared, []
+    vectors = np.stack([point, seen.gradient, direction, *(row for pair in pairs for row in pair)])
+    search = Search.begin(seen.energy, slope, 1.0)
+    moved = OptimizerState(point + direction, vectors, search.to_scalars())
+    return Move(moved, converged=norm < settings.gradient_tolerance)
+
+
+def _products(seen: Observation, direction: Floats, pairs: Sequence[_Pair]) -> _Products:
+    gradient = seen.gradient
+    upper = [(i, j) for j in range(len(pairs)) for i in range(j + 1)]
+    wanted = [(gradient, direction), (gradient, gradient)]
+    wanted += [(row, gradient) for pair in pairs for row in pair]
+    wanted += [(row, pairs[j].change) for i, j in upper for row in pairs[i]]
+    slope, squared, *rest = seen.dots(wanted)
+    single, double = rest[: 2 * len(pairs)], rest[2 * len(pairs) :]
+    move_change, change_change = (dict(zip(upper, double[k::2], strict=True)) for k in (0, 1))
+    return _Products(slope, squared, single[::2], single[1::2], move_change, change_change)
+
+
+def _quasi_newton(gradient: Floats, pairs: list[_Pair], dots: _Products) -> tuple[Floats, float]:
+    """The search direction and its slope. `fsum`, unlike `sum`, rounds alike in every Python."""
+    count, sy, yy = len(pairs), dots.move_change, dots.change_change
+    scale = sy[count - 1, count - 1] / yy[count - 1, count - 1]
+    alphas, weights = [0.0] * count, [0.0] * count
+    for i in reversed(range(count)):
+        newer = math.fsum(alphas[j] * sy[i, j] for j in range(i + 1, count))
+        alphas[i] = (dots.move_gradient[i] - newer) / sy[i, i]
+    for i in range(count):
+        removed = math.fsum(alphas[j] * yy[min(i, j), max(i, j)] for j in range(count))
+        older = math.fsum(weights[j] * sy[j, i] for j in range(i))
+        weights[i] = alphas[i] - (scale * (dots.change_gradient[i] - removed) + older) / sy[i, i]
+    direction, slope = -scale * gradient, -scale * dots.gradient_squared
+    for i, (move, change) in enumerate(pairs):
+        direction += scale * alphas[i] * change - weights[i] * move
+        slope += scale * alphas[i] * dots.change_gradient[i] - weights[i] * dots.move_gradient[i]
+    return direction, slope

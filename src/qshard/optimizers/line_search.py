@@ -1,0 +1,77 @@
+"""A search for a step that meets the weak Wolfe conditions, one trial at a time."""
+
+import math
+from typing import NamedTuple
+
+_SUFFICIENT_DECREASE = 1e-4
+_CURVATURE = 0.9
+_GROWTH = 4.0
+_MOST_TRIALS = 10
+_ENERGY_ROUNDING = 1e-14
+
+
+class Sample(NamedTuple):
+    """The energy and its derivative at a distance along the search direction."""
+
+    length: float
+    energy: float
+    slope: float
+
+
+class Search(NamedTuple):
+    origin: Sample
+    short: Sample
+    """The longest trial known to be too short, or the origin."""
+    long: Sample
+    """The shortest trial known to be too long, or the origin if there is none yet."""
+    length: float
+    """Of the trial being evaluated."""
+    trials: float = 1
+
+    @staticmethod
+    def begin(energy: float, slope: float, length: float) -> "Search":
+        origin = Sample(0.0, energy, slope)
+        return Search(origin, origin, origin, length)
+
+    @staticmethod
+    def from_scalars(scalars: tuple[float, ...]) -> "Search":
+        origin, short, long = (Sample(*scalars[at : at + 3]) for at in (0, 3, 6))
+        return Search(origin, short, long, *scalars[9:])
+
+    def to_scalars(self) -> tuple[float, ...]:
+        return *self.origin, *self.short, *self.long, self.length, float(self.trials)
+
+    @property
+    def exhausted(self) -> bool:
+        return self.trials >= _MOST_TRIALS
+
+    def accepts(self, trial: Sample) -> bool:
+        flat_enough = trial.slope >= _CURVATURE * self.origin.slope
+        return self._descends(trial) and (flat_enough or self.exhausted)
+
+    def after(self, rejected: Sample) -> "Search":
+        descends = self._descends(rejected)
+        short, long = (rejected, self.long) if descends else (self.short, rejected)
+        length = _interpolate(short, long) if long.length else _GROWTH * short.length
+        return Search(self.origin, short, long, length, self.trials + 1)
+
+    def _descends(self, trial: Sample) -> bool:
+        """Where rounding hides the change in energy, the slope decides (Hager and Zhang)."""
+        origin = self.origin
+        change = trial.energy - origin.energy
+        if abs(change) <= _ENERGY_ROUNDING * abs(origin.energy):
+            return trial.slope <= (2 * _SUFFICIENT_DECREASE - 1) * origin.slope
+        return change <= _SUFFICIENT_DECREASE * trial.length * origin.slope
+
+
+def _interpolate(short: Sample, long: Sample) -> float:
+    """The minimum of the cubic through both samples, kept away from the ends."""
+    width = long.length - short.length
+    fraction = 0.5
+    if width > 0:
+        bend = short.slope + long.slope - 3 * (long.energy - short.energy) / width
+        root = math.sqrt(max(bend * bend - short.slope * long.slope, 0.0))
+        divisor = long.slope - short.slope + 2 * root
+        if 0 < divisor < math.inf:
+            fraction = 1 - (long.slope + root - bend) / divisor
+    return short.length + width * min(max(fraction, 0.05), 0.8)

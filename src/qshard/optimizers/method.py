@@ -1,0 +1,36 @@
+"""What every optimizer is given at a step, and what it gives back."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple, TypeAlias
+
+from qshard.arrays import Floats, Ints
+from qshard.numerics.exact import accumulate_all, to_floats, zero_sums
+from qshard.optimizers.state import OptimizerState
+
+Total: TypeAlias = Callable[[Ints], Ints]
+"""Adds rows of exact sums over all ranks. Every rank must call it equally often."""
+
+
+class Observation(NamedTuple):
+    """The result of evaluating `OptimizerState.point`, as one rank sees it."""
+
+    step: int
+    energy: float
+    gradient: Floats
+    first_parameter: int
+    total: Total
+
+    def dots(self, pairs: Sequence[tuple[Floats, Floats]]) -> list[float]:
+        """Dot products over all parameters, with the same bits however they are split."""
+        sums = zero_sums(len(pairs))
+        for row, (left, right) in zip(sums, pairs, strict=True):
+            accumulate_all(row, left * right)
+        values: list[float] = to_floats(self.total(sums)).tolist()
+        return values
+
+
+class Move(NamedTuple):
+    state: OptimizerState
+    accepted: bool = True
+    """Whether the evaluated point is an iterate, and not a rejected trial or a probe."""
+    converged: bool = False

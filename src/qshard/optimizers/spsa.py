@@ -1,0 +1,56 @@
+"""Simultaneous perturbation: descent from energies alone, so ranks hold one vector.
+
+An iteration is three steps: the iterate, and a probe to each side along a random direction of
+signs. Energies are exact, so the three also give the curvature, which keeps the move from
+overshooting the minimum along that direction whatever the learning rate.
+"""
+
+import numpy as np
+
+from qshard.arrays import Floats
+from qshard.optimizers.method import Move, Observation
+from qshard.optimizers.schedules import learning_rate
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.optimizers.state import OptimizerState
+
+_AT_ITERATE, _AT_PLUS, _AT_MINUS = 0.0, 1.0, 2.0
+
+
+def start_spsa(_: OptimizerSettings, params: Floats) -> OptimizerState:
+    """The vectors are the iterate and the signs; the scalars are the phase and two energies."""
+    return OptimizerState(params, np.zeros((2, len(params))), (_AT_ITERATE, 0.0, 0.0))
+
+
+def move_spsa(settings: OptimizerSettings, state: OptimizerState, seen: Observation) -> Move:
+    phase, centre, plus = state.scalars
+    width = settings.perturbation
+    if phase == _AT_ITERATE:
+        signs = _random_signs(settings.seed, seen.step, seen.first_parameter, len(state.point))
+        vectors = np.stack([state.point, signs])
+        return Move(
+            OptimizerState(state.point + width * signs, vectors, (_AT_PLUS, seen.energy, 0.0))
+        )
+    iterate, signs = state.vectors
+    if phase == _AT_PLUS:
+        scalars = _AT_MINUS, centre, seen.energy
+        return Move(OptimizerState(iterate - width * signs, state.vectors, scalars), accepted=False)
+    slope = (plus - seen.energy) / (2 * width)
+    curvature = ((plus - centre) + (seen.energy - centre)) / (width * width)
+    gain = 1 / max(curvature, 1 / learning_rate(settings, seen.step))
+    return Move(start_spsa(settings, iterate - gain * slope * signs), accepted=False)
+
+
+def _random_signs(seed: int, step: int, first: int, count: int) -> Floats:
+    """A function of seed, step and parameter number, so any rank can draw any parameter's."""
+    key = _mix(_mix(np.array([seed], np.uint64)) + np.uint64(step))
+    bits = _mix(key + _mix(np.arange(first, first + count, dtype=np.uint64)))
+    return np.where(bits >> np.uint64(63), -1.0, 1.0)
+
+
+def _mix(words: np.ndarray) -> np.ndarray:
+    """SplitMix64."""
+    words = words + np.uint64(0x9E3779B97F4A7C15)
+    words = (words ^ words >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
+    words = (words ^ words >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
+    words ^= words >> np.uint64(31)
+    return words

@@ -1,0 +1,48 @@
+"""One step of any optimizer, on one rank's block of parameters, which may be empty."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.arrays import Floats
+from qshard.optimizers.descent import move_adam, move_sgd, start_adam, start_sgd
+from qshard.optimizers.lbfgs import move_lbfgs, start_lbfgs
+from qshard.optimizers.method import Move, Observation, Total
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.optimizers.spsa import move_spsa, start_spsa
+from qshard.optimizers.state import OptimizerState
+
+_START = {"adam": start_adam, "sgd": start_sgd, "lbfgs": start_lbfgs, "spsa": start_spsa}
+_MOVE = {"adam": move_adam, "sgd": move_sgd, "lbfgs": move_lbfgs, "spsa": move_spsa}
+
+
+def initial_state(settings: OptimizerSettings, params: Floats) -> OptimizerState:
+    """The scalars begin with the last iterate's energy and how many iterates agreed with it."""
+    state = _START[settings.name](settings, np.array(params, np.float64))
+    return replace(state, scalars=(0.0, 0.0, *state.scalars))
+
+
+def update(
+    settings: OptimizerSettings,
+    state: OptimizerState,
+    step: int,
+    energy: float,
+    gradient: Floats | None,
+    first_parameter: int,
+    total: Total,
+) -> Move:
+    """The state after step `step` (from 1) found `energy` and `gradient` at `state.point`.
+
+    Calls `total` at most once. The number of `vectors` and `scalars` may change between steps,
+    but is the same on every rank.
+    """
+    last_energy, streak, *own = state.scalars
+    gradient = np.empty(0) if gradient is None else gradient
+    seen = Observation(step, float(energy), gradient, first_parameter, total)
+    moved, accepted, converged = _MOVE[settings.name](
+        settings, replace(state, scalars=tuple(own)), seen
+    )
+    if accepted:
+        steady = abs(energy - last_energy) < settings.energy_tolerance
+        last_energy, streak = seen.energy, streak + 1 if steady else 1.0
+        converged = converged or streak > settings.patience
+    return Move(replace(moved, scalars=(last_energy, streak, *moved.scalars)), accepted, converged)

@@ -1,0 +1,144 @@
+import math
+from concurrent.futures import ThreadPoolExecutor
+from threading import Barrier
+
+import numpy as np
+import pytest
+
+from qshard import codec
+from qshard.errors import InputError
+from qshard.optimizers.schedules import learning_rate
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.optimizers.state import OptimizerState, block_of, join_blocks
+from qshard.optimizers.update import initial_state, update
+from qshard.planning.ownership import even_bounds
+
+METHODS = ["adam", "sgd", "lbfgs", "spsa"]
+
+
+def rosenbrock(x):
+    bend, offset = x[1:] - x[:-1] ** 2, 1 - x[:-1]
+    gradient = np.zeros_like(x)
+    gradient[:-1] -= 400 * x[:-1] * bend + 2 * offset
+    gradient[1:] += 200 * bend
+    return np.sum(100 * bend**2 + offset**2) - 75, gradient
+
+
+def bowl(x):
+    weights = np.linspace(0.5, 2, len(x))
+    return -75 - np.sum(weights * np.cos(x)), weights * np.sin(x)
+
+
+def descend(settings, function, start, steps):
+    """Yields each step's point, energy and move."""
+    state = initial_state(settings, start)
+    for step in range(1, steps + 1):
+        energy, gradient = function(state.point)
+        move = update(settings, state, step, energy, gradient, 0, lambda rows: rows)
+        yield state.point, energy, move
+        if move.converged:
+            return
+        state = move.state
+
+
+def update_on_ranks(settings, state, step, energy, gradient, ranks):
+    bounds, barrier, parts = even_bounds(len(gradient), ranks), Barrier(ranks), {}
+
+    def work(rank):
+        def total(rows):
+            parts[rank] = rows
+            barrier.wait(30)
+            return sum(parts.values())
+
+        start, stop = bounds[rank : rank + 2]
+        block = block_of(state, start, stop)
+        return update(settings, block, step, energy, gradient[start:stop], start, total)
+
+    with ThreadPoolExecutor(ranks) as pool:
+        moves = list(pool.map(work, range(ranks)))
+    assert len({(move.state.scalars, move.accepted, move.converged) for move in moves}) == 1
+    return join_blocks([move.state for move in moves])
+
+
+@pytest.mark.parametrize("name", METHODS)
+def test_same_bits_when_split_anew_and_reloaded_at_every_step(name):
+    settings = OptimizerSettings(name, learning_rate=2.0 if name == "lbfgs" else 1e-4, history=3)
+    start = np.random.default_rng(1).normal(size=7)
+    state, accepted = initial_state(settings, start), set()
+    for step, (_, _, move) in enumerate(descend(settings, rosenbrock, start, 40), 1):
+        state = update_on_ranks(settings, state, step, *rosenbrock(state.point), step % 10 + 1)
+        assert codec.encode(state) == codec.encode(move.state)
+        state = codec.decode(codec.encode(state), OptimizerState)
+        accepted.add(move.accepted)
+    assert (False in accepted) == (name in ("lbfgs", "spsa"))
+
+
+@pytest.mark.parametrize("name", METHODS)
+def test_stops_at_the_minimum_by_energy_tolerance(name):
+    settings = OptimizerSettings(name, learning_rate=0.1, energy_tolerance=1e-11)
+    *_, (point, _, move) = descend(settings, bowl, np.full(6, 0.8), 3000)
+    assert move.converged and move.accepted
+    np.testing.assert_allclose(point, 0, atol=1e-4, rtol=0)
+
+
+@pytest.mark.parametrize("name", ["adam", "sgd", "lbfgs"])
+def test_stops_at_the_first_point_below_the_gradient_tolerance(name):
+    settings = OptimizerSettings(name, learning_rate=0.1, gradient_tolerance=1e-4)
+    run = descend(settings, bowl, np.full(6, 0.8), 3000)
+    *earlier, last = (np.linalg.norm(bowl(point)[1]) for point, _, move in run if move.accepted)
+    assert last < 1e-4 <= min(earlier)
+
+
+def test_adam_follows_the_published_update():
+    point, mean, square = np.array([0.3, -1.0, 2.0]), 0, 0
+    for step, (_, _, move) in enumerate(descend(OptimizerSettings(), bowl, point, 20), 1):
+        gradient = bowl(point)[1]
+        mean, square = 0.9 * mean + 0.1 * gradient, 0.999 * square + 0.001 * gradient**2
+        root = np.sqrt(square / (1 - 0.999**step))
+        point = point - 0.01 * mean / (1 - 0.9**step) / (root + 1e-8)
+        np.testing.assert_allclose(move.state.point, point, atol=1e-14, rtol=0)
+
+
+def test_lbfgs_descends_and_resolves_the_minimum_below_the_rounding_of_the_energy():
+    run = list(descend(OptimizerSettings("lbfgs"), rosenbrock, np.full(10, -0.5), 300))
+    assert run[-1][2].converged
+    np.testing.assert_allclose(run[-1][2].state.point, 1, atol=1e-11, rtol=0)
+    assert np.diff([energy for _, energy, move in run if move.accepted]).max() < 1e-12
+
+
+def test_lbfgs_gives_up_at_the_iterate_when_no_step_helps():
+    start = np.array([1.0])
+    run = list(descend(OptimizerSettings("lbfgs"), lambda x: (x[0], -np.ones(1)), start, 50))
+    assert run[-1][2].converged
+    assert [move.accepted for *_, move in run] == [True] + [False] * 10
+    assert run[-1][2].state.point == start
+
+
+@pytest.mark.parametrize("name", METHODS)
+def test_no_parameters(name):
+    for point, _, move in descend(OptimizerSettings(name), bowl, np.empty(0), 4):
+        assert point.shape == move.state.point.shape == (0,)
+
+
+@pytest.mark.parametrize(
+    ("schedule", "factors"),
+    [
+        ("constant", [1, 1, 1]),
+        ("inverse", [1, 1 / 2, 1 / 3]),
+        ("exponential", [1, 1 / 2, 1 / 4]),
+        ("cosine", [1, 0.01, 0.01]),
+    ],
+)
+def test_schedules(schedule, factors):
+    settings = OptimizerSettings("adam", 1.0, schedule, decay_steps=100, warmup_steps=4)
+    rates = [learning_rate(settings, step) for step in (1, 5, 105, 205)]
+    np.testing.assert_allclose(rates, [0.25, *factors], atol=1e-15, rtol=0)
+
+
+@pytest.mark.parametrize(
+    "wrong",
+    [{"name": "newton"}, {"learning_rate": math.nan}, {"momentum": 1}, {"history": 0}],
+)
+def test_wrong_settings_are_refused(wrong):
+    with pytest.raises(InputError, match="must be"):
+        OptimizerSettings(**wrong)
