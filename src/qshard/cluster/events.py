@@ -1,0 +1,128 @@
+"""What a client is told."""
+
+from typing import Literal, TypeAlias
+
+from msgspec import Struct
+
+from qshard.arrays import Floats
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.rank.requests import Outcome
+
+NoticeKind: TypeAlias = Literal[
+    "queued",  # another job has the cluster
+    "started",  # an epoch began
+    "failed",  # an attempt failed, and will be retried
+    "degraded",  # fewer ranks than were asked for are healthy
+    "spares",  # the state is too small for all the ranks
+    "refused",  # too few ranks or too little memory; the run waits for more
+    "set_aside",  # a machine that keeps failing is no longer used
+    "damaged",  # a stored file is missing or wrong
+    "repaired",
+    "replanned",
+    "ended",
+]
+
+RunState: TypeAlias = Literal["queued", "running", "refused", "stopped", "failed", "done"]
+"""A run that was interrupted, and that no live coordinator has, is "stopped"."""
+
+
+class Committed(Struct, frozen=True, tag=True):
+    """A step whose manifest is in the ledger. Steps count from 1."""
+
+    step: int
+    energy: float
+    seconds: float
+    """From the previous commit, or from the job's first ranks being ready, to this commit."""
+    retries: int
+    active_ranks: int
+    bytes_sent: int
+    """By all ranks together."""
+    gradient_norm: float | None
+    accepted: bool
+    epoch: int
+    time: float
+    """Of the commit, in seconds since 1970."""
+    phase_seconds: dict[str, float]
+
+
+class Notice(Struct, frozen=True, tag=True):
+    """An announcement. Those about a run are also in its history."""
+
+    kind: NoticeKind
+    message: str
+    step: int
+    """The last committed step at the time."""
+    time: float
+
+
+Event: TypeAlias = Committed | Notice
+
+
+class Process(Struct, frozen=True):
+    host: str
+    """The node's name."""
+    pid: int
+
+
+class RunStatus(Struct, frozen=True, eq=False):
+    state: RunState
+    step: int
+    """The last committed step. 0 before the first."""
+    steps: int
+    energy: float | None
+    params: Floats
+    """The run's result so far, which is never a rejected trial. `energy` belongs to it."""
+    converged: bool
+    optimizer: OptimizerSettings | None
+    manifest: dict[str, object] | None
+    """The last manifest, in JSON's types."""
+    coordinator: Process | None = None
+    ranks: tuple[Process, ...] = ()
+    message: str = ""
+    """Why it is refused or failed."""
+
+
+class Verdict(Struct, frozen=True):
+    step: int | None
+    """The step whose stored state was checked. None if the run has stored none."""
+    files: int
+    problems: tuple[str, ...]
+    """One line for each missing, short, altered or swapped file, or damaged ledger record."""
+    repaired: bool = False
+
+
+class Result(Struct, frozen=True, eq=False):
+    """Of one `Evaluate` or `Prepare`."""
+
+    outcome: Outcome
+    seconds: float
+    """Of the attempt that succeeded."""
+    setup_seconds: float
+    """Everything else: planning, starting ranks, waiting and failed attempts."""
+    active_ranks: int
+    bytes_sent: int
+    bytes_sent_by_rank: tuple[int, ...]
+    retries: int
+    phase_seconds: dict[str, float]
+
+
+class NodeStatus(Struct, frozen=True):
+    name: str
+    pid: int
+    address: str
+    slots: int
+    cores: int
+    memory_bytes: int
+    rank_pids: tuple[int, ...]
+    set_aside: str = ""
+    """The reason, if it is."""
+
+
+class ClusterStatus(Struct, frozen=True):
+    coordinator: Process
+    term: int
+    """Grows with each change of leader."""
+    nodes: tuple[NodeStatus, ...]
+    queue: tuple[str, ...]
+    """Jobs in order. The first has the cluster."""
+    runs: tuple[str, ...]
