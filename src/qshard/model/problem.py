@@ -1,4 +1,6 @@
-"""What ranks are started for: one circuit, and the operator to measure on its state."""
+"""What ranks are started for: one circuit, and what to measure on its state."""
+
+from typing import Literal
 
 from msgspec import Struct
 
@@ -6,6 +8,10 @@ from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 
 
-class Problem(Struct, frozen=True, eq=False):
+class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     circuit: Circuit
     hamiltonian: PauliSum | None = None
+    observables: tuple[PauliSum, ...] = ()
+    """Measured without gradients, on one vector."""
+    density_matrices: Literal["interleaved", "blocked"] | None = None
+    """The spin order, if the one- and two-particle density matrices are wanted."""

@@ -20,6 +20,10 @@ class Ownership(Struct, frozen=True):
     def global_bits(self) -> int:
         return self.bounds[-1].bit_length() - 1
 
+    @property
+    def most_doubles(self) -> int:
+        return max(map(self.doubles_of, range(self.ranks)))
+
     def shards_of(self, rank: int) -> range:
         return range(self.bounds[rank], self.bounds[rank + 1])
 
@@ -37,3 +41,11 @@ def even_bounds(items: int, ranks: int) -> tuple[int, ...]:
     """Contiguous runs whose lengths differ by at most one, the longer ones last."""
     length, longer = divmod(items, ranks)
     return tuple(rank * length + max(0, rank - (ranks - longer)) for rank in range(ranks + 1))
+
+
+def even_global_bits(ranks: int) -> int:
+    """The fewest global bits that give no rank over 1.15 times the average load."""
+    bits = (ranks - 1).bit_length()
+    while 20 * ranks * -(-(1 << bits) // ranks) > 23 << bits:
+        bits += 1
+    return bits

@@ -1,11 +1,12 @@
 """What a sweep works on, and what a sweep is."""
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Protocol
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.team import Team
+from qshard.numerics.exact import zero_sums
 
 
 class Stream(Protocol):
@@ -42,6 +43,9 @@ class Workspace:
     energy_sum: Ints
     """An exact sum. Hamiltonian sweeps add Re <psi|H|psi>, without H's constant."""
     stream: Stream
+    lam_sum: Ints = field(default_factory=zero_sums)
+    """An exact sum. Hamiltonian sweeps add the plain sum of all that they put into `lam`, which
+    a check compares with what `lam` then holds."""
 
 
 class Sweep(Protocol):

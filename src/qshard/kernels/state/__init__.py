@@ -1,0 +1,1 @@
+"""Kernels that read a whole state: its digest and norm, and queries on it."""
