@@ -62,8 +62,20 @@ class Timeouts(_Table, frozen=True):
     heartbeat_s: Seconds = 1.0
     silence_s: Seconds = 8.0
     """A node or leader that says nothing for this long is given up."""
-    stall_s: Seconds = 30.0
-    """A transfer between ranks that moves nothing for this long ends the epoch."""
+    lease_s: Seconds = 5.0
+    """A standby takes over from a leader that writes nothing to the ledger for this long."""
+    pause_s: Seconds = 3.0
+    """A rank that a signal has stopped for this long is replaced."""
+    stall_s: Seconds = 8.0
+    """An attempt ends when, for this long, no rank gets on, computes or waits for its disk."""
+    settle_s: Seconds = 2.0
+    """How long missing machines are waited for before the others go on without them."""
+    refuse_s: Seconds = 10.0
+    """How long no machine must have come or gone before a job that cannot run is refused."""
+    set_aside_s: Seconds = 120.0
+    """How long a failing machine is left out. It doubles each time."""
+    setup_s: Seconds = 1800.0
+    """To compile kernels, to build a plan's tables, or to check stored files."""
     ledger_s: Seconds = 30.0
     """For one ledger operation, with all its retries."""
 
