@@ -1,8 +1,23 @@
 """Hermitian operators as real sums of Pauli strings."""
 
+import math
+from collections.abc import Iterable, Iterator
+
+import numpy as np
 from msgspec import Struct
+from numpy.typing import ArrayLike
 
 from qshard.arrays import Floats, Ints
+from qshard.errors import InputError
+
+MAX_QUBITS = 62
+
+_FACTOR_MASKS = {
+    f"{spelling}{qubit}": ((letter in "XY") << qubit, (letter in "YZ") << qubit, 1 << qubit)
+    for letter in "IXYZ"
+    for spelling in (letter, letter.lower())
+    for qubit in range(MAX_QUBITS)
+}
 
 
 class PauliSum(Struct, frozen=True, eq=False):
@@ -15,3 +30,106 @@ class PauliSum(Struct, frozen=True, eq=False):
     x: Ints
     z: Ints
     coefficients: Floats
+
+    __array_ufunc__ = None  # NumPy's scalars then defer to the methods below.
+
+    @classmethod
+    def from_masks(
+        cls, x: ArrayLike, z: ArrayLike, coefficients: ArrayLike, constant: float = 0.0
+    ) -> "PauliSum":
+        """Terms in any order. Duplicates are summed exactly, and only exact zeros are dropped."""
+        if np.iscomplexobj(coefficients):
+            raise InputError("the coefficients of a Hermitian Pauli sum are real")
+        flips = np.append(np.asarray(x, np.int64), 0)
+        signs = np.append(np.asarray(z, np.int64), 0)
+        values = np.append(np.asarray(coefficients, np.float64), constant)
+        if not len(flips) == len(signs) == len(values) or np.any((flips | signs) >> MAX_QUBITS):
+            raise InputError(f"each term needs a coefficient and two masks of {MAX_QUBITS} bits")
+        if not np.all(np.abs(values) < 1e100):
+            raise InputError("a coefficient of the Pauli sum is not a finite number below 1e100")
+        order = np.lexsort((signs, flips))
+        flips, signs, values = flips[order], signs[order], values[order]
+        starts = np.flatnonzero(np.append(True, np.diff(flips) | np.diff(signs)))
+        sums = _exact_sums(values, starts)
+        kept = np.flatnonzero(sums[1:]) + 1
+        return cls(float(sums[0]) + 0.0, flips[starts[kept]], signs[starts[kept]], sums[kept])
+
+    @classmethod
+    def from_terms(cls, terms: Iterable[tuple[float, str]]) -> "PauliSum":
+        """From pairs such as `(0.5, "X0 Y3")`. The empty string is the identity."""
+        pairs = list(terms)
+        masks = np.array([string_masks(string) for _, string in pairs], np.int64).reshape(-1, 2)
+        return cls.from_masks(masks[:, 0], masks[:, 1], [value for value, _ in pairs])
+
+    @property
+    def qubits(self) -> int:
+        """One more than the highest qubit that a term acts on."""
+        return int(np.bitwise_or.reduce(self.x | self.z)).bit_length()
+
+    def terms(self) -> Iterator[tuple[float, str]]:
+        """The inverse of `from_terms`."""
+        if self.constant:
+            yield self.constant, ""
+        columns = self.coefficients.tolist(), self.x.tolist(), self.z.tolist()
+        for coefficient, x, z in zip(*columns, strict=True):
+            letters = ("IXZY"[(x >> k & 1) + 2 * (z >> k & 1)] for k in range((x | z).bit_length()))
+            yield coefficient, " ".join(f"{p}{k}" for k, p in enumerate(letters) if p != "I")
+
+    def __add__(self, other: "PauliSum | float") -> "PauliSum":
+        if not isinstance(other, PauliSum):
+            return PauliSum(self.constant + float(other), self.x, self.z, self.coefficients)
+        return PauliSum.from_masks(
+            np.append(self.x, other.x),
+            np.append(self.z, other.z),
+            np.append(self.coefficients, other.coefficients),
+            self.constant + other.constant,
+        )
+
+    def __mul__(self, factor: float) -> "PauliSum":
+        scaled = factor * self.coefficients
+        return PauliSum.from_masks(self.x, self.z, scaled, factor * self.constant)
+
+    __radd__ = __add__
+    __rmul__ = __mul__
+
+    def __sub__(self, other: "PauliSum | float") -> "PauliSum":
+        return self + other * -1.0
+
+    def squared(self) -> "PauliSum":
+        """Time and memory grow with the square of the number of terms."""
+        x, z = np.append(self.x, 0), np.append(self.z, 0)
+        values = np.append(self.coefficients, self.constant)
+        product_x, product_z = x[:, None] ^ x, z[:, None] ^ z
+        y_count = np.bitwise_count(x & z).astype(np.int64)
+        turns = y_count[:, None] + y_count - np.bitwise_count(product_x & product_z)
+        turns += 2 * np.bitwise_count(z[:, None] & x)
+        commuting = turns % 2 == 0
+        products = values[:, None] * values * (1 - (turns & 2))
+        return PauliSum.from_masks(product_x[commuting], product_z[commuting], products[commuting])
+
+
+def string_masks(string: str) -> tuple[int, int]:
+    """The masks x and z of a string such as "X0 Y3"."""
+    x = z = used = 0
+    for factor in string.split():
+        if factor not in _FACTOR_MASKS:
+            raise InputError(
+                f"{factor[:40]!r} is not X, Y or Z followed by a qubit below {MAX_QUBITS}"
+            )
+        flip, sign, qubit = _FACTOR_MASKS[factor]
+        if used & qubit:
+            raise InputError(f"qubit {factor[1:]} occurs twice in one term")
+        x, z, used = x | flip, z | sign, used | qubit
+    return x, z
+
+
+def _exact_sums(values: Floats, starts: Ints) -> Floats:
+    """The correctly rounded sum of each run of `values`."""
+    sums: Floats = np.add.reduceat(values, starts)
+    ends = np.append(starts[1:], len(values))
+    long = np.flatnonzero(ends - starts > 2)
+    if len(long):
+        numbers = values.tolist()
+        runs = zip(starts[long].tolist(), ends[long].tolist(), strict=True)
+        sums[long] = [math.fsum(numbers[start:end]) for start, end in runs]
+    return sums

@@ -1,0 +1,92 @@
+"""The longer definitions of the gate table. Each is exact, global phase included."""
+
+import math
+from itertools import combinations
+
+import numpy as np
+
+from qshard.model.circuit import Gate
+from qshard.model.expression import Angle
+
+
+def cx(control: int, target: int) -> Gate:
+    return Gate("x", (target,), (), ((control, 1),))
+
+
+def phase(angle: Angle, *qubits: int) -> Gate:
+    """exp(i angle) where all `qubits` are 1."""
+    return Gate("gphase", (), (angle,), tuple((qubit, 1) for qubit in qubits))
+
+
+def rotation(paulis: str, angle: Angle, *qubits: int) -> Gate:
+    return Gate("pauli_rotation", qubits, (angle,), paulis=paulis)
+
+
+def euler(theta: Angle, phi: Angle, lam: Angle, qubit: int) -> list[Gate]:
+    return [phase(lam, qubit), rotation("Y", theta, qubit), phase(phi, qubit)]
+
+
+def excitation(angle: Angle, qubits: tuple[int, ...], string: tuple[int, ...] = ()) -> list[Gate]:
+    """CX gates make the two mixed states differ in the first qubit only, where Y rotates them."""
+    controls: tuple[tuple[int, int], ...]
+    if len(qubits) == 2:
+        a, b = qubits
+        frame, controls = [cx(a, b)], ((b, 1),)
+    else:
+        a, b, c, d = qubits
+        frame, controls = [cx(a, b), cx(c, d), cx(a, c)], ((b, 0), (c, 1), (d, 0))
+    turn = Gate("pauli_rotation", (a, *string), (angle,), controls, paulis="Y" + "Z" * len(string))
+    return [*frame, turn, *reversed(frame)]
+
+
+def fermionic_excitation(angle: Angle, *modes: int) -> list[Gate]:
+    half = len(modes) // 2
+    pairs = [*combinations(modes[:half], 2), *combinations(modes[half:], 2)]
+    sign = math.prod(1.0 if first < second else -1.0 for first, second in pairs)
+    return excitation(sign * angle, modes, jordan_wigner_string(modes))
+
+
+def jordan_wigner_string(modes: tuple[int, ...]) -> tuple[int, ...]:
+    """The other qubits whose parity signs a product of an even number of ladder operators."""
+    ends = sorted(modes)
+    spans = zip(ends[::2], ends[1::2], strict=True)
+    return tuple(qubit for low, high in spans for qubit in range(low + 1, high))
+
+
+def xx_plus_yy(theta: Angle, beta: Angle, a: int, b: int) -> list[Gate]:
+    if beta in (math.pi / 2, -math.pi / 2):
+        return excitation(theta if beta == -math.pi / 2 else -theta, (a, b))
+    turn = Gate("pauli_rotation", (a,), (theta,), ((b, 1),), paulis="X")
+    return [phase(beta, a), cx(a, b), turn, cx(a, b), phase(-beta, a)]
+
+
+def two_level_factors(gate: Gate) -> list[Gate]:
+    """A dense unitary as controlled one-qubit ones, by elimination in Gray-code order."""
+    assert gate.matrix is not None
+    rows: list[list[complex]] = gate.matrix.astype(complex).tolist()
+    order = [index ^ index >> 1 for index in range(len(rows))]
+    factors = []
+    for done, column in enumerate(order[:-1]):
+        for place in range(len(order) - 1, done, -1):
+            upper, lower = order[place - 1], order[place]
+            a, b = rows[upper][column], rows[lower][column]
+            if done == len(order) - 2:
+                block = [[a, rows[upper][lower]], [b, rows[lower][lower]]]
+            elif b == 0 and (place > done + 1 or a == 1):
+                continue
+            else:
+                norm = math.sqrt(math.fsum(x * x for x in (a.real, a.imag, b.real, b.imag)))
+                a, b = a / norm, b / norm
+                block = [[a, -b.conjugate()], [b, a.conjugate()]]
+                both = list(zip(rows[upper], rows[lower], strict=True))
+                rows[upper] = [a.conjugate() * u + b.conjugate() * v for u, v in both]
+                rows[lower] = [a * v - b * u for u, v in both]
+            factors.append(_two_level(gate.qubits, upper, lower, block))
+    return factors[::-1]
+
+
+def _two_level(qubits: tuple[int, ...], a: int, b: int, block: list[list[complex]]) -> Gate:
+    target = (a ^ b).bit_length() - 1
+    controls = tuple((qubit, a >> bit & 1) for bit, qubit in enumerate(qubits) if bit != target)
+    matrix = np.array(block if a < b else [row[::-1] for row in block[::-1]], complex)
+    return Gate("unitary", (qubits[target],), (), controls, matrix=matrix)
