@@ -1,0 +1,145 @@
+"""The ledger as a folder, on a local or shared file system that has hard links."""
+
+import errno
+import os
+import re
+import secrets
+from contextlib import suppress
+from pathlib import Path
+
+from qshard.faults import fault_point
+from qshard.storage.disk import disk_access, make_folder, sync_folder, write_new_file
+from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError, checked_name
+
+_ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(\.[0-9a-f]+\.draft)?")
+_READ_TRIES = 100
+
+
+class DirectoryLog:
+    """A `Log` in a folder, which is created by the first write."""
+
+    def __init__(self, folder: Path) -> None:
+        self._entries = folder.absolute() / "log"
+        self._objects = folder.absolute() / "objects"
+
+    def append(self, number: int, data: bytes) -> bool:
+        """Write a draft, see that the number is next, then link the draft to it.
+
+        A writer may sleep between the last two for so long that its number is taken and dropped.
+        So whoever drops an entry first removes the drafts for it, and the late link fails.
+        """
+        path = self._path(number)
+        draft = _draft_of(path)
+        with disk_access("write", path):
+            if number == 0:
+                make_folder(self._entries)
+            try:
+                fault_point("ledger.writing", number=number)
+                write_new_file(draft, data)
+                entries, drafts = self._listing()
+                fault_point("ledger.placing", number=number)
+                if max(entries, default=-1) == number - 1:
+                    with suppress(FileExistsError, FileNotFoundError):
+                        os.link(draft, path)
+            finally:
+                draft.unlink(missing_ok=True)
+            # Reading back also covers NFS, where a link that worked can report an error.
+            if _read(path) != data:
+                return False
+            fault_point("ledger.written", number=number)
+            sync_folder(self._entries)
+            for name, wanted in drafts.items():
+                if wanted < number:
+                    (self._entries / name).unlink(missing_ok=True)
+            for old in entries:
+                if old <= number - KEPT_ENTRIES:
+                    self._path(old).unlink(missing_ok=True)
+        return True
+
+    def entries(self) -> dict[int, bytes]:
+        with disk_access("read", self._entries):
+            if not self._entries.is_dir():
+                return {}
+            for _ in range(_READ_TRIES):
+                numbers = sorted(self._listing()[0], reverse=True)[:KEPT_ENTRIES]
+                found = {n: data for n in numbers if (data := _read(self._path(n))) is not None}
+                if not numbers or numbers[0] in found:
+                    self._sync_for_reader()
+                    return found
+        raise UnavailableError(f"the newest entry in {self._entries} is listed but cannot be read")
+
+    def put(self, name: str, data: bytes) -> None:
+        path = self._objects / checked_name(name)
+        draft = _draft_of(path)
+        with disk_access("write", path):
+            make_folder(self._objects)
+            try:
+                write_new_file(draft, data)
+                draft.replace(path)
+            finally:
+                draft.unlink(missing_ok=True)
+            sync_folder(self._objects)
+
+    def get(self, name: str) -> bytes | None:
+        with disk_access("read", self._objects / name):
+            return _read(self._objects / checked_name(name))
+
+    def discard(self, name: str) -> None:
+        with disk_access("remove", self._objects / name):
+            (self._objects / checked_name(name)).unlink(missing_ok=True)
+
+    def locate(self, item: int | str) -> str:
+        return str(self._path(item) if isinstance(item, int) else self._objects / item)
+
+    def _path(self, number: int) -> Path:
+        return self._entries / f"{number:012d}"
+
+    def _listing(self) -> tuple[list[int], dict[str, int]]:
+        """The entries' numbers, and the number that each draft is for."""
+        matches = [
+            m for path in self._entries.iterdir() if (m := _ENTRY_OR_DRAFT.fullmatch(path.name))
+        ]
+        return [int(m[1]) for m in matches if not m[2]], {m[0]: int(m[1]) for m in matches if m[2]}
+
+    def _sync_for_reader(self) -> None:
+        """The writer may have died between link and sync. Read-only media need no sync."""
+        try:
+            sync_folder(self._entries)
+        except OSError as error:
+            if error.errno not in (errno.EROFS, errno.EINVAL):
+                raise
+
+
+class DirectoryLedger:
+    """A `Ledger` in a folder that only its owner can enter."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder = folder.absolute()
+        with disk_access("create", folder):
+            make_folder(self._folder, mode=0o700)
+
+    def run_log(self, name: str) -> DirectoryLog:
+        return DirectoryLog(self._folder / "runs" / checked_name(name))
+
+    def cluster_log(self, name: str) -> DirectoryLog:
+        return DirectoryLog(self._folder / "cluster" / checked_name(name))
+
+    def run_names(self) -> list[str]:
+        with disk_access("list", self._folder):
+            return sorted({path.parts[-3] for path in self._folder.glob("runs/*/log/*[0-9]")})
+
+    def close(self) -> None:
+        """Nothing is held open."""
+
+
+def _draft_of(path: Path) -> Path:
+    return path.with_name(f"{path.name}.{secrets.token_hex(8)}.draft")
+
+
+def _read(path: Path) -> bytes | None:
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        if error.errno in (errno.ENOENT, errno.ESTALE):
+            return None
+        raise

@@ -1,0 +1,41 @@
+"""File system steps that survive a power cut."""
+
+import os
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from qshard.storage.ledger import UnavailableError
+
+
+def sync_folder(folder: Path) -> None:
+    """A new name is safe only after this. Syncing the file is not enough."""
+    descriptor = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def make_folder(folder: Path, mode: int = 0o777) -> None:
+    """Create it and its parents. Whoever made it first may not have synced it yet, so do that."""
+    if not folder.parent.is_dir():
+        make_folder(folder.parent)
+    folder.mkdir(mode, exist_ok=True)
+    sync_folder(folder.parent)
+
+
+def write_new_file(path: Path, data: bytes) -> None:
+    with path.open("xb") as file:
+        file.write(data)
+        file.flush()
+        os.fsync(file.fileno())
+
+
+@contextmanager
+def disk_access(doing: str, path: Path) -> Iterator[None]:
+    """Turn a full or failing disk into a failed attempt that names the place."""
+    try:
+        yield
+    except OSError as error:
+        raise UnavailableError(f"cannot {doing} {path}: {error.strerror or error}") from error

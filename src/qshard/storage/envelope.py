@@ -1,0 +1,62 @@
+"""The wrapping of every entry and object: a format version, and a checksum that covers its name."""
+
+import hashlib
+from typing import Any
+
+import msgspec
+
+from qshard import codec
+from qshard.errors import InputError
+from qshard.storage.ledger import DamagedError, Log
+
+FORMAT_VERSION = 1
+_MAGIC = b"qshard"
+_HEADER = _MAGIC + FORMAT_VERSION.to_bytes(2, "big")
+_BODY_START = len(_HEADER) + hashlib.sha256().digest_size
+
+
+def seal(item: int | str, body: bytes) -> bytes:
+    """`item` is the entry's number or the object's name, so a renamed file fails its check."""
+    return _HEADER + _checksum(_HEADER, item, body) + body
+
+
+def unseal(log: Log, item: int | str, data: bytes | None) -> bytes:
+    if data is None:
+        raise DamagedError(f"{log.locate(item)} is missing")
+    header, body = data[: len(_HEADER)], data[_BODY_START:]
+    if data[len(_HEADER) : _BODY_START] != _checksum(header, item, body):
+        raise DamagedError(f"{log.locate(item)} is damaged: it does not match its checksum")
+    if header != _HEADER:
+        raise InputError(
+            f"{log.locate(item)} has format {int.from_bytes(header[len(_MAGIC) :], 'big')}, "
+            f"and this release reads format {FORMAT_VERSION}. Upgrade qshard"
+        )
+    return body
+
+
+def unseal_as(log: Log, item: int | str, data: bytes | None, kind: Any) -> Any:
+    try:
+        return codec.decode(unseal(log, item, data), kind)
+    except msgspec.DecodeError as error:
+        raise InputError(
+            f"{log.locate(item)} is intact, but this release cannot read it: {error}"
+        ) from error
+
+
+def put_blob(log: Log, data: bytes) -> str:
+    """Store `data` under its hash, which is returned. This repairs a damaged copy."""
+    name = codec.content_hash(data)
+    sealed = seal(name, data)
+    if log.get(name) != sealed:
+        log.put(name, sealed)
+    return name
+
+
+def get_blob(log: Log, name: str) -> bytes:
+    return unseal(log, name, log.get(name))
+
+
+def _checksum(header: bytes, item: int | str, body: bytes) -> bytes:
+    checksum = hashlib.sha256(header + f"{item}\n".encode())
+    checksum.update(body)
+    return checksum.digest()

@@ -1,0 +1,77 @@
+"""A run's steps and events: lists that only grow, and that change in the same write as the run.
+
+The newest rows travel inside each log entry. Older ones move to pages, and only after they were
+committed, so a page is the same whichever coordinator writes it.
+"""
+
+import time
+from collections.abc import Sequence
+from typing import Any, Generic, TypeVar
+
+from msgspec import Struct, field
+
+from qshard import codec
+from qshard.storage.envelope import seal, unseal_as
+from qshard.storage.ledger import Log
+
+PAGE_ROWS = 64
+
+Row = TypeVar("Row")
+
+
+class StepRecord(Struct, frozen=True, array_like=True):
+    step: int
+    energy: float
+    gradient_norm: float | None
+    seconds: float
+    retries: int
+    active_ranks: int
+    bytes_sent: int
+    phase_seconds: dict[str, float] = field(default_factory=dict)
+    accepted: bool = True
+    """False for a trial point that the optimizer rejected."""
+    commit_seconds: float = 0.0
+    """How long the commit before this one took. `Run.commit` fills it in."""
+    unix_time: float = field(default_factory=time.time)
+
+
+class Event(Struct, frozen=True):
+    kind: str
+    """Such as failure, recovery, degradation, refusal, damage or replan."""
+    message: str
+    nodes: tuple[str, ...] = ()
+    seconds: float = 0.0
+    """How long it lasted, where that applies."""
+    unix_time: float = field(default_factory=time.time)
+    step: int = 0
+    """The last committed step. `Run` fills in this and `epoch`."""
+    epoch: int = 0
+
+
+class Series(Struct, Generic[Row], frozen=True):
+    pages: int = 0
+    recent: tuple[Row, ...] = ()
+
+    @property
+    def length(self) -> int:
+        return self.pages * PAGE_ROWS + len(self.recent)
+
+
+def extended(log: Log, name: str, series: Series[Row], rows: Sequence[Row]) -> Series[Row]:
+    """`series`, which must be committed, with `rows` added."""
+    pages, recent = series.pages, series.recent
+    while len(recent) >= PAGE_ROWS:
+        page = page_name(name, pages)
+        log.put(page, seal(page, codec.encode(recent[:PAGE_ROWS])))
+        pages, recent = pages + 1, recent[PAGE_ROWS:]
+    return Series(pages, (*recent, *rows))
+
+
+def read_page(log: Log, name: str, page: int, kind: Any) -> list[Any]:
+    item = page_name(name, page)
+    rows: list[Any] = unseal_as(log, item, log.get(item), list[kind])
+    return rows
+
+
+def page_name(name: str, page: int) -> str:
+    return f"{name}-{page:08d}"

@@ -1,0 +1,72 @@
+"""What a ledger back end provides, and how it can fail."""
+
+import re
+from typing import Protocol
+
+from qshard.errors import AttemptError, InputError, QshardError
+
+KEPT_ENTRIES = 3
+"""Each entry is complete in itself. The older ones are kept in case the newest is damaged."""
+
+
+class UnavailableError(AttemptError):
+    """A disk is full or failing, or etcd gave no answer. A write may or may not have happened."""
+
+
+class FencedError(QshardError):
+    """Another coordinator has taken over. This one must stop."""
+
+
+class DamagedError(QshardError):
+    """Something stored is missing or fails its checksum. The message names it."""
+
+
+class Log(Protocol):
+    """Entries numbered from 0, and named objects beside them. Both may be many megabytes.
+
+    Any method may raise `UnavailableError`. What a method returns survives a power cut.
+    """
+
+    def append(self, number: int, data: bytes) -> bool:
+        """Create this entry if it is the next one, and drop all but the last `KEPT_ENTRIES`.
+
+        A number is taken once and for ever, also after its entry was dropped. True also if the
+        entry already holds `data`, so a call whose outcome is unknown can be repeated.
+        """
+
+    def entries(self) -> dict[int, bytes]:
+        """The kept entries by number."""
+
+    def put(self, name: str, data: bytes) -> None:
+        """Store an object. Whoever stores the same name must store the same data."""
+
+    def get(self, name: str) -> bytes | None: ...
+
+    def discard(self, name: str) -> None:
+        """Remove an object, if it is there."""
+
+    def locate(self, item: int | str) -> str:
+        """The path or key of an entry or object, for messages."""
+
+
+class Ledger(Protocol):
+    """The logs of one cluster. Each `Log` that it returns may be used by a thread of its own."""
+
+    def run_log(self, name: str) -> Log: ...
+
+    def cluster_log(self, name: str) -> Log:
+        """For the cluster's own affairs, such as who leads and which jobs wait."""
+
+    def run_names(self) -> list[str]: ...
+
+    def close(self) -> None: ...
+
+
+def checked_name(name: str) -> str:
+    """`name`, if it is safe as one part of a path or key."""
+    if not re.fullmatch(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,99}", name):
+        raise InputError(
+            f"{name!r} cannot name a run on a cluster. Use 1 to 100 letters, digits and _ . + -, "
+            "and start with a letter or digit"
+        )
+    return name

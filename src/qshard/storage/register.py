@@ -1,0 +1,69 @@
+"""One typed value kept in a log, and changed only by compare and swap."""
+
+import secrets
+from typing import Any, Generic, TypeVar
+
+from msgspec import Struct
+
+from qshard import codec
+from qshard.storage.envelope import seal, unseal_as
+from qshard.storage.ledger import KEPT_ENTRIES, DamagedError, FencedError, Log
+
+T = TypeVar("T")
+
+
+class _Entry(Struct, Generic[T], frozen=True):
+    writer: str
+    value: T
+
+
+class Register(Generic[T]):
+    """Each change is the log's next entry. `kind` is the type of the value."""
+
+    def __init__(self, log: Log, kind: type[T]) -> None:
+        self.number = -1
+        """Of the newest entry seen, damaged or not. It grows with every change."""
+        self.kept: dict[int, T] = {}
+        """The intact entries seen, by number."""
+        self.damaged: dict[int, str] = {}
+        """A message for each of the others."""
+        self.is_ours = False
+        """Whether this object wrote `value`."""
+        self._log = log
+        self._kind: Any = _Entry.__class_getitem__(kind)  # type: ignore[attr-defined]
+        self._writer = secrets.token_hex(8)
+
+    @property
+    def value(self) -> T | None:
+        """The newest intact value seen."""
+        return self.kept[max(self.kept)] if self.kept else None
+
+    def load(self) -> T | None:
+        """Read the log again. Raises `DamagedError` if it has entries, but no intact one."""
+        stored = self._log.entries()
+        intact: dict[int, _Entry[T]] = {}
+        damaged = {}
+        for number in sorted(stored):
+            try:
+                intact[number] = unseal_as(self._log, number, stored[number], self._kind)
+            except DamagedError as error:
+                damaged[number] = str(error)
+        if damaged and not intact:
+            raise DamagedError("no intact entry is left: " + "; ".join(damaged.values()))
+        self.number, self.damaged = max(stored, default=-1), damaged
+        self.kept = {number: entry.value for number, entry in intact.items()}
+        self.is_ours = bool(intact) and intact[max(intact)].writer == self._writer
+        return self.value
+
+    def store(self, value: T) -> None:
+        """Raises `FencedError` if the log has changed since this object last saw it.
+
+        After an `UnavailableError` the outcome is unknown, and the write may still land later.
+        Then `load`, and store again: of two writes for one number, only one can land.
+        """
+        number = self.number + 1
+        if not self._log.append(number, seal(number, codec.encode(_Entry(self._writer, value)))):
+            raise FencedError(f"another coordinator has written {self._log.locate(number)}")
+        self.kept = {n: old for n, old in self.kept.items() if n > number - KEPT_ENTRIES}
+        self.kept[number] = value
+        self.number, self.is_ours = number, True

@@ -1,0 +1,214 @@
+"""Changing a run. Each method that changes it is one atomic write to its log."""
+
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import Any
+
+from msgspec.structs import asdict, replace
+
+from qshard import codec
+from qshard.arrays import Floats
+from qshard.errors import InputError
+from qshard.faults import fault_point
+from qshard.optimizers.state import OptimizerState
+from qshard.storage.envelope import put_blob
+from qshard.storage.history import Event, StepRecord, extended
+from qshard.storage.ledger import FencedError, Log, UnavailableError
+from qshard.storage.manifest import Activity, Manifest, Point, RunEntry, RunSpec, SavedState
+from qshard.storage.register import Register
+from qshard.storage.retention import Retention, attempt_name, attempt_order
+from qshard.storage.state import StoredState
+from qshard.storage.view import RunView
+
+_TAKEOVER_TRIES = 100
+
+
+class Run(RunView):
+    """A coordinator's hold on a run. It may write only after `begin_epoch`.
+
+    Any write may raise `FencedError`: then stop. After an `UnavailableError` its outcome is
+    unknown: call `begin_epoch` until that succeeds, and go on from `step`.
+    """
+
+    def __init__(self, log: Log) -> None:
+        super().__init__(log)
+        self._held_epoch: int | None = None
+        self._in_doubt = True
+        self._saves = 0
+        self._commit_seconds = 0.0
+
+    @classmethod
+    def create(cls, log: Log, spec: RunSpec, problem: bytes, plan: bytes) -> "Run":
+        """Create the run, or open it if it is the same one. An existing run keeps its plan."""
+        if (spec.problem, spec.plan) != (codec.content_hash(problem), codec.content_hash(plan)):
+            raise ValueError("the spec does not name this problem and plan")
+        register = Register(log, RunEntry)
+        if register.load() is None:
+            put_blob(log, problem)
+            put_blob(log, plan)
+            fault_point("run.creating")
+            with suppress(FencedError):
+                register.store(RunEntry(change="create", spec=spec))
+        run = cls(log)
+        run.require_same(spec)
+        put_blob(log, problem)
+        if run.spec.plan == spec.plan:
+            put_blob(log, plan)
+        return run
+
+    def require_same(self, spec: RunSpec) -> None:
+        """Refuse another problem, start or optimizer. The plan may differ."""
+        changes = []
+        if spec.problem != self.spec.problem:
+            changes.append("the circuit or the Hamiltonian differs")
+        elif spec.initial_params.tobytes() != self.spec.initial_params.tobytes():
+            changes.append("the initial parameters differ")
+        old, new = self.spec.optimizer, spec.optimizer
+        if old and new:
+            changes += [
+                f"the optimizer's {name.replace('_', ' ')} was {before!r} and is now {now!r}"
+                for name, before in asdict(old).items()
+                if before != (now := getattr(new, name))
+            ]
+        elif old or new:
+            changes.append("one of them trains and the other only simulates")
+        if changes:
+            raise InputError(
+                f"this run was started with other inputs: {'; '.join(changes)}. "
+                "Give the same inputs to go on with it, or choose another --run"
+            )
+
+    def begin_epoch(
+        self, activity: Activity | None = None, events: Sequence[Event] = (), term: int = 0
+    ) -> int:
+        """Shut out every earlier attempt and coordinator, and return the new epoch.
+
+        The first call takes the run over, unless a leader of a later `term` has it. Later calls
+        fail if another coordinator has taken it since.
+        """
+        for _ in range(_TAKEOVER_TRIES):
+            self.refresh()
+            entry, register = self.entry, self._register
+            taken = self._held_epoch is not None and entry.epoch > self._held_epoch
+            if (taken and not register.is_ours) or 0 < term < entry.term:
+                break
+            # A damaged entry may have begun an epoch, whose number must not come again.
+            epoch = entry.epoch + 1 + register.number - max(register.kept)
+            damage = [
+                Event("damage", f"{message}. Going on from step {self.step}")
+                for number, message in register.damaged.items()
+                if number > max(register.kept)
+            ]
+            fault_point("epoch.before", epoch=epoch)
+            with suppress(FencedError):
+                self._write(
+                    "epoch", activity, [*damage, *events], epoch=epoch, term=term or entry.term
+                )
+                self._held_epoch, self._saves = epoch, 0
+                fault_point("epoch.after", epoch=epoch)
+                return epoch
+        raise FencedError(f"another coordinator has taken this run over, in epoch {self.epoch}")
+
+    def new_attempt(self) -> str:
+        """A fresh name under which ranks may write shard files in this epoch."""
+        self._saves += 1
+        return attempt_name(self.epoch, self._saves)
+
+    def commit(
+        self,
+        record: StepRecord,
+        *,
+        params: Floats,
+        state: StoredState,
+        optimizer: OptimizerState,
+        optimizer_owners: tuple[int, ...],
+        converged: bool = False,
+        activity: Activity | None = None,
+        events: Sequence[Event] = (),
+    ) -> Manifest:
+        """Make the next step take effect. Call this only once every rank has reported it done."""
+        self._require_epoch()
+        if record.step != self.step + 1:
+            raise ValueError(f"step {record.step} cannot follow step {self.step}")
+        started, last = time.perf_counter(), self.manifest
+        result = best = Point(record.step, params, record.energy, state.digest)
+        if last and not record.accepted:
+            result = last.result
+        if last and not (record.accepted and record.energy < last.best.energy):
+            best = last.best
+        manifest = Manifest(
+            step=record.step,
+            epoch=self.epoch,
+            problem=self.spec.problem,
+            plan=self.spec.plan,
+            params=params,
+            energy=record.energy,
+            state=state,
+            optimizer=optimizer,
+            optimizer_owners=optimizer_owners,
+            converged=converged,
+            result=result,
+            best=best,
+        )
+        saved = self._checked(SavedState(record.step, params, state)) if state.attempt else None
+        record = replace(record, commit_seconds=self._commit_seconds)
+        steps = extended(self._log, "steps", self.entry.steps, [record])
+        fault_point("commit.before", step=record.step, epoch=self.epoch)
+        self._write(
+            "commit", activity, events, manifest=manifest, steps=steps, saved=saved or self.saved
+        )
+        self._commit_seconds = time.perf_counter() - started
+        fault_point("commit.after", step=record.step, epoch=self.epoch)
+        return manifest
+
+    def save(
+        self, saved: SavedState, activity: Activity | None = None, events: Sequence[Event] = ()
+    ) -> None:
+        """Commit shard files without a step: a final state, a repair, or a circuit's stage."""
+        self._require_epoch()
+        self._write("save", activity, events, saved=self._checked(saved))
+
+    def note(self, activity: Activity | None = None, events: Sequence[Event] = ()) -> None:
+        self._require_epoch()
+        self._write("note", activity, events)
+
+    def replan(self, plan: bytes, arithmetic: int) -> None:
+        """Go on with another plan, and so with other roundings. A half-applied circuit is lost."""
+        self._require_epoch()
+        spec = replace(self.spec, plan=put_blob(self._log, plan), arithmetic=arithmetic)
+        message = (
+            f"plan {self.spec.plan[:12]} (arithmetic {self.spec.arithmetic}) "
+            f"gave way to {spec.plan[:12]} (arithmetic {arithmetic})"
+        )
+        saved = self.saved if self.saved and self.saved.passes_done is None else None
+        self._write("replan", None, [Event("replan", message)], spec=spec, saved=saved)
+
+    def retention(self) -> Retention:
+        """What to give `collect_garbage`, on every machine that holds this run's shard files."""
+        kept = (entry.saved for entry in self._register.kept.values())
+        named = {saved.state.attempt for saved in kept if saved and saved.state.attempt}
+        orders = [order for name in named if (order := attempt_order(name))]
+        return Retention(tuple(sorted(named)), max([(self.epoch, 0), *orders]))
+
+    def _require_epoch(self) -> None:
+        if self._in_doubt:
+            raise UnavailableError("the last write to the ledger failed, so a new epoch must begin")
+        if not self._register.is_ours:
+            raise FencedError(f"another coordinator has taken this run over, in epoch {self.epoch}")
+
+    def _checked(self, saved: SavedState) -> SavedState:
+        order = attempt_order(saved.state.attempt or "")
+        if order is None or order < self.retention().first_live:
+            raise ValueError(f"attempt {saved.state.attempt} is not a live one")
+        return saved
+
+    def _write(
+        self, change: str, activity: Activity | None, events: Sequence[Event], **fields: Any
+    ) -> None:
+        entry = replace(self.entry, change=change, activity=activity or self.activity, **fields)
+        placed = [replace(event, step=self.step, epoch=entry.epoch) for event in events]
+        entry = replace(entry, events=extended(self._log, "events", entry.events, placed))
+        self._in_doubt = True
+        self._register.store(entry)
+        self._in_doubt = False

@@ -1,0 +1,172 @@
+"""Shard files: raw little-endian doubles, streamed to and from the vector with no copy of it."""
+
+import os
+from collections.abc import Callable, Iterable
+from io import FileIO
+from pathlib import Path
+from typing import Literal
+
+import xxhash
+from msgspec import Struct
+from msgspec.structs import replace
+
+from qshard.arrays import Floats
+from qshard.faults import fault_point
+from qshard.storage.disk import disk_access, make_folder, sync_folder
+from qshard.storage.ledger import DamagedError, checked_name
+from qshard.storage.state import ShardRecord, StoredState, file_name
+
+_DOUBLE_BYTES = 8
+_CHUNK_BYTES = 4 << 20
+_UNSYNCED_BYTES = 128 << 20
+"""Bounds the page cache that one writer fills, and the length of its last sync."""
+
+
+class ShardFault(Struct, frozen=True):
+    shard: int
+    path: str
+    kind: Literal["missing", "unreadable", "short", "altered", "swapped"]
+    detail: str = ""
+
+    def __str__(self) -> str:
+        return f"{self.path} is {self.kind}" + (f": {self.detail}" if self.detail else "")
+
+
+class ShardsDamagedError(DamagedError):
+    def __init__(self, faults: list[ShardFault]) -> None:
+        super().__init__("; ".join(map(str, faults)))
+        self.faults = faults
+
+
+def _ignore() -> None:
+    """The default for `on_progress`, which is called after every few megabytes."""
+
+
+def write_shards(
+    folder: Path,
+    attempt: str,
+    records: Iterable[ShardRecord],
+    vector: Floats,
+    on_progress: Callable[[], object] = _ignore,
+) -> tuple[ShardRecord, ...]:
+    """Save and sync one rank's shards, which lie in `vector` in order from its start.
+
+    Returns the records with their files. Raises `UnavailableError` if the disk is full.
+    """
+    data = vector.data.cast("B")
+    saved = []
+    with disk_access("write shard files in", folder / attempt):
+        make_folder(folder)
+        make_folder(folder / checked_name(attempt))
+        for record in records:
+            name = file_name(attempt, record.shard)
+            size = (record.stop - record.start) * _DOUBLE_BYTES
+            with (folder / name).open("xb", buffering=0) as file:
+                file_hash = _write(file, data[:size], record, on_progress)
+            saved.append(replace(record, file=name, file_hash=file_hash))
+            data = data[size:]
+        sync_folder(folder / attempt)
+    return tuple(saved)
+
+
+def read_range(
+    folder: Path,
+    state: StoredState,
+    start: int,
+    vector: Floats,
+    on_progress: Callable[[], object] = _ignore,
+) -> None:
+    """Fill `vector` with the doubles from physical index `start` on, in `state.layout`.
+
+    Any range will do. Every file that it touches is checked whole. If one fails, this raises
+    `ShardsDamagedError`, and `vector` holds nothing of use.
+    """
+    stop, bits = start + len(vector), state.ownership.shard_bits
+    if not 0 <= start <= stop <= state.shards << bits:
+        raise IndexError(f"{start} to {stop} is outside the stored state")
+    faults = []
+    for record in map(state.record, range(start >> bits, -(-stop >> bits))):
+        low, high = max(start, record.start), min(stop, record.stop)
+        into = vector[low - start : high - start].data.cast("B")
+        offset = (low - record.start) * _DOUBLE_BYTES
+        if fault := _read(folder, state, record, offset, into, on_progress):
+            faults.append(fault)
+    if faults:
+        raise ShardsDamagedError(faults)
+
+
+def verify_shards(
+    folder: Path, state: StoredState, shards: Iterable[int] | None = None
+) -> list[ShardFault]:
+    """Read the files of these shards, by default all, and name each one that is wrong."""
+    records = state.records() if shards is None else map(state.record, shards)
+    faults = (_read(folder, state, r, 0, memoryview(bytearray()), _ignore) for r in records)
+    return [fault for fault in faults if fault]
+
+
+def _write(
+    file: FileIO, data: memoryview, record: ShardRecord, on_progress: Callable[[], object]
+) -> str:
+    hasher = xxhash.xxh3_128()
+    size = (record.stop - record.start) * _DOUBLE_BYTES
+    if len(data) != size:
+        raise IndexError(f"the vector ends inside shard {record.shard}")
+    written = synced = 0
+    while written < size:
+        chunk = data[written : written + min(_CHUNK_BYTES, size // 2)]
+        count = file.write(chunk)
+        hasher.update(chunk[:count])
+        if written < size // 2 <= written + count:
+            fault_point("shard.writing", rank=record.owner, shard=record.shard)
+        written += count
+        if written - synced >= _UNSYNCED_BYTES or written == size:
+            os.fsync(file.fileno())
+            _drop_cache(file)
+            synced = written
+        on_progress()
+    return hasher.hexdigest()
+
+
+def _read(
+    folder: Path,
+    state: StoredState,
+    record: ShardRecord,
+    offset: int,
+    into: memoryview,
+    on_progress: Callable[[], object],
+) -> ShardFault | None:
+    """Hash the whole file, and leave the bytes from `offset` on in `into`."""
+    if record.file is None:
+        raise DamagedError("this state was not saved to files")
+    shard, path = record.shard, str(folder / record.file)
+    size = (record.stop - record.start) * _DOUBLE_BYTES
+    hasher = xxhash.xxh3_128()
+    scratch = memoryview(bytearray(min(_CHUNK_BYTES, size - len(into))))
+    try:
+        with FileIO(path) as file:
+            if (found := os.fstat(file.fileno()).st_size) > size:
+                return ShardFault(shard, path, "altered", f"{found:,} bytes instead of {size:,}")
+            while (position := file.tell()) < size:
+                if position < offset:
+                    chunk = scratch[: offset - position]
+                else:
+                    chunk = into[position - offset :][:_CHUNK_BYTES] or scratch
+                if not (count := file.readinto(chunk)):
+                    return ShardFault(shard, path, "short", f"{position:,} of {size:,} bytes")
+                hasher.update(chunk[:count])
+                on_progress()
+            _drop_cache(file)
+    except FileNotFoundError:
+        return ShardFault(shard, path, "missing")
+    except OSError as error:
+        return ShardFault(shard, path, "unreadable", error.strerror or "")
+    if hasher.hexdigest() == record.file_hash:
+        return None
+    if (place := state.file_hashes.find(hasher.digest())) >= 0:
+        return ShardFault(shard, path, "swapped", f"it holds shard {place // hasher.digest_size}")
+    return ShardFault(shard, path, "altered", "its bytes do not match the manifest's hash")
+
+
+def _drop_cache(file: FileIO) -> None:
+    """The page cache counts against a job's memory limit, and hides damage on the disk."""
+    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)

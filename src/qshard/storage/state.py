@@ -1,0 +1,100 @@
+"""How a manifest describes a state: its layout, and each shard's owner, digest and file."""
+
+from collections.abc import Iterable
+from itertools import accumulate, groupby
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from qshard.errors import CorruptionError
+from qshard.planning.layout import Layout, Shape
+from qshard.planning.ownership import Ownership
+
+_DIGEST_BYTES = 8
+_FILE_HASH_BYTES = 16
+
+
+class ShardRecord(Struct, frozen=True, array_like=True):
+    shard: int
+    owner: int
+    start: int
+    stop: int
+    """The shard holds the doubles with physical indices from `start` up to `stop`."""
+    digest: int
+    """Of its values, taken modulo 2^64. Digests add up to the same sum in every layout."""
+    file: str | None = None
+    """Relative to the run's shard folder."""
+    file_hash: str | None = None
+
+
+class StoredState(Struct, frozen=True):
+    """All the shards of one state, packed to 8 bytes each, or 24 with files."""
+
+    shape: Shape
+    layout: Layout
+    ownership: Ownership
+    digests: bytes
+    attempt: str | None = None
+    """The folder that holds the files, if there are any."""
+    file_hashes: bytes = b""
+    nodes: tuple[str, ...] = ()
+    """For files on the nodes' own disks, the node of each owner."""
+
+    @classmethod
+    def from_records(
+        cls, shape: Shape, layout: Layout, records: Iterable[ShardRecord], nodes: Iterable[str] = ()
+    ) -> "StoredState":
+        """Raises `CorruptionError` unless these are all the shards of one attempt, each once."""
+        ordered = sorted(records, key=lambda record: record.shard)
+        first = ordered[0]
+        counts = [len(list(run)) for _, run in groupby(record.owner for record in ordered)]
+        state = cls(
+            shape,
+            layout,
+            Ownership((first.stop - first.start).bit_length() - 1, (0, *accumulate(counts))),
+            b"".join((r.digest % 2**64).to_bytes(_DIGEST_BYTES, "little") for r in ordered),
+            first.file and first.file.partition("/")[0],
+            b"".join(bytes.fromhex(record.file_hash or "") for record in ordered),
+            tuple(nodes),
+        )
+        given = [replace(record, digest=record.digest % 2**64) for record in ordered]
+        if ordered[-1].stop != 1 << shape.axes or state.records() != given:
+            raise CorruptionError("the ranks did not report each shard of one attempt exactly once")
+        return state
+
+    @property
+    def shards(self) -> int:
+        return self.ownership.bounds[-1]
+
+    @property
+    def digest(self) -> int:
+        """Of the whole state. It is the same for any layout and rank count."""
+        return sum(map(self._digest_of, range(self.shards))) % 2**64
+
+    def record(self, shard: int) -> ShardRecord:
+        bits = self.ownership.shard_bits
+        file_hash = self.file_hashes[shard * _FILE_HASH_BYTES : (shard + 1) * _FILE_HASH_BYTES]
+        return ShardRecord(
+            shard,
+            self.ownership.owner_of(shard),
+            shard << bits,
+            shard + 1 << bits,
+            self._digest_of(shard),
+            self.attempt and file_name(self.attempt, shard),
+            file_hash.hex() or None,
+        )
+
+    def records(self) -> list[ShardRecord]:
+        return [self.record(shard) for shard in range(self.shards)]
+
+    def shards_on(self, node: str) -> list[int]:
+        owners = (owner for owner, name in enumerate(self.nodes) if name == node)
+        return [shard for owner in owners for shard in self.ownership.shards_of(owner)]
+
+    def _digest_of(self, shard: int) -> int:
+        start = shard * _DIGEST_BYTES
+        return int.from_bytes(self.digests[start : start + _DIGEST_BYTES], "little")
+
+
+def file_name(attempt: str, shard: int) -> str:
+    return f"{attempt}/{shard:06d}.shard"
