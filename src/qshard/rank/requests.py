@@ -5,14 +5,18 @@ from typing import TypeAlias
 from msgspec import Struct
 
 from qshard.arrays import Floats
+from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
+from qshard.planning.layout import Layout
+from qshard.rank.queries import Answer, Query
+from qshard.storage.shards import ShardRecord, StoredState
 
 
 class Step(Struct, frozen=True, tag=True):
     """Evaluate one point and update. Ranks keep the updated state for the next `Step`."""
 
     step: int
-    optimizer: "OptimizerSettings"
+    optimizer: OptimizerSettings
     start: OptimizerState | None = None
     """The whole committed state. Required at the first step of an epoch."""
     save_as: str | None = None
@@ -20,8 +24,11 @@ class Step(Struct, frozen=True, tag=True):
 
 
 class Evaluate(Struct, frozen=True, tag=True):
+    """The gradient and the variance need a plan with two vectors."""
+
     params: Floats
     gradient: bool = False
+    variance: bool = False
 
 
 class Prepare(Struct, frozen=True, tag=True):
@@ -29,7 +36,13 @@ class Prepare(Struct, frozen=True, tag=True):
 
     params: Floats
     save_as: str | None = None
-    queries: tuple["Query", ...] = ()
+    queries: tuple[Query, ...] = ()
+    start_pass: int = 0
+    """0, one of the forward phase's `stops`, or its number of passes."""
+    start: StoredState | None = None
+    """The state before `start_pass`, if the last request did not leave it in memory."""
+    stop_pass: int | None = None
+    """One of the forward phase's `stops`. None runs to the end."""
 
 
 Request: TypeAlias = Step | Evaluate | Prepare
@@ -38,14 +51,18 @@ Request: TypeAlias = Step | Evaluate | Prepare
 class Outcome(Struct, frozen=True):
     """What all ranks agree on. Rank 0 reports it."""
 
+    layout: Layout = ()
+    """Of the state that the shard records describe."""
     energy: float | None = None
+    variance: float | None = None
     gradient: Floats | None = None
     gradient_norm: float | None = None
     norm: float = 1.0
+    """The sum of squared amplitudes, which energies and gradients are divided by."""
     accepted: bool = True
     """False for a trial point that the optimizer rejected."""
     converged: bool = False
-    answers: tuple["Answer", ...] = ()
+    answers: tuple[Answer, ...] = ()
 
 
 class Report(Struct, frozen=True):
@@ -55,7 +72,7 @@ class Report(Struct, frozen=True):
     bytes_sent: int
     seconds: dict[str, float]
     """By phase: forward, hamiltonian, backward, exchange, save, other."""
-    shards: tuple["ShardRecord", ...] = ()
+    shards: tuple[ShardRecord, ...] = ()
     optimizer: OptimizerState | None = None
-    """This rank's block after the update."""
+    """This rank's block after the update. `even_bounds` gives the blocks."""
     outcome: Outcome | None = None

@@ -1,0 +1,137 @@
+"""Answering queries on the sharded state. All ranks take part, and all get the answer."""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from qshard.arrays import Complexes, Floats, Ints
+from qshard.codec import decode, encode
+from qshard.kernels.state.probabilities import (
+    MARGINAL_BITS,
+    add_marginals,
+    keep_largest,
+    list_arrivals,
+)
+from qshard.numerics.exact import to_float
+from qshard.rank.evaluation import total
+from qshard.rank.queries import (
+    Amplitudes,
+    Answer,
+    DensityMatrices,
+    Expectations,
+    Largest,
+    Marginals,
+    Query,
+    Samples,
+    Shots,
+    States,
+    Values,
+)
+from qshard.rank.state import LocalState, spread
+
+_BLOCK_BITS = 12
+_MARGINAL_ENTRIES = 1 << 20
+"""For all threads together."""
+_NOWHERE = 62
+
+
+def answer_all(state: LocalState, norm: float, queries: tuple[Query, ...]) -> tuple[Answer, ...]:
+    """Observables come last, since they may round psi by changing its basis and back."""
+    answers = {
+        number: _read(state, norm, query)
+        for number, query in enumerate(queries)
+        if not isinstance(query, Expectations | DensityMatrices)
+    }
+    if len(answers) < len(queries):
+        measured = _measure(state, norm)
+        answers = {number: answers.get(number) or measured[type(query)] for number, query in enumerate(queries)}
+    return tuple(answers.values())
+
+
+def _read(state: LocalState, norm: float, query: Query) -> Answer:
+    match query:
+        case Amplitudes(indices):
+            return States(indices, _amplitudes(state, indices))
+        case Largest(count):
+            indices = _largest(state, min(count, 1 << state.program.plan.qubits))
+            return States(indices, _amplitudes(state, indices))
+        case Samples(shots, seed):
+            return Shots(_samples(state, shots, seed))
+        case Marginals(qubits):
+            return Values(_marginals(state, qubits) / norm)
+    raise TypeError(f"{query} is not read from amplitudes")
+
+
+def _measure(state: LocalState, norm: float) -> dict[type, Answer]:
+    plan, values = state.program.plan, []
+    for name in plan.analysis:
+        state.work.energy_sum[:] = 0
+        state.run(name, "hamiltonian")
+        if plan.phases[name].kind == "operator":
+            expectation = to_float(total(state, state.work.energy_sum))
+            values.append(plan.phases[name].constant + expectation / norm)
+    return {Expectations: Values(np.array(values))}
+
+
+def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
+    psi, shape = state.work.psi, state.program.plan.shape
+    parts = np.zeros((len(indices), 2))
+    for part in range(1 if shape.real else 2):
+        logical = indices | part << shape.qubits
+        offsets = np.full(len(indices), -state.work.first_index)
+        for bit, axis in enumerate(state.layout):
+            offsets += (logical >> axis & 1) << bit
+        mine = (offsets >= 0) & (offsets < len(psi))
+        parts[mine, part] = psi[offsets[mine]] + 0.0
+    # One rank holds each value and the others add zero, so adding the bits is exact.
+    return state.mesh.all_reduce(parts.view(np.int64)).view(np.complex128)[:, 0]
+
+
+def _scan(state: LocalState, kernel: Any, places: list[int], *rest: Any, threads: int) -> None:
+    """Run a kernel of `kernels.state.probabilities`. Bit b stands for bit `places[b]` of a label."""
+    shape = state.program.plan.shape
+    imaginary = -1 if shape.real else state.layout.index(shape.qubits)
+    bits = [bit for bit in range(state.ownership.shard_bits) if bit != imaginary][:_BLOCK_BITS]
+    tables = np.array(places, np.int64), spread(bits), spread([places[bit] for bit in bits])
+    distance = 0 if shape.real else 1 << imaginary
+    first = state.work.first_index
+    state.scan(kernel, state.work.psi, first, *tables, distance, *rest, threads=threads)
+
+
+def _marginals(state: LocalState, qubits: tuple[int, ...]) -> Floats:
+    threads = min(state.team.size, _MARGINAL_ENTRIES >> len(qubits))
+    totals = np.zeros((threads, 1 << len(qubits), 2), np.int64)
+    places = [qubits.index(axis) if axis in qubits else _NOWHERE for axis in state.layout]
+    _scan(state, add_marginals, places, totals, threads=threads)
+    upper, lower = state.mesh.all_reduce(totals.sum(axis=0)).T
+    probabilities: Floats = upper / (1 << MARGINAL_BITS[0]) + lower / float(1 << MARGINAL_BITS[1])
+    return probabilities
+
+
+def _largest(state: LocalState, count: int) -> Ints:
+    threads = state.team.size
+    weights = np.full((threads, count), -1.0)
+    indices = np.zeros((threads, count), np.int64)
+    _scan(state, keep_largest, list(state.layout), weights, indices, threads=threads)
+    return _first_of_all(state, -weights.ravel(), indices.ravel(), count)
+
+
+def _samples(state: LocalState, shots: int, seed: int) -> Ints:
+    """Fewer than `shots` or more than `room` arrivals are each less likely than 1e-20."""
+    horizon = shots + 10 * math.sqrt(shots) + 50
+    room = int(horizon + 10 * math.sqrt(horizon) + 50)
+    count, times, indices = np.zeros(1, np.int64), np.empty(room), np.empty(room, np.int64)
+    lists = seed, horizon, count, times, indices
+    _scan(state, list_arrivals, list(state.layout), *lists, threads=state.team.size)
+    return _first_of_all(state, times[: count[0]], indices[: count[0]], shots)
+
+
+def _first_of_all(state: LocalState, keys: Floats, indices: Ints, count: int) -> Ints:
+    """The `count` indices with the least keys on any rank, the lower index first among equals."""
+    own = np.lexsort((indices, keys))[:count]
+    lists = state.mesh.all_gather(encode((keys[own], indices[own])))
+    parts = [decode(data, tuple[Floats, Ints]) for data in lists]
+    keys, indices = (np.concatenate(column) for column in zip(*parts, strict=True))
+    first: Ints = indices[np.lexsort((indices, keys))[:count]]
+    return first

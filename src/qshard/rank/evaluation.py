@@ -1,0 +1,90 @@
+"""From a prepared state to its energy and gradient, checked."""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.errors import CorruptionError
+from qshard.faults import fault_context
+from qshard.numerics.exact import accumulate_all, carry, to_float, to_floats, zero_sums
+from qshard.planning.ownership import even_bounds
+from qshard.rank.health import expect
+from qshard.rank.state import LocalState
+
+
+@dataclass(frozen=True)
+class Evaluation:
+    energy: float
+    variance: float | None = None
+    gradient: Floats | None = None
+    """For this rank's block of parameters."""
+
+
+def total(state: LocalState, rows: Ints) -> Ints:
+    """Add exact sums over all ranks."""
+    carry(rows)
+    return state.mesh.all_reduce(rows)
+
+
+def evaluate_energy(state: LocalState, norm: float, digests: list[int]) -> Evaluation:
+    """With one vector. No adjoint sweep vouches for psi, so it is digested again."""
+    plan = state.program.plan
+    state.run("basis", "hamiltonian")
+    before = sum(state.digest()[0] if plan.phases["basis"].passes else digests)
+    state.run("hamiltonian")
+    change = np.array([(sum(state.digest()[0]) - before) % (1 << 64)], np.uint64)
+    if state.mesh.all_reduce(change.view(np.int64)).any():
+        raise CorruptionError("the state is damaged: its digest changed while it was measured")
+    expectation = to_float(total(state, state.work.energy_sum))
+    return Evaluation(plan.phases["hamiltonian"].constant + expectation / norm)
+
+
+def evaluate_gradient(state: LocalState, norm: float, params: Floats) -> Evaluation:
+    """With two vectors: lam = H psi, and then the adjoint sweep takes both back to the start."""
+    plan, work = state.program.plan, state.work
+    assert work.lam is not None
+    state.run("basis", "hamiltonian")
+    state.run("hamiltonian")
+    lam_before = state.moments(work.lam)
+    state.run("backward")
+
+    start = state.initial_offsets()
+    overlap = zero_sums()
+    accumulate_all(overlap, work.lam[start])
+    work.psi[start] -= 1.0
+    squares_after = state.moments(work.psi)[1], state.moments(work.lam)[1]
+    rows = np.stack([work.energy_sum, work.lam_sum, overlap, *lam_before, *squares_after])
+    expectation, added, returned, held, square, psi_error, square_after = map(
+        to_float, total(state, rows)
+    )
+    length = math.sqrt(square)
+    expect(plan, "its distance from the initial state after the adjoint", math.sqrt(psi_error), 0.0)
+    expect(plan, "the squared length of H psi after the adjoint", square_after, square, square)
+    expect(plan, "the overlap of psi and H psi after the adjoint", returned, expectation, length)
+    # The entries of a vector can add up to its length times the root of their number.
+    expect(plan, "the sum of H psi", held, added, length * max(1, 1 << plan.shape.axes // 2 >> 16))
+
+    mean = expectation / norm
+    return Evaluation(
+        energy=plan.phases["hamiltonian"].constant + mean,
+        variance=max(0.0, square / norm - mean * mean),
+        gradient=_own_gradient(state, params) * (2 / norm),
+    )
+
+
+def _own_gradient(state: LocalState, params: Floats) -> Floats:
+    """Send each angle's sum to the owners of the parameters in it, who apply the chain rule."""
+    fault_context(phase="reduction")
+    tape, mesh = state.program.tape, state.mesh
+    owners = even_bounds(len(params), mesh.ranks)
+    bounds = np.searchsorted(tape.parameter_of_entry, owners).tolist()
+    rows = state.work.angle_sums[tape.angle_of_entry]
+    carry(rows)
+    own = slice(bounds[mesh.rank], bounds[mesh.rank + 1])
+    terms = to_floats(mesh.reduce_scatter(rows, bounds)) * tape.derivatives(params)[own]
+    if not np.isfinite(terms).all():
+        raise CorruptionError("the state is damaged: a derivative is not finite")
+    first, stop = owners[mesh.rank : mesh.rank + 2]
+    return np.bincount(tape.parameter_of_entry[own] - first, terms, stop - first) + 0.0

@@ -1,0 +1,100 @@
+"""Questions about a prepared state, and their answers. None of them gathers the state.
+
+A basis state is an index whose bit k is the user's qubit k.
+"""
+
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from qshard.arrays import Complexes, Floats, Ints
+from qshard.errors import InputError
+
+MAX_STATES = 1 << 22
+"""The most amplitudes or samples that one query returns."""
+MAX_LARGEST = 1 << 16
+MAX_MARGINAL_QUBITS = 20
+
+
+class Amplitudes(Struct, frozen=True, tag=True, eq=False):
+    """Answered by `States`."""
+
+    indices: Ints
+
+
+class Largest(Struct, frozen=True, tag=True):
+    """The most probable basis states, in falling order. Answered by `States`."""
+
+    count: int
+
+
+class Samples(Struct, frozen=True, tag=True):
+    """Independent samples, which do not depend on ranks or layout. Answered by `Shots`."""
+
+    shots: int
+    seed: int
+
+
+class Marginals(Struct, frozen=True, tag=True):
+    """Probabilities, with `qubits[k]` as bit k of the outcome. Answered by `Values`."""
+
+    qubits: tuple[int, ...]
+
+
+class Expectations(Struct, frozen=True, tag=True):
+    """Of the problem's observables. Answered by `Values`."""
+
+
+class DensityMatrices(Struct, frozen=True, tag=True):
+    """Needs `Problem.density_matrices`. Answered by `Matrices`."""
+
+
+Query: TypeAlias = Amplitudes | Largest | Samples | Marginals | Expectations | DensityMatrices
+
+
+class States(Struct, frozen=True, tag=True, eq=False):
+    indices: Ints
+    amplitudes: Complexes
+
+
+class Shots(Struct, frozen=True, tag=True, eq=False):
+    indices: Ints
+
+
+class Values(Struct, frozen=True, tag=True, eq=False):
+    values: Floats
+
+
+class Matrices(Struct, frozen=True, tag=True, eq=False):
+    """Summed over spin, in PySCF's order."""
+
+    one: Floats
+    two: Floats
+
+
+Answer: TypeAlias = States | Shots | Values | Matrices
+
+
+def check_query(query: Query, qubits: int) -> None:
+    """Raise `InputError` unless a state of `qubits` qubits can answer it."""
+    match query:
+        case Amplitudes(indices):
+            _check_range("the number of amplitudes", len(indices), 0, MAX_STATES)
+            for index in indices.min(initial=0), indices.max(initial=0):
+                _check_range(f"an index into {qubits} qubits", int(index), 0, (1 << qubits) - 1)
+        case Largest(count):
+            _check_range("the number of largest amplitudes", count, 1, MAX_LARGEST)
+        case Samples(shots, seed):
+            _check_range("the number of shots", shots, 1, MAX_STATES)
+            _check_range("the seed", seed, 0, (1 << 63) - 1)
+        case Marginals(chosen):
+            _check_range("the number of qubits in a marginal", len(chosen), 1, MAX_MARGINAL_QUBITS)
+            for qubit in chosen:
+                _check_range("a qubit", qubit, 0, qubits - 1)
+            if len(set(chosen)) < len(chosen):
+                raise InputError(f"a marginal names a qubit twice: {','.join(map(str, chosen))}")
+
+
+def _check_range(what: str, value: int, least: int, most: int) -> None:
+    if not least <= value <= most:
+        raise InputError(f"{what} must be from {least} to {most}, not {value}")

@@ -1,0 +1,123 @@
+"""A rank's part of the state, and the phases that move it forward."""
+
+from collections.abc import Iterable, Sequence
+from functools import partial
+from typing import Any
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.exchange.mesh import Mesh
+from qshard.exchange.shuffle import shuffle
+from qshard.faults import fault_context, fault_point
+from qshard.kernels.state.digest import COARSE_BITS, FINE_BITS, KEY_MULTIPLIER, digest_shards
+from qshard.kernels.state.sums import TICKET_DOUBLES, add_moments, clear
+from qshard.kernels.team import Team, allocate
+from qshard.numerics.exact import zero_sums
+from qshard.planning.layout import bits_of
+from qshard.planning.moves import Remap, Shuffle
+from qshard.rank.program import BoundRun, Instruction, Program
+from qshard.rank.stopwatch import Stopwatch
+from qshard.sweeps.workspace import Workspace
+
+_BLOCK_BITS = 10
+_DOUBLES_PER_THREAD = 1 << 17
+"""A plain trip through fewer than this is over before another thread could start."""
+_INJECTED_DAMAGE = 1e-3
+
+
+def spread(places: Sequence[int]) -> Ints:
+    """Entry i has bit `places[k]` set for each bit k of i."""
+    table = np.zeros(1, np.int64)
+    for place in places:
+        table = np.concatenate([table, table | 1 << place])
+    return table
+
+
+class LocalState:
+    def __init__(self, program: Program, mesh: Mesh, threads: int) -> None:
+        self.program = program
+        self.mesh = mesh
+        self.ownership = program.placement.ownership
+        self.layout = program.placement.start_layout
+        self.stopwatch = Stopwatch()
+        self.team = Team(threads)
+        self.team.scratch(program.scratch_doubles)
+        doubles = self.ownership.doubles_of(mesh.rank)
+        self._vectors = [allocate(doubles) for _ in range(program.plan.vectors)]
+        self.work = Workspace(
+            team=self.team,
+            psi=self._vectors[0],
+            lam=None,
+            first_index=self.ownership.first_index(mesh.rank),
+            angles=np.zeros(0),
+            angle_sums=zero_sums(len(program.plan.angles)),
+            energy_sum=zero_sums(),
+            stream=partial(mesh.stream, self.ownership, self.team),
+        )
+
+    def begin(self, params: Floats, with_lam: bool = False) -> None:
+        """Take a new point. The amplitudes stay as they are."""
+        self.work.angles = self.program.tape.values(params)
+        self.work.lam = self._vectors[1] if with_lam else None
+        for sums in self.work.angle_sums, self.work.energy_sum, self.work.lam_sum:
+            sums[...] = 0
+
+    def reset(self) -> None:
+        """Make psi the plan's initial basis state."""
+        self.layout = self.program.placement.start_layout
+        self.scan(clear, self.work.psi)
+        self.work.psi[self.initial_offsets()] = 1.0
+
+    def initial_offsets(self) -> list[int]:
+        """Where the initial basis state lies in this rank's vectors: one place, or none."""
+        offset = bits_of(self.program.plan.initial, self.layout) - self.work.first_index
+        return [offset] if 0 <= offset < len(self.work.psi) else []
+
+    def run(self, phase: str, label: str | None = None, part: slice = slice(None)) -> None:
+        """Run a phase, or `part` of its instructions, and charge the time to `label`."""
+        fault_context(phase=label or phase)
+        with self.stopwatch.timing(label or phase):
+            self.execute(self.program.phases[phase][part])
+        self.layout = self.program.placement.phases[phase].layout_after
+
+    def execute(self, instructions: Iterable[Instruction]) -> None:
+        live = self._vectors[: 1 if self.work.lam is None else 2]
+        for each in instructions:
+            match each:
+                case Remap(swaps, vectors):
+                    with self.stopwatch.timing("exchange"):
+                        self.mesh.remap(live[:vectors], swaps, self.ownership, self.team)
+                case Shuffle(before, after, vectors):
+                    shuffle(live[:vectors], before, after, self.ownership.shard_bits, self.team)
+                case BoundRun(sweep):
+                    sweep.run(self.work)
+                    for name, vector in zip(("psi", "lam"), live, strict=False):
+                        if fault_point("memory.amplitude", vector=name):
+                            vector[len(vector) // 3] += _INJECTED_DAMAGE
+
+    def scan(self, kernel: Any, values: Floats, *arguments: Any, threads: int | None = None) -> None:
+        """Run a team kernel that makes one plain trip through `values`."""
+        useful = -(-len(values) // _DOUBLES_PER_THREAD)
+        self.team.run(kernel, values, *arguments, threads=min(useful, threads or useful))
+
+    def moments(self, values: Floats) -> Ints:
+        """Two exact sums: of this rank's values, and of their squares."""
+        totals = zero_sums(self.team.size, 2)
+        self.scan(add_moments, values, totals)
+        both: Ints = totals.sum(axis=0)
+        return both
+
+    def digest(self) -> tuple[list[int], float]:
+        """The digest of each of this rank's shards, and the norm of the whole state."""
+        layout = self.layout
+        shard_bits = self.ownership.shard_bits
+        keys = (spread(layout[: min(_BLOCK_BITS, shard_bits)]) + 1) * KEY_MULTIPLIER
+        digests = np.zeros(len(self.work.psi) >> shard_bits, np.int64)
+        norm = np.zeros(3, np.int64)
+        ticket_doubles = min(TICKET_DOUBLES, 1 << shard_bits)
+        where = self.work.first_index, np.array(layout, np.int64)
+        self.scan(digest_shards, self.work.psi, *where, keys, ticket_doubles, digests, norm)
+        coarse, upper, lower = self.mesh.all_reduce(norm).tolist()
+        fine = (coarse << FINE_BITS - COARSE_BITS) + (upper << 32) + lower
+        return digests.view(np.uint64).tolist(), fine / (1 << FINE_BITS)

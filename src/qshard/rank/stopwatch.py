@@ -1,0 +1,36 @@
+"""Where a request's time goes."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from contextlib import contextmanager
+from time import perf_counter
+
+
+class Stopwatch:
+    """Every moment is charged to the innermost label, or to "other"."""
+
+    def __init__(self) -> None:
+        self._seconds: dict[str, float] = defaultdict(float)
+        self._label = "other"
+        self._since = perf_counter()
+
+    @contextmanager
+    def timing(self, label: str) -> Iterator[None]:
+        outer = self._switch(label)
+        try:
+            yield
+        finally:
+            self._switch(outer)
+
+    def lap(self) -> dict[str, float]:
+        """The seconds since the last lap."""
+        self._switch(self._label)
+        seconds = dict(self._seconds)
+        self._seconds.clear()
+        return seconds
+
+    def _switch(self, label: str) -> str:
+        now = perf_counter()
+        self._seconds[self._label] += now - self._since
+        previous, self._label, self._since = self._label, label, now
+        return previous

@@ -1,0 +1,130 @@
+"""One rank's answer to each request. A training step reads top to bottom in `_step`."""
+
+import math
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.arrays import Floats
+from qshard.exchange.mesh import Mesh
+from qshard.faults import fault_context
+from qshard.numerics.exact import accumulate_all, to_float, zero_sums
+from qshard.optimizers.settings import needs_gradient
+from qshard.optimizers.state import OptimizerState, block_of
+from qshard.optimizers.update import update
+from qshard.planning.ownership import even_bounds
+from qshard.rank.answers import answer_all
+from qshard.rank.evaluation import Evaluation, evaluate_energy, evaluate_gradient, total
+from qshard.rank.health import expect
+from qshard.rank.program import Program
+from qshard.rank.requests import Evaluate, Outcome, Prepare, Report, Request, Step
+from qshard.rank.saving import load_state, run_forward_between, shard_records
+from qshard.rank.state import LocalState
+from qshard.storage.shards import ShardRecord
+
+
+class Worker:
+    """After an error it must not be used again: ranks are replaced, never repaired."""
+
+    def __init__(self, program: Program, mesh: Mesh, threads: int, shard_folder: Path) -> None:
+        self._state = LocalState(program, mesh, threads)
+        self._plan, self._mesh, self._folder = program.plan, mesh, shard_folder
+        bounds = even_bounds(program.plan.parameter_count, mesh.ranks)
+        self._first_parameter, self._stop_parameter = bounds[mesh.rank : mesh.rank + 2]
+        self._point = np.zeros(0)
+        self._optimizer: OptimizerState | None = None
+        self._shards: tuple[ShardRecord, ...] = ()
+
+    @property
+    def progress(self) -> int:
+        """A number that changes for as long as this rank gets work done. For any thread."""
+        return self._state.team.progress + self._state.file_progress + self._mesh.progress
+
+    def handle(self, request: Request) -> Report:
+        self._state.stopwatch.lap()
+        sent_before = self._mesh.bytes_sent
+        match request:
+            case Step():
+                outcome = self._step(request)
+            case Evaluate():
+                outcome = self._evaluate(request)
+            case Prepare():
+                outcome = self._prepare(request)
+        return Report(
+            rank=self._mesh.rank,
+            bytes_sent=self._mesh.bytes_sent - sent_before,
+            seconds=self._state.stopwatch.lap(),
+            shards=self._shards,
+            optimizer=self._optimizer if isinstance(request, Step) else None,
+            outcome=outcome if self._mesh.rank == 0 else None,
+        )
+
+    def _step(self, request: Step) -> Outcome:
+        self._mesh.step = request.step
+        if request.start is not None:
+            self._point = request.start.point
+            self._optimizer = block_of(request.start, self._first_parameter, self._stop_parameter)
+        assert self._optimizer is not None
+        settings = request.optimizer
+        outcome, found = self._measure(self._point, needs_gradient(settings), request.save_as)
+        fault_context(phase="update")
+        self._optimizer, accepted, converged = update(
+            settings,
+            self._optimizer,
+            request.step,
+            found.energy,
+            found.gradient,
+            self._first_parameter,
+            partial(total, self._state),
+        )
+        self._point = self._gather(self._optimizer.point)
+        return replace(outcome, accepted=accepted, converged=converged)
+
+    def _evaluate(self, request: Evaluate) -> Outcome:
+        outcome, found = self._measure(request.params, request.gradient or request.variance, None)
+        if request.gradient and found.gradient is not None:
+            outcome = replace(outcome, gradient=self._gather(found.gradient))
+        return replace(outcome, variance=found.variance if request.variance else None)
+
+    def _prepare(self, request: Prepare) -> Outcome:
+        state = self._state
+        state.begin(request.params)
+        if request.start is not None:
+            load_state(state, self._folder, request.start)
+        elif request.start_pass == 0:
+            state.reset()
+        run_forward_between(state, request.start_pass, request.stop_pass)
+        outcome = self._record(request.save_as)
+        return replace(outcome, answers=answer_all(state, outcome.norm, request.queries))
+
+    def _measure(
+        self, params: Floats, gradient: bool, save_as: str | None
+    ) -> tuple[Outcome, Evaluation]:
+        state = self._state
+        state.begin(params, with_lam=gradient)
+        state.reset()
+        state.run("forward")
+        outcome = self._record(save_as)
+        if gradient:
+            found = evaluate_gradient(state, outcome.norm, params)
+        else:
+            found = evaluate_energy(state, outcome.norm, [each.digest for each in self._shards])
+        length = None if found.gradient is None else self._length(found.gradient)
+        return replace(outcome, energy=found.energy, gradient_norm=length), found
+
+    def _record(self, save_as: str | None) -> Outcome:
+        """Digest the state as it is now, and save it if asked."""
+        digests, norm = self._state.digest()
+        expect(self._plan, "its norm", norm, 1.0)
+        self._shards = shard_records(self._state, digests, self._folder, save_as)
+        return Outcome(layout=self._state.layout, norm=norm)
+
+    def _gather(self, block: Floats) -> Floats:
+        return np.frombuffer(b"".join(self._mesh.all_gather(block.tobytes()))).copy()
+
+    def _length(self, block: Floats) -> float:
+        square = zero_sums()
+        accumulate_all(square, block * block)
+        return math.sqrt(to_float(total(self._state, square)))
