@@ -15,3 +15,5 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     """Measured without gradients, on one vector."""
     density_matrices: Literal["interleaved", "blocked"] | None = None
     """The spin order, if the one- and two-particle density matrices are wanted."""
+    notes: dict[str, str] = {}
+    """Kept with a run for the front ends. The engine ignores them."""
