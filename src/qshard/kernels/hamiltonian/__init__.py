@@ -1,0 +1,1 @@
+"""Kernels that apply an operator to a state, and measure it."""

@@ -1,0 +1,1 @@
+"""The tables and kernel calls of an operator's passes."""

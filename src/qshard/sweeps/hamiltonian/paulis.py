@@ -1,0 +1,162 @@
+"""Pauli passes bound to a layout."""
+
+from collections.abc import Iterator, Sequence
+from functools import partial
+from itertools import groupby
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.hamiltonian import paulis as kernel
+from qshard.kernels.vector import LANE_BITS, LANES
+from qshard.planning.hamiltonian.passes import PauliPass
+from qshard.planning.hamiltonian.terms import extract, parities
+from qshard.planning.layout import Layout, bits_of, mask_of, members_of
+from qshard.sweeps.workspace import Workspace
+
+_NEGATED_LANES = [
+    sum(((lane & z).bit_count() & 1) << lane for lane in range(LANES)) for z in range(LANES)
+]
+_NO_LAM = np.empty(0)
+
+
+class PauliSweep:
+    def __init__(self, passes: Sequence[PauliPass], layout: Layout, shard_bits: int) -> None:
+        tables = _Tables(layout)
+        table = np.array([tables.add(each) for each in passes], np.int64)
+        self._tables = tables.arrays()
+        self.scratch_doubles = kernel.scratch_for(max(each.tile.bit_count() for each in passes))
+        self._calls: list[tuple[Ints, int]] = []
+        partners = table[:, kernel.PARTNER].tolist()
+        remote = [partner if partner >> shard_bits else 0 for partner in partners]
+        for partner, group in groupby(range(len(passes)), remote.__getitem__):
+            rows = table[list(group)]
+            if partner:
+                rows[:, kernel.PARTNER] = 0
+            self._calls.append((rows, partner))
+
+    def run(self, work: Workspace) -> None:
+        for rows, partner in self._calls:
+            if partner:
+                tile_bits = int(rows[:, kernel.TILE].max()).bit_length()
+                work.stream([work.psi], partner, tile_bits, partial(self._apply, work, rows))
+            else:
+                self._apply(work, rows, 0, [work.psi])
+
+    def _apply(self, work: Workspace, rows: Ints, offset: int, sources: Sequence[Floats]) -> None:
+        block = slice(offset, offset + len(sources[0]))
+        work.team.run(
+            kernel.apply_paulis,
+            work.team.scratch(self.scratch_doubles),
+            rows,
+            *self._tables,
+            sources[0],
+            work.psi[block],
+            _NO_LAM if work.lam is None else work.lam[block],
+            work.first_index + offset,
+            work.energy_sum,
+            work.lam_sum,
+            threads=1 + (len(rows) * len(sources[0]) >> 15),
+        )
+
+
+class _Tables:
+    """The kernel's tables, pass after pass. Only offsets and outer masks depend on the layout."""
+
+    def __init__(self, layout: Layout) -> None:
+        self._layout = layout
+        self._batches: list[list[int]] = []
+        self._factors: list[list[int]] = []
+        self._terms: list[tuple[int, int, int]] = []
+        self._coefficients: list[float] = []
+
+    def arrays(self) -> tuple[Ints, Ints, Ints, Floats]:
+        return (
+            np.array(self._batches, np.int64).reshape(-1, 3),
+            np.array(self._factors, np.int64).reshape(-1, kernel.STEPS + kernel.MAX_ROW_BITS),
+            np.array(self._terms, np.int64).reshape(-1, 3),
+            np.array(self._coefficients, np.float64),
+        )
+
+    def add(self, each: PauliPass) -> list[int]:
+        """The pass's own row."""
+        lanes = each.lowest[:LANE_BITS]
+        rows = (*each.lowest[LANE_BITS:], *members_of(each.tile & ~mask_of(each.lowest)))
+        first_batch = len(self._batches)
+        self._add_terms(each, lanes, rows)
+        offsets = [bits_of(1 << axis, self._layout) for axis in rows]
+        return [
+            first_batch,
+            len(self._batches),
+            len(rows),
+            bits_of(each.tile, self._layout),
+            bits_of(each.partner, self._layout),
+            each.overwrites,
+            *offsets,
+            *[0] * (kernel.MAX_ROW_BITS - len(rows)),
+        ]
+
+    def _add_terms(self, each: PauliPass, lanes: Layout, rows: Layout) -> None:
+        """A term's sign is taken from the lane that it reads and from the row that it writes."""
+        x, z = each.terms.x, each.terms.z
+        flips = extract(x, rows + lanes).tolist()
+        row_z, lane_z = extract(z, rows).tolist(), extract(z, lanes).tolist()
+        outer_z = extract(z & ~each.tile, self._layout).tolist()
+        values = (each.terms.coefficients * (1 - 2 * parities(x & z & ~mask_of(lanes)))).tolist()
+        order = sorted(range(len(x)), key=lambda term: (flips[term], row_z[term]))
+        first_batch = len(self._batches)
+        for flip, group in groupby(order, flips.__getitem__):
+            for basis, members in _factors(list(group), row_z):
+                first = len(self._terms)
+                for term, coordinates in members:
+                    negated = _NEGATED_LANES[lane_z[term]]
+                    self._terms.append((outer_z[term], LANES * coordinates, negated))
+                    self._coefficients.append(values[term])
+                lane_flip, row_flip = divmod(flip, 1 << len(rows))
+                self._add_factor(first, basis, row_flip, lane_flip, first_batch)
+
+    def _add_factor(
+        self, first_term: int, basis: list[int], row_flip: int, lane_flip: int, first_batch: int
+    ) -> None:
+        table = 0
+        if len(self._batches) > first_batch:
+            start, end, flipped = self._batches[-1]
+            last = self._factors[-1]
+            used = last[kernel.TABLE] + (2 * LANES << last[kernel.PARITIES])
+            fits = used + (LANES << len(basis)) <= kernel.BATCH_DOUBLES
+            if fits and flipped == lane_flip and end - start < kernel.BATCH_FACTORS:
+                table = used
+        if table == 0:
+            self._batches.append([len(self._factors), len(self._factors), lane_flip])
+        self._batches[-1][kernel.END_FACTOR] += 1
+        steps = [0] * kernel.MAX_ROW_BITS
+        for place, mask in enumerate(basis):
+            for bit in members_of(mask):
+                steps[bit] |= LANES << place
+        self._factors.append(
+            [first_term, len(self._terms), len(basis) - 1, LANES * row_flip, table, *steps]
+        )
+
+
+def _factors(
+    terms: list[int], row_z: list[int]
+) -> Iterator[tuple[list[int], list[tuple[int, int]]]]:
+    """Split terms into sets whose Z masks lie in a small affine space.
+
+    Each comes as a basis of that space followed by its origin, and each term's coordinates.
+    """
+    while terms:
+        origin, basis, members, left = row_z[terms[0]], [], [], []
+        span = {origin: 0}
+        for term in terms:
+            mask = row_z[term]
+            if mask not in span and len(basis) < kernel.MAX_PARITIES:
+                new, place = mask ^ origin, 1 << len(basis)
+                span |= {point ^ new: index | place for point, index in span.items()}
+                basis.append(new)
+            if mask in span:
+                members.append((term, span[mask]))
+            else:
+                left.append(term)
+        yield [*basis, origin], members
+        terms = left

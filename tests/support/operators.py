@@ -1,0 +1,123 @@
+"""Operators for tests, a plain way to apply them, and a single-process stage for their passes."""
+
+from itertools import pairwise
+
+import numpy as np
+
+from qshard.kernels.team import Team, allocate
+from qshard.model.pauli import PauliSum
+from qshard.numerics.exact import to_float, zero_sums
+from qshard.numerics.jit import load_entries
+from qshard.planning.layout import members_of
+from qshard.planning.ownership import even_bounds
+from qshard.sweeps.hamiltonian.sweep import bind_hamiltonian
+from qshard.sweeps.workspace import Workspace
+
+_teams = {}
+
+
+def pauli_sum(terms):
+    """From {(x, z): coefficient}."""
+    keys = sorted(key for key, value in terms.items() if key != (0, 0) and value)
+    x, z = np.array(keys, np.int64).reshape(-1, 2).T.copy()
+    return PauliSum(0.0, x, z, np.array([terms[key] for key in keys], float))
+
+
+def random_paulis(rng, qubits, count, widest, real):
+    terms = {}
+    while len(terms) < count:
+        support = rng.choice(qubits, rng.integers(1, widest + 1), replace=False)
+        x = sum(1 << int(qubit) for qubit in support if rng.random() < 0.8)
+        for _ in range(rng.integers(1, 12)):
+            z = int(rng.integers(1 << qubits))
+            if not real or (x & z).bit_count() % 2 == 0:
+                terms[x, z] = rng.normal()
+    return pauli_sum(terms)
+
+
+def random_state(rng, qubits, real):
+    state = rng.normal(size=1 << qubits) + (0 if real else 1j * rng.normal(size=1 << qubits))
+    return state / np.linalg.norm(state)
+
+
+def apply_plainly(operator, state):
+    index = np.arange(len(state))
+    result = np.zeros(len(state), complex)
+    for x in np.unique(operator.x):
+        same = operator.x == x
+        diagonal = sum(
+            value * 1j ** int(x & z).bit_count() * (1.0 - 2 * (np.bitwise_count(index & z) & 1))
+            for z, value in zip(operator.z[same], operator.coefficients[same], strict=True)
+        )
+        result[index ^ x] += diagonal * state
+    return result
+
+
+def as_doubles(state, shape):
+    return state.real.copy() if shape.real else np.concatenate([state.real, state.imag])
+
+
+def rearranged(vector, before, after):
+    top = len(before) - 1
+    order = [top - before.index(axis) for axis in reversed(after)]
+    result = allocate(len(vector))
+    result[:] = vector.reshape([2] * len(before)).transpose(order).ravel()
+    return result
+
+
+def random_layout(rng, each, shape, shard_bits):
+    """Any layout that meets the pass's needs."""
+    needed = members_of(each.tile | shape.imaginary_mask)
+    others = [int(axis) for axis in rng.permutation(shape.axes) if axis not in needed]
+    local = [axis for axis in needed if axis not in each.lowest] + others
+    inner = shard_bits - len(each.lowest)
+    return (*each.lowest, *rng.permutation(local[:inner]).tolist(), *local[inner:])
+
+
+def stream_from(psi, first_index, doubles):
+    def stream(vectors, flip, tile_bits, consume):
+        assert flip % (1 << tile_bits) == 0
+        for offset in range(0, doubles, 1 << tile_bits):
+            start = first_index + offset ^ flip
+            consume(offset, [psi[start : start + (1 << tile_bits)].copy()])
+
+    return stream
+
+
+def team_of(threads):
+    load_entries()
+    return _teams.get(threads) or _teams.setdefault(threads, Team(threads))
+
+
+def run_passes(passes, shape, doubles, rng, *, ranks=1, threads=1, with_lam=True, global_bits=None):
+    """(lam, energy). Ranks take turns, in a random layout that changes only when it must."""
+    shard_bits = shape.axes - (shape.global_bits if global_bits is None else global_bits)
+    bounds = [bound << shard_bits for bound in even_bounds(1 << shape.axes - shard_bits, ranks)]
+    natural = layout = tuple(range(shape.axes))
+    psi, lam = doubles, np.full(len(doubles), np.nan)
+    energy, lam_sum = zero_sums(), zero_sums()
+    passes = list(passes)
+    while passes:
+        before, layout = layout, random_layout(rng, passes[0], shape, shard_bits)
+        psi, lam = rearranged(psi, before, layout), rearranged(lam, before, layout)
+        run = []
+        while passes and _fits(passes[0], layout, shard_bits):
+            run.append(passes.pop(0))
+        sweep = bind_hamiltonian(run, layout, shape, shard_bits)
+        for start, stop in pairwise(bounds):
+            part = lam[start:stop] if with_lam else None
+            stream = stream_from(psi, start, stop - start)
+            unused = np.empty(0), zero_sums(0)
+            team = team_of(threads)
+            sweep.run(
+                Workspace(team, psi[start:stop], part, start, *unused, energy, stream, lam_sum)
+            )
+    assert np.array_equal(rearranged(psi, layout, natural), doubles)
+    if with_lam:
+        assert abs(to_float(lam_sum) - lam.sum()) < 1e-9
+    return rearranged(lam, layout, natural), to_float(energy)
+
+
+def _fits(each, layout, shard_bits):
+    local = set(layout[:shard_bits]) >= set(members_of(each.tile))
+    return local and layout[: len(each.lowest)] == each.lowest
