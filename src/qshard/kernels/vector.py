@@ -133,7 +133,9 @@ def lane_sum(builder: Any, value: Any) -> Any:
 
 
 def _define_operator(python_operator: Any, opcode: str) -> None:
-    apply = instruction(vector, vector, vector)(lambda builder, a, b: getattr(builder, opcode)(a, b))
+    apply = instruction(vector, vector, vector)(
+        lambda builder, a, b: getattr(builder, opcode)(a, b)
+    )
 
     def choose(a: Any, b: Any) -> Any:
         return (lambda a, b: apply(a, b)) if a == b == vector else None

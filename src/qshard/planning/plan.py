@@ -49,6 +49,8 @@ class Plan(Struct, frozen=True):
     """The user's. `shape` may have idle ones above them."""
     parameter_count: int
     angles: tuple[Angle, ...]
+    global_phase: Angle
+    """The passes leave it out, so that a real circuit with a phase still has a real state."""
     operation_count: int
     initial: int
     """The basis state at the start, as a mask of axes."""

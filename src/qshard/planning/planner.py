@@ -51,6 +51,7 @@ def make_plan(
         qubits=problem.circuit.qubits,
         parameter_count=len(problem.circuit.parameters),
         angles=circuit.angles,
+        global_phase=circuit.phase,
         operation_count=len(circuit.operations),
         initial=circuit.initial,
         start_layout=start,

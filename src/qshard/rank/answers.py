@@ -14,6 +14,7 @@ from qshard.kernels.state.probabilities import (
     list_arrivals,
 )
 from qshard.numerics.exact import to_float
+from qshard.numerics.softmath import cos, sin
 from qshard.rank.evaluation import total
 from qshard.rank.queries import (
     Amplitudes,
@@ -45,7 +46,10 @@ def answer_all(state: LocalState, norm: float, queries: tuple[Query, ...]) -> tu
     }
     if len(answers) < len(queries):
         measured = _measure(state, norm)
-        answers = {number: answers.get(number) or measured[type(query)] for number, query in enumerate(queries)}
+        answers = {
+            number: answers.get(number) or measured[type(query)]
+            for number, query in enumerate(queries)
+        }
     return tuple(answers.values())
 
 
@@ -83,9 +87,12 @@ def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
         for bit, axis in enumerate(state.layout):
             offsets += (logical >> axis & 1) << bit
         mine = (offsets >= 0) & (offsets < len(psi))
-        parts[mine, part] = psi[offsets[mine]] + 0.0
+        parts[mine, part] = psi[offsets[mine]]
     # One rank holds each value and the others add zero, so adding the bits is exact.
-    return state.mesh.all_reduce(parts.view(np.int64)).view(np.complex128)[:, 0]
+    real, imaginary = state.mesh.all_reduce(parts.view(np.int64)).view(np.float64).T
+    sine, cosine = sin(state.phase), cos(state.phase)
+    turned = np.stack([cosine * real - sine * imaginary, sine * real + cosine * imaginary], axis=1)
+    return (turned + 0.0).view(np.complex128)[:, 0]
 
 
 def _scan(state: LocalState, kernel: Any, places: list[int], *rest: Any, threads: int) -> None:

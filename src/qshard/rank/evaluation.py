@@ -28,14 +28,13 @@ def total(state: LocalState, rows: Ints) -> Ints:
     return state.mesh.all_reduce(rows)
 
 
-def evaluate_energy(state: LocalState, norm: float, digests: list[int]) -> Evaluation:
+def evaluate_energy(state: LocalState, norm: float) -> Evaluation:
     """With one vector. No adjoint sweep vouches for psi, so it is digested again."""
     plan = state.program.plan
     state.run("basis", "hamiltonian")
-    before = sum(state.digest()[0] if plan.phases["basis"].passes else digests)
+    digest = state.whole_digest()
     state.run("hamiltonian")
-    change = np.array([(sum(state.digest()[0]) - before) % (1 << 64)], np.uint64)
-    if state.mesh.all_reduce(change.view(np.int64)).any():
+    if state.whole_digest() != digest:
         raise CorruptionError("the state is damaged: its digest changed while it was measured")
     expectation = to_float(total(state, state.work.energy_sum))
     return Evaluation(plan.phases["hamiltonian"].constant + expectation / norm)

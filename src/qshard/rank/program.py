@@ -2,9 +2,11 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import reduce
 from typing import Any, TypeAlias
 
-from qshard.model.expression import AngleTape
+from qshard.model.tape import AngleTape
+from qshard.planning.layout import Layout
 from qshard.planning.moves import Action, Remap, Run, Shuffle
 from qshard.planning.placement import Placement
 from qshard.planning.plan import Phase, Plan
@@ -16,8 +18,7 @@ from qshard.sweeps.workspace import Sweep
 @dataclass(frozen=True)
 class BoundRun:
     sweep: Sweep
-    stop: int
-    """The number of the phase's passes that are done after it."""
+    layout_after: Layout
 
 
 Instruction: TypeAlias = Remap | Shuffle | BoundRun
@@ -28,6 +29,7 @@ class Program:
         self.plan = plan
         self.placement = placement
         self.tape = AngleTape(plan.angles, plan.parameter_count)
+        self.global_phase = AngleTape([plan.global_phase], plan.parameter_count)
         self.phases = {
             name: [self._bind(plan.phases[name], action) for action in placed.actions]
             for name, placed in placement.phases.items()
@@ -36,13 +38,16 @@ class Program:
     @property
     def scratch_doubles(self) -> int:
         runs = (each for phase in self.phases.values() for each in phase)
-        return max((run.sweep.scratch_doubles for run in runs if isinstance(run, BoundRun)), default=0)
+        return max(
+            (run.sweep.scratch_doubles for run in runs if isinstance(run, BoundRun)), default=0
+        )
 
     def _bind(self, phase: Phase, action: Action) -> Instruction:
         if not isinstance(action, Run):
             return action
         passes: Sequence[Any] = phase.passes[action.start : action.stop]
+        after = reduce(lambda layout, each: each.layout_after(layout), passes, action.layout)
         where = action.layout, self.plan.shape, self.placement.ownership.shard_bits
         if phase.kind == "operator":
-            return BoundRun(bind_hamiltonian(passes, *where), action.stop)
-        return BoundRun(bind_gates(passes, *where, phase.kind == "adjoint"), action.stop)
+            return BoundRun(bind_hamiltonian(passes, *where), after)
+        return BoundRun(bind_gates(passes, *where, phase.kind == "adjoint"), after)

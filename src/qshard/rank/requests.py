@@ -9,7 +9,7 @@ from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 from qshard.planning.layout import Layout
 from qshard.rank.queries import Answer, Query
-from qshard.storage.shards import ShardRecord, StoredState
+from qshard.storage.state import ShardRecord, StoredState
 
 
 class Step(Struct, frozen=True, tag=True):
@@ -53,6 +53,8 @@ class Outcome(Struct, frozen=True):
 
     layout: Layout = ()
     """Of the state that the shard records describe."""
+    phase: float = 0.0
+    """The circuit's state is exp(i phase) times the one in the shards."""
     energy: float | None = None
     variance: float | None = None
     gradient: Floats | None = None

@@ -40,6 +40,8 @@ class LocalState:
         self.mesh = mesh
         self.ownership = program.placement.ownership
         self.layout = program.placement.start_layout
+        self.phase = 0.0
+        self.file_progress = 0
         self.stopwatch = Stopwatch()
         self.team = Team(threads)
         self.team.scratch(program.scratch_doubles)
@@ -59,9 +61,13 @@ class LocalState:
     def begin(self, params: Floats, with_lam: bool = False) -> None:
         """Take a new point. The amplitudes stay as they are."""
         self.work.angles = self.program.tape.values(params)
+        self.phase = float(self.program.global_phase.values(params)[0])
         self.work.lam = self._vectors[1] if with_lam else None
         for sums in self.work.angle_sums, self.work.energy_sum, self.work.lam_sum:
             sums[...] = 0
+
+    def note_file_progress(self) -> None:
+        self.file_progress += 1
 
     def reset(self) -> None:
         """Make psi the plan's initial basis state."""
@@ -79,7 +85,6 @@ class LocalState:
         fault_context(phase=label or phase)
         with self.stopwatch.timing(label or phase):
             self.execute(self.program.phases[phase][part])
-        self.layout = self.program.placement.phases[phase].layout_after
 
     def execute(self, instructions: Iterable[Instruction]) -> None:
         live = self._vectors[: 1 if self.work.lam is None else 2]
@@ -88,15 +93,20 @@ class LocalState:
                 case Remap(swaps, vectors):
                     with self.stopwatch.timing("exchange"):
                         self.mesh.remap(live[:vectors], swaps, self.ownership, self.team)
+                    self.layout = each.layout_after(self.layout)
                 case Shuffle(before, after, vectors):
                     shuffle(live[:vectors], before, after, self.ownership.shard_bits, self.team)
-                case BoundRun(sweep):
+                    self.layout = after
+                case BoundRun(sweep, after):
                     sweep.run(self.work)
+                    self.layout = after
                     for name, vector in zip(("psi", "lam"), live, strict=False):
                         if fault_point("memory.amplitude", vector=name):
                             vector[len(vector) // 3] += _INJECTED_DAMAGE
 
-    def scan(self, kernel: Any, values: Floats, *arguments: Any, threads: int | None = None) -> None:
+    def scan(
+        self, kernel: Any, values: Floats, *arguments: Any, threads: int | None = None
+    ) -> None:
         """Run a team kernel that makes one plain trip through `values`."""
         useful = -(-len(values) // _DOUBLES_PER_THREAD)
         self.team.run(kernel, values, *arguments, threads=min(useful, threads or useful))
@@ -107,6 +117,10 @@ class LocalState:
         self.scan(add_moments, values, totals)
         both: Ints = totals.sum(axis=0)
         return both
+
+    def whole_digest(self) -> int:
+        own = np.array([sum(self.digest()[0]) % (1 << 64)], np.uint64)
+        return int(self.mesh.all_reduce(own.view(np.int64)).view(np.uint64)[0])
 
     def digest(self) -> tuple[list[int], float]:
         """The digest of each of this rank's shards, and the norm of the whole state."""

@@ -22,7 +22,7 @@ from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate, Outcome, Prepare, Report, Request, Step
 from qshard.rank.saving import load_state, run_forward_between, shard_records
 from qshard.rank.state import LocalState
-from qshard.storage.shards import ShardRecord
+from qshard.storage.state import ShardRecord
 
 
 class Worker:
@@ -110,7 +110,7 @@ class Worker:
         if gradient:
             found = evaluate_gradient(state, outcome.norm, params)
         else:
-            found = evaluate_energy(state, outcome.norm, [each.digest for each in self._shards])
+            found = evaluate_energy(state, outcome.norm)
         length = None if found.gradient is None else self._length(found.gradient)
         return replace(outcome, energy=found.energy, gradient_norm=length), found
 
@@ -119,7 +119,7 @@ class Worker:
         digests, norm = self._state.digest()
         expect(self._plan, "its norm", norm, 1.0)
         self._shards = shard_records(self._state, digests, self._folder, save_as)
-        return Outcome(layout=self._state.layout, norm=norm)
+        return Outcome(layout=self._state.layout, phase=self._state.phase, norm=norm)
 
     def _gather(self, block: Floats) -> Floats:
         return np.frombuffer(b"".join(self._mesh.all_gather(block.tobytes()))).copy()

@@ -1,0 +1,49 @@
+"""Saving a rank's shards, loading a stored state, and running the forward pass in parts."""
+
+from pathlib import Path
+
+from qshard.errors import CorruptionError
+from qshard.faults import fault_context
+from qshard.planning.moves import Run, moves_between
+from qshard.rank.state import LocalState
+from qshard.storage.shard_files import read_range, write_shards
+from qshard.storage.state import ShardRecord, StoredState
+
+
+def shard_records(
+    state: LocalState, digests: list[int], folder: Path, save_as: str | None
+) -> tuple[ShardRecord, ...]:
+    """Describe this rank's shards, and with `save_as` write them to files."""
+    rank, bits = state.mesh.rank, state.ownership.shard_bits
+    records = tuple(
+        ShardRecord(shard, rank, shard << bits, shard + 1 << bits, digest)
+        for shard, digest in zip(state.ownership.shards_of(rank), digests, strict=True)
+    )
+    if save_as is None:
+        return records
+    fault_context(phase="save")
+    with state.stopwatch.timing("save"):
+        return write_shards(folder, save_as, records, state.work.psi, state.note_file_progress)
+
+
+def load_state(state: LocalState, folder: Path, stored: StoredState) -> None:
+    """From files written by any number of ranks."""
+    fault_context(phase="load")
+    work = state.work
+    read_range(folder, stored, work.first_index, work.psi, state.note_file_progress)
+    state.layout = stored.layout
+    if state.whole_digest() != stored.digest:
+        raise CorruptionError("the state that was loaded does not have its manifest's digest")
+
+
+def run_forward_between(state: LocalState, start_pass: int, stop_pass: int | None) -> None:
+    """psi is the state before `start_pass`, in any layout."""
+    placed = state.program.placement.phases["forward"]
+    runs = [(at, action) for at, action in enumerate(placed.actions) if isinstance(action, Run)]
+    chosen = [(at, run) for at, run in runs if start_pass <= run.start < (stop_pass or run.stop)]
+    if start_pass == 0:
+        first = 0
+    else:
+        first, layout = (chosen[0][0], chosen[0][1].layout) if chosen else (0, placed.layout_after)
+        state.execute(moves_between(state.layout, layout, state.ownership.shard_bits))
+    state.run("forward", part=slice(first, chosen[-1][0] + 1 if chosen else 0))
