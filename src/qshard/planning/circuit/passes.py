@@ -1,0 +1,69 @@
+"""What a pass of the forward or adjoint sweep does to each tile."""
+
+from collections.abc import Sequence
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from qshard.planning.circuit.operations import Condition
+from qshard.planning.layout import Pass
+
+
+class Turn(Struct, frozen=True, array_like=True, tag=True):
+    """psi[v] <- cos psi[v] + sin (-1)^(z.v) psi[v ^ x] where all conditions hold, on real numbers.
+
+    It is a rotation if z.x is odd, and otherwise a reflection, with `cos` or `sin` zero.
+    """
+
+    x: int
+    z: int
+    conditions: tuple[Condition, ...]
+    cos: float
+    sin: float
+    angle: int = -1
+    """Unless negative: multiply `cos` and `sin` by the cosine and sine of half this angle."""
+
+    @property
+    def is_plain_rotation(self) -> bool:
+        return not self.conditions and (self.x & self.z).bit_count() % 2 == 1
+
+
+class Group(Struct, frozen=True, array_like=True, tag=True):
+    """Plain rotations that share one trip through the registers, which span their flips."""
+
+    registers: tuple[int, ...]
+    turns: tuple[Turn, ...]
+
+
+Step: TypeAlias = Turn | Group
+
+
+class GatePass(Pass, frozen=True, kw_only=True):
+    """Steps, in the order of execution, written in the pass's own coordinates.
+
+    The first `tile_bits` coordinates run through a tile, three vector lanes first, and the others
+    name the tile. Setting coordinate j flips the axes `source[j]` of the place that an amplitude
+    is read from, and the axes `target[j]` of the place that it is written to, in the same tile.
+    So between passes the axes hold a Clifford transform of the state. After a whole forward sweep,
+    and before a whole adjoint sweep, they are the qubits.
+
+    A streaming pass has one turn, and its coordinates are the axes.
+    """
+
+    steps: tuple[Step, ...]
+    tile_bits: int = 0
+    source: tuple[int, ...] = ()
+    target: tuple[int, ...] = ()
+    live: tuple[Condition, ...] = ()
+    """Tiles that fail one of these are zero, and are left alone."""
+    sign: int = 1
+    start: int | None = None
+    """See `basis_state`."""
+
+
+def basis_state(passes: Sequence[GatePass], initial: int) -> int:
+    """Where a forward sweep planned for `initial` wants its 1.0, and an adjoint sweep leaves it.
+
+    It differs from `initial` because Clifford gates act on it in advance. It is a mask of axes.
+    """
+    return next((each.start for each in passes if each.start is not None), initial)

@@ -1,0 +1,101 @@
+"""Linear algebra over GF(2). A vector is an integer mask, and so is a linear functional."""
+
+from collections.abc import Iterable, Sequence
+
+
+def dot(functional: int, vector: int) -> int:
+    return (functional & vector).bit_count() & 1
+
+
+class Basis:
+    """Independent vectors, in the order in which they were added."""
+
+    def __init__(self, vectors: Iterable[int] = ()) -> None:
+        self.vectors: list[int] = []
+        self._rows: list[tuple[int, int]] = []
+        self.extend(vectors)
+
+    def __len__(self) -> int:
+        return len(self.vectors)
+
+    def __contains__(self, vector: int) -> bool:
+        return not self.divide(vector)[0]
+
+    def divide(self, vector: int) -> tuple[int, int]:
+        """The part of `vector` that has no bit in `pivots`, and the coordinates of the rest."""
+        coordinates = 0
+        for row, combination in self._rows:
+            if vector ^ row < vector:
+                vector ^= row
+                coordinates ^= combination
+        return vector, coordinates
+
+    def coordinates(self, vector: int) -> int:
+        rest, coordinates = self.divide(vector)
+        assert not rest
+        return coordinates
+
+    def add(self, vector: int) -> bool:
+        """False, and no change, if `vector` is in the span already."""
+        rest, coordinates = self.divide(vector)
+        if rest:
+            self._rows.append((rest, coordinates | 1 << len(self.vectors)))
+            self.vectors.append(vector)
+        return bool(rest)
+
+    def extend(self, vectors: Iterable[int], size: int = 64) -> list[int]:
+        """Add vectors up to `size` in all, and return those that were added."""
+        return [vector for vector in vectors if len(self.vectors) < size and self.add(vector)]
+
+    @property
+    def rows(self) -> list[int]:
+        """The same span, each row without the highest bits of those before it."""
+        return [row for row, _ in self._rows]
+
+    @property
+    def pivots(self) -> int:
+        """A mask of as many bits as there are vectors, which tell all members of the span apart."""
+        return sum(1 << row.bit_length() - 1 for row, _ in self._rows)
+
+
+def combine(vectors: Sequence[int], coordinates: int) -> int:
+    total = 0
+    while coordinates:
+        total ^= vectors[(coordinates & -coordinates).bit_length() - 1]
+        coordinates &= coordinates - 1
+    return total
+
+
+def restrict(functional: int, vectors: Sequence[int]) -> int:
+    """The functional in the coordinates that `vectors` define."""
+    return sum(((functional & each).bit_count() & 1) << place for place, each in enumerate(vectors))
+
+
+def kernel(vectors: Iterable[int], functionals: Iterable[int]) -> list[int]:
+    """A basis of the part of the span on which all functionals vanish, in much the same order."""
+    rest = list(vectors)
+    for functional in functionals:
+        pivot = next((vector for vector in rest if dot(functional, vector)), 0)
+        rest = [each ^ pivot if dot(functional, each) else each for each in rest if each != pivot]
+    return rest
+
+
+def reduced(vectors: Iterable[int]) -> list[int]:
+    """The span's one basis in which no vector has the highest bit of another, ascending."""
+    rows: list[int] = []
+    for row in sorted(Basis(vectors).rows):
+        for lower in reversed(rows):
+            row = min(row, row ^ lower)
+        rows.append(row)
+    return rows
+
+
+def units(mask: int) -> list[int]:
+    return [1 << bit for bit in range(mask.bit_length()) if mask >> bit & 1]
+
+
+def support(vectors: Iterable[int]) -> int:
+    union = 0
+    for vector in vectors:
+        union |= vector
+    return union
