@@ -1,0 +1,38 @@
+import math
+
+import numpy as np
+import pytest
+
+from qshard.kernels.state.digest import COARSE_BITS, FINE_BITS, KEY_MULTIPLIER, digest_shards
+from qshard.kernels.team import Team
+from qshard.rank.state import spread
+
+WORD = 2**64
+
+
+def specified_digest(logical, value):
+    """As docs/formats.md states it, in Python's integers."""
+    word = int(np.float64(value).view(np.uint64)) ^ (logical + 1) * KEY_MULTIPLIER % WORD
+    word = (word ^ word >> 30) * 0xBF58476D1CE4E5B9 % WORD
+    word = (word ^ word >> 27) * 0x94D049BB133111EB % WORD
+    return word ^ word >> 31 if value else 0
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_two_small_shards_of_a_40_qubit_state(seed):
+    rng = np.random.default_rng(seed)
+    layout = rng.permutation(40).tolist()
+    first_index = (2**30 + int(rng.integers(2**29))) << 9
+    psi = rng.normal(size=1024) * rng.choice([0.0, -0.0, 1e-9, 0.02], 1024)
+    keys = (spread(layout[:6]) + 1) * KEY_MULTIPLIER
+    digests, norm = np.zeros(2, np.int64), np.zeros(3, np.int64)
+    Team(3).run(digest_shards, psi, first_index, np.array(layout), keys, 128, digests, norm)
+
+    expected = [0, 0]
+    for offset, value in enumerate(psi):
+        logical = sum((first_index + offset >> bit & 1) << axis for bit, axis in enumerate(layout))
+        expected[offset >> 9] += specified_digest(logical, value)
+    assert digests.view(np.uint64).tolist() == [digest % WORD for digest in expected]
+    coarse, upper, lower = norm.tolist()
+    found = ((coarse << FINE_BITS - COARSE_BITS) + (upper << 32) + lower) / 2**FINE_BITS
+    assert found == math.fsum(psi * psi)
