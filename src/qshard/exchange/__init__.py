@@ -1,0 +1,1 @@
+"""All movement of amplitudes: within a shard, between ranks, and small collectives."""

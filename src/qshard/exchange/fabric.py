@@ -1,0 +1,93 @@
+"""What a machine prepares before it forks its ranks: a port for each, and shared memory."""
+
+import errno
+import mmap
+import os
+import resource
+import secrets
+import socket
+from collections.abc import Iterator
+
+from msgspec import Struct
+
+from qshard.errors import RefusedError
+
+_MOST_CHANNELS = 8
+_PAGE_BYTES = 4096
+_LINE_BYTES = 64
+
+
+class Address(Struct, frozen=True, array_like=True):
+    """How to reach a rank: by TCP, or by its slot if it has the same fabric."""
+
+    host: str
+    port: int
+    fabric: str
+    slot: int
+
+
+class Fabric:
+    """Room for `count` ranks of `threads` threads each, for one epoch.
+
+    Peers are told `advertise`, or else `bind`. Ports are the first free ones in `ports`, or else
+    any. The memory has no name, so it is gone with the last process that holds it.
+    """
+
+    def __init__(
+        self,
+        count: int,
+        bind: str = "127.0.0.1",
+        advertise: str | None = None,
+        ports: range | None = None,
+        threads: int = 1,
+    ) -> None:
+        _, most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
+        resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))
+        self.count = count
+        self.channels = min(threads, _MOST_CHANNELS)
+        self.crowded = count * threads > len(os.sched_getaffinity(0))
+        self.outbox_bytes = min(max(count * (8 << 10), 512 << 10), 4 << 20)
+        self.mail_bytes = -(-(1 + count) * _LINE_BYTES // _PAGE_BYTES) * _PAGE_BYTES
+        self.memory = mmap.mmap(-1, count * self.channels * (self.mail_bytes + self.outbox_bytes))
+        self._listeners: list[socket.socket] = []
+        candidates = iter(ports if ports is not None else [0] * count)
+        try:
+            while len(self._listeners) < count:
+                self._listeners.append(_listen(bind, candidates))
+        except OSError as error:
+            self.close()
+            where = f"{bind}, ports {ports.start} to {ports.stop - 1}" if ports else bind
+            raise RefusedError(
+                f"cannot open a port for each of {count} ranks on {where}: {error.strerror}"
+            ) from error
+        name = secrets.token_hex(8)
+        self.addresses = [
+            Address(advertise or bind, listener.getsockname()[1], name, slot)
+            for slot, listener in enumerate(self._listeners)
+        ]
+
+    def claim(self, slot: int) -> socket.socket:
+        """In a rank: keep this slot's listener and close the rest, so that they die with theirs."""
+        listener = self._listeners.pop(slot)
+        self._close_listeners()
+        return listener
+
+    def close(self) -> None:
+        """In the host, after forking, and in a rank that has no use for it."""
+        self._close_listeners()
+        self.memory.close()
+
+    def _close_listeners(self) -> None:
+        while self._listeners:
+            self._listeners.pop().close()
+
+
+def _listen(host: str, ports: Iterator[int]) -> socket.socket:
+    family = socket.AF_INET6 if ":" in host else socket.AF_INET
+    for port in ports:
+        try:
+            return socket.create_server((host, port), family=family, backlog=4096)
+        except OSError as error:
+            if error.errno != errno.EADDRINUSE:
+                raise
+    raise OSError(errno.EADDRINUSE, "too few are free")

@@ -1,0 +1,192 @@
+"""Authenticated TCP links between ranks, opened on first use. The lower rank calls."""
+
+import contextlib
+import select
+import selectors
+import socket
+import threading
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from qshard.exchange.fabric import Address
+from qshard.exchange.trade import Watch
+from qshard.wire.handshake import Handshake, WireError, as_caller, as_listener
+
+_SILENCE_S = 7
+"""How long the other machine's kernel may fail to answer. Its process may take far longer."""
+_NAP_S = 0.2
+_HANDSHAKE_S = 60
+_MOST_STRANGERS = 256
+
+
+class Link:
+    """A non-blocking connection. Every failure is an `OSError`."""
+
+    def __init__(self, connection: socket.socket, peer: int, watch: Watch) -> None:
+        connection.setblocking(False)
+        for option, value in (
+            (socket.TCP_NODELAY, 1),
+            (socket.TCP_KEEPIDLE, 2),
+            (socket.TCP_KEEPINTVL, 1),
+            (socket.TCP_KEEPCNT, _SILENCE_S - 1),
+        ):
+            connection.setsockopt(socket.IPPROTO_TCP, option, value)
+        self.socket, self.peer, self._watch = connection, peer, watch
+        self.chunks = 0
+        """How many went each way in earlier trades."""
+
+    def send(self, data: memoryview) -> int:
+        try:
+            return self.socket.send(data)
+        except BlockingIOError:
+            return 0
+
+    def receive(self, room: memoryview) -> int:
+        try:
+            if count := self.socket.recv_into(room):
+                return count
+        except BlockingIOError:
+            return 0
+        raise WireError("the other end closed the connection")
+
+    def wait(self, *, to_send: bool, to_receive: bool) -> None:
+        poller = select.poll()
+        poller.register(self.socket, select.POLLOUT * to_send | select.POLLIN * to_receive)
+        since = time.monotonic()
+        if poller.poll(1000 * _NAP_S):
+            return
+        # Probing all idle links all the time would cost ranks squared.
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        while not poller.poll(1000 * _NAP_S):
+            self._watch.still_waiting(self, [self.peer], since)
+            # TCP_USER_TIMEOUT would also end a link whose reader is merely slow.
+            retransmits, probes = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)[2:]
+            if max(retransmits, probes) >= 3 and time.monotonic() - since > _SILENCE_S:
+                raise TimeoutError(f"nothing was acknowledged for {_SILENCE_S} s")
+        self._watch.waiting.pop(self, None)
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
+
+
+@dataclass
+class _Greeting:
+    """A handshake in progress. Its messages are so small that sending never blocks."""
+
+    connection: socket.socket
+    handshake: Handshake
+    deadline: float = 0.0
+    wanted: int = 0
+    heard: bytes = b""
+
+    def advance(self) -> int | None:
+        """Go on as far as possible without waiting. At the end, return the caller's rank."""
+        try:
+            while True:
+                if len(self.heard) == self.wanted:
+                    outgoing, self.wanted = self.handshake.send(self.heard or None)  # type: ignore[arg-type]
+                    self.connection.sendall(outgoing)
+                    self.heard = b""
+                    if not self.wanted:
+                        self.handshake.send(b"")
+                elif more := self.connection.recv(self.wanted - len(self.heard)):
+                    self.heard += more
+                else:
+                    raise WireError("the other end closed the connection, or has another secret")
+        except BlockingIOError:
+            return None
+        except StopIteration as finished:
+            return int(finished.value.caller)
+
+
+class Links:
+    """A thread answers calls at any time, so that a busy rank holds up no handshake."""
+
+    def __init__(
+        self,
+        listener: socket.socket,
+        addresses: Sequence[Address],
+        secret: bytes,
+        label: str,
+        watch: Watch,
+    ) -> None:
+        self._listener, self._addresses, self._watch = listener, addresses, watch
+        self._secret, self._label = secret, label
+        self._links: dict[int, Link] = {}
+        self._arrival = threading.Condition()
+        threading.Thread(target=self._answer, daemon=True).start()
+
+    def to(self, peer: int) -> Link:
+        if peer in self._links:
+            return self._links[peer]
+        if peer > self._watch.rank:
+            return self._links.setdefault(peer, self._call(peer))
+        since = time.monotonic()
+        with self._arrival:
+            while not self._arrival.wait_for(lambda: peer in self._links, _NAP_S):
+                self._watch.still_waiting((self, peer), [peer], since)
+        self._watch.waiting.pop((self, peer), None)
+        return self._links[peer]
+
+    def close(self) -> None:
+        with contextlib.suppress(OSError):
+            self._listener.shutdown(socket.SHUT_RDWR)
+        for link in list(self._links.values()):
+            link.socket.close()
+
+    def _call(self, peer: int) -> Link:
+        address = self._addresses[peer]
+        connection = socket.create_connection((address.host, address.port), _SILENCE_S + 1)
+        link = Link(connection, peer, self._watch)
+        handshake = as_caller(self._secret, f"{self._label} rank {peer}", self._watch.rank)
+        greeting = _Greeting(connection, handshake)
+        while greeting.advance() is None:
+            link.wait(to_send=False, to_receive=True)
+        return link
+
+    def _answer(self) -> None:
+        """Strangers cost one descriptor each, and the oldest make way for new callers."""
+        self._listener.setblocking(False)
+        greetings: dict[object, _Greeting] = {}
+        most = len(self._addresses) + _MOST_STRANGERS
+        with self._listener, selectors.DefaultSelector() as selector:
+
+            def dismiss(greeting: _Greeting) -> socket.socket:
+                selector.unregister(greeting.connection)
+                return greetings.pop(greeting.connection).connection
+
+            selector.register(self._listener, selectors.EVENT_READ)
+            while self._listener.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN):
+                for key, _ in selector.select(_HANDSHAKE_S):
+                    if key.data is None:
+                        if greeting := self._accept():
+                            greetings[greeting.connection] = greeting
+                            selector.register(greeting.connection, selectors.EVENT_READ, greeting)
+                        continue
+                    try:
+                        caller = key.data.advance()
+                    except OSError:
+                        dismiss(key.data).close()
+                    else:
+                        if caller is not None:
+                            self._admit(dismiss(key.data), caller)
+                for oldest in list(greetings.values()):
+                    if len(greetings) <= most and time.monotonic() < oldest.deadline:
+                        break
+                    dismiss(oldest).close()
+
+    def _accept(self) -> _Greeting | None:
+        try:
+            connection, _ = self._listener.accept()
+        except OSError:
+            return None
+        connection.setblocking(False)
+        handshake = as_listener(self._secret, f"{self._label} rank {self._watch.rank}")
+        return _Greeting(connection, handshake, time.monotonic() + _HANDSHAKE_S)
+
+    def _admit(self, connection: socket.socket, caller: int) -> None:
+        if caller >= self._watch.rank or caller in self._links:
+            connection.close()
+            return
+        with self._arrival:
+            self._links[caller] = Link(connection, caller, self._watch)
+            self._arrival.notify_all()

@@ -1,0 +1,214 @@
+"""One rank's way to all the others."""
+
+import threading
+from collections.abc import Callable, Iterable, Sequence
+from functools import partial
+from typing import Literal
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.errors import CorruptionError
+from qshard.exchange.collectives import Hypercube
+from qshard.exchange.fabric import Address, Fabric
+from qshard.exchange.links import Links
+from qshard.exchange.schedule import schedule_remap, stream_pairs
+from qshard.exchange.shared import SharedTransport
+from qshard.exchange.tcp import CHUNK_ROWS, TcpTransport
+from qshard.exchange.trade import Trade, Watch, addresses_of
+from qshard.faults import fault_point
+from qshard.kernels.movement import chunks
+from qshard.kernels.movement.blocks import ROWS_PER_TICKET, copy_flipped, swap_blocks
+from qshard.kernels.team import Team, allocate
+from qshard.planning.ownership import Ownership
+
+MAX_MESSAGE_BYTES = 1 << 30
+
+_STREAM_BLOCK_BITS = 19
+_OPENING_BYTES = 4096
+_ALL_BUT_SIGN = (1 << 63) - 1
+_ENDLESS = (1 << 48) - 1
+
+
+class Mesh:
+    """Made in a rank, after the fork. All ranks must make the same calls in the same order.
+
+    A failed call raises `AttemptError`, and leaves the vectors and the mesh of no further use.
+    An amplitude of -0.0 may arrive as +0.0. `patience_s` bounds the wait for a peer that is
+    merely slow, and `chunk_rows`, which must be the same on all ranks, the size of chunks.
+    """
+
+    def __init__(
+        self,
+        fabric: Fabric,
+        rank: int,
+        addresses: Sequence[Address],
+        epoch: int,
+        secret: bytes,
+        run: str = "",
+        transport: Literal["auto", "tcp"] = "auto",
+        *,
+        patience_s: float = 6 * 3600,
+        chunk_rows: int = CHUNK_ROWS,
+    ) -> None:
+        self.rank, self.ranks = rank, len(addresses)
+        self._route = np.zeros(chunks.ROUTE_WORDS, np.int64)
+        self._route[chunks.EPOCH] = epoch
+        self._watch = Watch(rank, patience_s)
+        self._cube = Hypercube(rank, self.ranks, self._swap)
+        self._copies = allocate(0)
+        self._shared = SharedTransport(fabric, addresses, self._watch, chunk_rows)
+        self._is_near = (self._shared.slots >= 0) & (transport == "auto")
+        self.tcp: TcpTransport | None = None
+        listener = fabric.claim(addresses[rank].slot)
+        if self._is_near.all():
+            listener.close()
+        else:
+            links = Links(listener, addresses, secret, f"mesh {run!r} epoch {epoch}", self._watch)
+            self.tcp = TcpTransport(links, self._watch, chunk_rows)
+
+    @property
+    def step(self) -> int:
+        """Chunks carry it, and the count of remaps since it was last set."""
+        return int(self._route[chunks.STEP])
+
+    @step.setter
+    def step(self, step: int) -> None:
+        self._route[chunks.STEP], self._route[chunks.REMAP] = step, 0
+
+    @property
+    def bytes_sent(self) -> int:
+        """Headers included. Any thread may read this and the next two."""
+        return self._shared.bytes_sent + (self.tcp.bytes_sent if self.tcp else 0)
+
+    @property
+    def progress(self) -> int:
+        """A number that changes for as long as bytes move."""
+        return self._shared.progress + (self.tcp.progress if self.tcp else 0)
+
+    @property
+    def waiting_on(self) -> tuple[int, ...]:
+        """The peers that have kept this rank waiting for more than a moment."""
+        return tuple(sorted(set().union(*self._watch.waiting.copy().values())))
+
+    def remap(
+        self,
+        vectors: Sequence[Floats],
+        swaps: Iterable[tuple[int, int]],
+        ownership: Ownership,
+        team: Team,
+    ) -> None:
+        """Exchange pairs of a local and a global bit of the physical index, in place."""
+        plan = schedule_remap(tuple(swaps), ownership, self.rank)
+        assert all(len(vector) == ownership.doubles_of(self.rank) for vector in vectors)
+        starts = addresses_of(vectors)
+        self._route[chunks.REMAP] += 1
+        self._aim(plan.mask, 0, _ALL_BUT_SIGN)
+        halfway = self._once("remap.halfway")
+        if len(plan.jobs):
+            rows = plan.block_rows * len(vectors)
+            blocks = (plan.blocks[:, None] + starts).ravel()
+            volume_rows = len(vectors) * (ownership.bounds[-1] << ownership.shard_bits - 3)
+            jobs, volume_rows = plan.jobs * (1, rows, rows), volume_rows // self.ranks
+            self._trade(Trade(jobs, blocks, blocks, plan.most_peers, volume_rows, halfway), team)
+        halfway()
+        if plan.own_pairs.size:
+            these, those = (plan.own_pairs[:, :, None] + starts).reshape(2, -1)
+            threads = 1 + len(these) * plan.block_rows // ROWS_PER_TICKET
+            team.run(swap_blocks, these, those, plan.mask, threads=threads)
+
+    def stream(
+        self,
+        ownership: Ownership,
+        team: Team,
+        vectors: Sequence[Floats],
+        flip: int,
+        tile_bits: int,
+        consume: Callable[[int, Sequence[Floats]], None],
+    ) -> None:
+        """With its first two arguments bound, this is a `sweeps.workspace.Stream`."""
+        block_bits = max(tile_bits, min(ownership.shard_bits, _STREAM_BLOCK_BITS))
+        doubles, first = 1 << block_bits, ownership.first_index(self.rank)
+        if len(self._copies) < 2 * len(vectors) * doubles:
+            self._copies = allocate(2 * len(vectors) * doubles)
+        copies = self._copies[: 2 * len(vectors) * doubles].reshape(2, len(vectors), doubles)
+        starts, targets = addresses_of(vectors) - first, addresses_of([*copies[0], *copies[1]])
+        rows, inner_flip = len(vectors) * doubles // 8, flip % doubles
+        pairs = list(stream_pairs(ownership, self.rank, block_bits, flip))
+        for turn, (block, partner) in enumerate(pairs):
+            if turn == len(pairs) // 2:
+                self._fault_point("stream.halfway")
+            peer = ownership.owner_of(partner >> ownership.shard_bits)
+            if peer == self.rank:
+                blocks = sorted({block, partner})
+                sources = np.concatenate([starts + each for each in reversed(blocks)])
+                threads = 1 + rows // ROWS_PER_TICKET
+                team.run(copy_flipped, sources, targets, doubles, inner_flip, threads=threads)
+            else:
+                blocks = [block]
+                self._aim(doubles - 1, inner_flip, _ALL_BUT_SIGN)
+                jobs = np.array([[peer, 0, rows]])
+                self._trade(Trade(jobs, starts + block, targets, 1, rows), team)
+            for each, copy in zip(blocks, copies, strict=False):
+                consume(each - first, list(copy))
+
+    def reduce_scatter(self, rows: Ints, bounds: Sequence[int]) -> Ints:
+        """Rank r gets the wrapping sums of everyone's `rows[bounds[r] : bounds[r + 1]]`."""
+        return self._cube.reduce_scatter(rows, bounds, partial(self._fault_point, "reduce.halfway"))
+
+    def all_reduce(self, values: Ints) -> Ints:
+        """The wrapping sums of everyone's values."""
+        return self._cube.all_reduce(values, partial(self._fault_point, "reduce.halfway"))
+
+    def all_gather(self, data: bytes) -> list[bytes]:
+        """Everyone's data, by rank."""
+        return self._cube.all_gather(data)
+
+    def close(self) -> None:
+        if self.tcp:
+            self.tcp.close()
+
+    def _swap(self, peer: int, message: bytes) -> bytes:
+        """The opening has a fixed size and gives the length. Padding is zeros, so is not sent."""
+        message = len(message).to_bytes(8, "little") + message
+        reply = self._swap_padded(peer, message[:_OPENING_BYTES], _OPENING_BYTES)
+        length = 8 + int.from_bytes(reply[:8], "little")
+        if length > MAX_MESSAGE_BYTES:
+            raise CorruptionError(f"rank {peer} announced a message of {length:,} bytes", (peer,))
+        if (rest := max(length, len(message)) - _OPENING_BYTES) > 0:
+            reply += self._swap_padded(peer, message[_OPENING_BYTES:], rest)
+        return reply[8:length]
+
+    def _swap_padded(self, peer: int, data: bytes, size_bytes: int) -> bytes:
+        rows = -(-size_bytes // 64)
+        buffer = np.frombuffer(bytearray(data.ljust(64 * rows, b"\0")), np.int64)
+        block = addresses_of([buffer])
+        self._aim(_ENDLESS, 0, -1)
+        self._trade(Trade(np.array([[peer, 0, rows]]), block, block, 1, 0), None)
+        return buffer.tobytes()
+
+    def _aim(self, mask: int, flip: int, significant: int) -> None:
+        self._route[chunks.MASK : chunks.SIGNIFICANT + 1] = mask, flip, significant
+
+    def _trade(self, trade: Trade, team: Team | None) -> None:
+        """Peers on this machine and on others are served at the same time."""
+        near, couriers = trade.jobs, []
+        if self.tcp:
+            is_near = self._is_near[trade.jobs[:, 0]]
+            near, far = trade.jobs[is_near], trade._replace(jobs=trade.jobs[~is_near])
+            if len(far.jobs):
+                couriers = self.tcp.start(far, self._route, may_block=not len(near))
+        if len(near):
+            self._watch.guard(self._shared.run, trade._replace(jobs=near), self._route, team)
+        for courier in couriers:
+            courier.result()
+        if self._watch.failure:
+            raise self._watch.failure
+
+    def _once(self, point: str) -> Callable[[], None]:
+        first = threading.Lock()
+        return lambda: self._fault_point(point) if first.acquire(blocking=False) else None
+
+    def _fault_point(self, name: str) -> None:
+        if fault_point(name, rank=self.rank):
+            self._route[chunks.DAMAGE] = 1

@@ -1,0 +1,113 @@
+"""Permuting the local bits of the index, in place."""
+
+from collections.abc import Iterator, Sequence
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.exchange.trade import addresses_of
+from qshard.kernels.movement.tiles import permute_tiles
+from qshard.kernels.team import Team
+from qshard.planning.layout import Layout
+
+_FEWEST_TILE_BITS = 9  # the old lanes, the new lanes, and three bits to stand in for them
+_USUAL_TILE_BITS = 13
+_MOST_TILE_BITS = 16
+_RUN_BITS = 6  # shorter runs than this waste memory bandwidth
+
+Moves = tuple[int, ...]
+"""The bit to which each bit goes."""
+
+
+class _Trip(NamedTuple):
+    inward: Ints
+    outward: Ints
+    outer: Ints
+
+
+def shuffle(
+    vectors: Sequence[Floats], before: Layout, after: Layout, shard_bits: int, team: Team
+) -> None:
+    """Bring whole shards from one layout to another that has the same global axes.
+
+    This takes one trip through memory, or two if the lowest bits are on very long cycles.
+    """
+    if before == after:
+        return
+    assert before[shard_bits:] == after[shard_bits:], "a shuffle cannot move global axes"
+    moves = tuple(after.index(axis) for axis in before[:shard_bits])
+    if shard_bits < _FEWEST_TILE_BITS:
+        targets = _offsets([1 << bit for bit in moves])
+        for vector in vectors:
+            rows = vector.reshape(-1, len(targets))
+            rows[:, targets] = rows.copy()
+        return
+    starts = np.arange(0, len(vectors[0]), 1 << shard_bits)
+    shards = (addresses_of(vectors)[:, None] + starts).ravel()
+    threads = max(1, len(vectors) * len(vectors[0]) >> 16)
+    for trip in _plan(moves):
+        scratch = addresses_of(list(team.scratch(2 << shard_bits - len(trip.outer))))
+        team.run(permute_tiles, shards, *trip, scratch, threads=threads)
+
+
+@lru_cache(256)
+def _plan(moves: Moves) -> list[_Trip]:
+    if _FEWEST_TILE_BITS <= len(_tile(moves)) <= _MOST_TILE_BITS:
+        return [_trip(moves)]
+    # Any permutation is two rounds of exchanges: reflect each cycle twice.
+    first = list(moves)
+    for cycle in {tuple(_cycle(moves, min(_cycle(moves, bit)))) for bit in moves}:
+        for place, bit in enumerate(cycle):
+            first[bit] = cycle[-place]
+    return [_trip(tuple(first)), _trip(tuple(moves[bit] for bit in first))]
+
+
+def _tile(moves: Moves) -> set[int]:
+    """Whole cycles: those through the lowest bits, and then as many others as fit."""
+    tile: set[int] = set()
+    for bit in range(len(moves)):
+        wider = tile.union(_cycle(moves, bit))
+        needed = len(tile) < _FEWEST_TILE_BITS and len(wider) <= _MOST_TILE_BITS
+        if bit < _RUN_BITS or needed or len(wider) <= _USUAL_TILE_BITS:
+            tile = wider
+    return tile
+
+
+def _cycle(moves: Moves, start: int) -> Iterator[int]:
+    yield start
+    bit = moves[start]
+    while bit != start:
+        yield bit
+        bit = moves[bit]
+
+
+def _trip(moves: Moves) -> _Trip:
+    tile = _tile(moves)
+    new_lanes = [moves.index(lane) for lane in range(3)]
+    stand_ins = sorted(tile - {0, 1, 2, *new_lanes})[:3]
+    rest = sorted(tile - {0, 1, 2, *stand_ins})
+    in_scratch = {bit: place for place, bit in enumerate([*stand_ins, 0, 1, 2, *rest])}
+    remaining = sorted(tile - {*new_lanes, *stand_ins}, key=moves.__getitem__)
+    outer = [(1 << bit, 1 << moved) for bit, moved in enumerate(moves) if bit not in tile]
+    return _Trip(
+        _walk([*stand_ins, *rest], list(range(3, len(tile)))),
+        _walk(
+            [in_scratch[bit] for bit in new_lanes + remaining],
+            [moves[bit] for bit in stand_ins + remaining],
+        ),
+        np.array(outer, np.int64).reshape(-1, 2),
+    )
+
+
+def _walk(*columns: list[int]) -> Ints:
+    strides = [[1 << bit for bit in bits] for bits in columns]
+    return np.column_stack([np.concatenate([each[:3], _offsets(each[3:])]) for each in strides])
+
+
+def _offsets(strides: Sequence[int]) -> Ints:
+    offsets = np.zeros(1, np.int64)
+    for stride in strides:
+        offsets = np.concatenate([offsets, offsets + stride])
+    return offsets

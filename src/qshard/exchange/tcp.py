@@ -1,0 +1,121 @@
+"""Trades over TCP: a few peers at a time, each served in both directions by one thread."""
+
+from collections import deque
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import cached_property
+
+from qshard.arrays import Floats, Ints
+from qshard.errors import AttemptError
+from qshard.exchange.links import Link, Links
+from qshard.exchange.trade import Trade, Watch, addresses_of
+from qshard.kernels.movement import chunks
+from qshard.kernels.team import allocate
+
+MOST_PEERS_IN_FLIGHT = 16
+CHUNK_ROWS = 8192
+
+_HEADER_BYTES = 8 * chunks.HEADER_WORDS
+
+
+class _Courier:
+    """One thread's two buffers and its counts."""
+
+    def __init__(self, watch: Watch, chunk_rows: int) -> None:
+        self.bytes_sent = self.progress = 0
+        self._watch, self._chunk_rows = watch, chunk_rows
+
+    @cached_property
+    def _buffers(self) -> list[Floats]:
+        return [allocate(9 * self._chunk_rows + 2 * chunks.HEADER_WORDS) for _ in range(2)]
+
+    def serve(self, link: Link, trade: Trade, route: Ints, rows: range, halfway_row: int) -> None:
+        """The kernel's buffers keep the wire busy while this thread packs and unpacks."""
+        outbox, inbox = (buffer.data.cast("B") for buffer in self._buffers)
+        out_address, in_address = addresses_of(self._buffers).tolist()
+        pieces = [
+            (row, min(self._chunk_rows, rows.stop - row)) for row in rows[:: self._chunk_rows]
+        ]
+        packed = unpacked = filled = length = 0
+        unsent = outbox[:0]
+        while unsent or unpacked < len(pieces):
+            if not unsent and packed < len(pieces):
+                first, count = pieces[packed]
+                if first <= halfway_row < first + count:
+                    trade.halfway()
+                number = link.chunks + packed
+                words = chunks.pack(route, trade.sources, first, count, out_address, number)
+                unsent, packed = outbox[: 8 * words], packed + 1
+            sent = link.send(unsent) if unsent else 0
+            unsent = unsent[sent:]
+            self.bytes_sent += sent
+            has_room = unpacked < packed  # rows may be overwritten only after they were packed
+            received = link.receive(inbox[filled : length or _HEADER_BYTES]) if has_room else 0
+            filled += received
+            if received and filled >= _HEADER_BYTES:
+                (first, count), number = pieces[unpacked], link.chunks + unpacked
+                length = length or 8 * chunks.checked_length(route, count, in_address, number)
+                if filled >= length:
+                    if not (
+                        length and chunks.unpack(route, trade.targets, first, count, in_address)
+                    ):
+                        raise self._watch.damaged(route, link.peer, number)
+                    unpacked, filled, length = unpacked + 1, 0, 0
+            if sent or received:
+                self.progress += 1
+            else:
+                link.wait(to_send=bool(unsent), to_receive=has_room)
+        link.chunks += len(pieces)
+
+
+class TcpTransport:
+    """Jobs are started in the order of `rank ^ peer`, which both ends agree on.
+
+    So the earliest unfinished job anywhere is running at both its ends, and no choice of
+    `peers_in_flight`, on any rank, can deadlock.
+    """
+
+    def __init__(self, links: Links, watch: Watch, chunk_rows: int) -> None:
+        self.peers_in_flight = 8
+        self._links, self._watch = links, watch
+        self._couriers = [_Courier(watch, chunk_rows) for _ in range(MOST_PEERS_IN_FLIGHT)]
+        self._pool = ThreadPoolExecutor(MOST_PEERS_IN_FLIGHT)
+
+    @property
+    def bytes_sent(self) -> int:
+        return sum(courier.bytes_sent for courier in self._couriers)
+
+    @property
+    def progress(self) -> int:
+        return sum(courier.progress for courier in self._couriers)
+
+    def start(self, trade: Trade, route: Ints, *, may_block: bool) -> list[Future[None]]:
+        """Failures go to the watch. If it `may_block`, this thread is one of the couriers."""
+        jobs = trade.jobs.tolist()
+        _, first, stop = jobs[len(jobs) // 2]
+        halfway_row = (first + stop) // 2 if len(jobs) % 2 else first
+        arguments = deque(jobs), trade, route, halfway_row
+        couriers = self._couriers[: min(self.peers_in_flight, len(jobs))]
+        guard = self._watch.guard
+        others = [self._pool.submit(guard, self._work, c, *arguments) for c in couriers[may_block:]]
+        if may_block:
+            guard(self._work, couriers[0], *arguments)
+        return others
+
+    def close(self) -> None:
+        self._pool.shutdown()
+        self._links.close()
+
+    def _work(
+        self, courier: _Courier, jobs: deque[list[int]], trade: Trade, route: Ints, halfway_row: int
+    ) -> None:
+        while not self._watch.failure:
+            try:
+                peer, first, stop = jobs.popleft()
+            except IndexError:
+                return
+            try:
+                courier.serve(self._links.to(peer), trade, route, range(first, stop), halfway_row)
+            except OSError as error:
+                raise AttemptError(
+                    f"the link from rank {self._watch.rank} to rank {peer} failed: {error}", (peer,)
+                ) from error

@@ -1,0 +1,1 @@
+"""Kernels that move amplitudes and never change them."""

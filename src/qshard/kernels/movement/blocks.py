@@ -1,0 +1,91 @@
+"""Blocks: the doubles of a shard whose indices differ only in the bits of a mask.
+
+A block is named by the address of its first double, and is walked 8 doubles (a *row*) at a time.
+One of fewer than 8 doubles repeats them to fill its row.
+"""
+
+from qshard.arrays import Ints
+from qshard.kernels.bits import bit_count, deposit, next_within
+from qshard.kernels.movement.instructions import (
+    gather,
+    prefetch_line,
+    read_vector,
+    scatter,
+    write_vector,
+)
+from qshard.kernels.team import finish, take
+from qshard.kernels.vector import Vector
+from qshard.numerics.jit import entry, inlined
+
+PREFETCH_ROWS = 32
+ROWS_PER_TICKET = 4096
+
+Strides = tuple[int, int, int]
+
+
+@inlined
+def split_mask(mask: int, flip: int) -> tuple[Strides, int]:
+    """The strides between the lanes of a row, and the mask of the bits that number the rows."""
+    a = mask & -mask
+    mask ^= a
+    b = mask & -mask
+    mask ^= b
+    c = mask & -mask
+    return (a - 2 * (a & flip), b - 2 * (b & flip), c - 2 * (c & flip)), mask ^ c
+
+
+@inlined
+def is_contiguous(strides: Strides) -> bool:
+    return (strides[0] == 1) & (strides[1] == 2) & (strides[2] == 4)
+
+
+@inlined
+def read_row(address: int, strides: Strides) -> Vector:
+    if is_contiguous(strides):
+        return read_vector(address)
+    return gather(address, strides[0], strides[1], strides[2])
+
+
+@inlined
+def write_row(address: int, strides: Strides, row: Vector) -> None:
+    if is_contiguous(strides):
+        write_vector(address, row)
+    else:
+        scatter(row, address, strides[0], strides[1], strides[2])
+
+
+@entry("void(i8[::1], i8, i8[::1], i8[::1], i8)")
+def swap_blocks(tickets: Ints, thread: int, these: Ints, those: Ints, mask: int) -> None:
+    strides, rows = split_mask(mask, 0)
+    count = min(1 << bit_count(rows), ROWS_PER_TICKET)
+    while True:
+        piece, pair = divmod(take(tickets), len(these))
+        if piece * count >> bit_count(rows):
+            return
+        this, that = these[pair], those[pair]
+        index, ahead = deposit(piece * count, rows), deposit(piece * count + PREFETCH_ROWS, rows)
+        for _ in range(count):
+            prefetch_line(this + ahead)
+            prefetch_line(that + ahead)
+            row = read_row(this + index, strides)
+            write_row(this + index, strides, read_row(that + index, strides))
+            write_row(that + index, strides, row)
+            index, ahead = next_within(index, rows), next_within(ahead, rows)
+        finish(tickets)
+
+
+@entry("void(i8[::1], i8, i8[::1], i8[::1], i8, i8)")
+def copy_flipped(
+    tickets: Ints, thread: int, sources: Ints, targets: Ints, doubles: int, flip: int
+) -> None:
+    """`target[i] = source[i ^ flip]` for runs of `doubles`, a power of two."""
+    strides, _ = split_mask(doubles - 1, flip)
+    length = min(doubles, 8 * ROWS_PER_TICKET)
+    while True:
+        pair, start = divmod(take(tickets) * length, doubles)
+        if pair >= len(sources):
+            return
+        source, target = sources[pair], targets[pair]
+        for index in range(start, start + length, 8):
+            write_vector(target + index, read_row(source + (index ^ flip), strides))
+        finish(tickets)

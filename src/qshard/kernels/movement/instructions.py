@@ -1,0 +1,205 @@
+"""Instructions on raw memory. An *address* counts 8-byte words, so it is a pointer over 8.
+
+One exchange spans several vectors, private buffers and shared memory, and a table of addresses
+can name places in all of them.
+"""
+
+import platform
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+
+from qshard.kernels.vector import (
+    DOUBLES,
+    LANES,
+    WORDS,
+    broadcast,
+    call_llvm,
+    instruction,
+    lane_flags,
+    vector,
+)
+
+_I8, _I32, _I64 = ir.IntType(8), ir.IntType(32), ir.IntType(64)
+_FUTEX = {"x86_64": 202, "aarch64": 98, "ppc64le": 221}[platform.machine()]
+_FUTEX_WAIT, _FUTEX_WAKE = 0, 1
+_int = types.int64
+
+
+def _pointer(builder: Any, address: Any, kind: Any) -> Any:
+    return builder.inttoptr(builder.shl(address, _I64(3)), kind.as_pointer())
+
+
+def _lane_pointers(builder: Any, address: Any, strides: tuple[Any, ...]) -> list[Any]:
+    addresses = [address]
+    for stride in strides:
+        addresses += [builder.add(each, stride) for each in addresses]
+    return [_pointer(builder, each, ir.DoubleType()) for each in addresses]
+
+
+def _shuffle(builder: Any, a: Any, b: Any, lanes: list[int]) -> Any:
+    return builder.shuffle_vector(a, b, ir.VectorType(_I32, LANES)(lanes))
+
+
+@instruction(_int, _int)
+def read_word(builder: Any, address: Any) -> Any:
+    return builder.load(_pointer(builder, address, _I64))
+
+
+@instruction(types.void, _int, _int)
+def write_word(builder: Any, address: Any, value: Any) -> None:
+    builder.store(value, _pointer(builder, address, _I64))
+
+
+@instruction(_int, _int, _int)
+def read_byte(builder: Any, address: Any, byte: Any) -> Any:
+    return builder.zext(builder.load(builder.gep(_pointer(builder, address, _I8), [byte])), _I64)
+
+
+@instruction(types.void, _int, _int, _int)
+def write_byte(builder: Any, address: Any, byte: Any, value: Any) -> None:
+    builder.store(builder.trunc(value, _I8), builder.gep(_pointer(builder, address, _I8), [byte]))
+
+
+@instruction(vector, _int)
+def read_vector(builder: Any, address: Any) -> Any:
+    return builder.load(_pointer(builder, address, DOUBLES), align=8)
+
+
+@instruction(types.void, _int, vector)
+def write_vector(builder: Any, address: Any, value: Any) -> None:
+    builder.store(value, _pointer(builder, address, DOUBLES), align=8)
+
+
+@instruction(vector, _int, _int, _int, _int)
+def gather(builder: Any, address: Any, *strides: Any) -> Any:
+    """Bit k of the lane number adds stride k to the address."""
+    value = DOUBLES(None)
+    for lane, pointer in enumerate(_lane_pointers(builder, address, strides)):
+        value = builder.insert_element(value, builder.load(pointer), _I32(lane))
+    return value
+
+
+@instruction(types.void, vector, _int, _int, _int, _int)
+def scatter(builder: Any, value: Any, address: Any, *strides: Any) -> None:
+    for lane, pointer in enumerate(_lane_pointers(builder, address, strides)):
+        builder.store(builder.extract_element(value, _I32(lane)), pointer)
+
+
+@instruction(types.void, _int)
+def prefetch_line(builder: Any, address: Any) -> None:
+    pointer = _pointer(builder, address, _I8)
+    call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, _I32(0), _I32(2), _I32(1))
+
+
+@instruction(_int, vector, _int)
+def lanes_with(builder: Any, value: Any, bits: Any) -> Any:
+    """The mask of the lanes that have any of these bits set."""
+    kept = builder.and_(builder.bitcast(value, WORDS), broadcast(builder, bits))
+    flags = builder.icmp_unsigned("!=", kept, WORDS(None))
+    return builder.zext(builder.bitcast(flags, _I8), _I64)
+
+
+@instruction(vector, vector, _int)
+def compress(builder: Any, value: Any, lanes: Any) -> Any:
+    """Move the chosen lanes to the front. The rest are undefined."""
+    name, rest = "llvm.experimental.vector.compress.v8f64", DOUBLES(ir.Undefined)
+    return call_llvm(builder, name, DOUBLES, value, lane_flags(builder, lanes), rest)
+
+
+@instruction(vector, _int, _int)
+def expand(builder: Any, address: Any, lanes: Any) -> Any:
+    """Read consecutive words into the chosen lanes. The rest are zero."""
+    pointer, flags = _pointer(builder, address, ir.DoubleType()), lane_flags(builder, lanes)
+    name = "llvm.masked.expandload.v8f64"
+    return call_llvm(builder, name, DOUBLES, pointer, flags, DOUBLES(None))
+
+
+@instruction(vector, _int)
+def splat_word(builder: Any, word: Any) -> Any:
+    return builder.bitcast(broadcast(builder, word), DOUBLES)
+
+
+@instruction(vector, vector, vector)
+def add_words(builder: Any, a: Any, b: Any) -> Any:
+    total = builder.add(builder.bitcast(a, WORDS), builder.bitcast(b, WORDS))
+    return builder.bitcast(total, DOUBLES)
+
+
+@instruction(vector, vector)
+def multiply_halves(builder: Any, value: Any) -> Any:
+    """In each lane, the low 32 bits times the high 32 bits."""
+    words = builder.bitcast(value, WORDS)
+    low = builder.and_(words, WORDS([0xFFFFFFFF] * LANES))
+    return builder.bitcast(builder.mul(low, builder.lshr(words, WORDS([32] * LANES))), DOUBLES)
+
+
+def _mix(builder: Any, state: Any, word: Any) -> Any:
+    product = builder.mul(builder.xor(state, word), _I64(0x2545F4914F6CDD1D))
+    return builder.xor(product, builder.lshr(product, _I64(29)))
+
+
+@instruction(_int, _int, _int)
+def mix(builder: Any, state: Any, word: Any) -> Any:
+    """One step of a hash. It is one-to-one in each argument."""
+    return _mix(builder, state, word)
+
+
+@instruction(_int, vector)
+def mix_lanes(builder: Any, value: Any) -> Any:
+    state, words = _I64(1), builder.bitcast(value, WORDS)
+    for lane in range(LANES):
+        state = _mix(builder, state, builder.extract_element(words, _I32(lane)))
+    return state
+
+
+@instruction(types.void, _int, _int, _int, _int, _int, _int, _int, _int)
+def transpose(builder: Any, source: Any, *operands: Any) -> None:
+    """`(source, 3 strides, target, 3 strides)`: read 8 vectors, and write their transposition."""
+    *loads, target = operands[:4]
+    rows = [
+        builder.load(builder.bitcast(pointer, DOUBLES.as_pointer()), align=8)
+        for pointer in _lane_pointers(builder, source, tuple(loads))
+    ]
+    for bit in 1, 2, 4:
+        low = [lane ^ bit | LANES if lane & bit else lane for lane in range(LANES)]
+        high = [lane | LANES if lane & bit else lane | bit for lane in range(LANES)]
+        rows = [
+            _shuffle(builder, rows[row & ~bit], rows[row | bit], high if row & bit else low)
+            for row in range(LANES)
+        ]
+    for row, pointer in zip(rows, _lane_pointers(builder, target, operands[4:]), strict=True):
+        builder.store(row, builder.bitcast(pointer, DOUBLES.as_pointer()), align=8)
+
+
+@instruction(_int, _int)
+def observe(builder: Any, address: Any) -> Any:
+    """Read a word that another process writes, and with it all that was written before."""
+    return builder.load_atomic(_pointer(builder, address, _I64), "seq_cst", 8)
+
+
+@instruction(_int, _int, _int)
+def publish(builder: Any, address: Any, value: Any) -> Any:
+    """Write a word for `observe`, and return the one that was there."""
+    return builder.atomic_rmw("xchg", _pointer(builder, address, _I64), value, "seq_cst")
+
+
+def _futex(builder: Any, address: Any, operation: int, timeout: Any) -> None:
+    kind = ir.FunctionType(_I64, [_I64], var_arg=True)
+    syscall = cgutils.get_or_insert_function(builder.module, kind, "syscall")
+    word = _pointer(builder, address, _I64)
+    builder.call(syscall, [_I64(_FUTEX), word, _I64(operation), _I64(1), timeout])
+
+
+@instruction(types.void, _int, _int)
+def sleep_while_one(builder: Any, address: Any, nanoseconds: Any) -> None:
+    """Sleep until `wake`, if the word is 1, for less than a second."""
+    timeout = cgutils.pack_array(builder, [_I64(0), nanoseconds])
+    _futex(builder, address, _FUTEX_WAIT, cgutils.alloca_once_value(builder, timeout))
+
+
+@instruction(types.void, _int)
+def wake(builder: Any, address: Any) -> None:
+    _futex(builder, address, _FUTEX_WAKE, _I64(0))

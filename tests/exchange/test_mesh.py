@@ -1,0 +1,174 @@
+import time
+
+import numpy as np
+import pytest
+
+from qshard.kernels.team import Team, allocate
+from qshard.planning.ownership import Ownership, even_bounds
+from tests.support.meshes import run_ranks
+
+CLUSTERS = [
+    pytest.param([1], "auto", id="1"),
+    pytest.param([2], "auto", id="2-shared"),
+    pytest.param([2], "tcp", id="2-tcp"),
+    pytest.param([3], "auto", id="3-shared"),
+    pytest.param([3], "tcp", id="3-tcp"),
+    pytest.param([8], "auto", id="8-shared"),
+    pytest.param([3, 1, 3], "auto", id="7-mixed"),
+    pytest.param([13], "tcp", id="13-tcp"),
+]
+
+
+def own_indices(ownership, rank):
+    return ownership.first_index(rank) + np.arange(ownership.doubles_of(rank))
+
+
+def value_at(index, vector, density=1.0):
+    """No two are alike, apart from scattered zeros of both signs."""
+    is_kept = (index * 0x9E3779B1 >> 7) % 1000 < 1000 * density
+    return np.where(index & 1, -1.0, 1.0) * is_kept * (1 + index + vector / 4)
+
+
+def filled(index, count, density=1.0):
+    vectors = [allocate(len(index)) for _ in range(count)]
+    for number, vector in enumerate(vectors):
+        vector[:] = value_at(index, number, density)
+    return vectors
+
+
+def swapped(index, swaps):
+    for low, high in swaps:
+        index = index ^ ((index >> low ^ index >> high) & 1) * (1 << low | 1 << high)
+    return index
+
+
+def random_ownership(rng, ranks, shard_bits):
+    global_bits = max(1, (ranks - 1).bit_length() + int(rng.integers(3)))
+    if rng.random() < 0.5:
+        return Ownership(shard_bits, even_bounds(1 << global_bits, ranks))
+    cuts = 1 + np.sort(rng.permutation((1 << global_bits) - 1)[: ranks - 1])
+    return Ownership(shard_bits, (0, *cuts.tolist(), 1 << global_bits))
+
+
+def random_remaps(mesh, shard_bits, rounds, slow_rank=None):
+    rng, team = np.random.default_rng(mesh.ranks), Team(1 + mesh.rank % 3)
+    for mesh.step in range(rounds):
+        ownership = random_ownership(rng, mesh.ranks, int(rng.choice(shard_bits)))
+        index, density = own_indices(ownership, mesh.rank), rng.choice([1, 1, 0.6, 0.04, 0])
+        vectors, history = filled(index, int(rng.integers(1, 3)), density), []
+        for _ in range(3):
+            count = rng.integers(1, 1 + min(ownership.global_bits, ownership.shard_bits))
+            lows = rng.permutation(ownership.shard_bits)[:count]
+            highs = ownership.shard_bits + rng.permutation(ownership.global_bits)[:count]
+            history.append(tuple(zip(lows.tolist(), highs.tolist(), strict=True)))
+            if mesh.rank == slow_rank:
+                time.sleep(0.45)
+            mesh.remap(vectors, history[-1], ownership, team)
+        for swaps in reversed(history):
+            index = swapped(index, swaps)
+        for number, vector in enumerate(vectors):
+            np.testing.assert_array_equal(vector, value_at(index, number, density))
+    return mesh.bytes_sent
+
+
+@pytest.mark.parametrize(("machines", "transport"), CLUSTERS)
+def test_random_remaps(machines, transport):
+    sent = run_ranks(
+        lambda mesh: random_remaps(mesh, [6, 7, 11, 16], 16),
+        machines,
+        transport=transport,
+        threads=3,
+    )
+    assert all(sent) if len(sent) > 1 else sent == [0]
+
+
+@pytest.mark.parametrize(("machines", "transport"), CLUSTERS[3:7])
+@pytest.mark.parametrize("chunk_rows", [1, 3])
+def test_tiny_chunks(machines, transport, chunk_rows):
+    run_ranks(
+        lambda mesh: random_remaps(mesh, [6, 9], 8),
+        machines,
+        transport=transport,
+        chunk_rows=chunk_rows,
+    )
+
+
+@pytest.mark.parametrize("machines", [[63], [21, 21, 21]])
+def test_many_uneven_ranks(machines):
+    run_ranks(lambda mesh: random_remaps(mesh, [6, 10], 3), machines)
+
+
+def test_a_slow_rank_only_delays():
+    run_ranks(lambda mesh: random_remaps(mesh, [17], 1, slow_rank=1), [2, 2], threads=2)
+
+
+@pytest.mark.parametrize("transport", ["auto", "tcp"])
+@pytest.mark.parametrize(("density", "least", "most"), [(1, 1, 1.02), (0.05, 0.05, 0.09)])
+def test_bytes_sent(transport, density, least, most):
+    ownership = Ownership(18, (0, 1, 2, 3, 4))
+
+    def work(mesh):
+        vectors = filled(own_indices(ownership, mesh.rank), 1, density)
+        mesh.remap(vectors, [(4, 18), (11, 19)], ownership, Team(1))
+        return mesh.bytes_sent / (0.75 * vectors[0].nbytes)
+
+    assert all(least <= share <= most for share in run_ranks(work, [4], transport=transport))
+
+
+def check_stream(mesh, ownership, team, flip, tile_bits, count):
+    index = own_indices(ownership, mesh.rank)
+    vectors = filled(index, count)
+
+    def consume(offset, copies):
+        block = slice(offset, offset + len(copies[0]))
+        assert offset % (1 << tile_bits) == len(copies[0]) % (1 << tile_bits) == 0
+        for vector, copy in zip(vectors, copies, strict=True):
+            vector[block] += 2 * copy
+            copy[:] = np.nan
+
+    mesh.stream(ownership, team, vectors, flip, tile_bits, consume)
+    for number, vector in enumerate(vectors):
+        expected = value_at(index, number) + 2 * value_at(index ^ flip, number)
+        np.testing.assert_array_equal(vector, expected)
+
+
+@pytest.mark.parametrize(("machines", "transport"), CLUSTERS)
+def test_random_streams(machines, transport):
+    def work(mesh):
+        rng, team = np.random.default_rng(5), Team(2)
+        for turn in range(30):
+            ownership = random_ownership(rng, mesh.ranks, int(rng.choice([6, 9, 14])))
+            tile_bits = int(rng.integers(ownership.shard_bits + 1))
+            flip = int(rng.integers(ownership.bounds[-1] << ownership.shard_bits))
+            check_stream(
+                mesh, ownership, team, flip >> tile_bits << tile_bits, tile_bits, 1 + turn % 2
+            )
+
+    run_ranks(work, machines, transport=transport, threads=2)
+
+
+def test_streams_of_many_blocks():
+    def work(mesh):
+        for flip in 1 << 19, 0b1011 << 18, 0b111 << 19 | 64:
+            check_stream(mesh, Ownership(20, (0, 1, 2, 4)), Team(2), flip, 6, 1)
+
+    run_ranks(work, [2, 1], threads=2)
+
+
+@pytest.mark.parametrize(("machines", "transport"), [*CLUSTERS, ([5, 6], "auto"), ([37], "auto")])
+def test_collectives(machines, transport):
+    def work(mesh):
+        rng = np.random.default_rng(3)
+        for length in 0, 1, 5, 127, 128, 3000:
+            values = rng.integers(-(2**63), 2**63, (mesh.ranks, length, 4))
+            values[:, ::2, 1:] = 0, 0, -(2**63)  # as a double, the last is -0.0
+            own, total = values[mesh.rank].copy(), values.sum(axis=0)
+            np.testing.assert_array_equal(mesh.all_reduce(own), total)
+            bounds = (0, *np.sort(rng.integers(0, length + 1, mesh.ranks - 1)), length)
+            expected = total[bounds[mesh.rank] : bounds[mesh.rank + 1]]
+            np.testing.assert_array_equal(mesh.reduce_scatter(own, bounds), expected)
+            np.testing.assert_array_equal(own, values[mesh.rank])
+            messages = [rng.bytes(rng.integers(3 * length + 1)) for _ in range(mesh.ranks)]
+            assert mesh.all_gather(messages[mesh.rank]) == messages
+
+    run_ranks(work, machines, transport=transport)
