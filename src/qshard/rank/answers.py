@@ -7,6 +7,7 @@ import numpy as np
 
 from qshard.arrays import Complexes, Floats, Ints
 from qshard.codec import decode, encode
+from qshard.kernels.state.indices import spread
 from qshard.kernels.state.probabilities import (
     MARGINAL_BITS,
     add_marginals,
@@ -29,7 +30,7 @@ from qshard.rank.queries import (
     States,
     Values,
 )
-from qshard.rank.state import LocalState, spread
+from qshard.rank.state import LocalState
 
 _BLOCK_BITS = 12
 _MARGINAL_ENTRIES = 1 << 20

@@ -1,6 +1,6 @@
 """A rank's part of the state, and the phases that move it forward."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from functools import partial
 from typing import Any
 
@@ -11,6 +11,7 @@ from qshard.exchange.mesh import Mesh
 from qshard.exchange.shuffle import shuffle
 from qshard.faults import fault_context, fault_point
 from qshard.kernels.state.digest import COARSE_BITS, FINE_BITS, KEY_MULTIPLIER, digest_shards
+from qshard.kernels.state.indices import spread
 from qshard.kernels.state.sums import TICKET_DOUBLES, add_moments, clear
 from qshard.kernels.team import Team, allocate
 from qshard.numerics.exact import zero_sums
@@ -24,14 +25,6 @@ _BLOCK_BITS = 10
 _DOUBLES_PER_THREAD = 1 << 17
 """A plain trip through fewer than this is over before another thread could start."""
 _INJECTED_DAMAGE = 1e-3
-
-
-def spread(places: Sequence[int]) -> Ints:
-    """Entry i has bit `places[k]` set for each bit k of i."""
-    table = np.zeros(1, np.int64)
-    for place in places:
-        table = np.concatenate([table, table | 1 << place])
-    return table
 
 
 class LocalState:
