@@ -43,7 +43,7 @@ def is_contiguous(strides: Strides) -> bool:
 def read_row(address: int, strides: Strides) -> Vector:
     if is_contiguous(strides):
         return read_vector(address)
-    return gather(address, strides[0], strides[1], strides[2])
+    return gather(address, strides)
 
 
 @inlined
@@ -51,7 +51,7 @@ def write_row(address: int, strides: Strides, row: Vector) -> None:
     if is_contiguous(strides):
         write_vector(address, row)
     else:
-        scatter(row, address, strides[0], strides[1], strides[2])
+        scatter(row, address, strides)
 
 
 @entry("void(i8[::1], i8, i8[::1], i8[::1], i8)")

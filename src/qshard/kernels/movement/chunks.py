@@ -97,7 +97,7 @@ def _looks_sparse(route: Ints, blocks: Ints, first: int, count: int) -> bool:
 
 @entry("i8(i8[::1], i8[::1], i8, i8, i8, i8)")
 def pack(route: Ints, blocks: Ints, first: int, count: int, chunk: int, number: int) -> int:
-    """Write `count` rows from row `first` to the address `chunk`, and return its length in words."""
+    """Write `count` rows from row `first` to the address `chunk`. Returns its length in words."""
     flip, significant = route[FLIP], route[SIGNIFICANT]
     strides, rows = split_mask(route[MASK], flip)
     row_bits = bit_count(rows)

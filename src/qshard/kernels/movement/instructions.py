@@ -26,15 +26,16 @@ _I8, _I32, _I64 = ir.IntType(8), ir.IntType(32), ir.IntType(64)
 _FUTEX = {"x86_64": 202, "aarch64": 98, "ppc64le": 221}[platform.machine()]
 _FUTEX_WAIT, _FUTEX_WAKE = 0, 1
 _int = types.int64
+_strides = types.UniTuple(_int, 3)
 
 
 def _pointer(builder: Any, address: Any, kind: Any) -> Any:
     return builder.inttoptr(builder.shl(address, _I64(3)), kind.as_pointer())
 
 
-def _lane_pointers(builder: Any, address: Any, strides: tuple[Any, ...]) -> list[Any]:
+def _lane_pointers(builder: Any, address: Any, strides: Any) -> list[Any]:
     addresses = [address]
-    for stride in strides:
+    for stride in cgutils.unpack_tuple(builder, strides):
         addresses += [builder.add(each, stride) for each in addresses]
     return [_pointer(builder, each, ir.DoubleType()) for each in addresses]
 
@@ -73,8 +74,8 @@ def write_vector(builder: Any, address: Any, value: Any) -> None:
     builder.store(value, _pointer(builder, address, DOUBLES), align=8)
 
 
-@instruction(vector, _int, _int, _int, _int)
-def gather(builder: Any, address: Any, *strides: Any) -> Any:
+@instruction(vector, _int, _strides)
+def gather(builder: Any, address: Any, strides: Any) -> Any:
     """Bit k of the lane number adds stride k to the address."""
     value = DOUBLES(None)
     for lane, pointer in enumerate(_lane_pointers(builder, address, strides)):
@@ -82,8 +83,8 @@ def gather(builder: Any, address: Any, *strides: Any) -> Any:
     return value
 
 
-@instruction(types.void, vector, _int, _int, _int, _int)
-def scatter(builder: Any, value: Any, address: Any, *strides: Any) -> None:
+@instruction(types.void, vector, _int, _strides)
+def scatter(builder: Any, value: Any, address: Any, strides: Any) -> None:
     for lane, pointer in enumerate(_lane_pointers(builder, address, strides)):
         builder.store(builder.extract_element(value, _I32(lane)), pointer)
 
@@ -155,13 +156,12 @@ def mix_lanes(builder: Any, value: Any) -> Any:
     return state
 
 
-@instruction(types.void, _int, _int, _int, _int, _int, _int, _int, _int)
-def transpose(builder: Any, source: Any, *operands: Any) -> None:
-    """`(source, 3 strides, target, 3 strides)`: read 8 vectors, and write their transposition."""
-    *loads, target = operands[:4]
+@instruction(types.void, _int, _strides, _int, _strides)
+def transpose(builder: Any, source: Any, loads: Any, target: Any, stores: Any) -> None:
+    """Read 8 vectors, spaced as in `gather`, and write their transposition."""
     rows = [
         builder.load(builder.bitcast(pointer, DOUBLES.as_pointer()), align=8)
-        for pointer in _lane_pointers(builder, source, tuple(loads))
+        for pointer in _lane_pointers(builder, source, loads)
     ]
     for bit in 1, 2, 4:
         low = [lane ^ bit | LANES if lane & bit else lane for lane in range(LANES)]
@@ -170,7 +170,7 @@ def transpose(builder: Any, source: Any, *operands: Any) -> None:
             _shuffle(builder, rows[row & ~bit], rows[row | bit], high if row & bit else low)
             for row in range(LANES)
         ]
-    for row, pointer in zip(rows, _lane_pointers(builder, target, operands[4:]), strict=True):
+    for row, pointer in zip(rows, _lane_pointers(builder, target, stores), strict=True):
         builder.store(row, builder.bitcast(pointer, DOUBLES.as_pointer()), align=8)
 
 

@@ -19,13 +19,13 @@ _PREFETCH_GROUPS = 6
 @inlined
 def _walk(walk: Ints, source: int, target: int, prefetching: bool) -> None:
     a, b, c = walk[0, 0], walk[1, 0], walk[2, 0]
-    x, y, z = walk[0, 1], walk[1, 1], walk[2, 1]
+    stores = walk[0, 1], walk[1, 1], walk[2, 1]
     for group in range(STRIDE_ROWS, len(walk)):
         if prefetching:
             ahead = source + walk[min(group + _PREFETCH_GROUPS, len(walk) - 1), 0]
             for offset in 0, a, b, a + b, c, a + c, b + c, a + b + c:
                 prefetch_line(ahead + offset)
-        transpose(source + walk[group, 0], a, b, c, target + walk[group, 1], x, y, z)
+        transpose(source + walk[group, 0], (a, b, c), target + walk[group, 1], stores)
 
 
 @inlined
