@@ -1,1 +1,10 @@
-"""Simulate and train quantum circuits on a statevector sharded over many processes."""
+"""Simulate and train quantum circuits on a statevector sharded over many processes.
+
+`__init__.pyi` lists the public names. Each is imported at its first use, so that ranks and
+quick commands load no more than they need.
+"""
+
+import lazy_loader
+
+__version__ = "0.1.0"
+__getattr__, __dir__, __all__ = lazy_loader.attach_stub(__name__, __file__)

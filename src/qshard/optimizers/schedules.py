@@ -2,6 +2,7 @@
 
 import math
 
+from qshard.numerics import softmath
 from qshard.optimizers.settings import OptimizerSettings
 
 _COSINE_FLOOR = 0.01
@@ -19,12 +20,8 @@ def learning_rate(settings: OptimizerSettings, step: int) -> float:
         case "inverse":
             factor = 1 / (1 + progress)
         case "exponential":
-            from qshard.numerics import softmath
-
             factor = softmath.exp(-_LN_2 * progress)
         case "cosine":
-            from qshard.numerics import softmath
-
             fall = (1 - softmath.cos(math.pi * min(progress, 1.0))) / 2
             factor = 1 - (1 - _COSINE_FLOOR) * fall
     return settings.learning_rate * factor

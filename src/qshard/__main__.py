@@ -1,0 +1,5 @@
+"""`python -m qshard`."""
+
+from qshard.cli import main
+
+main()

@@ -1,0 +1,1 @@
+"""The Python interface. `qshard` itself exports its names."""

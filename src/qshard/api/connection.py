@@ -1,0 +1,97 @@
+"""Where a call runs: on processes of its own, on a standing cluster, or on an open connection."""
+
+import logging
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from os import PathLike
+from pathlib import Path
+from typing import Self, TypeAlias, TypedDict, cast
+
+from qshard import codec
+from qshard.cluster.client import Client, Session
+from qshard.cluster.events import Notice
+from qshard.cluster.options import Options, Transport
+from qshard.model.problem import Problem
+
+FilePath: TypeAlias = str | PathLike[str]
+
+log = logging.getLogger("qshard")
+
+_KEPT_SESSIONS = 8
+_ROUTINE_NOTICES = ("started", "ended")
+
+
+class Connection:
+    """Keeps processes and the plans of recent problems between calls. Pass it as `cluster`.
+
+    Without a cluster file it owns a private cluster on this machine, which ends with it.
+    """
+
+    def __init__(self, cluster_file: FilePath | None = None) -> None:
+        self.client = Client(None if cluster_file is None else Path(cluster_file))
+        self._sessions: dict[str, Session] = {}
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._sessions.clear()
+        self.client.close()
+
+    def session(self, problem: Problem, options: Options) -> Session:
+        """Problems that differ only in their parameters' values share one plan."""
+        key = codec.content_hash(codec.encode((problem, options)))
+        session = self._sessions.pop(key, None) or self.client.session(problem, options, announce)
+        self._sessions[key] = session
+        if len(self._sessions) > _KEPT_SESSIONS:
+            del self._sessions[next(iter(self._sessions))]
+        return session
+
+
+Cluster: TypeAlias = Connection | FilePath | None
+
+
+class Resources(TypedDict, total=False):
+    """Keywords that every computing call takes. `Options` explains them."""
+
+    cluster: Cluster
+    ranks: int | None
+    threads: int | None
+    spares: int
+    min_ranks: int
+    transport: Transport
+    layout: Sequence[int] | None
+
+
+@contextmanager
+def connected(cluster: Cluster) -> Iterator[Connection]:
+    if isinstance(cluster, Connection):
+        yield cluster
+    else:
+        with Connection(cluster) as connection:
+            yield connection
+
+
+@contextmanager
+def started(resources: Resources) -> Iterator[tuple[Connection, Options]]:
+    """The processes start in the background, while the caller reads its input."""
+    options = options_of(resources)
+    with connected(resources.get("cluster")) as connection:
+        connection.client.warm_up()
+        yield connection, options
+
+
+def options_of(resources: Resources) -> Options:
+    fields = cast("dict[str, object]", {**resources})
+    fields.pop("cluster", None)
+    if (layout := resources.get("layout")) is not None:
+        fields["layout"] = tuple(map(int, layout))
+    return Options(**fields)  # type: ignore[arg-type]
+
+
+def announce(notice: Notice) -> None:
+    level = logging.DEBUG if notice.kind in _ROUTINE_NOTICES else logging.WARNING
+    log.log(level, "%s", notice.message)

@@ -1,0 +1,106 @@
+"""One energy and its gradient, or the amplitudes and samples of one state."""
+
+import os
+import time
+from collections.abc import Iterable
+from typing import Any, Unpack
+
+from msgspec import Struct
+
+from qshard.api.connection import FilePath, Resources, announce, started
+from qshard.api.inputs import (
+    CircuitLike,
+    OperatorLike,
+    ParamsLike,
+    SpinOrder,
+    load_circuit,
+    load_params,
+    load_problem,
+)
+from qshard.api.questions import Questions
+from qshard.arrays import Floats
+from qshard.cluster.events import Result
+from qshard.model.problem import Problem
+from qshard.rank.requests import Evaluate, Prepare
+
+
+class Cost(Struct, frozen=True, eq=False, kw_only=True):
+    seconds: float
+    """Of the computation alone."""
+    setup_seconds: float
+    """Everything else in the call: reading, planning, starting ranks and failed attempts."""
+    active_ranks: int
+    bytes_sent: int
+    bytes_sent_by_rank: tuple[int, ...]
+    retries: int
+    phase_seconds: dict[str, float]
+
+
+class Evaluation(Cost, frozen=True, eq=False):
+    energy: float
+    gradient: Floats | None
+
+
+class Simulation(Cost, frozen=True, eq=False):
+    """A basis state is an integer whose bit k is qubit k."""
+
+    qubits: int
+    amplitudes: dict[int, complex]
+    counts: dict[int, int]
+    marginals: Floats | None
+    seed: int | None
+    """Gives the same counts again, on any ranks."""
+
+
+def evaluate(
+    circuit: CircuitLike,
+    hamiltonian: OperatorLike,
+    params: ParamsLike = None,
+    *,
+    gradient: bool = False,
+    spin_order: SpinOrder = "interleaved",
+    **resources: Unpack[Resources],
+) -> Evaluation:
+    """The energy, and if asked its adjoint gradient, which needs twice the memory."""
+    began = time.perf_counter()
+    with started(resources) as (connection, options):
+        problem = load_problem(circuit, hamiltonian, spin_order)
+        request = Evaluate(load_params(params, problem.circuit), gradient)
+        result = connection.session(problem, options).request(request)
+        assert result.outcome.energy is not None
+        return Evaluation(result.outcome.energy, result.outcome.gradient, **_cost(result, began))
+
+
+def simulate(
+    circuit: CircuitLike,
+    params: ParamsLike = None,
+    *,
+    amplitudes: Iterable[int] = (),
+    largest: int = 0,
+    marginals: Iterable[int] = (),
+    shots: int = 0,
+    seed: int | None = None,
+    run: FilePath | None = None,
+    **resources: Unpack[Resources],
+) -> Simulation:
+    """The chosen and the `largest` amplitudes, the distribution of some qubits, and samples.
+
+    With `run`, the state is saved between stages, and the same call again goes on from there.
+    """
+    began = time.perf_counter()
+    with started(resources) as (connection, options):
+        problem = Problem(load_circuit(circuit))
+        qubits = problem.circuit.qubits
+        questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
+        request = Prepare(load_params(params, problem.circuit), queries=questions.queries)
+        if run is None:
+            result = connection.session(problem, options).request(request)
+        else:
+            result = connection.client.simulate(os.fspath(run), problem, request, options, announce)
+        replies = questions.replies(result.outcome.answers)
+        return Simulation(qubits, *replies, **_cost(result, began))
+
+
+def _cost(result: Result, began: float) -> dict[str, Any]:
+    fields = {name: getattr(result, name) for name in Cost.__struct_fields__}
+    return fields | {"setup_seconds": time.perf_counter() - began - result.seconds}

@@ -1,0 +1,34 @@
+"""Will it fit, and how long will it take? Answered with no state and no ranks."""
+
+from collections.abc import Sequence
+
+from qshard.api.inputs import CircuitLike, OperatorLike, SpinOrder, load_circuit, load_operator
+from qshard.cluster.options import Options, check_schedule
+from qshard.model.problem import Problem
+from qshard.planning.forecast import Forecast, Hardware, forecast
+from qshard.planning.placement import place
+from qshard.planning.planner import make_plan
+
+
+def plan(
+    circuit: CircuitLike,
+    hamiltonian: OperatorLike | None = None,
+    *,
+    ranks: int,
+    gradient: bool = True,
+    hardware: Hardware | None = None,
+    steps: int | None = None,
+    planned_ranks: int | None = None,
+    layout: Sequence[int] | None = None,
+    spin_order: SpinOrder = "interleaved",
+) -> Forecast:
+    """For one training step, or with no Hamiltonian for one forward pass.
+
+    `planned_ranks` asks about a run that began on that many ranks and goes on with `ranks`.
+    """
+    Options(ranks)
+    check_schedule(steps, None)
+    operator = None if hamiltonian is None else load_operator(hamiltonian, spin_order)
+    problem = Problem(load_circuit(circuit), operator)
+    arithmetic = make_plan(problem, planned_ranks or ranks, layout, gradient=gradient)
+    return forecast(arithmetic, place(arithmetic, ranks), hardware or Hardware(), steps)

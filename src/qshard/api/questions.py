@@ -1,0 +1,73 @@
+"""What a user asks of a state's amplitudes, as queries for the ranks, and back again."""
+
+import operator
+import secrets
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arrays import Floats
+from qshard.errors import InputError
+from qshard.rank.queries import (
+    Amplitudes,
+    Answer,
+    Largest,
+    Marginals,
+    Query,
+    Samples,
+    Shots,
+    States,
+    Values,
+    check_query,
+)
+
+
+class Replies(NamedTuple):
+    amplitudes: dict[int, complex]
+    counts: dict[int, int]
+    marginals: Floats | None
+    seed: int | None
+
+
+class Questions:
+    def __init__(
+        self,
+        qubits: int,
+        amplitudes: Iterable[int],
+        largest: int,
+        marginals: Iterable[int],
+        shots: int,
+        seed: int | None,
+    ) -> None:
+        indices, chosen = [*map(operator.index, amplitudes)], (*map(operator.index, marginals),)
+        for index in indices:
+            if not 0 <= index < 1 << qubits:
+                last = (1 << qubits) - 1
+                raise InputError(f"{qubits} qubits have amplitudes 0 to {last}, and no {index}")
+        self._seed = None if not shots else secrets.randbits(32) if seed is None else int(seed)
+        asked: list[tuple[object, Query]] = [
+            (indices, Amplitudes(np.array(indices, np.int64))),
+            (largest, Largest(operator.index(largest))),
+            (chosen, Marginals(chosen)),
+            (shots, Samples(operator.index(shots), self._seed or 0)),
+        ]
+        self.queries = tuple(query for wanted, query in asked if wanted)
+        for query in self.queries:
+            check_query(query, qubits)
+
+    def replies(self, answers: Sequence[Answer]) -> Replies:
+        """`answers` begins with those to `queries`."""
+        amplitudes: dict[int, complex] = {}
+        counts: dict[int, int] = {}
+        marginals = None
+        for answer in answers[: len(self.queries)]:
+            match answer:
+                case States(indices, values):
+                    amplitudes.update(zip(indices.tolist(), values.tolist(), strict=True))
+                case Shots(indices):
+                    seen, times = np.unique(indices, return_counts=True)
+                    counts.update(zip(seen.tolist(), times.tolist(), strict=True))
+                case Values(probabilities):
+                    marginals = probabilities
+        return Replies(amplitudes, counts, marginals, self._seed)

@@ -1,0 +1,85 @@
+"""The list of commands, and how failures and signals become one line and an exit code."""
+
+import logging
+import signal
+import sys
+from typing import Annotated, NoReturn
+
+import typer
+
+from qshard import __version__
+from qshard.cli import clusters, computing, planning, runs, training
+from qshard.cli.groups import with_groups
+from qshard.cli.output import Interrupted, MessageHandler, say
+from qshard.errors import InputError, QshardError
+
+_PANELS = {
+    "Train": (training.train, training.resume),
+    "Compute": (computing.evaluate, computing.simulate, planning.plan),
+    "Look at a run": (runs.status, runs.history, runs.report, runs.verify, runs.stop),
+    "Clusters": (clusters.node,),
+}
+_STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+
+
+def main() -> NoReturn:
+    for number in _STOP_SIGNALS:
+        signal.signal(number, _interrupt)
+    logging.getLogger("qshard").addHandler(MessageHandler())
+    logging.getLogger("qshard").setLevel(logging.INFO)
+    try:
+        sys.exit(build_app()(sys.argv[1:] or ["--help"], "qshard", standalone_mode=False))
+    except typer.TyperException as error:
+        _fail(f"error: {error.format_message()} See --help.", InputError.exit_code)
+    except QshardError as error:
+        _fail(f"error: {error}", error.exit_code)
+    except (OSError, MemoryError) as error:
+        _fail(f"error: {str(error) or 'out of memory'}", 1)
+    except Interrupted as interruption:
+        _fail(" ".join(["Interrupted.", *getattr(interruption, "__notes__", ())]), 1)
+
+
+def build_app() -> typer.Typer:
+    app = typer.Typer(
+        callback=_options,
+        add_completion=False,
+        pretty_exceptions_enable=False,
+        context_settings={"help_option_names": ["-h", "--help"]},
+    )
+    for panel, commands in _PANELS.items():
+        for command in commands:
+            app.command(rich_help_panel=panel)(with_groups(command))
+    standing = typer.Typer(help="Make, start, inspect and end a standing cluster.")
+    for subcommand in clusters.init, clusters.up, clusters.status, clusters.down:
+        standing.command()(subcommand)
+    app.add_typer(standing, name="cluster", rich_help_panel="Clusters")
+    return app
+
+
+def _show_version(asked: bool) -> None:
+    if asked:
+        print("qshard", __version__)
+        raise typer.Exit
+
+
+def _options(
+    version: Annotated[
+        bool, typer.Option("--version", callback=_show_version, help="Show the version and exit.")
+    ] = False,
+) -> None:
+    """Simulate and train quantum circuits on a statevector sharded over many processes.
+
+    Start with `qshard demo`.
+    """
+
+
+def _interrupt(*_: object) -> NoReturn:
+    """A second signal kills the process, in case cleaning up takes too long."""
+    for number in _STOP_SIGNALS:
+        signal.signal(number, signal.SIG_DFL)
+    raise Interrupted
+
+
+def _fail(message: str, exit_code: int) -> NoReturn:
+    say(message)
+    sys.exit(exit_code)

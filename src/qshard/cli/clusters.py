@@ -1,0 +1,116 @@
+"""`cluster init|up|status|down` and `node`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal, TypeAlias
+
+from typer import Argument, Option
+
+from qshard.api.units import size
+from qshard.cli.options import Json
+from qshard.cli.output import print_json, print_table, say
+
+if TYPE_CHECKING:
+    from qshard.cluster.events import ClusterStatus
+
+_DEFAULT_FILE = Path("cluster.toml")
+
+File: TypeAlias = Annotated[Path | None, Argument(help="The same as --cluster.")]
+FileOption: TypeAlias = Annotated[Path, Option(help="The cluster file.")]
+Slots: TypeAlias = Annotated[int, Option(min=0, help="How many ranks a node can run.")]
+
+
+def init(
+    file: File = None,
+    cluster: FileOption = _DEFAULT_FILE,
+    hosts: Annotated[
+        str, Option(metavar="H1,H2,...", help="One coordinator on each. A host may be repeated.")
+    ] = "127.0.0.1",
+    ledger: Annotated[
+        Literal["directory", "etcd"], Option(help="Use etcd if the machines share no folder.")
+    ] = "directory",
+    port: Annotated[int | None, Option(help="Coordinators' ports count up from this.")] = None,
+    listen: Annotated[str | None, Option(help="The address to bind, such as 0.0.0.0.")] = None,
+    data_folder: Annotated[str | None, Option(help="For each node's own files.")] = None,
+    ledger_folder: Annotated[str | None, Option(help="Shared by the coordinators.")] = None,
+    shard_folder: Annotated[str | None, Option(help="A shared folder for amplitudes.")] = None,
+) -> None:
+    """Write a cluster file with a fresh secret."""
+    from qshard.cluster.standing import init_cluster
+
+    path, names = file or cluster, hosts.replace(",", " ").split()
+    init_cluster(path, names, ledger, port, listen, data_folder, ledger_folder, shard_folder)
+    say(f"Wrote {path}. Whoever can read it can use the cluster.")
+
+
+def up(
+    file: File = None,
+    cluster: FileOption = _DEFAULT_FILE,
+    nodes: Annotated[int, Option(min=1, help="Each is a process with its own folder.")] = 3,
+    slots: Slots = 1,
+    json: Json = False,
+) -> None:
+    """Start a whole cluster on this machine, in the background."""
+    from qshard.cluster.standing import cluster_up
+
+    _show(cluster_up(file or cluster, nodes, slots), json)
+
+
+def status(file: File = None, cluster: FileOption = _DEFAULT_FILE, json: Json = False) -> None:
+    """Show the leader, the nodes, the queue and the runs."""
+    from qshard.cluster.client import Client
+
+    with Client(file or cluster) as client:
+        _show(client.cluster_status(), json)
+
+
+def down(file: File = None, cluster: FileOption = _DEFAULT_FILE) -> None:
+    """End every node. Unfinished runs go on when the cluster is started again."""
+    from qshard.cluster.standing import cluster_down
+
+    cluster_down(file or cluster)
+    say("The cluster is down.")
+
+
+def node(
+    cluster: FileOption,
+    name: Annotated[str | None, Option(help="By default, the machine's.")] = None,
+    slots: Slots = 1,
+    coordinator: Annotated[
+        int | None, Option(min=0, help="Be this coordinator of the file, counting from 0.")
+    ] = None,
+    data_folder: Annotated[Path | None, Option(help="For this node's own files.")] = None,
+    advertise: Annotated[str | None, Option(help="The address that other nodes use.")] = None,
+    rank_port: Annotated[
+        int | None, Option(min=1, max=65535, help="Ranks listen from this port upwards.")
+    ] = None,
+    cores: Annotated[int | None, Option(min=1, help="By default, the affinity mask's.")] = None,
+    memory_gib: Annotated[
+        float | None, Option(min=0, max=1e9, help="By default, what machine and cgroup allow.")
+    ] = None,
+) -> None:
+    """Be one node of a standing cluster. Run it on each machine."""
+    from qshard.cluster.standing import run_node
+
+    memory = None if memory_gib is None else int(memory_gib * (1 << 30))
+    run_node(cluster, name, slots, coordinator, data_folder, advertise, rank_port, cores, memory)
+
+
+def _show(cluster: "ClusterStatus", as_json: bool) -> None:
+    if as_json:
+        print_json(cluster)
+        return
+    leader = cluster.coordinator
+    print_table(
+        [
+            ("leader", f"{leader.host}, pid {leader.pid}, term {cluster.term}"),
+            ("queue", ", ".join(cluster.queue) or "empty"),
+            ("runs", ", ".join(cluster.runs) or "none"),
+        ]
+    )
+    rows: list[tuple[object, ...]] = [("node", "address", "pid", "ranks", "cores", "memory", "")]
+    for each in cluster.nodes:
+        ranks, memory = f"{len(each.rank_pids)} of {each.slots}", size(each.memory_bytes)
+        note = each.set_aside and f"set aside: {each.set_aside}"
+        rows.append((each.name, each.address, each.pid, ranks, each.cores, memory, note))
+    print()
+    print_table(rows)

@@ -1,0 +1,74 @@
+"""`evaluate` and `simulate`."""
+
+from typing import TYPE_CHECKING, Annotated
+
+from typer import Option
+
+import qshard
+from qshard.api.units import counted, duration, size
+from qshard.cli.options import (
+    CircuitFile,
+    HamiltonianFile,
+    Json,
+    ParamsFile,
+    ResourceOptions,
+    SpinOrder,
+)
+from qshard.cli.output import print_json, print_table, say
+from qshard.cli.states import StateOptions, print_state
+
+if TYPE_CHECKING:
+    from qshard.api.evaluation import Cost
+
+_SHOWN_UNASKED = 8
+
+
+def evaluate(
+    circuit: CircuitFile,
+    hamiltonian: HamiltonianFile,
+    *,
+    params: ParamsFile = None,
+    gradient: Annotated[bool, Option("--gradient", help="Also every derivative.")] = False,
+    spin_order: SpinOrder = "interleaved",
+    json: Json = False,
+    resources: ResourceOptions,
+) -> None:
+    """Compute the energy at one point."""
+    found = qshard.evaluate(
+        circuit, hamiltonian, params, gradient=gradient, spin_order=spin_order, **resources.keywords
+    )
+    if json:
+        print_json(found)
+        return
+    slopes = [] if found.gradient is None else found.gradient.tolist()
+    print_table([("energy", found.energy), *((f"gradient[{k}]", v) for k, v in enumerate(slopes))])
+    _say_cost(found)
+
+
+def simulate(
+    circuit: CircuitFile,
+    *,
+    params: ParamsFile = None,
+    state: StateOptions,
+    run: Annotated[
+        str | None, Option(help="Save here between stages; the same command then resumes.")
+    ] = None,
+    json: Json = False,
+    resources: ResourceOptions,
+) -> None:
+    """Run a circuit, and read amplitudes, probabilities or samples of its state."""
+    if state == StateOptions() and not json:
+        state.largest = _SHOWN_UNASKED
+    found = qshard.simulate(circuit, params, run=run, **state.keywords, **resources.keywords)
+    if json:
+        print_json(found)
+    else:
+        print_state(found)
+        _say_cost(found)
+
+
+def _say_cost(cost: "Cost") -> None:
+    say(
+        f"{duration(cost.seconds)} on {counted(cost.active_ranks, 'rank')}, "
+        f"{size(cost.bytes_sent)} exchanged, after {duration(cost.setup_seconds)} of set-up."
+    )

@@ -1,0 +1,48 @@
+"""Results go to standard output, and everything else to standard error."""
+
+import logging
+import re
+import sys
+from collections.abc import Iterable, Sequence
+from typing import Any
+
+import msgspec
+
+_CONTROL_CHARACTERS = re.compile(r"[\x00-\x09\x0b-\x1f\x7f-\x9f]")
+
+
+class Interrupted(BaseException):
+    """Ctrl-C or SIGTERM. Its notes tell the user how to go on."""
+
+
+class MessageHandler(logging.Handler):
+    """Looks up `sys.stderr` for each message, since the progress display replaces it."""
+
+    def emit(self, record: logging.LogRecord) -> None:
+        say(record.getMessage())
+
+
+def say(message: str) -> None:
+    print(_harmless(message), file=sys.stderr, flush=True)
+
+
+def print_json(value: object) -> None:
+    """One line, with floats that read back exactly."""
+    print(msgspec.json.encode(value, enc_hook=_plain).decode(), flush=True)
+
+
+def print_table(rows: Iterable[Sequence[object]]) -> None:
+    """Left-aligned columns with no borders, so that a log or `grep` gets whole lines."""
+    cells = [[_harmless(str(cell)) for cell in row] for row in rows]
+    widths = [max(map(len, column)) for column in zip(*cells, strict=True)]
+    for row in cells:
+        print("  ".join(map(str.ljust, row, widths)).rstrip())
+
+
+def _plain(value: Any) -> object:
+    return [value.real, value.imag] if isinstance(value, complex) else value.tolist()
+
+
+def _harmless(text: str) -> str:
+    """Names and file contents reach the terminal as text, never as its escape sequences."""
+    return _CONTROL_CHARACTERS.sub(lambda match: repr(match[0])[1:-1], text)

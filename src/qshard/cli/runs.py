@@ -1,0 +1,125 @@
+"""Commands that look at a run, or stop it."""
+
+import csv
+import sys
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Literal
+
+from msgspec.structs import asdict
+from typer import Option
+
+import qshard
+from qshard.api.units import counted
+from qshard.cli.options import ClusterOption, Json, RunName
+from qshard.cli.output import print_json, print_table, say
+from qshard.cli.progress import StepDisplay
+from qshard.errors import QshardError
+
+if TYPE_CHECKING:
+    from qshard.cluster.events import RunStatus
+
+
+def status(
+    run: RunName,
+    watch: Annotated[bool, Option("--watch", help="First follow the run until it ends.")] = False,
+    params: Annotated[
+        bool, Option("--params", help="Print only the parameters, as --params reads them.")
+    ] = False,
+    json: Json = False,
+    cluster: ClusterOption = None,
+) -> None:
+    """Show where a run stands."""
+    current = qshard.status(run, cluster=cluster)
+    if watch:
+        with StepDisplay(current.steps, json) as display:
+            current = qshard.watch(run, display, after_step=current.step, cluster=cluster)
+    if json:
+        print_json(current)
+    elif params:
+        sys.stdout.writelines(f"{value!r}\n" for value in current.params.tolist())
+    else:
+        print_table(_status_rows(current))
+
+
+def history(
+    run: RunName,
+    format: Annotated[Literal["csv", "jsonl"], Option(help="One row or line each.")] = "csv",
+    notices: Annotated[
+        bool, Option("--notices", help="List failures and recoveries instead of steps.")
+    ] = False,
+    json: Json = False,
+    cluster: ClusterOption = None,
+) -> None:
+    """Print every saved step."""
+    kind = qshard.Notice if notices else qshard.Committed
+    rows = [asdict(each) for each in qshard.history(run, cluster=cluster) if isinstance(each, kind)]
+    if json or format == "jsonl":
+        for row in rows:
+            print_json(row)
+        return
+    for row in rows:
+        phases = row.pop("phase_seconds", {})
+        row.update({f"{phase}_seconds": seconds for phase, seconds in phases.items()})
+        if row.get("message", "").startswith(tuple("=+-@\t\r")):
+            row["message"] = "'" + row["message"]  # A spreadsheet would run it as a formula.
+    columns = dict.fromkeys(name for row in rows for name in row) or kind.__struct_fields__
+    writer = csv.DictWriter(sys.stdout, list(columns), lineterminator="\n")
+    writer.writeheader()
+    writer.writerows(rows)
+
+
+def report(
+    run: RunName,
+    output: Annotated[
+        Path | None, Option("--output", "-o", help="By default, the run's name with .html, here.")
+    ] = None,
+    json: Json = False,
+    cluster: ClusterOption = None,
+) -> None:
+    """Write one HTML page with the energy, where the time went, and failures."""
+    written = qshard.write_report(run, output, cluster=cluster)
+    if json:
+        print_json({"report": str(written)})
+    else:
+        print(f"Wrote {written}")
+
+
+def verify(
+    run: RunName,
+    repair: Annotated[bool, Option("--repair", help="Recompute what is damaged.")] = False,
+    json: Json = False,
+    cluster: ClusterOption = None,
+) -> None:
+    """Check a run's ledger and stored amplitudes, and name each file that is wrong."""
+    verdict = qshard.verify(run, repair=repair, cluster=cluster)
+    if json:
+        print_json(verdict)
+    for problem in verdict.problems:
+        say(problem)
+    if verdict.problems and not verdict.repaired:
+        advice = "" if repair else "; --repair recomputes stored amplitudes"
+        raise QshardError(f"found {counted(len(verdict.problems), 'problem')}{advice}")
+    files = f"{counted(verdict.files, 'file')} of step {verdict.step}"
+    stored = "No amplitudes are stored." if verdict.step is None else f"Checked {files}."
+    (say if json else print)(f"{'Repaired' if verdict.repaired else 'Intact'}. {stored}")
+
+
+def stop(run: RunName, json: Json = False, cluster: ClusterOption = None) -> None:
+    """Stop a run at its last saved step."""
+    qshard.stop(run, cluster=cluster)
+    status(run, json=json, cluster=cluster)
+
+
+def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:
+    hosts, leader = {rank.host for rank in run.ranks}, run.coordinator
+    rows = {
+        "state": run.state + ", converged" * run.converged,
+        "reason": run.message,
+        "step": f"{run.step} of {run.steps}",
+        "energy": run.energy is not None and repr(run.energy),
+        "parameters": str(len(run.params)),
+        "optimizer": run.optimizer and run.optimizer.name,
+        "coordinator": leader and f"{leader.host}, pid {leader.pid}",
+        "ranks": hosts and f"{len(run.ranks)} on {counted(len(hosts), 'node')}",
+    }
+    return [(name, value) for name, value in rows.items() if value]

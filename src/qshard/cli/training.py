@@ -1,0 +1,102 @@
+"""`train` and `resume`."""
+
+import shlex
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated
+
+from typer import Option
+
+import qshard
+from qshard.cli.options import (
+    CircuitFile,
+    HamiltonianFile,
+    Json,
+    OptimizerOption,
+    ParamsFile,
+    ResourceOptions,
+    RunName,
+    RunOption,
+    SaveStateOption,
+    SpinOrder,
+    TuningOptions,
+    save_state_of,
+)
+from qshard.cli.output import Interrupted
+from qshard.cli.progress import StepDisplay, show_outcome
+
+_STEPS = Option(help="The run's total, with those already done.")
+
+
+def train(
+    circuit: CircuitFile,
+    hamiltonian: HamiltonianFile,
+    *,
+    run: RunOption,
+    steps: Annotated[int, _STEPS],
+    params: ParamsFile = None,
+    save_state: SaveStateOption = None,
+    spin_order: SpinOrder = "interleaved",
+    json: Json = False,
+    optimizer: OptimizerOption = "adam",
+    tuning: TuningOptions,
+    resources: ResourceOptions,
+) -> None:
+    """Minimise the energy. Every step is saved, and the same command again resumes."""
+    with following(run, steps, resources.cluster, json) as display:
+        outcome = qshard.train(
+            circuit,
+            hamiltonian,
+            params,
+            run=run,
+            steps=steps,
+            optimizer=tuning.settings(optimizer),
+            save_state=save_state_of(save_state),
+            spin_order=spin_order,
+            on_step=display,
+            **resources.keywords,
+        )
+    show_outcome(outcome, json)
+
+
+def resume(
+    run: RunName,
+    *,
+    steps: Annotated[int | None, _STEPS] = None,
+    replan: Annotated[
+        bool, Option("--replan", help="Plan anew. Later steps then differ in their last bits.")
+    ] = False,
+    save_state: SaveStateOption = None,
+    json: Json = False,
+    resources: ResourceOptions,
+) -> None:
+    """Go on from a run's last saved step, or extend it."""
+    total = steps or qshard.status(run, cluster=resources.cluster).steps
+    with following(run, total, resources.cluster, json) as display:
+        outcome = qshard.resume(
+            run,
+            steps=steps,
+            replan=replan,
+            save_state=save_state_of(save_state),
+            on_step=display,
+            **resources.keywords,
+        )
+    show_outcome(outcome, json)
+
+
+@contextmanager
+def following(run: str, steps: int, cluster: Path | None, as_json: bool) -> Iterator[StepDisplay]:
+    """Shows a run's steps, and on an interruption says how to get back to it."""
+    try:
+        with StepDisplay(steps, as_json) as display:
+            yield display
+    except Interrupted as interruption:
+        if cluster is None:
+            interruption.add_note("Saved steps are kept, and the same command goes on from them.")
+        else:
+            where = shlex.join([run, "--cluster", str(cluster)])
+            interruption.add_note(
+                f"The cluster goes on with the run. To end it: qshard stop {where}"
+            )
+        raise

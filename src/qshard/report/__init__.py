@@ -1,0 +1,1 @@
+"""A run's history as one self-contained HTML page."""

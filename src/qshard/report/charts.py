@@ -1,0 +1,129 @@
+"""A run's charts, as SVG text. They share the step axis, apart from the timeline."""
+
+import io
+from collections.abc import Sequence
+from datetime import UTC, datetime
+
+import numpy as np
+from matplotlib import dates, rc_context
+from matplotlib.axes import Axes
+from matplotlib.figure import Figure
+from matplotlib.ticker import MaxNLocator
+
+from qshard.cluster.events import Committed, Notice
+
+TROUBLE = ("failed", "degraded", "refused", "set_aside", "damaged")
+PHASE_COLOURS = {
+    "forward": "#0072b2",
+    "hamiltonian": "#e69f00",
+    "backward": "#56b4e9",
+    "exchange": "#009e73",
+    "save": "#cc79a7",
+    "other": "#999999",
+    "commit and recovery": "#d55e00",
+}
+_LINE, _MUTED, _ALARM, _GOOD = "#0072b2", "#8a8f98", "#d55e00", "#009e73"
+_CHEMICAL_ACCURACY = 1.6e-3
+_MOST_BARS = 240
+
+
+def phase_seconds(step: Committed) -> dict[str, float]:
+    """All of a step's time. What the ranks did not account for lies between their requests."""
+    rest = max(step.seconds - sum(step.phase_seconds.values()), 0.0)
+    return step.phase_seconds | {"commit and recovery": rest}
+
+
+def energy_chart(steps: Sequence[Committed], references: dict[str, float]) -> str:
+    axes = _step_axes("energy")
+    _draw(axes, [(step.step, step.energy) for step in steps if step.accepted], "iterates")
+    for (name, energy), style in zip(references.items(), ("--", ":", "-."), strict=False):
+        axes.axhline(energy, color="#444444", linestyle=style, linewidth=1, label=name)
+    axes.set_ylim(axes.get_ylim())  # A wild trial must not flatten the curve.
+    if trials := [(step.step, step.energy) for step in steps if not step.accepted]:
+        axes.plot(*zip(*_thinned(trials), strict=True), "x", color=_MUTED, ms=4, label="trials")
+    axes.ticklabel_format(axis="y", useOffset=False)
+    axes.legend(frameon=False)
+    return _svg(axes)
+
+
+def error_chart(steps: Sequence[Committed], exact: float) -> str:
+    axes = _step_axes("energy above exact")
+    _draw(axes, [(s.step, s.energy - exact) for s in steps if s.accepted and s.energy > exact])
+    axes.axhline(_CHEMICAL_ACCURACY, color=_GOOD, linestyle="--", linewidth=1, label="1.6 mHa")
+    axes.set_yscale("log")
+    axes.legend(frameon=False)
+    return _svg(axes)
+
+
+def gradient_chart(steps: Sequence[Committed]) -> str:
+    axes = _step_axes("gradient norm")
+    _draw(axes, [(s.step, s.gradient_norm) for s in steps if s.accepted and s.gradient_norm])
+    axes.set_yscale("log")
+    return _svg(axes)
+
+
+def time_chart(steps: Sequence[Committed]) -> str:
+    """Long runs are averaged over equal groups of steps."""
+    axes = _step_axes("seconds a step")
+    split = [phase_seconds(step) for step in steps]
+    starts = np.arange(0, len(steps), -(-len(steps) // _MOST_BARS))
+    edges = np.append(starts, len(steps))
+    below = np.zeros(len(starts))
+    for phase, colour in PHASE_COLOURS.items():
+        sums = np.add.reduceat([seconds.get(phase, 0.0) for seconds in split], starts)
+        above = below + sums / np.diff(edges)
+        axes.stairs(above, edges + steps[0].step - 0.5, baseline=below, fill=True, color=colour)
+        below = above
+    return _svg(axes)
+
+
+def timeline_chart(steps: Sequence[Committed], notices: Sequence[Notice]) -> str:
+    axes = _axes("time (UTC)", "steps saved")
+    _draw(axes, [(_date(step.time), step.step) for step in steps])
+    for kinds, marker, colour, label in (
+        (("started",), "^", _GOOD, "ranks started"),
+        (TROUBLE, "x", _ALARM, "failure"),
+    ):
+        if marks := [(_date(each.time), each.step) for each in notices if each.kind in kinds]:
+            axes.plot(*zip(*_thinned(marks), strict=True), marker, color=colour, label=label)
+            axes.legend(frameon=False, loc="upper left")
+    locator = dates.AutoDateLocator(tz=UTC, minticks=3)
+    axes.xaxis.set_major_locator(locator)
+    axes.xaxis.set_major_formatter(dates.ConciseDateFormatter(locator, tz=UTC))
+    axes.yaxis.set_major_locator(MaxNLocator(integer=True))
+    return _svg(axes)
+
+
+def _date(unix_seconds: float) -> float:
+    return float(dates.date2num(datetime.fromtimestamp(unix_seconds, UTC)))
+
+
+def _thinned(points: Sequence[tuple[float, float]]) -> Sequence[tuple[float, float]]:
+    return points[:: len(points) // 2000 + 1]
+
+
+def _draw(axes: Axes, points: Sequence[tuple[float, float]], label: str | None = None) -> None:
+    marker = "." if len(points) <= 60 else None
+    axes.plot(*zip(*points, strict=True), color=_LINE, linewidth=1.5, marker=marker, label=label)
+
+
+def _step_axes(quantity: str) -> Axes:
+    axes = _axes("step", quantity)
+    axes.xaxis.set_major_locator(MaxNLocator(integer=True, min_n_ticks=1))
+    return axes
+
+
+def _axes(across: str, up: str) -> Axes:
+    axes = Figure(figsize=(10, 3)).add_axes((0.1, 0.17, 0.88, 0.8), xlabel=across, ylabel=up)
+    axes.spines[["top", "right"]].set_visible(False)
+    axes.grid(axis="y", color="#e5e7eb")
+    axes.set_axisbelow(True)
+    return axes
+
+
+def _svg(axes: Axes) -> str:
+    text = io.StringIO()
+    no_metadata = dict.fromkeys(("Creator", "Date", "Format", "Type"))
+    with rc_context({"svg.hashsalt": "qshard"}):
+        axes.figure.canvas.print_figure(text, format="svg", metadata=no_metadata)
+    return text.getvalue()[text.getvalue().index("<svg") :]

@@ -1,0 +1,106 @@
+"""Fills the page's template. Jinja escapes every value, so names and messages stay text."""
+
+import os
+from collections import Counter
+from collections.abc import Sequence
+from datetime import UTC, datetime
+from pathlib import Path
+from statistics import median
+
+from jinja2 import Environment, PackageLoader, StrictUndefined
+
+from qshard.api.connection import Cluster, FilePath, connected
+from qshard.api.notes import Notes
+from qshard.api.units import counted, duration, size
+from qshard.cluster.events import Committed, Event, Notice, RunStatus
+from qshard.model.problem import Problem
+from qshard.report import charts
+
+_LISTED_NOTICES = 500
+
+
+def write_report(run: FilePath, path: FilePath | None = None, *, cluster: Cluster = None) -> Path:
+    """Write the page, by default to the run's name with ".html" in the current folder."""
+    name = os.fspath(run)
+    with connected(cluster) as connection:
+        client = connection.client
+        page = render(name, client.status(name), client.problem(name), client.history(name))
+    target = Path(path or Path(name).resolve().name + ".html")
+    target.write_text(page, encoding="utf-8", errors="replace")
+    return target
+
+
+def render(name: str, status: RunStatus, problem: Problem, history: Sequence[Event]) -> str:
+    steps = [event for event in history if isinstance(event, Committed)]
+    notices = [event for event in history if isinstance(event, Notice)]
+    notes = Notes.of(problem)
+    pages = Environment(
+        loader=PackageLoader("qshard.report", "."), autoescape=True, undefined=StrictUndefined
+    )
+    pages.filters["utc"] = lambda time: f"{datetime.fromtimestamp(time, UTC):%Y-%m-%d %H:%M:%S}"
+    pages.filters["duration"] = duration
+    return pages.get_template("page.html").render(
+        name=name,
+        status=status,
+        subject=_subject(status, problem),
+        figures=_figures(status, steps, notices, notes),
+        charts=_charts(steps, notices, notes) if steps else {},
+        phases=_phases(steps),
+        notices=notices[-_LISTED_NOTICES:],
+        unlisted=max(len(notices) - _LISTED_NOTICES, 0),
+        trouble=charts.TROUBLE,
+    )
+
+
+def _subject(status: RunStatus, problem: Problem) -> list[str]:
+    circuit, hamiltonian = problem.circuit, problem.hamiltonian
+    parts = [
+        counted(circuit.qubits, "qubit"),
+        counted(len(circuit.gates), "gate"),
+        counted(len(circuit.parameters), "parameter"),
+        hamiltonian and counted(len(hamiltonian.coefficients), "Pauli term"),
+        status.optimizer and status.optimizer.name,
+    ]
+    return [part for part in parts if part]
+
+
+def _figures(
+    status: RunStatus, steps: Sequence[Committed], notices: Sequence[Notice], notes: Notes
+) -> dict[str, str]:
+    figures = {"steps saved": f"{status.step:,} of {status.steps:,}"}
+    if status.energy is not None:
+        figures = {"energy": f"{status.energy:.10f}"} | figures
+        if notes.exact_energy is not None:
+            figures["above exact"] = f"{1000 * (status.energy - notes.exact_energy):.3g} mHa"
+    if steps:
+        figures["median step"] = duration(median(step.seconds for step in steps))
+        figures["ranks at the last step"] = str(steps[-1].active_ranks)
+        figures["exchanged"] = size(sum(step.bytes_sent for step in steps))
+    return figures | {"failed attempts": str(sum(each.kind == "failed" for each in notices))}
+
+
+def _charts(steps: Sequence[Committed], notices: Sequence[Notice], notes: Notes) -> dict[str, str]:
+    known = {"exact": notes.exact_energy, "reference determinant": notes.reference_energy}
+    references = {name: energy for name, energy in known.items() if energy is not None}
+    drawn = {
+        "energy": charts.energy_chart(steps, references),
+        "time": charts.time_chart(steps),
+        "timeline": charts.timeline_chart(steps, notices),
+    }
+    if notes.exact_energy is not None:
+        drawn["error"] = charts.error_chart(steps, notes.exact_energy)
+    if any(step.gradient_norm for step in steps if step.accepted):
+        drawn["gradient"] = charts.gradient_chart(steps)
+    return drawn
+
+
+def _phases(steps: Sequence[Committed]) -> list[tuple[str, str, float, float]]:
+    """Each phase's name, colour, seconds and percentage."""
+    totals: Counter[str] = Counter()
+    for step in steps:
+        totals.update(charts.phase_seconds(step))
+    return [
+        (phase, colour, totals[phase], 100 * totals[phase] / totals.total())
+        for phase, colour in charts.PHASE_COLOURS.items()
+        if totals[phase]
+    ]
