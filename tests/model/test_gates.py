@@ -52,6 +52,13 @@ def test_wide_unitaries_are_factored(width):
         assert_primitives_match(gate, random_state(rng, 7))
 
 
+def test_a_rounded_matrix_is_made_unitary():
+    matrix = random_unitary(np.random.default_rng(6), 2).round(12)
+    (part,) = primitives(Gate("unitary", (0, 1), matrix=matrix))
+    assert_allclose(part.matrix, matrix, atol=1e-12, rtol=0)
+    assert_allclose(part.matrix.conj().T @ part.matrix, np.eye(4), atol=1e-15, rtol=0)
+
+
 def test_matrices_equal_qiskits():
     library = pytest.importorskip("qiskit.circuit.library")
     theirs = {name: type(gate) for name, gate in library.get_standard_gate_name_mapping().items()}

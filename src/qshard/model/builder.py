@@ -68,12 +68,12 @@ class CircuitBuilder:
         self._circuit.gates.append(gate)
         return self
 
-    def __getattr__(self, name: str) -> Callable[..., Self]:
+    def __getattr__(self, name: str) -> Callable[..., "CircuitBuilder"]:
         if name not in GATES:
             raise AttributeError(f"there is no gate {name!r}")
         count = GATES[name].angles
 
-        def add(*arguments: Any, **options: Any) -> Self:
+        def add(*arguments: Any, **options: Any) -> CircuitBuilder:
             return self.add(name, arguments[count:], arguments[:count], **options)
 
         return add

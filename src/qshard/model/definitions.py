@@ -1,10 +1,12 @@
 """The longer definitions of the gate table. Each is exact, global phase included."""
 
 import math
+from collections.abc import Sequence
 from itertools import combinations
 
 import numpy as np
 
+from qshard.arrays import Complexes
 from qshard.model.circuit import Gate
 from qshard.model.expression import Angle
 
@@ -58,6 +60,27 @@ def xx_plus_yy(theta: Angle, beta: Angle, a: int, b: int) -> list[Gate]:
         return excitation(theta if beta == -math.pi / 2 else -theta, (a, b))
     turn = Gate("pauli_rotation", (a,), (theta,), ((b, 1),), paulis="X")
     return [phase(beta, a), cx(a, b), turn, cx(a, b), phase(-beta, a)]
+
+
+def nearest_unitary(matrix: Complexes) -> Complexes:
+    """One Newton-Schulz step, so that a user's rounding does not add up to a drift of the norm."""
+    rows: list[list[complex]] = matrix.astype(complex).tolist()
+    columns = list(zip(*rows, strict=True))
+    excess = [
+        [_inner(left, right) - (i == j) for i, left in enumerate(columns)]
+        for j, right in enumerate(columns)
+    ]
+    if all(max(abs(z.real), abs(z.imag)) < 1e-15 for column in excess for z in column):
+        return np.array(rows)
+    conjugates = [[z.conjugate() for z in row] for row in rows]
+    return np.array(rows) - np.array([[_inner(row, by) / 2 for by in excess] for row in conjugates])
+
+
+def _inner(left: Sequence[complex], right: Sequence[complex]) -> complex:
+    pairs = list(zip(left, right, strict=True))
+    real = math.fsum(x for a, b in pairs for x in (a.real * b.real, a.imag * b.imag))
+    imaginary = math.fsum(x for a, b in pairs for x in (a.real * b.imag, -a.imag * b.real))
+    return complex(real, imaginary)
 
 
 def two_level_factors(gate: Gate) -> list[Gate]:

@@ -36,7 +36,7 @@ GATES: dict[str, GateRow] = {}
 def primitives(gate: Gate) -> Iterator[Gate]:
     """`gate` as `PRIMITIVES`, first to last, each with optional controls and never `inverse`.
 
-    A "unitary" has one or two qubits, and a "gphase" none. Constant zero angles are left out.
+    A "unitary" has one or two qubits and is unitary to rounding. Zero angles are left out.
     """
     name, angles, matrix = gate.name, gate.angles, gate.matrix
     definition = GATES[name].definition
@@ -45,8 +45,9 @@ def primitives(gate: Gate) -> Iterator[Gate]:
     elif name == "unitary" and len(gate.qubits) > 2:
         parts = definitions.two_level_factors(gate)
     else:
-        if gate.inverse:
-            matrix = None if matrix is None else matrix.conj().T.copy()
+        if matrix is not None:
+            matrix = definitions.nearest_unitary(matrix.conj().T if gate.inverse else matrix)
+        if gate.inverse or matrix is not None:
             angles = tuple(-angle for angle in angles)
             gate = Gate(name, gate.qubits, angles, gate.controls, False, gate.paulis, matrix)
         if angles != (0.0,):

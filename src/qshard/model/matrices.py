@@ -25,7 +25,10 @@ _LOWER: Complexes = np.array([[0, 1], [0, 0]], complex)
 
 def tensor(factors: Sequence[Complexes]) -> Complexes:
     """The first factor acts on the lowest bit."""
-    return np.asarray(reduce(np.kron, reversed(factors), np.eye(1)), complex)
+    product = np.eye(1, dtype=complex)
+    for factor in factors:
+        product = np.kron(factor, product)
+    return product
 
 
 def rotation(paulis: str, angle: float) -> Complexes:

@@ -11,9 +11,12 @@ from qshard.arrays import Floats, Ints
 from qshard.errors import InputError
 
 MAX_QUBITS = 62
+IMAGINARY_TOLERANCE = 1e-10
 
+_ALL_QUBITS = (1 << MAX_QUBITS) - 1
+# Three masks side by side (x, z, and the qubit named), so that a string is the sum of its factors.
 _FACTOR_MASKS = {
-    f"{spelling}{qubit}": ((letter in "XY") << qubit, (letter in "YZ") << qubit, 1 << qubit)
+    f"{spelling}{qubit}": ((letter in "XY") | (letter in "YZ") << 80 | 1 << 160) << qubit
     for letter in "IXYZ"
     for spelling in (letter, letter.lower())
     for qubit in range(MAX_QUBITS)
@@ -37,9 +40,15 @@ class PauliSum(Struct, frozen=True, eq=False):
     def from_masks(
         cls, x: ArrayLike, z: ArrayLike, coefficients: ArrayLike, constant: float = 0.0
     ) -> "PauliSum":
-        """Terms in any order. Duplicates are summed exactly, and only exact zeros are dropped."""
+        """Terms in any order. Duplicates are summed exactly, and only exact zeros are dropped.
+
+        Imaginary parts must cancel, up to `IMAGINARY_TOLERANCE` for each string.
+        """
         if np.iscomplexobj(coefficients):
-            raise InputError("the coefficients of a Hermitian Pauli sum are real")
+            numbers = np.asarray(coefficients, np.complex128)
+            if numbers.imag.any():
+                _check_negligible(cls.from_masks(x, z, numbers.imag))
+            coefficients = numbers.real
         flips = np.append(np.asarray(x, np.int64), 0)
         signs = np.append(np.asarray(z, np.int64), 0)
         values = np.append(np.asarray(coefficients, np.float64), constant)
@@ -55,7 +64,7 @@ class PauliSum(Struct, frozen=True, eq=False):
         return cls(float(sums[0]) + 0.0, flips[starts[kept]], signs[starts[kept]], sums[kept])
 
     @classmethod
-    def from_terms(cls, terms: Iterable[tuple[float, str]]) -> "PauliSum":
+    def from_terms(cls, terms: Iterable[tuple[complex, str]]) -> "PauliSum":
         """From pairs such as `(0.5, "X0 Y3")`. The empty string is the identity."""
         pairs = list(terms)
         masks = np.array([string_masks(string) for _, string in pairs], np.int64).reshape(-1, 2)
@@ -110,17 +119,24 @@ class PauliSum(Struct, frozen=True, eq=False):
 
 def string_masks(string: str) -> tuple[int, int]:
     """The masks x and z of a string such as "X0 Y3"."""
-    x = z = used = 0
-    for factor in string.split():
-        if factor not in _FACTOR_MASKS:
-            raise InputError(
-                f"{factor[:40]!r} is not X, Y or Z followed by a qubit below {MAX_QUBITS}"
-            )
-        flip, sign, qubit = _FACTOR_MASKS[factor]
-        if used & qubit:
-            raise InputError(f"qubit {factor[1:]} occurs twice in one term")
-        x, z, used = x | flip, z | sign, used | qubit
-    return x, z
+    factors = string.split()
+    try:
+        masks = sum(map(_FACTOR_MASKS.__getitem__, factors))
+    except KeyError as error:
+        raise InputError(
+            f"{error.args[0][:40]!r} is not X, Y or Z followed by a qubit below {MAX_QUBITS}"
+        ) from None
+    if (masks >> 160).bit_count() != len(factors):
+        raise InputError(f"a qubit occurs twice in the term {string[:200]!r}")
+    return masks & _ALL_QUBITS, masks >> 80 & _ALL_QUBITS
+
+
+def _check_negligible(imaginary: PauliSum) -> None:
+    if np.abs(imaginary.coefficients).max(initial=abs(imaginary.constant)) > IMAGINARY_TOLERANCE:
+        value, string = max(imaginary.terms(), key=lambda term: abs(term[0]))
+        raise InputError(
+            f"the operator is not Hermitian: [{string}] has the imaginary part {value:.3g}"
+        )
 
 
 def _exact_sums(values: Floats, starts: Ints) -> Floats:

@@ -135,7 +135,8 @@ def _apply_paulis(tensor: Complexes, factors: list[tuple[str, int]]) -> Complexe
     scale = np.ones((), complex)
     for letter, qubit in sorted(factors, key=lambda factor: factor[1]):
         scale = scale * _along(qubit, PAULI[letter].sum(axis=1))
-    return scale * np.flip(tensor, [-1 - qubit for letter, qubit in factors if letter in "XY"])
+    axes = tuple(-1 - qubit for letter, qubit in factors if letter in "XY")
+    return scale * np.flip(tensor, axes)
 
 
 def _parameters(angle: Angle) -> Iterator[int]:

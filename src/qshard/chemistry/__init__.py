@@ -1,0 +1,1 @@
+"""Molecules, their qubit Hamiltonians, and circuits to train on them."""

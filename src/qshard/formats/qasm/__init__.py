@@ -1,0 +1,1 @@
+"""The unitary subset of OpenQASM 2 and 3."""
