@@ -50,7 +50,7 @@ Operation: TypeAlias = Rotation | Flip | Sign | Unitary
 
 
 class LoweredCircuit(Struct, frozen=True):
-    """`operations` applied to the basis state `initial` give the circuit's state, phase included.
+    """`operations` applied to the basis state `initial` give the circuit's state, up to `phase`.
 
     Swaps are relabellings, moved to the front, so that at the end axis k is the user's qubit k.
     """
@@ -64,3 +64,5 @@ class LoweredCircuit(Struct, frozen=True):
     """The axis that holds each of the user's qubits at the start."""
     charges: tuple[int, ...] = ()
     """Disjoint masks whose number of ones no operation changes."""
+    phase: Angle = 0.0
+    """The circuit's state is exp(i phase) times the state that the operations make."""

@@ -1,0 +1,1 @@
+"""The steps of `lowering.lower`, which finds cheap operations for what a circuit does."""
