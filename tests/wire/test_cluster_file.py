@@ -11,7 +11,7 @@ from qshard.wire.cluster_file import (
     write_cluster_file,
 )
 
-THREE = tuple(Coordinator(f"n{i}", 7000, 7001, 7002) for i in range(3))
+THREE = tuple(Coordinator(f"n{i}", 7000, 7001, 7002, 7003) for i in range(3))
 
 
 @pytest.fixture

@@ -4,9 +4,18 @@ from pathlib import Path
 
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import Ledger
-from qshard.wire.cluster_file import ClusterFile, SharedDirectory
+from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
 
 
 def open_ledger(cluster: ClusterFile) -> Ledger:
-    assert isinstance(cluster.ledger, SharedDirectory)
-    return DirectoryLedger(Path(cluster.ledger.path))
+    """Does not wait for etcd: it is first reached when a log is used."""
+    choice = cluster.ledger
+    if isinstance(choice, SharedDirectory):
+        return DirectoryLedger(Path(choice.path))
+    # TLS takes long to import, and most runs never need it.
+    from qshard.storage.etcd.access import own_client, site_client
+    from qshard.storage.etcd.ledger import EtcdLedger
+
+    if isinstance(choice, SiteEtcd):
+        return EtcdLedger(site_client(choice, cluster.timeouts.ledger_s), choice.prefix)
+    return EtcdLedger(own_client(cluster), "/qshard")

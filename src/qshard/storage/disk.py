@@ -33,7 +33,7 @@ def write_new_file(path: Path, data: bytes) -> None:
 
 
 @contextmanager
-def disk_access(doing: str, path: Path) -> Iterator[None]:
+def disk_access(doing: str, path: Path | str) -> Iterator[None]:
     """Turn a full or failing disk into a failed attempt that names the place."""
     try:
         yield

@@ -39,10 +39,17 @@ class StoredState(Struct, frozen=True):
     file_hashes: bytes = b""
     nodes: tuple[str, ...] = ()
     """For files on the nodes' own disks, the node of each owner."""
+    phase: float = 0.0
+    """The state is exp(i phase) times the vector in the shards."""
 
     @classmethod
     def from_records(
-        cls, shape: Shape, layout: Layout, records: Iterable[ShardRecord], nodes: Iterable[str] = ()
+        cls,
+        shape: Shape,
+        layout: Layout,
+        records: Iterable[ShardRecord],
+        nodes: Iterable[str] = (),
+        phase: float = 0.0,
     ) -> "StoredState":
         """Raises `CorruptionError` unless these are all the shards of one attempt, each once."""
         ordered = sorted(records, key=lambda record: record.shard)
@@ -56,6 +63,7 @@ class StoredState(Struct, frozen=True):
             first.file and first.file.partition("/")[0],
             b"".join(bytes.fromhex(record.file_hash or "") for record in ordered),
             tuple(nodes),
+            phase,
         )
         given = [replace(record, digest=record.digest % 2**64) for record in ordered]
         if ordered[-1].stop != 1 << shape.axes or state.records() != given:

@@ -22,12 +22,13 @@ class _Table(Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
 
 
 class Coordinator(_Table, frozen=True):
-    """One coordinator. The two etcd ports are used only with `OwnEtcd`."""
+    """One coordinator. The three etcd ports are used only with `OwnEtcd`."""
 
     host: Annotated[str, Meta(pattern=r"^[A-Za-z0-9_.:-]+$")]
     port: Port
     etcd_client_port: Port | None = None
     etcd_peer_port: Port | None = None
+    etcd_supervisor_port: Port | None = None
 
 
 class SharedDirectory(_Table, frozen=True, tag_field="kind", tag="directory"):
@@ -78,6 +79,8 @@ class Timeouts(_Table, frozen=True):
     """To compile kernels, to build a plan's tables, or to check stored files."""
     ledger_s: Seconds = 30.0
     """For one ledger operation, with all its retries."""
+    regroup_s: Seconds = 20.0
+    """After etcd lost its quorum, how long a majority waits for the rest before it restarts."""
 
 
 class ClusterFile(_Table, frozen=True, kw_only=True):
@@ -103,8 +106,10 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
             return
         if len(self.coordinators) not in (1, 3, 5):
             raise InputError(f"etcd needs 1, 3 or 5 coordinators, not {len(self.coordinators)}")
-        if len(ports) < 3 * len(self.coordinators):
-            raise InputError("each coordinator needs an etcd_client_port and an etcd_peer_port")
+        if len(ports) < 4 * len(self.coordinators):
+            raise InputError(
+                "each coordinator needs etcd_client_port, etcd_peer_port and etcd_supervisor_port"
+            )
 
     def __repr__(self) -> str:
         """Leaves the secret out of logs and tracebacks."""
@@ -116,7 +121,12 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
 
     def _ports(self) -> Iterator[tuple[str, int]]:
         for one in self.coordinators:
-            for port in (one.port, one.etcd_client_port, one.etcd_peer_port):
+            for port in (
+                one.port,
+                one.etcd_client_port,
+                one.etcd_peer_port,
+                one.etcd_supervisor_port,
+            ):
                 if port is not None:
                     yield one.host, port
 

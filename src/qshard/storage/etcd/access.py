@@ -1,0 +1,41 @@
+"""The addresses and credentials by which an etcd is reached."""
+
+import os
+import ssl
+
+from qshard.errors import InputError
+from qshard.storage.etcd.client import EtcdClient
+from qshard.wire.certificates import authority_pem, holder_pem
+from qshard.wire.cluster_file import ClusterFile, SiteEtcd
+
+
+def url(host: str, port: int | None) -> str:
+    return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
+
+
+def credentials(cluster: ClusterFile) -> bytes:
+    return holder_pem(cluster.key, (one.host for one in cluster.coordinators))
+
+
+def own_client(cluster: ClusterFile) -> EtcdClient:
+    """Its member i is coordinator i's."""
+    tls = ssl.create_default_context(cadata=authority_pem(cluster.key).decode())
+    # `ssl` loads keys only from files. This one touches no disk, which may be full.
+    with os.fdopen(os.memfd_create("credentials"), "wb") as file:
+        file.write(credentials(cluster))
+        file.flush()
+        tls.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+    endpoints = [url(one.host, one.etcd_client_port) for one in cluster.coordinators]
+    return EtcdClient(endpoints, tls, cluster.timeouts.ledger_s)
+
+
+def site_client(site: SiteEtcd, timeout_s: float) -> EtcdClient:
+    try:
+        tls = ssl.create_default_context(cafile=site.ca_file)
+        tls.load_cert_chain(site.cert_file, site.key_file, password=b"")
+    except OSError as error:
+        raise InputError(
+            f"cannot load etcd's credentials from {site.ca_file}, {site.cert_file} and "
+            f"{site.key_file}: {error.strerror}. They must be PEM files without a password"
+        ) from error
+    return EtcdClient(site.endpoints, tls, timeout_s)

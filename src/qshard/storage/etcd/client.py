@@ -1,0 +1,109 @@
+"""A client of etcd's JSON gateway, with deadlines and failover."""
+
+import ssl
+import threading
+import time
+from collections.abc import Sequence
+from http.client import HTTPException, HTTPSConnection
+from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
+
+from qshard.storage.ledger import UnavailableError
+
+_FIRST_PATIENCE_S = 1.5
+"""A request that etcd's leader took to its grave hangs for 7 s, but an election takes about 1."""
+_PAUSE_S = 0.1
+_FINAL_STATUSES = (400, 401, 403, 404)
+
+
+class EtcdClient:
+    """For any number of threads. It stays with one member until that one fails."""
+
+    def __init__(self, endpoints: Sequence[str], tls: ssl.SSLContext, timeout_s: float) -> None:
+        self.endpoints = tuple(endpoints)
+        self._tls = tls
+        self._timeout_s = timeout_s
+        self._member = 0
+        self._idle: list[list[HTTPSConnection]] = [[] for _ in endpoints]
+        self._lock = threading.Lock()
+        self._closed = threading.Event()
+
+    def call(self, method: str, request: dict[str, Any]) -> Any:
+        """Try members in turn until one answers, so the request must be safe to repeat.
+
+        Bytes go out as base64. In the answer, bytes and 64-bit integers are strings, and
+        fields that are zero, false or empty are absent.
+        """
+        deadline = time.monotonic() + self._timeout_s
+        patience_s, failures = _FIRST_PATIENCE_S, {}
+        while (left_s := deadline - time.monotonic()) > 0 and not self._closed.is_set():
+            member = self._member
+            try:
+                return self.call_member(member, method, request, min(patience_s, left_s))
+            except RejectedError:
+                raise
+            except UnavailableError as error:
+                failures[member] = str(error)
+                if isinstance(error.__cause__, TimeoutError):
+                    patience_s *= 1.3
+            self._member = (member + 1) % len(self.endpoints)
+            if self._member in failures:
+                self._closed.wait(_PAUSE_S)
+        raise UnavailableError(
+            f"etcd gave no answer in {self._timeout_s:g} s, and needs a majority of its members. "
+            + "; ".join(failures.values())
+        )
+
+    def call_member(
+        self, member: int, method: str, request: dict[str, Any], timeout_s: float
+    ) -> Any:
+        """One try at one member."""
+        endpoint = self.endpoints[member]
+        connection = self._connection(member, timeout_s)
+        try:
+            connection.request("POST", f"/v3/{method}", msgspec.json.encode(request))
+            response = connection.getresponse()
+            body = response.read()
+            answer = msgspec.json.decode(body) if response.status == 200 else None
+        except (OSError, HTTPException, msgspec.DecodeError) as error:
+            connection.close()
+            self._drop_idle(member)
+            raise UnavailableError(f"{endpoint}: {error}") from error
+        with self._lock:
+            self._idle[member].append(connection)
+        if answer is None:
+            kind = RejectedError if response.status in _FINAL_STATUSES else UnavailableError
+            raise kind(f"{endpoint}: {body[:300].decode(errors='replace').strip()}")
+        return answer
+
+    def prefer_another_member(self) -> None:
+        self._member = (self._member + 1) % len(self.endpoints)
+
+    def close(self) -> None:
+        """Calls in other threads give up after their present try."""
+        self._closed.set()
+        for member in range(len(self.endpoints)):
+            self._drop_idle(member)
+
+    def _connection(self, member: int, timeout_s: float) -> HTTPSConnection:
+        with self._lock:
+            if self._idle[member]:
+                connection = self._idle[member].pop()
+            else:
+                address = urlsplit(self.endpoints[member]).netloc
+                connection = HTTPSConnection(address, context=self._tls)
+        connection.timeout = timeout_s
+        if connection.sock:
+            connection.sock.settimeout(timeout_s)
+        return connection
+
+    def _drop_idle(self, member: int) -> None:
+        with self._lock:
+            while self._idle[member]:
+                self._idle[member].pop().close()
+
+
+class RejectedError(UnavailableError):
+    """etcd understood the request and said no. Another member would say the same."""

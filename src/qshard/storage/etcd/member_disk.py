@@ -1,0 +1,94 @@
+"""A member's files: how far its Raft log goes, and whether they are the ones that it wrote."""
+
+import os
+import shutil
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from qshard.storage.disk import make_folder, sync_folder, write_new_file
+from qshard.storage.etcd.rejoin import Position
+
+_ENTRY_RECORD, _SNAPSHOT_RECORD = 2, 5
+_RECORD_START_BYTES = 64
+"""Enough for a record's type and checksum, and its entry's term and index."""
+
+
+class MemberDisk:
+    def __init__(self, folder: Path) -> None:
+        self.folder = folder.absolute()
+        self.data = self.folder / "data"
+        self._anchor = self.folder / "anchor"
+        self._anchor_stamp = self.folder / "anchor.stamp"
+
+    def is_original(self) -> bool:
+        """False for files put back from a copy: no tool can restore an inode's change time."""
+        try:
+            return self._anchor_stamp.read_bytes() == self._stamp()
+        except OSError:
+            return False
+
+    def adopt(self) -> None:
+        """Call before etcd runs on these files."""
+        make_folder(self.folder, mode=0o700)
+        if not self.is_original():
+            self._anchor_stamp.unlink(missing_ok=True)
+            self._anchor.unlink(missing_ok=True)
+            write_new_file(self._anchor, b"")
+            write_new_file(self._anchor_stamp, self._stamp())
+        make_folder(self.data, mode=0o700)
+
+    def wipe(self) -> None:
+        """By rename, so that a crash cannot leave half of the files."""
+        discarded = self.folder / "discarded"
+        shutil.rmtree(discarded, ignore_errors=True)
+        with suppress(FileNotFoundError):
+            self.data.rename(discarded)
+            sync_folder(self.folder)
+        shutil.rmtree(discarded, ignore_errors=True)
+
+    def position(self) -> Position:
+        """From etcd's write-ahead log, since etcd answers nothing until it has a quorum."""
+        entry = snapshot = (0, 0)
+        for path in sorted(self.data.glob("member/wal/*.wal"), reverse=True):
+            for kind, fields in _records(path):
+                if kind == _ENTRY_RECORD:
+                    entry = fields.get(2, 0), fields.get(3, 0)
+                elif kind == _SNAPSHOT_RECORD:
+                    snapshot = max(snapshot, (fields.get(2, 0), fields.get(1, 0)))
+            if entry != (0, 0):
+                break
+        return max(entry, snapshot)
+
+    def _stamp(self) -> bytes:
+        status = self._anchor.stat()
+        return b"%d %d\n" % (status.st_ino, status.st_ctime_ns)
+
+
+def _records(path: Path) -> Iterator[tuple[int, dict[int, int]]]:
+    """Each record is a length with its padding in the top byte, then a protobuf message."""
+    with path.open("rb") as file:
+        while frame := int.from_bytes(file.read(8), "little"):
+            length = frame % 2**56
+            start = file.read(min(length, _RECORD_START_BYTES))
+            record, payload = _leading_integers(start)
+            yield record.get(1, 0), _leading_integers(payload)[0]
+            if length >= 2**31:
+                return
+            file.seek(length - len(start) + (frame >> 56 & 7), os.SEEK_CUR)
+
+
+def _leading_integers(message: bytes) -> tuple[dict[int, int], bytes]:
+    """A protobuf message's integer fields up to its first bytes field, and what that holds."""
+    fields: dict[int, int] = {}
+    stream = iter(message)
+    for tag in stream:
+        value = 0
+        for place, byte in enumerate(stream):
+            value |= (byte & 127) << 7 * place
+            if byte < 128:
+                break
+        if tag & 7:
+            return fields, bytes(stream)
+        fields[tag >> 3] = value
+    return fields, b""

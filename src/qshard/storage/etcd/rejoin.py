@@ -1,0 +1,86 @@
+"""When a stopped member may start, and as whom. A pure function of what the members report.
+
+Raft is safe only if no voter has forgotten anything. A member with an old disk has: with one that
+merely lags, it could elect a leader that lacks committed entries. So a member starts only where
+every majority that it completes has somebody in it who holds them all.
+"""
+
+from collections.abc import Mapping
+from enum import Enum
+from typing import Literal, TypeAlias
+
+from msgspec import Struct
+
+Position: TypeAlias = tuple[int, int]
+"""The term and index of a member's last Raft entry. Raft compares logs in this order."""
+
+_FOUNDING_TERM = 1
+"""The term of the entries that a new member writes before any election."""
+
+
+class Standing(Struct, frozen=True):
+    """What a supervisor says of its member."""
+
+    disk: Literal["own", "restored", "useless"]
+    """Restored: the files are copies. Useless: empty, or etcd keeps failing on them."""
+    position: Position
+    running: bool
+
+
+class Quorum(Struct, frozen=True):
+    """A quorum that works without the member that asks."""
+
+    members: int
+    up_to_date: int
+    """How many of them have just served a linearizable read."""
+
+
+class Action(Enum):
+    FOUND = "starts a new etcd cluster with the others"
+    RESTART = "restarts from its own disk"
+    REPLACE = "drops its old identity and joins as a new member"
+    AWAIT_QUORUM = "waits for the other members to form an up-to-date quorum"
+    AWAIT_MEMBERS = "waits: too few members with data answer. A first start needs all of them"
+    AWAIT_STRAGGLERS = "waits a little for the missing members, whose data may be newer"
+
+
+def decide(
+    me: int, standings: Mapping[int, Standing], size: int, quorum: Quorum | None, patient: bool
+) -> Action:
+    """`standings` has those that answered. `patient` is false once they have waited enough."""
+    if size == 1:
+        return Action.RESTART
+    if quorum:
+        if standings[me].disk != "own":
+            return Action.REPLACE
+        is_spare = quorum.up_to_date >= _majority(quorum.members)
+        return Action.RESTART if is_spare else Action.AWAIT_QUORUM
+    if len(standings) == size:
+        if all(one.position[0] <= _FOUNDING_TERM for one in standings.values()):
+            return Action.RESTART if standings[me].disk == "own" else Action.FOUND
+        first = _first_majority(standings)
+        if me in first:
+            return Action.RESTART
+        if patient and first:
+            return Action.AWAIT_QUORUM
+    own = [member for member, one in standings.items() if one.disk == "own"]
+    if len(own) < _majority(size):
+        return Action.AWAIT_MEMBERS
+    if me not in own:
+        return Action.AWAIT_QUORUM
+    return Action.AWAIT_STRAGGLERS if patient else Action.RESTART
+
+
+def _first_majority(standings: Mapping[int, Standing]) -> list[int]:
+    """The fewest members that make a quorum with the newest log in it, or none."""
+    with_data = [member for member, one in standings.items() if one.disk != "useless"]
+    if len(with_data) < _majority(len(standings)):
+        return []
+    with_data.sort(key=lambda m: (standings[m].position, standings[m].disk == "own", -m))
+    newest = with_data.pop()
+    with_data.sort(key=lambda m: (standings[m].running, standings[m].disk == "own"))
+    return [newest, *reversed(with_data)][: _majority(len(standings))]
+
+
+def _majority(members: int) -> int:
+    return members // 2 + 1

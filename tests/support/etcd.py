@@ -1,0 +1,124 @@
+"""Real etcd members on loopback. Tests never skip them: a missing etcd is fetched."""
+
+import os
+import shutil
+import socket
+import subprocess
+import tempfile
+import time
+from contextlib import ExitStack
+from pathlib import Path
+
+from filelock import FileLock
+
+from qshard.storage.backends import open_ledger
+from qshard.storage.etcd.access import own_client
+from qshard.storage.etcd.member import EtcdMember
+from qshard.storage.etcd.upkeep import up_to_date_members
+from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd, Timeouts
+
+TOOLS = Path(__file__).parents[2] / ".tools"
+
+
+def require_etcd():
+    """Put etcd on the PATH, unpacking Debian's package if need be. That needs no root."""
+    if shutil.which("etcd"):
+        return
+    TOOLS.mkdir(exist_ok=True)
+    with FileLock(TOOLS / "etcd.lock", timeout=600):
+        if not (TOOLS / "etcd").exists():
+            with tempfile.TemporaryDirectory(dir=TOOLS) as scratch:
+                _fetch(Path(scratch))
+    os.environ["PATH"] += os.pathsep + str(TOOLS / "etcd/usr/bin")
+
+
+def _fetch(scratch):
+    """With package lists of its own, since a fresh machine may have none."""
+    (scratch / "lists/partial").mkdir(parents=True)
+    apt = [
+        "apt-get",
+        "-q",
+        "-o",
+        f"Dir::State::Lists={scratch}/lists",
+        "-o",
+        f"Dir::Cache={scratch}",
+    ]
+    for command in (["update"], ["download", "etcd-server"]):
+        subprocess.run([*apt, *command], cwd=scratch, check=True, timeout=300)
+    subprocess.run(
+        ["dpkg", "-x", *scratch.glob("*.deb"), scratch / "files"], check=True, timeout=60
+    )
+    (scratch / "files").rename(TOOLS / "etcd")
+
+
+def free_ports(count):
+    """Below the range from which outgoing connections take theirs."""
+    ports = []
+    with ExitStack() as stack:
+        while len(ports) < count:
+            port = 10000 + int.from_bytes(os.urandom(2)) % 20000
+            try:
+                stack.enter_context(socket.create_server(("127.0.0.1", port)))
+            except OSError:
+                continue
+            ports.append(port)
+    return ports
+
+
+def eventually(condition, timeout_s=90):
+    """Poll until `condition` gives something true, and return that."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := condition()):
+        assert time.monotonic() < deadline, "the condition never came true"
+        time.sleep(0.05)
+    return result
+
+
+class EtcdCluster:
+    """Supervised members in this process. Stopping one kills its etcd."""
+
+    def __init__(self, folder, size=3, **timeouts):
+        require_etcd()
+        ports = free_ports(4 * size)
+        self.file = ClusterFile(
+            data_folder=str(folder),
+            coordinators=tuple(Coordinator("127.0.0.1", *ports[i::size]) for i in range(size)),
+            ledger=OwnEtcd(),
+            timeouts=Timeouts(**timeouts),
+        )
+        self.everyone = range(size)
+        self.folders = [folder / f"member{index}" for index in self.everyone]
+        self.members = {}
+        self.news = []
+        self.ledger = open_ledger(self.file)
+        self.client = own_client(self.file)
+
+    def __enter__(self):
+        self.start(*self.everyone)
+        self.await_serving(*self.everyone)
+        return self
+
+    def __exit__(self, *_):
+        self.stop(*self.members)
+        self.ledger.close()
+        self.client.close()
+        print("\n".join(self.news))
+
+    def start(self, *indices):
+        for index in indices:
+            self.members[index] = EtcdMember(
+                self.file, index, self.folders[index], self.news.append
+            )
+            self.members[index].start()
+
+    def stop(self, *indices):
+        for index in indices:
+            self.members.pop(index).stop()
+
+    def await_serving(self, *indices):
+        for index in indices:
+            eventually(lambda index=index: up_to_date_members(self.client, index))
+
+    def identity(self, index):
+        self.await_serving(index)
+        return self.client.call_member(index, "maintenance/status", {}, 30)["header"]["member_id"]
