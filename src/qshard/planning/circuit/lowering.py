@@ -6,10 +6,10 @@ from qshard.planning.circuit.operations import Flip, LoweredCircuit, Operation, 
 from qshard.planning.circuit.rewriting.charges import conserved_charges
 from qshard.planning.circuit.rewriting.cliffords import remove_cliffords
 from qshard.planning.circuit.rewriting.diagonals import merge_diagonals
-from qshard.planning.circuit.rewriting.fusion import fuse, is_real, support
+from qshard.planning.circuit.rewriting.fusion import fuse
 from qshard.planning.circuit.rewriting.merging import merge_rotations
 from qshard.planning.circuit.rewriting.stream import Stream, primitive_gates
-from qshard.planning.circuit.rewriting.turns import Angles, Step, Turn
+from qshard.planning.circuit.rewriting.turns import Angles, Step, Turn, is_real, support
 
 
 def lower(circuit: Circuit) -> LoweredCircuit:
@@ -32,7 +32,7 @@ def _lower(qubits: int, gates: list[Gate], kept: frozenset[int]) -> LoweredCircu
     initial, steps = remove_cliffords(stream)
     steps = merge_diagonals(merge_rotations(steps, stream.angles), stream.angles)
     initial, steps = _fold_classical_start(initial, steps)
-    steps = fuse(steps, stream.angles)
+    steps = merge_diagonals(fuse(steps), stream.angles)
     operations: list[Operation] = []
     angles: list[Angle] = []
     for step in steps:

@@ -5,13 +5,14 @@ from collections import defaultdict
 from typing import TypeAlias
 
 from qshard.planning.circuit.operations import Condition, Flip, Sign, Unitary
-from qshard.planning.circuit.rewriting.turns import CONSTANT, Angles, Step, Turn
+from qshard.planning.circuit.rewriting.turns import CONSTANT, Angles, Step, Turn, support
 from qshard.planning.layout import mask_of, members_of
 
 _Key: TypeAlias = tuple[int, tuple[Condition, ...], int]
 """A rotation's z, conditions and base."""
 
 _LOOK_BACK = 128
+_MOST_SIGNS = 64
 
 
 def merge_diagonals(steps: list[Step], angles: Angles) -> list[Step]:
@@ -40,19 +41,17 @@ class _Pool:
         self._occupied = 0
 
     def add(self, turn: Turn) -> None:
-        key, support = (turn.z, turn.conditions, turn.base), turn.z
-        for mask, _ in turn.conditions:
-            support |= mask
-        if not support:
+        key, qubits = (turn.z, turn.conditions, turn.base), support(turn)
+        if not qubits:
             self._angles.add_phase(-turn.scale / 2, turn.base)
         elif key in self._scales:
             self._scales[key].append(turn.scale)
         else:
             self._scales[key] = [turn.scale]
-            self._occupied |= support
-            while support:
-                self._keys_on[support & -support].append(key)
-                support &= support - 1
+            self._occupied |= qubits
+            while qubits:
+                self._keys_on[qubits & -qubits].append(key)
+                qubits &= qubits - 1
 
     def release(self, qubits: int) -> None:
         """Emit all that touches these qubits, single qubits last: pairs may claim their terms."""
@@ -95,13 +94,27 @@ class _Pool:
 
     def _emit(self, turn: Turn) -> None:
         quarters = self._angles.whole_quarters(turn.scale) if turn.base == CONSTANT else None
-        plain = all(value and mask.bit_count() == 1 for mask, value in turn.conditions)
         if quarters is None or quarters % 2:
             self.steps.append(turn)
         elif not turn.conditions:
             self._angles.add_eighths(-quarters)
             self.steps += [Sign(1 << qubit) for qubit in members_of(turn.z) if quarters % 4]
-        elif quarters % 8 == 4 and plain:
-            self.steps.append(Sign(mask_of(mask.bit_length() - 1 for mask, _ in turn.conditions)))
+        elif quarters % 8 == 4 and (products := _products(turn.conditions)):
+            self._angles.add_eighths(4 * (0 in products))
+            self.steps += [Sign(qubits) for qubits in products if qubits]
         elif quarters % 8:
             self.steps.append(turn)
+
+
+def _products(conditions: tuple[Condition, ...]) -> list[int]:
+    """Products of bits whose sum is odd just where the conditions hold; none if too many."""
+    products = {0}
+    for mask, value in conditions:
+        terms = [1 << qubit for qubit in members_of(mask)] + [0] * (1 - value)
+        earlier, products = products, set()
+        for term in terms:
+            for product in earlier:
+                products ^= {product | term}
+        if len(products) > _MOST_SIGNS:
+            return []
+    return sorted(products)

@@ -1,18 +1,19 @@
-"""Multiplies runs of constant steps on one or two qubits together, where that is cheaper."""
+"""Rewrites each run of constant steps on one or two qubits in its cheapest form."""
 
-import numpy as np
+import math
 
-from qshard.arrays import Complexes
-from qshard.numerics import softmath
-from qshard.numerics.jit import compiled
-from qshard.planning.circuit.operations import Flip, Sign, Unitary
-from qshard.planning.circuit.rewriting.turns import CONSTANT, Angles, Step, Turn
-from qshard.planning.layout import mask_of, members_of
+from qshard.planning.circuit.operations import Unitary
+from qshard.planning.circuit.rewriting.euler import as_rotations
+from qshard.planning.circuit.rewriting.products import product_of
+from qshard.planning.circuit.rewriting.turns import CONSTANT, Step, Turn, is_real, support
 
-_POWERS_OF_I = (1, 1j, -1, -1j)
+_CONDITIONAL_COST = 2
+_REAL_MATRIX_COST = 5
+_MATRIX_COST = 9
+"""In plain rotations, as the gate kernels run them. Flips and signs are free."""
 
 
-def fuse(steps: list[Step], angles: Angles) -> list[Step]:
+def fuse(steps: list[Step]) -> list[Step]:
     fused: list[Step] = []
     runs: dict[int, list[Step]] = {}  # By disjoint masks of one or two qubits.
     for step in steps:
@@ -25,57 +26,28 @@ def fuse(steps: list[Step], angles: Angles) -> list[Step]:
                 earlier += run
                 run, qubits = earlier, qubits | mask
             else:
-                fused += _cheapest(runs.pop(mask), mask, angles)
+                fused += _cheapest(runs.pop(mask), mask)
         if joins:
             run.append(step)
             runs[qubits] = run
         else:
-            fused.append(step)
+            fused += _unpacked([step])
     for mask, run in runs.items():
-        fused += _cheapest(run, mask, angles)
+        fused += _cheapest(run, mask)
     return fused
 
 
-def support(step: Step) -> int:
-    if isinstance(step, Flip):
-        return 1 << step.target | step.controls
-    if isinstance(step, Sign):
-        return step.qubits
-    qubits = step.x | step.z if isinstance(step, Turn) else mask_of(step.qubits)
-    for mask, _ in step.conditions:
-        qubits |= mask
-    return qubits
-
-
-def is_real(step: Step) -> bool:
-    if isinstance(step, Turn):
-        return (step.x & step.z).bit_count() % 2 == 1
-    return not (isinstance(step, Unitary) and step.matrix.imag.any())
-
-
-def _cost(step: Step) -> float:
-    """In multiplications for each double of the state."""
-    if isinstance(step, Unitary):
-        return len(step.matrix) * (1 if is_real(step) else 2)
-    return 2 if isinstance(step, Turn) else 0.25
-
-
-def _cheapest(run: list[Step], mask: int, angles: Angles) -> list[Step]:
-    flips = any(isinstance(step, Unitary) or (isinstance(step, Turn) and step.x) for step in run)
-    if not flips or (len(run) == 1 and isinstance(run[0], Turn)):
+def _cheapest(run: list[Step], mask: int) -> list[Step]:
+    mixing = [step for step in run if isinstance(step, Unitary) or getattr(step, "x", 0)]
+    if not mixing or (len(mixing) == 1 and getattr(mixing[0], "x", 0) == mask):
         return run
-    options = [_fused_by_qubit(run, mask) if mask & mask - 1 else (run, 0.0)]
-    options.append(_as_unitary(run, mask))
-    steps, phase = min(
-        options, key=lambda option: (not all(map(is_real, option[0])), sum(map(_cost, option[0])))
-    )
-    angles.add_phase(phase)
-    return steps
+    matrix, phase = product_of(run, mask)
+    apart = _between_pairs(run, mask) if mask & mask - 1 else _unpacked(run)
+    return min(apart, [*_unpacked([matrix]), phase], key=_expense)
 
 
-def _fused_by_qubit(run: list[Step], mask: int) -> tuple[list[Step], float]:
-    """Only what lies between the two-qubit steps. Also returns the phase that it takes out."""
-    scratch = Angles()
+def _between_pairs(run: list[Step], mask: int) -> list[Step]:
+    """Fuse only what lies between the two-qubit steps."""
     steps: list[Step] = []
     singles: dict[int, list[Step]] = {}
     for step in [*run, None]:
@@ -83,74 +55,30 @@ def _fused_by_qubit(run: list[Step], mask: int) -> tuple[list[Step], float]:
             singles.setdefault(support(step), []).append(step)
             continue
         for qubit, single in singles.items():
-            steps += _cheapest(single, qubit, scratch)
-        steps += [] if step is None else [step]
+            steps += _cheapest(single, qubit)
+        steps += [] if step is None else _unpacked([step])
         singles = {}
-    phase = scratch.phase()
-    assert isinstance(phase, float)
-    return steps, phase
+    return steps
 
 
-def _as_unitary(run: list[Step], mask: int) -> tuple[list[Step], float]:
-    qubits = members_of(mask)
-    product, phase = _product(np.array([_matrix(step, qubits) for step in run], complex))
-    return [Unitary(qubits, product)], phase
-
-
-def _matrix(step: Step, qubits: tuple[int, ...]) -> list[list[complex]]:
-    states = [
-        mask_of(q for bit, q in enumerate(qubits) if k >> bit & 1) for k in range(2 * len(qubits))
-    ]
-    matrix = [[0j] * len(states) for _ in states]
-    for column, state in enumerate(states):
-        for target, amplitude in _image(step, state):
-            matrix[states.index(target)][column] += amplitude
-    return matrix
-
-
-def _image(step: Step, state: int) -> list[tuple[int, complex]]:
-    """What `step` makes of a basis state."""
-    if isinstance(step, Flip):
-        return [(state ^ (state & step.controls == step.controls) << step.target, 1)]
-    if isinstance(step, Sign):
-        return [(state, -1 if state & step.qubits == step.qubits else 1)]
-    if any((state & mask).bit_count() & 1 != value for mask, value in step.conditions):
-        return [(state, 1)]
-    if isinstance(step, Turn):
-        power = 3 + (step.x & step.z).bit_count() + 2 * (state & step.z).bit_count()
-        sine, cosine = softmath.sin(step.scale / 2), softmath.cos(step.scale / 2)
-        return [(state, cosine), (state ^ step.x, sine * _POWERS_OF_I[power % 4])]
-    column = sum((state >> qubit & 1) << bit for bit, qubit in enumerate(step.qubits))
-    rest = state & ~mask_of(step.qubits)
+def _unpacked(steps: list[Step]) -> list[Step]:
     return [
-        (rest | sum((row >> bit & 1) << qubit for bit, qubit in enumerate(step.qubits)), amplitude)
-        for row, amplitude in enumerate(step.matrix[:, column].tolist())
+        part
+        for step in steps
+        for part in (as_rotations(step) if isinstance(step, Unitary) else [step])
     ]
 
 
-_RESIDUE = 2e-15
+def _expense(steps: list[Step]) -> tuple[bool, int, int]:
+    """A real form wins at any cost, since it may halve the state."""
+    paid = [step for step in steps if _cost(step)]
+    return not all(map(is_real, paid)), sum(map(_cost, paid)), len(steps)
 
 
-@compiled
-def _product(factors: Complexes) -> tuple[Complexes, float]:
-    """Without rounding residue, and without its phase if that leaves it real. Also that phase."""
-    size = factors.shape[1]
-    product = factors[0].copy()
-    for factor in range(1, len(factors)):
-        earlier, product = product, np.zeros_like(product)
-        for row, column, inner in np.ndindex(size, size, size):
-            product[row, column] += factors[factor, row, inner] * earlier[inner, column]
-    largest, weight = 0j, 0.0
-    for entry in product.flat:
-        if entry.real * entry.real + entry.imag * entry.imag > weight:
-            largest, weight = entry, entry.real * entry.real + entry.imag * entry.imag
-    unit = complex(largest.real / np.sqrt(weight), largest.imag / np.sqrt(weight))
-    real = True
-    for entry in product.flat:
-        real = real and abs((entry * unit.conjugate()).imag) <= _RESIDUE
-    for row, column in np.ndindex(size, size):
-        entry = product[row, column]
-        if real:
-            entry = complex((entry * unit.conjugate()).real, 0.0)
-        product[row, column] = 0 if abs(entry.real) + abs(entry.imag) <= _RESIDUE else entry
-    return product, softmath.atan2(unit.imag, unit.real) if real else 0.0
+def _cost(step: Step) -> int:
+    if isinstance(step, Unitary):
+        return _REAL_MATRIX_COST if is_real(step) else _MATRIX_COST
+    if not isinstance(step, Turn) or not support(step):
+        return 0
+    signs_only = abs(math.remainder(step.scale, math.tau if step.conditions else math.pi)) < 1e-15
+    return 0 if signs_only and not step.x else _CONDITIONAL_COST if step.conditions else 1

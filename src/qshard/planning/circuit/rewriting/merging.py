@@ -103,7 +103,7 @@ def _merged(turns: list[Turn], angles: Angles) -> Iterator[Turn]:
             for pattern, value in enumerate(_walsh_transform(values))
             if not angles.cancels(value, scales, base)
         ]
-        if len(patterns) < len(totals):
+        if 2 * len(patterns) <= len(totals):
             for pattern, value in patterns:
                 tests = tuple((mask, pattern >> k & 1) for k, mask in enumerate(basis))
                 yield Turn(x, z, conditions + tests, value, base)

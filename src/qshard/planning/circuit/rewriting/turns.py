@@ -7,6 +7,7 @@ from msgspec import Struct
 
 from qshard.model.expression import Angle, Expression, from_linear_form, linear_form
 from qshard.planning.circuit.operations import Condition, Flip, Sign, Unitary
+from qshard.planning.layout import mask_of
 
 CONSTANT = 0
 """The base whose value is 1."""
@@ -30,6 +31,28 @@ class Turn(Struct, frozen=True, gc=False):
 
 
 Step: TypeAlias = Turn | Flip | Sign | Unitary
+
+
+def phase_turn(angle: float, conditions: tuple[Condition, ...] = ()) -> Turn:
+    """exp(i angle) where the conditions hold."""
+    return Turn(0, 0, conditions, -2 * angle)
+
+
+def support(step: Step) -> int:
+    if isinstance(step, Flip):
+        return 1 << step.target | step.controls
+    if isinstance(step, Sign):
+        return step.qubits
+    qubits = step.x | step.z if isinstance(step, Turn) else mask_of(step.qubits)
+    for mask, _ in step.conditions:
+        qubits |= mask
+    return qubits
+
+
+def is_real(step: Step) -> bool:
+    if isinstance(step, Turn):
+        return (step.x & step.z).bit_count() % 2 == 1
+    return not (isinstance(step, Unitary) and step.matrix.imag.any())
 
 
 class Angles:

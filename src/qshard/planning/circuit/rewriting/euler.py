@@ -1,0 +1,70 @@
+"""Matrices that mix only two basis states, as one rotation between phases."""
+
+import math
+
+import numpy as np
+
+from qshard.numerics import softmath
+from qshard.planning.circuit.operations import Condition, Unitary
+from qshard.planning.circuit.rewriting.turns import QUARTER, Step, Turn, phase_turn
+
+_CHANGES_COUNT = np.not_equal.outer([0, 1, 1, 2], [0, 1, 1, 2])
+
+
+def as_rotations(unitary: Unitary) -> list[Step]:
+    """Rotations if it is on one qubit or keeps the number of ones, and otherwise itself."""
+    matrix, conditions = unitary.matrix, unitary.conditions
+    low, high = 1 << unitary.qubits[0], 1 << unitary.qubits[-1]
+    if low == high:
+        before, angle, about_y, lower, upper = _euler_angles(matrix.tolist())
+        return [
+            *_phase_on(low, before, conditions),
+            *_turn(low, low * about_y, conditions, angle),
+            *_phase_on(low, upper - lower, conditions),
+            *_turn(0, 0, conditions, -2 * lower),
+        ]
+    if matrix[_CHANGES_COUNT].any():
+        return [unitary]
+    before, angle, about_y, lower, upper = _euler_angles(matrix[1:3, 1:3].tolist())
+    empty, full = _argument(matrix[0, 0]), _argument(matrix[3, 3])
+    both = full + empty - before - lower - upper
+    return [
+        *_phase_on(high, before, conditions),
+        *_turn(low | high, high * about_y, (*conditions, (low | high, 1)), angle),
+        *_phase_on(low, lower - empty, conditions),
+        *_phase_on(high, upper - empty, conditions),
+        *_turn(0, 0, (*conditions, (low, 1), (high, 1)), -2 * both),
+        *_turn(0, 0, conditions, -2 * empty),
+    ]
+
+
+def _euler_angles(rows: list[list[complex]]) -> tuple[float, float, bool, float, float]:
+    """A phase on the upper state, an angle about Y (or else X), and a phase on each state."""
+    (stay_lower, fall), (rise, stay_upper) = rows
+    cosine, sine = _modulus(stay_lower), _modulus(rise)
+    lower, upper = _argument(stay_lower), _argument(rise)
+    before = _argument(stay_upper) - upper if cosine >= sine else _argument(-fall) - lower
+    angle = 2 * softmath.atan2(sine, cosine)
+    if sine and any(
+        abs(math.remainder(a - QUARTER, math.pi)) < 1e-15 for a in (before, upper - lower)
+    ):
+        return before - QUARTER, angle, False, lower, upper + QUARTER
+    return before, angle, True, lower, upper
+
+
+def _phase_on(qubit_mask: int, angle: float, conditions: tuple[Condition, ...]) -> list[Turn]:
+    if conditions:
+        return _turn(0, 0, (*conditions, (qubit_mask, 1)), -2 * angle)
+    return [Turn(0, qubit_mask, (), angle), phase_turn(angle / 2)] if angle else []
+
+
+def _turn(x: int, z: int, conditions: tuple[Condition, ...], angle: float) -> list[Turn]:
+    return [Turn(x, z, conditions, angle)] if angle else []
+
+
+def _argument(entry: complex) -> float:
+    return softmath.atan2(entry.imag, entry.real)
+
+
+def _modulus(entry: complex) -> float:
+    return math.sqrt(entry.real * entry.real + entry.imag * entry.imag)
