@@ -1,1 +1,49 @@
 """Molecules, their qubit Hamiltonians, and circuits to train on them."""
+
+from qshard.chemistry.amplitudes import Amplitudes, mp2_amplitudes
+from qshard.chemistry.ansatz.catalogue import ANSATZE, AmplitudeSource, AnsatzName, build_ansatz
+from qshard.chemistry.ansatz.draft import Ansatz
+from qshard.chemistry.ansatz.layered import hardware_efficient
+from qshard.chemistry.fci import determinant_count, exact_energy
+from qshard.chemistry.mapping import from_ladder_terms, jordan_wigner
+from qshard.chemistry.molecule import Molecule, SpinOrder, qubit_map
+from qshard.chemistry.occupation import reference_energy, reference_occupation, reference_qubits
+from qshard.chemistry.operators import (
+    number_operator,
+    penalty_operator,
+    spin_squared_operator,
+    sz_operator,
+)
+from qshard.chemistry.pyscf_bridge import (
+    ccsd_amplitudes,
+    molecule_from_geometry,
+    molecule_from_pyscf,
+)
+
+__all__ = [
+    "ANSATZE",
+    "AmplitudeSource",
+    "Amplitudes",
+    "Ansatz",
+    "AnsatzName",
+    "Molecule",
+    "SpinOrder",
+    "build_ansatz",
+    "ccsd_amplitudes",
+    "determinant_count",
+    "exact_energy",
+    "from_ladder_terms",
+    "hardware_efficient",
+    "jordan_wigner",
+    "molecule_from_geometry",
+    "molecule_from_pyscf",
+    "mp2_amplitudes",
+    "number_operator",
+    "penalty_operator",
+    "qubit_map",
+    "reference_energy",
+    "reference_occupation",
+    "reference_qubits",
+    "spin_squared_operator",
+    "sz_operator",
+]

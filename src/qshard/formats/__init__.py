@@ -1,5 +1,6 @@
 """Files in and out: OpenQASM, OpenFermion text, FCIDUMP and parameter values."""
 
+from qshard.formats.bundled import BUNDLED_MOLECULES, bundled_molecule
 from qshard.formats.fcidump import parse_fcidump, write_fcidump
 from qshard.formats.hamiltonian import read_hamiltonian, read_molecule, read_operator_or_molecule
 from qshard.formats.openfermion import parse_operator, write_operator
@@ -8,6 +9,8 @@ from qshard.formats.qasm.statements import parse_qasm, read_circuit
 from qshard.formats.qasm.writer import write_qasm
 
 __all__ = [
+    "BUNDLED_MOLECULES",
+    "bundled_molecule",
     "parse_fcidump",
     "parse_operator",
     "parse_qasm",

@@ -1,6 +1,6 @@
 """Hamiltonian files, told apart by their content."""
 
-from qshard.chemistry.jordan_wigner import jordan_wigner
+from qshard.chemistry.mapping import jordan_wigner
 from qshard.chemistry.molecule import Molecule, SpinOrder
 from qshard.formats.fcidump import is_fcidump, parse_fcidump
 from qshard.formats.openfermion import parse_operator

@@ -7,7 +7,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from qshard.chemistry.jordan_wigner import check_ladder_factors, from_ladder_terms
+from qshard.chemistry.mapping import check_ladder_factors, from_ladder_terms
 from qshard.errors import InputError
 from qshard.formats.text import located, respelled, without_comments
 from qshard.model.pauli import PauliSum, string_masks

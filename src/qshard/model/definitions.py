@@ -73,7 +73,8 @@ def nearest_unitary(matrix: Complexes) -> Complexes:
     if all(max(abs(z.real), abs(z.imag)) < 1e-15 for column in excess for z in column):
         return np.array(rows)
     conjugates = [[z.conjugate() for z in row] for row in rows]
-    return np.array(rows) - np.array([[_inner(row, by) / 2 for by in excess] for row in conjugates])
+    correction: Complexes = np.array([[_inner(row, by) / 2 for by in excess] for row in conjugates])
+    return np.subtract(rows, correction, out=correction)
 
 
 def _inner(left: Sequence[complex], right: Sequence[complex]) -> complex:

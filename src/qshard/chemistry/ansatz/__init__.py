@@ -1,0 +1,1 @@
+"""Circuits to train on a molecule, each with its starting parameters."""

@@ -1,0 +1,69 @@
+"""An ansatz while it is being written: the reference state, then gates with named parameters."""
+
+from collections.abc import Iterable
+
+import numpy as np
+from msgspec import Struct
+
+from qshard.arrays import Floats
+from qshard.chemistry.molecule import Molecule, SpinOrder, qubit_map
+from qshard.chemistry.occupation import reference_occupation, reference_qubits
+from qshard.model.circuit import Circuit, Gate
+from qshard.model.expression import Expression, parameter
+
+
+class Ansatz(Struct, frozen=True, eq=False):
+    circuit: Circuit
+    params: Floats
+
+
+class Draft:
+    def __init__(self, qubits: int, filled: Iterable[int], seed: int = 0) -> None:
+        self.qubits = qubits
+        self.gates = [Gate("x", (qubit,)) for qubit in filled]
+        self._parameters: dict[str, tuple[Expression, float]] = {}
+        self._rng = np.random.default_rng(seed)
+
+    def parameter(self, name: str, start: float) -> Expression:
+        """Asking for a name again gives the same parameter."""
+        new = parameter(len(self._parameters)), float(start)
+        return self._parameters.setdefault(name, new)[0]
+
+    def noise(self, width: float) -> float:
+        """Moves a start off the reference, where many slopes vanish."""
+        return width * (2 * self._rng.random() - 1)
+
+    def finish(self) -> Ansatz:
+        starts = np.array([start for _, start in self._parameters.values()], float)
+        return Ansatz(Circuit(self.qubits, list(self._parameters), self.gates), starts)
+
+
+class MolecularDraft(Draft):
+    def __init__(self, molecule: Molecule, spin_order: SpinOrder, seed: int = 0) -> None:
+        super().__init__(molecule.qubits, reference_qubits(molecule, spin_order), seed)
+        alpha, beta = reference_occupation(molecule)
+        self.closed_shell = molecule.restricted and alpha == beta
+        self.qubit: list[list[int]] = qubit_map(molecule.orbitals, spin_order).tolist()
+        """By spin, then by orbital."""
+
+    def spin_parameter(self, name: str, spin: int, start: float) -> Expression:
+        """In a closed shell both spins share it."""
+        return self.parameter(name if self.closed_shell else f"{name}_{'ab'[spin]}", start)
+
+    def orbital_rotation(self, name: str, p: int, q: int, starts: Iterable[float]) -> list[Gate]:
+        """Moves electrons from orbital q to p, with one starting amplitude for each spin."""
+        return [
+            excitation(self.spin_parameter(name, spin, start), row[p], row[q])
+            for spin, (row, start) in enumerate(zip(self.qubit, starts, strict=True))
+        ]
+
+    def pair_move(self, name: str, p: int, q: int, start: float) -> Gate:
+        """Moves both electrons of orbital q to p."""
+        alpha, beta = self.qubit
+        return excitation(self.parameter(name, start), alpha[p], beta[p], alpha[q], beta[q])
+
+
+def excitation(amplitude: Expression, *modes: int) -> Gate:
+    """exp(amplitude (T - T†)), where T fills the first half of `modes` from the second."""
+    name = "fermionic_single" if len(modes) == 2 else "fermionic_double"
+    return Gate(name, modes, (2.0 * amplitude,))

@@ -1,0 +1,62 @@
+"""Electron number and spin, as observables and as penalties."""
+
+from itertools import product
+
+from qshard.chemistry.mapping import from_ladder_terms
+from qshard.chemistry.molecule import Molecule, SpinOrder, qubit_map
+from qshard.errors import InputError
+from qshard.model.pauli import PauliSum
+
+
+def number_operator(orbitals: int, spin_order: SpinOrder = "interleaved") -> PauliSum:
+    return _counter(orbitals, spin_order, (1.0, 1.0))
+
+
+def sz_operator(orbitals: int, spin_order: SpinOrder = "interleaved") -> PauliSum:
+    return _counter(orbitals, spin_order, (0.5, -0.5))
+
+
+def spin_squared_operator(orbitals: int, spin_order: SpinOrder = "interleaved") -> PauliSum:
+    """S^2, provided that both spins have the same orbitals."""
+    sz = sz_operator(orbitals, spin_order)
+    return _there_and_back(orbitals, spin_order, towards=0) + sz.squared() + sz
+
+
+def penalty_operator(
+    molecule: Molecule,
+    spin_order: SpinOrder = "interleaved",
+    *,
+    number: float = 0.0,
+    sz: float = 0.0,
+    spin_squared: float = 0.0,
+) -> PauliSum:
+    """To add to the Hamiltonian. It is never negative, and zero on the wanted states.
+
+    The weights multiply (N - electrons)^2, (Sz - m)^2 and S^2 - |m|(|m| + 1), with m the
+    molecule's Sz. The last is written S-S+ or S+S-, which equals it wherever Sz = m.
+    """
+    if not all(weight >= 0 for weight in (number, sz, spin_squared)):
+        raise InputError("the weight of a penalty is a number that is not negative")
+    if spin_squared and not molecule.restricted:
+        raise InputError("S^2 needs the same orbitals for both spins, but these are unrestricted")
+    count, (alpha, beta) = molecule.orbitals, molecule.electrons
+    return (
+        number * (number_operator(count, spin_order) - (alpha + beta)).squared()
+        + sz * (sz_operator(count, spin_order) - (alpha - beta) / 2).squared()
+        + spin_squared * _there_and_back(count, spin_order, towards=int(beta > alpha))
+    )
+
+
+def _counter(orbitals: int, spin_order: SpinOrder, weights: tuple[float, float]) -> PauliSum:
+    rows = zip(weights, qubit_map(orbitals, spin_order).tolist(), strict=True)
+    return from_ladder_terms((weight, [(k, 1), (k, 0)]) for weight, row in rows for k in row)
+
+
+def _there_and_back(orbitals: int, spin_order: SpinOrder, towards: int) -> PauliSum:
+    """Flips one spin towards alpha (0) or beta (1), and then one back."""
+    qubits = qubit_map(orbitals, spin_order).tolist()
+    there, back = qubits[towards], qubits[1 - towards]
+    return from_ladder_terms(
+        (1.0, [(back[p], 1), (there[p], 0), (there[q], 1), (back[q], 0)])
+        for p, q in product(range(orbitals), repeat=2)
+    )
