@@ -1,0 +1,1 @@
+"""The forward and adjoint sweeps' arithmetic."""

@@ -1,0 +1,135 @@
+"""A block of 16 vectors that stays in registers while rotations act on it.
+
+Lanes never meet, so a CPU with narrower registers does a slice of them at a time, to the same bits.
+The forward sweep holds 16 vectors of psi. The adjoint holds 8 of psi and then 8 of lam.
+"""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+from llvmlite import ir
+from numba import config, types
+from numba.core import cgutils
+from numba.core.codegen import get_host_cpu_features
+from numba.extending import models, register_model
+
+from qshard.kernels.vector import ARRAY, LANES, call_llvm, instruction
+
+_FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
+SLICE = LANES if "+avx512f" in _FEATURES else LANES // 2
+
+_SIZE = 16
+_SLICE = ir.VectorType(ir.DoubleType(), SLICE)
+_WORD = ir.IntType(64)
+_OFFSETS = types.UniTuple(types.int64, 4)
+
+
+class _BlockType(types.Type):  # type: ignore[misc]
+    pass
+
+
+_block = _BlockType("Block")
+
+
+@register_model(_BlockType)
+class _BlockModel(models.PrimitiveModel):  # type: ignore[misc]
+    def __init__(self, manager: Any, kind: Any) -> None:
+        super().__init__(manager, kind, ir.ArrayType(_SLICE, _SIZE))
+
+
+def rotation_code(x: int, z: int) -> int:
+    """Names a rotation by its masks within the block."""
+    return x * _SIZE + z
+
+
+def _pointer(builder: Any, data: Any, index: Any) -> Any:
+    return builder.bitcast(builder.gep(data, [index]), _SLICE.as_pointer())
+
+
+def _pointers(builder: Any, data: Any, base: Any, offsets: Any) -> list[tuple[int, Any]]:
+    """In Gray code order. Each index is hidden from LLVM, which would keep all 16 on the stack."""
+    hide = ir.InlineAsm(ir.FunctionType(_WORD, [_WORD]), "", "=r,0", side_effect=True)
+    pointers, index = [], base
+    for count in range(_SIZE):
+        if count:
+            index = builder.xor(index, builder.extract_value(offsets, _trailing_zeros(count)))
+        else:
+            index = builder.call(hide, [index])
+        pointers.append((count ^ count >> 1, _pointer(builder, data, index)))
+    return pointers
+
+
+def _trailing_zeros(count: int) -> int:
+    return (count & -count).bit_length() - 1
+
+
+@instruction(_block, ARRAY, types.int64, _OFFSETS)
+def load_block(builder: Any, data: Any, base: Any, offsets: Any) -> Any:
+    """Vector i is at `base` xor the offsets that the bits of i choose."""
+    rows = {row: builder.load(at, align=8) for row, at in _pointers(builder, data, base, offsets)}
+    return cgutils.pack_array(builder, [rows[row] for row in range(_SIZE)])
+
+
+@instruction(types.void, ARRAY, types.int64, _OFFSETS, _block)
+def store_block(builder: Any, data: Any, base: Any, offsets: Any, block: Any) -> None:
+    for row, at in _pointers(builder, data, base, offsets):
+        builder.store(builder.extract_value(block, row), at, align=8)
+
+
+def _fma(builder: Any, negative: int, a: Any, b: Any, c: Any) -> Any:
+    a = builder.fneg(a) if negative.bit_count() & 1 else a
+    return call_llvm(builder, f"llvm.fma.v{SLICE}f64", _SLICE, a, b, c)
+
+
+def _rotated(builder: Any, rows: Sequence[Any], tangent: Any, x: int, z: int) -> list[Any]:
+    result = list(rows)
+    for row in range(len(rows)):
+        for each in (row, row ^ x) if row < row ^ x else ():
+            result[each] = _fma(builder, each & z, rows[each ^ x], tangent, rows[each])
+    return result
+
+
+def _switch(builder: Any, code: Any, size: int, emit: Callable[[int, int], list[Any]]) -> Any:
+    """One case for each rotation on `size` vectors, so that its registers are constants."""
+    invalid, after = builder.append_basic_block(), builder.append_basic_block()
+    switch, results = builder.switch(code, invalid), []
+    for x, z in ((x, z) for x in range(size) for z in range(size) if (x & z).bit_count() & 1):
+        case = builder.append_basic_block()
+        switch.add_case(rotation_code(x, z), case)
+        builder.position_at_end(case)
+        results.append((emit(x, z), case))
+        builder.branch(after)
+    builder.position_at_end(invalid)
+    builder.unreachable()
+    builder.position_at_end(after)
+    merged = [builder.phi(_SLICE) for _ in range(_SIZE)]
+    for rows, case in results:
+        for phi, row in zip(merged, rows, strict=True):
+            phi.add_incoming(row, case)
+    return cgutils.pack_array(builder, merged)
+
+
+@instruction(_block, _block, types.int64, ARRAY, types.int64)
+def rotate(builder: Any, block: Any, code: Any, data: Any, index: Any) -> Any:
+    """block[i] += (-1)^(z.i) t block[i ^ x], where t is the vector at `index`."""
+    rows = cgutils.unpack_tuple(builder, block, _SIZE)
+    tangent = builder.load(_pointer(builder, data, index), align=8)
+    return _switch(builder, code, _SIZE, lambda x, z: _rotated(builder, rows, tangent, x, z))
+
+
+@instruction(_block, _block, types.int64, ARRAY, types.int64, types.int64)
+def rotate_both(builder: Any, block: Any, code: Any, data: Any, index: Any, total: Any) -> Any:
+    """Add (-1)^(z.i) lam[i] psi[i ^ x] to the vector at `total`, and then rotate psi and lam."""
+    rows, half = cgutils.unpack_tuple(builder, block, _SIZE), _SIZE // 2
+    psi, lam = rows[:half], rows[half:]
+    tangent = builder.load(_pointer(builder, data, index), align=8)
+    total = _pointer(builder, data, total)
+
+    def emit(x: int, z: int) -> list[Any]:
+        sums = [builder.fmul(lam[0], psi[x]), builder.load(total, align=8)]
+        for row in range(1, half):
+            sums[row & 1] = _fma(builder, row & z, lam[row], psi[row ^ x], sums[row & 1])
+        builder.store(builder.fadd(*sums), total, align=8)
+        return _rotated(builder, psi, tangent, x, z) + _rotated(builder, lam, tangent, x, z)
+
+    return _switch(builder, code, half, emit)

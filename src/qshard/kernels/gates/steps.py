@@ -1,0 +1,119 @@
+"""The sweeps through a tile in scratch. `slots` is where the step's first turn has its slot."""
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.bits import next_within, parity, trailing_zeros
+from qshard.kernels.gates.block import SLICE, load_block, rotate, rotate_both, store_block
+from qshard.kernels.gates.tables import (
+    BY_LANE,
+    CLASS_BITS,
+    CODE,
+    COEFFICIENTS,
+    COS,
+    END_CONDITION,
+    FIRST_CONDITION,
+    FIX,
+    FREE_MASK,
+    GRADIENTS,
+    INNER_BITS,
+    MASK,
+    SIN,
+    SLOT,
+    STEP_END_TURN,
+    STEP_TURN,
+    VALUE,
+    VECTORS,
+    X,
+    Z,
+)
+from qshard.kernels.vector import LANES, fma, load, negate_lanes, select, splat, store
+from qshard.numerics.jit import inlined, kernel
+
+_ALL_LANES = (1 << LANES) - 1
+
+
+@inlined
+def odd_lanes(mask: int, index: int) -> int:
+    """The lanes of the vector at `index` whose bits in `mask` have odd parity."""
+    lanes = (mask & 1) * 0xAA ^ (mask >> 1 & 1) * 0xCC ^ (mask >> 2 & 1) * 0xF0
+    return lanes ^ parity(mask & index) * _ALL_LANES
+
+
+@kernel
+def run_group(step: Ints, turns: Ints, label: int, scratch: Floats, slots: int) -> None:
+    offsets = step[VECTORS], step[VECTORS + 1], step[VECTORS + 2], step[VECTORS + 3]
+    first, end, free = step[STEP_TURN], step[STEP_END_TURN], step[FREE_MASK]
+    base = 0
+    while True:
+        for lane in range(0, LANES, SLICE):
+            block = load_block(scratch, base + lane, offsets)
+            slot = slots + lane + COEFFICIENTS
+            for turn in range(first, end):
+                side = LANES * parity(turns[turn, Z] & (label | base))
+                block = rotate(block, turns[turn, CODE], scratch, slot + side)
+                slot += SLOT
+            store_block(scratch, base + lane, offsets, block)
+        base = next_within(base, free)
+        if not base:
+            break
+
+
+@kernel
+def undo_group(step: Ints, turns: Ints, label: int, scratch: Floats, slots: int) -> None:
+    offsets = 2 * step[VECTORS], 2 * step[VECTORS + 1], 2 * step[VECTORS + 2], LANES
+    first, end, free = step[STEP_TURN], step[STEP_END_TURN], step[FREE_MASK]
+    base = 0
+    while True:
+        for lane in range(0, LANES, SLICE):
+            block = load_block(scratch, 2 * base + lane, offsets)
+            slot = slots + lane
+            for turn in range(first, end):
+                side = slot + LANES * parity(turns[turn, Z] & (label | base))
+                code = turns[turn, CODE]
+                block = rotate_both(block, code, scratch, side + COEFFICIENTS, side + GRADIENTS)
+                slot += SLOT
+            store_block(scratch, 2 * base + lane, offsets, block)
+        base = next_within(base, free)
+        if not base:
+            break
+
+
+@kernel
+def run_pairs(
+    step: Ints, turns: Ints, conditions: Ints, label: int, scratch: Floats, slot: int, vectors: int
+) -> None:
+    """Any turn, on only the pairs of vectors that it changes. A class shares signs and lanes."""
+    x, z = turns[step[STEP_TURN], X], turns[step[STEP_TURN], Z]
+    base = 0
+    for row in range(step[FIRST_CONDITION], step[END_CONDITION]):
+        fix = conditions[row, FIX]
+        if fix != BY_LANE and parity(conditions[row, MASK] & label) != conditions[row, VALUE]:
+            if not fix:
+                return
+            base ^= fix
+    mirror = splat(1.0 - 2.0 * parity(x & z))
+    for visited in range(1, (1 << step[CLASS_BITS]) + 1):
+        active = _ALL_LANES
+        for row in range(step[FIRST_CONDITION], step[END_CONDITION]):
+            odd = odd_lanes(conditions[row, MASK], label | base)
+            active &= odd if conditions[row, VALUE] else ~odd
+        if active:
+            signs = select(active, negate_lanes(odd_lanes(z, label | base), splat(1.0)), splat(0.0))
+            cos = select(active, splat(scratch[slot + COS]), splat(1.0))
+            sin = signs * splat(scratch[slot + SIN])
+            mirrored = mirror * sin
+            plus = minus = splat(0.0)
+            index = base
+            for count in range(1, (1 << step[INNER_BITS]) + 1):
+                here, there = vectors * index, vectors * (index ^ x)
+                a, b = load(scratch, here), load(scratch, there)
+                store(scratch, here, fma(sin, b, cos * a))
+                store(scratch, there, fma(mirrored, a, cos * b))
+                if vectors == 2:
+                    c, d = load(scratch, here + LANES), load(scratch, there + LANES)
+                    plus, minus = fma(c, b, plus), fma(d, a, minus)
+                    store(scratch, here + LANES, fma(sin, d, cos * c))
+                    store(scratch, there + LANES, fma(mirrored, c, cos * d))
+                index ^= step[VECTORS + trailing_zeros(count)]
+            total = slot + GRADIENTS
+            store(scratch, total, fma(signs, plus - minus, load(scratch, total)))
+        base ^= step[VECTORS + step[INNER_BITS] + trailing_zeros(visited)]

@@ -1,0 +1,58 @@
+"""One turn whose pairs lie in different shards. Each amplitude reads a copy of its partner."""
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.bits import parity
+from qshard.kernels.gates.passes import publish
+from qshard.kernels.gates.tables import ANGLE, MASK, VALUE, X, Z
+from qshard.kernels.team import finish, take
+from qshard.numerics.exact import LIMBS, accumulate
+from qshard.numerics.jit import entry
+
+_TICKET = 1 << 14
+
+
+@entry(
+    "void(i8[::1], i8, i8[::1], i8[:, ::1], f8[::1], f8[::1], f8[::1], f8[::1], f8[::1],"
+    " i8, i8, i8, i8[:, ::1], i8[:, ::1])"
+)
+def stream_turn(
+    tickets: Ints,
+    thread: int,
+    turn: Ints,
+    conditions: Ints,
+    factors: Floats,
+    psi: Floats,
+    psi_partners: Floats,
+    lam: Floats,
+    lam_partners: Floats,
+    vectors: int,
+    first_index: int,
+    tile: int,
+    all_sums: Ints,
+    angle_sums: Ints,
+) -> None:
+    """Masks are of physical bits. The partners differ already in the flips outside the `tile`."""
+    total = all_sums[thread, :LIMBS]
+    for limb in range(LIMBS):
+        total[limb] = 0
+    cos, sin, flip = factors[0], factors[1], turn[X] & tile - 1
+    first = take(tickets) * _TICKET
+    while first < len(psi):
+        for origin in range(first, min(first + _TICKET, len(psi)), tile):
+            gradient = 0.0
+            for place in range(origin, origin + tile):
+                index, failed = first_index + place, 0
+                for row in range(len(conditions)):
+                    failed |= parity(conditions[row, MASK] & index) ^ conditions[row, VALUE]
+                if failed:
+                    continue
+                sign = 1.0 - 2.0 * parity(turn[Z] & index)
+                partner = sign * psi_partners[place ^ flip]
+                psi[place] = cos * psi[place] + sin * partner
+                if vectors == 2:
+                    gradient += lam[place] * partner
+                    lam[place] = cos * lam[place] + sin * sign * lam_partners[place ^ flip]
+            accumulate(total, gradient * factors[2])
+        finish(tickets)
+        first = take(tickets) * _TICKET
+    publish(total, 0, turn[ANGLE], angle_sums)

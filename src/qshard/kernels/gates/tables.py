@@ -1,0 +1,41 @@
+"""The columns of the tables that drive the gate kernels.
+
+An *index* is a number in a pass's coordinates: a place in the tile, with the tile's *label* above
+it. With two vectors, each 8 doubles of psi in scratch are followed by those of lam.
+"""
+
+MOST_TILE_BITS = 20
+
+# A pass. Its steps, turns and live conditions are ranges of rows in other tables.
+TILE_BITS, OUTER_MASK, SIGN = range(3)
+FIRST_STEP, END_STEP, FIRST_TURN, END_TURN, FIRST_LIVE, END_LIVE = range(3, 9)
+LABELS = 9
+"""For each physical bit that names tiles, what it adds to the label."""
+MEMORY_STRIDES = LABELS + 64
+"""What changes in a vector's address when a count of vectors reaches so many trailing zeros."""
+READ = MEMORY_STRIDES + MOST_TILE_BITS
+# Offsets from READ and WRITE: how the place in scratch follows the place in memory.
+SHIFTS, LANE_PLACES, SCRATCH_STRIDES = 0, 64, 72
+WRITE = READ + SCRATCH_STRIDES + MOST_TILE_BITS
+PASS_COLUMNS = WRITE + SCRATCH_STRIDES + MOST_TILE_BITS
+
+# A step.
+GROUP, PAIRS = range(2)
+KIND, STEP_TURN, STEP_END_TURN, FIRST_CONDITION, END_CONDITION = range(5)
+FREE_MASK = CLASS_BITS = 5
+INNER_BITS = 6
+VECTORS = 7
+"""A group's registers, or the strides through the pairs: within a class, then between classes."""
+STEP_COLUMNS = VECTORS + MOST_TILE_BITS
+
+# A turn. Its cosine and sine are in a table of floats.
+X, Z, CODE, ANGLE = range(4)
+
+# A condition. Flipping FIX makes it hold and changes no other; 0 if none does; BY_LANE if it varies.
+MASK, VALUE, FIX = range(3)
+BY_LANE = -1
+
+# A turn's slot in a thread's scratch. Coefficients and gradients come in two signs.
+COEFFICIENTS, GRADIENTS, SUM = 0, 16, 32
+COS, SIN, WEIGHT, RESCALE = range(40, 44)
+SLOT = 48

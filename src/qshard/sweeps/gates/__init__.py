@@ -1,0 +1,1 @@
+"""Gate passes bound to a layout."""

@@ -1,0 +1,53 @@
+"""A pass that pairs amplitudes of different shards."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from qshard.arrays import Floats
+from qshard.kernels.gates.streaming import stream_turn
+from qshard.numerics.exact import LIMBS
+from qshard.planning.circuit.passes import GatePass, Turn
+from qshard.planning.layout import Layout, bits_of
+from qshard.sweeps.gates.factors import Factors
+from qshard.sweeps.workspace import Workspace
+
+
+class StreamedSweep:
+    scratch_doubles = LIMBS
+
+    def __init__(self, each: GatePass, layout: Layout, adjoint: bool) -> None:
+        (turn,) = each.steps
+        assert isinstance(turn, Turn)
+        masks = [bits_of(turn.x, layout), bits_of(turn.z, layout)]
+        self._turn = np.array([*masks, 0, turn.angle], np.int64)
+        conditions = [(bits_of(mask, layout), value) for mask, value in turn.conditions]
+        self._conditions = np.array(conditions, np.int64).reshape(-1, 2)
+        self._factors = Factors([turn], adjoint)
+        self._flip = bits_of(each.partner, layout)
+        self._tile_bits = len(each.lowest)
+        self._adjoint = adjoint
+
+    def run(self, work: Workspace) -> None:
+        vectors = [work.psi, work.lam] if self._adjoint and work.lam is not None else [work.psi]
+        factors = self._factors.at(work.angles)[0]
+
+        def consume(offset: int, copies: Sequence[Floats]) -> None:
+            block = slice(offset, offset + len(copies[0]))
+            work.team.run(
+                stream_turn,
+                self._turn,
+                self._conditions,
+                factors,
+                vectors[0][block],
+                copies[0],
+                vectors[-1][block],
+                copies[-1],
+                len(vectors),
+                work.first_index + offset,
+                1 << self._tile_bits,
+                work.team.scratch(LIMBS).view(np.int64),
+                work.angle_sums,
+            )
+
+        work.stream(vectors, self._flip, self._tile_bits, consume)

@@ -1,0 +1,162 @@
+"""Consecutive tile passes, as tables for one kernel call."""
+
+from collections.abc import Iterable, Sequence
+from itertools import accumulate
+from operator import xor
+
+import numpy as np
+
+from qshard.arrays import Ints
+from qshard.kernels.gates import tables as t
+from qshard.kernels.gates.block import rotation_code
+from qshard.kernels.gates.passes import run_passes
+from qshard.kernels.vector import LANE_BITS, LANES
+from qshard.planning.circuit.passes import GatePass, Group, Turn
+from qshard.planning.circuit.subspace import Basis, combine, dot, kernel, reduced, restrict, units
+from qshard.planning.layout import Layout
+from qshard.sweeps.gates.factors import Factors
+from qshard.sweeps.workspace import Workspace
+
+_LANE_MASK = LANES - 1
+_BLOCK_BITS = LANE_BITS + 4
+
+
+class TiledSweep:
+    def __init__(
+        self, passes: Sequence[GatePass], layout: Layout, shard_bits: int, adjoint: bool
+    ) -> None:
+        self._shard_bits = shard_bits
+        self._vectors = 1 + adjoint
+        builder = _Builder(layout, shard_bits, self._vectors)
+        rows = np.array([builder.add_pass(each) for each in passes])
+        self._tables = (
+            rows,
+            _table(builder.steps, t.STEP_COLUMNS),
+            _table(builder.turn_rows, 4),
+            _table(builder.conditions, 3),
+        )
+        self._factors = Factors(builder.turns, adjoint)
+        self._tile_bits = int(rows[:, t.TILE_BITS].max())
+        self._slots = self._vectors << max(self._tile_bits, _BLOCK_BITS)
+        most_turns = int((rows[:, t.END_TURN] - rows[:, t.FIRST_TURN]).max())
+        self.scratch_doubles = self._slots + t.SLOT * most_turns
+
+    def run(self, work: Workspace) -> None:
+        scratch = work.team.scratch(self.scratch_doubles)
+        work.team.run(
+            run_passes,
+            *self._tables,
+            self._factors.at(work.angles),
+            work.psi,
+            work.psi if work.lam is None else work.lam,
+            self._vectors,
+            work.first_index,
+            self._shard_bits,
+            scratch,
+            scratch.view(np.int64),
+            self._slots,
+            work.angle_sums,
+            threads=len(work.psi) >> self._tile_bits,
+        )
+
+
+class _Builder:
+    def __init__(self, layout: Layout, shard_bits: int, vectors: int) -> None:
+        self._bits = [1 << layout.index(axis) for axis in range(len(layout))]
+        self._shard_bits = shard_bits
+        self._vectors = vectors
+        self.steps: list[list[int]] = []
+        self.turns: list[Turn] = []
+        self.turn_rows: list[list[int]] = []
+        self.conditions: list[list[int]] = []
+
+    def add_pass(self, each: GatePass) -> Ints:
+        row = np.zeros(t.PASS_COLUMNS, np.int64)
+        row[t.TILE_BITS], row[t.SIGN] = each.tile_bits, each.sign
+        self._place(each, row)
+        row[t.FIRST_LIVE] = len(self.conditions)
+        self.conditions += [[mask, value, 0] for mask, value in each.live]
+        row[t.END_LIVE] = len(self.conditions)
+        row[t.FIRST_STEP], row[t.FIRST_TURN] = len(self.steps), len(self.turns)
+        for step in each.steps:
+            if isinstance(step, Group):
+                self._add_group(step, each.tile_bits)
+            else:
+                self._add_pairs(step, each.tile_bits)
+        row[t.END_STEP], row[t.END_TURN] = len(self.steps), len(self.turns)
+        return row
+
+    def _place(self, each: GatePass, row: Ints) -> None:
+        """Where each tile lies. It is copied in the order of memory."""
+        bits, tile_mask = self._bits, (1 << each.tile_bits) - 1
+        tile = reduced(combine(bits, axes) for axes in each.source[: each.tile_bits])
+        outer = (1 << len(bits)) - 1 & ~Basis(tile).pivots
+        row[t.OUTER_MASK] = outer & (1 << self._shard_bits) - 1
+        _put(row, t.MEMORY_STRIDES, _strides(tile[LANE_BITS:]))
+        for side, places in (t.READ, each.source), (t.WRITE, each.target):
+            index_of = Basis(combine(bits, axes) for axes in places).coordinates
+            inside = [self._in_scratch(index_of(vector)) for vector in tile]
+            _put(row, side + t.LANE_PLACES, (combine(inside, lane) for lane in range(LANES)))
+            _put(row, side + t.SCRATCH_STRIDES, _strides(inside[LANE_BITS:]))
+            for unit in units(outer):
+                index, bit = index_of(unit), unit.bit_length() - 1
+                row[t.LABELS + bit] = index & ~tile_mask
+                row[side + t.SHIFTS + bit] = self._in_scratch(index & tile_mask)
+
+    def _in_scratch(self, index: int) -> int:
+        return (index & ~_LANE_MASK) * self._vectors | index & _LANE_MASK
+
+    def _add_turn(self, turn: Turn, code: int = 0) -> None:
+        self.turns.append(turn)
+        self.turn_rows.append([turn.x, turn.z, code, turn.angle])
+
+    def _add_group(self, group: Group, tile_bits: int) -> None:
+        registers, first = Basis(group.registers), len(self.turns)
+        for turn in group.turns:
+            x, z = registers.coordinates(turn.x), restrict(turn.z, group.registers)
+            self._add_turn(turn, rotation_code(x, z))
+        free = (1 << tile_bits) - LANES & ~registers.pivots
+        self.steps.append([t.GROUP, first, len(self.turns), 0, 0, free, 0, *group.registers])
+
+    def _add_pairs(self, turn: Turn, tile_bits: int) -> None:
+        vector_mask, first = (1 << tile_bits) - LANES, len(self.conditions)
+        by_lane, rest = _eliminate([[*each] for each in turn.conditions], _LANE_MASK)
+        by_vector, by_tile = _eliminate(rest, vector_mask)
+        self.conditions += [[*each, 0] for each in by_tile] + by_vector
+        self.conditions += [[mask, value, t.BY_LANE] for mask, value, _ in by_lane]
+        half = 1 << turn.x.bit_length() >> 1
+        pairs = kernel(units(vector_mask), [*(each[0] for each in by_vector), half])
+        inner = kernel(pairs, [*(each[0] for each in by_lane), turn.z])
+        classes = Basis(inner).extend(pairs)
+        ranges = [len(self.turns), len(self.turns) + 1, first, len(self.conditions)]
+        strides = _strides(inner) + _strides(classes)
+        self.steps.append([t.PAIRS, *ranges, len(classes), len(inner), *strides])
+        self._add_turn(turn)
+
+
+def _eliminate(conditions: list[list[int]], bits: int) -> tuple[list[list[int]], list[list[int]]]:
+    """Equivalent conditions: those that have one of `bits` alone, with that bit, and the others."""
+    solved: list[list[int]] = []
+    while pivot := next((each for each in conditions if each[0] & bits), None):
+        conditions = [each for each in conditions if each is not pivot]
+        bit = 1 << (pivot[0] & bits).bit_length() - 1
+        for other in solved + conditions:
+            if dot(other[0], bit):
+                other[0] ^= pivot[0]
+                other[1] ^= pivot[1]
+        solved.append([*pivot, bit])
+    return solved, conditions
+
+
+def _strides(vectors: list[int]) -> list[int]:
+    return list(accumulate(vectors, xor))
+
+
+def _put(row: Ints, first: int, values: Iterable[int]) -> None:
+    entries = list(values)
+    row[first : first + len(entries)] = entries
+
+
+def _table(rows: list[list[int]], columns: int) -> Ints:
+    padded = [row + [0] * (columns - len(row)) for row in rows]
+    return np.array(padded, np.int64).reshape(-1, columns)

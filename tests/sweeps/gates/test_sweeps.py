@@ -1,0 +1,115 @@
+import numpy as np
+import pytest
+
+from qshard.codec import decode, encode
+from qshard.planning.circuit.passes import GatePass, basis_state
+from qshard.planning.circuit.stages import plan_stages
+from qshard.planning.circuit.tiles import plan_passes
+from qshard.planning.global_sets import choose_global_sets
+from qshard.planning.layout import Shape
+from tests.support.gate_sweeps import (
+    KINDS,
+    applied,
+    as_doubles,
+    backwards,
+    gradient,
+    random_operations,
+    run_passes,
+)
+
+SHAPES = [(6, 0), (7, 1), (9, 3), (10, 0), (11, 5), (12, 2), (14, 0), (15, 1)]
+
+
+def random_state(rng, shape):
+    state = rng.normal(size=1 << shape.qubits) + 0j
+    if not shape.real:
+        state += 1j * rng.normal(size=len(state))
+    return state / np.linalg.norm(state)
+
+
+def one_at(index, length):
+    return (np.arange(length) == index).astype(float)
+
+
+def check(rng, shape, operations, angles, initial, charges=()):
+    """Both sweeps agree with NumPy, and give the same bits in other layouts on more threads."""
+    stages = plan_stages(operations, shape)
+    forward, adjoint = (
+        decode(encode(passes), tuple[GatePass, ...])
+        for passes in (
+            plan_passes(stages, shape, adjoint=False, initial=initial, charges=charges),
+            plan_passes(backwards(stages), shape, adjoint=True, initial=initial, charges=charges),
+        )
+    )
+    if initial is None:
+        state = random_state(rng, shape)
+        start = end = as_doubles(state, shape)
+    else:
+        state = one_at(initial, 1 << shape.qubits) + 0j
+        start, end = (one_at(basis_state(p, initial), 1 << shape.axes) for p in (forward, adjoint))
+    for passes in forward, adjoint:
+        assert all((p.tile | shape.imaginary_mask).bit_count() <= shape.shard_bits for p in passes)
+    lam = random_state(rng, shape)
+    results = []
+    for threads in 1, 3:
+        (psi,), _ = run_passes(forward, shape, [start], angles, rng, threads)
+        vectors = [psi, as_doubles(lam, shape)]
+        (undone, _), sums = run_passes(adjoint, shape, vectors, angles, rng, threads)
+        results.append([(each + 0.0).tobytes() for each in (psi, undone, sums)])
+    expected = as_doubles(applied(state, operations, angles), shape)
+    np.testing.assert_allclose(psi, expected, atol=1e-13, rtol=0)
+    np.testing.assert_allclose(undone, end, atol=1e-13, rtol=0)
+    np.testing.assert_allclose(sums, gradient(state, lam, operations, angles), atol=1e-13, rtol=0)
+    assert results[0] == results[1]
+    return stages, forward, adjoint
+
+
+@pytest.mark.parametrize("real", [True, False])
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize(("qubits", "global_bits"), [(6, 0), (9, 3)])
+def test_each_kind_of_operation_on_a_dense_state(kind, real, qubits, global_bits):
+    rng = np.random.default_rng([KINDS.index(kind), real, qubits])
+    operations = random_operations(rng, qubits, 30, real, [kind])
+    check(rng, Shape(qubits, real, global_bits), operations, rng.uniform(-7, 7, 30), None)
+
+
+@pytest.mark.parametrize("real", [True, False])
+@pytest.mark.parametrize(("qubits", "global_bits"), SHAPES)
+@pytest.mark.parametrize("kinds", [KINDS, ("rotation", "flip", "flip", "sign")])
+def test_circuits_from_a_basis_state(qubits, global_bits, real, kinds):
+    rng = np.random.default_rng([qubits, real, len(kinds)])
+    operations = random_operations(rng, qubits, 150, real, kinds)
+    shape, initial = Shape(qubits, real, global_bits), int(rng.integers(1 << qubits))
+    check(rng, shape, operations, rng.uniform(-7, 7, 150), initial)
+
+
+@pytest.mark.parametrize("count", [0, 1, 2, 5])
+@pytest.mark.parametrize("seed", range(6))
+def test_very_short_circuits(count, seed):
+    rng = np.random.default_rng([count, seed])
+    shape = Shape(10, seed % 2 == 0, seed % 5)
+    operations = random_operations(rng, 10, count, shape.real)
+    check(rng, shape, operations, rng.uniform(-7, 7, count), int(rng.integers(1 << 10)))
+
+
+@pytest.mark.parametrize("angle", [np.pi, -3 * np.pi, np.pi - 1e-9, 0.0, 2 * np.pi])
+def test_tangents_do_not_overflow_at_half_turns(angle):
+    rng = np.random.default_rng(5)
+    operations = random_operations(rng, 7, 400, False, ["rotation"])
+    angles = np.where(rng.random(400) < 0.9, angle, 1.0)
+    check(rng, Shape(7, False, 0), operations, angles, 3)
+
+
+@pytest.mark.parametrize("real", [True, False])
+@pytest.mark.parametrize(("qubits", "global_bits"), [(14, 3), (22, 4), (40, 9)])
+def test_passes_need_no_more_remaps_than_the_stages(qubits, global_bits, real):
+    rng = np.random.default_rng([qubits, real])
+    operations = random_operations(rng, qubits, 600, real, ["rotation", "flip", "flip", "sign"])
+    shape = Shape(qubits, real, global_bits)
+    stages = plan_stages(operations, shape)
+    for adjoint, order in (False, stages), (True, backwards(stages)):
+        passes = plan_passes(order, shape, adjoint=adjoint, initial=0)
+        needs = [each.tile | shape.imaginary_mask for each in passes]
+        tops = choose_global_sets(needs, shape.axes, global_bits, 0, None)
+        assert len(stages) > 2
+        assert sum(len(set(each)) > 1 for each in tops) < len(stages)
