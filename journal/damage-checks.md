@@ -1,0 +1,23 @@
+# Detecting damage in memory
+
+## Problem
+
+Checksums cover the wire and the disk. A flipped bit in memory would go into the gradient and be
+committed. The norm alone sees damage d at an amplitude a only as 2ad + d^2, and at 38 qubits a is
+about 2e-6.
+
+## What is checked
+
+| Damage to | During | Check | Sees |
+| --- | --- | --- | --- |
+| psi | the whole step | the adjoint sweep returns psi to the initial basis state | d itself, since the sweeps are unitary |
+| lam | H psi | the kernels add up all that they put into lam; so does a trip through lam afterwards | d itself |
+| lam | the adjoint | its length, and its overlap with psi, are unchanged | 2ad + d^2 |
+| psi | H psi with one vector | the digest before and after | any bit |
+| psi | the forward pass with one vector | the norm | 2ad + d^2 |
+
+We first meant to rely on the overlap of psi and lam for the second row. It weighs d by psi at that
+place, which is exactly zero for 97% of an electron-conserving state. The plain sum costs one vector
+addition for each vector stored.
+
+Running every step twice would see any bit, at half the speed. We did not build that.
