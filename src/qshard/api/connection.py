@@ -11,6 +11,7 @@ from qshard import codec
 from qshard.cluster.client import Client, Session
 from qshard.cluster.events import Notice
 from qshard.cluster.options import Options, Transport
+from qshard.model.builder import validate
 from qshard.model.problem import Problem
 
 FilePath: TypeAlias = str | PathLike[str]
@@ -44,7 +45,9 @@ class Connection:
     def session(self, problem: Problem, options: Options) -> Session:
         """Problems that differ only in their parameters' values share one plan."""
         key = codec.content_hash(codec.encode((problem, options)))
-        session = self._sessions.pop(key, None) or self.client.session(problem, options, announce)
+        if (session := self._sessions.pop(key, None)) is None:
+            validate(problem.circuit)
+            session = self.client.session(problem, options, announce)
         self._sessions[key] = session
         if len(self._sessions) > _KEPT_SESSIONS:
             del self._sessions[next(iter(self._sessions))]

@@ -1,0 +1,82 @@
+"""What a device or primitive computes with.
+
+Hosts make and drop such objects freely and never close them, so all that name the same cluster
+share one connection, which ends with the process.
+"""
+
+import atexit
+import os
+import threading
+from collections.abc import Sequence
+
+import numpy as np
+
+from qshard.api.connection import Connection, Resources, options_of
+from qshard.arrays import Complexes, Floats, Ints
+from qshard.errors import InputError
+from qshard.model.circuit import Circuit
+from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.rank import queries
+from qshard.rank.requests import Evaluate, Outcome, Prepare
+
+_lock = threading.Lock()
+_connections: dict[str | None, Connection] = {}
+
+
+class Backend:
+    def __init__(self, resources: Resources) -> None:
+        self._cluster = resources.get("cluster")
+        self._options = options_of(resources)
+
+    def evaluate(self, circuit: Circuit, operator: PauliSum, request: Evaluate) -> Outcome:
+        return self._request(Problem(circuit, operator), request)
+
+    def expectations(self, circuit: Circuit, params: Floats, of: Sequence[PauliSum]) -> Floats:
+        """All from one forward pass."""
+        if len(of) == 1:
+            return np.array([self.evaluate(circuit, of[0], Evaluate(params)).energy])
+        answer = self._ask(Problem(circuit, observables=tuple(of)), params, queries.Expectations())
+        assert isinstance(answer, queries.Values)
+        return answer.values
+
+    def probabilities(self, circuit: Circuit, params: Floats, qubits: Sequence[int]) -> Floats:
+        answer = self._ask(Problem(circuit), params, queries.Marginals(tuple(qubits)))
+        assert isinstance(answer, queries.Values)
+        return answer.values
+
+    def samples(self, circuit: Circuit, params: Floats, shots: int, seed: int) -> Ints:
+        """A row for each shot, with a bit for each qubit."""
+        answer = self._ask(Problem(circuit), params, queries.Samples(shots, seed))
+        assert isinstance(answer, queries.Shots)
+        return answer.indices[:, None] >> np.arange(circuit.qubits) & 1
+
+    def state(self, circuit: Circuit, params: Floats) -> Complexes:
+        if 1 << circuit.qubits > queries.MAX_STATES:
+            raise InputError(
+                f"the whole state is returned up to {queries.MAX_STATES.bit_length() - 1} qubits, "
+                f"not {circuit.qubits}; measure expectation values, probabilities or samples"
+            )
+        everything = queries.Amplitudes(np.arange(1 << circuit.qubits))
+        answer = self._ask(Problem(circuit), params, everything)
+        assert isinstance(answer, queries.States)
+        return answer.amplitudes
+
+    def _ask(self, problem: Problem, params: Floats, query: queries.Query) -> queries.Answer:
+        queries.check_query(query, problem.circuit.qubits)
+        return self._request(problem, Prepare(params, queries=(query,))).answers[0]
+
+    def _request(self, problem: Problem, request: Evaluate | Prepare) -> Outcome:
+        if not np.isfinite(request.params).all():
+            raise InputError("a parameter is not a finite number")
+        with _lock:
+            return self._connection().session(problem, self._options).request(request).outcome
+
+    def _connection(self) -> Connection:
+        if isinstance(self._cluster, Connection):
+            return self._cluster
+        file = None if self._cluster is None else os.fspath(self._cluster)
+        if file not in _connections:
+            _connections[file] = Connection(file)
+            atexit.register(_connections[file].close)
+        return _connections[file]

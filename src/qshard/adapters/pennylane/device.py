@@ -1,0 +1,108 @@
+"""The device: which tapes it accepts, and how PennyLane is to differentiate them."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any, Unpack
+
+import numpy as np
+import pennylane as qml
+from pennylane import measurements as kinds
+from pennylane.devices import Device, ExecutionConfig, preprocess
+from pennylane.devices.modifiers import simulator_tracking, single_tape_support
+
+from qshard.adapters.backend import Backend
+from qshard.adapters.pennylane.execution import Execution
+from qshard.adapters.pennylane.gates import GATE_NAMES, is_differentiated, is_native
+from qshard.api.connection import Resources
+
+_ADJOINT_METHODS = ("adjoint", "device", "best")
+
+
+@simulator_tracking
+@single_tape_support
+class QshardDevice(Device):  # type: ignore[misc]
+    """`qml.device("qshard.qubit", ranks=8)`, with the resource keywords of `qshard.evaluate`."""
+
+    name = "qshard.qubit"
+
+    def __init__(
+        self, wires: Any = None, shots: Any = None, seed: Any = None, **resources: Unpack[Resources]
+    ) -> None:
+        super().__init__(wires=wires, shots=shots)
+        self._backend = Backend(resources)
+        self._rng = np.random.default_rng(seed)
+
+    def setup_execution_config(self, config: Any = None, circuit: Any = None) -> Any:
+        config = super().setup_execution_config(config or ExecutionConfig(), circuit)
+        if config.gradient_method not in _ADJOINT_METHODS:
+            return config
+        eager = config.grad_on_execution
+        if eager is None:
+            eager = not config.use_device_jacobian_product and _wants_gradient(circuit)
+        return replace(
+            config, gradient_method="adjoint", use_device_gradient=True, grad_on_execution=eager
+        )
+
+    def preprocess_transforms(self, execution_config: Any = None) -> Any:
+        program = qml.CompilePipeline()
+        program.add_transform(qml.defer_measurements, allow_postselect=False)
+        program.add_transform(preprocess.validate_device_wires, self.wires, name=self.name)
+        program.add_transform(
+            preprocess.decompose,
+            stopping_condition=is_native,
+            target_gates=GATE_NAMES,
+            device_wires=self.wires,
+            skip_initial_state_prep=False,
+            name=self.name,
+        )
+        program.add_transform(preprocess.validate_measurements, name=self.name)
+        program.add_transform(_split_sampled_sums)
+        program.add_transform(qml.transforms.broadcast_expand)
+        return program
+
+    def execute(self, circuits: Sequence[Any], execution_config: Any = None) -> tuple[Any, ...]:
+        return tuple(self._execution(tape).results(self._rng) for tape in circuits)
+
+    def supports_derivatives(self, execution_config: Any = None, circuit: Any = None) -> bool:
+        """First derivatives of exact expectation values. PennyLane shifts parameters otherwise."""
+        config = execution_config or ExecutionConfig(gradient_method="adjoint")
+        if config.gradient_method not in _ADJOINT_METHODS or config.derivative_order > 1:
+            return False
+        return circuit is None or (
+            not circuit.shots
+            and all(isinstance(each, kinds.ExpectationMP) for each in circuit.measurements)
+        )
+
+    def supports_vjp(self, execution_config: Any = None, circuit: Any = None) -> bool:
+        return self.supports_derivatives(execution_config, circuit)
+
+    def compute_derivatives(self, circuits: Sequence[Any], execution_config: Any = None) -> Any:
+        return tuple(self._execution(tape).results_and_jacobian()[1] for tape in circuits)
+
+    def execute_and_compute_derivatives(
+        self, circuits: Sequence[Any], execution_config: Any = None
+    ) -> Any:
+        pairs = [self._execution(tape).results_and_jacobian() for tape in circuits]
+        return tuple(pair[0] for pair in pairs), tuple(pair[1] for pair in pairs)
+
+    def compute_vjp(
+        self, circuits: Sequence[Any], cotangents: Sequence[Any], execution_config: Any = None
+    ) -> Any:
+        pairs = zip(circuits, cotangents, strict=True)
+        return tuple(self._execution(tape).vector_jacobian_product(dy) for tape, dy in pairs)
+
+    def _execution(self, tape: Any) -> Execution:
+        return Execution(self._backend, tape, self.wires)
+
+
+def _wants_gradient(tape: Any) -> bool:
+    """Whether to get the Jacobian with the results, which saves a forward pass if it is used."""
+    operations = () if tape is None else tape.operations
+    return any(is_differentiated(number) for op in operations for number in op.data)
+
+
+@qml.transform  # type: ignore[untyped-decorator]
+def _split_sampled_sums(tape: Any) -> Any:
+    if tape.shots and any(isinstance(each, kinds.ExpectationMP) for each in tape.measurements):
+        return qml.transforms.split_to_single_terms(tape)
+    return (tape,), preprocess.null_postprocessing

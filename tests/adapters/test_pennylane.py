@@ -1,0 +1,161 @@
+import numpy as np
+import pennylane as qml
+import pytest
+from pennylane import numpy as pnp
+from pennylane.exceptions import DeviceError
+from scipy.stats import unitary_group
+
+from qshard.adapters.pennylane import QshardDevice, to_pauli_sum
+from qshard.adapters.pennylane.gates import GATE_NAMES, Translation, is_native
+from qshard.cluster.client import Client
+from qshard.errors import InputError
+from qshard.model import reference
+
+WIRES = ["d", 3, "a", 0, "z", 7, 1, "q"]
+
+
+def close(found, expected, atol=1e-10):
+    np.testing.assert_allclose(found, expected, atol=atol, rtol=0)
+
+
+def both(function, **options):
+    """The same QNode on three ranks and on default.qubit."""
+    ours = qml.QNode(function, QshardDevice(WIRES, ranks=3), **options)
+    return ours, qml.QNode(function, qml.device("default.qubit", WIRES))
+
+
+def ansatz(x):
+    qml.BasisState(np.array([1, 0, 1]), WIRES[:3])
+    for k, wire in enumerate(WIRES):
+        qml.RY(x[k], wire)
+        qml.CNOT([wire, WIRES[k - 3]])
+    qml.RX(np.pi / 2, "z")
+    qml.Rot(x[8], 2 * x[0], x[9] * x[10], "a")
+    qml.DoubleExcitation(x[11], ["q", "d", 7, 0])
+    qml.FermionicSingleExcitation(x[12], wires=WIRES[1:5])
+    qml.ctrl(qml.adjoint(qml.IsingXY(x[13], [1, "d"])), [3, "z"], [0, 1])
+    qml.QubitUnitary(unitary_group.rvs(4, random_state=1), ["q", 3])
+
+
+def hamiltonian():
+    terms = [qml.X("d") @ qml.Y(1), qml.Z("a"), qml.Y(3) @ qml.Y("q") @ qml.Z(0), qml.I(7)]
+    return qml.Hamiltonian([0.3, -1.2, 0.7, 2.0], terms)
+
+
+def point(seed=0):
+    return pnp.array(np.random.default_rng(seed).uniform(-2, 2, 15))
+
+
+def example(name, rng):
+    kind, wires = getattr(qml, name), [2, 0, 3, 1]
+    if name == "QubitUnitary":
+        return kind(unitary_group.rvs(8, random_state=2), wires[:3])
+    word = ["YXZ"] if name == "PauliRot" else []
+    return kind(*rng.uniform(-3, 3, kind.num_params), *word, wires=wires[: kind.num_wires or 3])
+
+
+@pytest.mark.parametrize("name", sorted(GATE_NAMES - {"Barrier"} | {"QubitUnitary"}))
+def test_native_gates_have_pennylanes_matrices(name):
+    op = example(name, np.random.default_rng(3))
+    for variant in op, qml.ops.Adjoint(op), qml.ops.Controlled(op, [4], [False]):
+        assert is_native(variant)
+        translated = Translation({wire: 4 - wire for wire in range(5)}, ())
+        translated.extend([variant])
+        columns = [reference.state(translated.circuit, translated.values, e) for e in np.eye(32)]
+        close(np.transpose(columns), qml.matrix(variant, range(5)), 1e-13)
+
+
+@pytest.mark.parametrize("device_vjp", [False, True])
+def test_adjoint_gradient_matches_default_qubit(device_vjp):
+    def energy(x):
+        ansatz(x)
+        return qml.expval(hamiltonian())
+
+    ours, theirs = both(energy, diff_method="adjoint", device_vjp=device_vjp)
+    close(ours(point()), theirs(point()))
+    close(qml.grad(ours)(point()), qml.grad(theirs)(point()))
+
+
+@pytest.mark.parametrize("device_vjp", [False, True])
+def test_gradient_of_a_function_of_several_observables(device_vjp):
+    def means(x):
+        ansatz(x)
+        matrix = np.array([[1, 2 - 1j], [2 + 1j, -3]])
+        return qml.expval(hamiltonian()), qml.expval(qml.Hermitian(matrix, "z") @ qml.X(0))
+
+    def loss(node):
+        return lambda x: (lambda a, b: a * pnp.sin(b))(*node(x))
+
+    ours, theirs = both(means, diff_method="adjoint", device_vjp=device_vjp)
+    close(qml.grad(loss(ours))(point()), qml.grad(loss(theirs))(point()))
+
+
+def test_a_training_step_is_one_request_on_one_plan(monkeypatch):
+    def energy(x):
+        ansatz(x)
+        return qml.expval(qml.Z("a") + 0.25 * qml.X(7))
+
+    sessions, start_session = [], Client.session
+    monkeypatch.setattr(Client, "session", lambda *a: sessions.append(1) or start_session(*a))
+    node, _ = both(energy)
+    with node.device.tracker as tracker:
+        for seed in range(3):
+            qml.grad(node)(point(seed))
+        assert tracker.totals["execute_and_derivative_batches"] == 3
+        assert "batches" not in tracker.totals
+        node(point())
+        assert tracker.totals["derivatives"] == 3
+    assert len(sessions) == 1
+
+
+def test_exact_measurements_keep_the_wire_order():
+    def measured(x):
+        ansatz(x)
+        return (
+            qml.state(),
+            qml.probs(["q", "d", 0]),
+            qml.probs(op=qml.X(3) @ qml.Y("a")),
+            qml.var(hamiltonian()),
+            qml.density_matrix([1, "a"]),
+            qml.expval(qml.Projector(np.array([1, 0]), [7, "d"])),
+        )
+
+    for found, expected in zip(*(node(point()) for node in both(measured)), strict=True):
+        close(found, expected)
+
+
+def test_samples_in_one_basis_are_correlated_and_follow_the_seed():
+    def bell():
+        qml.H("a")
+        qml.CNOT(["a", 7])
+        qml.X("q")
+        return qml.sample(qml.X("a")), qml.sample(qml.X(7)), qml.counts(wires=["q", "a", 7])
+
+    first, second = (
+        qml.set_shots(qml.QNode(bell, QshardDevice(WIRES, seed=5, ranks=ranks)), 200)()
+        for ranks in (1, 3)
+    )
+    assert set(first[0]) == {-1, 1}
+    assert first[0].tolist() == first[1].tolist() == second[0].tolist()
+    assert set(first[2]) == {"100", "111"}
+
+
+def test_trainable_coefficients_are_refused_and_not_given_a_zero_gradient():
+    def energy(x):
+        qml.RY(x[0], "a")
+        return qml.expval(qml.s_prod(x[1], qml.Z("a")))
+
+    with pytest.raises(DeviceError, match="parameter-shift"):
+        qml.grad(both(energy, diff_method="adjoint")[0])(point())
+
+
+def test_tiny_terms_survive():
+    operator = to_pauli_sum(qml.Hamiltonian([5e-9] * 1000, [qml.Z(0) @ qml.X(2)] * 1000))
+    [(coefficient, string)] = operator.terms()
+    assert string == "Z0 X2"
+    close(coefficient, 5e-6, 1e-18)
+
+
+def test_an_operator_that_is_not_hermitian_is_refused():
+    with pytest.raises(InputError, match="not Hermitian"):
+        to_pauli_sum(qml.X(0) @ qml.Y(0))
