@@ -4,10 +4,12 @@ from itertools import pairwise
 
 import numpy as np
 
+from qshard.chemistry.molecule import Molecule
 from qshard.kernels.team import Team, allocate
 from qshard.model.pauli import PauliSum
 from qshard.numerics.exact import to_float, zero_sums
 from qshard.numerics.jit import load_entries
+from qshard.planning.hamiltonian.planner import plan_hamiltonian
 from qshard.planning.layout import members_of
 from qshard.planning.ownership import even_bounds
 from qshard.sweeps.hamiltonian.sweep import bind_hamiltonian
@@ -41,15 +43,16 @@ def random_state(rng, qubits, real):
 
 
 def apply_plainly(operator, state):
+    """Term by term, with each sign vector made from its two halves."""
     index = np.arange(len(state))
+    split = len(state).bit_length() // 2
+    high, low = index[: len(state) >> split] << split, index[: 1 << split]
     result = np.zeros(len(state), complex)
     for x in np.unique(operator.x):
-        same = operator.x == x
-        diagonal = sum(
-            value * 1j ** int(x & z).bit_count() * (1.0 - 2 * (np.bitwise_count(index & z) & 1))
-            for z, value in zip(operator.z[same], operator.coefficients[same], strict=True)
-        )
-        result[index ^ x] += diagonal * state
+        z, values = operator.z[operator.x == x], operator.coefficients[operator.x == x]
+        values = values * 1j ** np.bitwise_count(x & z).astype(int)
+        signs = [1.0 - 2 * (np.bitwise_count(half[:, None] & z) & 1) for half in (high, low)]
+        result[index ^ x] += np.einsum("ht,lt->hl", signs[0] * values, signs[1]).ravel() * state
     return result
 
 
@@ -121,3 +124,39 @@ def run_passes(passes, shape, doubles, rng, *, ranks=1, threads=1, with_lam=True
 def _fits(each, layout, shard_bits):
     local = set(layout[:shard_bits]) >= set(members_of(each.tile))
     return local and layout[: len(each.lowest)] == each.lowest
+
+
+def random_molecule(rng, orbitals, *, restricted=True, irreps=1):
+    """With several irreps, integrals vanish as a point group would make them."""
+    one = rng.normal(size=(() if restricted else (2,)) + (orbitals,) * 2)
+    two = rng.normal(size=(() if restricted else (3,)) + (orbitals,) * 4) / orbitals
+    labels = rng.integers(irreps, size=orbitals)
+    pairs = labels[:, None] ^ labels
+    one = (one + one.swapaxes(-1, -2)) * (pairs == 0)
+    two = two + two.swapaxes(-1, -2)
+    two = two + two.swapaxes(-3, -4)
+    two = (two + np.moveaxis(two, (-1, -2), (-3, -4))) * (pairs[:, :, None, None] == pairs)
+    return Molecule.from_integrals(0.0, one, two, (orbitals // 2, orbitals // 2))
+
+
+def check_against_numpy(operator, shape, rng, *, ranks=1, state=None):
+    """The plan must give the right result, with the same bits however it is placed."""
+    plan = plan_hamiltonian(operator, shape)
+    if state is None:
+        state = random_state(rng, shape.qubits, shape.real)
+    moved = np.arange(len(state))
+    for flip in plan.basis_change:
+        moved ^= (moved & flip.controls == flip.controls) << flip.target
+    back = np.argsort(moved)
+    doubles = as_doubles(state[back], shape)
+    expected = as_doubles(apply_plainly(operator, state)[back], shape)
+
+    lam, energy = run_passes(plan.passes, shape, doubles, rng, ranks=ranks)
+    np.testing.assert_allclose(lam, expected, atol=1e-12, rtol=0)
+    assert abs(energy - doubles @ expected) < 1e-12
+
+    other_lam, other_energy = run_passes(plan.passes, shape, doubles, rng, threads=3, global_bits=0)
+    assert np.array_equal(lam, other_lam)
+    assert energy == other_energy
+    assert energy == run_passes(plan.passes, shape, doubles, rng, ranks=ranks, with_lam=False)[1]
+    return plan

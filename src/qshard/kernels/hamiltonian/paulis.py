@@ -141,7 +141,8 @@ def _tabulate(factor: Ints, terms: Ints, coefficients: Floats, outer: int, table
         needed |= (nonzero_lanes(value) != 0) << (at >> LANE_BITS)
     for bit in range(3):
         needed |= _flip_positions(needed, (factor[STEPS + bit] & size - 1) >> LANE_BITS)
-    return needed | needed << (size >> LANE_BITS)
+    needed |= needed << (size >> LANE_BITS)
+    return needed
 
 
 @inlined

@@ -5,8 +5,9 @@ from typing import TypeAlias
 from msgspec import Struct
 
 from qshard.planning.circuit.operations import Flip
+from qshard.planning.hamiltonian.excitations import Doubles, Hops
 from qshard.planning.hamiltonian.terms import Terms
-from qshard.planning.layout import Pass
+from qshard.planning.layout import Pass, mask_of
 
 
 class PauliPass(Pass, frozen=True, kw_only=True):
@@ -20,7 +21,23 @@ class PauliPass(Pass, frozen=True, kw_only=True):
     """Set on an operator's first pass, before which lam holds garbage."""
 
 
-HamiltonianPass: TypeAlias = PauliPass
+class ElectronPass(Pass, frozen=True, kw_only=True):
+    """Excitations on two sides of the tile. The four `lowest` axes are lanes, and not flipped."""
+
+    side_a: int
+    one_spin: bool
+    """Whether both sides have the same spin. If not, each side keeps its own electrons."""
+    doubles: Doubles
+    hops: Hops
+    """Each lies within one side."""
+    overwrites: bool = False
+
+    @property
+    def side_b(self) -> int:
+        return self.tile & ~self.side_a & ~mask_of(self.lowest)
+
+
+HamiltonianPass: TypeAlias = PauliPass | ElectronPass
 
 
 class HamiltonianPlan(Struct, frozen=True):

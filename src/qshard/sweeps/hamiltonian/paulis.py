@@ -146,7 +146,8 @@ def _factors(
     Each comes as a basis of that space followed by its origin, and each term's coordinates.
     """
     while terms:
-        origin, basis, members, left = row_z[terms[0]], [], [], []
+        origin, members, left = row_z[terms[0]], [], []
+        basis: list[int] = []
         span = {origin: 0}
         for term in terms:
             mask = row_z[term]

@@ -1,0 +1,166 @@
+"""The innermost loop of the molecular kernel, written out for every number of sources.
+
+A row is two vectors. Several source rows wait in registers, while each of their targets is
+loaded, takes one multiply-add from each source in turn, and is stored. How many sources fit the
+registers differs between processors, but the order in which a target gets its terms does not.
+"""
+
+from typing import Any
+
+from llvmlite import binding, ir
+from numba import config, types
+from numba.core import cgutils
+
+from qshard.kernels.vector import (
+    ARRAY,
+    DOUBLES,
+    LANES,
+    broadcast,
+    call_llvm,
+    instruction,
+    vector_pointer,
+)
+
+ROW = 2 * LANES
+MAX_SOURCES = 14
+PANEL_STRIDE = 2616
+"""Doubles between the weights of two sources. It spreads them over the cache's sets."""
+
+_I32, _I64 = ir.IntType(32), ir.IntType(64)
+_FEATURES = config.CPU_FEATURES
+_HAS_32_WIDE_REGISTERS = "+avx512f" in (
+    binding.get_host_cpu_features().flatten() if _FEATURES is None else _FEATURES
+)
+UNROLL = 2
+XPF = 1
+
+
+def prefetch_address(builder: Any, address: Any, locality: int) -> None:
+    operands = builder.bitcast(address, cgutils.voidptr_t), _I32(0), _I32(locality), _I32(1)
+    call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), *operands)
+
+
+class _Emitter:
+    def __init__(self, builder: Any, x: Any, y: Any, panel: Any, entries: Any) -> None:
+        self._builder = builder
+        self._x, self._y, self._panel, self._entries = x, y, panel, entries
+
+    def read(self, array: Any, index: Any, offset: int = 0) -> Any:
+        value = self._builder.load(
+            self._builder.gep(self._builder.gep(array, [index]), [_I64(offset)])
+        )
+        return value if value.type == _I64 else self._builder.zext(value, _I64)
+
+    def column(self, count: int, starts: Any, number: Any, first: Any, end: Any) -> None:
+        """Send row `number` of each source to the targets in entries `first` to `end`."""
+        builder = self._builder
+        row = builder.gep(self._x, [builder.mul(number, _I64(ROW))])
+        rows = [builder.gep(row, [self.read(starts, _I64(source))]) for source in range(count)]
+        if XPF:
+            for each in rows:
+                for half in 0, LANES:
+                    prefetch_address(builder, builder.gep(each, [_I64(XPF * ROW + half)]), 3)
+        if _HAS_32_WIDE_REGISTERS:
+            self._send(dict(enumerate(rows)), (0, LANES), first, end)
+            return
+        parts = -(-count // 5)
+        for part in range(parts):
+            some = range(part * count // parts, (part + 1) * count // parts)
+            for halves in [(0, LANES)] if len(some) <= 2 else [(0,), (LANES,)]:
+                self._send({source: rows[source] for source in some}, halves, first, end)
+
+    def _send(self, rows: dict[int, Any], halves: tuple[int, ...], first: Any, end: Any) -> None:
+        builder = self._builder
+        held = {
+            source: [builder.load(vector_pointer(builder, row, _I64(h)), align=8) for h in halves]
+            for source, row in rows.items()
+        }
+        unroll = UNROLL if len(rows) <= 12 else 1
+        rest = builder.sub(end, builder.urem(builder.sub(end, first), _I64(unroll)))
+        with cgutils.for_range_slice(builder, first, rest, _I64(unroll)) as (entry, _):
+            self._update(held, halves, entry, unroll)
+        if unroll == 2:
+            with builder.if_then(builder.icmp_signed("<", rest, end)):
+                self._update(held, halves, rest, 1)
+        elif unroll > 2:
+            with cgutils.for_range_slice(builder, rest, end, _I64(1)) as (entry, _):
+                self._update(held, halves, entry, 1)
+
+    def _update(
+        self, held: dict[int, list[Any]], halves: tuple[int, ...], entry: Any, count: int
+    ) -> None:
+        """`count` targets side by side, so that their chains of multiply-adds overlap."""
+        builder = self._builder
+        at = builder.shl(entry, _I64(1))
+        targets = [
+            builder.gep(self._y, [self.read(self._entries, at, 2 * k)]) for k in range(count)
+        ]
+        weights = [
+            builder.gep(self._panel, [self.read(self._entries, at, 2 * k + 1)])
+            for k in range(count)
+        ]
+        places = [[vector_pointer(builder, target, _I64(h)) for h in halves] for target in targets]
+        sums = [[builder.load(place, align=8) for place in row] for row in places]
+        for source, values in held.items():
+            for row, column in zip(sums, weights, strict=True):
+                weight = builder.load(builder.gep(column, [_I64(source * PANEL_STRIDE)]))
+                factor = broadcast(builder, weight)
+                for half, value in enumerate(values):
+                    row[half] = call_llvm(
+                        builder, "llvm.fma.v8f64", DOUBLES, factor, value, row[half]
+                    )
+        for row, addresses in zip(sums, places, strict=True):
+            for value, place in zip(row, addresses, strict=True):
+                builder.store(value, place, align=8)
+
+
+@instruction(
+    types.void,
+    types.int64,
+    ARRAY,
+    ARRAY,
+    ARRAY,
+    ARRAY,
+    ARRAY,
+    types.int64,
+    ARRAY,
+    ARRAY,
+    types.int64,
+)
+def multiply_rows(
+    builder: Any,
+    count: Any,
+    x: Any,
+    starts: Any,
+    y: Any,
+    panel: Any,
+    pointers: Any,
+    rows: Any,
+    entries: Any,
+    wanted: Any,
+    last_wanted: Any,
+) -> None:
+    """y[target] += panel[source, column] * x[starts[source] + row], for `count` sources.
+
+    `pointers[row]` bound the row's `entries`, each a target's offset and a column. Meanwhile it
+    prefetches the rows whose addresses are in `wanted`, two for each row, up to `last_wanted`.
+    """
+    emitter = _Emitter(builder, x, y, panel, entries)
+    done = builder.append_basic_block("done")
+    switch = builder.switch(count, done)
+    for sources in range(1, MAX_SOURCES + 1):
+        case = builder.append_basic_block(f"sources_{sources}")
+        switch.add_case(_I64(sources), case)
+        builder.position_at_end(case)
+        with cgutils.for_range(builder, rows) as loop:
+            for ahead in 0, 1:
+                index = builder.add(builder.shl(loop.index, _I64(1)), _I64(ahead))
+                index = call_llvm(builder, "llvm.smin.i64", _I64, index, last_wanted)
+                row = builder.inttoptr(emitter.read(wanted, index), x.type)
+                for half in 0, LANES:
+                    prefetch_address(builder, builder.gep(row, [_I64(half)]), 2)
+            first, end = (emitter.read(pointers, loop.index, offset) for offset in (0, 1))
+            with builder.if_then(builder.icmp_signed("<", first, end), likely=True):
+                emitter.column(sources, starts, loop.index, first, end)
+        builder.branch(done)
+    builder.position_at_end(done)
