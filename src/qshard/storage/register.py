@@ -28,7 +28,7 @@ class Register(Generic[T]):
         self.damaged: dict[int, str] = {}
         """A message for each of the others."""
         self.is_ours = False
-        """Whether this object wrote `value`."""
+        """Whether this object wrote the newest value that it knows of."""
         self._log = log
         self._kind: Any = _Entry.__class_getitem__(kind)  # type: ignore[attr-defined]
         self._writer = secrets.token_hex(8)
@@ -63,6 +63,7 @@ class Register(Generic[T]):
         """
         number = self.number + 1
         if not self._log.append(number, seal(number, codec.encode(_Entry(self._writer, value)))):
+            self.is_ours = False
             raise FencedError(f"another coordinator has written {self._log.locate(number)}")
         self.kept = {n: old for n, old in self.kept.items() if n > number - KEPT_ENTRIES}
         self.kept[number] = value

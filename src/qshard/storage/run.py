@@ -192,10 +192,10 @@ class Run(RunView):
         return Retention(tuple(sorted(named)), max([(self.epoch, 0), *orders]))
 
     def _require_epoch(self) -> None:
+        if not self._register.is_ours:
+            raise FencedError("another coordinator has taken this run over")
         if self._in_doubt:
             raise UnavailableError("the last write to the ledger failed, so a new epoch must begin")
-        if not self._register.is_ours:
-            raise FencedError(f"another coordinator has taken this run over, in epoch {self.epoch}")
 
     def _checked(self, saved: SavedState) -> SavedState:
         order = attempt_order(saved.state.attempt or "")
@@ -207,7 +207,7 @@ class Run(RunView):
         self, change: str, activity: Activity | None, events: Sequence[Event], **fields: Any
     ) -> None:
         entry = replace(self.entry, change=change, activity=activity or self.activity, **fields)
-        placed = [replace(event, step=self.step, epoch=entry.epoch) for event in events]
+        placed = [replace(event, step=entry.steps.length, epoch=entry.epoch) for event in events]
         entry = replace(entry, events=extended(self._log, "events", entry.events, placed))
         self._in_doubt = True
         self._register.store(entry)

@@ -53,6 +53,8 @@ class StoredState(Struct, frozen=True):
     ) -> "StoredState":
         """Raises `CorruptionError` unless these are all the shards of one attempt, each once."""
         ordered = sorted(records, key=lambda record: record.shard)
+        if not ordered:
+            raise CorruptionError("the ranks reported no shards")
         first = ordered[0]
         counts = [len(list(run)) for _, run in groupby(record.owner for record in ordered)]
         state = cls(

@@ -9,6 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import closing, suppress
 from pathlib import Path
+from typing import Literal
 
 from qshard.errors import InputError, QshardError
 from qshard.storage.etcd import launch, upkeep
@@ -113,10 +114,6 @@ class EtcdMember:
         regroup_s = self._cluster.timeouts.regroup_s
         began = waiting_since = time.monotonic()
         while True:
-            if (order := self._disk.folder / SOLE_SURVIVOR_FILE).exists():
-                self._say("starts alone, as ordered. Steps that only the others held are lost")
-                order.unlink()
-                return {"force-new-cluster": "true"}
             standings = await self._standings()
             via, quorum = await self._quorum([m for m, one in standings.items() if one.running])
             now = time.monotonic()
@@ -128,9 +125,9 @@ class EtcdMember:
             self._say(action.value)
             if action is Action.RESTART:
                 return {}
-            if action is Action.FOUND:
+            if action in (Action.FOUND, Action.REVIVE):
                 self._disk.wipe()
-                return {}
+                return {"initial-cluster-state": "new" if action is Action.FOUND else "existing"}
             if action is Action.REPLACE:
                 return await self._replace(via)
             if now > began + regroup_s:
@@ -165,9 +162,10 @@ class EtcdMember:
         housekeeper = upkeep.Housekeeper(self._client, self._index)
         while True:
             await asyncio.sleep(_TIDY_S)
-            with suppress(UnavailableError):
+            with suppress(UnavailableError, OSError):
                 await asyncio.to_thread(housekeeper.tidy)
                 self._exits = 0
+                (self._disk.folder / SOLE_SURVIVOR_FILE).unlink(missing_ok=True)
 
     async def _standings(self) -> dict[int, Standing]:
         answers = await asyncio.gather(*map(self._ask, range(self._size)))
@@ -197,7 +195,8 @@ class EtcdMember:
         running, position = self._process is not None, self._disk.position()
         if position == (0, 0) or self._exits >= _USELESS_AFTER_EXITS:
             return Standing("useless", position, running)
-        return Standing("own" if self._disk.is_original() else "restored", position, running)
+        disk: Literal["own", "restored"] = "own" if self._disk.is_original() else "restored"
+        return Standing(disk, position, running, (self._disk.folder / SOLE_SURVIVOR_FILE).exists())
 
     async def _quorum(self, running: list[int]) -> tuple[int, Quorum | None]:
         """A member through which the quorum can be reached, if there is one."""

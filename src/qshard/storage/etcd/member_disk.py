@@ -1,15 +1,14 @@
 """A member's files: how far its Raft log goes, and whether they are the ones that it wrote."""
 
-import os
 import shutil
-from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
 from qshard.storage.disk import make_folder, sync_folder, write_new_file
 from qshard.storage.etcd.rejoin import Position
 
-_ENTRY_RECORD, _SNAPSHOT_RECORD = 2, 5
+_TERM_AND_INDEX_FIELDS = {2: (2, 3), 5: (2, 1)}
+"""By the type of the record: an entry, or a snapshot."""
 _RECORD_START_BYTES = 64
 """Enough for a record's type and checksum, and its entry's term and index."""
 
@@ -20,6 +19,7 @@ class MemberDisk:
         self.data = self.folder / "data"
         self._anchor = self.folder / "anchor"
         self._anchor_stamp = self.folder / "anchor.stamp"
+        self._progress: dict[Path, tuple[int, Position]] = {}
 
     def is_original(self) -> bool:
         """False for files put back from a copy: no tool can restore an inode's change time."""
@@ -30,6 +30,7 @@ class MemberDisk:
 
     def adopt(self) -> None:
         """Call before etcd runs on these files."""
+        self._progress = {}
         make_folder(self.folder, mode=0o700)
         if not self.is_original():
             self._anchor_stamp.unlink(missing_ok=True)
@@ -45,37 +46,37 @@ class MemberDisk:
         with suppress(FileNotFoundError):
             self.data.rename(discarded)
             sync_folder(self.folder)
+        self._progress = {}
         shutil.rmtree(discarded, ignore_errors=True)
 
     def position(self) -> Position:
         """From etcd's write-ahead log, since etcd answers nothing until it has a quorum."""
-        entry = snapshot = (0, 0)
-        for path in sorted(self.data.glob("member/wal/*.wal"), reverse=True):
-            for kind, fields in _records(path):
-                if kind == _ENTRY_RECORD:
-                    entry = fields.get(2, 0), fields.get(3, 0)
-                elif kind == _SNAPSHOT_RECORD:
-                    snapshot = max(snapshot, (fields.get(2, 0), fields.get(1, 0)))
-            if entry != (0, 0):
-                break
-        return max(entry, snapshot)
+        progress, newest = self._progress, (0, 0)
+        for path in sorted(self.data.glob("member/wal/*.wal"))[-2:]:
+            offset, position = progress.get(path, (0, (0, 0)))
+            progress[path] = _scan(path, offset, position)
+            newest = max(newest, progress[path][1])
+        return newest
 
     def _stamp(self) -> bytes:
         status = self._anchor.stat()
         return b"%d %d\n" % (status.st_ino, status.st_ctime_ns)
 
 
-def _records(path: Path) -> Iterator[tuple[int, dict[int, int]]]:
-    """Each record is a length with its padding in the top byte, then a protobuf message."""
+def _scan(path: Path, offset: int, position: Position) -> tuple[int, Position]:
+    """Where the last record starts, which may be unfinished, and the highest position up to it.
+
+    Each record is a length with its padding in the top byte, then a protobuf message.
+    """
     with path.open("rb") as file:
-        while frame := int.from_bytes(file.read(8), "little"):
-            length = frame % 2**56
-            start = file.read(min(length, _RECORD_START_BYTES))
-            record, payload = _leading_integers(start)
-            yield record.get(1, 0), _leading_integers(payload)[0]
-            if length >= 2**31:
-                return
-            file.seek(length - len(start) + (frame >> 56 & 7), os.SEEK_CUR)
+        following = file.seek(offset)
+        while 0 < (length := (frame := int.from_bytes(file.read(8), "little")) % 2**56) < 2**31:
+            record, payload = _leading_integers(file.read(min(length, _RECORD_START_BYTES)))
+            if places := _TERM_AND_INDEX_FIELDS.get(record.get(1, 0)):
+                fields = _leading_integers(payload)[0]
+                position = max(position, (fields.get(places[0], 0), fields.get(places[1], 0)))
+            offset, following = following, file.seek(following + 8 + length + (frame >> 56 & 7))
+    return offset, position
 
 
 def _leading_integers(message: bytes) -> tuple[dict[int, int], bytes]:

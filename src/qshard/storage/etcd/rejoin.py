@@ -25,6 +25,8 @@ class Standing(Struct, frozen=True):
     """Restored: the files are copies. Useless: empty, or etcd keeps failing on them."""
     position: Position
     running: bool
+    sole_survivor: bool = False
+    """An operator has said to go on from this disk, whatever only the lost ones held."""
 
 
 class Quorum(Struct, frozen=True):
@@ -39,6 +41,7 @@ class Action(Enum):
     FOUND = "starts a new etcd cluster with the others"
     RESTART = "restarts from its own disk"
     REPLACE = "drops its old identity and joins as a new member"
+    REVIVE = "takes its old identity with an empty disk, to make a quorum with the survivor"
     AWAIT_QUORUM = "waits for the other members to form an up-to-date quorum"
     AWAIT_MEMBERS = "waits: too few members with data answer. A first start needs all of them"
     AWAIT_STRAGGLERS = "waits a little for the missing members, whose data may be newer"
@@ -55,6 +58,10 @@ def decide(
             return Action.REPLACE
         is_spare = quorum.up_to_date >= _majority(quorum.members)
         return Action.RESTART if is_spare else Action.AWAIT_QUORUM
+    if survivors := [one for one in standings.values() if one.sole_survivor]:
+        if standings[me].disk != "useless":
+            return Action.RESTART
+        return Action.REVIVE if survivors[0].running else Action.AWAIT_QUORUM
     if len(standings) == size:
         if all(one.position[0] <= _FOUNDING_TERM for one in standings.values()):
             return Action.RESTART if standings[me].disk == "own" else Action.FOUND

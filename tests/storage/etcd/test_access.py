@@ -1,0 +1,84 @@
+"""Who gets in, and what the ledger leaves in etcd."""
+
+import os
+import ssl
+from http.client import HTTPException, HTTPSConnection
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+from qshard.errors import InputError
+from qshard.storage.backends import open_ledger
+from qshard.storage.etcd.access import url
+from qshard.storage.etcd.upkeep import Housekeeper
+from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError
+from qshard.wire.certificates import authority_pem, holder_pem
+from qshard.wire.cluster_file import SiteEtcd, Timeouts
+from tests.support.etcd import EtcdCluster, eventually
+
+
+@pytest.mark.parametrize("port", ["etcd_client_port", "etcd_peer_port"])
+def test_both_ports_want_a_certificate_made_from_the_secret(shared_etcd, tmp_path, port):
+    def status_with(key):
+        tls = ssl.create_default_context(cadata=authority_pem(shared_etcd.file.key).decode())
+        if key:
+            (tmp_path / "holder.pem").write_bytes(holder_pem(key, ["127.0.0.1"]))
+            tls.load_cert_chain(tmp_path / "holder.pem")
+        number = getattr(shared_etcd.file.coordinators[0], port)
+        connection = HTTPSConnection("127.0.0.1", number, context=tls, timeout=30)
+        try:
+            connection.request("GET", "/version")
+            return connection.getresponse().status
+        finally:
+            connection.close()
+
+    assert status_with(shared_etcd.file.key) == 200
+    for key in (None, b"another secret"):
+        with pytest.raises((ssl.SSLError, ConnectionError, HTTPException)):
+            status_with(key)
+
+
+def test_members_listen_on_their_two_loopback_ports_only(shared_etcd):
+    me = shared_etcd.file.coordinators[0]
+    connections = psutil.Process(shared_etcd.members[0].pid).net_connections()
+    listening = {tuple(one.laddr) for one in connections if one.status == psutil.CONN_LISTEN}
+    assert listening == {("127.0.0.1", me.etcd_client_port), ("127.0.0.1", me.etcd_peer_port)}
+
+
+def test_a_client_with_another_secret_gives_up_and_says_why(shared_etcd):
+    other = replace(shared_etcd.file, secret="0" * 64, timeouts=Timeouts(ledger_s=2))
+    with pytest.raises(UnavailableError, match="certificate"):
+        open_ledger(other).run_names()
+
+
+def test_a_site_etcd_is_used_under_its_prefix(shared_etcd):
+    authority, holder = (str(shared_etcd.folders[0] / f) for f in ("authority.pem", "holder.pem"))
+    endpoints = (url("127.0.0.1", shared_etcd.file.coordinators[1].etcd_client_port) + "/",)
+    site = SiteEtcd(endpoints, authority, holder, holder, prefix="/group/qshard/")
+    ledger = open_ledger(replace(shared_etcd.file, ledger=site, secret="0" * 64))
+    assert ledger.run_log("on-site").append(0, b"")
+    assert ledger.run_names() == ["on-site"]
+    assert "on-site" not in shared_etcd.ledger.run_names()
+    ledger.close()
+    with pytest.raises(InputError, match=r"absent\.pem"):
+        open_ledger(replace(shared_etcd.file, ledger=replace(site, key_file="absent.pem")))
+
+
+def test_old_entries_leave_no_keys_and_their_space_comes_back(tmp_path):
+    def status(field):
+        return int(cluster.client.call("maintenance/status", {})[field])
+
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        log = cluster.ledger.run_log("run")
+        for number in range(130):
+            log.append(number, os.urandom(600_000 if number < 20 else 10))
+        log.put("filler", os.urandom(10_000_000))
+        log.discard("filler")
+        keys = cluster.client.call("kv/range", {"key": b"/", "range_end": b"0", "count_only": True})
+        assert int(keys["count"]) == KEPT_ENTRIES + 1
+        numbers = iter(range(130, 10**6))
+        eventually(lambda: log.append(next(numbers), b"") and status("dbSizeInUse") < 1 << 20)
+        assert status("dbSize") > 10 << 20
+        Housekeeper(cluster.client, 0, limit_bytes=1 << 20).tidy()
+        assert status("dbSize") < 1 << 20

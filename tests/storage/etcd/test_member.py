@@ -1,0 +1,269 @@
+"""Real members that die, pause, and come back with other disks."""
+
+import os
+import random
+import shutil
+import signal
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from threading import Event
+
+import psutil
+import pytest
+
+from qshard.storage.etcd.member import SOLE_SURVIVOR_FILE
+from qshard.storage.etcd.member_disk import MemberDisk
+from qshard.storage.ledger import FencedError, UnavailableError
+from qshard.storage.view import RunView
+from qshard.wire.cluster_file import write_cluster_file
+from tests.support.etcd import EtcdCluster, eventually
+from tests.support.runs import begun_run, commit_step
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with EtcdCluster(tmp_path, regroup_s=600, ledger_s=90) as cluster:
+        yield cluster
+
+
+def commit_steps(cluster, count):
+    run = begun_run(cluster.ledger.run_log("run"))
+    for _ in range(count):
+        commit_step(run)
+
+
+def saved_steps(cluster):
+    view = RunView(cluster.ledger.run_log("run"))
+    assert [record.step for record in view.history()] == list(range(1, view.step + 1))
+    return view.step
+
+
+def await_news(cluster, text, since=0):
+    eventually(lambda: any(text in line for line in cluster.news[since:]))
+
+
+def back_up(cluster, index):
+    """Returns a function that puts the member's files back as they are now."""
+    folder = cluster.folders[index]
+    copy = folder.with_suffix(".copy")
+    cluster.stop(index)
+    subprocess.run(["cp", "-a", folder, copy], check=True)
+    cluster.start(index)
+    cluster.await_serving(index)
+
+    def restore(unnoticeably=False):
+        part = "data" if unnoticeably else ""
+        shutil.rmtree(folder / part)
+        (copy / part).rename(folder / part)
+
+    return restore
+
+
+def leader_of(cluster):
+    leader = eventually(lambda: cluster.client.call("maintenance/status", {}).get("leader"))
+    return next(index for index in cluster.members if cluster.identity(index) == leader)
+
+
+def test_commits_go_on_while_leaders_are_killed_paused_and_wiped(cluster):
+    run, done = begun_run(cluster.ledger.run_log("run")), Event()
+
+    def load():
+        while not done.is_set():
+            commit_step(run)
+
+    def await_progress():
+        target = run.step + 20
+        eventually(lambda: run.step > target or (loading.done() and loading.result()))
+
+    with ThreadPoolExecutor() as pool:
+        loading = pool.submit(load)
+        try:
+            os.kill(cluster.members[leader_of(cluster)].pid, signal.SIGKILL)
+            await_progress()
+            paused = cluster.members[leader_of(cluster)].pid
+            os.kill(paused, signal.SIGSTOP)
+            await_progress()
+            os.kill(paused, signal.SIGCONT)
+            for index in cluster.everyone:
+                cluster.await_serving(*cluster.everyone)
+                old = cluster.identity(index)
+                cluster.stop(index)
+                shutil.rmtree(cluster.folders[index])
+                await_progress()
+                cluster.start(index)
+                assert cluster.identity(index) != old
+        finally:
+            done.set()
+        loading.result()
+    assert saved_steps(cluster) == run.step
+
+
+@pytest.mark.parametrize("lost_disk", [False, True])
+def test_a_power_cut_of_all_heals_by_itself(cluster, lost_disk):
+    commit_steps(cluster, 5)
+    before = list(map(cluster.identity, cluster.everyone))
+    cluster.stop(0, 1, 2)
+    if lost_disk:
+        shutil.rmtree(cluster.folders[0])
+    cluster.start(0, 1, 2)
+    assert saved_steps(cluster) == 5
+    kept = [cluster.identity(index) == before[index] for index in cluster.everyone]
+    assert kept == [not lost_disk, True, True]
+
+
+def test_a_majority_restarts_without_a_machine_that_never_returns(tmp_path):
+    with EtcdCluster(tmp_path, regroup_s=0.5, ledger_s=90) as cluster:
+        commit_steps(cluster, 5)
+        cluster.stop(0, 1, 2)
+        cluster.start(1, 2)
+        assert saved_steps(cluster) == 5
+
+
+@pytest.mark.parametrize("unnoticeably", [False, True])
+def test_an_old_disk_rejoins_as_a_new_member(cluster, unnoticeably):
+    follower = (leader_of(cluster) + 1) % 3
+    restore, old = back_up(cluster, follower), cluster.identity(follower)
+    commit_steps(cluster, 5)
+    cluster.await_serving(follower)
+    cluster.stop(follower)
+    restore(unnoticeably)
+    cluster.start(follower)
+    assert cluster.identity(follower) != old
+    assert saved_steps(cluster) == 5
+
+
+@pytest.mark.parametrize("unnoticeably", [False, True])
+def test_an_old_disk_and_a_lagging_member_do_not_outvote_the_truth(cluster, unnoticeably):
+    restore = back_up(cluster, 1)
+    commit_steps(cluster, 2)
+    cluster.stop(2)
+    commit_steps(cluster, 5)
+    cluster.stop(0, 1)
+    restore(unnoticeably)
+    since = len(cluster.news)
+    cluster.start(1, 2)
+    await_news(cluster, "1 waits a little" if unnoticeably else "1 waits: too few", since)
+    cluster.start(0)
+    cluster.await_serving(0, 1, 2)
+    assert saved_steps(cluster) == 7
+
+
+def test_a_member_whose_files_are_damaged_is_replaced(cluster):
+    commit_steps(cluster, 5)
+    old = cluster.identity(1)
+    cluster.stop(1)
+    with next(cluster.folders[1].rglob("*.wal")).open("r+b") as file:
+        file.seek(2000)
+        file.write(b"\xff" * 100)
+    cluster.start(1)
+    assert cluster.identity(1) != old
+
+
+def test_losing_most_disks_needs_an_operators_word(cluster):
+    commit_steps(cluster, 5)
+    cluster.await_serving(0)
+    cluster.stop(0, 1, 2)
+    for index in (1, 2):
+        shutil.rmtree(cluster.folders[index])
+    since = len(cluster.news)
+    cluster.start(0, 1, 2)
+    await_news(cluster, "2 waits: too few", since)
+    (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
+    cluster.await_serving(0, 1, 2)
+    assert saved_steps(cluster) == 5
+
+
+def test_five_members_replace_two_at_once(tmp_path):
+    with EtcdCluster(tmp_path, size=5, ledger_s=90) as cluster:
+        commit_steps(cluster, 5)
+        cluster.stop(0, 1)
+        for index in (0, 1):
+            shutil.rmtree(cluster.folders[index])
+        cluster.start(0, 1)
+        cluster.await_serving(0, 1)
+        cluster.stop(3, 4)
+        assert saved_steps(cluster) == 5
+
+
+def test_the_position_on_disk_is_the_one_that_etcd_reports(tmp_path):
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        log = cluster.ledger.run_log("run")
+        for size in (1, 70_000_000, 1):
+            log.put("filler", bytes(size))
+            status = cluster.client.call("maintenance/status", {})
+            reported = int(status["raftTerm"]), int(status["raftIndex"])
+            assert (
+                reported
+                <= MemberDisk(cluster.folders[0]).position()
+                <= (reported[0], reported[1] + 1)
+            )
+        assert len(list(cluster.folders[0].rglob("*.wal"))) == 2
+
+
+SUPERVISOR = """
+import sys
+from pathlib import Path
+from qshard.storage.etcd.member import EtcdMember
+from qshard.wire.cluster_file import read_cluster_file
+EtcdMember(read_cluster_file(Path(sys.argv[1])), 0, Path(sys.argv[2])).start()
+sys.stdin.read()
+"""
+
+
+def test_etcd_dies_with_its_supervisor(tmp_path):
+    cluster = EtcdCluster(tmp_path, size=1)
+    write_cluster_file(tmp_path / "cluster.toml", cluster.file)
+    command = [sys.executable, "-c", SUPERVISOR, tmp_path / "cluster.toml", tmp_path / "member"]
+    with subprocess.Popen(command, stdin=subprocess.PIPE) as supervisor:
+        cluster.await_serving(0)
+        (etcd,) = psutil.Process(supervisor.pid).children()
+        supervisor.kill()
+    eventually(lambda: not etcd.is_running() or etcd.status() == psutil.STATUS_ZOMBIE)
+    cluster.client.close()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("size", "seed"), [(3, 1), (3, 2), (3, 3), (5, 4)])
+def test_no_acknowledged_step_is_lost_to_random_faults(tmp_path, size, seed):
+    rng, done, acknowledged = random.Random(seed), Event(), {}
+
+    def load(writer):
+        """Two of these take the run from each other all the time."""
+        while not done.wait(0.01):
+            with suppress(FencedError, UnavailableError):
+                run = begun_run(cluster.ledger.run_log("run"))
+                for _ in range(50):
+                    manifest = commit_step(run, energy=writer + run.epoch * 10.0)
+                    assert (
+                        acknowledged.setdefault(manifest.step, manifest.energy) == manifest.energy
+                    )
+
+    with EtcdCluster(tmp_path, size, regroup_s=600) as cluster, ThreadPoolExecutor() as pool:
+        loads, restores = [pool.submit(load, writer) for writer in range(2)], {}
+        try:
+            for _ in range(40):
+                victim = rng.randrange(size)
+                if victim not in restores:
+                    restores[victim] = back_up(cluster, victim)
+                stopped = list({victim, *rng.sample(range(size), rng.randrange(size + 1))})
+                for index in rng.sample(stopped, len(stopped)):
+                    cluster.stop(index)
+                    done.wait(rng.random() * 0.3)
+                if (fault := rng.choice(["none", "empty", "old", "unnoticed"])) == "empty":
+                    shutil.rmtree(cluster.folders[victim])
+                elif fault != "none":
+                    restores.pop(victim)(unnoticeably=fault == "unnoticed")
+                cluster.news.append(f"--- {stopped} stopped; disk of {victim}: {fault}")
+                for index in rng.sample(stopped, len(stopped)):
+                    cluster.start(index)
+                    done.wait(rng.random() * 0.3)
+                cluster.await_serving(*cluster.everyone)
+        finally:
+            done.set()
+        for loading in loads:
+            loading.result()
+        history = {r.step: r.energy for r in RunView(cluster.ledger.run_log("run")).history()}
+        assert len(acknowledged) > 100 and acknowledged.items() <= history.items()
+        print(len(acknowledged), "steps acknowledged")

@@ -1,0 +1,79 @@
+import os
+import random
+import subprocess
+import sys
+from pathlib import Path
+
+from qshard.storage.directory import DirectoryLedger, DirectoryLog
+from qshard.storage.view import RunView
+from tests.support.runs import begun_run, commit_step, make_state
+
+WRITER = """
+import sys
+from pathlib import Path
+from qshard.storage.directory import DirectoryLog
+from tests.support.runs import begun_run, commit_step
+run = begun_run(DirectoryLog(Path(sys.argv[1])))
+while True:
+    print(commit_step(run).step, flush=True)
+"""
+
+
+def test_a_killed_writer_loses_no_reported_step(tmp_path):
+    rng = random.Random(1)
+    for _ in range(5):
+        command = [sys.executable, "-c", WRITER, tmp_path]
+        with subprocess.Popen(
+            command, stdout=subprocess.PIPE, cwd=Path(__file__).parents[2]
+        ) as writer:
+            reported = [writer.stdout.readline() for _ in range(rng.randrange(1, 100))]
+            writer.kill()
+            reported += writer.stdout.readlines()
+        view = RunView(DirectoryLog(tmp_path))
+        assert view.step - int(reported[-1]) in (0, 1)
+        assert [record.step for record in view.history()] == list(range(1, view.step + 1))
+        assert view.verify() == []
+
+
+def test_all_that_a_commit_needs_is_synced_before_it_returns(tmp_path, monkeypatch):
+    """A power cut leaves of each file and folder only what it held when it was last synced."""
+    synced, fsync = {}, os.fsync
+
+    def content(path):
+        return sorted(p.name for p in path.iterdir()) if path.is_dir() else path.read_bytes()
+
+    def record(descriptor):
+        fsync(descriptor)
+        synced[os.fstat(descriptor).st_ino] = content(Path(f"/proc/self/fd/{descriptor}"))
+
+    monkeypatch.setattr(os, "fsync", record)
+    run = begun_run(DirectoryLedger(tmp_path / "new/ledger").run_log("run"))
+    for _ in range(70):
+        commit_step(run, state=make_state(folder=tmp_path / "a/shards", attempt=run.new_attempt()))
+    for path in tmp_path.rglob("*"):
+        assert path.name in synced[path.parent.stat().st_ino]
+        assert path.is_dir() or synced[path.stat().st_ino] == content(path)
+
+
+def test_disk_use_grows_only_by_the_history(tmp_path):
+    run, sizes = begun_run(DirectoryLog(tmp_path), parameters=1200), []
+    for _ in range(2):
+        for _ in range(320):
+            commit_step(run)
+        sizes.append(sum(path.stat().st_size for path in tmp_path.rglob("*") if path.is_file()))
+    assert sizes[1] - sizes[0] < 320 * 100
+
+
+def test_drafts_of_dead_writers_are_removed_and_other_files_ignored(tmp_path):
+    log = DirectoryLog(tmp_path)
+    log.append(0, b"")
+    for name in ("000000000001.ab.draft", ".DS_Store", "000000000009~"):
+        (tmp_path / "log" / name).touch()
+    assert log.append(1, b"") and log.append(2, b"")
+    assert not list(tmp_path.rglob("*.draft"))
+
+
+def test_a_cluster_ledger_is_private_and_reading_creates_nothing(tmp_path):
+    assert DirectoryLedger(tmp_path / "ledger").run_log("absent").entries() == {}
+    assert (tmp_path / "ledger").stat().st_mode & 0o777 == 0o700
+    assert not list((tmp_path / "ledger").iterdir())

@@ -1,0 +1,105 @@
+import tracemalloc
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from qshard.errors import CorruptionError
+from qshard.planning.layout import Shape
+from qshard.storage import shard_files
+from qshard.storage.ledger import UnavailableError
+from qshard.storage.shard_files import ShardsDamagedError, read_range, verify_shards
+from qshard.storage.state import StoredState
+from tests.support.runs import fill_disk, make_state, shard_records
+
+
+@pytest.mark.parametrize("chunk_bytes", [13, 4 << 20])
+def test_any_range_reads_back(tmp_path, monkeypatch, chunk_bytes):
+    monkeypatch.setattr(shard_files, "_CHUNK_BYTES", chunk_bytes)
+    rng = np.random.default_rng(1)
+    vector = rng.normal(size=512)
+    state = make_state(9, 3, 3, folder=tmp_path, attempt="a", vector=vector)
+    assert (
+        np.fromfile(tmp_path / state.record(2).file, "<f8").tobytes() == vector[128:192].tobytes()
+    )
+    for start, stop in [(0, 512), (64, 128), *np.sort(rng.integers(513, size=(40, 2))).tolist()]:
+        part = np.full(stop - start, np.nan)
+        read_range(tmp_path, state, start, part)
+        assert part.tobytes() == vector[start:stop].tobytes()
+
+
+def test_each_wrong_file_is_named(tmp_path):
+    state = make_state(9, 3, 3, folder=tmp_path, attempt="a")
+    earlier = make_state(9, 3, 3, folder=tmp_path, attempt="b", vector=np.ones(512))
+    assert verify_shards(tmp_path, state) == []
+    paths = [tmp_path / record.file for record in state.records()]
+    data = [path.read_bytes() for path in paths]
+    paths[0].unlink()
+    paths[1].write_bytes(data[1][:-8])
+    paths[2].write_bytes(data[2][:-1] + b"\x01")
+    paths[3].write_bytes(data[4])
+    paths[4].write_bytes(data[3])
+    paths[5].write_bytes(data[5] + b"\0")
+    (tmp_path / earlier.record(6).file).replace(paths[6])
+    faults = verify_shards(tmp_path, state)
+    kinds = ["missing", "short", "altered", "swapped", "swapped", "altered", "altered"]
+    assert [(f.path, f.kind) for f in faults] == list(zip(map(str, paths), kinds, strict=False))
+    assert "holds shard 4" in str(faults[3])
+    with pytest.raises(ShardsDamagedError) as caught:
+        read_range(tmp_path, state, 128, np.empty(4))
+    assert caught.value.faults == [faults[2]]
+
+
+def test_files_are_never_overwritten(tmp_path):
+    state = make_state(folder=tmp_path, attempt="a")
+    with pytest.raises(UnavailableError, match="exists"):
+        make_state(folder=tmp_path, attempt="a", vector=np.zeros(256))
+    assert verify_shards(tmp_path, state) == []
+
+
+def test_a_full_disk_fails_the_attempt(tmp_path, at_point):
+    at_point("shard.writing", fill_disk)
+    with pytest.raises(UnavailableError, match="No space left"):
+        make_state(folder=tmp_path, attempt="a")
+    assert (tmp_path / "a/000000.shard").stat().st_size == 256
+
+
+def test_records_hold_at_38_qubits():
+    given = [record for own in shard_records(38, 12, 511) for record in own]
+    state = StoredState.from_records(Shape(38, True, 9), tuple(range(38)), reversed(given))
+    assert state.record(4095) == replace(given[-1], start=2**38 - 2**26, digest=2**64 - 4095)
+    assert state.digest == -sum(range(4096)) % 2**64
+
+
+@pytest.mark.parametrize(
+    "spoil",
+    [
+        lambda records: records[:-1],
+        lambda records: records[1:],
+        lambda records: [],
+        lambda records: [*records, records[1]],
+        lambda records: [*records[:-1], replace(records[-1], file="b/000003.shard")],
+        lambda records: [*records[:-1], replace(records[-1], file=None, file_hash=None)],
+        lambda records: [replace(records[0], owner=2), *records[1:]],
+    ],
+)
+def test_missing_repeated_and_mixed_shards_make_no_manifest(tmp_path, spoil):
+    state = make_state(folder=tmp_path, attempt="a")
+    with pytest.raises(CorruptionError):
+        StoredState.from_records(state.shape, state.layout, spoil(state.records()))
+
+
+@pytest.mark.parametrize("qubits", [23, pytest.param(30, marks=pytest.mark.slow)])
+def test_a_shard_is_streamed_without_a_copy(tmp_path, qubits):
+    vector = np.zeros(1 << qubits)
+    marks = np.arange(1.0, 1025.0)
+    vector[:: len(vector) // 1024] = marks
+    tracemalloc.start()
+    state = make_state(qubits, 0, 1, folder=tmp_path, attempt="a", vector=vector)
+    vector[:: len(vector) // 1024] = 0
+    read_range(tmp_path, state, len(vector) // 4, vector[len(vector) // 4 :])
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    (tmp_path / state.record(0).file).unlink()
+    assert peak_bytes < 6 << 20
+    assert vector[:: len(vector) // 1024][256:].tolist() == marks[256:].tolist()

@@ -1,0 +1,91 @@
+"""Made-up runs for tests of storage. Every value of step k follows from k."""
+
+import errno
+import os
+from base64 import b64decode
+from pathlib import Path
+
+import numpy as np
+
+from qshard import codec
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.optimizers.state import OptimizerState
+from qshard.planning.layout import Shape
+from qshard.planning.ownership import even_bounds
+from qshard.storage.directory import DirectoryLog
+from qshard.storage.history import StepRecord
+from qshard.storage.manifest import RunSpec
+from qshard.storage.run import Run
+from qshard.storage.shard_files import write_shards
+from qshard.storage.state import ShardRecord, StoredState
+
+
+def create_run(log, problem=b"problem", plan=b"plan", parameters=5, **settings):
+    spec = RunSpec(
+        problem=codec.content_hash(problem),
+        plan=codec.content_hash(plan),
+        arithmetic=1,
+        initial_params=np.zeros(parameters),
+        optimizer=OptimizerSettings(**settings),
+    )
+    return Run.create(log, spec, problem, plan)
+
+
+def begun_run(log, **options):
+    run = create_run(log, **options)
+    run.begin_epoch()
+    return run
+
+
+def shard_records(qubits, global_bits, ranks):
+    """One list for each rank."""
+    bounds, bits = even_bounds(1 << global_bits, ranks), qubits - global_bits
+    return [
+        [
+            ShardRecord(s, rank, s << bits, s + 1 << bits, -s)
+            for s in range(*bounds[rank : rank + 2])
+        ]
+        for rank in range(ranks)
+    ]
+
+
+def make_state(qubits=8, global_bits=2, ranks=3, *, folder=None, attempt=None, vector=None):
+    records = []
+    for own in shard_records(qubits, global_bits, ranks):
+        if attempt:
+            values = np.arange(2.0**qubits) if vector is None else vector
+            own = write_shards(folder, attempt, own, values[own[0].start : own[-1].stop])
+        records += own
+    return StoredState.from_records(Shape(qubits, True, global_bits), tuple(range(qubits)), records)
+
+
+def commit_step(run, energy=None, accepted=True, state=None, **options):
+    step = run.step + 1
+    params = np.random.default_rng(step).normal(size=len(run.spec.initial_params))
+    energy = -float(step) if energy is None else energy
+    return run.commit(
+        StepRecord(step, energy, 1.0, 0.1, 0, 3, 100, {"forward": 0.1}, accepted),
+        params=params,
+        state=state or make_state(),
+        optimizer=OptimizerState(params + 1, np.stack([params / 3, params / 7]), (float(step),)),
+        optimizer_owners=even_bounds(len(params), 3),
+        **options,
+    )
+
+
+def fill_disk():
+    raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+
+def flip_a_bit(log, item):
+    if isinstance(log, DirectoryLog):
+        path = Path(log.locate(item))
+        path.write_bytes(_flipped(path.read_bytes()))
+    else:
+        key = log.locate(item).encode()
+        stored = log._client.call("kv/range", {"key": key})["kvs"][0]["value"]
+        log._client.call("kv/put", {"key": key, "value": _flipped(b64decode(stored))})
+
+
+def _flipped(data):
+    return data[:-1] + bytes([data[-1] ^ 1])
