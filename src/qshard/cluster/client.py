@@ -1,25 +1,42 @@
 """The way into a cluster: a standing one, or a private one on this machine."""
 
+import os
+import threading
+import time
 from collections.abc import Callable, Iterator
+from contextlib import closing
+from functools import partial
 from pathlib import Path
-from typing import Self
+from typing import Self, TypeVar
 
+import numpy as np
+from msgspec.structs import replace
+
+from qshard import codec
 from qshard.arrays import Floats
+from qshard.cluster import calls, records
 from qshard.cluster.events import ClusterStatus, Event, Notice, Result, RunStatus, Verdict
-from qshard.cluster.options import Options, SaveState
+from qshard.cluster.following import follow
+from qshard.cluster.leader import Leader
+from qshard.cluster.node.resources import available_memory_bytes
+from qshard.cluster.node.settings import local_shard_folder
+from qshard.cluster.options import Options, SaveState, check_schedule
+from qshard.cluster.private import PrivateCluster, describe_live, live_leader
+from qshard.cluster.session import Session, with_setup_since
+from qshard.errors import InputError, RefusedError
 from qshard.model.problem import Problem
-from qshard.optimizers.settings import OptimizerSettings
-from qshard.rank.requests import Evaluate, Prepare
+from qshard.optimizers.settings import OptimizerSettings, needs_gradient
+from qshard.rank.requests import Prepare
+from qshard.storage.directory import DirectoryLog
+from qshard.storage.ledger import checked_name
+from qshard.storage.manifest import RunEntry, RunSpec
+from qshard.storage.shard_files import verify_shards
+from qshard.storage.view import NoSuchRunError, RunView
+from qshard.wire.cluster_file import Timeouts, read_cluster_file
+
+R = TypeVar("R")
 
 _DEFAULTS = Options()
-
-
-class Session:
-    """One planned problem. Its ranks stay alive between requests."""
-
-    def request(self, request: Evaluate | Prepare) -> Result:
-        """Retried through failures."""
-        raise NotImplementedError
 
 
 class Client:
@@ -27,9 +44,14 @@ class Client:
 
     Iterators yield steps after their commit, each exactly once and in order, and raise the
     error that ends a run. They check their arguments and submit before they are returned.
+    `timeouts` are for a private cluster.
     """
 
-    def __init__(self, cluster_file: Path | None = None) -> None: ...
+    def __init__(self, cluster_file: Path | None = None, timeouts: Timeouts | None = None) -> None:
+        self._standing = Leader(read_cluster_file(cluster_file)) if cluster_file else None
+        self._timeouts = timeouts or Timeouts()
+        self._private: PrivateCluster | None = None
+        self._starting = threading.Lock()
 
     def __enter__(self) -> Self:
         return self
@@ -39,9 +61,13 @@ class Client:
 
     def close(self) -> None:
         """End the private cluster. Runs on a standing one go on."""
+        private, self._private = self._private, None
+        if owned := private or self._standing:
+            owned.close()
 
     def warm_up(self) -> None:
         """Start the private cluster now, without waiting. Call it before reading the input."""
+        self._leader()
 
     def train(
         self,
@@ -54,7 +80,14 @@ class Client:
         options: Options = _DEFAULTS,
     ) -> Iterator[Event]:
         """Start the run, or resume it if it exists and was started alike."""
-        raise NotImplementedError
+        check_schedule(steps, save_state)
+        if problem.hamiltonian is None:
+            raise InputError("training needs a Hamiltonian")
+        run = self._name(run)
+        entry = self._read(calls.Describe(run), calls.Description).entry
+        goal = self._goal(entry, steps, save_state, options)
+        creation = self._creation(entry, problem, params, optimizer, goal.options)
+        return self._submit(calls.Submit(run, goal, creation))
 
     def resume(
         self,
@@ -64,27 +97,62 @@ class Client:
         options: Options = _DEFAULTS,
         replan: bool = False,
     ) -> Iterator[Event]:
-        raise NotImplementedError
+        check_schedule(steps, save_state)
+        run = self._name(run)
+        entry = self._entry(run)
+        if entry.spec.optimizer is None:
+            raise InputError(f"{run} is a simulation. Run the same simulate to resume it")
+        goal = self._goal(entry, steps, save_state, options)
+        self.warm_up()
+        if not replan:
+            _require_arithmetic(entry)
+            return self._submit(calls.Submit(run, goal))
+        plan = self._plan(self.problem(run), goal.options, needs_gradient(entry.spec.optimizer))
+        return self._submit(calls.Submit(run, goal, new_plan=(_arithmetic(), plan)))
 
     def watch(self, run: str, after_step: int | None = None) -> Iterator[Event]:
         """Follow a run to its end, from now or from the step after `after_step`."""
-        raise NotImplementedError
+        run = self._name(run)
+        step = self._entry(run).steps.length if after_step is None else after_step
+        leader = self._standing or (live_leader(run) if describe_live(run) else None)
+        if leader is None:
+            return iter(records.events_of(RunView(DirectoryLog(Path(run))), step))
+        return follow(leader, run, step, 0.0)
 
     def stop(self, run: str) -> None:
-        raise NotImplementedError
+        run = self._name(run)
+        self._entry(run)
+        if self._standing:
+            self._standing.ask(calls.Stop(run), calls.Done)
+        elif describe_live(run) and (leader := live_leader(run)):
+            with closing(leader):
+                leader.ask(calls.Stop(run), calls.Done)
 
     def status(self, run: str) -> RunStatus:
-        raise NotImplementedError
+        run = self._name(run)
+        found = None if self._standing else describe_live(run)
+        found = found or self._read(calls.Describe(run), calls.Description)
+        return records.status_of(_existing(run, found), found)
 
     def history(self, run: str) -> list[Event]:
-        raise NotImplementedError
+        return self._read(calls.FetchHistory(self._name(run)), calls.History).events
 
     def problem(self, run: str) -> Problem:
-        raise NotImplementedError
+        blob = self._read(calls.FetchProblem(self._name(run)), calls.Blob)
+        return codec.decode(blob.data, Problem)
 
     def verify(self, run: str, repair: bool = False) -> Verdict:
         """Check the stored state. `resume` also repairs it."""
-        raise NotImplementedError
+        run = self._name(run)
+        verdict = self._check(run)
+        if not (repair and verdict.problems):
+            return verdict
+        entry = self._entry(run)
+        _require_arithmetic(entry)
+        goal = replace(self._goal(entry, None, None, _DEFAULTS), repair_only=True)
+        for _ in self._submit(calls.Submit(run, goal)):
+            pass
+        return replace(verdict, repaired=not self._check(run).problems)
 
     def session(
         self,
@@ -92,8 +160,9 @@ class Client:
         options: Options = _DEFAULTS,
         announce: Callable[[Notice], None] | None = None,
     ) -> Session:
-        """Plan the problem. A client may have many sessions; each switch restarts the ranks."""
-        raise NotImplementedError
+        """A client may have many sessions. Each switch between them restarts the ranks."""
+        options = self._settled(options)
+        return Session(self._leader(), partial(self._plan, problem, options), options, announce, self)
 
     def simulate(
         self,
@@ -104,7 +173,145 @@ class Client:
         announce: Callable[[Notice], None] | None = None,
     ) -> Result:
         """A `Prepare` that saves between stages, and resumes there when it is asked again."""
-        raise NotImplementedError
+        started, run, options = time.perf_counter(), self._name(run), self._settled(options)
+        entry = self._read(calls.Describe(run), calls.Description).entry
+        creation = self._creation(entry, problem, request.params, None, options)
+        self._claim(run)
+        call = calls.Simulate(run, creation, options, request)
+        return with_setup_since(started, self._leader().ask(call, Result, announce))
 
     def cluster_status(self) -> ClusterStatus:
-        raise NotImplementedError
+        return self._leader().ask(calls.Survey(), ClusterStatus)
+
+    def _leader(self) -> Leader:
+        if self._standing:
+            return self._standing
+        with self._starting:
+            self._private = self._private or PrivateCluster(self._timeouts)
+            return self._private.leader
+
+    def _name(self, run: str) -> str:
+        return checked_name(run) if self._standing else os.path.realpath(run)
+
+    def _read(self, call: calls.Reading, kind: type[R]) -> R:
+        if self._standing:
+            return self._standing.ask(call, kind)
+        found = records.read(DirectoryLog(Path(call.run)), call)
+        assert isinstance(found, kind)
+        return found
+
+    def _entry(self, run: str) -> RunEntry:
+        return _existing(run, self._read(calls.Describe(run), calls.Description))
+
+    def _check(self, run: str) -> Verdict:
+        if self._standing:
+            return self._standing.ask(calls.Verify(run), Verdict)
+        folder = local_shard_folder(run)
+        view = RunView(DirectoryLog(Path(run)))
+        return records.verdict_of(view, lambda state: list(map(str, verify_shards(folder, state))))
+
+    def _claim(self, run: str) -> None:
+        self.warm_up()
+        if self._private:
+            self._private.claim(run)
+
+    def _submit(self, call: calls.Submit) -> Iterator[Event]:
+        self._claim(call.run)
+        accepted = self._leader().ask(call, calls.Accepted)
+        again = None if self._standing else calls.Submit(call.run, call.goal)
+        return _holding(self, follow(self._leader(), call.run, accepted.step, accepted.time, again))
+
+    def _settled(self, options: Options) -> Options:
+        if options.ranks is None and not self._standing:
+            return replace(options, ranks=options.min_ranks)
+        if options.ranks is not None and options.ranks < options.min_ranks:
+            raise RefusedError(
+                f"refused: --ranks is {options.ranks}, and --min-ranks is {options.min_ranks}"
+            )
+        return options
+
+    def _goal(
+        self, entry: RunEntry | None, steps: int | None, save: SaveState | None, options: Options
+    ) -> calls.Goal:
+        """What is not given stays as it was. Giving any option resets the others, but `ranks`."""
+        if old := records.goal_of(entry) if entry else None:
+            steps, save = steps or old.steps, save or old.save_state
+            given = replace(options, ranks=options.ranks or old.options.ranks)
+            options = old.options if options == _DEFAULTS else given
+        if steps is None:
+            raise InputError("this run never got as far as storing its length. Give --steps")
+        return calls.Goal(steps, save or "final", self._settled(options))
+
+    def _creation(
+        self,
+        entry: RunEntry | None,
+        problem: Problem,
+        params: Floats,
+        optimizer: OptimizerSettings | None,
+        options: Options,
+    ) -> calls.Creation:
+        self.warm_up()
+        params, count = np.array(params, np.float64), len(problem.circuit.parameters)
+        if params.shape != (count,) or not np.isfinite(params).all():
+            raise InputError(f"the circuit needs {count} finite parameters, not {params}")
+        encoded, plan = codec.encode(problem), b""
+        if entry:
+            _require_arithmetic(entry)
+        else:
+            plan = self._plan(problem, options, optimizer is not None and needs_gradient(optimizer))
+        spec = RunSpec(
+            problem=codec.content_hash(encoded),
+            plan=codec.content_hash(plan),
+            arithmetic=_arithmetic(),
+            initial_params=params,
+            optimizer=optimizer,
+        )
+        return calls.Creation(spec, encoded if plan else b"", plan)
+
+    def _plan(self, problem: Problem, options: Options, gradient: bool) -> bytes:
+        # Imported late: it loads Numba, which the processes that are starting need not wait for.
+        from qshard.planning.planner import make_plan
+
+        if not self._standing:
+            _require_room(problem.circuit.qubits, 1 + gradient)
+        ranks = options.ranks
+        if ranks is None:
+            nodes = self._leader().ask(calls.Survey(settled=True), ClusterStatus).nodes
+            ranks = max(sum(node.slots for node in nodes) - options.spares, options.min_ranks)
+        return codec.encode(make_plan(problem, ranks, options.layout, gradient=gradient))
+
+
+def _holding(client: Client, events: Iterator[Event]) -> Iterator[Event]:
+    """Its frame keeps a private cluster alive for as long as the events are read."""
+    yield from events
+
+
+def _existing(run: str, found: calls.Description) -> RunEntry:
+    if found.entry is None:
+        raise NoSuchRunError(f"there is no run at {run}. Start one with: qshard train")
+    return found.entry
+
+
+def _arithmetic() -> int:
+    from qshard.planning.plan import ARITHMETIC_VERSION
+
+    return ARITHMETIC_VERSION
+
+
+def _require_arithmetic(entry: RunEntry) -> None:
+    if entry.spec.arithmetic != _arithmetic():
+        raise InputError(
+            f"this run was planned for arithmetic {entry.spec.arithmetic}, and this release has "
+            f"{_arithmetic()}, which rounds otherwise. To go on with it, use: resume --replan"
+        )
+
+
+def _require_room(qubits: int, vectors: int) -> None:
+    """Refuse before a long planning what even real amplitudes could not fit."""
+    needed_gib, free_gib = vectors * 2.0 ** (qubits - 27), available_memory_bytes() / 2**30
+    if needed_gib > 2 * free_gib + 1:
+        raise RefusedError(
+            f"refused: not enough memory. {vectors} state vector(s) of {qubits} qubits take at "
+            f"least {needed_gib:,.0f} GiB, and this machine has {free_gib:,.1f} GiB free. "
+            "Use --cluster with more machines; qshard plan says how many"
+        )

@@ -39,7 +39,6 @@ class Committed(Struct, frozen=True, tag=True):
     """By all ranks together."""
     gradient_norm: float | None
     accepted: bool
-    epoch: int
     time: float
     """Of the commit, in seconds since 1970."""
     phase_seconds: dict[str, float]
@@ -82,7 +81,7 @@ class RunStatus(Struct, frozen=True, eq=False):
     """Why it is refused or failed."""
 
 
-class Verdict(Struct, frozen=True):
+class Verdict(Struct, frozen=True, tag=True):
     step: int | None
     """The step whose stored state was checked. None if the run has stored none."""
     files: int
@@ -91,7 +90,7 @@ class Verdict(Struct, frozen=True):
     repaired: bool = False
 
 
-class Result(Struct, frozen=True, eq=False):
+class Result(Struct, frozen=True, eq=False, tag=True):
     """Of one `Evaluate` or `Prepare`."""
 
     outcome: Outcome
@@ -118,7 +117,7 @@ class NodeStatus(Struct, frozen=True):
     """The reason, if it is."""
 
 
-class ClusterStatus(Struct, frozen=True):
+class ClusterStatus(Struct, frozen=True, tag=True):
     coordinator: Process
     term: int
     """Grows with each change of leader."""

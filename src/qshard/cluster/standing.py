@@ -1,15 +1,43 @@
 """Making, starting and ending a standing cluster."""
 
+import socket
+import subprocess
+import sys
+import time
+from collections import Counter
 from collections.abc import Sequence
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Literal
 
+import psutil
+
+from qshard.cluster import calls, orders
 from qshard.cluster.events import ClusterStatus
+from qshard.cluster.leader import Leader, dial
+from qshard.cluster.node.children import child_environment
+from qshard.cluster.node.identity import is_local, living_nodes
+from qshard.cluster.node.main import run_node as run_node
+from qshard.cluster.node.resources import available_memory_bytes, usable_cores
+from qshard.errors import InputError, QshardError
+from qshard.wire.cluster_file import (
+    LOOPBACK,
+    ClusterFile,
+    Coordinator,
+    OwnEtcd,
+    SharedDirectory,
+    read_cluster_file,
+    write_cluster_file,
+)
+
+_DEFAULT_PORT = 7340
+_PORTS_PER_COORDINATOR = 4
+_LOG_TAIL_BYTES = 2000
 
 
 def init_cluster(
     path: Path,
-    hosts: Sequence[str] = ("127.0.0.1",),
+    hosts: Sequence[str] = (LOOPBACK,),
     ledger: Literal["directory", "etcd"] = "directory",
     port: int | None = None,
     listen: str | None = None,
@@ -21,33 +49,134 @@ def init_cluster(
 
     A host may be repeated. Ports count up from `port`. Folders default to ones beside the file.
     """
-    raise NotImplementedError
+    if ledger == "etcd" and ledger_folder:
+        raise InputError("an etcd ledger lives in the nodes' data folders, not in --ledger-folder")
+    on_loopback = all(host in (LOOPBACK, "localhost") for host in hosts)
+    needed = _PORTS_PER_COORDINATOR * len(hosts)
+    first = port or (_free_ports_from(_DEFAULT_PORT, needed) if on_loopback else _DEFAULT_PORT)
+    earlier: Counter[str] = Counter()
+    coordinators = []
+    for host in hosts:
+        base = first + _PORTS_PER_COORDINATOR * earlier[host]
+        earlier[host] += 1
+        names = ("etcd_client_port", "etcd_peer_port", "etcd_supervisor_port")
+        extra = {name: base + 1 + i for i, name in enumerate(names)} if ledger == "etcd" else {}
+        coordinators.append(Coordinator(host=host, port=base, **extra))
+    home = path.absolute().with_name(f"{path.stem}-data")
+    directory = SharedDirectory(path=str(Path(ledger_folder or home / "ledger").absolute()))
+    cluster = ClusterFile(
+        listen=listen or (LOOPBACK if on_loopback else "0.0.0.0"),
+        data_folder=str(Path(data_folder or home / "nodes").absolute()),
+        shard_folder=shard_folder and str(Path(shard_folder).absolute()),
+        coordinators=tuple(coordinators),
+        ledger=OwnEtcd() if ledger == "etcd" else directory,
+    )
+    write_cluster_file(path, cluster)
 
 
 def cluster_up(path: Path, nodes: int = 3, slots: int = 1) -> ClusterStatus:
-    """Start the nodes on this machine, detached, and wait until all have joined."""
-    raise NotImplementedError
+    """Start the nodes on this machine, detached, and wait until all have joined.
+
+    They are node0, node1 and so on, and share the machine evenly. Running ones are left alone.
+    """
+    cluster = read_cluster_file(path)
+    if elsewhere := [each.host for each in cluster.coordinators if not is_local(each.host)]:
+        raise InputError(f"{elsewhere[0]} is another machine. Run qshard node on each machine")
+    if nodes < len(cluster.coordinators) or slots < 1:
+        raise InputError(
+            f"the cluster has {len(cluster.coordinators)} coordinators, so it needs at least as "
+            f"many nodes, and one slot on each. Asked for: {nodes} nodes with {slots}"
+        )
+    shares = max(1, usable_cores() // nodes), available_memory_bytes() // nodes
+    running = living_nodes(Path(cluster.data_folder))
+    started = {
+        name: _start_node(path, cluster, name, index, slots, *shares)
+        for index in range(nodes)
+        if (name := f"node{index}") not in running
+    }
+    try:
+        return _await_nodes(cluster, {f"node{index}" for index in range(nodes)}, started)
+    except BaseException:
+        for process in started.values():
+            process.terminate()
+        raise
 
 
 def cluster_down(path: Path) -> None:
     """End every node. Queued and running runs go on when the cluster is started again."""
-    raise NotImplementedError
+    cluster = read_cluster_file(path)
+    here = list(living_nodes(Path(cluster.data_folder)).values())
+    for coordinator in cluster.coordinators:
+        with suppress(OSError), closing(dial(cluster, coordinator)) as channel:
+            channel.send(orders.Shutdown(), cluster.timeouts.connect_s)
+            channel.receive(cluster.timeouts.connect_s)
+    for process in here:
+        with suppress(psutil.NoSuchProcess):
+            process.terminate()
+    deadline = time.monotonic() + 3 * cluster.timeouts.silence_s
+    while (here := list(filter(_is_alive, here))) and time.monotonic() < deadline:
+        time.sleep(0.02)
+    for process in here:
+        with suppress(psutil.NoSuchProcess):
+            process.kill()
 
 
-def run_node(
-    path: Path,
-    name: str | None = None,
-    slots: int = 1,
-    coordinator: int | None = None,
-    data_folder: Path | None = None,
-    advertise: str | None = None,
-    rank_port: int | None = None,
-    cores: int | None = None,
-    memory_bytes: int | None = None,
-) -> None:
-    """Be one node until SIGTERM, SIGINT or `cluster_down`.
+def _is_alive(process: psutil.Process) -> bool:
+    with suppress(psutil.NoSuchProcess):
+        return bool(process.is_running() and process.status() != psutil.STATUS_ZOMBIE)
+    return False
 
-    It is also the coordinator whose host is its name or this machine, or number `coordinator`.
-    Its ranks listen from `rank_port` upwards. With no slots it runs no ranks.
-    """
-    raise NotImplementedError
+
+def _start_node(
+    path: Path, cluster: ClusterFile, name: str, index: int, slots: int, cores: int, memory: int
+) -> subprocess.Popen[bytes]:
+    coordinator = index if index < len(cluster.coordinators) else -1
+    program = (
+        "import sys; from qshard.cluster.node.main import run_detached_node as run; "
+        f"run(sys.argv[1], {name!r}, {slots}, {coordinator}, {cores}, {memory})"
+    )
+    log_path = _log_path(cluster, name)
+    log_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with log_path.open("ab") as log:
+        return subprocess.Popen(
+            [sys.executable, "-P", "-c", program, str(path.absolute())],
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+            env=child_environment(),
+            start_new_session=True,
+        )
+
+
+def _await_nodes(
+    cluster: ClusterFile, names: set[str], started: dict[str, subprocess.Popen[bytes]]
+) -> ClusterStatus:
+    deadline = time.monotonic() + 3 * cluster.timeouts.ledger_s
+    missing = names
+    with closing(Leader(cluster)) as leader:
+        while time.monotonic() < deadline:
+            for name, process in started.items():
+                if process.poll() is not None:
+                    said = _log_path(cluster, name).read_bytes()[-_LOG_TAIL_BYTES:]
+                    raise QshardError(f"{name} did not start: {said.decode(errors='replace')}")
+            with suppress(OSError):
+                status = leader.ask_once(calls.Survey(), ClusterStatus)
+                if not (missing := names - {node.name for node in status.nodes}):
+                    return status
+            time.sleep(0.05)
+    name = min(missing)
+    raise QshardError(f"{name} did not join. Its log is {_log_path(cluster, name)}")
+
+
+def _log_path(cluster: ClusterFile, name: str) -> Path:
+    return Path(cluster.data_folder, name, "node.log")
+
+
+def _free_ports_from(first: int, count: int) -> int:
+    """The start of a run of ports that nothing here uses now, so two clusters can share a host."""
+    for start in range(first, 1 << 14, count):
+        with suppress(OSError), ExitStack() as held:
+            for port in range(start, start + count):
+                held.enter_context(socket.socket()).bind((LOOPBACK, port))
+            return start
+    raise InputError(f"no {count} ports in a row are free from {first} on. Give --port")

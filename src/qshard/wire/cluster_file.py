@@ -75,6 +75,8 @@ class Timeouts(_Table, frozen=True):
     """How long no machine must have come or gone before a job that cannot run is refused."""
     set_aside_s: Seconds = 120.0
     """How long a failing machine is left out. It doubles each time."""
+    patience_s: Seconds = 600.0
+    """How long a client stays with a run that is refused, or whose cluster has gone silent."""
     setup_s: Seconds = 1800.0
     """To compile kernels, to build a plan's tables, or to check stored files."""
     ledger_s: Seconds = 30.0

@@ -1,0 +1,137 @@
+"""What a client and the leader say to each other.
+
+A call gets beats and events while it lasts, and then one reply. Every call may be repeated.
+"""
+
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from qshard.cluster.events import ClusterStatus, Event, Process, Result, RunState, Verdict
+from qshard.cluster.options import Options, SaveState
+from qshard.cluster.orders import Beat, Shutdown
+from qshard.rank.requests import Evaluate, Prepare
+from qshard.storage.manifest import RunEntry, RunSpec
+
+
+class Goal(Struct, frozen=True):
+    """How a run is to go on. It is kept with the run, for the next leader and for `resume`."""
+
+    steps: int
+    save_state: SaveState
+    options: Options
+    repair_only: bool = False
+
+
+class Creation(Struct, frozen=True, eq=False):
+    spec: RunSpec
+    problem: bytes = b""
+    plan: bytes = b""
+    """Both are left out for a run that exists. Then `spec` must match it."""
+
+
+class _Message(Struct, frozen=True, eq=False, tag=True):
+    pass
+
+
+class Describe(_Message, frozen=True):
+    run: str
+
+
+class FetchProblem(_Message, frozen=True):
+    run: str
+
+
+class FetchHistory(_Message, frozen=True):
+    run: str
+
+
+class Submit(_Message, frozen=True):
+    run: str
+    goal: Goal
+    creation: Creation | None = None
+    new_plan: tuple[int, bytes] | None = None
+    """Its arithmetic version, and the plan."""
+
+
+class Watch(_Message, frozen=True):
+    run: str
+    after_step: int
+    since: float
+    """Older notices are left out."""
+
+
+class Stop(_Message, frozen=True):
+    run: str
+
+
+class Verify(_Message, frozen=True):
+    run: str
+
+
+class Compute(_Message, frozen=True):
+    plan_hash: str
+    options: Options
+    request: Evaluate | Prepare
+    plan: bytes = b""
+    """Sent only after `PlanWanted`."""
+
+
+class Simulate(_Message, frozen=True):
+    run: str
+    creation: Creation
+    options: Options
+    request: Prepare
+
+
+class Survey(_Message, frozen=True):
+    settled: bool = False
+    """First wait for machines that are still joining."""
+
+
+class Description(_Message, frozen=True):
+    entry: RunEntry | None
+    state: RunState | None = None
+    """Set if the run is in the queue."""
+    coordinator: Process | None = None
+    ranks: tuple[Process, ...] = ()
+
+
+class Blob(_Message, frozen=True):
+    data: bytes
+
+
+class History(_Message, frozen=True):
+    events: list[Event]
+
+
+class Accepted(_Message, frozen=True):
+    step: int
+    time: float
+
+
+class Done(_Message, frozen=True):
+    pass
+
+
+class PlanWanted(_Message, frozen=True):
+    pass
+
+
+class Standby(_Message, frozen=True):
+    """Ask another coordinator, or this one again later."""
+
+    reason: str = "no coordinator leads"
+
+
+class Error(_Message, frozen=True):
+    message: str
+    exit_code: int
+
+
+Reading: TypeAlias = Describe | FetchProblem | FetchHistory
+Call: TypeAlias = Reading | Submit | Watch | Stop | Verify | Compute | Simulate | Survey | Shutdown
+Reply: TypeAlias = (
+    Description | Blob | History | Accepted | Done | PlanWanted | Verdict | Result | ClusterStatus
+)
+FromLeader: TypeAlias = Reply | Error | Standby | Beat | Event

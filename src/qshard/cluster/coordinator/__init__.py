@@ -1,0 +1,1 @@
+"""The leader: membership, the queue, epochs and commits."""

@@ -1,0 +1,94 @@
+"""How many ranks go on which machines, or the numbers that say why none can."""
+
+import heapq
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NamedTuple
+
+from qshard.cluster.orders import Placed
+from qshard.errors import RefusedError
+
+
+class Offer(NamedTuple):
+    slots: int
+    cores: int
+    memory_bytes: int
+
+
+class Assignment(NamedTuple):
+    counts: list[int]
+    """Ranks for each offer."""
+    placed: Placed
+    offered: int
+    """How many ranks could have run. A small state uses fewer."""
+
+
+async def assign(
+    offers: Sequence[Offer],
+    wanted: int,
+    least: int,
+    threads: int | None,
+    place: Callable[[int, int, bool], Awaitable[Placed]],
+) -> Assignment:
+    """The most ranks up to `wanted` that fit. `place` takes ranks, threads and tightness."""
+    slots = [offer.slots for offer in offers]
+    ranks = min(wanted, sum(slots))
+    if ranks < least:
+        raise RefusedError(
+            f"refused: {sum(slots)} healthy rank slots on {len(offers)} machines, and at least "
+            f"{least} {'is' if least == 1 else 'are'} needed. "
+            + ("Start more nodes" if least == 1 else "Start more nodes, or lower --min-ranks")
+        )
+    memory_bytes = sum(offer.memory_bytes for offer in offers)
+    refusal = None
+    while ranks >= least:
+        shares = zip(offers, spread(slots, ranks), strict=True)
+        most_threads = threads or max(max(1, each.cores // n) for each, n in shares if n)
+        for tight in (False, True):
+            placed = await place(ranks, most_threads, tight)
+            room = [_room(offer, placed) for offer in offers]
+            if sum(room) >= placed.ranks:
+                return Assignment(spread(room, placed.ranks), placed, ranks)
+            if placed.state_bytes > memory_bytes:
+                raise refusal or _no_room(offers, placed, sum(room), least)
+        refusal = refusal or _no_room(offers, placed, sum(room), least)
+        ranks = sum(room)
+    assert refusal
+    raise refusal
+
+
+def spread(capacities: Sequence[int], ranks: int) -> list[int]:
+    """As evenly as the capacities allow. Earlier machines get the odd ones."""
+    counts = [0] * len(capacities)
+    open_machines = [(0, index) for index, capacity in enumerate(capacities) if capacity]
+    for _ in range(ranks):
+        count, index = heapq.heappop(open_machines)
+        counts[index] = count + 1
+        if counts[index] < capacities[index]:
+            heapq.heappush(open_machines, (count + 1, index))
+    return counts
+
+
+def _room(offer: Offer, placed: Placed) -> int:
+    return max(0, min(offer.slots, (offer.memory_bytes - placed.machine_bytes) // placed.rank_bytes))
+
+
+def _no_room(offers: Sequence[Offer], placed: Placed, room: int, least: int) -> RefusedError:
+    memory = [offer.memory_bytes for offer in offers]
+    has = f"The one healthy machine has {_size(memory[0])} free"
+    if len(offers) > 1:
+        has = (
+            f"The {len(offers)} healthy machines have {_size(sum(memory))} free "
+            f"({_size(min(memory))} to {_size(max(memory))} each)"
+        )
+    return RefusedError(
+        f"refused: not enough memory. The state vectors take {_size(placed.state_bytes)}. On "
+        f"{placed.ranks} ranks each needs {_size(placed.rank_bytes)}, and each machine "
+        f"{_size(placed.machine_bytes)} more. {has}, which holds {room} such ranks. "
+        f"Add machines or memory{', or lower --min-ranks' if least > 1 else ''}"
+    )
+
+
+def _size(size_bytes: int) -> str:
+    if size_bytes < 1 << 30:
+        return f"{size_bytes / (1 << 20):,.1f} MiB"
+    return f"{size_bytes / (1 << 30):,.2f} GiB"

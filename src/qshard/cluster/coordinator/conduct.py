@@ -1,0 +1,121 @@
+"""Which machines keep failing, and are set aside. Pure: the clock is passed in."""
+
+from collections import Counter
+from collections.abc import Iterator, Set
+from dataclasses import dataclass
+
+from qshard.cluster.coordinator.failure import Failure
+
+_STRIKES = {"crash": 1.0, "disk": 1.0, "link": 1.5, "stall": 1.5}
+_STRIKES_OUT = 2.5
+_FORGIVEN_PER_SUCCESS = 0.25
+_CORRUPTIONS_OUT = 3
+_CORRUPTION_MEMORY_S = 3600.0
+"""Crashes are forgiven by good steps. Corruption is forgiven only by time."""
+_MOST_DOUBLINGS = 9
+
+
+@dataclass
+class _Search:
+    """Finds the machine behind failures that name none, by leaving out half of the suspects."""
+
+    suspects: list[str]
+    proof: int
+    """This many successes in a row clear the machines that took part."""
+    successes: int = 0
+
+
+class Conduct:
+    def __init__(self, set_aside_s: float) -> None:
+        self._set_aside_s = set_aside_s
+        self._strikes: dict[str, float] = {}
+        self._corruptions: dict[str, list[float]] = {}
+        self._aside: dict[str, tuple[float, str]] = {}
+        self._times_aside: Counter[str] = Counter()
+        self._successes = 0
+        self._unexplained: list[tuple[float, int]] = []
+        """The time and the success count of each recent failure that named no machine."""
+        self._search: _Search | None = None
+
+    def strikes(self, name: str) -> float:
+        return self._strikes.get(name, 0.0)
+
+    def aside(self, now: float) -> dict[str, str]:
+        """The reason, by name."""
+        return {name: reason for name, (until, reason) in self._aside.items() if now < until}
+
+    def exclusions(self, now: float) -> Iterator[set[str]]:
+        """Machines to leave out, from the most to none. The first that leaves enough applies."""
+        aside = set(self.aside(now))
+        suspects = self._search.suspects if self._search else []
+        count = len(suspects)
+        while count := count // 2:
+            yield aside | set(suspects[-count:])
+        if aside:
+            yield aside
+        yield set()
+
+    def failed(self, failure: Failure, crew: Set[str], now: float) -> list[str]:
+        """Returns what is to be announced."""
+        culprits = failure.culprits
+        if len(crew) < 2 and not set(culprits) - crew and failure.cause == "corruption":
+            culprits = tuple(crew)
+        if failure.cause in ("corruption", "stall") and len(culprits) not in (1, 2):
+            return self._search_on(crew, now)
+        if failure.cause == "disk" and len(culprits) > 1 and set(culprits) == crew:
+            return []
+        out = [name for name in culprits if self._strike(name, failure, now)]
+        if out and failure.cause != "crash":
+            # A link has two ends. Leaving out one settles whether it was that one.
+            out = [max(out, key=lambda name: (self.strikes(name), -self._times_aside[name], name))]
+        reason = f"it keeps failing, last with: {failure}"
+        return [self._set_aside(name, reason, now) for name in out if name not in self.aside(now)]
+
+    def succeeded(self, crew: Set[str], now: float) -> list[str] | None:
+        """None if the crew may stay. Otherwise what is to be announced."""
+        self._successes += 1
+        forgiven = ((name, count - _FORGIVEN_PER_SUCCESS) for name, count in self._strikes.items())
+        self._strikes = {name: count for name, count in forgiven if count > 0}
+        if search := self._search:
+            search.successes += 1
+            if search.successes >= search.proof:
+                return self._narrow([name for name in search.suspects if name not in crew], now)
+        return None
+
+    def _strike(self, name: str, failure: Failure, now: float) -> bool:
+        if failure.cause == "corruption":
+            recent = [t for t in self._corruptions.get(name, []) if now - t < _CORRUPTION_MEMORY_S]
+            self._corruptions[name] = [*recent, now]
+            return len(recent) + 1 >= _CORRUPTIONS_OUT
+        self._strikes[name] = self.strikes(name) + _STRIKES.get(failure.cause, 0.0)
+        return self._strikes[name] >= _STRIKES_OUT
+
+    def _search_on(self, crew: Set[str], now: float) -> list[str]:
+        if self._search:
+            return self._narrow([name for name in self._search.suspects if name in crew], now)
+        recent = [each for each in self._unexplained if now - each[0] < _CORRUPTION_MEMORY_S]
+        self._unexplained = [*recent, (now, self._successes)]
+        if len(self._unexplained) < _CORRUPTIONS_OUT or len(crew) < 2:
+            return []
+        # Three times the mean gap between failures: a faulty machine passes one time in twenty.
+        proof = 1 + 3 * (self._successes - recent[0][1]) // len(recent)
+        self._search, self._unexplained = _Search(sorted(crew), proof), []
+        return ["attempts keep failing, so machines are left out in turn to find the faulty one"]
+
+    def _narrow(self, suspects: list[str], now: float) -> list[str]:
+        assert self._search
+        if 1 < len(suspects) < len(self._search.suspects):
+            self._search = _Search(suspects, self._search.proof)
+            return []
+        self._search = None
+        if len(suspects) != 1:
+            return []
+        return [self._set_aside(suspects[0], "attempts fail whenever it takes part", now)]
+
+    def _set_aside(self, name: str, reason: str, now: float) -> str:
+        seconds = self._set_aside_s * 2 ** min(self._times_aside[name], _MOST_DOUBLINGS)
+        self._times_aside[name] += 1
+        self._aside[name] = now + seconds, reason
+        self._strikes.pop(name, None)
+        self._corruptions.pop(name, None)
+        return f"{name} is set aside for {seconds:g} s, unless the job needs it: {reason}"

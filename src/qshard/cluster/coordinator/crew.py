@@ -1,0 +1,189 @@
+"""The ranks of one epoch, as the leader drives them."""
+
+import asyncio
+from bisect import bisect_right
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass
+from itertools import accumulate
+from typing import Any
+
+from qshard import codec
+from qshard.arrays import Floats
+from qshard.cluster import orders
+from qshard.cluster.coordinator.failure import Failure, diagnose, holding_up
+from qshard.cluster.coordinator.roster import Machine, Roster, Round
+from qshard.cluster.events import Process
+from qshard.cluster.options import Options
+from qshard.rank.requests import Outcome, Report, Request
+from qshard.storage.state import StoredState
+from qshard.wire.cluster_file import Timeouts
+
+_ECHOES_S = 0.05
+"""How long other machines get to report on a failure, so that its cause can be told."""
+_BUSY_PATIENCE = 40
+"""Ranks that compute without getting on are borne with this many times longer than idle ones."""
+_UPLOADS_AT_ONCE = 16
+
+
+@dataclass(frozen=True)
+class Reports:
+    """Every rank's word that it completed one request."""
+
+    by_rank: list[Report]
+
+    @property
+    def outcome(self) -> Outcome:
+        outcome = self.by_rank[0].outcome
+        assert outcome is not None
+        return outcome
+
+    @property
+    def bytes_sent(self) -> int:
+        return sum(report.bytes_sent for report in self.by_rank)
+
+    @property
+    def phase_seconds(self) -> dict[str, float]:
+        """The mean over ranks, so that the phases add up to the whole."""
+        totals: Counter[str] = Counter()
+        for report in self.by_rank:
+            totals.update(report.seconds)
+        return {phase: total / len(self.by_rank) for phase, total in totals.items()}
+
+
+class Crew:
+    """`counts` gives each machine's number of ranks. Ranks are numbered in that order."""
+
+    def __init__(
+        self, counts: dict[Machine, int], placed: orders.Placed, roster: Roster, timeouts: Timeouts
+    ) -> None:
+        self.counts, self.placed = counts, placed
+        self.pids: dict[Machine, tuple[int, ...]] = {}
+        self.patience = 1
+        self._roster, self._timeouts = roster, timeouts
+        self._machines = list(counts)
+        self._bounds = (0, *accumulate(counts.values()))
+
+    @property
+    def ranks(self) -> int:
+        return self._bounds[-1]
+
+    @property
+    def names(self) -> set[str]:
+        return {machine.name for machine in self._machines}
+
+    @property
+    def processes(self) -> tuple[Process, ...]:
+        return tuple(Process(each.name, pid) for each, pids in self.pids.items() for pid in pids)
+
+    def name_of(self, rank: int) -> str:
+        return self._machine_of(rank).name
+
+    async def launch(self, load: orders.Load, run: str, epoch: int, options: Options) -> None:
+        await upload(load, self._machines, self._timeouts)
+        opening = Round(self._machines)
+        for machine, count in self.counts.items():
+            threads = options.threads or max(1, machine.hello.cores // count)
+            machine.channel.post(orders.Open(opening.ticket, self.placed.placement, count, threads))
+        addresses = tuple(each.addresses for each in await self._set_up(opening))
+        forking = Round(self._machines)
+        for machine, first in zip(self._machines, self._bounds, strict=False):
+            launch = orders.Launch(forking.ticket, run, epoch, first, addresses, options.transport)
+            machine.channel.post(launch)
+        pids = (each.pids for each in await self._set_up(forking))
+        self.pids = dict(zip(self._machines, pids, strict=True))
+
+    def begin(self, request: Request, initial: Floats | None = None) -> Round:
+        round_ = Round(self._machines)
+        self._broadcast(orders.Work(round_.ticket, request, initial))
+        return round_
+
+    async def finish(self, round_: Round) -> Reports:
+        """There is no limit on a request's time, only on the time in which nothing happens."""
+        tick_s, limit_s = self._timeouts.heartbeat_s, self._timeouts.stall_s * self.patience
+        stalled_s, was_busy = 0.0, False
+        while not await round_.wait(tick_s):
+            stalled_s += tick_s / _BUSY_PATIENCE if round_.busy or was_busy else tick_s
+            if round_.advanced:
+                stalled_s = 0.0
+            was_busy, round_.advanced, round_.busy = round_.busy, False, False
+            if stalled_s >= limit_s:
+                raise self._stall(round_, limit_s)
+        return Reports([report for each in await self._answers(round_) for report in each.reports])
+
+    async def ask(self, request: Request) -> Reports:
+        return await self.finish(self.begin(request))
+
+    def state_of(self, reports: Reports) -> StoredState:
+        records = [record for report in reports.by_rank for record in report.shards]
+        nodes = map(self.name_of, range(self.ranks)) if records[0].file else ()
+        shape, outcome = self.placed.shape, reports.outcome
+        return StoredState.from_records(shape, outcome.layout, records, nodes, outcome.phase)
+
+    def dismiss(self) -> None:
+        self._broadcast(orders.Halt())
+
+    def _broadcast(self, order: orders.Order) -> None:
+        encoded = codec.encode(order)
+        for machine in self._machines:
+            machine.channel.post(encoded)
+
+    def _machine_of(self, rank: int) -> Machine:
+        return self._machines[bisect_right(self._bounds, rank) - 1]
+
+    async def _set_up(self, round_: Round) -> list[Any]:
+        await await_setup(round_, self._timeouts)
+        return await self._answers(round_)
+
+    async def _answers(self, round_: Round) -> list[Any]:
+        if not round_.failures:
+            return list(round_.answers.values())
+        if round_.awaited:
+            await asyncio.sleep(_ECHOES_S)
+        self._expel_overdue(round_)
+        raise diagnose([(each.name, report) for each, report in round_.failures], self.name_of)
+
+    def _expel_overdue(self, round_: Round) -> None:
+        """The neighbours of a silent machine may notice it first."""
+        for machine in list(filter(self._roster.is_overdue, round_.awaited)):
+            self._roster.expel(machine, "silent, and its neighbours have lost it too")
+
+    def _stall(self, round_: Round, limit_s: float) -> Failure:
+        self._expel_overdue(round_)
+        if round_.failures:
+            return diagnose([(each.name, report) for each, report in round_.failures], self.name_of)
+        waits = {rank: peers for each in round_.awaited for rank, peers in each.pulse.waits.items()}
+        ranks = sorted(holding_up(waits))
+        names = tuple(sorted(set(map(self.name_of, ranks))))
+        message = f"no rank got on for {limit_s:g} s"
+        if ranks:
+            message += f"; held up by rank {listing(map(str, ranks))} on {listing(names)}"
+        return Failure("stall", message, names)
+
+
+async def upload(load: orders.Load, machines: Iterable[Machine], timeouts: Timeouts) -> None:
+    """Give the plan to those that lack it, a few at a time, which bounds the leader's memory."""
+    lacking = [machine for machine in machines if machine.plan_hash != load.plan_hash]
+    encoded = codec.encode(load) if lacking else b""
+
+    async def serve() -> None:
+        while lacking:
+            machine = lacking.pop()
+            machine.plan_hash = load.plan_hash
+            try:
+                await machine.channel.send(encoded, timeouts.setup_s)
+            except OSError:
+                machine.drop("the machine is lost (it does not take the plan)")
+
+    await asyncio.gather(*(serve() for _ in range(min(_UPLOADS_AT_ONCE, len(lacking)))))
+
+
+async def await_setup(round_: Round, timeouts: Timeouts) -> None:
+    if not await round_.wait(timeouts.setup_s):
+        names = tuple(sorted(machine.name for machine in round_.awaited))
+        raise Failure("stall", f"{listing(names)} did not answer in {timeouts.setup_s:g} s", names)
+
+
+def listing(items: Iterable[str], most: int = 6) -> str:
+    shown = list(items)
+    return ", ".join(shown[:most]) + (f" and {len(shown) - most} more" if shown[most:] else "")

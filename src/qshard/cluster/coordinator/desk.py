@@ -1,0 +1,259 @@
+"""The leader's answers to clients."""
+
+import asyncio
+import logging
+import os
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.cluster import calls, orders, records
+from qshard.cluster.coordinator.job import Computation, Job
+from qshard.cluster.coordinator.office import Office
+from qshard.cluster.coordinator.roster import Roster
+from qshard.cluster.coordinator.scheduler import Scheduler
+from qshard.cluster.coordinator.shard_store import ShardStore
+from qshard.cluster.coordinator.simulation import Simulation
+from qshard.cluster.coordinator.training import Training
+from qshard.cluster.events import ClusterStatus, Event, NodeStatus, Process, Result, Verdict
+from qshard.cluster.node.settings import NodeSettings
+from qshard.errors import InputError, QshardError, RefusedError
+from qshard.storage.directory import DirectoryLog
+from qshard.storage.ledger import DamagedError, Ledger, Log
+from qshard.storage.run import Run
+from qshard.storage.state import StoredState
+from qshard.storage.view import RunView
+
+_KEPT_PLANS = 32
+
+Tell = Callable[[Event], None]
+
+log = logging.getLogger(__name__)
+
+
+class Desk:
+    def __init__(
+        self, settings: NodeSettings, ledger: Ledger | None, roster: Roster, office: Office
+    ) -> None:
+        self.scheduler = Scheduler(settings, roster, office)
+        self._ledger, self._roster, self._office = ledger, roster, office
+        self._process = Process(settings.name, os.getpid())
+        self._store = ShardStore(settings, roster)
+        self._ledger_s = settings.cluster.timeouts.ledger_s
+        self._plans: dict[str, orders.Load] = {}
+        self._changing_queue = asyncio.Lock()
+
+    async def inherit_queue(self) -> None:
+        for name in self._office.tenure.queue:
+            try:
+                run = await asyncio.to_thread(Run, self._log(name))
+            except (InputError, DamagedError) as error:
+                log.error("run %s is dropped from the queue: %s", name, error)
+                continue
+            goal = records.goal_of(run.entry)
+            if goal and run.activity.state in ("queued", "running", "refused"):
+                job = self._training(name, goal, run)
+                job.inherit()
+                self.scheduler.jobs.append(job)
+
+    async def answer(self, call: calls.Call, tell: Tell) -> calls.Reply:
+        """It is cancelled if the client leaves. A change to the queue is then still completed."""
+        match call:
+            case calls.Describe():
+                return await self._describe(call)
+            case calls.FetchProblem() | calls.FetchHistory():
+                return await asyncio.to_thread(records.read, self._log(call.run), call)
+            case calls.Submit():
+                return await asyncio.shield(self._submit(call))
+            case calls.Watch():
+                return await self._watch(call, tell)
+            case calls.Stop():
+                return await asyncio.shield(self._stop(call.run))
+            case calls.Verify():
+                return await self._verify(call.run)
+            case calls.Compute():
+                return await self._compute(call, tell)
+            case calls.Simulate():
+                return await self._simulate(call, tell)
+            case calls.Survey():
+                return await self._survey(call.settled)
+        raise InputError(f"the leader does not answer {type(call).__name__}")
+
+    def release(self, last: calls.Compute) -> None:
+        """The client that ranks were kept for has left."""
+        foreman = self.scheduler.foreman
+        if not self.scheduler.jobs and foreman.crew_key == (last.plan_hash, last.options):
+            foreman.dismiss()
+
+    def _log(self, run: str) -> Log:
+        return self._ledger.run_log(run) if self._ledger else DirectoryLog(Path(run))
+
+    def _training(self, name: str, goal: calls.Goal, run: Run) -> Training:
+        return Training(name, goal, run, self._store, self._office.tenure.term, self._ledger_s)
+
+    async def _open(self, name: str, creation: calls.Creation | None) -> Run:
+        if creation and creation.plan:
+            parts = creation.spec, creation.problem, creation.plan
+            return await asyncio.to_thread(Run.create, self._log(name), *parts)
+        run = await asyncio.to_thread(Run, self._log(name))
+        if creation:
+            run.require_same(creation.spec)
+        return run
+
+    async def _describe(self, call: calls.Describe) -> calls.Description:
+        job, crew = self.scheduler.job_of(call.run), self.scheduler.foreman.crew
+        state = job.state if job else None
+        ranks = crew.processes if crew and job and job is self.scheduler.current else ()
+        found = await asyncio.to_thread(records.read, self._log(call.run), call)
+        assert isinstance(found, calls.Description)
+        return replace(found, state=state, coordinator=self._process, ranks=ranks)
+
+    async def _submit(self, call: calls.Submit) -> calls.Accepted:
+        async with self._changing_queue:
+            submitted_at = time.time()
+            run = await self._open(call.run, call.creation)
+            if run.spec.optimizer is None:
+                raise InputError(f"{call.run} is a simulation. Run the same simulate to resume it")
+            old, place = self.scheduler.job_of(call.run), None
+            if isinstance(old, Training) and not call.new_plan:
+                if call.goal.repair_only:
+                    raise InputError(f"{call.run} is {old.state}. Stop it before repairing it")
+                if old.goal == call.goal:
+                    return calls.Accepted(run.step, submitted_at)
+            job = self._training(call.run, call.goal, run)
+            if old:
+                place = self.scheduler.jobs.index(old)
+                await self.scheduler.withdraw(old)
+                job.succeed(old)
+            try:
+                await job.enter("queued")
+                if new := call.new_plan:
+                    await job.write(lambda run, _: run.replan(new[1], new[0]))
+            except QshardError as error:
+                if not old:
+                    raise
+                job.announce("failed", str(error))
+            step = job.step
+            await self.scheduler.add(job, place)
+            if old:
+                old.ended.set()
+            return calls.Accepted(step, submitted_at)
+
+    async def _stop(self, name: str) -> calls.Done:
+        async with self._changing_queue:
+            if job := self.scheduler.job_of(name):
+                await self.scheduler.withdraw(job)
+                await self.scheduler.end(job, "stopped")
+            else:
+                await asyncio.to_thread(RunView, self._log(name))
+            return calls.Done()
+
+    async def _watch(self, call: calls.Watch, tell: Tell) -> calls.Done:
+        """Replays what the client has missed, then follows the run. The client drops repeats."""
+        while True:
+            async with self._changing_queue:
+                job = self.scheduler.job_of(call.run)
+            live: list[Event] = [*job.notices] if job else []
+            listeners = job.listeners if job else []
+            listeners.append(live.append)
+            try:
+                view = await asyncio.to_thread(RunView, self._log(call.run))
+                past = await asyncio.to_thread(records.events_of, view, call.after_step, call.since)
+            finally:
+                listeners.remove(live.append)
+            for event in records.in_order([*past, *live]):
+                tell(event)
+            if job is None:
+                return _verdict_on(view)
+            await _follow(job, tell)
+            if job.error:
+                raise job.error
+            if job.successor is None:
+                return calls.Done()
+            call = replace(call, after_step=job.step)
+
+    async def _verify(self, name: str) -> Verdict:
+        loop = asyncio.get_running_loop()
+
+        def check_files(state: StoredState) -> list[str]:
+            return asyncio.run_coroutine_threadsafe(self._store.check(name, state), loop).result()
+
+        view = await asyncio.to_thread(RunView, self._log(name))
+        return await asyncio.to_thread(records.verdict_of, view, check_files)
+
+    async def _compute(self, call: calls.Compute, tell: Tell) -> Result | calls.PlanWanted:
+        load = self._plans.pop(call.plan_hash, None)
+        if load is None and not call.plan:
+            return calls.PlanWanted()
+        if len(self._plans) >= _KEPT_PLANS:
+            del self._plans[next(iter(self._plans))]
+        load = self._plans[call.plan_hash] = load or orders.Load(call.plan_hash, call.plan)
+        return await self._see_through(Computation(call, load), tell)
+
+    async def _simulate(self, call: calls.Simulate, tell: Tell) -> Result:
+        while other := self.scheduler.job_of(call.run):
+            await self._open(call.run, call.creation)
+            await other.ended.wait()
+        run = await self._open(call.run, call.creation)
+        job = Simulation(call, run, self._store, self._office.tenure.term, self._ledger_s)
+        return await self._see_through(job, tell)
+
+    async def _see_through(self, job: Job, tell: Tell) -> Result:
+        """Run a job that is of no use without its client."""
+        try:
+            job.listeners.append(tell)
+            await self.scheduler.add(job)
+            await job.ended.wait()
+        finally:
+            if not job.ended.is_set():
+                await self.scheduler.withdraw(job)
+                job.ended.set()
+        if job.result is None:
+            raise job.error or QshardError(f"{job.run} was stopped")
+        return job.result
+
+    async def _survey(self, settled: bool) -> ClusterStatus:
+        if settled:
+            await self._roster.await_quiet()
+        foreman = self.scheduler.foreman
+        aside = foreman.conduct.aside(time.monotonic())
+        pids = foreman.crew.pids if foreman.crew else {}
+        nodes = tuple(
+            NodeStatus(
+                name=each.name,
+                pid=each.hello.pid,
+                address=each.channel.peer_host,
+                slots=each.hello.slots,
+                cores=each.hello.cores,
+                memory_bytes=each.pulse.memory_bytes,
+                rank_pids=pids.get(each, ()),
+                set_aside=aside.get(each.name, ""),
+            )
+            for each in self._roster.machines.values()
+        )
+        queue = tuple(job.run or "(request)" for job in self.scheduler.jobs)
+        runs = await asyncio.to_thread(self._ledger.run_names) if self._ledger else []
+        return ClusterStatus(self._process, self._office.tenure.term, nodes, queue, tuple(runs))
+
+
+async def _follow(job: Job, tell: Tell) -> None:
+    job.listeners.append(tell)
+    try:
+        await job.ended.wait()
+    finally:
+        job.listeners.remove(tell)
+
+
+def _verdict_on(view: RunView) -> calls.Done:
+    """How a run that has left the queue ended."""
+    activity = view.activity
+    if activity.state == "refused":
+        raise RefusedError(activity.message)
+    if activity.state == "failed":
+        raise QshardError(activity.message)
+    if activity.state not in ("done", "stopped"):
+        raise QshardError(f"the run was interrupted at step {view.step}. Resume it")
+    return calls.Done()

@@ -1,0 +1,58 @@
+"""From what machines reported to the cause of a failed attempt, and the machines at fault."""
+
+from collections import Counter
+from collections.abc import Callable, Sequence
+
+from qshard.cluster.orders import Cause, Failed
+from qshard.errors import AttemptError
+
+_ROOT_CAUSES_FIRST: tuple[Cause, ...] = (
+    "input",
+    "defect",
+    "stored",
+    "disk",
+    "corruption",
+    "crash",
+    "stall",
+    "link",
+)
+
+
+class Failure(AttemptError):
+    """`culprits` names the machines at fault, as far as that can be told."""
+
+    def __init__(self, cause: Cause, message: str, culprits: tuple[str, ...] = ()) -> None:
+        super().__init__(message)
+        self.cause: Cause = cause
+        self.culprits = culprits
+
+
+def diagnose(reports: Sequence[tuple[str, Failed]], machine_of: Callable[[int], str]) -> Failure:
+    """One fault makes many reports, since a rank that stops breaks its neighbours' links."""
+    name, first = min(reports, key=lambda report: _ROOT_CAUSES_FIRST.index(report[1].cause))
+    votes: Counter[str] = Counter()
+    for reporter, report in reports:
+        if report.cause == first.cause:
+            named = {machine_of(rank) for rank in report.suspects}
+            # Every rank finds that a sum over all ranks is wrong, so finding it is no evidence.
+            if named or report.cause != "corruption":
+                votes.update(named | {reporter})
+    most = max(votes.values(), default=0)
+    culprits = tuple(sorted(each for each, count in votes.items() if count == most))
+    if first.cause == "input":
+        return Failure("input", first.message)
+    return Failure(first.cause, f"{name}: {first.message}" if culprits else first.message, culprits)
+
+
+def holding_up(waits: dict[int, tuple[int, ...]]) -> set[int]:
+    """The ranks at the bottom of a stall: those that wait for nobody, or else for each other."""
+    if stuck := {rank for rank, awaited in waits.items() if not awaited}:
+        return stuck
+    ranks = set(waits)
+    while True:
+        awaited = {peer for rank in ranks for peer in waits[rank]}
+        if finished := awaited - waits.keys():
+            return finished | {rank for rank in ranks if finished & set(waits[rank])}
+        if ranks <= awaited:
+            return ranks
+        ranks &= awaited

@@ -1,0 +1,190 @@
+"""Gives a job ranks, and new ones after each failure, until it is done or out of retries."""
+
+import asyncio
+import time
+from functools import partial
+
+from qshard.cluster import orders
+from qshard.cluster.coordinator.assignment import Offer, assign
+from qshard.cluster.coordinator.conduct import Conduct
+from qshard.cluster.coordinator.crew import Crew, await_setup, listing, upload
+from qshard.cluster.coordinator.failure import Failure, diagnose
+from qshard.cluster.coordinator.job import Job
+from qshard.cluster.coordinator.roster import Machine, Roster, Round
+from qshard.cluster.node.settings import NodeSettings
+from qshard.errors import AttemptError, InputError, QshardError, RefusedError
+from qshard.faults import fault_point
+
+MAX_RETRIES = 20
+"""In a row, with no progress between them."""
+_MAX_DEFECTS = 2
+_KEPT_PLACEMENTS = 16
+_FRESH_PATIENCE = 15
+"""A job that has not started can wait this many times longer for machines that are joining."""
+
+
+class Foreman:
+    def __init__(self, settings: NodeSettings, roster: Roster) -> None:
+        self.conduct = Conduct(settings.cluster.timeouts.set_aside_s)
+        self.crew: Crew | None = None
+        self.crew_key: object = None
+        """The `Job.crew_key` that `crew` was launched for."""
+        self._private, self._timeouts = settings.private, settings.cluster.timeouts
+        self._roster = roster
+        self._placements: dict[tuple[str, int, int, bool], orders.Placed] = {}
+        self._slots_at_launch: int | None = None
+        """Set if more slots would make the crew larger."""
+
+    async def carry_out(self, job: Job) -> None:
+        while True:
+            try:
+                if not await job.prepare():
+                    return
+                if self.crew is None or self.crew_key != job.crew_key or self._is_outgrown(job):
+                    await self._launch(job)
+                assert self.crew
+                self.crew.patience = 1 << min(job.causes.count("stall"), 4)
+                if await job.work(self.crew, partial(self._keeps_crew, job)):
+                    return
+                self.dismiss()
+            except AttemptError as error:
+                await self._recover(job, error)
+
+    def dismiss(self) -> None:
+        if self.crew:
+            self.crew.dismiss()
+        self.crew = self.crew_key = None
+
+    def _keeps_crew(self, job: Job) -> bool:
+        """Called after each success."""
+        assert self.crew
+        news = self.conduct.succeeded(self.crew.names, time.monotonic())
+        for message in news or ():
+            job.announce("set_aside", message)
+        if news is not None or self._is_outgrown(job):
+            self.crew_key = None
+        return self.crew_key is not None
+
+    def _is_outgrown(self, job: Job) -> bool:
+        if self._slots_at_launch is None or self._roster.quiet_s < self._timeouts.settle_s:
+            return False
+        slots = self._usable_slots()
+        assert self.crew
+        return slots > self._slots_at_launch and job.wanted(slots) > self.crew.ranks
+
+    def _usable_slots(self) -> int:
+        aside = self.conduct.aside(time.monotonic())
+        ready = self._roster.having("ready")
+        return sum(machine.hello.slots for machine in ready if machine.name not in aside)
+
+    async def _recover(self, job: Job, error: AttemptError) -> None:
+        names = self.crew.names if self.crew else set()
+        self.dismiss()
+        cause = error.cause if isinstance(error, Failure) else "disk"
+        if cause == "input":
+            raise InputError(str(error))
+        job.failed(cause, str(error))
+        retries = len(job.causes)
+        if retries > MAX_RETRIES or job.causes.count("defect") > _MAX_DEFECTS:
+            raise QshardError(f"gave up after {retries} failed attempts in a row. The last: {error}")
+        if isinstance(error, Failure) and len(self._roster.machines) > 1:
+            for message in self.conduct.failed(error, names, time.monotonic()):
+                job.announce("set_aside", message)
+        fault_point("recovery", retries=retries)
+        # A full disk or a cut needs time to be mended. A dead process does not.
+        slow = retries - job.causes.count("crash")
+        longest_s = self._timeouts.settle_s * (1 if self._private else 30)
+        if cause != "crash" and slow > 1:
+            await asyncio.sleep(min(0.05 * 2**slow, longest_s))
+
+    async def _launch(self, job: Job) -> None:
+        self.dismiss()
+        asked_at = time.monotonic()
+        while True:
+            await self._await_machines(job, asked_at)
+            try:
+                crew = await self._choose(job)
+                break
+            except RefusedError:
+                if not self._may_improve(time.monotonic() - asked_at):
+                    raise
+                await self._roster.await_change(self._timeouts.heartbeat_s)
+        epoch = await job.begin_epoch()
+        self.crew = crew
+        await crew.launch(job.load, job.run, epoch, job.options)
+        self.crew_key = job.crew_key
+        where = "this machine" if self._private else listing(each.name for each in crew.counts)
+        job.launched(f"{crew.ranks} {'rank' if crew.ranks == 1 else 'ranks'} started on {where}")
+
+    async def _await_machines(self, job: Job, asked_at: float) -> None:
+        """A machine that has just left or joined may be ready in a moment."""
+        settle_s = self._timeouts.settle_s
+        while self._usable_slots() < (job.options.ranks or job.most_wanted or float("inf")):
+            waited_s = time.monotonic() - asked_at
+            if self._roster.having("loading") and not job.has_started:
+                if waited_s > self._timeouts.setup_s:
+                    return
+            elif self._roster.quiet_s >= settle_s:
+                return
+            elif waited_s >= 2 * settle_s * (1 if job.has_started else _FRESH_PATIENCE):
+                return
+            await self._roster.await_change(settle_s / 20)
+
+    def _may_improve(self, waited_s: float) -> bool:
+        if self._roster.having("loading"):
+            return waited_s < self._timeouts.setup_s
+        if waited_s > 6 * self._timeouts.refuse_s:
+            return False
+        if self._private:
+            return not self._roster.machines
+        return self._roster.quiet_s < self._timeouts.refuse_s
+
+    async def _choose(self, job: Job) -> Crew:
+        ready = self._roster.having("ready")
+        if not ready and (broken := self._roster.having("broken")):
+            names = listing(machine.name for machine in broken)
+            raise QshardError(f"the kernels do not load on {names}. The node's log says why")
+        slots = self._usable_slots()
+        wanted = job.most_wanted = job.wanted(slots)
+        # Spare machines stand in for those with a bad record.
+        ranked = sorted(ready, key=lambda machine: int(self.conduct.strikes(machine.name)))
+        for excluded in self.conduct.exclusions(time.monotonic()):
+            machines = [machine for machine in ranked if machine.name not in excluded]
+            offers = [Offer(m.hello.slots, m.hello.cores, m.pulse.memory_bytes) for m in machines]
+            try:
+                place = partial(self._place, job.load, machines)
+                found = await assign(
+                    offers, wanted, job.options.min_ranks, job.options.threads, place
+                )
+                break
+            except RefusedError:
+                if not excluded:
+                    raise
+        counts = dict(zip(machines, found.counts, strict=True))
+        ranks = found.placed.ranks
+        self._slots_at_launch = slots if ranks == found.offered else None
+        if ranks < found.offered:
+            spares = found.offered - ranks
+            job.announce("spares", f"the plan has shards for {ranks} ranks, so {spares} are spares")
+        elif ranks < wanted:
+            limit = "are healthy" if ranks == sum(each.slots for each in offers) else "fit in memory"
+            job.announce("degraded", f"going on with {ranks} of {wanted} ranks: no more {limit}")
+        used = {machine: counts[machine] for machine in ready if counts.get(machine)}
+        return Crew(used, found.placed, self._roster, self._timeouts)
+
+    async def _place(
+        self, load: orders.Load, machines: list[Machine], ranks: int, threads: int, tight: bool
+    ) -> orders.Placed:
+        """A host does it, so that no search ever blocks the leader."""
+        key = load.plan_hash, ranks, threads, tight
+        if key not in self._placements:
+            await upload(load, machines[:1], self._timeouts)
+            round_ = Round(machines[:1])
+            machines[0].channel.post(orders.Place(round_.ticket, ranks, threads, tight))
+            await await_setup(round_, self._timeouts)
+            if round_.failures:
+                raise diagnose([(machines[0].name, round_.failures[0][1])], str)
+            if len(self._placements) >= _KEPT_PLACEMENTS:
+                del self._placements[next(iter(self._placements))]
+            self._placements[key] = round_.answers[machines[0]]
+        return self._placements[key]

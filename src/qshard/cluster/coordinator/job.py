@@ -1,0 +1,118 @@
+"""Something that a client wants done on ranks."""
+
+import asyncio
+import logging
+import time
+from collections import deque
+from collections.abc import Callable
+
+from qshard.cluster import calls, orders
+from qshard.cluster.coordinator.crew import Crew, Reports
+from qshard.cluster.events import Event, Notice, NoticeKind, Result, RunState
+from qshard.cluster.options import Options
+from qshard.errors import QshardError
+
+_KEPT_NOTICES = 100
+
+log = logging.getLogger(__name__)
+
+
+class Job:
+    """The foreman calls `prepare`, then `work`, and after any failure both again."""
+
+    def __init__(self, run: str, options: Options) -> None:
+        self.run, self.options = run, options
+        """`run` is empty for a job that stores nothing."""
+        self.load = orders.Load("", b"")
+        self.state: RunState = "queued"
+        self.has_started = False
+        self.outlives_refusal = False
+        """Whether it waits for more machines even if it has not started."""
+        self.most_wanted = 0
+        self.causes: list[orders.Cause] = []
+        """Of the attempts that failed since the last progress."""
+        self.listeners: list[Callable[[Event], None]] = []
+        self.notices: deque[Notice] = deque(maxlen=_KEPT_NOTICES)
+        self.ended = asyncio.Event()
+        self.error: QshardError | None = None
+        self.result: Result | None = None
+        self.successor: Job | None = None
+
+    @property
+    def step(self) -> int:
+        return 0
+
+    @property
+    def crew_key(self) -> object:
+        """Jobs with equal keys can use the same ranks, one after the other."""
+        return self
+
+    def wanted(self, slots: int) -> int:
+        """Without a rank count, spares are the slots that were left over at the best of times."""
+        options = self.options
+        return options.ranks or max(self.most_wanted, slots - options.spares, options.min_ranks)
+
+    async def prepare(self) -> bool:
+        """False if nothing is left to do."""
+        return True
+
+    async def begin_epoch(self) -> int:
+        return 0
+
+    async def work(self, crew: Crew, keeps_crew: Callable[[], bool]) -> bool:
+        """True when done. Call `keeps_crew` after each success, and return False if it does."""
+        raise NotImplementedError
+
+    async def enter(self, state: RunState, message: str = "") -> None:
+        self.state = state
+
+    def launched(self, message: str) -> None:
+        self.state, self.has_started = "running", True
+        self.announce("started", message)
+
+    def failed(self, cause: orders.Cause, message: str) -> None:
+        self.causes.append(cause)
+        self.announce("failed", message)
+
+    def announce(self, kind: NoticeKind, message: str) -> Notice:
+        notice = Notice(kind, message, self.step, time.time())
+        self.publish(notice)
+        return notice
+
+    def publish(self, event: Event) -> None:
+        if isinstance(event, Notice):
+            log.info("%s: %s", self.run or "request", event.message)
+            self.notices.append(event)
+        for listener in self.listeners:
+            listener(event)
+
+    def result_of(self, reports: Reports, seconds: float) -> Result:
+        return Result(
+            outcome=reports.outcome,
+            seconds=seconds,
+            setup_seconds=0.0,
+            active_ranks=len(reports.by_rank),
+            bytes_sent=reports.bytes_sent,
+            bytes_sent_by_rank=tuple(report.bytes_sent for report in reports.by_rank),
+            retries=len(self.causes),
+            phase_seconds=reports.phase_seconds,
+        )
+
+
+class Computation(Job):
+    """One request. Its ranks stay for the next one on the same plan."""
+
+    def __init__(self, call: calls.Compute, load: orders.Load) -> None:
+        super().__init__("", call.options)
+        self.load, self._request = load, call.request
+
+    @property
+    def crew_key(self) -> object:
+        return self.load.plan_hash, self.options
+
+    async def work(self, crew: Crew, keeps_crew: Callable[[], bool]) -> bool:
+        started = time.perf_counter()
+        reports = await crew.ask(self._request)
+        self.result = self.result_of(reports, time.perf_counter() - started)
+        keeps_crew()
+        return True

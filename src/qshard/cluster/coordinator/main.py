@@ -1,0 +1,156 @@
+"""A coordinator process: stands by, leads for one term, and exits.
+
+Nothing of a term is ever tidied up. The supervisor starts a fresh process.
+"""
+
+import asyncio
+import logging
+import os
+import socket
+from typing import Any
+
+from qshard import codec
+from qshard.cluster import calls, orders
+from qshard.cluster.coordinator.desk import Desk
+from qshard.cluster.coordinator.office import ElectedOffice, Office
+from qshard.cluster.coordinator.roster import Roster
+from qshard.cluster.node.children import beat_until_dismissed
+from qshard.cluster.node.settings import NodeSettings
+from qshard.errors import QshardError
+from qshard.storage.backends import open_ledger
+from qshard.storage.ledger import FencedError, UnavailableError
+from qshard.wire.channel import Channel, listen
+
+_TERM_IS_OVER = 75
+_INCOMING = calls.Call | orders.Beat | orders.Hello | orders.Pulse | orders.Answer
+_FOR_EVER_S = 1e6
+
+log = logging.getLogger(__name__)
+
+
+def main(settings: NodeSettings, supervisor: socket.socket) -> None:
+    try:
+        asyncio.new_event_loop().run_until_complete(Coordinator(settings).run(supervisor))
+    except (QshardError, OSError) as error:
+        log.error("the coordinator ends: %s", error)
+    except Exception:
+        log.exception("the coordinator failed")
+    os._exit(_TERM_IS_OVER)
+
+
+class Coordinator:
+    def __init__(self, settings: NodeSettings) -> None:
+        self._settings, self._timeouts = settings, settings.cluster.timeouts
+        self._agents: set[Channel[Any]] = set()
+        self._callers: set[Channel[Any]] = set()
+        self._term = 0
+        self._leading: tuple[Roster, Desk] | None = None
+
+    async def run(self, supervisor: socket.socket) -> None:
+        cluster = self._settings.cluster
+        assert self._settings.coordinator is not None
+        server = await listen(
+            self._serve,
+            cluster.listen,
+            cluster.coordinators[self._settings.coordinator].port,
+            key=cluster.key,
+            label=orders.LABEL,
+            kind=_INCOMING,
+            timeout_s=self._timeouts.connect_s,
+        )
+        beating = beat_until_dismissed(supervisor, self._timeouts.heartbeat_s)
+        await _first_of(beating, self._beat(), self._lead(self._settings.coordinator))
+        server.close()
+
+    async def _lead(self, index: int) -> None:
+        cluster, ledger, office = self._settings.cluster, None, Office()
+        if not self._settings.private:
+            ledger = await asyncio.to_thread(open_ledger, cluster)
+            rivals, reach = len(cluster.coordinators) - 1, self._agents.__len__
+            tenures = ledger.cluster_log("leader")
+            office = ElectedOffice(tenures, index, rivals, reach, self._timeouts)
+        await office.win()
+        roster = Roster(self._timeouts)
+        desk = Desk(self._settings, ledger, roster, office)
+        await _first_of(office.hold(), self._govern(office.tenure.term, roster, desk))
+        log.warning("term %d is over", self._term)
+
+    async def _govern(self, term: int, roster: Roster, desk: Desk) -> None:
+        log.info("leads in term %d", term)
+        await desk.inherit_queue()
+        self._term, self._leading = term, (roster, desk)
+        for agent in self._agents:
+            agent.post(orders.Welcome(term))
+        await desk.scheduler.run()
+
+    async def _beat(self) -> None:
+        beat = codec.encode(orders.Beat())
+        while True:
+            await asyncio.sleep(self._timeouts.heartbeat_s)
+            for channel in (*self._agents, *self._callers):
+                channel.post(beat)
+
+    async def _serve(self, channel: Channel[Any]) -> None:
+        first = await channel.receive(self._timeouts.silence_s)
+        if isinstance(first, orders.Beat):
+            await self._serve_agent(channel)
+        else:
+            await self._serve_client(channel, first)
+
+    async def _serve_agent(self, channel: Channel[Any]) -> None:
+        self._agents.add(channel)
+        try:
+            if self._leading:
+                channel.post(orders.Welcome(self._term))
+            hello = None
+            while not isinstance(hello, orders.Hello):
+                hello = await channel.receive(self._timeouts.silence_s)
+            if self._leading:
+                await self._leading[0].attend(hello, channel)
+        finally:
+            self._agents.remove(channel)
+
+    async def _serve_client(self, channel: Channel[Any], call: calls.Call) -> None:
+        if isinstance(call, orders.Shutdown):
+            for agent in self._agents:
+                agent.post(call)
+            channel.post(calls.Done())
+            return
+        if self._leading is None:
+            channel.post(calls.Standby())
+            return
+        desk, computed = self._leading[1], None
+        try:
+            while True:
+                computed = call if isinstance(call, calls.Compute) else computed
+                answering = asyncio.create_task(self._answer(desk, channel, call))
+                try:
+                    call = await channel.receive(_FOR_EVER_S)
+                finally:
+                    answering.cancel()
+        finally:
+            if computed:
+                desk.release(computed)
+
+    async def _answer(self, desk: Desk, channel: Channel[Any], call: calls.Call) -> None:
+        self._callers.add(channel)
+        try:
+            channel.post(await desk.answer(call, channel.post))
+        except QshardError as error:
+            elsewhere = isinstance(error, FencedError | UnavailableError)
+            if elsewhere and not self._settings.private:
+                channel.post(calls.Standby(str(error)))
+            else:
+                channel.post(calls.Error(str(error), error.exit_code))
+        except Exception as error:
+            log.exception("a call failed")
+            channel.post(calls.Error(f"the coordinator failed on this call: {error!r}", 1))
+        finally:
+            self._callers.discard(channel)
+
+
+async def _first_of(*coroutines: Any) -> None:
+    tasks = [asyncio.create_task(each) for each in coroutines]
+    done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    for task in done:
+        task.result()

@@ -1,0 +1,115 @@
+"""Who leads, and which runs wait. Clocks only decide when to try; the ledger decides who wins."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from typing import TypeVar
+
+from msgspec import Struct
+from msgspec.structs import replace
+
+from qshard.errors import QshardError
+from qshard.storage.ledger import FencedError, Log, UnavailableError
+from qshard.storage.register import Register
+from qshard.wire.cluster_file import Timeouts
+
+T = TypeVar("T")
+
+_LOOKS_PER_HEARTBEAT = 2
+_LEASES_WITHOUT_LEDGER = 2
+
+log = logging.getLogger(__name__)
+
+
+class Tenure(Struct, frozen=True):
+    term: int = 0
+    leader: int = -1
+    reach: int = 0
+    """How many nodes the leader is connected to."""
+    queue: tuple[str, ...] = ()
+
+
+class Office:
+    """Of a private cluster: there is no rival, and no queue outlives the command."""
+
+    def __init__(self) -> None:
+        self.tenure = Tenure()
+
+    async def win(self) -> None:
+        """Returns when this coordinator leads."""
+
+    async def hold(self) -> None:
+        """Returns when it no longer does."""
+        await asyncio.Event().wait()
+
+    async def set_queue(self, queue: tuple[str, ...]) -> None:
+        """Raises unless this coordinator still leads, and the next one will find this queue."""
+
+
+class ElectedOffice(Office):
+    """The leader writes its tenure again at every heartbeat, and standbys watch for that."""
+
+    def __init__(
+        self, ledger_log: Log, index: int, rivals: int, reach: Callable[[], int], timeouts: Timeouts
+    ) -> None:
+        super().__init__()
+        self._register = Register(ledger_log, Tenure)
+        self._index, self._rivals, self._reach, self._timeouts = index, rivals, reach, timeouts
+        self._thread = ThreadPoolExecutor(1)
+
+    async def win(self) -> None:
+        tick_s = self._timeouts.heartbeat_s / _LOOKS_PER_HEARTBEAT
+        number, unchanged_s, outreached_s, complaint = None, 0.0, 0.0, ""
+        while True:
+            try:
+                seen = await self._in_thread(self._register.load) or Tenure()
+                unchanged_s = unchanged_s + tick_s if self._register.number == number else 0.0
+                # A leader that reaches the ledger but few of the nodes is of no use.
+                outreached_s = outreached_s + tick_s if self._reach() > 2 * seen.reach else 0.0
+                number = self._register.number
+                vacant = seen.leader in (-1, self._index) or not self._rivals
+                lease_s = self._timeouts.lease_s
+                if vacant or unchanged_s >= lease_s or outreached_s >= lease_s / 2:
+                    self.tenure = Tenure(seen.term + 1, self._index, self._reach(), seen.queue)
+                    with suppress(FencedError):
+                        await self._in_thread(lambda: self._register.store(self.tenure))
+                        return
+            except QshardError as error:
+                if str(error) != complaint:
+                    complaint = str(error)
+                    log.warning("waiting for the ledger: %s", error)
+            await asyncio.sleep(tick_s)
+
+    async def hold(self) -> None:
+        limit_s = _LEASES_WITHOUT_LEDGER * self._timeouts.lease_s
+        renewed_at = time.monotonic()
+        while not self._rivals or time.monotonic() - renewed_at < limit_s:
+            await asyncio.sleep(self._timeouts.heartbeat_s)
+            try:
+                async with asyncio.timeout(limit_s):
+                    await self.set_queue(self.tenure.queue)
+                renewed_at = time.monotonic()
+            except FencedError:
+                return
+            except (UnavailableError, TimeoutError) as error:
+                log.warning("cannot renew the lease: %s", str(error) or "no answer")
+
+    async def set_queue(self, queue: tuple[str, ...]) -> None:
+        tenure = self.tenure = replace(self.tenure, reach=self._reach(), queue=queue)
+        await self._in_thread(lambda: self._store(tenure))
+
+    def _store(self, tenure: Tenure) -> None:
+        """A write whose outcome was unknown may take the number, so ask whose the entry is."""
+        try:
+            self._register.store(tenure)
+        except FencedError:
+            self._register.load()
+            if not self._register.is_ours:
+                raise
+            self._register.store(tenure)
+
+    def _in_thread(self, call: Callable[[], T]) -> "asyncio.Future[T]":
+        return asyncio.get_running_loop().run_in_executor(self._thread, call)

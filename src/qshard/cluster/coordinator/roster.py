@@ -1,0 +1,164 @@
+"""The machines that follow this leader, and rounds of orders to them."""
+
+import asyncio
+import logging
+import re
+import secrets
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import cache
+from typing import Any
+from weakref import WeakValueDictionary
+
+from qshard.cluster import orders
+from qshard.wire.channel import Channel
+from qshard.wire.cluster_file import Timeouts
+
+log = logging.getLogger(__name__)
+
+
+class Machine:
+    """One connection of one agent. A machine that comes back is another `Machine`."""
+
+    def __init__(self, hello: orders.Hello, channel: Channel[Any]) -> None:
+        self.name, self.hello, self.channel = hello.name, hello, channel
+        self.pulse = hello.pulse
+        self.plan_hash = hello.plan_hash
+        self.heard_at = time.monotonic()
+        self.lost = ""
+        """How, once it is."""
+        self.rounds: WeakValueDictionary[int, Round] = WeakValueDictionary()
+
+    def drop(self, how: str) -> None:
+        self.lost = self.lost or how
+        self.channel.abort()
+        for round_ in list(self.rounds.values()):
+            round_.lose(self)
+
+
+class Round:
+    """One order to each of some machines. It is settled by the last answer or the first failure."""
+
+    def __init__(self, machines: Iterable[Machine]) -> None:
+        self.ticket = secrets.randbits(62)
+        self.answers: dict[Machine, Any] = dict.fromkeys(machines)
+        self.awaited = set(self.answers)
+        self.failures: list[tuple[Machine, orders.Failed]] = []
+        self.settled = asyncio.Event()
+        self.advanced = self.busy = False
+        """Whether any machine has said so since these were cleared."""
+        for machine in self.answers:
+            machine.rounds[self.ticket] = self
+            if machine.lost:
+                self.lose(machine)
+        if not self.awaited:
+            self.settled.set()
+
+    def hear(self, machine: Machine, answer: orders.Answer) -> None:
+        machine.rounds.pop(self.ticket, None)
+        self.awaited.discard(machine)
+        self.advanced = True
+        if isinstance(answer, orders.Failed):
+            self.failures.append((machine, answer))
+        else:
+            self.answers[machine] = answer
+        if self.failures or not self.awaited:
+            self.settled.set()
+
+    def lose(self, machine: Machine) -> None:
+        self.hear(machine, orders.Failed(self.ticket, "crash", machine.lost))
+
+    async def wait(self, timeout_s: float) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await self.settled.wait()
+        return self.settled.is_set()
+
+
+class Roster:
+    def __init__(self, timeouts: Timeouts) -> None:
+        self.machines: dict[str, Machine] = {}
+        self.changes = 0
+        """Counts arrivals, departures and changes of readiness."""
+        self._timeouts = timeouts
+        self._stirred_at = time.monotonic()
+        self._changed = asyncio.Event()
+
+    @property
+    def quiet_s(self) -> float:
+        """For how long nothing has happened that more changes are likely to follow."""
+        return time.monotonic() - self._stirred_at
+
+    def having(self, readiness: orders.Readiness) -> list[Machine]:
+        """Machines with slots, in the natural order of their names."""
+        machines = self.machines.values()
+        return [each for each in machines if each.hello.slots and each.pulse.readiness == readiness]
+
+    async def await_change(self, timeout_s: float) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                await self._changed.wait()
+
+    async def await_quiet(self) -> None:
+        started = time.monotonic()
+        while self.quiet_s < self._timeouts.settle_s or not self.machines:
+            if time.monotonic() - started > self._timeouts.refuse_s:
+                return
+            await self.await_change(self._timeouts.heartbeat_s / 10)
+
+    async def attend(self, hello: orders.Hello, channel: Channel[Any]) -> None:
+        """Serve one agent for as long as it stays."""
+        if rival := self.machines.get(hello.name):
+            if rival.hello.instance != hello.instance and not self.is_overdue(rival):
+                log.error("two nodes are named %r. Give each its own --name", hello.name)
+                await asyncio.sleep(self._timeouts.heartbeat_s)
+                return
+            rival.drop("it connected again")
+        machine = self.machines[hello.name] = Machine(hello, channel)
+        self.machines = dict(sorted(self.machines.items(), key=lambda item: _natural(item[0])))
+        self._note_change()
+        log.info("%s joined with %d slots", hello.name, hello.slots)
+        silent = False
+        try:
+            while True:
+                self._hear(machine, await channel.receive(self._timeouts.silence_s))
+        except OSError as error:
+            silent = isinstance(error, TimeoutError)
+            how = f"silent for {self._timeouts.silence_s:g} s" if silent else str(error)
+            self.expel(machine, how, may_return_soon=not silent)
+
+    def is_overdue(self, machine: Machine) -> bool:
+        return time.monotonic() - machine.heard_at > self._timeouts.silence_s / 2
+
+    def expel(self, machine: Machine, how: str, may_return_soon: bool = False) -> None:
+        machine.drop(f"the machine is lost ({how})")
+        if self.machines.get(machine.name) is machine:
+            log.warning("%s is lost: %s", machine.name, how)
+            del self.machines[machine.name]
+            self._note_change(may_return_soon)
+
+    def _hear(self, machine: Machine, message: object) -> None:
+        machine.heard_at = time.monotonic()
+        if isinstance(message, orders.Pulse):
+            before, machine.pulse = machine.pulse, message
+            for round_ in machine.rounds.values():
+                round_.advanced |= message.advanced
+                round_.busy |= message.busy
+            if message.readiness != before.readiness:
+                self._note_change(message.readiness != "ready")
+        elif isinstance(message, orders.Answer) and (asked := machine.rounds.get(message.ticket)):
+            asked.hear(machine, message)
+
+    def _note_change(self, stirring: bool = True) -> None:
+        self.changes += 1
+        if stirring:
+            self._stirred_at = time.monotonic()
+        self._changed.set()
+        self._changed = asyncio.Event()
+
+
+@cache
+def _natural(name: str) -> list[str]:
+    """Puts node9 before node10."""
+    return [part.zfill(20) if part.isdigit() else part for part in re.split(r"([0-9]+)", name)]

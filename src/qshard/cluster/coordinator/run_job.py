@@ -1,0 +1,125 @@
+"""A job that has a run in the ledger. Clients hear of a step only from here, after its commit."""
+
+import asyncio
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from qshard.cluster import orders, records
+from qshard.cluster.coordinator.crew import Crew, Reports
+from qshard.cluster.coordinator.failure import Failure
+from qshard.cluster.coordinator.job import Job
+from qshard.cluster.coordinator.shard_store import ShardStore
+from qshard.cluster.events import Notice, NoticeKind, RunState
+from qshard.cluster.options import Options
+from qshard.storage import history
+from qshard.storage.ledger import UnavailableError
+from qshard.storage.manifest import Activity, SavedState
+from qshard.storage.run import Run
+from qshard.storage.state import StoredState
+
+T = TypeVar("T")
+
+
+class RunJob(Job):
+    def __init__(
+        self, name: str, options: Options, run: Run, store: ShardStore, term: int, ledger_s: float
+    ) -> None:
+        super().__init__(name, options)
+        self.entry = run.entry
+        """As of the last write. `run` itself belongs to the thread that writes."""
+        self.store = store
+        self._run, self._term, self._ledger_s = run, term, ledger_s
+        self._writer = ThreadPoolExecutor(1)
+        self._unrecorded: dict[float, history.Event] = {}
+        self._epoch_is_fresh = self._holds_run = False
+
+    @property
+    def step(self) -> int:
+        return self.entry.steps.length
+
+    def activity(self, state: RunState, message: str = "") -> Activity:
+        return Activity(state=state, message=message)
+
+    def announce(self, kind: NoticeKind, message: str) -> Notice:
+        """The next write records it."""
+        notice = super().announce(kind, message)
+        self._unrecorded[notice.time] = history.Event(kind, message, unix_time=notice.time)
+        return notice
+
+    async def prepare(self) -> bool:
+        if not self._holds_run:
+            await self._take_run(self.activity(self.state))
+        if self.load.plan_hash != (plan_hash := self.entry.spec.plan):
+            self.load = orders.Load(plan_hash, await self.read(lambda run: run.blob(plan_hash)))
+        return True
+
+    async def begin_epoch(self) -> int:
+        running = self.activity("running")
+        await (self.record(running) if self._epoch_is_fresh else self._take_run(running))
+        self._epoch_is_fresh = False
+        await self.sweep()
+        return self.entry.epoch
+
+    async def enter(self, state: RunState, message: str = "") -> None:
+        await self.record(self.activity(state, message))
+        self.state = state
+
+    async def record(self, activity: Activity) -> None:
+        if self._holds_run:
+            await self.write(lambda run, events: run.note(activity, events))
+        else:
+            await self._take_run(activity)
+
+    async def save(self, saved: SavedState) -> None:
+        await self.write(lambda run, events: run.save(saved, None, events))
+        await self.sweep()
+
+    async def sweep(self) -> None:
+        self.store.sweep(self.run, await self.read(Run.retention))
+
+    async def read(self, reading: Callable[[Run], T]) -> T:
+        future = asyncio.get_running_loop().run_in_executor(self._writer, reading, self._run)
+        try:
+            async with asyncio.timeout(self._ledger_s):
+                return await future
+        except TimeoutError:
+            raise UnavailableError(f"the ledger gave no answer in {self._ledger_s:g} s") from None
+
+    async def write(self, change: Callable[[Run, list[history.Event]], object]) -> None:
+        """One change to the run. Then publishes all that is new, whichever write brought it."""
+        before, events = self.entry, list(self._unrecorded.values())
+
+        def apply(run: Run) -> tuple[list[history.StepRecord], list[history.Event]]:
+            change(run, events)
+            return run.history(before.steps.length), run.events(before.events.length)
+
+        self._holds_run = False  # If this is cancelled or fails, its outcome is unknown.
+        steps, recorded = await self.read(apply)
+        self._holds_run, self.entry = True, self._run.entry
+        ours = {event.unix_time for event in events}
+        for time in ours:
+            self._unrecorded.pop(time, None)
+        if steps:
+            self.causes = []
+        for step in steps:
+            self.publish(records.committed_of(step))
+        for event in recorded:
+            if event.unix_time not in ours:
+                self.publish(records.notice_of(event))
+
+    async def _take_run(self, activity: Activity) -> None:
+        await self.write(lambda run, events: run.begin_epoch(activity, events, self._term))
+        self._epoch_is_fresh = True
+
+
+def matching_state(crew: Crew, reports: Reports, digest: int | None, what: str) -> StoredState:
+    """The reported state, which must have the digest that the ledger holds, if it holds one."""
+    state = crew.state_of(reports)
+    if digest is not None and state.digest != digest:
+        raise Failure(
+            "corruption",
+            f"{what} has digest {digest:016x}, but computing it again gave {state.digest:016x}. "
+            "A CPU is faulty, or the software has changed and the run needs resume --replan",
+        )
+    return state

@@ -1,0 +1,137 @@
+"""The queue. One job has the ranks at a time, and a refused run lets others pass."""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from qshard.cluster.coordinator.foreman import Foreman
+from qshard.cluster.coordinator.job import Job
+from qshard.cluster.coordinator.office import Office
+from qshard.cluster.coordinator.roster import Roster
+from qshard.cluster.coordinator.training import Training
+from qshard.cluster.events import RunState
+from qshard.cluster.node.settings import NodeSettings
+from qshard.errors import QshardError, RefusedError
+from qshard.storage.ledger import FencedError, UnavailableError
+
+_LAST_WORD_TRIES = 3
+
+log = logging.getLogger(__name__)
+
+
+class Scheduler:
+    def __init__(self, settings: NodeSettings, roster: Roster, office: Office) -> None:
+        self.foreman = Foreman(settings, roster)
+        self.jobs: list[Job] = []
+        self.current: Job | None = None
+        self._private, self._timeouts = settings.private, settings.cluster.timeouts
+        self._roster, self._office = roster, office
+        self._turn: asyncio.Task[None] | None = None
+        self._wake = asyncio.Event()
+        self._parked: dict[Job, tuple[int, float]] = {}
+        """For each refused run, the roster's change count and the time of the refusal."""
+
+    def job_of(self, run: str) -> Job | None:
+        return next((job for job in self.jobs if job.run == run), None)
+
+    async def add(self, job: Job, place: int | None = None) -> None:
+        if place is None and (ahead := [each for each in self.jobs if each not in self._parked]):
+            job.outlives_refusal |= isinstance(job, Training) and not self._private
+            job.announce("queued", f"waiting for {len(ahead)} other job(s) to end")
+        self.jobs.insert(len(self.jobs) if place is None else place, job)
+        self._wake.set()
+        if isinstance(job, Training):
+            await self._store_queue()
+
+    async def withdraw(self, job: Job) -> None:
+        """Take a job off the ranks and out of the queue, without ending it."""
+        with suppress(ValueError):
+            self.jobs.remove(job)
+        self._parked.pop(job, None)
+        if job is self.current and self._turn:
+            self._turn.cancel()
+            await asyncio.wait([self._turn])
+
+    async def end(self, job: Job, state: RunState, error: QshardError | None = None) -> None:
+        """Record the end, then tell the clients. They are told even if it cannot be recorded."""
+        if job.ended.is_set():
+            return
+        if job.run and not isinstance(error, FencedError):
+            job.announce("ended", str(error) if error else f"{state} at step {job.step}")
+            for _ in range(_LAST_WORD_TRIES):
+                with suppress(UnavailableError):
+                    await job.enter(state, str(error or ""))
+                    break
+        with suppress(ValueError):
+            self.jobs.remove(job)
+        if isinstance(job, Training):
+            with suppress(UnavailableError):
+                await self._store_queue()
+        job.error = error
+        job.ended.set()
+
+    async def run(self) -> None:
+        """Raises `FencedError` when another leader has taken over."""
+        while True:
+            self._wake.clear()
+            self.current = next(filter(self._is_due, self.jobs), None)
+            if self.current is None:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(self._timeouts.heartbeat_s / 4):
+                        await self._wake.wait()
+                continue
+            self._turn = asyncio.create_task(self._take_turn(self.current))
+            await asyncio.wait([self._turn])
+            if self._turn.cancelled():
+                self.foreman.dismiss()
+            else:
+                self._turn.result()
+
+    def _is_due(self, job: Job) -> bool:
+        if job not in self._parked:
+            return True
+        changes, refused_at = self._parked[job]
+        waited_s = asyncio.get_running_loop().time() - refused_at
+        return changes != self._roster.changes or waited_s > self._timeouts.refuse_s
+
+    async def _take_turn(self, job: Job) -> None:
+        self._parked.pop(job, None)
+        error = await self._attempt(job)
+        if error or job.run:
+            self.foreman.dismiss()
+        if isinstance(error, FencedError) and not self._private:
+            raise error
+        if isinstance(error, RefusedError):
+            if job.outlives_refusal or (job.has_started and self._outlives(job)):
+                await self._park(job, error)
+            else:
+                await self.end(job, "refused", error)
+        elif error:
+            await self.end(job, "failed", error)
+        else:
+            unfinished = isinstance(job, Training) and not job.is_complete
+            await self.end(job, "stopped" if unfinished else "done")
+
+    def _outlives(self, job: Job) -> bool:
+        return isinstance(job, Training) and not self._private
+
+    async def _attempt(self, job: Job) -> QshardError | None:
+        try:
+            await self.foreman.carry_out(job)
+        except QshardError as error:
+            return error
+        except Exception as error:
+            log.exception("a job failed")
+            return QshardError(f"the coordinator failed on this job: {error!r}")
+        return None
+
+    async def _park(self, job: Job, refusal: RefusedError) -> None:
+        self._parked[job] = self._roster.changes, asyncio.get_running_loop().time()
+        if job.state != "refused":
+            job.announce("refused", f"{refusal}. The run goes on when enough ranks are back")
+            job.state = "refused"
+            with suppress(UnavailableError):
+                await job.enter("refused", str(refusal))
+
+    async def _store_queue(self) -> None:
+        await self._office.set_queue(tuple(j.run for j in self.jobs if isinstance(j, Training)))

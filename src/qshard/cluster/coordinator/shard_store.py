@@ -1,0 +1,57 @@
+"""A run's shard files, which only the nodes can reach."""
+
+from qshard import codec
+from qshard.cluster import orders
+from qshard.cluster.coordinator.crew import await_setup
+from qshard.cluster.coordinator.failure import diagnose
+from qshard.cluster.coordinator.roster import Machine, Roster, Round
+from qshard.cluster.node.settings import NodeSettings
+from qshard.errors import RefusedError
+from qshard.storage.retention import Retention
+from qshard.storage.state import StoredState
+
+
+class ShardStore:
+    def __init__(self, settings: NodeSettings, roster: Roster) -> None:
+        self._roster = roster
+        self._timeouts = settings.cluster.timeouts
+        self._shared = settings.private or settings.cluster.shard_folder is not None
+
+    def sweep(self, run: str, retention: Retention) -> None:
+        encoded = codec.encode(orders.Sweep(run, retention))
+        for machine in list(self._roster.machines.values())[: 1 if self._shared else None]:
+            machine.channel.post(encoded)
+
+    async def check(self, run: str, state: StoredState) -> list[str]:
+        """Read every file, on many machines at once, and name those that are wrong."""
+        machines = self._roster.machines
+        if not (machines if self._shared else machines.keys() >= set(state.nodes)):
+            await self._roster.await_quiet()
+        shares, problems = self._shares(state)
+        round_ = Round(shares)
+        for machine, shards in shares.items():
+            machine.channel.post(orders.Check(round_.ticket, run, state, tuple(shards)))
+        await await_setup(round_, self._timeouts)
+        if round_.failures:
+            raise diagnose([(each.name, report) for each, report in round_.failures], str)
+        for machine, answer in round_.answers.items():
+            where = "" if self._shared else f"{machine.name}: "
+            problems += [where + problem for problem in answer.problems]
+        return problems
+
+    def _shares(self, state: StoredState) -> tuple[dict[Machine, list[int]], list[str]]:
+        machines = self._roster.machines
+        if self._shared:
+            if not machines:
+                raise RefusedError("no node is there to read the shard files. Start one")
+            readers = list(machines.values())[: state.shards]
+            every = range(state.shards)
+            return {each: list(every[i :: len(readers)]) for i, each in enumerate(readers)}, []
+        holders = {name: state.shards_on(name) for name in dict.fromkeys(state.nodes)}
+        missing = [
+            f"{name}: {state.record(shard).file} is missing, as that node is not in the cluster"
+            for name, shards in holders.items()
+            if name not in machines
+            for shard in shards
+        ]
+        return {machines[n]: shards for n, shards in holders.items() if n in machines}, missing

@@ -1,0 +1,59 @@
+"""A forward pass that saves its state between stages, and goes on from there."""
+
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from qshard.cluster import calls, orders
+from qshard.cluster.coordinator.crew import Crew
+from qshard.cluster.coordinator.run_job import RunJob, matching_state
+from qshard.cluster.coordinator.shard_store import ShardStore
+from qshard.rank.requests import Prepare
+from qshard.storage.manifest import SavedState
+from qshard.storage.run import Run
+
+_WORK_PER_SAVE = 2.0
+"""A stage is not saved until this many times the last save's time has gone into computing."""
+
+
+class Simulation(RunJob):
+    def __init__(
+        self, call: calls.Simulate, run: Run, store: ShardStore, term: int, ledger_s: float
+    ) -> None:
+        super().__init__(call.run, call.options, run, store, term, ledger_s)
+        self._request = call.request
+        self._attempt_names = run.new_attempt
+        self._files_are_damaged = False
+
+    def failed(self, cause: orders.Cause, message: str) -> None:
+        super().failed(cause, message)
+        if cause == "stored":
+            self._files_are_damaged = True
+            self.announce("damaged", f"{message}. The circuit is applied again from its start")
+
+    async def work(self, crew: Crew, keeps_crew: Callable[[], bool]) -> bool:
+        *stops, end = crew.placed.stops
+        saved = None if self._files_are_damaged else self.entry.saved
+        done = 0 if saved is None else end if saved.passes_done is None else saved.passes_done
+        stage = Prepare(self._request.params, start_pass=done, start=saved.state if saved else None)
+        started = next_save_at = time.perf_counter()
+        parts = []
+        for stop in [*(each for each in stops if each > done), None]:
+            due = stop is None or time.perf_counter() >= next_save_at
+            save_as = self._attempt_names() if due and not (saved and done == end) else None
+            queries = self._request.queries if stop is None else ()
+            reports = await crew.ask(replace(stage, stop_pass=stop, save_as=save_as, queries=queries))
+            parts.append(self.result_of(reports, time.perf_counter() - started))
+            old = self.entry.saved
+            digest = old.state.digest if old and old.passes_done == stop else None
+            state = matching_state(crew, reports, digest, "the saved state")
+            if save_as:
+                await self.save(SavedState(0, stage.params, state, stop))
+                self._files_are_damaged = False
+                save_s = reports.phase_seconds.get("save", 0.0)
+                next_save_at = time.perf_counter() + _WORK_PER_SAVE * save_s
+            stage = Prepare(stage.params, start_pass=stop or 0)
+        by_rank = tuple(map(sum, zip(*(part.bytes_sent_by_rank for part in parts), strict=True)))
+        self.result = replace(parts[-1], bytes_sent=sum(by_rank), bytes_sent_by_rank=by_rank)
+        return True

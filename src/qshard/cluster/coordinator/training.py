@@ -1,0 +1,184 @@
+"""Training: one committed step after another, from whatever the ledger holds."""
+
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.arrays import Floats
+from qshard.cluster.calls import Goal
+from qshard.cluster.coordinator.crew import Crew, Reports
+from qshard.cluster.coordinator.job import Job
+from qshard.cluster.coordinator.roster import Round
+from qshard.cluster.coordinator.run_job import RunJob, matching_state
+from qshard.cluster.coordinator.shard_store import ShardStore
+from qshard.cluster.events import RunState
+from qshard.optimizers.state import OptimizerState, join_blocks
+from qshard.planning.ownership import even_bounds
+from qshard.rank.requests import Prepare, Step
+from qshard.storage.history import StepRecord
+from qshard.storage.manifest import Activity, SavedState
+from qshard.storage.run import Run
+from qshard.storage.state import StoredState
+
+
+class Training(RunJob):
+    def __init__(
+        self, name: str, goal: Goal, run: Run, store: ShardStore, term: int, ledger_s: float
+    ) -> None:
+        super().__init__(name, goal.options, run, store, term, ledger_s)
+        self.goal = goal
+        self._attempt_names = run.new_attempt
+        self._replanned_at: int | None = None
+        """Digests up to this step were made with other roundings."""
+        self._files_are_damaged: bool | None = None
+        self._proven: set[str] = set()
+        """The nodes that have reproduced a committed state, by instance."""
+        self._last_commit_at: float | None = None
+
+    @property
+    def is_complete(self) -> bool:
+        manifest = self.entry.manifest
+        return self.step >= self.goal.steps or bool(manifest and manifest.converged)
+
+    def inherit(self) -> None:
+        """Go on as the last leader would have."""
+        self.outlives_refusal = True
+        if self.entry.activity.state == "queued":
+            return
+        self.has_started, self._files_are_damaged = True, False
+        if recent := self.entry.steps.recent:
+            self.most_wanted = recent[-1].active_ranks
+            since_s = max(0.0, time.time() - recent[-1].unix_time)
+            self._last_commit_at = time.monotonic() - since_s
+        self.failed("crash", "the leading coordinator was lost, and another has taken over")
+
+    def succeed(self, old: Job) -> None:
+        """Take the place of a job for the same run with another goal."""
+        old.successor = self
+        self.has_started, self.outlives_refusal = old.has_started, old.outlives_refusal
+
+    def activity(self, state: RunState, message: str = "") -> Activity:
+        steps, job = self.goal.steps, codec.encode(self.goal)
+        return Activity(state=state, message=message, total_steps=steps, job=job)
+
+    async def prepare(self) -> bool:
+        await super().prepare()
+        if self._replanned_at is None:
+            events = await self.read(Run.events)
+            self._replanned_at = max((e.step for e in events if e.kind == "replan"), default=0)
+        if self._files_are_damaged is None:
+            saved = self.entry.saved
+            problems = await self.store.check(self.run, saved.state) if saved else []
+            for problem in problems:
+                self.announce("damaged", problem)
+            self._files_are_damaged = bool(problems)
+        return self._files_are_damaged or self._has_steps_left or self._result_is_unsaved
+
+    async def work(self, crew: Crew, keeps_crew: Callable[[], bool]) -> bool:
+        if self._files_are_damaged and (saved := self.entry.saved):
+            await self._store(crew, saved.step, saved.params, saved.state.digest)
+            self._files_are_damaged = False
+            self.announce("repaired", f"the state of step {saved.step} was computed and saved again")
+        if self._has_steps_left:
+            await self._reproduce(crew)
+            await self._take_steps(crew, keeps_crew)
+        if self._has_steps_left:
+            return False
+        if self._result_is_unsaved and (manifest := self.entry.manifest):
+            result = manifest.result
+            await self._store(crew, result.step, result.params, result.digest)
+        return True
+
+    @property
+    def _has_steps_left(self) -> bool:
+        return not (self.is_complete or self.goal.repair_only)
+
+    @property
+    def _result_is_unsaved(self) -> bool:
+        manifest, saved = self.entry.manifest, self.entry.saved
+        if self.goal.save_state == "never" or not (manifest and self.is_complete):
+            return False
+        return saved is None or saved.step != manifest.result.step
+
+    async def _reproduce(self, crew: Crew) -> None:
+        """New software, or a machine that is new to the run, must first get the last state right."""
+        instances = {machine.hello.instance for machine in crew.counts}
+        if (manifest := self.entry.manifest) and not instances <= self._proven:
+            await self._compute(crew, manifest.step, manifest.params, manifest.state.digest, None)
+        self._proven |= instances
+
+    async def _store(self, crew: Crew, step: int, params: Floats, digest: int) -> None:
+        state = await self._compute(crew, step, params, digest, self._attempt_names())
+        await self.save(SavedState(step, params, state))
+
+    async def _compute(
+        self, crew: Crew, step: int, params: Floats, digest: int, save_as: str | None
+    ) -> StoredState:
+        reports = await crew.ask(Prepare(params, save_as))
+        comparable = step > (self._replanned_at or 0)
+        return matching_state(crew, reports, digest if comparable else None, f"step {step}'s state")
+
+    async def _take_steps(self, crew: Crew, keeps_crew: Callable[[], bool]) -> None:
+        """Ranks start on the next step while this one is committed.
+
+        That is safe because they change nothing that lasts. If the commit fails they are killed.
+        """
+        self._last_commit_at = self._last_commit_at or time.monotonic()
+        running: Round | None
+        if manifest := self.entry.manifest:
+            params = manifest.optimizer.point
+            running = crew.begin(replace(self._request(self.step + 1), start=manifest.optimizer))
+        else:
+            params = self.entry.spec.initial_params
+            running = crew.begin(self._request(1), initial=params)
+        while running:
+            reports = await crew.finish(running)
+            step = self.step + 1
+            last = step >= self.goal.steps or reports.outcome.converged
+            running = crew.begin(self._request(step + 1)) if keeps_crew() and not last else None
+            params = (await self._commit(crew, reports, params, last)).point
+
+    def _request(self, step: int) -> Step:
+        every = self.goal.save_state
+        saves = step == self.goal.steps or (isinstance(every, int) and step % every == 0)
+        save_as = self._attempt_names() if saves and every != "never" else None
+        assert self.entry.spec.optimizer
+        return Step(step, self.entry.spec.optimizer, save_as=save_as)
+
+    async def _commit(
+        self, crew: Crew, reports: Reports, params: Floats, last: bool
+    ) -> OptimizerState:
+        outcome, state = reports.outcome, crew.state_of(reports)
+        if last and not outcome.accepted:
+            state = replace(state, attempt=None, file_hashes=b"", nodes=())
+        optimizer = join_blocks([each.optimizer for each in reports.by_rank if each.optimizer])
+        now = time.monotonic()
+        assert outcome.energy is not None and self._last_commit_at is not None
+        record = StepRecord(
+            step=self.step + 1,
+            energy=outcome.energy,
+            gradient_norm=outcome.gradient_norm,
+            seconds=now - self._last_commit_at,
+            retries=len(self.causes),
+            active_ranks=crew.ranks,
+            bytes_sent=reports.bytes_sent,
+            phase_seconds=reports.phase_seconds,
+            accepted=outcome.accepted,
+        )
+        await self.write(
+            lambda run, events: run.commit(
+                record,
+                params=params,
+                state=state,
+                optimizer=optimizer,
+                optimizer_owners=even_bounds(len(params), crew.ranks),
+                converged=outcome.converged,
+                events=events,
+            )
+        )
+        self._last_commit_at = now
+        if state.attempt:
+            await self.sweep()
+        return optimizer

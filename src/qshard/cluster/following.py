@@ -1,0 +1,41 @@
+"""Following a run across changes of leader, so that each event is seen once."""
+
+import time
+from collections.abc import Generator, Iterator
+
+from qshard.cluster import calls
+from qshard.cluster.events import Committed, Event
+from qshard.cluster.leader import Leader
+from qshard.errors import RefusedError
+
+
+def follow(
+    leader: Leader, run: str, after_step: int, since: float, again: calls.Submit | None = None
+) -> Iterator[Event]:
+    """`again` is submitted after each lost connection, for a cluster whose queue does not last."""
+    seen: set[tuple[float, str]] = set()
+    refusal: tuple[float, str] | None = None
+    attempts = 0
+
+    def attempt() -> Generator[Event | None, None, object]:
+        nonlocal attempts
+        attempts += 1
+        if again and attempts > 1:
+            yield from leader.exchange(again)
+        return (yield from leader.exchange(calls.Watch(run, after_step, since)))
+
+    patience_s = leader.timeouts.patience_s
+    for event in leader.converse(attempt, None if again else patience_s):
+        if isinstance(event, Committed):
+            if event.step > after_step:
+                after_step, refusal = event.step, None
+                seen.clear()
+                yield event
+        elif event and event.step >= after_step and (event.time, event.message) not in seen:
+            seen.add((event.time, event.message))
+            if event.kind in ("refused", "started"):
+                started = refusal[0] if refusal else time.monotonic()
+                refusal = (started, event.message) if event.kind == "refused" else None
+            yield event
+        if refusal and time.monotonic() - refusal[0] > patience_s:
+            raise RefusedError(f"{refusal[1]}. It stays queued, but this client has stopped waiting")

@@ -1,0 +1,26 @@
+"""The program of every child process: `python -m qshard.cluster.launch MODULE PARENT_PID`.
+
+Standard input is a socket to the parent, which first sends the node's settings.
+"""
+
+import os
+import resource
+import socket
+import sys
+from importlib import import_module
+
+from qshard.cluster.node.lifeline import die_with
+
+
+def main() -> None:
+    die_with(int(sys.argv[2]))
+    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
+    parent = socket.socket(fileno=os.dup(0))
+    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+    settings = import_module("qshard.cluster.node.children").settle_in(parent)
+    import_module(f"qshard.cluster.{sys.argv[1]}").main(settings, parent)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,146 @@
+"""A client's line to whichever coordinator leads."""
+
+import time
+from collections.abc import Callable, Generator
+from typing import TypeVar
+
+from qshard.cluster import calls, orders
+from qshard.cluster.events import Committed, Event, Notice
+from qshard.errors import InputError, QshardError, RefusedError
+from qshard.wire.blocking import BlockingChannel
+from qshard.wire.cluster_file import ClusterFile, Coordinator
+from qshard.wire.handshake import AuthenticationError
+
+R = TypeVar("R")
+
+_ERRORS = {kind.exit_code: kind for kind in (InputError, RefusedError)}
+_FIRST_REDIAL_S = 0.01
+_LONGEST_REDIAL_S = 0.25
+_MAX_LOSSES = 50
+"""Connections lost in the middle of one call, with no step in between."""
+
+
+class Leader:
+    """Calls may come from any thread. Each is repeated until some leader has answered it."""
+
+    def __init__(self, cluster: ClusterFile, is_starting: bool = False) -> None:
+        self._cluster, self.timeouts = cluster, cluster.timeouts
+        self._coordinators = list(cluster.coordinators)
+        self._idle: list[tuple[Coordinator, BlockingChannel[calls.FromLeader]]] = []
+        self._exists = is_starting
+        """Until the cluster has been heard from, its absence is not waited out."""
+        self._closed = False
+
+    def close(self) -> None:
+        self._closed = True
+        while self._idle:
+            self._idle.pop()[1].close()
+
+    def ask(
+        self, call: calls.Call, kind: type[R], announce: Callable[[Notice], None] | None = None
+    ) -> R:
+        return _reply_of(self.converse(lambda: self.exchange(call)), kind, announce)
+
+    def ask_once(self, call: calls.Call, kind: type[R]) -> R:
+        """Raises `OSError` instead of trying again."""
+        return _reply_of(self.exchange(call), kind, None)
+
+    def converse(
+        self,
+        attempt: Callable[[], Generator[Event | None, None, R]],
+        patience_s: float | None = None,
+    ) -> Generator[Event | None, None, R]:
+        """Repeat `attempt` whenever it raises `OSError`. Beats are yielded as None."""
+        trouble_since, redial_s, losses = None, _FIRST_REDIAL_S, 0
+        while True:
+            heard, events = False, attempt()
+            try:
+                while True:
+                    event = next(events)
+                    heard = True
+                    losses = 0 if isinstance(event, Committed) else losses
+                    yield event
+            except StopIteration as end:
+                reply: R = end.value
+                return reply
+            except AuthenticationError as error:
+                raise InputError(f"the cluster refused this client: {error}") from error
+            except OSError as error:
+                now, losses = time.monotonic(), losses + heard
+                trouble_since = now if heard or trouble_since is None else trouble_since
+                limit_s = patience_s or 2 * self.timeouts.ledger_s
+                limit_s = limit_s if self._exists else self.timeouts.connect_s
+                if now - trouble_since > limit_s or losses > _MAX_LOSSES or self._closed:
+                    raise self._unreachable(error, now - trouble_since) from error
+            finally:
+                events.close()
+            time.sleep(redial_s)
+            redial_s = min(1.2 * redial_s, _LONGEST_REDIAL_S)
+
+    def exchange(self, call: calls.Call) -> Generator[Event | None, None, calls.Reply]:
+        """One try, with one coordinator. If it fails, the next try goes to another."""
+        coordinator, channel = self._coordinators[0], None
+        try:
+            try:
+                coordinator, channel = self._idle.pop()
+            except IndexError:
+                channel = dial(self._cluster, coordinator)
+            self._exists = True
+            channel.send(call, self.timeouts.setup_s if _is_large(call) else self.timeouts.silence_s)
+            while True:
+                message = channel.receive(self.timeouts.silence_s)
+                if isinstance(message, calls.Standby):
+                    raise ConnectionError(message.reason)
+                if isinstance(message, calls.Reply | calls.Error):
+                    break
+                yield None if isinstance(message, orders.Beat) else message
+        except BaseException:
+            self._coordinators = sorted(self._coordinators, key=coordinator.__eq__)
+            if channel:
+                channel.close()
+            raise
+        self._idle.append((coordinator, channel))
+        if isinstance(message, calls.Error):
+            raise _ERRORS.get(message.exit_code, QshardError)(message.message)
+        return message
+
+    def _unreachable(self, error: OSError, waited_s: float) -> QshardError:
+        places = ", ".join(f"{each.host}:{each.port}" for each in self._cluster.coordinators)
+        return QshardError(
+            f"no leader answered at {places} for {waited_s:.0f} s ({error}). Check that the nodes "
+            "are running. Committed steps are safe, and the same command goes on from them"
+        )
+
+
+def dial(cluster: ClusterFile, coordinator: Coordinator) -> BlockingChannel[calls.FromLeader]:
+    return BlockingChannel(
+        coordinator.host,
+        coordinator.port,
+        key=cluster.key,
+        label=orders.LABEL,
+        kind=calls.FromLeader,
+        timeout_s=cluster.timeouts.connect_s / 4,
+    )
+
+
+def _reply_of(
+    conversation: Generator[Event | None, None, object],
+    kind: type[R],
+    announce: Callable[[Notice], None] | None,
+) -> R:
+    try:
+        while True:
+            if isinstance(event := next(conversation), Notice) and announce:
+                announce(event)
+    except StopIteration as end:
+        assert isinstance(end.value, kind)
+        return end.value
+    finally:
+        conversation.close()
+
+
+def _is_large(call: calls.Call) -> bool:
+    """A plan may need longer on a slow line than a silent leader is given."""
+    if isinstance(call, calls.Submit):
+        return bool(call.new_plan or (call.creation and call.creation.plan))
+    return isinstance(call, calls.Simulate) or (isinstance(call, calls.Compute) and bool(call.plan))

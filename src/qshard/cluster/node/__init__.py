@@ -1,0 +1,1 @@
+"""The processes of one machine: supervisor, agent, host and ranks."""

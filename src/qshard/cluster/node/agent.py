@@ -1,0 +1,144 @@
+"""The node agent: follows the leader, and speaks for the machine. Nothing ever blocks it."""
+
+import asyncio
+import logging
+import os
+import socket
+from contextlib import suppress
+from typing import Any
+
+from msgspec.structs import replace
+
+from qshard.cluster import orders
+from qshard.cluster.node.children import beat_until_dismissed
+from qshard.cluster.node.keeper import HostKeeper
+from qshard.cluster.node.resources import usable_cores
+from qshard.cluster.node.settings import NodeSettings
+from qshard.storage.retention import collect_garbage
+from qshard.storage.shard_files import verify_shards
+from qshard.wire.channel import Channel, connect
+from qshard.wire.cluster_file import Coordinator
+from qshard.wire.handshake import AuthenticationError
+
+_FIRST_REDIAL_S = 0.02
+_LONGEST_REDIAL_S = 0.5
+
+log = logging.getLogger(__name__)
+
+
+def main(settings: NodeSettings, supervisor: socket.socket) -> None:
+    os._exit(asyncio.new_event_loop().run_until_complete(Agent(settings).run(supervisor)))
+
+
+class Agent:
+    """It is connected to every coordinator, so a new leader has its machines at once."""
+
+    def __init__(self, settings: NodeSettings) -> None:
+        self._settings = settings
+        self._timeouts = settings.cluster.timeouts
+        self._host = HostKeeper(settings, self._tell_leader)
+        self._channels: set[Channel[orders.Order]] = set()
+        self._leader: Channel[orders.Order] | None = None
+        self._term = 0
+        self._shutdown = asyncio.Event()
+        self._chores: set[asyncio.Task[None]] = set()
+
+    async def run(self, supervisor: socket.socket) -> int:
+        """The exit code. 0 asks the supervisor to end the node."""
+        jobs = [
+            *([self._host.keep_running()] if self._settings.slots else []),
+            *map(self._follow, self._settings.cluster.coordinators),
+            self._beat(),
+            self._shutdown.wait(),
+            beat_until_dismissed(supervisor, self._timeouts.heartbeat_s),
+        ]
+        tasks: list[asyncio.Task[Any]] = [asyncio.create_task(job) for job in jobs]
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        for task in tasks:
+            task.cancel()
+        await self._host.kill()
+        for task in done:
+            task.result()
+        return 0
+
+    async def _follow(self, coordinator: Coordinator) -> None:
+        redial_s, complaint = _FIRST_REDIAL_S, ""
+        while True:
+            try:
+                channel = await connect(
+                    coordinator.host,
+                    coordinator.port,
+                    key=self._settings.cluster.key,
+                    label=orders.LABEL,
+                    kind=orders.Order,
+                    timeout_s=self._timeouts.connect_s / 2,
+                )
+            except OSError as error:
+                if isinstance(error, AuthenticationError) and str(error) != complaint:
+                    complaint = str(error)
+                    log.error("cannot join %s:%d: %s", coordinator.host, coordinator.port, error)
+                redial_s = min(1.2 * redial_s, _LONGEST_REDIAL_S)
+            else:
+                redial_s = _FIRST_REDIAL_S
+                await self._converse(channel)
+            await asyncio.sleep(redial_s)
+
+    async def _converse(self, channel: Channel[orders.Order]) -> None:
+        channel.post(orders.Beat())
+        self._channels.add(channel)
+        with suppress(OSError):
+            while True:
+                order = await channel.receive(self._timeouts.silence_s)
+                if isinstance(order, orders.Shutdown):
+                    self._shutdown.set()
+                elif isinstance(order, orders.Welcome):
+                    self._adopt(channel, order.term)
+                elif channel is self._leader:
+                    self._obey(order, channel)
+        channel.abort()
+        self._channels.remove(channel)
+        if channel is self._leader:
+            log.warning("lost the leader")
+            self._leader = None
+            self._host.order(orders.Halt())
+
+    def _adopt(self, channel: Channel[orders.Order], term: int) -> None:
+        if self._leader and term < self._term:
+            raise ConnectionError("this leader has been replaced")
+        if self._leader:
+            self._leader.abort()
+        self._leader, self._term = channel, term
+        self._host.order(orders.Halt())
+        node = self._settings
+        cores = node.cores or usable_cores()
+        identity = node.name, node.instance, os.getpid(), node.slots, cores
+        channel.post(orders.Hello(*identity, self._host.plan_hash, self._host.pulse()))
+        log.info("follows the leader of term %d at %s", term, channel.peer_host)
+
+    def _obey(self, order: orders.Order, channel: Channel[orders.Order]) -> None:
+        if isinstance(order, orders.Open):
+            order = replace(order, address=self._settings.advertise or channel.local_host)
+        if isinstance(order, orders.HostOrder):
+            self._host.order(order)
+        elif isinstance(order, orders.Check | orders.Sweep):
+            chore = asyncio.create_task(self._tend_files(order))
+            self._chores.add(chore)
+            chore.add_done_callback(self._chores.remove)
+
+    async def _tend_files(self, order: orders.Check | orders.Sweep) -> None:
+        folder = self._settings.shard_folder(order.run)
+        if isinstance(order, orders.Check):
+            faults = await asyncio.to_thread(verify_shards, folder, order.state, order.shards)
+            self._tell_leader(orders.Checked(order.ticket, tuple(map(str, faults))))
+        else:
+            await asyncio.to_thread(collect_garbage, folder, order.retention)
+
+    async def _beat(self) -> None:
+        while True:
+            await asyncio.sleep(self._timeouts.heartbeat_s)
+            for channel in self._channels:
+                channel.post(self._host.pulse() if channel is self._leader else orders.Beat())
+
+    def _tell_leader(self, message: orders.Answer | orders.Pulse) -> None:
+        if self._leader:
+            self._leader.post(message)

@@ -1,0 +1,166 @@
+"""The host: loads the kernels and builds a plan's tables once, then forks ranks that share them.
+
+It has one thread, so forking is safe. It sends `Halt` whenever it is left without ranks.
+"""
+
+import os
+import selectors
+import socket
+import time
+from functools import lru_cache
+
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.cluster import orders
+from qshard.cluster.node.pipe import Pipe
+from qshard.cluster.node.rank_loop import RankSetup, failure_of
+from qshard.cluster.node.ranks import Ranks
+from qshard.cluster.node.settings import NodeSettings
+from qshard.errors import InputError
+from qshard.exchange.fabric import Address, Fabric
+from qshard.faults import fault_point
+from qshard.numerics.jit import load_entries
+from qshard.planning.memory import machine_bytes, rank_bytes
+from qshard.planning.placement import Placement, place
+from qshard.planning.plan import ARITHMETIC_VERSION, Plan
+from qshard.rank.program import Program
+
+_PORTS_PER_SLOT = 4
+
+
+def main(settings: NodeSettings, agent: socket.socket) -> None:
+    load_entries()
+    try:
+        Host(settings, Pipe(agent, orders.HostOrder)).serve()
+    except ConnectionError:
+        os._exit(0)
+
+
+class Host:
+    def __init__(self, settings: NodeSettings, agent: Pipe[orders.HostOrder]) -> None:
+        self._settings = settings
+        self._agent = agent
+        self._selector = selectors.DefaultSelector()
+        self._selector.register(agent.socket, selectors.EVENT_READ)
+        self._plan = b""
+        self._opened: tuple[Program, Fabric, orders.Open] | None = None
+        self._ranks: Ranks | None = None
+        self._failure = orders.Failed(0, "crash", "the host process was restarted")
+
+    def serve(self) -> None:
+        self._agent.send(orders.Halt())
+        tick_s = self._settings.cluster.timeouts.heartbeat_s / 2
+        next_tick = 0.0
+        while True:
+            for key, _ in self._selector.select(next_tick - time.monotonic()):
+                if key.data is None:
+                    for order in self._agent.read():
+                        self._obey(order)
+                    break  # The other events may be of ranks that are gone now.
+                if self._ranks and (answer := self._ranks.hear(key.data)):
+                    self._answer(answer)
+            if time.monotonic() >= next_tick:
+                next_tick = time.monotonic() + tick_s
+                self._answer(self._ranks.look(tick_s) if self._ranks else orders.Pulse())
+
+    def _answer(self, answer: orders.Answer | orders.Pulse) -> None:
+        self._agent.send(answer)
+        if isinstance(answer, orders.Failed):
+            self._failure = answer
+            self._halt()
+
+    def _obey(self, order: orders.HostOrder) -> None:
+        if isinstance(order, orders.Halt):
+            self._halt()
+        elif isinstance(order, orders.Load):
+            self._plan = order.plan
+        else:
+            try:
+                answer = self._carry_out(order)
+            except Exception as error:
+                answer = failure_of(error, order.ticket, "the host process")
+            if answer:
+                self._answer(answer)
+
+    def _carry_out(
+        self, order: orders.Place | orders.Open | orders.Launch | orders.Work
+    ) -> orders.Answer | None:
+        if isinstance(order, orders.Place):
+            return self._place(order)
+        if isinstance(order, orders.Open):
+            return self._open(order)
+        if isinstance(order, orders.Launch) and self._opened:
+            return self._launch(order, *self._opened)
+        if isinstance(order, orders.Work) and self._ranks:
+            return self._ranks.give(order)
+        return replace(self._failure, ticket=order.ticket)
+
+    def _place(self, order: orders.Place) -> orders.Placed:
+        plan = _decode_plan(self._plan)
+        placement = place(plan, order.ranks, max_doubles=1 if order.tight else None)
+        forward = plan.phases["forward"]
+        return orders.Placed(
+            order.ticket,
+            codec.encode(placement),
+            placement.ownership.ranks,
+            rank_bytes(plan, placement.ownership.most_doubles, order.threads),
+            machine_bytes(plan, placement, (), order.threads),
+            8 * plan.vectors << plan.shape.axes,
+            plan.shape,
+            (*forward.stops, len(forward.passes)),
+        )
+
+    def _open(self, order: orders.Open) -> orders.Opened:
+        self._halt()
+        fault_point("host.open")
+        program = _build_program(self._plan, order.placement)
+        first = self._settings.rank_port
+        ports = range(first, min(first + _PORTS_PER_SLOT * order.count, 1 << 16)) if first else None
+        bind = self._settings.cluster.listen
+        fabric = Fabric(order.count, bind, order.address, ports, order.threads)
+        self._opened = program, fabric, order
+        return orders.Opened(order.ticket, codec.encode(fabric.addresses))
+
+    def _launch(
+        self, order: orders.Launch, program: Program, fabric: Fabric, opened: orders.Open
+    ) -> orders.Launched:
+        addresses = [one for each in order.addresses for one in codec.decode(each, list[Address])]
+        setup = RankSetup(self._settings, order, program, fabric, addresses, opened.threads)
+        self._ranks = Ranks(setup, opened.count, self._selector)
+        self._ranks.fork(inherited=self._agent.socket)
+        fabric.close()
+        self._opened = None
+        return orders.Launched(order.ticket, self._ranks.pids)
+
+    def _halt(self) -> None:
+        if not (self._ranks or self._opened):
+            return
+        if self._ranks:
+            self._ranks.kill()
+        if self._opened:
+            self._opened[1].close()
+        self._ranks = self._opened = None
+        self._agent.send(orders.Halt())
+
+
+@lru_cache(maxsize=1)
+def _decode_plan(encoded: bytes) -> Plan:
+    plan = codec.decode(encoded, Plan)
+    if plan.arithmetic_version != ARITHMETIC_VERSION:
+        raise InputError(
+            f"the plan is for arithmetic {plan.arithmetic_version}, and this node has "
+            f"{ARITHMETIC_VERSION}. Install one release everywhere, then use resume --replan"
+        )
+    return plan
+
+
+_programs: dict[tuple[bytes, bytes], Program] = {}
+
+
+def _build_program(plan: bytes, placement: bytes) -> Program:
+    """The last tables are kept, and freed before others are built."""
+    if (plan, placement) not in _programs:
+        _programs.clear()
+        _programs[plan, placement] = Program(_decode_plan(plan), codec.decode(placement, Placement))
+    return _programs[plan, placement]

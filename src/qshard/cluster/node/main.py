@@ -1,0 +1,103 @@
+"""`qshard node`: the one command on each machine of a standing cluster."""
+
+import logging
+import secrets
+import signal
+import socket
+import sys
+from contextlib import ExitStack
+from pathlib import Path
+
+from qshard.cluster.node.children import start_logging
+from qshard.cluster.node.identity import choose_coordinator, lock_folder
+from qshard.cluster.node.settings import NodeSettings
+from qshard.cluster.node.supervisor import Supervisor
+from qshard.cluster.options import MAX_RANKS
+from qshard.errors import InputError, QshardError
+from qshard.storage.ledger import checked_name
+from qshard.wire.cluster_file import OwnEtcd, read_cluster_file
+
+log = logging.getLogger(__name__)
+
+
+def run_node(
+    path: Path,
+    name: str | None = None,
+    slots: int = 1,
+    coordinator: int | None = None,
+    data_folder: Path | None = None,
+    advertise: str | None = None,
+    rank_port: int | None = None,
+    cores: int | None = None,
+    memory_bytes: int | None = None,
+) -> None:
+    """Be one node until SIGTERM, SIGINT or `cluster_down`. Call it from the main thread.
+
+    It is also the coordinator whose host is its name or this machine, or number `coordinator`
+    (-1 for none). Its ranks listen from `rank_port` upwards. With no slots it runs no ranks.
+    """
+    cluster = read_cluster_file(path)
+    name = name or socket.gethostname()
+    _check(name, slots, rank_port, cores, memory_bytes)
+    folder = Path(data_folder or cluster.data_folder, name).absolute()
+    with ExitStack() as stack:
+        stack.enter_context(lock_folder(folder))
+        index = choose_coordinator(cluster, name, coordinator, stack)
+        settings = NodeSettings(
+            cluster=cluster,
+            name=name,
+            instance=secrets.token_hex(8),
+            slots=slots,
+            coordinator=index,
+            folder=str(folder),
+            advertise=advertise,
+            rank_port=rank_port,
+            cores=cores,
+            memory_bytes=memory_bytes,
+        )
+        start_logging(settings)
+        log.info("starts with %d slots%s", slots, "" if index is None else f", as coordinator {index}")
+        for number in signal.SIGTERM, signal.SIGINT:
+            stack.callback(signal.signal, number, signal.signal(number, signal.default_int_handler))
+        try:
+            if index is not None and isinstance(cluster.ledger, OwnEtcd):
+                from qshard.storage.etcd.member import EtcdMember
+
+                member = EtcdMember(cluster, index, folder / "etcd", announce=log.warning)
+                member.start()
+                stack.callback(member.stop)
+            supervisor = Supervisor(settings)
+            stack.callback(supervisor.stop)
+            supervisor.ended.wait()
+        except KeyboardInterrupt:
+            pass
+        for number in signal.SIGTERM, signal.SIGINT:
+            signal.signal(number, signal.SIG_IGN)
+    log.info("has ended")
+
+
+def run_detached_node(
+    path: str, name: str, slots: int, coordinator: int, cores: int, memory_bytes: int
+) -> None:
+    try:
+        run_node(Path(path), name, slots, coordinator, cores=cores, memory_bytes=memory_bytes)
+    except QshardError as error:
+        sys.exit(str(error))
+
+
+def _check(
+    name: str, slots: int, rank_port: int | None, cores: int | None, memory_bytes: int | None
+) -> None:
+    try:
+        checked_name(name)
+    except InputError:
+        raise InputError(f"{name!r} cannot name a node. Use letters, digits and _ . + -") from None
+    limits = (
+        ("slots", slots, 0, MAX_RANKS),
+        ("rank port", rank_port, 1, 65535),
+        ("number of cores", cores, 1, 1 << 16),
+        ("memory", memory_bytes, 1, 1 << 62),
+    )
+    for what, value, least, most in limits:
+        if value is not None and not least <= value <= most:
+            raise InputError(f"the node's {what} must be from {least} to {most:,}, not {value}")

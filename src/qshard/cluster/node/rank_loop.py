@@ -1,0 +1,94 @@
+"""The life of a rank process: one request after another, until it is killed."""
+
+import logging
+import threading
+import time
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from qshard.arrays import Ints
+from qshard.cluster import orders
+from qshard.cluster.node.lifeline import die_with
+from qshard.cluster.node.pipe import Pipe
+from qshard.cluster.node.settings import NodeSettings
+from qshard.errors import AttemptError, CorruptionError, InputError
+from qshard.exchange.fabric import Address, Fabric
+from qshard.exchange.mesh import Mesh
+from qshard.faults import fault_context, fault_point
+from qshard.optimizers.update import initial_state
+from qshard.rank.program import Program
+from qshard.rank.requests import Step
+from qshard.rank.worker import Worker
+from qshard.storage.ledger import DamagedError
+
+GAUGE_WORDS = 8
+"""A gauge is shared with the host: a progress count, then awaited ranks plus one, then zeros."""
+
+log = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class RankSetup:
+    settings: NodeSettings
+    launch: orders.Launch
+    program: Program
+    fabric: Fabric
+    addresses: list[Address]
+    threads: int
+
+
+def be_rank(
+    setup: RankSetup, slot: int, host: Pipe[orders.Work], gauge: Ints, host_pid: int
+) -> None:
+    die_with(host_pid)
+    launch, cluster = setup.launch, setup.settings.cluster
+    rank, ticket = launch.first_rank + slot, launch.ticket
+    fault_context(rank=rank, epoch=launch.epoch)
+    try:
+        fault_point("rank.start")
+        name = f"{launch.run} {launch.ticket}"
+        mesh = Mesh(
+            setup.fabric, rank, setup.addresses, launch.epoch, cluster.key, name, launch.transport
+        )
+        worker = Worker(setup.program, mesh, setup.threads, setup.settings.shard_folder(launch.run))
+        show = worker, mesh, gauge, cluster.timeouts.heartbeat_s
+        threading.Thread(target=_show_progress, args=show, daemon=True).start()
+        while True:
+            for work in host.read():
+                ticket, request = work.ticket, work.request
+                if isinstance(request, Step) and work.initial is not None:
+                    request = replace(request, start=initial_state(request.optimizer, work.initial))
+                mesh.step = request.step if isinstance(request, Step) else 0
+                fault_context(step=mesh.step, request=type(request).__name__.lower())
+                fault_point("rank.request")
+                report = worker.handle(request)
+                fault_point("rank.report")
+                host.send(report)
+    except Exception as error:
+        host.send(failure_of(error, ticket, f"rank {rank}"))
+        # Exiting would break links, and the neighbours would report that as the cause.
+        time.sleep(cluster.timeouts.silence_s)
+
+
+def failure_of(error: Exception, ticket: int, who: str) -> orders.Failed:
+    if isinstance(error, InputError):
+        return orders.Failed(ticket, "input", str(error))
+    if isinstance(error, DamagedError):
+        return orders.Failed(ticket, "stored", str(error))
+    if isinstance(error, AttemptError):
+        cause: orders.Cause = "link" if error.suspects else "disk"
+        cause = "corruption" if isinstance(error, CorruptionError) else cause
+        return orders.Failed(ticket, cause, f"{who}: {error}", error.suspects)
+    if isinstance(error, OSError | MemoryError):
+        return orders.Failed(ticket, "disk", f"{who}: {str(error) or 'out of memory'}")
+    log.error("%s failed", who, exc_info=error)
+    return orders.Failed(ticket, "defect", f"{who}: {error!r}")
+
+
+def _show_progress(worker: Worker, mesh: Mesh, gauge: Ints, interval_s: float) -> None:
+    while True:
+        time.sleep(interval_s)
+        awaited = [peer + 1 for peer in mesh.waiting_on[: GAUGE_WORDS - 1]]
+        gauge[1:] = awaited + [0] * (GAUGE_WORDS - 1 - len(awaited))
+        gauge[0] = worker.progress & (1 << 63) - 1

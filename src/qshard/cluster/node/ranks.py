@@ -1,0 +1,144 @@
+"""One machine's rank processes during one epoch, as their host sees them."""
+
+import gc
+import mmap
+import os
+import selectors
+import signal
+import socket
+
+import numpy as np
+
+from qshard import codec
+from qshard.cluster import orders
+from qshard.cluster.node.children import describe_exit, is_working
+from qshard.cluster.node.pipe import Pipe
+from qshard.cluster.node.rank_loop import GAUGE_WORDS, RankSetup, be_rank
+from qshard.rank.requests import Report
+
+
+class Ranks:
+    """A rank's *slot* is its place among those of this machine."""
+
+    def __init__(self, setup: RankSetup, count: int, selector: selectors.BaseSelector) -> None:
+        self._setup = setup
+        self._timeouts = setup.settings.cluster.timeouts
+        self._selector = selector
+        self._pids: dict[int, int] = {}
+        self._pipes: list[Pipe[Report | orders.Failed]] = []
+        shared = mmap.mmap(-1, 8 * GAUGE_WORDS * count)
+        self._gauges = np.frombuffer(shared, np.int64).reshape(count, GAUGE_WORDS)
+        self._progress = np.zeros(count, np.int64)
+        self._ticket = setup.launch.ticket
+        self._reports: dict[int, Report] = {}
+        self._working = self._heard = False
+        self._stopped = 0, 0.0
+        self._restless: set[int] = set()
+
+    @property
+    def pids(self) -> tuple[int, ...]:
+        return tuple(self._pids.values())
+
+    def fork(self, inherited: socket.socket) -> None:
+        host_pid = os.getpid()
+        gc.freeze()  # A collection in a rank would copy every page that holds an object.
+        for slot, gauge in enumerate(self._gauges):
+            ours, theirs = socket.socketpair()
+            self._pipes.append(Pipe(ours, Report | orders.Failed))
+            self._selector.register(ours, selectors.EVENT_READ, slot)
+            with theirs:
+                if (pid := os.fork()) == 0:
+                    try:
+                        for each in (inherited, *(pipe.socket for pipe in self._pipes)):
+                            os.close(each.fileno())
+                        be_rank(self._setup, slot, Pipe(theirs, orders.Work), gauge, host_pid)
+                    finally:
+                        os._exit(1)
+            self._pids[slot] = pid
+            ours.settimeout(self._timeouts.silence_s / 2)
+        gc.unfreeze()
+
+    def give(self, work: orders.Work) -> orders.Failed | None:
+        self._ticket, self._working = work.ticket, True
+        encoded = codec.encode(work)
+        for slot, pipe in enumerate(self._pipes):
+            try:
+                pipe.send(encoded)
+            except TimeoutError:
+                return self._failed(slot, "does not read its requests")
+            except OSError:
+                return self._died(slot)
+        return None
+
+    def hear(self, slot: int) -> orders.Worked | orders.Failed | None:
+        """Call when the rank's pipe can be read."""
+        try:
+            messages = self._pipes[slot].read()
+        except OSError:
+            return self._died(slot)
+        self._heard = True
+        for message in messages:
+            if isinstance(message, orders.Failed):
+                return self._death_behind(message) or message
+            self._reports[slot] = message
+        if len(self._reports) < len(self._pipes):
+            return None
+        reports = tuple(self._reports.pop(each) for each in range(len(self._pipes)))
+        self._working = False
+        return orders.Worked(self._ticket, reports)
+
+    def look(self, tick_s: float) -> orders.Pulse | orders.Failed:
+        """What the ranks did since the last look, `tick_s` ago."""
+        if (slot := self._long_stopped(tick_s)) is not None:
+            return self._failed(slot, f"has been paused for {self._timeouts.pause_s:g} s")
+        progress = self._gauges[:, 0].copy()
+        advanced = self._heard or bool((progress != self._progress).any())
+        self._progress, self._heard = progress, False
+        if advanced or not self._working:
+            return orders.Pulse(advanced=advanced)
+        pending = [slot for slot in self._pids if slot not in self._reports]
+        first = self._setup.launch.first_rank
+        waits = {
+            first + slot: tuple(int(peer) - 1 for peer in self._gauges[slot, 1:] if peer)
+            for slot in pending
+        }
+        # Seen twice, because an idle rank also runs for a moment now and then.
+        restless = {
+            slot for slot in pending if not waits[first + slot] and is_working(self._pids[slot])
+        }
+        busy, self._restless = bool(restless & self._restless), restless
+        return orders.Pulse(busy=busy, waits=waits)
+
+    def kill(self) -> None:
+        """Returns when no rank can write to shared memory any more."""
+        for pid in self._pids.values():
+            os.kill(pid, signal.SIGKILL)
+        for pid in self._pids.values():
+            os.waitpid(pid, 0)
+        for pipe in self._pipes:
+            self._selector.unregister(pipe.socket)
+            pipe.socket.close()
+
+    def _long_stopped(self, tick_s: float) -> int | None:
+        found = os.waitid(os.P_ALL, 0, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT)
+        pid = found.si_pid if found and found.si_code == os.CLD_STOPPED else 0
+        stopped_s = self._stopped[1] + tick_s if pid and pid == self._stopped[0] else 0.0
+        self._stopped = pid, stopped_s
+        return self.pids.index(pid) if stopped_s >= self._timeouts.pause_s else None
+
+    def _death_behind(self, failure: orders.Failed) -> orders.Failed | None:
+        """A neighbour's broken link is often heard of before the death that broke it."""
+        first = self._setup.launch.first_rank
+        for slot in {rank - first for rank in failure.suspects} & self._pids.keys():
+            if os.waitid(os.P_PID, self._pids[slot], os.WEXITED | os.WNOHANG | os.WNOWAIT):
+                return self._died(slot)
+        return None
+
+    def _died(self, slot: int) -> orders.Failed:
+        pid = self._pids.pop(slot)
+        os.kill(pid, signal.SIGKILL)
+        return self._failed(slot, describe_exit(os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1])))
+
+    def _failed(self, slot: int, what: str) -> orders.Failed:
+        rank = self._setup.launch.first_rank + slot
+        return orders.Failed(self._ticket, "crash", f"rank {rank} {what}")

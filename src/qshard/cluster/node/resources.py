@@ -1,0 +1,49 @@
+"""How many cores and how much memory this process may really use."""
+
+import math
+import os
+from collections.abc import Iterator
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+_CGROUPS = Path("/sys/fs/cgroup")
+_MEMBERSHIP = Path("/proc/self/cgroup")
+_MEMORY_FILES = (
+    ("", "memory.max", "memory.current", ""),
+    ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
+)
+"""For cgroups 2 and 1: controller, limit, usage, and the prefix of keys in memory.stat."""
+
+
+def usable_cores(root: Path = _CGROUPS, membership: Path = _MEMBERSHIP) -> int:
+    """The affinity mask, or a container's CPU quota if that is less."""
+    cores = len(os.sched_getaffinity(0))
+    for group in _groups("", root, membership):
+        with suppress(OSError, ValueError):
+            quota, period = map(int, (group / "cpu.max").read_text().split())
+            cores = min(cores, math.ceil(quota / period))
+    return cores
+
+
+def available_memory_bytes(root: Path = _CGROUPS, membership: Path = _MEMBERSHIP) -> int:
+    """The least that the machine or any enclosing cgroup has left, counting file caches as free."""
+    available: int = psutil.virtual_memory().available
+    for controller, limit, usage, prefix in _MEMORY_FILES:
+        for group in _groups(controller, root, membership):
+            with suppress(OSError, ValueError):
+                left = int((group / limit).read_text()) - int((group / usage).read_text())
+                stat = dict(map(str.split, (group / "memory.stat").read_text().splitlines()))
+                cached = sum(int(stat[f"{prefix}{age}_file"]) for age in ("active", "inactive"))
+                available = min(available, left + cached)
+    return max(0, available)
+
+
+def _groups(controller: str, root: Path, membership: Path) -> Iterator[Path]:
+    """This process's cgroup and its ancestors. In a container only the top one may exist."""
+    for line in membership.read_text().splitlines():
+        _, controllers, name = line.split(":", 2)
+        if controller in controllers.split(","):
+            inner = Path(name.lstrip("/"))
+            yield from (root / controller / each for each in (inner, *inner.parents))

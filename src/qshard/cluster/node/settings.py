@@ -1,0 +1,33 @@
+"""What the processes of one node are told when they start."""
+
+from pathlib import Path
+
+from msgspec import Struct
+
+from qshard.wire.cluster_file import ClusterFile
+
+
+class NodeSettings(Struct, frozen=True, kw_only=True):
+    cluster: ClusterFile
+    name: str
+    instance: str
+    """Tells this start of the node from any other with its name."""
+    slots: int
+    coordinator: int | None
+    """This node's place among the cluster's coordinators, if it has one."""
+    private: bool = False
+    """A private cluster is this node alone, and its runs are named by their directories."""
+    folder: str = ""
+    advertise: str | None = None
+    rank_port: int | None = None
+    cores: int | None = None
+    memory_bytes: int | None = None
+
+    def shard_folder(self, run: str) -> Path:
+        if self.private:
+            return local_shard_folder(run)
+        return Path(self.cluster.shard_folder or Path(self.folder, "shards"), run)
+
+
+def local_shard_folder(run_directory: str) -> Path:
+    return Path(run_directory, "shards")

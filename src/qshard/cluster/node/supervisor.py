@@ -1,0 +1,87 @@
+"""Keeps a node's agent and coordinator running. It does nothing else, so it has no way to fail."""
+
+import logging
+import socket
+import subprocess
+import threading
+import time
+from contextlib import suppress
+
+from qshard.cluster.node.children import describe_exit, is_working, spawn
+from qshard.cluster.node.settings import NodeSettings
+
+_LONGEST_BACKOFF_S = 5.0
+_STANDBY_PATIENCE = 4
+"""There is no hurry to replace a silent coordinator if another can lead."""
+
+log = logging.getLogger(__name__)
+
+
+class Supervisor:
+    def __init__(self, settings: NodeSettings) -> None:
+        self.ended = threading.Event()
+        """Set by `stop`, or when the agent is told to shut the node down."""
+        self._settings = settings
+        self._lines: dict[str, socket.socket] = {}
+        patience_s = {"node.agent": settings.cluster.timeouts.silence_s}
+        if settings.coordinator is not None:
+            factor = 1 if len(settings.cluster.coordinators) == 1 else _STANDBY_PATIENCE
+            patience_s["coordinator.main"] = factor * settings.cluster.timeouts.silence_s
+        self._threads = [
+            threading.Thread(target=self._keep_running, args=child, daemon=True)
+            for child in patience_s.items()
+        ]
+        for thread in self._threads:
+            thread.start()
+
+    def stop(self) -> None:
+        """Returns when every process of the node has been reaped."""
+        self.ended.set()
+        for line in list(self._lines.values()):
+            with suppress(OSError):
+                line.shutdown(socket.SHUT_RDWR)
+        for thread in self._threads:
+            thread.join()
+
+    def _keep_running(self, module: str, patience_s: float) -> None:
+        backoff_s = 0.0
+        while not self.ended.wait(backoff_s):
+            started = time.monotonic()
+            try:
+                code = self._run(module, patience_s)
+            except OSError as error:
+                log.error("cannot start %s: %s", module, error)
+            else:
+                if code == 0:
+                    self.ended.set()
+                elif not self.ended.is_set():
+                    log.warning("%s %s, and is started again", module, describe_exit(code))
+            short_lived = time.monotonic() - started < 1
+            backoff_s = min(2 * backoff_s + 0.05, _LONGEST_BACKOFF_S) if short_lived else 0.0
+
+    def _run(self, module: str, patience_s: float) -> int:
+        process, line = spawn(module, self._settings)
+        with line:
+            self._lines[module] = line
+            if not self._listen(process.pid, line, patience_s):
+                process.kill()
+        with suppress(subprocess.TimeoutExpired):
+            return process.wait(patience_s)
+        process.kill()
+        return process.wait()
+
+    def _listen(self, pid: int, line: socket.socket, patience_s: float) -> bool:
+        """False if the child is stuck. Counting ticks forgives a pause of the whole machine."""
+        tick_s = self._settings.cluster.timeouts.heartbeat_s
+        line.settimeout(tick_s)
+        silent_s = 0.0
+        while silent_s < patience_s:
+            try:
+                if self.ended.is_set() or not line.recv(4096):
+                    return True
+                silent_s = 0.0
+            except TimeoutError:
+                silent_s += tick_s / 10 if is_working(pid) else tick_s
+            except ConnectionError:
+                return True
+        return False

@@ -1,0 +1,182 @@
+"""What a coordinator and a node say to each other.
+
+An answer repeats its order's random `ticket`, so a late one is never taken for a new one.
+Plans, placements and addresses are opaque here: only hosts decode them.
+"""
+
+from typing import Literal, TypeAlias
+
+from msgspec import Struct
+
+from qshard.arrays import Floats
+from qshard.cluster.options import Transport
+from qshard.planning.layout import Shape
+from qshard.rank.requests import Report, Request
+from qshard.storage.retention import Retention
+from qshard.storage.state import StoredState
+
+LABEL = "control"
+
+Readiness: TypeAlias = Literal["loading", "ready", "broken"]
+Cause: TypeAlias = Literal[
+    "crash", "link", "stall", "corruption", "disk", "stored", "input", "defect"
+]
+"""Why an attempt failed. "stored" is a saved state that cannot be read, and "defect" a bug."""
+
+
+class _Message(Struct, frozen=True, eq=False, tag=True):
+    pass
+
+
+class Beat(_Message, frozen=True):
+    """The sender is alive."""
+
+
+class Welcome(_Message, frozen=True):
+    """The sender leads."""
+
+    term: int
+
+
+class Load(_Message, frozen=True):
+    """The plan that later orders are about."""
+
+    plan_hash: str
+    plan: bytes
+
+
+class Place(_Message, frozen=True):
+    ticket: int
+    ranks: int
+    threads: int
+    tight: bool
+    """Prefer the least memory to the least time."""
+
+
+class Open(_Message, frozen=True):
+    """End any ranks, build the tables, and listen for `count` new ones."""
+
+    ticket: int
+    placement: bytes
+    count: int
+    threads: int
+    address: str = ""
+    """How other machines reach this one. The agent fills it in."""
+
+
+class Launch(_Message, frozen=True):
+    """Fork the ranks."""
+
+    ticket: int
+    run: str
+    epoch: int
+    first_rank: int
+    addresses: tuple[bytes, ...]
+    """One entry for each machine, in rank order."""
+    transport: Transport
+
+
+class Work(_Message, frozen=True):
+    ticket: int
+    request: Request
+    initial: Floats | None = None
+    """For a run's first step: the parameters from which ranks make the optimizer's state."""
+
+
+class Halt(_Message, frozen=True):
+    """Kill and reap all ranks."""
+
+
+class Check(_Message, frozen=True):
+    """Read these shards' files."""
+
+    ticket: int
+    run: str
+    state: StoredState
+    shards: tuple[int, ...]
+
+
+class Sweep(_Message, frozen=True):
+    """Remove the shard files that nothing needs."""
+
+    run: str
+    retention: Retention
+
+
+class Shutdown(_Message, frozen=True):
+    pass
+
+
+class Pulse(_Message, frozen=True):
+    """A machine's heartbeat, with what its ranks did since the last one."""
+
+    readiness: Readiness = "loading"
+    memory_bytes: int = 0
+    """What ranks could have."""
+    advanced: bool = False
+    busy: bool = False
+    """A rank that is not advancing computes or waits for its disk."""
+    waits: dict[int, tuple[int, ...]] = {}
+    """While nothing advances: for each rank that has not reported, the ranks that it waits for."""
+
+
+class Hello(_Message, frozen=True):
+    name: str
+    instance: str
+    pid: int
+    slots: int
+    cores: int
+    plan_hash: str
+    pulse: Pulse
+
+
+class Placed(_Message, frozen=True):
+    ticket: int
+    placement: bytes
+    ranks: int
+    """Fewer than were offered if the state is too small for more."""
+    rank_bytes: int
+    machine_bytes: int
+    """The tables, which a machine's ranks share."""
+    state_bytes: int
+    shape: Shape
+    stops: tuple[int, ...]
+    """The forward passes before which a state can be saved, and last the number of passes."""
+
+
+class Opened(_Message, frozen=True):
+    ticket: int
+    addresses: bytes
+
+
+class Launched(_Message, frozen=True):
+    ticket: int
+    pids: tuple[int, ...]
+
+
+class Worked(_Message, frozen=True):
+    """Every rank of the machine completed the request."""
+
+    ticket: int
+    reports: tuple[Report, ...]
+
+
+class Checked(_Message, frozen=True):
+    ticket: int
+    problems: tuple[str, ...]
+
+
+class Failed(_Message, frozen=True):
+    """Whatever the machine was doing has failed."""
+
+    ticket: int
+    """Of the last order that it had."""
+    cause: Cause
+    message: str
+    suspects: tuple[int, ...] = ()
+    """Other ranks that may be at fault."""
+
+
+HostOrder: TypeAlias = Load | Place | Open | Launch | Work | Halt
+Order: TypeAlias = HostOrder | Beat | Welcome | Check | Sweep | Shutdown
+Answer: TypeAlias = Placed | Opened | Launched | Worked | Checked | Failed

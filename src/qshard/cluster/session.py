@@ -1,0 +1,53 @@
+"""Many requests on one planned problem."""
+
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.cluster import calls
+from qshard.cluster.events import Notice, Result
+from qshard.cluster.leader import Leader
+from qshard.cluster.options import Options
+from qshard.rank.requests import Evaluate, Prepare
+
+
+class Session:
+    """Its ranks stay alive between requests, unless another job takes a turn.
+
+    `plan` makes the encoded plan, with one vector or with the two that a gradient needs.
+    """
+
+    def __init__(
+        self,
+        leader: Leader,
+        plan: Callable[[bool], bytes],
+        options: Options,
+        announce: Callable[[Notice], None] | None,
+        owner: object,
+    ) -> None:
+        self._leader, self._make_plan, self._options = leader, plan, options
+        self._announce = announce
+        self._owner = owner
+        """Keeps a private cluster alive."""
+        self._plan = b""
+        self._plan_hash = ""
+        self._has_two_vectors = False
+
+    def request(self, request: Evaluate | Prepare) -> Result:
+        """Retried through failures."""
+        started = time.perf_counter()
+        two_vectors = isinstance(request, Evaluate) and (request.gradient or request.variance)
+        if not self._plan or two_vectors > self._has_two_vectors:
+            self._plan, self._has_two_vectors = self._make_plan(two_vectors), two_vectors
+            self._plan_hash = codec.content_hash(self._plan)
+        call = calls.Compute(self._plan_hash, self._options, request)
+        result = self._leader.ask(call, object, self._announce)
+        if not isinstance(result, Result):
+            result = self._leader.ask(replace(call, plan=self._plan), Result, self._announce)
+        return with_setup_since(started, result)
+
+
+def with_setup_since(started: float, result: Result) -> Result:
+    return replace(result, setup_seconds=max(0.0, time.perf_counter() - started - result.seconds))
