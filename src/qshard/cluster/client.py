@@ -22,7 +22,8 @@ from qshard.cluster.node.resources import available_memory_bytes
 from qshard.cluster.node.settings import local_shard_folder
 from qshard.cluster.options import Options, SaveState, check_schedule
 from qshard.cluster.private import PrivateCluster, describe_live, live_leader
-from qshard.cluster.session import Session, with_setup_since
+from qshard.cluster.session import Session as Session
+from qshard.cluster.session import with_setup_since
 from qshard.errors import InputError, RefusedError
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
@@ -162,7 +163,9 @@ class Client:
     ) -> Session:
         """A client may have many sessions. Each switch between them restarts the ranks."""
         options = self._settled(options)
-        return Session(self._leader(), partial(self._plan, problem, options), options, announce, self)
+        return Session(
+            self._leader(), partial(self._plan, problem, options), options, announce, self
+        )
 
     def simulate(
         self,

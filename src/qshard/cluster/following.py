@@ -38,4 +38,6 @@ def follow(
                 refusal = (started, event.message) if event.kind == "refused" else None
             yield event
         if refusal and time.monotonic() - refusal[0] > patience_s:
-            raise RefusedError(f"{refusal[1]}. It stays queued, but this client has stopped waiting")
+            raise RefusedError(
+                f"{refusal[1]}. It stays queued, but this client has stopped waiting"
+            )

@@ -86,7 +86,9 @@ class Leader:
             except IndexError:
                 channel = dial(self._cluster, coordinator)
             self._exists = True
-            channel.send(call, self.timeouts.setup_s if _is_large(call) else self.timeouts.silence_s)
+            channel.send(
+                call, self.timeouts.setup_s if _is_large(call) else self.timeouts.silence_s
+            )
             while True:
                 message = channel.receive(self.timeouts.silence_s)
                 if isinstance(message, calls.Standby):

@@ -69,7 +69,9 @@ def spread(capacities: Sequence[int], ranks: int) -> list[int]:
 
 
 def _room(offer: Offer, placed: Placed) -> int:
-    return max(0, min(offer.slots, (offer.memory_bytes - placed.machine_bytes) // placed.rank_bytes))
+    return max(
+        0, min(offer.slots, (offer.memory_bytes - placed.machine_bytes) // placed.rank_bytes)
+    )
 
 
 def _no_room(offers: Sequence[Offer], placed: Placed, room: int, least: int) -> RefusedError:

@@ -9,7 +9,6 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from qshard import codec
 from qshard.cluster import calls, orders, records
 from qshard.cluster.coordinator.job import Computation, Job
 from qshard.cluster.coordinator.office import Office

@@ -86,7 +86,9 @@ class Foreman:
         job.failed(cause, str(error))
         retries = len(job.causes)
         if retries > MAX_RETRIES or job.causes.count("defect") > _MAX_DEFECTS:
-            raise QshardError(f"gave up after {retries} failed attempts in a row. The last: {error}")
+            raise QshardError(
+                f"gave up after {retries} failed attempts in a row. The last: {error}"
+            )
         if isinstance(error, Failure) and len(self._roster.machines) > 1:
             for message in self.conduct.failed(error, names, time.monotonic()):
                 job.announce("set_aside", message)
@@ -124,9 +126,9 @@ class Foreman:
             if self._roster.having("loading") and not job.has_started:
                 if waited_s > self._timeouts.setup_s:
                     return
-            elif self._roster.quiet_s >= settle_s:
-                return
-            elif waited_s >= 2 * settle_s * (1 if job.has_started else _FRESH_PATIENCE):
+            elif self._roster.quiet_s >= settle_s or waited_s >= 2 * settle_s * (
+                1 if job.has_started else _FRESH_PATIENCE
+            ):
                 return
             await self._roster.await_change(settle_s / 20)
 
@@ -167,7 +169,9 @@ class Foreman:
             spares = found.offered - ranks
             job.announce("spares", f"the plan has shards for {ranks} ranks, so {spares} are spares")
         elif ranks < wanted:
-            limit = "are healthy" if ranks == sum(each.slots for each in offers) else "fit in memory"
+            limit = (
+                "are healthy" if ranks == sum(each.slots for each in offers) else "fit in memory"
+            )
             job.announce("degraded", f"going on with {ranks} of {wanted} ranks: no more {limit}")
         used = {machine: counts[machine] for machine in ready if counts.get(machine)}
         return Crew(used, found.placed, self._roster, self._timeouts)

@@ -43,7 +43,9 @@ class Simulation(RunJob):
             due = stop is None or time.perf_counter() >= next_save_at
             save_as = self._attempt_names() if due and not (saved and done == end) else None
             queries = self._request.queries if stop is None else ()
-            reports = await crew.ask(replace(stage, stop_pass=stop, save_as=save_as, queries=queries))
+            reports = await crew.ask(
+                replace(stage, stop_pass=stop, save_as=save_as, queries=queries)
+            )
             parts.append(self.result_of(reports, time.perf_counter() - started))
             old = self.entry.saved
             digest = old.state.digest if old and old.passes_done == stop else None

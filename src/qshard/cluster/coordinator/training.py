@@ -80,7 +80,9 @@ class Training(RunJob):
         if self._files_are_damaged and (saved := self.entry.saved):
             await self._store(crew, saved.step, saved.params, saved.state.digest)
             self._files_are_damaged = False
-            self.announce("repaired", f"the state of step {saved.step} was computed and saved again")
+            self.announce(
+                "repaired", f"the state of step {saved.step} was computed and saved again"
+            )
         if self._has_steps_left:
             await self._reproduce(crew)
             await self._take_steps(crew, keeps_crew)
@@ -103,7 +105,7 @@ class Training(RunJob):
         return saved is None or saved.step != manifest.result.step
 
     async def _reproduce(self, crew: Crew) -> None:
-        """New software, or a machine that is new to the run, must first get the last state right."""
+        """A machine that is new to the job must first get the last committed state right."""
         instances = {machine.hello.instance for machine in crew.counts}
         if (manifest := self.entry.manifest) and not instances <= self._proven:
             await self._compute(crew, manifest.step, manifest.params, manifest.state.digest, None)

@@ -29,7 +29,7 @@ def spawn(module: str, settings: NodeSettings) -> tuple[subprocess.Popen[bytes],
         ours.sendall(len(encoded).to_bytes(_LENGTH_BYTES, "little") + encoded)
         process = subprocess.Popen(
             [sys.executable, "-P", "-m", "qshard.cluster.launch", module, str(os.getpid())],
-            stdin=theirs,
+            stdin=theirs.fileno(),
             stdout=subprocess.DEVNULL,
             env=child_environment(),
             start_new_session=True,

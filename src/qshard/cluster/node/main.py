@@ -56,7 +56,9 @@ def run_node(
             memory_bytes=memory_bytes,
         )
         start_logging(settings)
-        log.info("starts with %d slots%s", slots, "" if index is None else f", as coordinator {index}")
+        log.info(
+            "starts with %d slots%s", slots, "" if index is None else f", as coordinator {index}"
+        )
         for number in signal.SIGTERM, signal.SIGINT:
             stack.callback(signal.signal, number, signal.signal(number, signal.default_int_handler))
         try:
