@@ -66,13 +66,13 @@ def _fold_classical_start(initial: int, steps: list[Step]) -> tuple[int, list[St
 
 
 def _enclosed_quarter_turns(gates: list[Gate]) -> frozenset[int]:
-    """Constant rotations that stand alone on their qubit between two equal two-qubit gates.
+    """Constant rotations that stand alone on their qubit between gates on the same pair.
 
     They may be Clifford gates by accident, as in a Givens rotation by pi, and then hide the block.
     """
     angles, wires = Angles(), dict[int, list[int]]()
     for position, gate in enumerate(gates):
-        for qubit in (*gate.qubits, *(qubit for qubit, _ in gate.controls)):
+        for qubit in _qubits_of(gate):
             wires.setdefault(qubit, []).append(position)
     return frozenset(
         middle
@@ -82,9 +82,13 @@ def _enclosed_quarter_turns(gates: list[Gate]) -> frozenset[int]:
         and isinstance(angle := gates[middle].angles[0], float)
         and gates[before].name in ("x", "z")
         and gates[before].controls
-        and gates[before] == gates[after]
+        and _qubits_of(gates[before]) == _qubits_of(gates[after])
         and (angles.whole_quarters(angle) or 0) % 2
     )
+
+
+def _qubits_of(gate: Gate) -> set[int]:
+    return {*gate.qubits, *(qubit for qubit, _ in gate.controls)}
 
 
 def _expense(lowered: LoweredCircuit) -> tuple[int, bool, int]:

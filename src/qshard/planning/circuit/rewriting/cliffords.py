@@ -6,6 +6,7 @@ What arrives only picks the initial basis state and a global phase.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Ints
 from qshard.planning.circuit.operations import Flip, Sign, Unitary
@@ -63,7 +64,7 @@ def _absorb(frame: Frame, rows: list[int]) -> Ints:
     return frame.absorb(np.array(rows, np.int64).reshape(-1, 4), np.empty(0, np.int64))
 
 
-def _unprofitable(probes: Ints, item_bases: Ints, blocks: Ints) -> Ints:
+def _unprofitable(probes: Ints, item_bases: Ints, blocks: Ints) -> NDArray[np.bool_]:
     """For each row, whether its block is better executed. Rotations that may merge count once."""
     grown = probes[(probes[:, KIND] == AXIS) & (probes[:, GROWTH] > 0) & (probes[:, BLOCK] >= 0)]
     grown = grown[np.argsort(grown[:, BLOCK], kind="stable")]
@@ -71,7 +72,7 @@ def _unprofitable(probes: Ints, item_bases: Ints, blocks: Ints) -> Ints:
     counted = grown[np.diff(keys, prepend=-1).any(axis=0)]
     growth = np.bincount(counted[:, BLOCK], counted[:, GROWTH], len(blocks))
     gates = np.bincount(blocks[blocks != EXECUTED], minlength=len(blocks))
-    return (_GATES_PER_GROWTH * growth > gates)[blocks] & (blocks != EXECUTED)
+    return np.isin(blocks, np.flatnonzero(_GATES_PER_GROWTH * growth > gates))
 
 
 class _Journey:

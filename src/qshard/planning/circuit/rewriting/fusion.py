@@ -38,8 +38,8 @@ def fuse(steps: list[Step]) -> list[Step]:
 
 
 def _cheapest(run: list[Step], mask: int) -> list[Step]:
-    mixing = [step for step in run if isinstance(step, Unitary) or getattr(step, "x", 0)]
-    if not mixing or (len(mixing) == 1 and getattr(mixing[0], "x", 0) == mask):
+    flipped = [step.x for step in run if isinstance(step, Turn) and step.x]
+    if flipped in ([], [mask]) and not any(isinstance(step, Unitary) for step in run):
         return run
     matrix, phase = product_of(run, mask)
     apart = _between_pairs(run, mask) if mask & mask - 1 else _unpacked(run)

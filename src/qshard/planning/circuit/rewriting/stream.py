@@ -33,7 +33,8 @@ from qshard.planning.circuit.rewriting.rows import (
 from qshard.planning.circuit.rewriting.turns import CONSTANT, QUARTER, Angles
 
 HADAMARD_MATRIX = np.array([[1, 1], [1, -1]], complex) * math.sqrt(0.5)
-_MOST_MOVING_CONTROLS = 4
+_SWAP_MATRIX = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
+_MOST_MOVING_CONTROLS = 6
 """Controls that a frame makes non-diagonal are multiplied out, which takes 2^controls rotations."""
 
 Controls: TypeAlias = Sequence[tuple[int, int]]
@@ -115,9 +116,7 @@ class Stream:
             case "swap" if not controls:
                 self._swap(*gate.qubits)
             case "swap":
-                self._pauli(True, wires[0], [(wires[1], 1)])
-                self._pauli(True, wires[1], [(wires[0], 1), *controls])
-                self._pauli(True, wires[0], [(wires[1], 1)])
+                self._matrix(wires, _SWAP_MATRIX, controls)
             case _:
                 matrix = HADAMARD_MATRIX if gate.matrix is None else gate.matrix.astype(complex)
                 self._matrix(wires, matrix, controls)
