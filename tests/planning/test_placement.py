@@ -11,7 +11,7 @@ from qshard.planning.traffic import Traffic
 
 def plan_of(shape, passes, start_layout=None):
     phases = {"forward": Phase("gates", tuple(passes))}
-    return Plan(1, shape, shape.qubits, 0, (), 0.0, 0, 0, start_layout, phases)
+    return Plan(1, shape, shape.qubits, 0, (), 0.0, 0, start_layout, phases)
 
 
 def random_passes(rng, shape, count, width):

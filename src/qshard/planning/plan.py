@@ -28,6 +28,8 @@ class Phase(Struct, frozen=True):
     """The passes before which a simulation can be saved and resumed."""
     constant: float = 0.0
     """An operator's identity term, which its passes leave out."""
+    basis_state: int = 0
+    """Where the forward sweep starts, or the adjoint sweep ends, as a mask of axes."""
 
     def vectors_before(self, index: int) -> int:
         """How many vectors hold data. An operator's first pass creates lam."""
@@ -52,8 +54,6 @@ class Plan(Struct, frozen=True):
     global_phase: Angle
     """The passes leave it out, so that a real circuit with a phase still has a real state."""
     operation_count: int
-    initial: int
-    """The basis state at the start, as a mask of axes."""
     start_layout: Layout | None
     """None leaves the choice to the placement."""
     phases: dict[str, Phase]

@@ -9,7 +9,7 @@ from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.planning.circuit.lowering import lower
 from qshard.planning.circuit.operations import LoweredCircuit
-from qshard.planning.circuit.passes import GatePass
+from qshard.planning.circuit.passes import GatePass, basis_state
 from qshard.planning.circuit.stages import Stage, plan_stages
 from qshard.planning.circuit.tiles import plan_passes
 from qshard.planning.hamiltonian.planner import is_real, plan_hamiltonian
@@ -36,15 +36,21 @@ def make_plan(
         shape,
         start_global_mask=None if start is None else mask_of(start[shape.shard_bits :]),
     )
-    forward = plan_passes(
-        stages, shape, adjoint=False, initial=circuit.initial, charges=circuit.charges
-    )
-    phases = {"forward": Phase("gates", forward, stops=_stage_starts(forward, shape))}
-    cleanup = 0.0
+    step, cleanup = {}, 0.0
     if problem.hamiltonian is not None:
         step, cleanup = _plan_step(problem.hamiltonian, circuit, stages, shape, gradient)
-        phases |= step
     analysis = _plan_analysis(problem, circuit, stages, shape)
+    following = [each for phase in (step or analysis).values() for each in phase.passes]
+    passes = plan_passes(
+        stages,
+        shape,
+        adjoint=False,
+        initial=circuit.initial,
+        charges=circuit.charges,
+        lowest=following[0].lowest if following else (),
+    )
+    stops, first = _stage_starts(passes, shape), basis_state(passes, circuit.initial)
+    forward = Phase("gates", passes, stops=stops, basis_state=first)
     return Plan(
         arithmetic_version=ARITHMETIC_VERSION,
         shape=shape,
@@ -53,9 +59,8 @@ def make_plan(
         angles=circuit.angles,
         global_phase=circuit.phase,
         operation_count=len(circuit.operations),
-        initial=circuit.initial,
         start_layout=start,
-        phases=phases | analysis,
+        phases={"forward": forward} | step | analysis,
         analysis=tuple(analysis),
         cleanup=cleanup,
     )
@@ -121,8 +126,10 @@ def _plan_step(
             adjoint=True,
             initial=circuit.initial,
             charges=() if basis else circuit.charges,
+            lowest=operator.passes[-1].lowest,
         )
-        phases["backward"] = Phase("adjoint", passes, vectors=2)
+        last = basis_state(passes, circuit.initial)
+        phases["backward"] = Phase("adjoint", passes, vectors=2, basis_state=last)
     return phases, cleanup
 
 

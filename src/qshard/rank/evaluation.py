@@ -49,7 +49,7 @@ def evaluate_gradient(state: LocalState, norm: float, params: Floats) -> Evaluat
     lam_before = state.moments(work.lam)
     state.run("backward")
 
-    start = state.initial_offsets()
+    start = state.offsets_of_basis_state("backward")
     overlap = zero_sums()
     accumulate_all(overlap, work.lam[start])
     work.psi[start] -= 1.0

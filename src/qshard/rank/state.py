@@ -66,11 +66,12 @@ class LocalState:
         """Make psi the plan's initial basis state."""
         self.layout = self.program.placement.start_layout
         self.scan(clear, self.work.psi)
-        self.work.psi[self.initial_offsets()] = 1.0
+        self.work.psi[self.offsets_of_basis_state("forward")] = 1.0
 
-    def initial_offsets(self) -> list[int]:
-        """Where the initial basis state lies in this rank's vectors: one place, or none."""
-        offset = bits_of(self.program.plan.initial, self.layout) - self.work.first_index
+    def offsets_of_basis_state(self, phase: str) -> list[int]:
+        """Where the phase's basis state lies in this rank's vectors: one place, or none."""
+        axes = self.program.plan.phases[phase].basis_state
+        offset = bits_of(axes, self.layout) - self.work.first_index
         return [offset] if 0 <= offset < len(self.work.psi) else []
 
     def run(self, phase: str, label: str | None = None, part: slice = slice(None)) -> None:
