@@ -13,7 +13,7 @@ from msgspec import Struct
 from qshard.errors import RefusedError
 
 _MOST_CHANNELS = 8
-_PAGE_BYTES = 4096
+_OUTBOX_BYTES_PER_PEER = 17 << 10
 _LINE_BYTES = 64
 
 
@@ -46,9 +46,10 @@ class Fabric:
         self.count = count
         self.channels = min(threads, _MOST_CHANNELS)
         self.crowded = count * threads > len(os.sched_getaffinity(0))
-        self.outbox_bytes = min(max(count * (8 << 10), 512 << 10), 4 << 20)
-        self.mail_bytes = -(-(1 + count) * _LINE_BYTES // _PAGE_BYTES) * _PAGE_BYTES
-        self.memory = mmap.mmap(-1, count * self.channels * (self.mail_bytes + self.outbox_bytes))
+        self.outbox_bytes = _OUTBOX_BYTES_PER_PEER * min(max(count, 32), 256)
+        self.outbox_bytes += -self.outbox_bytes % mmap.PAGESIZE
+        self.mail = mmap.mmap(-1, self.channels * (1 + count) * count * _LINE_BYTES)
+        self.outboxes = mmap.mmap(-1, self.channels * count * self.outbox_bytes)
         self._listeners: list[socket.socket] = []
         candidates = iter(ports if ports is not None else [0] * count)
         try:
@@ -73,9 +74,10 @@ class Fabric:
         return listener
 
     def close(self) -> None:
-        """In the host, after forking, and in a rank that has no use for it."""
+        """In the host after forking, and in any child that makes no mesh."""
         self._close_listeners()
-        self.memory.close()
+        self.mail.close()
+        self.outboxes.close()
 
     def _close_listeners(self) -> None:
         while self._listeners:

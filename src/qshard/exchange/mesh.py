@@ -1,6 +1,7 @@
 """One rank's way to all the others."""
 
 import threading
+import time
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from typing import Literal
@@ -16,6 +17,7 @@ from qshard.exchange.schedule import schedule_remap, stream_pairs
 from qshard.exchange.shared import SharedTransport
 from qshard.exchange.tcp import CHUNK_ROWS, TcpTransport
 from qshard.exchange.trade import Trade, Watch, addresses_of
+from qshard.exchange.window import Window
 from qshard.faults import fault_point
 from qshard.kernels.movement import chunks
 from qshard.kernels.movement.blocks import ROWS_PER_TICKET, copy_flipped, swap_blocks
@@ -26,7 +28,7 @@ MAX_MESSAGE_BYTES = 1 << 30
 
 _STREAM_BLOCK_BITS = 19
 _OPENING_BYTES = 4096
-_ALL_BUT_SIGN = (1 << 63) - 1
+_MEASURED_ROWS = 1 << 18  # smaller remaps are too short to time
 _ENDLESS = (1 << 48) - 1
 
 
@@ -57,15 +59,17 @@ class Mesh:
         self._watch = Watch(rank, patience_s)
         self._cube = Hypercube(rank, self.ranks, self._swap)
         self._copies = allocate(0)
+        self.windows: dict[int, Window] = {}
+        """By the number of peers."""
         self._shared = SharedTransport(fabric, addresses, self._watch, chunk_rows)
         self._is_near = (self._shared.slots >= 0) & (transport == "auto")
-        self.tcp: TcpTransport | None = None
+        self._tcp: TcpTransport | None = None
         listener = fabric.claim(addresses[rank].slot)
         if self._is_near.all():
             listener.close()
         else:
             links = Links(listener, addresses, secret, f"mesh {run!r} epoch {epoch}", self._watch)
-            self.tcp = TcpTransport(links, self._watch, chunk_rows)
+            self._tcp = TcpTransport(links, self._watch, chunk_rows)
 
     @property
     def step(self) -> int:
@@ -79,12 +83,12 @@ class Mesh:
     @property
     def bytes_sent(self) -> int:
         """Headers included. Any thread may read this and the next two."""
-        return self._shared.bytes_sent + (self.tcp.bytes_sent if self.tcp else 0)
+        return self._shared.bytes_sent + (self._tcp.bytes_sent if self._tcp else 0)
 
     @property
     def progress(self) -> int:
         """A number that changes for as long as bytes move."""
-        return self._shared.progress + (self.tcp.progress if self.tcp else 0)
+        return self._shared.progress + (self._tcp.progress if self._tcp else 0)
 
     @property
     def waiting_on(self) -> tuple[int, ...]:
@@ -103,14 +107,24 @@ class Mesh:
         assert all(len(vector) == ownership.doubles_of(self.rank) for vector in vectors)
         starts = addresses_of(vectors)
         self._route[chunks.REMAP] += 1
-        self._aim(plan.mask, 0, _ALL_BUT_SIGN)
         halfway = self._once("remap.halfway")
-        if len(plan.jobs):
-            rows = plan.block_rows * len(vectors)
-            blocks = (plan.blocks[:, None] + starts).ravel()
-            volume_rows = len(vectors) * (ownership.bounds[-1] << ownership.shard_bits - 3)
-            jobs, volume_rows = plan.jobs * (1, rows, rows), volume_rows // self.ranks
-            self._trade(Trade(jobs, blocks, blocks, plan.most_peers, volume_rows, halfway), team)
+        rows, blocks = plan.block_rows * len(vectors), (plan.blocks[:, None] + starts).ravel()
+        volume_rows = (
+            len(vectors) * ownership.bounds[-1] << ownership.shard_bits - 3
+        ) // self.ranks
+        trade = Trade(
+            plan.jobs * (1, rows, rows),
+            blocks,
+            blocks,
+            plan.mask,
+            plan.most_peers,
+            volume_rows,
+            halfway=halfway,
+        )
+        if self._tcp and volume_rows >= _MEASURED_ROWS:
+            self._trade_adapting(trade, team, self._tcp)
+        else:
+            self._trade(trade, team)
         halfway()
         if plan.own_pairs.size:
             these, those = (plan.own_pairs[:, :, None] + starts).reshape(2, -1)
@@ -146,9 +160,10 @@ class Mesh:
                 team.run(copy_flipped, sources, targets, doubles, inner_flip, threads=threads)
             else:
                 blocks = [block]
-                self._aim(doubles - 1, inner_flip, _ALL_BUT_SIGN)
                 jobs = np.array([[peer, 0, rows]])
-                self._trade(Trade(jobs, starts + block, targets, 1, rows), team)
+                self._trade(
+                    Trade(jobs, starts + block, targets, doubles - 1, 1, rows, inner_flip), team
+                )
             for each, copy in zip(blocks, copies, strict=False):
                 consume(each - first, list(copy))
 
@@ -165,8 +180,8 @@ class Mesh:
         return self._cube.all_gather(data)
 
     def close(self) -> None:
-        if self.tcp:
-            self.tcp.close()
+        if self._tcp:
+            self._tcp.close()
 
     def _swap(self, peer: int, message: bytes) -> bytes:
         """The opening has a fixed size and gives the length. Padding is zeros, so is not sent."""
@@ -183,27 +198,37 @@ class Mesh:
         rows = -(-size_bytes // 64)
         buffer = np.frombuffer(bytearray(data.ljust(64 * rows, b"\0")), np.int64)
         block = addresses_of([buffer])
-        self._aim(_ENDLESS, 0, -1)
-        self._trade(Trade(np.array([[peer, 0, rows]]), block, block, 1, 0), None)
+        self._trade(
+            Trade(np.array([[peer, 0, rows]]), block, block, _ENDLESS, 1, 0, significant=-1), None
+        )
         return buffer.tobytes()
-
-    def _aim(self, mask: int, flip: int, significant: int) -> None:
-        self._route[chunks.MASK : chunks.SIGNIFICANT + 1] = mask, flip, significant
 
     def _trade(self, trade: Trade, team: Team | None) -> None:
         """Peers on this machine and on others are served at the same time."""
+        self._route[chunks.MASK : chunks.DAMAGE] = trade.mask, trade.flip, trade.significant
         near, couriers = trade.jobs, []
-        if self.tcp:
+        if self._tcp:
             is_near = self._is_near[trade.jobs[:, 0]]
             near, far = trade.jobs[is_near], trade._replace(jobs=trade.jobs[~is_near])
             if len(far.jobs):
-                couriers = self.tcp.start(far, self._route, may_block=not len(near))
+                couriers = self._tcp.start(far, self._route, may_block=not len(near))
         if len(near):
             self._watch.guard(self._shared.run, trade._replace(jobs=near), self._route, team)
         for courier in couriers:
             courier.result()
         if self._watch.failure:
             raise self._watch.failure
+
+    def _trade_adapting(self, trade: Trade, team: Team, tcp: TcpTransport) -> None:
+        """The first sum is a barrier, so that a late rank does not count as a slow network."""
+        peers = min(trade.most_peers, self.ranks - 1)
+        window = self.windows.setdefault(peers, Window(peers))
+        self._cube.all_reduce(np.zeros(1, np.int64), lambda: None)
+        before = np.array([tcp.bytes_sent, time.monotonic_ns()])
+        self._trade(trade._replace(peers_in_flight=window.size), team)
+        used = np.array([tcp.bytes_sent, time.monotonic_ns()]) - before
+        sent, nanoseconds = self._cube.all_reduce(used, lambda: None).tolist()
+        window.record(sent / nanoseconds)
 
     def _once(self, point: str) -> Callable[[], None]:
         first = threading.Lock()

@@ -8,10 +8,10 @@ from qshard.arrays import Floats, Ints
 from qshard.errors import AttemptError
 from qshard.exchange.links import Link, Links
 from qshard.exchange.trade import Trade, Watch, addresses_of
+from qshard.exchange.window import MOST_PEERS_IN_FLIGHT
 from qshard.kernels.movement import chunks
 from qshard.kernels.team import allocate
 
-MOST_PEERS_IN_FLIGHT = 16
 CHUNK_ROWS = 8192
 
 _HEADER_BYTES = 8 * chunks.HEADER_WORDS
@@ -43,7 +43,7 @@ class _Courier:
                 if first <= halfway_row < first + count:
                     trade.halfway()
                 number = link.chunks + packed
-                words = chunks.pack(route, trade.sources, first, count, out_address, number)
+                words = chunks.pack(route, trade.sources, first, count, out_address, number, False)
                 unsent, packed = outbox[: 8 * words], packed + 1
             sent = link.send(unsent) if unsent else 0
             unsent = unsent[sent:]
@@ -56,7 +56,8 @@ class _Courier:
                 length = length or 8 * chunks.checked_length(route, count, in_address, number)
                 if filled >= length:
                     if not (
-                        length and chunks.unpack(route, trade.targets, first, count, in_address)
+                        length
+                        and chunks.unpack(route, trade.targets, first, count, in_address, False)
                     ):
                         raise self._watch.damaged(route, link.peer, number)
                     unpacked, filled, length = unpacked + 1, 0, 0
@@ -75,7 +76,6 @@ class TcpTransport:
     """
 
     def __init__(self, links: Links, watch: Watch, chunk_rows: int) -> None:
-        self.peers_in_flight = 8
         self._links, self._watch = links, watch
         self._couriers = [_Courier(watch, chunk_rows) for _ in range(MOST_PEERS_IN_FLIGHT)]
         self._pool = ThreadPoolExecutor(MOST_PEERS_IN_FLIGHT)
@@ -94,7 +94,7 @@ class TcpTransport:
         _, first, stop = jobs[len(jobs) // 2]
         halfway_row = (first + stop) // 2 if len(jobs) % 2 else first
         arguments = deque(jobs), trade, route, halfway_row
-        couriers = self._couriers[: min(self.peers_in_flight, len(jobs))]
+        couriers = self._couriers[: min(trade.peers_in_flight, len(jobs))]
         guard = self._watch.guard
         others = [self._pool.submit(guard, self._work, c, *arguments) for c in couriers[may_block:]]
         if may_block:

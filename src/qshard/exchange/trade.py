@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from qshard.arrays import Ints
 from qshard.errors import AttemptError, CorruptionError
+from qshard.exchange.window import MOST_PEERS_IN_FLIGHT
 from qshard.kernels.movement import chunks
 
 
@@ -23,12 +24,19 @@ class Trade(NamedTuple):
     """For each peer: its rank, the first row, and the row after the last."""
     sources: Ints
     targets: Ints
+    mask: int
     most_peers: int
     """No rank has more peers in this trade."""
     volume_rows: int
     """About how much a rank sends. Like `most_peers`, it is the same on every rank."""
+    flip: int = 0
+    """XORed into the index within a source block."""
+    significant: int = (1 << 63) - 1
+    """A word with none of these bits may be sent as zero. By default that includes -0.0."""
     halfway: Callable[[], None] = lambda: None
     """Each thread calls it when it has sent half of its chunks."""
+    peers_in_flight: int = MOST_PEERS_IN_FLIGHT
+    """Over TCP."""
 
 
 def addresses_of(arrays: Sequence[NDArray[Any]]) -> Ints:

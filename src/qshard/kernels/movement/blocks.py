@@ -40,6 +40,21 @@ def is_contiguous(strides: Strides) -> bool:
 
 
 @inlined
+def prefetch_eight(address: int, strides: Strides) -> None:
+    a, b, c = strides
+    for offset in 0, a, b, a + b, c, a + c, b + c, a + b + c:
+        prefetch_line(address + offset)
+
+
+@inlined
+def prefetch_row(address: int, strides: Strides) -> None:
+    if is_contiguous(strides):
+        prefetch_line(address)
+    else:
+        prefetch_eight(address, strides)
+
+
+@inlined
 def read_row(address: int, strides: Strides) -> Vector:
     if is_contiguous(strides):
         return read_vector(address)
@@ -65,8 +80,8 @@ def swap_blocks(tickets: Ints, thread: int, these: Ints, those: Ints, mask: int)
         this, that = these[pair], those[pair]
         index, ahead = deposit(piece * count, rows), deposit(piece * count + PREFETCH_ROWS, rows)
         for _ in range(count):
-            prefetch_line(this + ahead)
-            prefetch_line(that + ahead)
+            prefetch_row(this + ahead, strides)
+            prefetch_row(that + ahead, strides)
             row = read_row(this + index, strides)
             write_row(this + index, strides, read_row(that + index, strides))
             write_row(that + index, strides, row)

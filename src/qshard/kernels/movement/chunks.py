@@ -9,7 +9,14 @@ A *route* is an array that says how to walk the blocks and how to label the chun
 
 from qshard.arrays import Ints
 from qshard.kernels.bits import bit_count, deposit, next_within
-from qshard.kernels.movement.blocks import PREFETCH_ROWS, read_row, split_mask, write_row
+from qshard.kernels.movement.blocks import (
+    PREFETCH_ROWS,
+    is_contiguous,
+    prefetch_row,
+    read_row,
+    split_mask,
+    write_row,
+)
 from qshard.kernels.movement.instructions import (
     add_words,
     compress,
@@ -24,6 +31,7 @@ from qshard.kernels.movement.instructions import (
     read_word,
     splat_word,
     write_byte,
+    write_past_cache,
     write_vector,
     write_word,
 )
@@ -95,9 +103,14 @@ def _looks_sparse(route: Ints, blocks: Ints, first: int, count: int) -> bool:
     return values <= 5 * _SAMPLED_ROWS
 
 
-@entry("i8(i8[::1], i8[::1], i8, i8, i8, i8)")
-def pack(route: Ints, blocks: Ints, first: int, count: int, chunk: int, number: int) -> int:
-    """Write `count` rows from row `first` to the address `chunk`. Returns its length in words."""
+@entry("i8(i8[::1], i8[::1], i8, i8, i8, i8, b1)")
+def pack(
+    route: Ints, blocks: Ints, first: int, count: int, chunk: int, number: int, cold: bool
+) -> int:
+    """Write `count` rows from row `first` to the address `chunk`. Returns its length in words.
+
+    `cold` writes past the cache, which is faster if another core reads the data next.
+    """
     flip, significant = route[FLIP], route[SIGNIFICANT]
     strides, rows = split_mask(route[MASK], flip)
     row_bits = bit_count(rows)
@@ -111,7 +124,7 @@ def pack(route: Ints, blocks: Ints, first: int, count: int, chunk: int, number: 
         base, stop = blocks[block], min(count, ((block + 1) << row_bits) - first)
         index, ahead = deposit(first + done, rows), deposit(first + done + PREFETCH_ROWS, rows)
         for position in range(done, stop):
-            prefetch_line(base + (ahead ^ flip))
+            prefetch_row(base + (ahead ^ flip), strides)
             row = read_row(base + (index ^ flip), strides)
             if sparse:
                 lanes = lanes_with(row, significant)
@@ -119,6 +132,9 @@ def pack(route: Ints, blocks: Ints, first: int, count: int, chunk: int, number: 
                 write_byte(body, position, lanes)
                 write_vector(cursor, compress(row, lanes))
                 cursor += bit_count(lanes)
+            elif cold:
+                write_past_cache(cursor, row)
+                cursor += 8
             else:
                 write_vector(cursor, row)
                 cursor += 8
@@ -150,23 +166,25 @@ def checked_length(route: Ints, count: int, chunk: int, number: int) -> int:
     return _length(count, values) if expected and read_word(chunk + SEAL) == _seal(chunk) else 0
 
 
-@entry("b1(i8[::1], i8[::1], i8, i8, i8)")
-def unpack(route: Ints, blocks: Ints, first: int, count: int, chunk: int) -> bool:
+@entry("b1(i8[::1], i8[::1], i8, i8, i8, b1)")
+def unpack(route: Ints, blocks: Ints, first: int, count: int, chunk: int, cold: bool) -> bool:
     """Write the chunk's rows into the blocks, and say whether they were intact."""
     strides, rows = split_mask(route[MASK], 0)
     row_bits = bit_count(rows)
     values = read_word(chunk + VALUES)
     body = chunk + HEADER_WORDS
-    cursor = body + (_flag_words(count) if values > 0 else 0)
+    cursor, end = body + (_flag_words(count) if values > 0 else 0), chunk + _length(count, values)
+    for line in range(body, min(body + 8 * PREFETCH_ROWS, end), 8):
+        prefetch_line(line)
     checksum = _new_checksum()
     done = 0
     while done < count:
         block = (first + done) >> row_bits
         base, stop = blocks[block], min(count, ((block + 1) << row_bits) - first)
         index, ahead = deposit(first + done, rows), deposit(first + done + PREFETCH_ROWS, rows)
+        past_cache = cold and is_contiguous(strides) and base % 8 == 0
         for position in range(done, stop):
-            prefetch_line(base + ahead)
-            prefetch_line(cursor + 8 * PREFETCH_ROWS)
+            prefetch_line(min(cursor + 8 * PREFETCH_ROWS, end - 1))
             if values == _DENSE:
                 row = read_vector(cursor)
                 cursor += 8
@@ -174,12 +192,16 @@ def unpack(route: Ints, blocks: Ints, first: int, count: int, chunk: int) -> boo
                 lanes = read_byte(body, position) if values else 0
                 row = expand(cursor, lanes)
                 cursor += bit_count(lanes)
-            write_row(base + index, strides, row)
+            if past_cache:
+                write_past_cache(base + index, row)
+            else:
+                prefetch_row(base + ahead, strides)
+                write_row(base + index, strides, row)
             checksum = _absorb(checksum, row)
             index, ahead = next_within(index, rows), next_within(ahead, rows)
         done = stop
     return bool(
-        cursor == chunk + _length(count, values)
+        cursor == end
         and read_word(chunk + SUM) == mix_lanes(checksum[0])
         and read_word(chunk + PRODUCT_SUM) == mix_lanes(checksum[1])
     )

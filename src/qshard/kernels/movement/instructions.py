@@ -74,6 +74,13 @@ def write_vector(builder: Any, address: Any, value: Any) -> None:
     builder.store(value, _pointer(builder, address, DOUBLES), align=8)
 
 
+@instruction(types.void, _int, vector)
+def write_past_cache(builder: Any, address: Any, value: Any) -> None:
+    """Write a whole, aligned cache line without fetching it. `publish` waits for such writes."""
+    store = builder.store(value, _pointer(builder, address, DOUBLES), align=64)
+    store.set_metadata("nontemporal", builder.module.add_metadata([_I32(1)]))
+
+
 @instruction(vector, _int, _strides)
 def gather(builder: Any, address: Any, strides: Any) -> Any:
     """Bit k of the lane number adds stride k to the address."""

@@ -1,8 +1,8 @@
 """Trading chunks with the other ranks of a machine, through rings in shared memory.
 
-A *channel* is one thread's share of the traffic. Each rank has, for each channel, an area with
-a bell to sleep on, one line of mail from every other rank, and an outbox. For each exchange it
-divides its outbox into one ring for each peer. Every word has one writer, except the bell.
+A *channel* is one thread's share of the traffic. Each rank has, for each channel, a bell to sleep
+on, one line of mail from every other rank, and an outbox. For each trade it divides its outbox
+into one ring for each peer. Every word has one writer, except the bell.
 """
 
 from qshard.arrays import Ints
@@ -24,21 +24,23 @@ SLOT, FIRST, STOP = range(3)
 SENT, RECEIVED, LEFT_TO_SEND, LEFT_TO_RECEIVE, RING, DEPTH, CURSOR_WORDS = range(7)
 """The columns of `cursors`, a row for each slot. The first two count from the epoch's start."""
 (
-    AREAS,  # the address of this channel's area in slot 0
-    SLOT_WORDS,  # from there to its area in slot 1
-    OUTBOX,  # where the outbox starts in an area
+    BELLS,  # three addresses, of arrays by slot
+    MAIL,
+    OUTBOXES,
     OUTBOX_WORDS,
+    SLOTS,
     OWN_SLOT,
     CHANNEL,
     SPINS,  # idle rounds before sleeping
     CHANNELS,  # how many share this exchange
     CHUNK_ROWS,
+    COLD,  # whether to write past the cache
     UNTIL_HALFWAY,  # chunks left to send before the halfway point
     BYTES_SENT,
     CHUNKS_MOVED,
     CULPRIT,  # the slot that sent a damaged chunk
     STATE_WORDS,
-) = range(14)
+) = range(16)
 
 DONE, HALFWAY, IDLE, DAMAGED = range(4)
 
@@ -47,14 +49,18 @@ _NAP_NS = 200_000_000
 
 
 @inlined
-def _area(state: Ints, slot: int) -> int:
-    area: int = state[AREAS] + slot * state[SLOT_WORDS]
-    return area
+def _bell(state: Ints, slot: int) -> int:
+    return int(state[BELLS] + LINE_WORDS * slot)
+
+
+@inlined
+def _outbox(state: Ints, slot: int) -> int:
+    return int(state[OUTBOXES] + state[OUTBOX_WORDS] * slot)
 
 
 @inlined
 def _mail(state: Ints, reader: int, writer: int) -> int:
-    return _area(state, reader) + LINE_WORDS * (1 + writer)
+    return int(state[MAIL] + LINE_WORDS * (reader * state[SLOTS] + writer))
 
 
 @inlined
@@ -77,17 +83,19 @@ def _locate(state: Ints, job: Ints, left: int, ring: int, depth: int) -> tuple[i
 @inlined
 def _tell(state: Ints, slot: int, word: int, value: int) -> None:
     publish(_mail(state, slot, state[OWN_SLOT]) + word, value)
-    bell = _area(state, slot)
+    bell = _bell(state, slot)
     if observe(bell) and publish(bell, 0):
         wake(bell)
 
 
-@entry("void(i8[::1], i8[:, ::1], i8[:, ::1], i8, i8)")
-def begin(state: Ints, cursors: Ints, jobs: Ints, channels: int, chunk_rows: int) -> None:
+@entry("void(i8[::1], i8[:, ::1], i8[:, ::1], i8, i8, b1)")
+def begin(
+    state: Ints, cursors: Ints, jobs: Ints, channels: int, chunk_rows: int, cold: bool
+) -> None:
     """Lay out the rings. All ranks must pass the same `channels` and `chunk_rows`."""
-    state[CHANNELS], state[CHUNK_ROWS] = channels, chunk_rows
+    state[CHANNELS], state[CHUNK_ROWS], state[COLD] = channels, chunk_rows, cold
     deepest = state[OUTBOX_WORDS] // (len(jobs) * capacity(chunk_rows))
-    ring, total = state[OUTBOX], 0
+    ring = total = 0
     for job in range(len(jobs)):
         rows, cursor = jobs[job, STOP] - jobs[job, FIRST], cursors[jobs[job, SLOT]]
         chunks = _chunks_of(state, rows)
@@ -101,8 +109,10 @@ def begin(state: Ints, cursors: Ints, jobs: Ints, channels: int, chunk_rows: int
 @inlined
 def _send(state: Ints, cursor: Ints, job: Ints, route: Ints, sources: Ints) -> None:
     first, count, place = _locate(state, job, cursor[LEFT_TO_SEND], cursor[RING], cursor[DEPTH])
-    chunk = _area(state, state[OWN_SLOT]) + place
-    state[BYTES_SENT] += 8 * pack(route, sources, first, count, chunk, cursor[SENT])
+    chunk = _outbox(state, state[OWN_SLOT]) + place
+    state[BYTES_SENT] += 8 * pack(
+        route, sources, first, count, chunk, cursor[SENT], state[COLD] != 0
+    )
     state[UNTIL_HALFWAY] -= 1
     cursor[SENT] += 1
     cursor[LEFT_TO_SEND] -= 1
@@ -117,10 +127,10 @@ def _receive(state: Ints, cursor: Ints, job: Ints, route: Ints, targets: Ints) -
     mail = _mail(state, state[OWN_SLOT], job[SLOT])
     ring, depth = read_word(mail + _RING), read_word(mail + _DEPTH)
     first, count, place = _locate(state, job, cursor[LEFT_TO_RECEIVE], ring, depth)
-    chunk = _area(state, job[SLOT]) + place
+    chunk = _outbox(state, job[SLOT]) + place
     if not checked_length(route, count, chunk, cursor[RECEIVED]):
         return False
-    if not unpack(route, targets, first, count, chunk):
+    if not unpack(route, targets, first, count, chunk, state[COLD] != 0):
         return False
     cursor[RECEIVED] += 1
     cursor[LEFT_TO_RECEIVE] -= 1
@@ -133,7 +143,7 @@ def advance(
     state: Ints, cursors: Ints, jobs: Ints, route: Ints, sources: Ints, targets: Ints
 ) -> int:
     """Trade until all is `DONE` and the outbox is empty. After `HALFWAY` or `IDLE`, call again."""
-    bell = _area(state, state[OWN_SLOT])
+    bell = _bell(state, state[OWN_SLOT])
     idle_rounds = 0
     while True:
         moved, done = 0, True

@@ -6,7 +6,8 @@ every permutation. Where bits outside the tile move too, tiles change places alo
 """
 
 from qshard.arrays import Ints
-from qshard.kernels.movement.instructions import prefetch_line, transpose
+from qshard.kernels.movement.blocks import prefetch_eight
+from qshard.kernels.movement.instructions import transpose
 from qshard.kernels.team import finish, take
 from qshard.numerics.jit import entry, inlined
 
@@ -18,14 +19,12 @@ _PREFETCH_GROUPS = 6
 
 @inlined
 def _walk(walk: Ints, source: int, target: int, prefetching: bool) -> None:
-    a, b, c = walk[0, 0], walk[1, 0], walk[2, 0]
+    loads = walk[0, 0], walk[1, 0], walk[2, 0]
     stores = walk[0, 1], walk[1, 1], walk[2, 1]
     for group in range(STRIDE_ROWS, len(walk)):
         if prefetching:
-            ahead = source + walk[min(group + _PREFETCH_GROUPS, len(walk) - 1), 0]
-            for offset in 0, a, b, a + b, c, a + c, b + c, a + b + c:
-                prefetch_line(ahead + offset)
-        transpose(source + walk[group, 0], (a, b, c), target + walk[group, 1], stores)
+            prefetch_eight(source + walk[min(group + _PREFETCH_GROUPS, len(walk) - 1), 0], loads)
+        transpose(source + walk[group, 0], loads, target + walk[group, 1], stores)
 
 
 @inlined

@@ -1,0 +1,132 @@
+import multiprocessing
+import resource
+
+import numpy as np
+import psutil
+import pytest
+
+from qshard.exchange.schedule import schedule_remap, stream_pairs
+from qshard.exchange.window import Window
+from qshard.kernels.movement import rings
+from qshard.kernels.team import Team, allocate
+from qshard.planning.ownership import Ownership, even_bounds
+from tests.exchange.states import filled, own_indices, swapped, value_at
+from tests.support.meshes import run_ranks
+
+
+def remap_and_check(mesh, ownership, swaps, density=1.0):
+    index = own_indices(ownership, mesh.rank)
+    vectors = filled(index, 1, density)
+    mesh.remap(vectors, swaps, ownership, Team(1))
+    np.testing.assert_array_equal(vectors[0], value_at(swapped(index, swaps), 0, density))
+
+
+@pytest.mark.parametrize("transport", ["auto", "tcp"])
+@pytest.mark.parametrize("start", [2**31 - 3, 2**32 - 3, 2**63 - 1000])
+def test_large_numbers_and_poisoned_buffers(transport, start):
+    def work(mesh):
+        shared, peer = mesh._shared, 1 - mesh.rank
+        if transport == "tcp":
+            mesh._tcp._links.to(peer).chunks = start
+            for buffer in mesh._tcp._couriers[0]._buffers:
+                buffer.view(np.int64)[:] = -1
+        else:
+            shared._outboxes.reshape(2, -1)[mesh.rank] = -1
+            shared._cursors[0, peer, [rings.SENT, rings.RECEIVED]] = start
+            # Whichever rank comes first sets both lines of mail.
+            with first_come:
+                lines = shared._mail.reshape(-1, rings.LINE_WORDS)[3:5, :2]
+                lines[lines == 0] = start
+        mesh.step = start
+        for density in 1, 0.1, 0, 1:
+            remap_and_check(mesh, Ownership(10, (0, 1, 2)), [(1, 10)], density)
+
+    first_come = multiprocessing.Lock()
+    run_ranks(work, [2], transport=transport, epoch=start, chunk_rows=5)
+
+
+def test_schedules_agree_at_38_qubits_on_511_ranks():
+    ownership = Ownership(27, even_bounds(4096, 511))
+    swaps = tuple(zip([26, 0, 13, 2, 25, 7, 8, 20, 21], [38, 27, *range(30, 37)], strict=True))
+
+    def indices(rank, peer):
+        plan = schedule_remap(swaps, ownership, rank)
+        [(first, stop)] = plan.jobs[plan.jobs[:, 0] == peer, 1:]
+        return [ownership.first_index(rank) + int(block) for block in plan.blocks[first:stop]]
+
+    for rank in 0, 255, 504, 510:
+        for peer in schedule_remap(swaps, ownership, rank).jobs[::37, 0].tolist():
+            assert [swapped(index, swaps) for index in indices(rank, peer)] == indices(peer, rank)
+    pairs = list(stream_pairs(ownership, 510, 24, 1 << 38 | 1 << 25))
+    assert sorted(own for own, _ in pairs) == list(range(4087 << 27, 1 << 39, 1 << 24))
+    assert all(own ^ other == 1 << 38 | 1 << 25 for own, other in pairs)
+
+
+@pytest.mark.parametrize("best", [1, 2, 4, 8, 16])
+def test_the_window_finds_and_follows_the_best_size(best):
+    window = Window(63)
+    for peak, remaps in (best, 12), (4, 110):
+        sizes = []
+        for _ in range(remaps):
+            sizes.append(window.size)
+            window.record(1 / (1 + abs(np.log2(window.size / peak))))
+        assert sizes[-10:].count(peak) >= 5
+
+
+def test_ranks_choose_their_window_alike():
+    def work(mesh):
+        sizes = []
+        for _ in range(4):
+            remap_and_check(mesh, Ownership(21, (0, 1, 2, 3, 4)), [(9, 21), (3, 22)])
+            sizes.append(mesh.windows[3].size)
+        return sizes
+
+    first, *others = run_ranks(work, [2, 1, 1])
+    assert len(set(first)) > 1
+    assert others == [first] * 3
+
+
+def test_resident_memory_stays_bounded_over_many_kinds_of_remap():
+    ownership = Ownership(18, tuple(range(65)))
+
+    def work(mesh):
+        rng, vectors = np.random.default_rng(2), filled(own_indices(ownership, mesh.rank), 1)
+        mesh.remap(vectors, [(4, 18)], ownership, Team(1))
+        before, most = psutil.Process().memory_info().shared, 0
+        for _ in range(25):
+            highs = 18 + rng.permutation(6)[: rng.integers(2, 7)]
+            mesh.remap(vectors, enumerate(highs.tolist(), 6), ownership, Team(1))
+            most = max(most, psutil.Process().memory_info().shared)
+        return most - before
+
+    assert max(run_ranks(work, [64])) < 34 << 20
+
+
+@pytest.mark.slow
+def test_1000_ranks_under_a_low_descriptor_limit():
+    def work(mesh):
+        ownership = Ownership(10, even_bounds(4096, 1000))
+        remap_and_check(mesh, ownership, [(bit, 21 - bit) for bit in range(10)])
+        return mesh.all_reduce(np.array([mesh.rank]))[0]
+
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (1024, limits[1]))
+    assert set(run_ranks(work, [1000])) == {499500}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("transport", ["auto", "tcp"])
+def test_one_transfer_above_4_gib(transport):
+    ownership, swaps, piece = Ownership(30, (0, 1, 2)), [(29, 30)], 1 << 22
+
+    def work(mesh):
+        vector, first = allocate(1 << 30), ownership.first_index(mesh.rank)
+        for start in range(0, len(vector), piece):
+            vector[start : start + piece] = 1 + first + start + np.arange(piece)
+        mesh.remap([vector], swaps, ownership, Team(4))
+        for start in range(0, len(vector), piece):
+            expected = 1 + swapped(first + start, swaps) + np.arange(piece)
+            assert np.array_equal(vector[start : start + piece], expected)
+        return mesh.bytes_sent
+
+    assert min(run_ranks(work, [2], transport=transport, threads=4)) > 1 << 32
