@@ -16,7 +16,7 @@ class Channel(Generic[Incoming]):
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, frames: Frames[Incoming]
     ) -> None:
         self._reader, self._writer, self._frames = reader, writer, frames
-        self.local_host: str = writer.get_extra_info("sockname")[0]
+        self.local_host: str = (writer.get_extra_info("sockname") or ("",))[0]
         """This machine's address on the route to the other end."""
         self.peer_host: str = (writer.get_extra_info("peername") or ("",))[0]
 
