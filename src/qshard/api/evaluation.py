@@ -12,13 +12,13 @@ from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
     ParamsLike,
-    SpinOrder,
     load_circuit,
     load_params,
     load_problem,
 )
 from qshard.api.questions import Questions
 from qshard.arrays import Floats
+from qshard.chemistry import SpinOrder
 from qshard.cluster.events import Result
 from qshard.model.problem import Problem
 from qshard.rank.requests import Evaluate, Prepare
@@ -68,7 +68,9 @@ def evaluate(
         request = Evaluate(load_params(params, problem.circuit), gradient)
         result = connection.session(problem, options).request(request)
         assert result.outcome.energy is not None
-        return Evaluation(result.outcome.energy, result.outcome.gradient, **_cost(result, began))
+        return Evaluation(
+            result.outcome.energy, result.outcome.gradient, **cost_fields(result, began)
+        )
 
 
 def simulate(
@@ -98,9 +100,9 @@ def simulate(
         else:
             result = connection.client.simulate(os.fspath(run), problem, request, options, announce)
         replies = questions.replies(result.outcome.answers)
-        return Simulation(qubits, *replies, **_cost(result, began))
+        return Simulation(qubits, *replies, **cost_fields(result, began))
 
 
-def _cost(result: Result, began: float) -> dict[str, Any]:
+def cost_fields(result: Result, began: float) -> dict[str, Any]:
     fields = {name: getattr(result, name) for name in Cost.__struct_fields__}
     return fields | {"setup_seconds": time.perf_counter() - began - result.seconds}

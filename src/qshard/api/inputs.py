@@ -3,14 +3,22 @@
 from collections.abc import Mapping
 from os import PathLike
 from pathlib import Path
-from typing import Literal, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 from numpy.typing import ArrayLike
 
 from qshard import formats
 from qshard.api.connection import FilePath, log
+from qshard.api.notes import Notes, Penalties
 from qshard.arrays import Floats
+from qshard.chemistry import (
+    Molecule,
+    SpinOrder,
+    jordan_wigner,
+    reference_energy,
+    reference_occupation,
+)
 from qshard.errors import InputError
 from qshard.model.builder import validate
 from qshard.model.circuit import Circuit
@@ -18,10 +26,9 @@ from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 
 CircuitLike: TypeAlias = Circuit | FilePath
-OperatorLike: TypeAlias = PauliSum | FilePath
+OperatorLike: TypeAlias = PauliSum | Molecule | FilePath
 ParamsLike: TypeAlias = ArrayLike | Mapping[str, float] | FilePath | None
 """Values in the order of declaration or by name, a file with one a line, or None for zeros."""
-SpinOrder: TypeAlias = Literal["interleaved", "blocked"]
 
 
 def load_circuit(source: CircuitLike) -> Circuit:
@@ -32,13 +39,45 @@ def load_circuit(source: CircuitLike) -> Circuit:
 
 
 def load_operator(source: OperatorLike, spin_order: SpinOrder) -> PauliSum:
-    if isinstance(source, PauliSum):
+    content = read_operator(source)
+    return jordan_wigner(content, spin_order) if isinstance(content, Molecule) else content
+
+
+def read_operator(source: OperatorLike) -> PauliSum | Molecule:
+    if isinstance(source, PauliSum | Molecule):
         return source
-    return formats.read_hamiltonian(_path(source, "PauliSum"), spin_order)
+    return formats.read_operator_or_molecule(_path(source, "PauliSum or Molecule"))
 
 
-def load_problem(circuit: CircuitLike, hamiltonian: OperatorLike, spin_order: SpinOrder) -> Problem:
-    return Problem(load_circuit(circuit), load_operator(hamiltonian, spin_order))
+def load_problem(
+    circuit: CircuitLike,
+    hamiltonian: OperatorLike,
+    spin_order: SpinOrder,
+    penalties: Penalties | None = None,
+) -> Problem:
+    """A molecule's electrons and spin order go into the problem's notes."""
+    loaded, content = load_circuit(circuit), read_operator(hamiltonian)
+    operator = load_operator(content, spin_order)
+    if not isinstance(content, Molecule):
+        if penalties:
+            raise InputError("penalties need the electron count, so give an FCIDUMP or a molecule")
+        return Problem(loaded, operator)
+    if penalties:
+        operator += penalties.operator(content, spin_order)
+    sector = content.orbitals, content.electrons, spin_order, content.restricted
+    return Problem(loaded, operator, notes=Notes(*sector, penalties or Penalties()).stored())
+
+
+def show_reference(molecule: Molecule) -> None:
+    alpha, beta = (
+        ",".join(map(str, filled)) or "none" for filled in reference_occupation(molecule)
+    )
+    log.info("%d+%d electrons in %d orbitals", *molecule.electrons, molecule.orbitals)
+    log.info(
+        "Reference energy %.10f, with orbitals %s filled (counting from 0)",
+        reference_energy(molecule),
+        alpha if alpha == beta else f"{alpha} / {beta}",
+    )
 
 
 def load_params(source: ParamsLike, circuit: Circuit) -> Floats:

@@ -1,25 +1,46 @@
 """What is known about a problem beyond its circuit and operator. A run keeps it."""
 
-from typing import Literal, Self
+from typing import Self
 
 import msgspec
+import numpy as np
 from msgspec import Struct
 
+from qshard.chemistry import Molecule, SpinOrder, penalty_operator
+from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 
 _KEY = "chemistry"
 
 
+class Penalties(Struct, frozen=True, omit_defaults=True):
+    """Weights in hartree of terms that vanish in the molecule's own sector and lowest spin."""
+
+    number: float = 0.0
+    sz: float = 0.0
+    spin_squared: float = 0.0
+
+    def __bool__(self) -> bool:
+        return bool(self.number or self.sz or self.spin_squared)
+
+    def operator(self, molecule: Molecule, spin_order: SpinOrder) -> PauliSum:
+        return penalty_operator(molecule, spin_order, **msgspec.structs.asdict(self))
+
+
 class Notes(Struct, frozen=True, omit_defaults=True):
+    """Part of a run's identity, so `train` puts nothing here that depends on the machine."""
+
+    orbitals: int = 0
     electrons: tuple[int, int] | None = None
     """Spin up and spin down."""
-    spin_order: Literal["interleaved", "blocked"] = "interleaved"
-    penalty: float = 0.0
-    """The weight of the sector penalties that the Hamiltonian includes."""
+    spin_order: SpinOrder = "interleaved"
+    restricted: bool = True
+    penalties: Penalties = Penalties()
+    """Those that the problem's Hamiltonian includes."""
     reference_energy: float | None = None
     exact_energy: float | None = None
     recipe: str = ""
-    """A hash of what `solve` was asked. Integrals differ in their last bits from call to call."""
+    """A hash of the choices that `solve` was given."""
 
     @classmethod
     def of(cls, problem: Problem) -> Self:
@@ -27,3 +48,10 @@ class Notes(Struct, frozen=True, omit_defaults=True):
 
     def stored(self) -> dict[str, str]:
         return {_KEY: msgspec.json.encode(self).decode()}
+
+    def without_penalties(self, hamiltonian: PauliSum) -> PauliSum:
+        if not self.penalties or self.electrons is None:
+            return hamiltonian
+        one_body, two_body = (np.zeros((self.orbitals,) * axes) for axes in (2, 4))
+        sector = Molecule.from_integrals(0.0, one_body, two_body, self.electrons)
+        return hamiltonian - self.penalties.operator(sector, self.spin_order)

@@ -2,7 +2,8 @@
 
 from collections.abc import Sequence
 
-from qshard.api.inputs import CircuitLike, OperatorLike, SpinOrder, load_circuit, load_operator
+from qshard.api.inputs import CircuitLike, OperatorLike, load_circuit, load_operator
+from qshard.chemistry import SpinOrder
 from qshard.cluster.options import Options, check_schedule
 from qshard.model.problem import Problem
 from qshard.planning.forecast import Forecast, Hardware, forecast

@@ -3,18 +3,27 @@
 import os
 from typing import Unpack
 
-from qshard.api.connection import FilePath, Resources, started
+import numpy as np
+
+from qshard.api.connection import Connection, FilePath, Resources, log, started
 from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
     ParamsLike,
-    SpinOrder,
     load_params,
     load_problem,
+    read_operator,
+    show_reference,
 )
+from qshard.api.notes import Penalties
 from qshard.api.runs import OnStep, follow, status
+from qshard.api.units import counted
+from qshard.arrays import Floats
+from qshard.chemistry import Molecule, SpinOrder
 from qshard.cluster.events import RunStatus
 from qshard.cluster.options import SaveState, check_schedule
+from qshard.errors import InputError
+from qshard.model.circuit import Circuit
 from qshard.optimizers.settings import Method, OptimizerSettings
 
 
@@ -28,15 +37,27 @@ def train(
     optimizer: Method | OptimizerSettings = "adam",
     save_state: SaveState | None = None,
     spin_order: SpinOrder = "interleaved",
+    penalties: Penalties | None = None,
+    warm_start: FilePath | None = None,
     on_step: OnStep | None = None,
     **resources: Unpack[Resources],
 ) -> RunStatus:
-    """Train until the run has `steps` steps or converges. The same call again resumes it."""
+    """Train until the run has `steps` steps or converges. The same call again resumes it.
+
+    Parameters that the run `warm_start` also has, by name, start from its result.
+    """
     check_schedule(steps, save_state)
     settings = OptimizerSettings(optimizer) if isinstance(optimizer, str) else optimizer
     with started(resources) as (connection, options):
-        problem = load_problem(circuit, hamiltonian, spin_order)
-        start = load_params(params, problem.circuit)
+        content = read_operator(hamiltonian)
+        problem = load_problem(circuit, content, spin_order, penalties)
+        if isinstance(content, Molecule):
+            show_reference(content)
+        if params is None and warm_start is not None:
+            params = [0.0] * len(problem.circuit.parameters)
+        start = warmed(
+            connection, warm_start, problem.circuit, load_params(params, problem.circuit)
+        )
         events = connection.client.train(
             os.fspath(run), problem, start, settings, steps, save_state, options
         )
@@ -60,3 +81,16 @@ def resume(
             connection.client.resume(os.fspath(run), steps, save_state, options, replan), on_step
         )
         return status(run, cluster=connection)
+
+
+def warmed(connection: Connection, run: FilePath | None, circuit: Circuit, start: Floats) -> Floats:
+    """`start`, with `run`'s result for each parameter of the same name."""
+    if run is None:
+        return start
+    names = connection.client.problem(os.fspath(run)).circuit.parameters
+    trained = dict(zip(names, status(run, cluster=connection).params.tolist(), strict=True))
+    shared = len(trained.keys() & circuit.parameters)
+    if not shared:
+        raise InputError(f"no parameter of the run {run} has the name of one of this circuit's")
+    log.info("%d of %s start from %s", shared, counted(len(start), "parameter"), run)
+    return np.array([*map(trained.get, circuit.parameters, start.tolist())], np.float64)

@@ -8,14 +8,15 @@ from typing import Annotated, NoReturn
 import typer
 
 from qshard import __version__
-from qshard.cli import clusters, computing, planning, runs, training
+from qshard.cli import analysis, clusters, computing, molecules, planning, runs, training
 from qshard.cli.groups import with_groups
 from qshard.cli.output import Interrupted, MessageHandler, say
 from qshard.errors import InputError, QshardError
 
 _PANELS = {
+    "Molecules": (molecules.demo, molecules.solve, molecules.ansatz),
     "Train": (training.train, training.resume),
-    "Compute": (computing.evaluate, computing.simulate, planning.plan),
+    "Compute": (computing.evaluate, computing.simulate, analysis.analyze, planning.plan),
     "Look at a run": (runs.status, runs.history, runs.report, runs.verify, runs.stop),
     "Clusters": (clusters.node,),
 }

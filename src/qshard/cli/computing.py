@@ -20,8 +20,6 @@ from qshard.cli.states import StateOptions, print_state
 if TYPE_CHECKING:
     from qshard.api.evaluation import Cost
 
-_SHOWN_UNASKED = 8
-
 
 def evaluate(
     circuit: CircuitFile,
@@ -57,9 +55,8 @@ def simulate(
     resources: ResourceOptions,
 ) -> None:
     """Run a circuit, and read amplitudes, probabilities or samples of its state."""
-    if state == StateOptions() and not json:
-        state.largest = _SHOWN_UNASKED
-    found = qshard.simulate(circuit, params, run=run, **state.keywords, **resources.keywords)
+    asked = state.keywords(usual_largest=not json)
+    found = qshard.simulate(circuit, params, run=run, **asked, **resources.keywords)
     if json:
         print_json(found)
     else:

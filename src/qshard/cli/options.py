@@ -6,11 +6,13 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal, TypeAlias, cast
 
 from typer import Argument, Option
 
+import qshard
 from qshard.errors import InputError
 from qshard.optimizers.settings import Method, OptimizerSettings, Schedule
 
 if TYPE_CHECKING:
     from qshard.api.connection import Resources
+    from qshard.api.notes import Penalties
     from qshard.cluster.options import SaveState
 
 CircuitFile: TypeAlias = Annotated[Path, Argument(help="OpenQASM 2 or 3.")]
@@ -30,6 +32,10 @@ SpinOrder: TypeAlias = Annotated[
 SaveStateOption: TypeAlias = Annotated[
     str | None,
     Option(metavar="final|never|K", help="When to store amplitudes. A new run does so at its end."),
+]
+STEPS = Option(help="The run's total, with those already done.")
+WarmStart: TypeAlias = Annotated[
+    str | None, Option(metavar="RUN", help="Start from that run's parameters of the same names.")
 ]
 Json: TypeAlias = Annotated[bool, Option("--json", help="Print only JSON on standard output.")]
 
@@ -88,17 +94,35 @@ class TuningOptions:
     epsilon: Annotated[float, _tuning("Adam's epsilon.")] = _DEFAULTS.epsilon
     history: Annotated[int, _tuning("Pairs of vectors that L-BFGS keeps.")] = _DEFAULTS.history
     perturbation: Annotated[float, _tuning("How far SPSA probes.")] = _DEFAULTS.perturbation
-    seed: Annotated[int, _tuning("For SPSA's directions.")] = _DEFAULTS.seed
+    seed: Annotated[int, _tuning("For SPSA's directions, and an ansatz's start.")] = _DEFAULTS.seed
     gradient_tolerance: Annotated[
-        float, _tuning("Stop once the gradient's norm is below this.")
-    ] = _DEFAULTS.gradient_tolerance
+        float | None, _tuning("Stop once the gradient's norm is below this.")
+    ] = None
     energy_tolerance: Annotated[
         float, _tuning("Stop once the energy changes by less, --patience times in a row.")
     ] = _DEFAULTS.energy_tolerance
     patience: Annotated[int, _tuning("See --energy-tolerance.")] = _DEFAULTS.patience
 
-    def settings(self, optimizer: Method) -> OptimizerSettings:
-        return OptimizerSettings(optimizer, **asdict(self))
+    def settings(self, optimizer: Method, usual_tolerance: float = 0.0) -> OptimizerSettings:
+        fields = asdict(self)
+        if self.gradient_tolerance is None:
+            fields["gradient_tolerance"] = 0.0 if optimizer == "spsa" else usual_tolerance
+        return OptimizerSettings(optimizer, **fields)
+
+
+def _penalty(text: str) -> Any:
+    return Option(help=text, min=0, rich_help_panel="Penalties for a molecule, in hartree")
+
+
+@dataclass
+class PenaltyOptions:
+    number_penalty: Annotated[float, _penalty("Times the squared error in N.")] = 0.0
+    sz_penalty: Annotated[float, _penalty("Times the squared error in Sz.")] = 0.0
+    spin_penalty: Annotated[float, _penalty("Times S^2 above its lowest value.")] = 0.0
+
+    @property
+    def weights(self) -> "Penalties":
+        return qshard.Penalties(self.number_penalty, self.sz_penalty, self.spin_penalty)
 
 
 OptimizerOption: TypeAlias = Annotated[Method, _tuning("spsa needs half the memory of the others.")]
@@ -115,6 +139,14 @@ def integers(text: str | None, option: str) -> list[int] | None:
         raise InputError(
             f"{option} takes whole numbers with commas between, not {text!r}"
         ) from None
+
+
+def pair(text: str | None, option: str) -> tuple[int, int] | None:
+    if (numbers := integers(text, option)) is None:
+        return None
+    if len(numbers) != 2 or min(numbers) < 0:
+        raise InputError(f"{option} takes two counts with a comma between, not {text!r}")
+    return numbers[0], numbers[1]
 
 
 def save_state_of(text: str | None) -> "SaveState | None":

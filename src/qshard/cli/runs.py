@@ -36,7 +36,9 @@ def status(
     if json:
         print_json(current)
     elif params:
-        sys.stdout.writelines(f"{value!r}\n" for value in current.params.tolist())
+        from qshard.formats import write_params
+
+        print(write_params(current.params), end="")
     else:
         print_table(_status_rows(current))
 

@@ -10,6 +10,10 @@ from qshard.cli.output import print_table
 
 if TYPE_CHECKING:
     from qshard.api.evaluation import Simulation
+    from qshard.api.sector import Sector
+    from qshard.chemistry import SpinOrder
+
+_USUAL_LARGEST = 8
 
 
 @dataclass
@@ -17,28 +21,38 @@ class StateOptions:
     amplitudes: Annotated[
         str | None, Option(metavar="I,J,...", help="By index, whose bit k is qubit k.")
     ] = None
-    largest: Annotated[int, Option(help="This many of the most probable basis states.")] = 0
+    largest: Annotated[int | None, Option(help="This many of the likeliest basis states.")] = None
     marginals: Annotated[
         str | None, Option(metavar="Q0,Q1,...", help="The joint distribution of these qubits.")
     ] = None
     shots: Annotated[int, Option(help="Sample all qubits this many times.")] = 0
     seed: Annotated[int | None, Option(help="For the samples. Random if not given.")] = None
 
-    @property
-    def keywords(self) -> dict[str, Any]:
+    def keywords(self, usual_largest: bool) -> dict[str, Any]:
+        """With `usual_largest`, a user who asks for nothing gets the likeliest basis states."""
+        unasked = usual_largest and self == StateOptions()
         return asdict(self) | {
+            "largest": _USUAL_LARGEST if unasked else self.largest or 0,
             "amplitudes": integers(self.amplitudes, "--amplitudes") or (),
             "marginals": integers(self.marginals, "--marginals") or (),
         }
 
 
-def print_state(found: "Simulation") -> None:
+def print_state(found: "Simulation", sector: "Sector | None" = None) -> None:
     """Bits are written with qubit 0, or the first qubit of a marginal, on the right."""
+    real = not any(value.imag for value in found.amplitudes.values())
     amplitudes = [
-        (index, f"{index:0{found.qubits}b}", f"{value: .12f}", f"{abs(value) ** 2:.10f}")
+        (
+            index,
+            f"{index:0{found.qubits}b}",
+            f"{value.real if real else value: .12f}",
+            f"{abs(value) ** 2:.10f}",
+            _determinant(index, found.qubits, sector.spin_order) if sector else "",
+        )
         for index, value in found.amplitudes.items()
     ]
-    _print_section(("index", "bits", " amplitude", "probability"), amplitudes)
+    header = "index", "bits", " amplitude", "probability", "orbitals 0, 1, ..." * bool(sector)
+    _print_section(header, amplitudes)
     if found.marginals is not None:
         width = len(found.marginals).bit_length() - 1
         rows = [(f"{k:0{width}b}", f"{p:.12f}") for k, p in enumerate(found.marginals.tolist())]
@@ -46,6 +60,14 @@ def print_state(found: "Simulation") -> None:
     by_count = sorted(found.counts.items(), key=lambda item: -item[1])
     counts = [(index, f"{index:0{found.qubits}b}", count) for index, count in by_count]
     _print_section(("index", "bits", f"count (seed {found.seed})"), counts)
+
+
+def _determinant(index: int, qubits: int, spin_order: "SpinOrder") -> str:
+    """Each orbital as 2, a, b or 0."""
+    from qshard.chemistry import qubit_map
+
+    up, down = index >> qubit_map(qubits // 2, spin_order) & 1
+    return "".join("0ab2"[filling] for filling in up + 2 * down)
 
 
 def _print_section(header: tuple[str, ...], rows: list[Any]) -> None:

@@ -10,23 +10,24 @@ from typer import Option
 
 import qshard
 from qshard.cli.options import (
+    STEPS,
     CircuitFile,
     HamiltonianFile,
     Json,
     OptimizerOption,
     ParamsFile,
+    PenaltyOptions,
     ResourceOptions,
     RunName,
     RunOption,
     SaveStateOption,
     SpinOrder,
     TuningOptions,
+    WarmStart,
     save_state_of,
 )
 from qshard.cli.output import Interrupted
 from qshard.cli.progress import StepDisplay, show_outcome
-
-_STEPS = Option(help="The run's total, with those already done.")
 
 
 def train(
@@ -34,13 +35,15 @@ def train(
     hamiltonian: HamiltonianFile,
     *,
     run: RunOption,
-    steps: Annotated[int, _STEPS],
+    steps: Annotated[int, STEPS],
     params: ParamsFile = None,
+    warm_start: WarmStart = None,
     save_state: SaveStateOption = None,
     spin_order: SpinOrder = "interleaved",
     json: Json = False,
     optimizer: OptimizerOption = "adam",
     tuning: TuningOptions,
+    penalties: PenaltyOptions,
     resources: ResourceOptions,
 ) -> None:
     """Minimise the energy. Every step is saved, and the same command again resumes."""
@@ -54,6 +57,8 @@ def train(
             optimizer=tuning.settings(optimizer),
             save_state=save_state_of(save_state),
             spin_order=spin_order,
+            penalties=penalties.weights,
+            warm_start=warm_start,
             on_step=display,
             **resources.keywords,
         )
@@ -63,7 +68,7 @@ def train(
 def resume(
     run: RunName,
     *,
-    steps: Annotated[int | None, _STEPS] = None,
+    steps: Annotated[int | None, STEPS] = None,
     replan: Annotated[
         bool, Option("--replan", help="Plan anew. Later steps then differ in their last bits.")
     ] = False,

@@ -6,6 +6,7 @@ overshooting the minimum along that direction whatever the learning rate.
 """
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Floats
 from qshard.optimizers.method import Move, Observation
@@ -47,10 +48,10 @@ def _random_signs(seed: int, step: int, first: int, count: int) -> Floats:
     return np.where(bits >> np.uint64(63), -1.0, 1.0)
 
 
-def _mix(words: np.ndarray) -> np.ndarray:
+def _mix(words: NDArray[np.uint64]) -> NDArray[np.uint64]:
     """SplitMix64."""
-    words = words + np.uint64(0x9E3779B97F4A7C15)
-    words = (words ^ words >> np.uint64(30)) * np.uint64(0xBF58476D1CE4E5B9)
-    words = (words ^ words >> np.uint64(27)) * np.uint64(0x94D049BB133111EB)
-    words ^= words >> np.uint64(31)
-    return words
+    mixed: NDArray[np.uint64] = words + np.uint64(0x9E3779B97F4A7C15)
+    for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1):
+        mixed ^= mixed >> np.uint64(shift)
+        mixed *= np.uint64(factor)
+    return mixed

@@ -60,6 +60,7 @@ def _subject(status: RunStatus, problem: Problem) -> list[str]:
         counted(len(circuit.parameters), "parameter"),
         hamiltonian and counted(len(hamiltonian.coefficients), "Pauli term"),
         status.optimizer and status.optimizer.name,
+        "energies include penalties" if Notes.of(problem).penalties else None,
     ]
     return [part for part in parts if part]
 

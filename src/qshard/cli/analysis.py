@@ -1,0 +1,80 @@
+"""`analyze`."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Literal
+
+from typer import Argument, Option
+
+import qshard
+from qshard.cli.options import HAMILTONIAN, Json, ParamsFile, ResourceOptions, pair
+from qshard.cli.output import print_json, print_table, say
+from qshard.cli.states import StateOptions, print_state
+
+if TYPE_CHECKING:
+    from qshard.api.analysis import Analysis
+
+
+def analyze(
+    source: Annotated[str, Argument(metavar="RUN|CIRCUIT", help="A run, or an OpenQASM file.")],
+    hamiltonian: Annotated[Path | None, HAMILTONIAN] = None,
+    *,
+    params: ParamsFile = None,
+    observable: Annotated[
+        list[Path] | None, Option(help="Another operator to measure. May be repeated.")
+    ] = None,
+    variance: Annotated[bool, Option("--variance", help="Of the energy. Two vectors.")] = False,
+    density_matrices: Annotated[
+        Path | None, Option(metavar="FILE.npz", help="Write one_rdm and two_rdm, in PySCF's order.")
+    ] = None,
+    state: StateOptions,
+    electrons: Annotated[
+        str | None, Option(metavar="UP,DOWN", help="The sector to check, if no FCIDUMP gives it.")
+    ] = None,
+    spin_order: Annotated[
+        Literal["interleaved", "blocked"] | None, Option(help="The run's, or interleaved.")
+    ] = None,
+    json: Json = False,
+    resources: ResourceOptions,
+) -> None:
+    """Describe a state: energy, electrons, spin, largest determinants and more."""
+    subject: dict[str, Any] = {"circuit" if Path(source).is_file() else "run": source}
+    found = qshard.analyze(
+        **subject,
+        hamiltonian=hamiltonian,
+        params=params,
+        observables=observable or (),
+        variance=variance,
+        density_matrices=density_matrices is not None,
+        electrons=pair(electrons, "--electrons"),
+        spin_order=spin_order,
+        **state.keywords(usual_largest=True),
+        **resources.keywords,
+    )
+    if json:
+        print_json(found)
+    else:
+        print_table([*analysis_rows(found), *zip(observable or (), found.observables, strict=True)])
+        print()
+        print_state(found, found.sector)
+    if density_matrices is not None:
+        _save_matrices(found, density_matrices)
+
+
+def analysis_rows(found: "Analysis") -> list[tuple[str, object]]:
+    rows: dict[str, object] = {"energy": found.energy, "variance": found.variance}
+    if sector := found.sector:
+        moments = {"N": sector.number, "Sz": sector.sz, "S^2": sector.spin_squared}
+        rows |= {k: f"{round(v, 10) + 0.0:.10f}" for k, v in moments.items() if v is not None}
+        up, down = sector.electrons
+        rows[f"outside {up}+{down} electrons"] = f"at most {min(round(sector.leak, 10), 1):.2g}"
+    return [(name, value) for name, value in rows.items() if value is not None]
+
+
+def _save_matrices(found: "Analysis", path: Path) -> None:
+    import numpy as np
+
+    assert found.one_rdm is not None and found.two_rdm is not None
+    with path.open("wb") as file:
+        np.savez(file, one_rdm=found.one_rdm, two_rdm=found.two_rdm)
+    occupations = " ".join(f"{value:.6f}" for value in np.linalg.eigvalsh(found.one_rdm)[::-1])
+    say(f"Wrote {path}. Natural occupations: {occupations}")

@@ -1,0 +1,219 @@
+"""`solve`, `ansatz` and `demo`."""
+
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any, Literal
+
+from typer import Argument, Option
+
+import qshard
+from qshard.api.units import counted
+from qshard.cli.analysis import analysis_rows
+from qshard.cli.options import (
+    STEPS,
+    Json,
+    OptimizerOption,
+    PenaltyOptions,
+    ResourceOptions,
+    RunOption,
+    SaveStateOption,
+    SpinOrder,
+    TuningOptions,
+    WarmStart,
+    integers,
+    pair,
+    save_state_of,
+)
+from qshard.cli.output import print_json, print_table, say
+from qshard.cli.progress import StepDisplay, show_outcome
+from qshard.cli.states import print_state
+from qshard.cli.training import following
+from qshard.errors import InputError, QshardError
+
+if TYPE_CHECKING:
+    from qshard.api.molecules import AnsatzSettings, Solution
+    from qshard.chemistry import Molecule
+
+_CHEMICAL_ACCURACY = 1.6e-3
+_DEMO_STEPS = 100
+
+
+def _about(panel: str, text: str, **settings: Any) -> Any:
+    return Option(help=text, rich_help_panel=panel, **settings)
+
+
+@dataclass
+class MoleculeOptions:
+    molecule: Annotated[
+        str,
+        Argument(help="'Li 0 0 0; H 0 0 1.6' in ångström, an XYZ file, an FCIDUMP, lih or h2o."),
+    ]
+    basis: Annotated[str | None, _about("Molecule", "Any of PySCF's; sto-3g by default.")] = None
+    charge: Annotated[int, _about("Molecule", "The total charge.")] = 0
+    spin: Annotated[int, _about("Molecule", "The number of unpaired electrons.")] = 0
+    active_space: Annotated[
+        str | None, _about("Molecule", "Lower orbitals are frozen.", metavar="ELECTRONS,ORBITALS")
+    ] = None
+    occupied: Annotated[
+        str | None, _about("Molecule", "The reference's orbitals, from 0.", metavar="UP[/DOWN]")
+    ] = None
+
+    def load(self) -> "Molecule":
+        occupied = None
+        if self.occupied is not None:
+            up, *down = (integers(part, "--occupied") or [] for part in self.occupied.split("/", 1))
+            occupied = up, down[0] if down else up
+        return qshard.load_molecule(
+            self.molecule,
+            basis=self.basis,
+            charge=self.charge,
+            spin=self.spin,
+            active_space=pair(self.active_space, "--active-space"),
+            occupied=occupied,
+        )
+
+
+@dataclass
+class AnsatzOptions:
+    ansatz: Annotated[
+        Literal["uccsd", "kupccgsd", "lucj", "givens", "hardware-efficient"],
+        _about("Ansatz", "All but the last conserve the electrons."),
+    ] = "uccsd"
+    layers: Annotated[int | None, _about("Ansatz", "Repetitions.")] = None
+    start: Annotated[
+        Literal["mp2", "ccsd", "zero"], _about("Ansatz", "The amplitudes to start from.")
+    ] = "mp2"
+    threshold: Annotated[float, _about("Ansatz", "Screen out weaker excitations.")] = 0.0
+    spin_order: SpinOrder = "interleaved"
+
+    def settings(self, seed: int) -> "AnsatzSettings":
+        choices = self.ansatz, self.layers, self.start, self.threshold, seed, self.spin_order
+        return qshard.AnsatzSettings(*choices)
+
+
+def solve(
+    source: MoleculeOptions,
+    *,
+    run: RunOption,
+    steps: Annotated[int, STEPS] = 200,
+    warm_start: WarmStart = None,
+    exact: Annotated[
+        bool | None, Option(help="Compare with full CI. By default, only if that is quick.")
+    ] = None,
+    save_state: SaveStateOption = None,
+    json: Json = False,
+    circuit: AnsatzOptions,
+    penalties: PenaltyOptions,
+    optimizer: OptimizerOption = "lbfgs",
+    tuning: TuningOptions,
+    resources: ResourceOptions,
+) -> None:
+    """From a molecule to its trained and analysed ground state. The same command resumes."""
+    from qshard.api.molecules import SOLVING
+
+    keywords, settings = resources.keywords, tuning.settings(optimizer, SOLVING.gradient_tolerance)
+    with qshard.Connection(resources.cluster) as connection:
+        connection.client.warm_up()
+        keywords["cluster"] = connection
+        with following(run, steps, resources.cluster, json) as display:
+            solution = qshard.solve(
+                source.load(),
+                run=run,
+                steps=steps,
+                ansatz=circuit.settings(tuning.seed),
+                optimizer=settings,
+                penalties=penalties.weights,
+                warm_start=warm_start,
+                exact=exact,
+                save_state=save_state_of(save_state),
+                on_step=display,
+                **keywords,
+            )
+    _show(solution, json)
+
+
+def ansatz(
+    source: MoleculeOptions,
+    *,
+    output: Annotated[Path, Option("--output", "-o", help="The folder to write to.")],
+    circuit: AnsatzOptions,
+    seed: Annotated[int, _about("Ansatz", "For starting values that are random.")] = 0,
+    force: Annotated[bool, Option("--force", help="Overwrite files that differ.")] = False,
+    json: Json = False,
+) -> None:
+    """Write a molecule's circuit, starting parameters and Hamiltonian, for `train` or elsewhere."""
+    from qshard import chemistry, formats
+    from qshard.api.inputs import show_reference
+
+    molecule = source.load()
+    show_reference(molecule)
+    built = circuit.settings(seed).build(molecule)
+    operator = chemistry.jordan_wigner(molecule, circuit.spin_order)
+    files = {
+        output / "circuit.qasm": formats.write_qasm(built.circuit).encode(),
+        output / "params.txt": formats.write_params(built.params).encode(),
+        output / "FCIDUMP": formats.write_fcidump(molecule).encode(),
+        output / "hamiltonian.txt": formats.write_operator(operator).encode(),
+    }
+    for path, content in files.items():
+        if not force and path.exists() and path.read_bytes() != content:
+            raise InputError(f"{path} exists and differs; choose another folder, or add --force")
+    output.mkdir(parents=True, exist_ok=True)
+    for path, content in files.items():
+        path.write_bytes(content)
+    sizes = {
+        "qubit": molecule.qubits,
+        "gate": len(built.circuit.gates),
+        "parameter": len(built.params),
+        "term": len(operator.coefficients),
+    }
+    if json:
+        print_json({f"{noun}s": n for noun, n in sizes.items()} | {"files": [*map(str, files)]})
+    else:
+        print(", ".join(counted(count, noun) for noun, count in sizes.items()))
+        print("Wrote", ", ".join(map(str, files)))
+
+
+def demo(
+    molecule: Annotated[Literal["lih", "h2o"], Argument(help="Each has 12 qubits.")] = "h2o",
+    *,
+    ranks: Annotated[int, Option(help="Processes that share the state.")] = 4,
+    run: Annotated[str | None, Option(help="Keep the run in this directory.")] = None,
+    json: Json = False,
+) -> None:
+    """Train a bundled molecule to chemical accuracy on several ranks."""
+    say(
+        f"Training {molecule} on {counted(ranks, 'rank')}. The first run also compiles the kernels."
+    )
+    with tempfile.TemporaryDirectory() as folder, StepDisplay(_DEMO_STEPS, json) as display:
+        solution = qshard.solve(
+            qshard.bundled_molecule(molecule),
+            run=run or Path(folder, molecule),
+            steps=_DEMO_STEPS,
+            exact=True,
+            on_step=display,
+            ranks=ranks,
+        )
+    _show(solution, json)
+    if not abs(solution.energy - (solution.exact_energy or 0.0)) < _CHEMICAL_ACCURACY:
+        raise QshardError("the demonstration did not reach chemical accuracy")
+
+
+def _show(solution: "Solution", as_json: bool) -> None:
+    show_outcome(solution.status, as_json)
+    if as_json:
+        print_json(solution)
+        return
+    rows = [("reference energy", f"{solution.reference_energy:.10f}")]
+    rows.append(("trained energy", f"{solution.energy:.10f}"))
+    if solution.exact_energy is not None:
+        error = solution.energy - solution.exact_energy
+        verdict = "within" if abs(error) < _CHEMICAL_ACCURACY else "outside"
+        rows.append(("exact energy (FCI)", f"{solution.exact_energy:.10f}"))
+        rows.append(("error", f"{1000 * error:.4f} mHa, {verdict} chemical accuracy (1.6 mHa)"))
+    analysis = solution.analysis
+    print()
+    print_table([*rows, *(row for row in analysis_rows(analysis) if row[0] != "energy")])
+    print()
+    print_state(analysis, analysis.sector)
