@@ -52,6 +52,11 @@ def test_wide_unitaries_are_factored(width):
         assert_primitives_match(gate, random_state(rng, 7))
 
 
+def test_controls_stay_off_the_frame_of_an_excitation():
+    parts = primitives(Gate("double_excitation", (0, 1, 2, 3), (0.5,), ((4, 0),)))
+    assert [part.name for part in parts if (4, 0) in part.controls] == ["pauli_rotation"]
+
+
 def test_a_rounded_matrix_is_made_unitary():
     matrix = random_unitary(np.random.default_rng(6), 2).round(12)
     (part,) = primitives(Gate("unitary", (0, 1), matrix=matrix))

@@ -35,7 +35,7 @@ def parse_fcidump(text: str, source: str = "<text>") -> Molecule:
         check_size(orbitals, electrons)
     except InputError as error:
         raise located(source, text.count("\n", 0, start.end()) + 1, error) from None
-    unrestricted = any(keys.get(key, "0").strip(".")[:1] in "1Tt" for key in ("IUHF", "UHF"))
+    unrestricted = any(re.match(r"\.?[1Tt]", keys.get(key, "")) for key in ("IUHF", "UHF"))
     first_line = text.count("\n", 0, end.end()) + 1
     blocks = _blocks(text[end.end() :], source, first_line, orbitals, unrestricted)
     kinds = [{sum(map(bool, indices)) for indices in block} for block in blocks]

@@ -16,7 +16,7 @@ T = TypeVar("T")
 
 _TITLE = re.compile(r"\s*(\w+)operator\s*:", re.IGNORECASE)
 _LADDER = re.compile(r"\[\s*\d+\^")
-_COEFFICIENT = re.compile(r"(-\s+)?(?:np\.\w+(?=\())?([^*]*)\*?")
+_COEFFICIENT = re.compile(r"(-\s++)?(?:np\.\w+(?=\())?([^*]*)\*?")
 _SPACED_SIGN = re.compile(r" ?([+-]) ?")
 
 
@@ -58,10 +58,12 @@ def _terms(text: str, source: str, factors: Callable[[str], T]) -> tuple[list[co
             products.append(factors(string))
         if rest.strip() == "+":
             raise InputError("the file ends with '+', so it seems to be cut short")
-        if rest.strip() or not terms:
+        if not terms:
+            cause = "has neither an FCIDUMP header ('&FCI NORB=...') nor terms such as 0.5 [X0 Y1]"
+            raise InputError(f"the file {cause if rest.strip() else 'is empty'}")
+        if rest.strip():
             raise InputError(
-                "expected a term such as '0.5 [X0 Y1]', or an FCIDUMP that starts with its "
-                f"'&FCI NORB=...' header, but found {rest.strip()[:40] or 'nothing'!r}"
+                f"expected a term such as 0.5 [X0 Y1], but found {rest.strip()[:40]!r}"
             )
     except InputError as error:
         term = [*terms, rest][len(products)]

@@ -53,8 +53,14 @@ def primitives(gate: Gate) -> Iterator[Gate]:
         if angles != (0.0,):
             yield gate
         return
+    frame = []
+    while len(parts) > 2 and parts[0].name == "x" and parts[0] == parts[-1]:
+        frame.append(parts[0])  # These flips cancel where the controls fail, so they need none.
+        parts = parts[1:-1]
+    yield from frame
     for part in reversed(parts) if gate.inverse else parts:
         yield from primitives(modified(part, gate.controls, gate.inverse))
+    yield from reversed(frame)
 
 
 def modified(gate: Gate, controls: tuple[tuple[int, int], ...], invert: bool) -> Gate:

@@ -34,11 +34,11 @@ class CallReader:
         given, wanted = operands(), qubit_count + len(values)
         if len(given) != wanted and (target != "gphase" or len(given) < wanted):
             raise InputError(f"{name} takes {wanted} qubit(s) here, but got {len(given)}")
-        for qubits in broadcast(given):
+        for qubits in broadcast(given[:wanted]):
             if len(set(qubits)) < len(qubits):
                 raise InputError(f"{name} is given the same qubit twice")
             controls = tuple(zip(qubits, values, strict=False)) if values else ()
-            yield Call(target, angles, qubits[len(values) : wanted], controls, exponents)
+            yield Call(target, angles, qubits[len(values) :], controls, exponents)
 
     def read_definition(self, opaque: bool) -> None:
         tokens, angles = self._tokens, []
@@ -112,8 +112,8 @@ class CallReader:
             if definition is None:
                 raise InputError(f"the gate {name!r} is opaque; give it a definition")
             return definition, definition.angles, definition.qubits
-        row = _BUILT_IN.get(name.lower())
-        if row is None:
+        row = _BUILT_IN.get(name if name in _BUILT_IN else name.lower())
+        if row is None or row.name in self.definitions:
             raise InputError(f"the gate {name[:40]!r} is not defined")
         return row.name, row.angles, row.qubits or 0
 

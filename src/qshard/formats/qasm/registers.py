@@ -45,8 +45,11 @@ class Registers:
     def bit_operand(self) -> int | Sequence[int]:
         return self._operand(self.bits, "bit")
 
-    def integers(self, default_last: int = -1) -> Sequence[int] | int:
-        """One integer, a set {a, b}, or a range a:b or a:step:b that includes b."""
+    def integers(self, size: int = 0) -> Sequence[int] | int:
+        """One integer, a set {a, b}, or a range a:b or a:step:b that includes b.
+
+        The negative ends of a range count back from `size`.
+        """
         tokens, integer = self._tokens, self._expressions.integer
         if tokens.accept("{"):
             members = [integer()]
@@ -57,11 +60,12 @@ class Registers:
         first = 0 if tokens.peek() == ":" else integer()
         if not tokens.accept(":"):
             return first
-        step, last = 1, default_last if tokens.peek() == "]" else integer()
+        step, last = 1, -1 if tokens.peek() == "]" else integer()
         if tokens.accept(":"):
             step, last = last, integer()
         if step == 0:
             raise InputError("the step of a range cannot be 0")
+        first, last = (end + size if -size <= end < 0 else end for end in (first, last))
         return range(first, last + (1 if step > 0 else -1), step)
 
     def _operand(self, registers: dict[str, int | range], kind: str) -> int | Sequence[int]:
@@ -73,13 +77,13 @@ class Registers:
             return register
         if isinstance(register, int):
             raise InputError(f"{name!r} is a single {kind}, so it takes no index")
-        selection = self.integers(len(register) - 1)
+        selection = self.integers(len(register))
         self._tokens.expect("]")
         try:
             if isinstance(selection, int):
                 return register[selection]
             if not selection:
-                raise InputError(f"a range of {name!r} is empty; count both ends from 0")
+                raise InputError(f"a range of {name!r} is empty")
             return [register[index] for index in selection]
         except IndexError:
             raise InputError(

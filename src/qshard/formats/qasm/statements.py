@@ -1,5 +1,6 @@
 """Reads an OpenQASM program, statement by statement, into a circuit."""
 
+import math
 from collections.abc import Callable
 from functools import partial
 
@@ -15,7 +16,7 @@ from qshard.model.expression import Expression, parameter
 
 MAX_FILE_BYTES = 64 << 20
 MAX_SIZE = 1_000_000
-"""For the inputs in all, and for a bit register."""
+"""For the inputs in all, a bit register, and the turns of a nest of loops."""
 MAX_LOOP_DEPTH = 16
 
 _REFUSED = {
@@ -54,7 +55,7 @@ class _Program:
         self.expressions = ExpressionReader(tokens)
         self.registers, self.gates = Registers(self.expressions), CallReader(self.expressions)
         self.inliner = Inliner(self.parameters)
-        self.loop_depth = 0
+        self.loop_lengths: list[int] = []
         self.keywords: dict[str, Callable[[], object]] = {
             "openqasm": self._version,
             "include": self._include,
@@ -83,12 +84,12 @@ class _Program:
     def _statement(self) -> None:
         tokens, word = self.tokens, self.tokens.peek()
         keyword = None if word in self.gates.definitions else word.lower()
-        if keyword in self.keywords:
-            tokens.take()
-            self.keywords[keyword]()
-        elif word in self.registers.bits and tokens.items[tokens.place + 1] in ("=", "["):
+        if word in self.registers.bits and tokens.items[tokens.place + 1] in ("=", "["):
             self.registers.bit_operand()
             self._assigned_measurement()
+        elif keyword in self.keywords:
+            tokens.take()
+            self.keywords[keyword]()
         elif keyword in _REFUSED:
             raise InputError(f"{tokens.take()!r} {_REFUSED[keyword]}")
         elif word.isidentifier():
@@ -222,9 +223,11 @@ class _Program:
             raise InputError("a loop runs over a range such as [0:3] or a set such as {0, 2}")
         if bracketed:
             tokens.expect("]")
-        self.loop_depth += 1
-        if self.loop_depth > MAX_LOOP_DEPTH:
-            raise InputError(f"loops are nested more than {MAX_LOOP_DEPTH} deep")
+        self.loop_lengths.append(len(values))
+        if len(self.loop_lengths) > MAX_LOOP_DEPTH or math.prod(self.loop_lengths) > MAX_SIZE:
+            raise InputError(
+                f"loops are nested more than {MAX_LOOP_DEPTH} deep, or run over {MAX_SIZE:,} times"
+            )
         start = tokens.place
         tokens.skip_block()
         end = tokens.place
@@ -234,5 +237,6 @@ class _Program:
             braced = tokens.accept("{")
             while tokens.place < end - braced:
                 self._statement()
-        tokens.place, self.loop_depth = end, self.loop_depth - 1
+        tokens.place = end
+        self.loop_lengths.pop()
         self.expressions.scope.pop(name, None)

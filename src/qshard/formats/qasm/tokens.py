@@ -6,7 +6,7 @@ from itertools import islice
 from qshard.errors import InputError
 
 _IGNORED = re.compile(
-    r'("[^"\n]*")|//[^\n]*|/\*.*?(?:\*/|(\Z))|^[ \t]*(?:#?pragma\b|@\w[\w.]*(?=[^;\n]*$))[^\n]*',
+    r'("[^"\n]*")|//[^\n]*|/\*.*?(?:\*/|(\Z))|^[ \t]*(?:#?pragma\b|@\w[\w.]*+(?=[^;\n]*$))[^\n]*',
     re.DOTALL | re.MULTILINE,
 )
 _TOKEN = re.compile(
@@ -57,11 +57,15 @@ class Tokens:
 
     def skip_block(self) -> None:
         """Past the next statement, or the next block in braces."""
-        depth = 0
+        depth, token = 0, ""
         while True:
-            token = self.take()
+            previous, token = token, self.take()
+            if token == "{" and previous in ("in", "["):  # A set, not a block.
+                while self.take() != "}":
+                    pass
+                continue
             depth += (token == "{") - (token == "}")
-            if depth <= 0 and (token == ";" or (token == "}" and self.peek() != "]")):
+            if depth <= 0 and token in (";", "}"):
                 return
 
     def unexpected(self, wanted: str) -> InputError:
