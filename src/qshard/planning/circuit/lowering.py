@@ -17,21 +17,7 @@ def lower(circuit: Circuit) -> LoweredCircuit:
 
     Constant angles within rounding of a multiple of pi/2, or of each other, are taken as exact.
     """
-    gates = primitive_gates(circuit)
-    plain = _lower(circuit.qubits, gates, frozenset())
-    if not any(isinstance(operation, Flip | Unitary) for operation in plain.operations):
-        return plain
-    enclosed = _enclosed_quarter_turns(gates)
-    if not enclosed:
-        return plain
-    return min(plain, _lower(circuit.qubits, gates, enclosed), key=_expense)
-
-
-def _lower(qubits: int, gates: list[Gate], kept: frozenset[int]) -> LoweredCircuit:
-    stream = Stream(qubits, gates, kept)
-    initial, steps = remove_cliffords(stream)
-    steps = merge_diagonals(merge_rotations(steps, stream.angles), stream.angles)
-    initial, steps = _fold_classical_start(initial, steps)
+    stream, initial, steps = _recognise(circuit)
     steps = merge_diagonals(fuse(steps), stream.angles)
     operations: list[Operation] = []
     angles: list[Angle] = []
@@ -42,14 +28,31 @@ def _lower(qubits: int, gates: list[Gate], kept: frozenset[int]) -> LoweredCircu
         else:
             operations.append(step)
     return LoweredCircuit(
-        qubits=qubits,
+        qubits=circuit.qubits,
         initial=initial,
         operations=tuple(operations),
         angles=tuple(angles),
         real=all(map(is_real, steps)),
         start_axes=stream.start_wires,
-        charges=conserved_charges(steps, qubits),
+        charges=conserved_charges(steps, circuit.qubits),
         phase=stream.angles.phase(),
+    )
+
+
+def _recognise(circuit: Circuit) -> tuple[Stream, int, list[Step]]:
+    """A cautious reading keeps rotations narrow. A bold one wins if it shows more charges."""
+    gates, readings = primitive_gates(circuit), []
+    for bold in (False, True):
+        kept = _enclosed_quarter_turns(gates) if bold else frozenset()
+        stream = Stream(circuit.qubits, gates, kept)
+        initial, steps = remove_cliffords(stream, at_any_width=bold)
+        steps = merge_diagonals(merge_rotations(steps, stream.angles), stream.angles)
+        initial, steps = _fold_classical_start(initial, steps)
+        if not bold and not any(isinstance(step, Flip | Unitary) for step in steps):
+            return stream, initial, steps
+        readings.append((stream, initial, steps))
+    return max(
+        readings, key=lambda each: sum(conserved_charges(each[2], circuit.qubits)).bit_count()
     )
 
 
@@ -89,7 +92,3 @@ def _enclosed_quarter_turns(gates: list[Gate]) -> frozenset[int]:
 
 def _qubits_of(gate: Gate) -> set[int]:
     return {*gate.qubits, *(qubit for qubit, _ in gate.controls)}
-
-
-def _expense(lowered: LoweredCircuit) -> tuple[int, bool, int]:
-    return -sum(lowered.charges).bit_count(), not lowered.real, len(lowered.operations)

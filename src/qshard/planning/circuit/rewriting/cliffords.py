@@ -30,7 +30,7 @@ _GATES_PER_GROWTH = 1.5
 _INVERSES = {"H": (HADAMARD, 0), "S": (ROOT_Z, 3), "X": (ROOT_X, 2), "Z": (ROOT_Z, 2)}
 
 
-def remove_cliffords(stream: Stream) -> tuple[int, list[Step]]:
+def remove_cliffords(stream: Stream, at_any_width: bool) -> tuple[int, list[Step]]:
     """The initial basis state and the steps that follow. The phase goes to `stream.angles`."""
     wires = len(stream.start_wires)
     item_bases = np.array([getattr(item, "base", -1) for item in stream.items], np.int64)
@@ -38,7 +38,7 @@ def remove_cliffords(stream: Stream) -> tuple[int, list[Step]]:
     frame = Frame(wires)
     probes = frame.absorb(stream.rows, blocks)
     unprofitable = _unprofitable(probes, item_bases, blocks)
-    if unprofitable.any():
+    if unprofitable.any() and not at_any_width:
         frame = Frame(wires)
         probes = frame.absorb(stream.rows, np.where(unprofitable, EXECUTED, blocks))
     letters = [(x << wire, z << wire) for wire in range(wires) for x, z in ((1, 0), (0, 1), (1, 1))]

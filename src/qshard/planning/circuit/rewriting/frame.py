@@ -88,6 +88,17 @@ def _root_z(table: Ints, witness: Ints, wire: int, power: int) -> None:
         _multiply(table[wire, 0], table[wire, 1], 3)
 
 
+@inlined
+def _entangled_wire(table: Ints, wires: int) -> int:
+    """One of `wires` that is in the middle of a closed block, or 64."""
+    while wires:
+        x, z = table[trailing_zeros(wires), 0], table[trailing_zeros(wires), 1]
+        if x[0] | x[1] | z[0] | z[1] != wires & -wires:
+            break
+        wires &= wires - 1
+    return int(trailing_zeros(wires))
+
+
 @compiled
 def _record(probe: Ints, table: Ints, x: int, z: int, kind: int, item: int, block: int) -> None:
     new_x, new_z, k = _pull_back(table, x, z, bit_count(x & z))
@@ -103,7 +114,7 @@ def _absorb(table: Ints, witness: Ints, rows: Ints, blocks: Ints) -> Ints:
     for row in range(len(rows)):
         kind, a, b, item = rows[row, 0], rows[row, 1], rows[row, 2], rows[row, 3]
         if kind > CZ:
-            _record(probes[count], table, a, b, kind, item, latest[trailing_zeros(a | b)])
+            _record(probes[count], table, a, b, kind, item, latest[_entangled_wire(table, a | b)])
             count += 1
         elif kind >= CX:
             latest[a] = latest[b] = blocks[row]
