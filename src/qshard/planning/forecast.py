@@ -2,6 +2,7 @@
 
 import math
 
+import numpy as np
 from msgspec import Struct
 
 from qshard.errors import InputError
@@ -48,7 +49,9 @@ class Forecast(Struct, frozen=True):
     remaps: dict[str, int]
     """Those that send data between ranks."""
     exchanged_shards: dict[str, float]
-    """What the busiest rank sends, in units of its part of one vector, if nothing is zero."""
+    """What the average rank sends, in units of its part of one vector, if nothing is zero."""
+    busiest_exchanged_shards: float
+    """The same in a whole step for the rank that sends most. It differs if loads are uneven."""
     hamiltonian_layouts: int
     bytes_sent: int
     """By all ranks in one step, if nothing is zero."""
@@ -75,7 +78,9 @@ def forecast(
     passes, remaps = dict.fromkeys(labels, 0), dict.fromkeys(labels, 0)
     exchanged = dict.fromkeys(labels, 0.0)
     layouts = set()
-    sent = network = 0.0
+    sent = np.zeros(ownership.ranks)
+    network = 0.0
+    unevenness = ownership.most_doubles * ownership.ranks / (1 << plan.shape.axes)
     for name in (name for name in STEP_PHASES if name in plan.phases):
         phase = plan.phases[name]
         label = "forward" if name == "forward" else "hamiltonian"
@@ -88,9 +93,9 @@ def forecast(
                     layouts.add(frozenset(action.layout[ownership.shard_bits :]))
             volumes = between_ranks.sent(action, phase)
             remaps[label] += isinstance(action, Remap) and bool(volumes.any())
-            exchanged[label] += float(volumes.max())
-            sent += float(volumes.sum()) * rank_bytes
-            network += between_machines.most_sent(action, phase) * rank_bytes
+            exchanged[label] += float(volumes.mean()) * unevenness
+            sent += volumes
+            network += float(between_machines.sent(action, phase).max()) * rank_bytes
 
     together = min(hardware.ranks_per_machine, ownership.ranks)
     largest = range(ownership.ranks - together, ownership.ranks)
@@ -107,8 +112,9 @@ def forecast(
         passes=passes,
         remaps=remaps,
         exchanged_shards=exchanged,
+        busiest_exchanged_shards=float(sent.max()) * unevenness,
         hamiltonian_layouts=len(layouts),
-        bytes_sent=round(sent),
+        bytes_sent=round(sent.sum() * rank_bytes),
         memory_per_rank_bytes=machine_bytes(plan, placement, largest[-1:], hardware.cores_per_rank),
         memory_per_machine_bytes=memory,
         fits=None if hardware.memory_bytes is None else memory <= hardware.memory_bytes,

@@ -16,7 +16,7 @@ from qshard.planning.plan import Phase, Plan
 from qshard.planning.traffic import Traffic
 
 _MAX_EXTRA_GLOBAL_BITS = 3
-_NETWORK_TRIPS = 4.0
+_NETWORK_TRIPS = 8.0
 """Sending a vector costs about as much as this many trips through it in memory."""
 
 
@@ -74,7 +74,7 @@ def _ownerships(plan: Plan, ranks: int, limit: int) -> Iterator[Ownership]:
 
 
 def _cost(plan: Plan, placement: Placement) -> float:
-    """Doubles times trips through memory, for the busiest rank."""
+    """Doubles times trips. The busiest rank holds all up, but all share the network."""
     traffic = Traffic(placement.ownership)
     trips = 0.0
     for name, placed in placement.phases.items():
@@ -82,7 +82,8 @@ def _cost(plan: Plan, placement: Placement) -> float:
         trips += phase.trips
         for action in placed.actions:
             moved = 0 if isinstance(action, Run) else action.vectors
-            trips += moved + _NETWORK_TRIPS * traffic.most_sent(action, phase)
+            sent = traffic.sent(action, phase)
+            trips += moved + _NETWORK_TRIPS * float(sent.max() + sent.mean()) / 2
     return trips * placement.ownership.most_doubles
 
 

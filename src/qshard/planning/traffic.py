@@ -21,9 +21,6 @@ class Traffic:
         self._machines = self._owners // ranks_per_machine
         self._remaps: dict[int, Floats] = {}
 
-    def most_sent(self, action: Action, phase: Phase) -> float:
-        return float(self.sent(action, phase).max())
-
     def sent(self, action: Action, phase: Phase) -> Floats:
         """For each rank."""
         if isinstance(action, Remap):
