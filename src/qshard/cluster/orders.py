@@ -99,6 +99,7 @@ class Check(_Message, frozen=True):
 class Sweep(_Message, frozen=True):
     """Remove the shard files that nothing needs."""
 
+    ticket: int
     run: str
     retention: Retention
 
@@ -162,8 +163,10 @@ class Worked(_Message, frozen=True):
 
 
 class Checked(_Message, frozen=True):
+    """Answers `Check` and `Sweep`."""
+
     ticket: int
-    problems: tuple[str, ...]
+    problems: tuple[str, ...] = ()
 
 
 class Failed(_Message, frozen=True):

@@ -167,7 +167,7 @@ class Foreman:
         self._slots_at_launch = slots if ranks == found.offered else None
         if ranks < found.offered:
             spares = found.offered - ranks
-            job.announce("spares", f"the plan has shards for {ranks} ranks, so {spares} are spares")
+            job.announce("spares", f"the plan's tiles fit {ranks} ranks at most. Spares: {spares}")
         elif ranks < wanted:
             limit = (
                 "are healthy" if ranks == sum(each.slots for each in offers) else "fit in memory"

@@ -66,6 +66,9 @@ class Job:
     async def enter(self, state: RunState, message: str = "") -> None:
         self.state = state
 
+    async def conclude(self, state: RunState, message: str) -> None:
+        self.state = state
+
     def launched(self, message: str) -> None:
         self.state, self.has_started = "running", True
         self.announce("started", message)

@@ -9,6 +9,7 @@ from qshard.cluster import orders, records
 from qshard.cluster.coordinator.crew import Crew, Reports
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job import Job
+from qshard.cluster.coordinator.roster import Round
 from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.events import Notice, NoticeKind, RunState
 from qshard.cluster.options import Options
@@ -75,8 +76,15 @@ class RunJob(Job):
         await self.write(lambda run, events: run.save(saved, None, events))
         await self.sweep()
 
-    async def sweep(self) -> None:
-        self.store.sweep(self.run, await self.read(Run.retention))
+    async def sweep(self) -> Round:
+        return self.store.sweep(self.run, await self.read(Run.retention))
+
+    async def conclude(self, state: RunState, message: str) -> None:
+        """Leaves one stored state. Older ones last only while an entry that is kept names them."""
+        await self.enter(state, message)
+        while len((await self.read(Run.retention)).named) > 1:
+            await self.enter(state, message)
+        await (await self.sweep()).wait(self._ledger_s)
 
     async def read(self, reading: Callable[[Run], T]) -> T:
         future = asyncio.get_running_loop().run_in_executor(self._writer, reading, self._run)

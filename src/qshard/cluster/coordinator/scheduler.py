@@ -60,7 +60,7 @@ class Scheduler:
             job.announce("ended", str(error) if error else f"{state} at step {job.step}")
             for _ in range(_LAST_WORD_TRIES):
                 with suppress(UnavailableError):
-                    await job.enter(state, str(error or ""))
+                    await job.conclude(state, str(error or ""))
                     break
         with suppress(ValueError):
             self.jobs.remove(job)

@@ -17,10 +17,12 @@ class ShardStore:
         self._timeouts = settings.cluster.timeouts
         self._shared = settings.private or settings.cluster.shard_folder is not None
 
-    def sweep(self, run: str, retention: Retention) -> None:
-        encoded = codec.encode(orders.Sweep(run, retention))
-        for machine in list(self._roster.machines.values())[: 1 if self._shared else None]:
+    def sweep(self, run: str, retention: Retention) -> Round:
+        round_ = Round(list(self._roster.machines.values())[: 1 if self._shared else None])
+        encoded = codec.encode(orders.Sweep(round_.ticket, run, retention))
+        for machine in round_.answers:
             machine.channel.post(encoded)
+        return round_
 
     async def check(self, run: str, state: StoredState) -> list[str]:
         """Read every file, on many machines at once, and name those that are wrong."""

@@ -132,6 +132,7 @@ class Agent:
             self._tell_leader(orders.Checked(order.ticket, tuple(map(str, faults))))
         else:
             await asyncio.to_thread(collect_garbage, folder, order.retention)
+            self._tell_leader(orders.Checked(order.ticket))
 
     async def _beat(self) -> None:
         while True:

@@ -64,7 +64,7 @@ def be_rank(
                 fault_point("rank.request")
                 report = worker.handle(request)
                 fault_point("rank.report")
-                host.send(report)
+                host.send(orders.Worked(ticket, (report,)))
     except Exception as error:
         host.send(failure_of(error, ticket, f"rank {rank}"))
         # Exiting would break links, and the neighbours would report that as the cause.

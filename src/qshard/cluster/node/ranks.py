@@ -25,7 +25,7 @@ class Ranks:
         self._timeouts = setup.settings.cluster.timeouts
         self._selector = selector
         self._pids: dict[int, int] = {}
-        self._pipes: list[Pipe[Report | orders.Failed]] = []
+        self._pipes: list[Pipe[orders.Worked | orders.Failed]] = []
         shared = mmap.mmap(-1, 8 * GAUGE_WORDS * count)
         self._gauges = np.frombuffer(shared, np.int64).reshape(count, GAUGE_WORDS)
         self._progress = np.zeros(count, np.int64)
@@ -44,7 +44,7 @@ class Ranks:
         gc.freeze()  # A collection in a rank would copy every page that holds an object.
         for slot, gauge in enumerate(self._gauges):
             ours, theirs = socket.socketpair()
-            self._pipes.append(Pipe(ours, Report | orders.Failed))
+            self._pipes.append(Pipe(ours, orders.Worked | orders.Failed))
             self._selector.register(ours, selectors.EVENT_READ, slot)
             with theirs:
                 if (pid := os.fork()) == 0:
@@ -80,7 +80,7 @@ class Ranks:
         for message in messages:
             if isinstance(message, orders.Failed):
                 return self._death_behind(message) or message
-            self._reports[slot] = message
+            self._reports[slot] = message.reports[0]
         if len(self._reports) < len(self._pipes):
             return None
         reports = tuple(self._reports.pop(each) for each in range(len(self._pipes)))
