@@ -4,6 +4,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 from qshard.storage.directory import DirectoryLedger, DirectoryLog
 from qshard.storage.view import RunView
 from tests.support.runs import begun_run, commit_step, make_state
@@ -77,3 +79,15 @@ def test_a_cluster_ledger_is_private_and_reading_creates_nothing(tmp_path):
     assert DirectoryLedger(tmp_path / "ledger").run_log("absent").entries() == {}
     assert (tmp_path / "ledger").stat().st_mode & 0o777 == 0o700
     assert not list((tmp_path / "ledger").iterdir())
+
+
+@pytest.mark.parametrize("number", [4, 5, 6])
+def test_a_missing_entry_is_named(tmp_path, number):
+    log = DirectoryLog(tmp_path)
+    run = begun_run(log)
+    for _ in range(5):
+        commit_step(run)
+    Path(log.locate(number)).unlink()
+    (fault,) = RunView(log).verify()
+    assert log.locate(number) in fault and fault.endswith("is missing")
+    assert begun_run(log).step == (4 if number == 6 else 5)

@@ -12,7 +12,8 @@ from qshard.storage.disk import disk_access, make_folder, sync_folder, write_new
 from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError, checked_name
 
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(\.[0-9a-f]+\.draft)?")
-_READ_TRIES = 100
+_READ_TRIES = 1000
+"""A writer may drop an entry between its being listed and read."""
 
 
 class DirectoryLog:
@@ -61,12 +62,12 @@ class DirectoryLog:
             if not self._entries.is_dir():
                 return {}
             for _ in range(_READ_TRIES):
-                numbers = sorted(self._listing()[0], reverse=True)[:KEPT_ENTRIES]
+                numbers = sorted(self._listing()[0])[-KEPT_ENTRIES:]
                 found = {n: data for n in numbers if (data := _read(self._path(n))) is not None}
-                if not numbers or numbers[0] in found:
+                if len(found) == len(numbers):
                     self._sync_for_reader()
                     return found
-        raise UnavailableError(f"the newest entry in {self._entries} is listed but cannot be read")
+        raise UnavailableError(f"an entry in {self._entries} is listed but cannot be read")
 
     def put(self, name: str, data: bytes) -> None:
         path = self._objects / checked_name(name)

@@ -1,6 +1,7 @@
 """One typed value kept in a log, and changed only by compare and swap."""
 
 import secrets
+from collections.abc import Collection
 from typing import Any, Generic, TypeVar
 
 from msgspec import Struct
@@ -26,7 +27,7 @@ class Register(Generic[T]):
         self.kept: dict[int, T] = {}
         """The intact entries seen, by number."""
         self.damaged: dict[int, str] = {}
-        """A message for each of the others."""
+        """A message for each one that is damaged or missing."""
         self.is_ours = False
         """Whether this object wrote the newest value that it knows of."""
         self._log = log
@@ -42,7 +43,7 @@ class Register(Generic[T]):
         """Read the log again. Raises `DamagedError` if it has entries, but no intact one."""
         stored = self._log.entries()
         intact: dict[int, _Entry[T]] = {}
-        damaged = {}
+        damaged = self._missing(stored.keys())
         for number in sorted(stored):
             try:
                 intact[number] = unseal_as(self._log, number, stored[number], self._kind)
@@ -68,3 +69,12 @@ class Register(Generic[T]):
         self.kept = {n: old for n, old in self.kept.items() if n > number - KEPT_ENTRIES}
         self.kept[number] = value
         self.number, self.is_ours = number, True
+
+    def _missing(self, found: Collection[int]) -> dict[int, str]:
+        """A log is never shorter than `KEPT_ENTRIES`. If it is, either end may have gone."""
+        newest, missing = max(found, default=-1), {}
+        for number in range(max(0, newest - KEPT_ENTRIES + 1), newest):
+            if number not in found:
+                other = f" or {self._log.locate(newest + 1)}" if number < min(found) else ""
+                missing[number] = f"{self._log.locate(number)}{other} is missing"
+        return missing

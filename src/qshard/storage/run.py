@@ -97,8 +97,7 @@ class Run(RunView):
             epoch = entry.epoch + 1 + register.number - max(register.kept)
             damage = [
                 Event("damage", f"{message}. Going on from step {self.step}")
-                for number, message in register.damaged.items()
-                if number > max(register.kept)
+                for message in register.damaged.values()
             ]
             fault_point("epoch.before", epoch=epoch)
             with suppress(FencedError):

@@ -48,6 +48,7 @@ def back_up(cluster, index):
     """Returns a function that puts the member's files back as they are now."""
     folder = cluster.folders[index]
     copy = folder.with_suffix(".copy")
+    shutil.rmtree(copy, ignore_errors=True)
     cluster.stop(index)
     subprocess.run(["cp", "-a", folder, copy], check=True)
     cluster.start(index)

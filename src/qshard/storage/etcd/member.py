@@ -26,6 +26,7 @@ SOLE_SURVIVOR_FILE = "sole-survivor"
 _POLL_S = 0.1
 _TIDY_S = 1.0
 _ASK_S = 2.0
+_LONGEST_JOIN_S = 60.0
 _USELESS_AFTER_EXITS = 2
 
 _logger = logging.getLogger(__name__)
@@ -51,6 +52,8 @@ class EtcdMember:
         self._process: subprocess.Popen[bytes] | None = None
         self._exits = 0
         """How often in a row etcd has given up without serving."""
+        self._join_s = 2.0 + index
+        """Two members that join at once wait for each other for ever, until one gives way."""
         self._last_news = ""
         self._listening: Future[Callable[[], object]] = Future()
         self._thread = threading.Thread(target=lambda: asyncio.run(self._main()), daemon=True)
@@ -101,13 +104,14 @@ class EtcdMember:
                 await self._watch(self._process)
             except (OSError, QshardError) as error:
                 self._say(f"could not start: {error}")
-                await asyncio.sleep(_TIDY_S)
             finally:
                 if self._process:
                     # All that etcd acknowledged is synced, and a polite stop can take 7 s.
                     self._process.kill()
                     self._process.wait()
                     self._process = None
+            pause_s = _POLL_S * 2 ** min(1 + self._exits, 9)
+            await asyncio.sleep(min(pause_s, self._cluster.timeouts.regroup_s))
 
     async def _await_turn(self) -> dict[str, str]:
         """Wait until the member may start. Returns the flags to start it with."""
@@ -145,7 +149,11 @@ class EtcdMember:
         """Returns when etcd has exited."""
         tidying = asyncio.create_task(self._keep_tidy())
         try:
+            deadline = time.monotonic() + self._join_s
             while process.poll() is None:
+                if time.monotonic() > deadline and not self._disk.has_log():
+                    self._join_s = min(2 * self._join_s, _LONGEST_JOIN_S + self._index)
+                    raise UnavailableError("etcd got stuck while it asked its peers who they are")
                 await asyncio.sleep(_POLL_S)
         finally:
             tidying.cancel()
@@ -154,9 +162,6 @@ class EtcdMember:
         lines = launch.log_path(self._disk).read_text(errors="replace").splitlines()
         cause = next((line for line in lines if "panic" in line or "fatal" in line), "")
         self._say(f"exited with code {process.returncode}. {cause[:400]}")
-        await asyncio.sleep(
-            min(_POLL_S * 2 ** min(self._exits, 9), self._cluster.timeouts.regroup_s)
-        )
 
     async def _keep_tidy(self) -> None:
         housekeeper = upkeep.Housekeeper(self._client, self._index)

@@ -49,6 +49,9 @@ class MemberDisk:
         self._progress = {}
         shutil.rmtree(discarded, ignore_errors=True)
 
+    def has_log(self) -> bool:
+        return (self.data / "member/wal").exists()
+
     def position(self) -> Position:
         """From etcd's write-ahead log, since etcd answers nothing until it has a quorum."""
         progress, newest = self._progress, (0, 0)
