@@ -64,6 +64,15 @@ def test_a_rounded_matrix_is_made_unitary():
     assert_allclose(part.matrix.conj().T @ part.matrix, np.eye(4), atol=1e-15, rtol=0)
 
 
+def test_excitations_equal_pennylanes():
+    qml = pytest.importorskip("pennylane")
+    for name, theirs in [("single", qml.SingleExcitation), ("double", qml.DoubleExcitation)]:
+        row = GATES[f"{name}_excitation"]
+        wires = range(row.qubits)
+        expected = theirs(0.7, wires).matrix(wire_order=wires[::-1])
+        assert_allclose(row.matrix(None, (0.7,)), expected, atol=1e-15, rtol=0)
+
+
 def test_matrices_equal_qiskits():
     library = pytest.importorskip("qiskit.circuit.library")
     theirs = {name: type(gate) for name, gate in library.get_standard_gate_name_mapping().items()}
