@@ -1,0 +1,72 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+import qshard
+from qshard import chemistry
+from qshard.model import reference
+
+LIH = qshard.bundled_molecule("lih")
+
+
+def close(found, expected, atol=1e-10):
+    np.testing.assert_allclose(found, expected, atol=atol, rtol=0)
+
+
+def test_solve_resumes_despite_noise_in_the_integrals_but_not_another_molecule(cluster, tmp_path):
+    whole = qshard.solve(LIH, run=tmp_path / "whole", steps=6, cluster=cluster)
+    where = {"run": tmp_path / "parts", "cluster": cluster}
+    qshard.solve(LIH, steps=3, **where)
+    noisy = replace(LIH, one_body=LIH.one_body * (1 + 1e-13))
+    assert qshard.solve(noisy, steps=6, **where).status.energy == whole.status.energy
+    for molecule, ansatz in (replace(LIH, one_body=LIH.one_body * 1.001), "uccsd"), (LIH, "lucj"):
+        with pytest.raises(qshard.InputError, match="another molecule, ansatz"):
+            qshard.solve(molecule, steps=7, ansatz=ansatz, **where)
+
+
+def test_a_warm_start_begins_at_the_other_runs_result(cluster, tmp_path):
+    first = qshard.solve(LIH, run=tmp_path / "first", steps=5, cluster=cluster)
+    deeper = qshard.AnsatzSettings(layers=2, amplitudes="zero")
+    where = {"run": tmp_path / "second", "warm_start": tmp_path / "first", "cluster": cluster}
+    close(qshard.solve(LIH, steps=1, ansatz=deeper, **where).energy, first.energy)
+
+
+def test_penalties_are_trained_on_but_left_out_of_the_analysis(cluster, tmp_path, caplog):
+    ansatz, run = qshard.build_ansatz("hardware-efficient", LIH, layers=1), tmp_path / "run"
+    penalties = qshard.Penalties(number=2.0, sz=1.0, spin_squared=0.5)
+    inputs = ansatz.circuit, LIH, ansatz.params + 0.2
+    status = qshard.train(*inputs, run=run, steps=2, penalties=penalties, cluster=cluster)
+    found = qshard.analyze(run=run, variance=True, ranks=3, cluster=cluster)
+
+    def mean(operator):
+        return reference.expectation(ansatz.circuit, operator, status.params)
+
+    hamiltonian = chemistry.jordan_wigner(LIH)
+    close(found.energy, mean(hamiltonian))
+    close(status.energy - found.energy, mean(penalties.operator(LIH, "interleaved")))
+    state = reference.state(ansatz.circuit, status.params)
+    residual = (
+        reference.apply_terms(hamiltonian, state) + (hamiltonian.constant - found.energy) * state
+    )
+    close(found.variance, np.vdot(residual, residual).real)
+    close(found.sector.spin_squared, mean(chemistry.spin_squared_operator(6)))
+
+    up, down = (np.bitwise_count(np.arange(4096) & mask) - 2.0 for mask in (0x555, 0xAAA))
+    close(found.sector.leak, abs(state) ** 2 @ (up**2 + down**2))
+    assert found.sector.has_left and "left the molecule's sector of 2+2" in caplog.text
+
+
+@pytest.mark.parametrize("order", ["interleaved", "blocked"])
+def test_a_conserving_ansatz_stays_in_its_sector(cluster, order, caplog):
+    ansatz = qshard.build_ansatz("uccsd", LIH, order)
+    found = qshard.analyze(ansatz.circuit, LIH, ansatz.params, spin_order=order, cluster=cluster)
+    close([found.sector.number, found.sector.sz, found.sector.leak], [4, 0, 0])
+    assert next(iter(found.amplitudes)) == sum(
+        1 << k for k in chemistry.reference_qubits(LIH, order)
+    )
+    assert not found.sector.has_left and "left" not in caplog.text
+
+
+def test_options_that_a_molecule_would_ignore_are_refused():
+    with pytest.raises(qshard.InputError, match="already has its basis"):
+        qshard.load_molecule("lih", basis="6-31g")

@@ -1,0 +1,43 @@
+import numpy as np
+import pyscf
+import pytest
+from pyscf import fci
+
+from qshard import formats
+from tests.support.commands import qshard, qshard_json
+
+GEOMETRIES = {
+    "LiH": "Li 0 0 0; H 0 0 1.595",
+    "H2O": "O 0 0 0.1173; H 0 0.7572 -0.4692; H 0 -0.7572 -0.4692",
+}
+
+
+@pytest.mark.parametrize("geometry", GEOMETRIES.values(), ids=GEOMETRIES)
+def test_from_geometry_to_chemical_accuracy(geometry, tmp_path):
+    field = pyscf.M(atom=geometry, basis="sto-3g", verbose=0).RHF().run()
+    exact = fci.FCI(field).kernel()[0]
+    *steps, solution = qshard_json("solve", geometry, "--run", tmp_path / "run", "--ranks", 2)
+    assert 0 < solution["energy"] - exact < 1.6e-3
+    assert solution["status"]["converged"] and len(steps) == solution["status"]["step"]
+    found = solution["reference_energy"], solution["exact_energy"]
+    np.testing.assert_allclose(found, [field.e_tot, exact], 0, 1e-7)
+
+
+def test_demo(tmp_path):
+    done = qshard("demo", cwd=tmp_path)
+    assert "within chemical accuracy" in done.stdout
+    assert "Reference energy" in done.stderr
+    assert not any(tmp_path.iterdir())
+
+
+def test_exported_files_and_their_density_matrices(tmp_path):
+    qshard("ansatz", "lih", "--spin-order=blocked", "-o", tmp_path)
+    assert "--force" in qshard("ansatz", "h2o", "-o", tmp_path, expect=2).stderr
+    files = "circuit.qasm", "FCIDUMP", "--params=params.txt", "--spin-order=blocked"
+    asked = "--density-matrices=rdm.npz", "--observable=hamiltonian.txt", "--ranks=3"
+    [found] = qshard_json("analyze", *files, *asked, cwd=tmp_path)
+    molecule, matrices = formats.read_molecule(tmp_path / "FCIDUMP"), np.load(tmp_path / "rdm.npz")
+    one = np.sum(molecule.one_body[0] * matrices["one_rdm"])
+    two = np.sum(molecule.two_body[0] * matrices["two_rdm"]) / 2
+    energies = [molecule.constant + one + two, *found["observables"]]
+    np.testing.assert_allclose(energies, [found["energy"]] * 2, 0, 1e-10)
