@@ -19,7 +19,7 @@ LABEL = "control"
 
 Readiness: TypeAlias = Literal["loading", "ready", "broken"]
 Cause: TypeAlias = Literal[
-    "crash", "link", "stall", "corruption", "disk", "stored", "input", "defect"
+    "crash", "link", "stall", "corruption", "resource", "stored", "input", "defect"
 ]
 """Why an attempt failed. "stored" is a saved state that cannot be read, and "defect" a bug."""
 
@@ -117,8 +117,8 @@ class Pulse(_Message, frozen=True):
     advanced: bool = False
     busy: bool = False
     """A rank that is not advancing computes or waits for its disk."""
-    waits: dict[int, tuple[int, ...]] = {}
-    """While nothing advances: for each rank that has not reported, the ranks that it waits for."""
+    waits: tuple[tuple[int, tuple[int, ...]], ...] = ()
+    """While nothing advances: each rank that has not reported, and the ranks that it waits for."""
 
 
 class Hello(_Message, frozen=True):

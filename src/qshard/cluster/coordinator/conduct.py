@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from qshard.cluster.coordinator.failure import Failure
 
-_STRIKES = {"crash": 1.0, "disk": 1.0, "link": 1.5, "stall": 1.5}
+_STRIKES = {"crash": 1.0, "resource": 1.0, "link": 1.5, "stall": 1.5}
 _STRIKES_OUT = 2.5
 _FORGIVEN_PER_SUCCESS = 0.25
 _CORRUPTIONS_OUT = 3
@@ -62,7 +62,7 @@ class Conduct:
             culprits = tuple(crew)
         if failure.cause in ("corruption", "stall") and len(culprits) not in (1, 2):
             return self._search_on(crew, now)
-        if failure.cause == "disk" and len(culprits) > 1 and set(culprits) == crew:
+        if failure.cause == "resource" and len(culprits) > 1 and set(culprits) == crew:
             return []
         out = [name for name in culprits if self._strike(name, failure, now)]
         if out and failure.cause != "crash":

@@ -152,7 +152,7 @@ class Crew:
         self._expel_overdue(round_)
         if round_.failures:
             return diagnose([(each.name, report) for each, report in round_.failures], self.name_of)
-        waits = {rank: peers for each in round_.awaited for rank, peers in each.pulse.waits.items()}
+        waits = {rank: peers for each in round_.awaited for rank, peers in each.pulse.waits}
         ranks = sorted(holding_up(waits))
         names = tuple(sorted(set(map(self.name_of, ranks))))
         message = f"no rank got on for {limit_s:g} s"

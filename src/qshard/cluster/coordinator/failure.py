@@ -10,7 +10,7 @@ _ROOT_CAUSES_FIRST: tuple[Cause, ...] = (
     "input",
     "defect",
     "stored",
-    "disk",
+    "resource",
     "corruption",
     "crash",
     "stall",

@@ -80,7 +80,7 @@ class Foreman:
     async def _recover(self, job: Job, error: AttemptError) -> None:
         names = self.crew.names if self.crew else set()
         self.dismiss()
-        cause = error.cause if isinstance(error, Failure) else "disk"
+        cause = error.cause if isinstance(error, Failure) else "resource"
         if cause == "input":
             raise InputError(str(error))
         job.failed(cause, str(error))

@@ -12,7 +12,7 @@ from qshard.cluster import orders
 from qshard.cluster.node.lifeline import die_with
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.settings import NodeSettings
-from qshard.errors import AttemptError, CorruptionError, InputError
+from qshard.errors import AttemptError, CorruptionError, InputError, RefusedError
 from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.mesh import Mesh
 from qshard.faults import fault_context, fault_point
@@ -77,11 +77,11 @@ def failure_of(error: Exception, ticket: int, who: str) -> orders.Failed:
     if isinstance(error, DamagedError):
         return orders.Failed(ticket, "stored", str(error))
     if isinstance(error, AttemptError):
-        cause: orders.Cause = "link" if error.suspects else "disk"
+        cause: orders.Cause = "link" if error.suspects else "resource"
         cause = "corruption" if isinstance(error, CorruptionError) else cause
         return orders.Failed(ticket, cause, f"{who}: {error}", error.suspects)
-    if isinstance(error, OSError | MemoryError):
-        return orders.Failed(ticket, "disk", f"{who}: {str(error) or 'out of memory'}")
+    if isinstance(error, OSError | MemoryError | RefusedError):
+        return orders.Failed(ticket, "resource", f"{who}: {str(error) or 'out of memory'}")
     log.error("%s failed", who, exc_info=error)
     return orders.Failed(ticket, "defect", f"{who}: {error!r}")
 

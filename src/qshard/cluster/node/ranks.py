@@ -107,7 +107,7 @@ class Ranks:
             slot for slot in pending if not waits[first + slot] and is_working(self._pids[slot])
         }
         busy, self._restless = bool(restless & self._restless), restless
-        return orders.Pulse(busy=busy, waits=waits)
+        return orders.Pulse(busy=busy, waits=tuple(waits.items()))
 
     def kill(self) -> None:
         """Returns when no rank can write to shared memory any more."""
