@@ -10,8 +10,8 @@ T = TypeVar("T")
 
 
 def encode(value: object) -> bytes:
-    """Equal values give equal bytes, so the result can be hashed."""
-    return msgspec.msgpack.encode(value, enc_hook=_encode_array, order="deterministic")
+    """Values that were built alike give equal bytes, so the result can be hashed."""
+    return msgspec.msgpack.encode(value, enc_hook=_encode_array)
 
 
 def decode(data: bytes | bytearray | memoryview, kind: type[T]) -> T:

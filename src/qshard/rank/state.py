@@ -56,7 +56,8 @@ class LocalState:
         self.work.angles = self.program.tape.values(params)
         self.phase = float(self.program.global_phase.values(params)[0])
         self.work.lam = self._vectors[1] if with_lam else None
-        for sums in self.work.angle_sums, self.work.energy_sum, self.work.lam_sum:
+        work = self.work
+        for sums in work.angle_sums, work.energy_sum, work.lam_sum, work.lam_dropped:
             sums[...] = 0
 
     def note_file_progress(self) -> None:
