@@ -57,11 +57,17 @@ def test_files_are_never_overwritten(tmp_path):
     assert verify_shards(tmp_path, state) == []
 
 
-def test_a_full_disk_fails_the_attempt(tmp_path, at_point):
-    at_point("shard.writing", fill_disk)
+def test_a_full_disk_fails_the_attempt_and_gives_its_room_back(tmp_path, at_point):
+    def fill_halfway():
+        assert (tmp_path / "a/000001.shard").stat().st_size == 256
+        fill_disk()
+
+    earlier = make_state(folder=tmp_path, attempt="earlier")
+    at_point("shard.writing", lambda: at_point("shard.writing", fill_halfway))
     with pytest.raises(UnavailableError, match="No space left"):
         make_state(folder=tmp_path, attempt="a")
-    assert (tmp_path / "a/000000.shard").stat().st_size == 256
+    assert not list((tmp_path / "a").iterdir())
+    assert verify_shards(tmp_path, earlier) == []
 
 
 def test_records_hold_at_38_qubits():

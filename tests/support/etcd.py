@@ -6,7 +6,7 @@ import socket
 import subprocess
 import tempfile
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from filelock import FileLock
@@ -18,6 +18,8 @@ from qshard.storage.etcd.upkeep import up_to_date_members
 from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd, Timeouts
 
 TOOLS = Path(__file__).parents[2] / ".tools"
+
+_claims = ExitStack()
 
 
 def require_etcd():
@@ -52,15 +54,15 @@ def _fetch(scratch):
 
 
 def free_ports(count):
-    """Below the range from which outgoing connections take theirs."""
+    """Below the range of outgoing connections. The UDP port of the same number stays bound, so
+    that no other test picks one while its server is down."""
     ports = []
-    with ExitStack() as stack:
-        while len(ports) < count:
-            port = 10000 + int.from_bytes(os.urandom(2)) % 20000
-            try:
-                stack.enter_context(socket.create_server(("127.0.0.1", port)))
-            except OSError:
-                continue
+    while len(ports) < count:
+        port = 10000 + int.from_bytes(os.urandom(2)) % 20000
+        claim = _claims.enter_context(socket.socket(type=socket.SOCK_DGRAM))
+        with suppress(OSError):
+            claim.bind(("127.0.0.1", port))
+            socket.create_server(("127.0.0.1", port)).close()
             ports.append(port)
     return ports
 

@@ -1,7 +1,9 @@
 """Shard files: raw little-endian doubles, streamed to and from the vector with no copy of it."""
 
+import errno
 import os
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from io import FileIO
 from pathlib import Path
 from typing import Literal
@@ -55,7 +57,7 @@ def write_shards(
     """
     data = vector.data.cast("B")
     saved = []
-    with disk_access("write shard files in", folder / attempt):
+    with disk_access("write shard files in", folder / attempt), _room_freed(folder / attempt):
         make_folder(folder)
         make_folder(folder / checked_name(attempt))
         for record in records:
@@ -102,6 +104,21 @@ def verify_shards(
     records = state.records() if shards is None else map(state.record, shards)
     faults = (_read(folder, state, r, 0, memoryview(bytearray()), _ignore) for r in records)
     return [fault for fault in faults if fault]
+
+
+@contextmanager
+def _room_freed(attempt: Path) -> Iterator[None]:
+    """An attempt that filled the disk can never be committed, so all ranks' files go at once.
+
+    Garbage collection would wait for the next epoch, whose entry may need the same disk.
+    """
+    try:
+        yield
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            for path in attempt.glob("*.shard"):
+                path.unlink(missing_ok=True)
+        raise
 
 
 def _write(

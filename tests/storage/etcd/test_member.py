@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -160,6 +161,16 @@ def test_a_member_whose_files_are_damaged_is_replaced(cluster):
         file.write(b"\xff" * 100)
     cluster.start(1)
     assert cluster.identity(1) != old
+
+
+def test_a_port_in_use_is_named_and_costs_no_disk(cluster):
+    old, since = cluster.identity(1), len(cluster.news)
+    port = cluster.file.coordinators[1].etcd_peer_port
+    cluster.stop(1)
+    with socket.create_server(("127.0.0.1", port)):
+        cluster.start(1)
+        await_news(cluster, str(port), since)
+    assert cluster.identity(1) == old
 
 
 def test_losing_most_disks_needs_an_operators_word(cluster):

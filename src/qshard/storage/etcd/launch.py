@@ -64,6 +64,14 @@ def log_path(disk: MemberDisk) -> Path:
     return disk.folder / "etcd.log"
 
 
+def require_free_ports(cluster: ClusterFile, index: int) -> None:
+    """Otherwise etcd would keep failing, and a good disk would be blamed."""
+    me = cluster.coordinators[index]
+    for port in (me.etcd_client_port, me.etcd_peer_port):
+        family, *_, address = socket.getaddrinfo(cluster.listen, port)[0]
+        socket.create_server(address, family=family).close()
+
+
 def launch(
     cluster: ClusterFile, index: int, disk: MemberDisk, extra: Mapping[str, str]
 ) -> subprocess.Popen[bytes]:

@@ -99,6 +99,7 @@ class EtcdMember:
     async def _supervise(self) -> None:
         while True:
             try:
+                launch.require_free_ports(self._cluster, self._index)
                 extra = await self._await_turn()
                 self._process = launch.launch(self._cluster, self._index, self._disk, extra)
                 await self._watch(self._process)
