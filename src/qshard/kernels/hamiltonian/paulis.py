@@ -1,6 +1,6 @@
 """Any Pauli terms, applied tile by tile.
 
-A tile is gathered as *rows* of one vector each. A *factor* is a set of terms with one flip, whose
+A *factor* is a set of terms with one flip, whose
 signs depend on a row only through a few parities. Those index a small table of coefficients, so
 a factor costs one multiply-add a row however many terms it has, and nothing where it is zero.
 A *batch* is a run of factors that flip the same lanes and whose tables fit the cache together.
@@ -11,18 +11,27 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import deposit, parity, trailing_zeros
 from qshard.kernels.hamiltonian.lanes import flip_lanes, nonzero_lanes
+from qshard.kernels.hamiltonian.rows import (
+    END,
+    FIRST,
+    MAX_ROW_BITS,
+    OVERWRITES,
+    PARTNER,
+    ROW_BITS,
+    ROWS_AHEAD,
+    TILE,
+    gather,
+    list_offsets,
+)
 from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES, add_totals, close_totals
 from qshard.kernels.team import finish, take, wait_until
 from qshard.kernels.vector import LANE_BITS, fma, load, negate_lanes, prefetch, splat, store
 from qshard.numerics.jit import entry, inlined, kernel
 
-MAX_ROW_BITS = 12
 MAX_PARITIES = 5
 BATCH_FACTORS = 128
 BATCH_DOUBLES = 4096
 
-# Columns of `passes`. The offset in psi of each row bit follows them.
-FIRST_BATCH, END_BATCH, ROW_BITS, TILE, PARTNER, OVERWRITES, ROW_OFFSETS = range(7)
 # Columns of `batches`.
 FIRST_FACTOR, END_FACTOR, LANE_FLIP = range(3)
 # Columns of `factors`. How each row bit changes the index into the table follows them.
@@ -33,7 +42,6 @@ OUTER_Z, COORDINATES, NEGATED_LANES = range(3)
 _TABLES = TOTALS_DOUBLES
 _INTEGERS = _TABLES + BATCH_DOUBLES
 _ROWS = _INTEGERS + 3 * BATCH_FACTORS + (1 << MAX_ROW_BITS)
-_ROWS_AHEAD = 48
 
 
 def scratch_for(tile_bits: int) -> int:
@@ -73,15 +81,13 @@ def apply_paulis(
         end_ticket = first_ticket + len(psi) // (8 * rows)
         x, y = scratch[_ROWS : _ROWS + 8 * rows], scratch[_ROWS + 8 * rows : _ROWS + 16 * rows]
         if ticket < end_ticket:
-            _list_offsets(step, offsets)
+            list_offsets(step, offsets)
         while ticket < end_ticket:
             base = deposit(ticket - first_ticket, ~step[TILE])
-            present = _gather(source, base ^ step[PARTNER], offsets, x)
+            present = gather(source, base ^ step[PARTNER], offsets, x)
             if present or step[OVERWRITES]:
                 y[:] = 0.0
-                for batch in (
-                    batches[step[FIRST_BATCH] : step[END_BATCH]] if present else batches[:0]
-                ):
+                for batch in batches[step[FIRST] : step[END]] if present else batches[:0]:
                     members = factors[batch[FIRST_FACTOR] : batch[END_FACTOR]]
                     for slot in range(len(members)):
                         integers[slot] = _tabulate(
@@ -96,25 +102,6 @@ def apply_paulis(
             ticket = take(tickets)
         first_ticket = end_ticket
     close_totals(totals, energy_sum, lam_sum, len(lam) > 0)
-
-
-@inlined
-def _list_offsets(step: Ints, offsets: Ints) -> None:
-    offsets[0] = 0
-    for row in range(1, 1 << step[ROW_BITS]):
-        offsets[row] = offsets[row & row - 1] + step[ROW_OFFSETS + trailing_zeros(row)]
-
-
-@kernel
-def _gather(source: Floats, base: int, offsets: Ints, x: Floats) -> bool:
-    """Whether the tile holds anything but zeros."""
-    present, rows = 0, len(x) >> LANE_BITS
-    for row in range(rows):
-        prefetch(source, base + offsets[row + _ROWS_AHEAD & rows - 1])
-        value = load(source, base + offsets[row])
-        present |= nonzero_lanes(value)
-        store(x, 8 * row, value)
-    return present != 0
 
 
 @kernel
@@ -141,8 +128,7 @@ def _tabulate(factor: Ints, terms: Ints, coefficients: Floats, outer: int, table
         needed |= (nonzero_lanes(value) != 0) << (at >> LANE_BITS)
     for bit in range(3):
         needed |= _flip_positions(needed, (factor[STEPS + bit] & size - 1) >> LANE_BITS)
-    needed |= needed << (size >> LANE_BITS)
-    return needed
+    return int(needed | needed << (size >> LANE_BITS))
 
 
 @inlined
@@ -204,7 +190,7 @@ def _scatter(
     energy = added = splat(0.0)
     rows = len(y) >> LANE_BITS
     for row in range(rows):
-        at, ahead = base + offsets[row], base + offsets[row + _ROWS_AHEAD & rows - 1]
+        at, ahead = base + offsets[row], base + offsets[row + ROWS_AHEAD & rows - 1]
         prefetch(psi, ahead)
         value = load(y, 8 * row)
         energy = fma(load(psi, at), value, energy)

@@ -9,7 +9,7 @@ from msgspec import Struct
 from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
-from qshard.planning.hamiltonian.terms import Terms, counts
+from qshard.planning.hamiltonian.terms import Items, Terms, counts
 from qshard.planning.layout import Shape
 
 PAIR_PATTERNS = (0b0011, 0b0101, 0b0110)
@@ -20,32 +20,18 @@ _RESIDUE_BUDGET = 4e-13
 _NEGLIGIBLE = 1e-15
 
 
-class Doubles(Struct, frozen=True, eq=False):
+class Doubles(Items, frozen=True, eq=False):
     """Each flips the four modes of `x`, with the sign of their Jordan-Wigner string."""
 
-    x: Ints
     amplitudes: Floats
     """One column for each of `PAIR_PATTERNS`."""
 
-    def __len__(self) -> int:
-        return len(self.x)
 
-    def __getitem__(self, chosen: NDArray[np.bool_]) -> "Doubles":
-        return Doubles(self.x[chosen], self.amplitudes[chosen])
-
-
-class Hops(Struct, frozen=True, eq=False):
+class Hops(Items, frozen=True, eq=False):
     """Each moves an electron between the two modes of `x`, with the sign of their string."""
 
-    x: Ints
     amplitudes: Floats
     """The amplitude is the last column plus, for each axis k, column k times Z on that axis."""
-
-    def __len__(self) -> int:
-        return len(self.x)
-
-    def __getitem__(self, chosen: NDArray[np.bool_]) -> "Hops":
-        return Hops(self.x[chosen], self.amplitudes[chosen])
 
 
 class Excitations(Struct, frozen=True, eq=False):

@@ -4,9 +4,10 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
+from qshard.arrays import Ints
 from qshard.planning.circuit.operations import Flip
 from qshard.planning.hamiltonian.excitations import Doubles, Hops
-from qshard.planning.hamiltonian.terms import Terms
+from qshard.planning.hamiltonian.terms import Items, Terms
 from qshard.planning.layout import Pass, mask_of
 
 
@@ -35,6 +36,22 @@ class ElectronPass(Pass, frozen=True, kw_only=True):
     @property
     def side_b(self) -> int:
         return self.tile & ~self.side_a & ~mask_of(self.lowest)
+
+
+class Correlators(Items, frozen=True, eq=False):
+    """Sums of psi[i] psi[i ^ x] (-1)^(i . z) over the i that equal `pattern` on the axes `fixed`."""
+
+    z: Ints
+    fixed: Ints
+    pattern: Ints
+    number: Ints
+    """The row of `Workspace.density_sums` that takes the sum."""
+
+
+class DensityPass(Pass, frozen=True, kw_only=True):
+    """It only reads. Tile, lanes and partner are as in a `PauliPass`."""
+
+    correlators: Correlators
 
 
 HamiltonianPass: TypeAlias = PauliPass | ElectronPass

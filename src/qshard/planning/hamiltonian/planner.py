@@ -8,19 +8,21 @@ from msgspec.structs import replace
 from qshard.model.pauli import PauliSum
 from qshard.planning.hamiltonian.electron_tiles import ROW_BITS, Station, Tile, plan_stations
 from qshard.planning.hamiltonian.excitations import Excitations, find_excitations, usual_spins
+from qshard.planning.hamiltonian.flip_tiles import (
+    Group,
+    fill_layout,
+    global_set,
+    grow_tile,
+    lowest_outside,
+    plan_groups,
+)
 from qshard.planning.hamiltonian.passes import (
     ElectronPass,
     HamiltonianPass,
     HamiltonianPlan,
     PauliPass,
 )
-from qshard.planning.hamiltonian.pauli_tiles import (
-    fill_layout,
-    grow_tile,
-    lowest_outside,
-    plan_paulis,
-)
-from qshard.planning.hamiltonian.terms import is_real, terms_of
+from qshard.planning.hamiltonian.terms import Terms, is_real, terms_of
 from qshard.planning.layout import Shape, mask_of, members_of
 
 __all__ = ["is_real", "plan_hamiltonian"]
@@ -31,14 +33,14 @@ def plan_hamiltonian(
 ) -> HamiltonianPlan:
     """`entry_global_mask` is global when the passes start. The constant is left out."""
     terms = terms_of(operator, shape)
-    entry = _global_set((1 << shape.qubits) - 1, shape, entry_global_mask)
+    entry = global_set((1 << shape.qubits) - 1, shape, entry_global_mask)
     found = find_excitations(terms, shape, usual_spins(terms))
     passes: list[HamiltonianPass]
     if len(found.doubles) > 4 * shape.qubits and (stations := plan_stations(found, shape)):
         passes, cleanup = _visit(stations, found, shape, entry), found.cleanup
     else:
         lowest = lowest_outside(entry, shape)
-        passes, cleanup = [*plan_paulis(terms, shape, entry, lowest)], 0.0
+        passes, cleanup = _pauli_passes(plan_groups(terms, shape, entry, lowest)), 0.0
         if not passes:
             tile = grow_tile(terms.x, shape, entry, lowest)
             passes = [PauliPass(tile=tile, lowest=lowest, terms=terms)]
@@ -57,7 +59,7 @@ def _visit(
         stations = [each for each in stations if each is not station]
         if not station.tiles:
             continue
-        global_mask = _global_set(station.spare, shape, global_mask)
+        global_mask = global_set(station.spare, shape, global_mask)
         for lowest, tile in _with_lanes(station.tiles, shape, global_mask):
             one_spin = tile.mask & found.spin_up in (0, tile.mask)
             inside = doubles.x & ~tile.mask == 0
@@ -77,15 +79,16 @@ def _visit(
                 )
                 doubles, hops = doubles[~inside], hops[~hopping]
         tiled, rest = fill_layout(rest, shape, global_mask, lowest, len(rest))
-        passes += tiled
+        passes += _pauli_passes(tiled)
     assert not len(doubles) and not len(hops)
-    return [*passes, *plan_paulis(rest, shape, global_mask, lowest)]
+    return passes + _pauli_passes(plan_groups(rest, shape, global_mask, lowest))
 
 
-def _global_set(spare: int, shape: Shape, current: int) -> int:
-    """Spare axes to make global: those that are already, and then the highest."""
-    axes = sorted(members_of(spare), key=lambda axis: (~current >> axis & 1, -axis))
-    return mask_of(axes[: shape.global_bits])
+def _pauli_passes(groups: list[Group[Terms]]) -> list[HamiltonianPass]:
+    return [
+        PauliPass(tile=tile, lowest=lowest, partner=partner, terms=terms)
+        for tile, lowest, partner, terms in groups
+    ]
 
 
 def _with_lanes(

@@ -1,7 +1,10 @@
 """A Pauli sum as a real symmetric matrix on the axes of a state."""
 
+from typing import Self
+
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
@@ -9,18 +12,23 @@ from qshard.model.pauli import PauliSum
 from qshard.planning.layout import Shape
 
 
-class Terms(Struct, frozen=True, eq=False):
-    """The sum of coefficients[t] X^x[t] Z^z[t], in which Z acts first. Masks are sets of axes."""
+class Items(Struct, frozen=True, eq=False):
+    """Arrays with a row for each item. An item flips the axes in `x`."""
 
     x: Ints
-    z: Ints
-    coefficients: Floats
 
     def __len__(self) -> int:
         return len(self.x)
 
-    def __getitem__(self, chosen: Ints | NDArray[np.bool_] | slice) -> "Terms":
-        return Terms(self.x[chosen], self.z[chosen], self.coefficients[chosen])
+    def __getitem__(self, chosen: Ints | NDArray[np.bool_] | slice) -> Self:
+        return type(self)(*(column[chosen] for column in astuple(self)))
+
+
+class Terms(Items, frozen=True, eq=False):
+    """The sum of coefficients[t] X^x[t] Z^z[t], in which Z acts first."""
+
+    z: Ints
+    coefficients: Floats
 
     def sorted(self) -> "Terms":
         return self[np.lexsort((self.z, self.x))]

@@ -1,62 +1,42 @@
 """Pauli passes bound to a layout."""
 
 from collections.abc import Iterator, Sequence
-from functools import partial
 from itertools import groupby
 
 import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.hamiltonian import paulis as kernel
-from qshard.kernels.vector import LANE_BITS, LANES
+from qshard.kernels.hamiltonian.rows import MAX_ROW_BITS
+from qshard.kernels.vector import LANES
 from qshard.planning.hamiltonian.passes import PauliPass
 from qshard.planning.hamiltonian.terms import extract, parities
-from qshard.planning.layout import Layout, bits_of, mask_of, members_of
+from qshard.planning.layout import Layout, mask_of, members_of
+from qshard.sweeps.hamiltonian.rows import ODD_LANES, RowSweep, describe, lanes_and_rows
 from qshard.sweeps.workspace import Workspace
 
-_NEGATED_LANES = [
-    sum(((lane & z).bit_count() & 1) << lane for lane in range(LANES)) for z in range(LANES)
-]
-_NO_LAM = np.empty(0)
 
-
-class PauliSweep:
+class PauliSweep(RowSweep):
     def __init__(self, passes: Sequence[PauliPass], layout: Layout, shard_bits: int) -> None:
         tables = _Tables(layout)
-        table = np.array([tables.add(each) for each in passes], np.int64)
+        rows = [describe(each, layout, tables.add(each), each.overwrites) for each in passes]
+        super().__init__(rows, shard_bits)
         self._tables = tables.arrays()
         self.scratch_doubles = kernel.scratch_for(max(each.tile.bit_count() for each in passes))
-        self._calls: list[tuple[Ints, int]] = []
-        partners = table[:, kernel.PARTNER].tolist()
-        remote = [partner if partner >> shard_bits else 0 for partner in partners]
-        for partner, group in groupby(range(len(passes)), remote.__getitem__):
-            rows = table[list(group)]
-            if partner:
-                rows[:, kernel.PARTNER] = 0
-            self._calls.append((rows, partner))
 
-    def run(self, work: Workspace) -> None:
-        for rows, partner in self._calls:
-            if partner:
-                tile_bits = int(rows[:, kernel.TILE].max()).bit_length()
-                work.stream([work.psi], partner, tile_bits, partial(self._apply, work, rows))
-            else:
-                self._apply(work, rows, 0, [work.psi])
-
-    def _apply(self, work: Workspace, rows: Ints, offset: int, sources: Sequence[Floats]) -> None:
-        block = slice(offset, offset + len(sources[0]))
+    def _apply(self, work: Workspace, passes: Ints, source: Floats, block: slice) -> None:
         work.team.run(
             kernel.apply_paulis,
             work.team.scratch(self.scratch_doubles),
-            rows,
+            passes,
             *self._tables,
-            sources[0],
+            source,
             work.psi[block],
-            _NO_LAM if work.lam is None else work.lam[block],
-            work.first_index + offset,
+            work.psi[:0] if work.lam is None else work.lam[block],
+            work.first_index + block.start,
             work.energy_sum,
             work.lam_sum,
-            threads=1 + (len(rows) * len(sources[0]) >> 15),
+            threads=1 + (len(passes) * len(source) >> 15),
         )
 
 
@@ -73,31 +53,14 @@ class _Tables:
     def arrays(self) -> tuple[Ints, Ints, Ints, Floats]:
         return (
             np.array(self._batches, np.int64).reshape(-1, 3),
-            np.array(self._factors, np.int64).reshape(-1, kernel.STEPS + kernel.MAX_ROW_BITS),
+            np.array(self._factors, np.int64).reshape(-1, kernel.STEPS + MAX_ROW_BITS),
             np.array(self._terms, np.int64).reshape(-1, 3),
             np.array(self._coefficients, np.float64),
         )
 
-    def add(self, each: PauliPass) -> list[int]:
-        """The pass's own row."""
-        lanes = each.lowest[:LANE_BITS]
-        rows = (*each.lowest[LANE_BITS:], *members_of(each.tile & ~mask_of(each.lowest)))
-        first_batch = len(self._batches)
-        self._add_terms(each, lanes, rows)
-        offsets = [bits_of(1 << axis, self._layout) for axis in rows]
-        return [
-            first_batch,
-            len(self._batches),
-            len(rows),
-            bits_of(each.tile, self._layout),
-            bits_of(each.partner, self._layout),
-            each.overwrites,
-            *offsets,
-            *[0] * (kernel.MAX_ROW_BITS - len(rows)),
-        ]
-
-    def _add_terms(self, each: PauliPass, lanes: Layout, rows: Layout) -> None:
-        """A term's sign is taken from the lane that it reads and from the row that it writes."""
+    def add(self, each: PauliPass) -> range:
+        """The pass's batches. A term's sign goes by the lane it reads and the row it writes."""
+        lanes, rows = lanes_and_rows(each)
         x, z = each.terms.x, each.terms.z
         flips = extract(x, rows + lanes).tolist()
         row_z, lane_z = extract(z, rows).tolist(), extract(z, lanes).tolist()
@@ -109,11 +72,12 @@ class _Tables:
             for basis, members in _factors(list(group), row_z):
                 first = len(self._terms)
                 for term, coordinates in members:
-                    negated = _NEGATED_LANES[lane_z[term]]
+                    negated = ODD_LANES[lane_z[term]]
                     self._terms.append((outer_z[term], LANES * coordinates, negated))
                     self._coefficients.append(values[term])
                 lane_flip, row_flip = divmod(flip, 1 << len(rows))
                 self._add_factor(first, basis, row_flip, lane_flip, first_batch)
+        return range(first_batch, len(self._batches))
 
     def _add_factor(
         self, first_term: int, basis: list[int], row_flip: int, lane_flip: int, first_batch: int
@@ -129,7 +93,7 @@ class _Tables:
         if table == 0:
             self._batches.append([len(self._factors), len(self._factors), lane_flip])
         self._batches[-1][kernel.END_FACTOR] += 1
-        steps = [0] * kernel.MAX_ROW_BITS
+        steps = [0] * MAX_ROW_BITS
         for place, mask in enumerate(basis):
             for bit in members_of(mask):
                 steps[bit] |= LANES << place

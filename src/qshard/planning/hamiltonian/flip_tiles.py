@@ -1,10 +1,11 @@
-"""Passes for any Pauli terms: few layouts, few tiles in each, and streams for what is left."""
+"""Tiles for any items that flip axes: few layouts, few tiles in each, and streams for the rest."""
+
+from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
 
 from qshard.arrays import Ints
-from qshard.planning.hamiltonian.passes import PauliPass
-from qshard.planning.hamiltonian.terms import Terms, counts
+from qshard.planning.hamiltonian.terms import Items, counts
 from qshard.planning.layout import Shape, mask_of, members_of
 
 _MAX_TILE_BITS = 15
@@ -17,9 +18,27 @@ _REMOTE_TRIPS = 5
 """What a pass costs that streams from another rank."""
 
 
+T = TypeVar("T", bound=Items)
+
+
+class Group(NamedTuple, Generic[T]):
+    """The makings of one pass."""
+
+    tile: int
+    lowest: tuple[int, ...]
+    partner: int
+    items: T
+
+
 def tile_bits_for(shape: Shape) -> int:
     smallest = min(shape.shard_bits, 8)
     return min(max(shape.shard_bits - _HEADROOM_BITS, smallest), _MAX_TILE_BITS)
+
+
+def global_set(spare: int, shape: Shape, current: int) -> int:
+    """Spare axes to make global: those that are already, and then the highest."""
+    axes = sorted(members_of(spare), key=lambda axis: (~current >> axis & 1, -axis))
+    return mask_of(axes[: shape.global_bits])
 
 
 def lowest_outside(global_mask: int, shape: Shape) -> tuple[int, ...]:
@@ -27,18 +46,18 @@ def lowest_outside(global_mask: int, shape: Shape) -> tuple[int, ...]:
     return (*members_of(shape.imaginary_mask), *local)[:_LOWEST_BITS]
 
 
-def plan_paulis(
-    terms: Terms, shape: Shape, global_mask: int, lowest: tuple[int, ...]
-) -> list[PauliPass]:
+def plan_groups(
+    items: T, shape: Shape, global_mask: int, lowest: tuple[int, ...]
+) -> list[Group[T]]:
     """Tiles or streams, whichever cost less, starting where `global_mask` is global."""
-    if not len(terms):
+    if not len(items):
         return []
-    budget = _stream_trips(terms, shape, global_mask, lowest)
-    passes: list[PauliPass] = []
-    left, last, trips = terms, global_mask, 0
+    budget = _stream_trips(items, shape, global_mask, lowest)
+    groups: list[Group[T]] = []
+    left, last, trips = items, global_mask, 0
     while trips < budget:
         tiled, left = fill_layout(left, shape, last, lowest, budget - trips)
-        passes += tiled
+        groups += tiled
         trips += len(tiled)
         following = _quietest_axes(np.unique(left.x), shape, mask_of(lowest), last)
         narrow = counts(left.x | mask_of(lowest)) <= tile_bits_for(shape)
@@ -48,24 +67,24 @@ def plan_paulis(
         last = following
         trips += _LAYOUT_TRIPS
     if trips + _stream_trips(left, shape, last, lowest) > budget:
-        passes, left, last = [], terms, global_mask
-    return passes + _streams(left, _stream_tile(left, shape, last, lowest))
+        groups, left, last = [], items, global_mask
+    return groups + _streams(left, _stream_tile(left, shape, last, lowest))
 
 
 def fill_layout(
-    terms: Terms, shape: Shape, global_mask: int, lowest: tuple[int, ...], most: int
-) -> tuple[list[PauliPass], Terms]:
-    """Up to `most` passes that keep off `global_mask`, and the terms that they leave."""
-    passes: list[PauliPass] = []
+    items: T, shape: Shape, global_mask: int, lowest: tuple[int, ...], most: int
+) -> tuple[list[Group[T]], T]:
+    """Up to `most` passes that keep off `global_mask`, and the items that they leave."""
+    groups: list[Group[T]] = []
     size = tile_bits_for(shape)
-    flips = np.unique(terms.x)
+    flips = np.unique(items.x)
     flips = flips[(flips & global_mask == 0) & (counts(flips | mask_of(lowest)) <= size)]
-    while len(flips) and len(passes) < most:
+    while len(flips) and len(groups) < most:
         tile = grow_tile(flips, shape, global_mask, lowest)
-        inside = terms.x & ~tile == 0
-        passes.append(PauliPass(tile=tile, lowest=lowest, terms=terms[inside]))
-        terms, flips = terms[~inside], flips[flips & ~tile != 0]
-    return passes, terms
+        inside = items.x & ~tile == 0
+        groups.append(Group(tile, lowest, 0, items[inside]))
+        items, flips = items[~inside], flips[flips & ~tile != 0]
+    return groups, items
 
 
 def grow_tile(flips: Ints, shape: Shape, global_mask: int, lowest: tuple[int, ...]) -> int:
@@ -93,25 +112,25 @@ def _quietest_axes(flips: Ints, shape: Shape, keep_local: int, current: int) -> 
 
 
 def _stream_tile(
-    terms: Terms, shape: Shape, global_mask: int, lowest: tuple[int, ...]
+    items: Items, shape: Shape, global_mask: int, lowest: tuple[int, ...]
 ) -> tuple[int, ...]:
-    """`lowest`, then the local axes that most terms flip."""
+    """`lowest`, then the local axes that most items flip."""
     free = members_of((1 << shape.axes) - 1 & ~global_mask & ~mask_of(lowest))
-    busiest = sorted(free, key=lambda axis: -int((terms.x >> axis & 1).sum()))
+    busiest = sorted(free, key=lambda axis: -int((items.x >> axis & 1).sum()))
     return (*lowest, *sorted(busiest[: tile_bits_for(shape) - len(lowest)]))
 
 
-def _stream_trips(terms: Terms, shape: Shape, global_mask: int, lowest: tuple[int, ...]) -> int:
-    partners = np.unique(terms.x & ~mask_of(_stream_tile(terms, shape, global_mask, lowest)))
+def _stream_trips(items: Items, shape: Shape, global_mask: int, lowest: tuple[int, ...]) -> int:
+    partners = np.unique(items.x & ~mask_of(_stream_tile(items, shape, global_mask, lowest)))
     return int(np.where(partners & global_mask, _REMOTE_TRIPS, 1).sum())
 
 
-def _streams(terms: Terms, lowest: tuple[int, ...]) -> list[PauliPass]:
+def _streams(items: T, lowest: tuple[int, ...]) -> list[Group[T]]:
     tile = mask_of(lowest)
-    terms = terms[np.argsort(terms.x & ~tile, kind="stable")]
-    partners, starts = np.unique(terms.x & ~tile, return_index=True)
-    bounds = [*starts.tolist(), len(terms)]
+    items = items[np.argsort(items.x & ~tile, kind="stable")]
+    partners, starts = np.unique(items.x & ~tile, return_index=True)
+    bounds = [*starts.tolist(), len(items)]
     return [
-        PauliPass(tile=tile, lowest=lowest, partner=partner, terms=terms[start:stop])
+        Group(tile, lowest, partner, items[start:stop])
         for partner, start, stop in zip(partners.tolist(), bounds, bounds[1:], strict=False)
     ]

@@ -1,0 +1,51 @@
+"""Density passes bound to a layout."""
+
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.hamiltonian import correlators as kernel
+from qshard.kernels.vector import LANES
+from qshard.planning.hamiltonian.passes import DensityPass
+from qshard.planning.hamiltonian.terms import extract
+from qshard.planning.layout import Layout
+from qshard.sweeps.hamiltonian.rows import ODD_LANES, RowSweep, describe, lanes_and_rows
+from qshard.sweeps.workspace import Workspace
+
+
+class DensitySweep(RowSweep):
+    def __init__(self, passes: Sequence[DensityPass], layout: Layout, shard_bits: int) -> None:
+        sizes = [len(each.correlators) for each in passes]
+        spans = (range(*bounds) for bounds in pairwise(accumulate(sizes, initial=0)))
+        rows = [describe(each, layout, span) for each, span in zip(passes, spans, strict=True)]
+        super().__init__(rows, shard_bits)
+        self._table = np.vstack([_table_of(each, layout) for each in passes])
+        tile_bits = max(each.tile.bit_count() for each in passes)
+        self.scratch_doubles = kernel.scratch_for(tile_bits, max(sizes))
+
+    def _apply(self, work: Workspace, passes: Ints, source: Floats, block: slice) -> None:
+        work.team.run(
+            kernel.measure_correlators,
+            work.team.scratch(self.scratch_doubles),
+            passes,
+            self._table,
+            source,
+            work.psi[block],
+            work.first_index + block.start,
+            work.density_sums,
+            threads=1 + (len(passes) * len(source) >> 15),
+        )
+
+
+def _table_of(each: DensityPass, layout: Layout) -> Ints:
+    lanes, rows = lanes_and_rows(each)
+    items = each.correlators
+    outer = [extract(masks & ~each.tile, layout) for masks in (items.fixed, items.pattern, items.z)]
+    inner = [LANES * extract(m, rows) for m in (items.x, ~items.fixed, items.pattern, items.z)]
+    flip, fixed, pattern, z = (
+        extract(masks, lanes) for masks in (items.x, items.fixed, items.pattern, items.z)
+    )
+    kept = sum((lane & fixed == pattern).astype(np.int64) << lane for lane in range(LANES))
+    return np.column_stack([items.number, *outer, *inner, flip, kept, np.array(ODD_LANES)[z]])

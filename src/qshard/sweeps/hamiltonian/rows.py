@@ -1,0 +1,60 @@
+"""What the sweeps share whose tiles are gathered as rows, and may come from another rank."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from functools import partial
+from itertools import groupby
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.hamiltonian.rows import MAX_ROW_BITS, PARTNER, TILE
+from qshard.kernels.vector import LANE_BITS, LANES
+from qshard.planning.layout import Layout, Pass, bits_of, mask_of, members_of
+from qshard.sweeps.workspace import Workspace
+
+ODD_LANES = [
+    sum(((lane & z).bit_count() & 1) << lane for lane in range(LANES)) for z in range(LANES)
+]
+"""For each mask of lane bits, the lanes that have an odd number of them."""
+
+
+class RowSweep(ABC):
+    """One kernel call takes all consecutive passes that have their partners in the same place."""
+
+    def __init__(self, passes: list[list[int]], shard_bits: int) -> None:
+        self._calls: list[tuple[Ints, int]] = []
+        for remote, group in groupby(
+            passes, lambda row: row[PARTNER] >> shard_bits and row[PARTNER]
+        ):
+            table = np.array(list(group), np.int64)
+            table[:, PARTNER] ^= remote
+            self._calls.append((table, remote))
+
+    def run(self, work: Workspace) -> None:
+        for passes, remote in self._calls:
+            consume = partial(self._consume, work, passes)
+            if remote:
+                work.stream([work.psi], remote, int(passes[:, TILE].max()).bit_length(), consume)
+            else:
+                consume(0, [work.psi])
+
+    def _consume(self, work: Workspace, passes: Ints, offset: int, copy: Sequence[Floats]) -> None:
+        self._apply(work, passes, copy[0], slice(offset, offset + len(copy[0])))
+
+    @abstractmethod
+    def _apply(self, work: Workspace, passes: Ints, source: Floats, block: slice) -> None:
+        """Run the passes on one block of the rank's vectors, whose partner is in `source`."""
+
+
+def lanes_and_rows(each: Pass) -> tuple[Layout, Layout]:
+    higher = members_of(each.tile & ~mask_of(each.lowest))
+    return each.lowest[:LANE_BITS], (*each.lowest[LANE_BITS:], *higher)
+
+
+def describe(each: Pass, layout: Layout, work: range, overwrites: bool = False) -> list[int]:
+    """The pass's row of the kernel's table."""
+    offsets = [bits_of(1 << axis, layout) for axis in lanes_and_rows(each)[1]]
+    masks = bits_of(each.tile, layout), bits_of(each.partner, layout)
+    padding = [0] * (MAX_ROW_BITS - len(offsets))
+    return [work.start, work.stop, len(offsets), *masks, overwrites, *offsets, *padding]
