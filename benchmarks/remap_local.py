@@ -32,6 +32,7 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--density", type=float, default=1.0, help="the share that is not zero")
     parser.add_argument("--transport", choices=["auto", "tcp"], default="auto")
+    parser.add_argument("--private", action="store_true", help="keep vectors out of the arena")
     options = parser.parse_args()
     load_entries()
     fabric = Fabric(options.ranks, threads=options.threads)
@@ -48,7 +49,8 @@ def measure(mesh: Mesh, options: argparse.Namespace) -> None:
     global_bits = mesh.ranks.bit_length() - 1
     bits = options.qubits - global_bits
     ownership, team = Ownership(bits, tuple(range(mesh.ranks + 1))), Team(options.threads)
-    vector, rng = allocate(1 << bits), np.random.default_rng(mesh.rank)
+    vector = allocate(1 << bits) if options.private else mesh.allocate(ownership, 1)[0]
+    rng = np.random.default_rng(mesh.rank)
     for piece in vector.reshape(64, -1):
         piece[:] = rng.random(len(piece)) * (rng.random(len(piece)) < options.density)
     sample = vector[::1021].copy()
@@ -69,7 +71,7 @@ def measure(mesh: Mesh, options: argparse.Namespace) -> None:
     halves = addresses_of(np.split(vector, 2))
     moves = {"trip": partial(team.run, swap_blocks, halves[:1], halves[1:], len(vector) // 2 - 1)}
     for count in sorted({1, global_bits // 2, global_bits} - {0}) if global_bits else ():
-        for lowest in 0, 3, 6, bits - count:
+        for lowest in 0, 6, 12, bits - count:
             swaps = [(lowest + bit, bits + bit) for bit in range(count)]
             name = f"remap {count} bits from bit {lowest}"
             moves[name] = partial(mesh.remap, [vector], swaps, ownership, team)

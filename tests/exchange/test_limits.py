@@ -7,7 +7,7 @@ import pytest
 
 from qshard.exchange.schedule import schedule_remap, stream_pairs
 from qshard.exchange.window import Window
-from qshard.kernels.movement import rings
+from qshard.kernels.movement import mail
 from qshard.kernels.team import Team, allocate
 from qshard.planning.ownership import Ownership, even_bounds
 from tests.exchange.states import filled, own_indices, swapped, value_at
@@ -32,10 +32,10 @@ def test_large_numbers_and_poisoned_buffers(transport, start):
                 buffer.view(np.int64)[:] = -1
         else:
             shared._outboxes.reshape(2, -1)[mesh.rank] = -1
-            shared._cursors[0, peer, [rings.SENT, rings.RECEIVED]] = start
+            shared._cursors[0, peer, [mail.SENT, mail.RECEIVED]] = start
             # Whichever rank comes first sets both lines of mail.
             with first_come:
-                lines = shared._mail.reshape(-1, rings.LINE_WORDS)[3:5, :2]
+                lines = shared._mail.reshape(-1, mail.LINE_WORDS)[3:5, :2]
                 lines[lines == 0] = start
         mesh.step = start
         for density in 1, 0.1, 0, 1:

@@ -3,6 +3,7 @@ import time
 import numpy as np
 import pytest
 
+from qshard.exchange import arena
 from qshard.kernels.team import Team
 from qshard.planning.ownership import Ownership, even_bounds
 from tests.exchange.states import filled, own_indices, swapped, value_at
@@ -28,6 +29,13 @@ def random_ownership(rng, ranks, shard_bits):
     return Ownership(shard_bits, (0, *cuts.tolist(), 1 << global_bits))
 
 
+def random_swaps(rng, ownership):
+    count = rng.integers(1, 1 + min(ownership.global_bits, ownership.shard_bits))
+    lows = rng.permutation(ownership.shard_bits)[:count]
+    highs = ownership.shard_bits + rng.permutation(ownership.global_bits)[:count]
+    return tuple(zip(lows.tolist(), highs.tolist(), strict=True))
+
+
 def random_remaps(mesh, shard_bits, rounds, slow_rank=None):
     rng, team = np.random.default_rng(mesh.ranks), Team(1 + mesh.rank % 3)
     for mesh.step in range(rounds):
@@ -35,10 +43,7 @@ def random_remaps(mesh, shard_bits, rounds, slow_rank=None):
         index, density = own_indices(ownership, mesh.rank), rng.choice([1, 1, 0.6, 0.04, 0])
         vectors, history = filled(index, int(rng.integers(1, 3)), density), []
         for _ in range(3):
-            count = rng.integers(1, 1 + min(ownership.global_bits, ownership.shard_bits))
-            lows = rng.permutation(ownership.shard_bits)[:count]
-            highs = ownership.shard_bits + rng.permutation(ownership.global_bits)[:count]
-            history.append(tuple(zip(lows.tolist(), highs.tolist(), strict=True)))
+            history.append(random_swaps(rng, ownership))
             if mesh.rank == slow_rank:
                 time.sleep(0.45)
             mesh.remap(vectors, history[-1], ownership, team)
@@ -150,3 +155,30 @@ def test_collectives(machines, transport):
             assert mesh.all_gather(messages[mesh.rank]) == messages
 
     run_ranks(work, machines, transport=transport)
+
+
+@pytest.mark.skipif(not arena.is_supported(), reason="needs MADV_COLLAPSE")
+@pytest.mark.parametrize(
+    ("machines", "shard_bits", "global_bits"),
+    [([2], 21, 1), ([8], 18, 3), ([3], 16, 4), ([3, 1, 3], 18, 4), ([5], 8, 13)],
+)
+def test_remaps_in_the_arena(machines, shard_bits, global_bits):
+    ownership = Ownership(shard_bits, even_bounds(1 << global_bits, sum(machines)))
+
+    def work(mesh):
+        rng, team = np.random.default_rng(mesh.ranks), Team(1 + mesh.rank % 3)
+        index, vectors = own_indices(ownership, mesh.rank), mesh.allocate(ownership, 2)
+        assert not any(vector.any() for vector in vectors)
+        for turn, density in enumerate([1, 0.04, 1, 0.5, 1, 1]):
+            chosen = [vectors, vectors[:1], vectors[1:]][turn % 3]
+            for number, vector in enumerate(chosen):
+                vector[:] = value_at(index, number, density)
+            history = [random_swaps(rng, ownership) for _ in range(2)]
+            for swaps in history:
+                mesh.remap(chosen, swaps, ownership, team)
+            origin = swapped(swapped(index, history[1]), history[0])
+            for number, vector in enumerate(chosen):
+                np.testing.assert_array_equal(vector, value_at(origin, number, density))
+        return mesh._arena is not None
+
+    assert sum(run_ranks(work, machines, threads=3)) == sum(each for each in machines if each > 1)

@@ -1,6 +1,7 @@
 """What a machine prepares before it forks its ranks: a port for each, and shared memory."""
 
 import errno
+import io
 import mmap
 import os
 import resource
@@ -11,6 +12,7 @@ from collections.abc import Iterator
 from msgspec import Struct
 
 from qshard.errors import RefusedError
+from qshard.exchange import arena
 
 _MOST_CHANNELS = 8
 _OUTBOX_BYTES_PER_PEER = 17 << 10
@@ -50,6 +52,8 @@ class Fabric:
         self.outbox_bytes += -self.outbox_bytes % mmap.PAGESIZE
         self.mail = mmap.mmap(-1, self.channels * (1 + count) * count * _LINE_BYTES)
         self.outboxes = mmap.mmap(-1, self.channels * count * self.outbox_bytes)
+        can_share = count > 1 and arena.is_supported()
+        self.arena_file = io.FileIO(os.memfd_create("qshard")) if can_share else None
         self._listeners: list[socket.socket] = []
         candidates = iter(ports if ports is not None else [0] * count)
         try:
@@ -78,6 +82,8 @@ class Fabric:
         self._close_listeners()
         self.mail.close()
         self.outboxes.close()
+        if self.arena_file:
+            self.arena_file.close()
 
     def _close_listeners(self) -> None:
         while self._listeners:

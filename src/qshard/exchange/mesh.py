@@ -10,6 +10,7 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.errors import CorruptionError
+from qshard.exchange.arena import HUGE_PAGE_BYTES, Arena
 from qshard.exchange.collectives import Hypercube
 from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.links import Links
@@ -36,7 +37,7 @@ class Mesh:
     """Made in a rank, after the fork. All ranks must make the same calls in the same order.
 
     A failed call raises `AttemptError`, and leaves the vectors and the mesh of no further use.
-    An amplitude of -0.0 may arrive as +0.0. `patience_s` bounds the wait for a peer that is
+    A zero may change its sign on the way. `patience_s` bounds the wait for a peer that is
     merely slow, and `chunk_rows`, which must be the same on all ranks, the size of chunks.
     """
 
@@ -59,6 +60,8 @@ class Mesh:
         self._watch = Watch(rank, patience_s)
         self._cube = Hypercube(rank, self.ranks, self._swap)
         self._copies = allocate(0)
+        self._arena: Arena | None = None
+        self._arena_file = fabric.arena_file
         self.windows: dict[int, Window] = {}
         """By the number of peers."""
         self._shared = SharedTransport(fabric, addresses, self._watch, chunk_rows)
@@ -95,6 +98,16 @@ class Mesh:
         """The peers that have kept this rank waiting for more than a moment."""
         return tuple(sorted(set().union(*self._watch.waiting.copy().values())))
 
+    def allocate(self, ownership: Ownership, count: int) -> list[Floats]:
+        """Zeroed vectors that remap faster than any others. Call it once, alike on all ranks."""
+        near = np.flatnonzero(self._is_near)
+        is_large = 8 * ownership.most_doubles >= HUGE_PAGE_BYTES
+        if not (self._arena_file and len(near) > 1 and is_large):
+            return [allocate(ownership.doubles_of(self.rank)) for _ in range(count)]
+        assert self._arena is None
+        self._arena = Arena(self._arena_file.fileno(), ownership, count, self.rank, near)
+        return self._arena.vectors
+
     def remap(
         self,
         vectors: Sequence[Floats],
@@ -121,6 +134,10 @@ class Mesh:
             volume_rows,
             halfway=halfway,
         )
+        if self._arena and (addresses := self._arena.addresses_of(vectors, ownership)) is not None:
+            trade = trade._replace(
+                partners=(addresses[plan.peers] + plan.partners[:, None]).ravel()
+            )
         if self._tcp and volume_rows >= _MEASURED_ROWS:
             self._trade_adapting(trade, team, self._tcp)
         else:

@@ -20,6 +20,9 @@ class RemapSchedule(NamedTuple):
     block_rows: int
     blocks: Ints
     """Those that go to other ranks, by peer, in the order that the peer lists their partners."""
+    peers: Ints
+    partners: Ints
+    """For each of `blocks`: who gives a block in return, and which."""
     jobs: Ints
     """For each peer, in XOR order: its rank, and the bounds of its part of `blocks`."""
     own_pairs: Ints
@@ -39,13 +42,15 @@ def schedule_remap(swaps: Swaps, ownership: Ownership, rank: int) -> RemapSchedu
     shards = np.repeat(np.array(own), len(distances) - 1)
     partners = shards ^ np.tile(distances[1:], len(own))
 
+    bounds = np.array(ownership.bounds)
+
     def block_of(holders: Ints, receivers: Ints) -> Ints:
-        offsets = holders - own.start << shard_bits
+        offsets = holders - bounds[np.searchsorted(bounds, holders, "right") - 1] << shard_bits
         for local_bit, global_bit in swaps:
             offsets |= (receivers >> global_bit - shard_bits & 1) << local_bit
         return offsets
 
-    peers = np.searchsorted(ownership.bounds, partners, "right") - 1
+    peers = np.searchsorted(bounds, partners, "right") - 1
     order = np.lexsort((np.maximum(shards, partners), np.minimum(shards, partners), peers ^ rank))
     shards, partners, peers = shards[order], partners[order], peers[order]
     away, once = peers != rank, (peers == rank) & (shards < partners)
@@ -54,6 +59,8 @@ def schedule_remap(swaps: Swaps, ownership: Ownership, rank: int) -> RemapSchedu
         mask=(1 << shard_bits) - 1 - sum(1 << local_bit for local_bit, _ in swaps),
         block_rows=1 << max(0, shard_bits - len(swaps) - 3),
         blocks=block_of(shards[away], partners[away]),
+        peers=peers[away],
+        partners=block_of(partners[away], shards[away]),
         jobs=np.column_stack([keys ^ rank, firsts, firsts + counts]),
         own_pairs=np.stack(
             [block_of(shards[once], partners[once]), block_of(partners[once], shards[once])]

@@ -2,14 +2,15 @@
 
 import mmap
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
+from functools import partial
 
 import numpy as np
 
 from qshard.arrays import Ints
 from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.trade import Trade, Watch, addresses_of
-from qshard.kernels.movement import rings
+from qshard.kernels.movement import direct, mail, rings
 from qshard.kernels.team import Team
 
 _MOST_CHUNK_ROWS = 1024
@@ -35,48 +36,61 @@ class SharedTransport:
         self._mapped_bytes: dict[bytes, int] = {}
         self._mail = np.frombuffer(fabric.mail, np.int64).reshape(fabric.channels, -1)
         self._outboxes = np.frombuffer(fabric.outboxes, np.int64).reshape(fabric.channels, -1)
-        self._cursors = np.zeros((fabric.channels, fabric.count, rings.CURSOR_WORDS), np.int64)
-        states = np.zeros((fabric.channels, rings.STATE_WORDS + 2 * rings.LINE_WORDS), np.int64)
-        states[:, rings.BELLS] = addresses_of(list(self._mail))
-        states[:, rings.MAIL] = states[:, rings.BELLS] + rings.LINE_WORDS * fabric.count
-        states[:, rings.OUTBOXES] = addresses_of(list(self._outboxes))
-        states[:, rings.OUTBOX_WORDS] = fabric.outbox_bytes // 8
-        states[:, rings.SLOTS] = fabric.count
-        states[:, rings.OWN_SLOT] = own.slot
-        states[:, rings.CHANNEL] = range(fabric.channels)
-        states[:, rings.SPINS] = 0 if fabric.crowded else _SPINS
+        self._cursors = np.zeros((fabric.channels, fabric.count, mail.CURSOR_WORDS), np.int64)
+        states = np.zeros((fabric.channels, mail.STATE_WORDS + 2 * mail.LINE_WORDS), np.int64)
+        states[:, mail.BELLS] = addresses_of(list(self._mail))
+        states[:, mail.MAIL] = states[:, mail.BELLS] + mail.LINE_WORDS * fabric.count
+        states[:, mail.OUTBOXES] = addresses_of(list(self._outboxes))
+        states[:, mail.OUTBOX_WORDS] = fabric.outbox_bytes // 8
+        states[:, mail.SLOTS] = fabric.count
+        states[:, mail.OWN_SLOT] = own.slot
+        states[:, mail.CHANNEL] = range(fabric.channels)
+        states[:, mail.SPINS] = 0 if fabric.crowded else _SPINS
         self._states = states
 
     @property
     def bytes_sent(self) -> int:
-        return int(self._states[:, rings.BYTES_SENT].sum())
+        return int(self._states[:, mail.BYTES_SENT].sum())
 
     @property
     def progress(self) -> int:
-        return int(self._states[:, rings.CHUNKS_MOVED].sum())
+        return int(self._states[:, mail.PROGRESS].sum())
 
     def run(self, trade: Trade, route: Ints, team: Team | None) -> None:
         jobs = trade.jobs.copy()
-        jobs[:, rings.SLOT] = self.slots[jobs[:, 0]]
-        peers = min(trade.most_peers, self._fabric.count - 1)
-        room = self._fabric.outbox_bytes // (peers * 65)  # in rows, each with its byte of flags
-        chunk_rows = min(self._chunk_rows, max(room // 2, min(room, _GOOD_CHUNK_ROWS)) - 2)
+        jobs[:, mail.SLOT] = self.slots[jobs[:, 0]]
         channels = max(1, min(self._fabric.channels, trade.volume_rows // _ROWS_PER_CHANNEL))
         threads = min(channels, team.size if team else 1)
-        cold = trade.volume_rows > _CACHED_ROWS
-        if cold:
-            self._limit_mapped_memory(jobs, channels)
+        begin: Callable[..., None]
+        advance: Callable[..., int]
+        settings: tuple[object, ...]
+        if trade.partners is None:
+            cold = trade.volume_rows > _CACHED_ROWS
+            if cold:
+                self._limit_mapped_memory(jobs, channels)
+            begin, settings = rings.begin, (channels, self._fit_chunk(trade.most_peers), cold)
+            advance, targets = rings.advance, trade.targets
+        else:
+            begin, settings = direct.begin, (route, channels)
+            advance, targets = direct.advance, trade.partners
 
         def work(thread: int) -> None:
             for channel in range(thread, channels, threads):
-                state, cursors = self._states[channel], self._cursors[channel]
-                rings.begin(state, cursors, jobs, channels, chunk_rows, cold)
-                self._finish(state, cursors, jobs, route, trade)
+                own = self._states[channel], self._cursors[channel], jobs
+                begin(*own, *settings)
+                self._finish(
+                    partial(advance, *own, route, trade.sources, targets), channel, trade, route
+                )
 
         if team and threads > 1:
             team.run(lambda _, thread: self._watch.guard(work, thread), threads=threads)
         else:
             work(0)
+
+    def _fit_chunk(self, most_peers: int) -> int:
+        peers = min(most_peers, self._fabric.count - 1)
+        room = self._fabric.outbox_bytes // (peers * 65)  # in rows, each with its byte of flags
+        return min(self._chunk_rows, max(room // 2, min(room, _GOOD_CHUNK_ROWS)) - 2)
 
     def _limit_mapped_memory(self, jobs: Ints, channels: int) -> None:
         """Each kind of trade reads other pages of the peers' outboxes. All count as resident."""
@@ -99,20 +113,20 @@ class SharedTransport:
                     length = (stop - first) * fabric.outbox_bytes
                     fabric.outboxes.madvise(mmap.MADV_DONTNEED, start, length)
 
-    def _finish(self, state: Ints, cursors: Ints, jobs: Ints, route: Ints, trade: Trade) -> None:
-        waiter, moved, since = state[rings.CHANNEL], -1, 0.0
-        while outcome := rings.advance(state, cursors, jobs, route, trade.sources, trade.targets):
-            if outcome == rings.HALFWAY:
+    def _finish(self, advance: Callable[[], int], channel: int, trade: Trade, route: Ints) -> None:
+        state, cursors = self._states[channel], self._cursors[channel]
+        progress, since = -1, 0.0
+        while outcome := advance():
+            if outcome == mail.HALFWAY:
                 trade.halfway()
-            elif outcome == rings.DAMAGED:
-                slot = state[rings.CULPRIT]
-                raise self._watch.damaged(route, self._rank(slot), cursors[slot, rings.RECEIVED])
+            elif outcome == mail.DAMAGED:
+                slot = state[mail.CULPRIT]
+                peer = self.slots.tolist().index(slot)
+                raise self._watch.damaged(route, peer, cursors[slot, mail.RECEIVED])
             else:
-                if moved != state[rings.CHUNKS_MOVED]:
-                    moved, since = state[rings.CHUNKS_MOVED], time.monotonic()
-                late = [rings.is_pending(state, cursors, slot) for slot in jobs[:, rings.SLOT]]
-                self._watch.still_waiting(waiter, trade.jobs[late, 0].tolist(), since)
-        self._watch.waiting.pop(waiter, None)
-
-    def _rank(self, slot: int) -> int:
-        return int(np.flatnonzero(self.slots == slot)[0])
+                if progress != state[mail.PROGRESS]:
+                    progress, since = state[mail.PROGRESS], time.monotonic()
+                peers = trade.jobs[:, 0].tolist()
+                late = [peer for peer in peers if mail.is_pending(state, cursors, self.slots[peer])]
+                self._watch.still_waiting(channel, late, since)
+        self._watch.waiting.pop(channel, None)

@@ -11,6 +11,7 @@ from qshard.arrays import Ints
 from qshard.errors import AttemptError, CorruptionError
 from qshard.exchange.window import MOST_PEERS_IN_FLIGHT
 from qshard.kernels.movement import chunks
+from qshard.kernels.movement.blocks import ALL_BUT_SIGN
 
 
 class Trade(NamedTuple):
@@ -31,12 +32,14 @@ class Trade(NamedTuple):
     """About how much a rank sends. Like `most_peers`, it is the same on every rank."""
     flip: int = 0
     """XORed into the index within a source block."""
-    significant: int = (1 << 63) - 1
+    significant: int = ALL_BUT_SIGN
     """A word with none of these bits may be sent as zero. By default that includes -0.0."""
     halfway: Callable[[], None] = lambda: None
     """Each thread calls it when it has sent half of its chunks."""
     peers_in_flight: int = MOST_PEERS_IN_FLIGHT
     """Over TCP."""
+    partners: Ints | None = None
+    """If the vectors are in the arena: the blocks that peers on this machine give in return."""
 
 
 def addresses_of(arrays: Sequence[NDArray[Any]]) -> Ints:

@@ -8,6 +8,7 @@ from qshard.arrays import Ints
 from qshard.kernels.bits import bit_count, deposit, next_within
 from qshard.kernels.movement.instructions import (
     gather,
+    lanes_with,
     prefetch_line,
     read_vector,
     scatter,
@@ -15,10 +16,11 @@ from qshard.kernels.movement.instructions import (
 )
 from qshard.kernels.team import finish, take
 from qshard.kernels.vector import Vector
-from qshard.numerics.jit import entry, inlined
+from qshard.numerics.jit import entry, inlined, kernel
 
 PREFETCH_ROWS = 32
 ROWS_PER_TICKET = 4096
+ALL_BUT_SIGN = (1 << 63) - 1
 
 Strides = tuple[int, int, int]
 
@@ -69,23 +71,37 @@ def write_row(address: int, strides: Strides, row: Vector) -> None:
         scatter(row, address, strides)
 
 
+@kernel
+def swap_rows(this: int, that: int, mask: int, first: int, count: int) -> int:
+    """Swap some rows of two blocks, and count the doubles in them that are not zero.
+
+    Two rows of zeros are left alone, which saves writing them back to memory.
+    """
+    strides, rows = split_mask(mask, 0)
+    index, ahead = deposit(first, rows), deposit(first + PREFETCH_ROWS, rows)
+    values = 0
+    for _ in range(count):
+        prefetch_row(this + ahead, strides)
+        prefetch_row(that + ahead, strides)
+        ours, theirs = read_row(this + index, strides), read_row(that + index, strides)
+        lanes = lanes_with(ours, ALL_BUT_SIGN) << 8 | lanes_with(theirs, ALL_BUT_SIGN)
+        if lanes:
+            write_row(this + index, strides, theirs)
+            write_row(that + index, strides, ours)
+            values += bit_count(lanes)
+        index, ahead = next_within(index, rows), next_within(ahead, rows)
+    return values
+
+
 @entry("void(i8[::1], i8, i8[::1], i8[::1], i8)")
 def swap_blocks(tickets: Ints, thread: int, these: Ints, those: Ints, mask: int) -> None:
-    strides, rows = split_mask(mask, 0)
-    count = min(1 << bit_count(rows), ROWS_PER_TICKET)
+    rows = 1 << max(0, bit_count(mask) - 3)
+    count = min(rows, ROWS_PER_TICKET)
     while True:
         piece, pair = divmod(take(tickets), len(these))
-        if piece * count >> bit_count(rows):
+        if piece * count >= rows:
             return
-        this, that = these[pair], those[pair]
-        index, ahead = deposit(piece * count, rows), deposit(piece * count + PREFETCH_ROWS, rows)
-        for _ in range(count):
-            prefetch_row(this + ahead, strides)
-            prefetch_row(that + ahead, strides)
-            row = read_row(this + index, strides)
-            write_row(this + index, strides, read_row(that + index, strides))
-            write_row(that + index, strides, row)
-            index, ahead = next_within(index, rows), next_within(ahead, rows)
+        swap_rows(these[pair], those[pair], mask, piece * count, count)
         finish(tickets)
 
 

@@ -85,6 +85,11 @@ def _absorb(checksum: Checksum, row: Vector) -> Checksum:
 
 
 @inlined
+def label_of(route: Ints) -> int:
+    return int(mix(mix(mix(1, route[EPOCH]), route[STEP]), route[REMAP]))
+
+
+@inlined
 def _seal(chunk: int) -> int:
     state = 1
     for word in range(SEAL):

@@ -4,6 +4,7 @@ One exchange spans several vectors, private buffers and shared memory, and a tab
 can name places in all of them.
 """
 
+import mmap
 import platform
 from typing import Any
 
@@ -191,6 +192,13 @@ def observe(builder: Any, address: Any) -> Any:
 def publish(builder: Any, address: Any, value: Any) -> Any:
     """Write a word for `observe`, and return the one that was there."""
     return builder.atomic_rmw("xchg", _pointer(builder, address, _I64), value, "seq_cst")
+
+
+@instruction(types.void, _int, _int)
+def unmap(builder: Any, address: Any, words: Any) -> None:
+    """Take whole pages of *shared* memory out of the resident set. They keep their content."""
+    start, length = _pointer(builder, address, _I8), builder.shl(words, _I64(3))
+    call_llvm(builder, "madvise", _I32, start, length, _I32(mmap.MADV_DONTNEED))
 
 
 def _futex(builder: Any, address: Any, operation: int, timeout: Any) -> None:
