@@ -91,8 +91,9 @@ class RunJob(Job):
         try:
             async with asyncio.timeout(self._ledger_s):
                 return await future
-        except TimeoutError:
-            raise UnavailableError(f"the ledger gave no answer in {self._ledger_s:g} s") from None
+        except OSError as error:
+            cause = str(error) or f"no answer in {self._ledger_s:g} s"
+            raise UnavailableError(f"the ledger failed: {cause}") from error
 
     async def write(self, change: Callable[[Run, list[history.Event]], object]) -> None:
         """One change to the run. Then publishes all that is new, whichever write brought it."""

@@ -1,0 +1,223 @@
+"""Standing clusters whose machines and leaders come and go."""
+
+import shutil
+import signal
+import socket
+
+import pytest
+from msgspec.structs import replace
+
+from qshard.cluster.client import Client
+from qshard.cluster.node.identity import living_nodes
+from qshard.cluster.options import Options
+from qshard.cluster.standing import cluster_down, cluster_up, init_cluster
+from qshard.errors import InputError, RefusedError
+from qshard.rank.requests import Evaluate
+from qshard.wire.cluster_file import write_cluster_file
+from tests.support.clusters import (
+    ENDLESS,
+    QUICK,
+    are_gone,
+    assert_like_twin,
+    descendant,
+    role,
+    said,
+    small_problem,
+    steps_in,
+    train,
+    twin,
+    until,
+    until_step,
+)
+from tests.support.etcd import eventually, free_ports
+
+
+def finish(cluster, events, seen, run="a"):
+    cluster.client.stop(run)
+    assert_like_twin(cluster.client, run, [*seen, *events])
+
+
+def until_notice(events, kind):
+    return until(events, lambda event: getattr(event, "kind", "") == kind)
+
+
+def test_up_and_down_and_a_run_that_outlives_both_its_client_and_the_cluster(tmp_path):
+    path, data = tmp_path / "cluster.toml", tmp_path / "nodes"
+    init_cluster(path, port=free_ports(1)[0], data_folder=str(data))
+    try:
+        assert [node.slots for node in cluster_up(path, nodes=2, slots=2).nodes] == [2, 2]
+        with Client(path) as client:
+            until_step(train(client, "a", ENDLESS, ranks=None), active_ranks=4)
+        processes = [p for n in living_nodes(data).values() for p in (n, *n.children(True))]
+        cluster_down(path)
+        assert len(processes) == 11 and are_gone(processes)
+        cluster_up(path, nodes=2, slots=2)
+        with Client(path) as client:
+            events = client.watch("a", after_step=0)
+            seen = until_step(events, step=client.status("a").step + 2)
+            client.stop("a")
+            assert_like_twin(client, "a", [*seen, *events])
+    finally:
+        cluster_down(path)
+
+
+def test_shards_move_to_survivors_and_back_to_a_machine_that_returns(standing):
+    cluster = standing()
+    cluster.start(0, 1, slots=2)
+    events = train(cluster.client, "a", ENDLESS)
+    seen = until_step(events, active_ranks=4)
+    cluster.kill(1)
+    seen += until_step(events, active_ranks=2)
+    assert "2 of 4" in said(seen, "degraded")[-1]
+    assert said(seen, "degraded") == said(cluster.client.history("a"), "degraded")
+    cluster.start(2)
+    seen += until_step(events, active_ranks=3)
+    cluster.start(1, slots=2)
+    seen += until_step(events, active_ranks=4)
+    finish(cluster, events, seen)
+
+
+def test_a_spare_stands_in_for_a_silent_machine_which_later_wakes(standing):
+    cluster = standing()
+    cluster.start(0, slots=3)
+    cluster.start(1, 2)
+    eventually(lambda: len(cluster.client.cluster_status().nodes) == 3)
+    events = train(cluster.client, "a", ENDLESS, ranks=None, spares=1, min_ranks=4)
+    seen = until_step(events)
+    assert {each.host for each in cluster.client.status("a").ranks} == {"n0", "n1", "n2"}
+    cluster.signal(1, signal.SIGSTOP)
+    seen += until_notice(events, "started") + until_step(events)
+    assert {each.host for each in cluster.client.status("a").ranks} == {"n0", "n2"}
+    cluster.signal(1, signal.SIGCONT)
+    eventually(lambda: len(cluster.client.cluster_status().nodes) == 3)
+    assert {step.active_ranks for step in steps_in(seen)} == {4}
+    finish(cluster, events, seen)
+
+
+def test_too_few_ranks_are_refused_and_the_run_goes_on_when_they_are_back(standing):
+    cluster = standing()
+    cluster.start(0, 1, slots=2)
+    with pytest.raises(RefusedError, match="4 healthy rank slots on 2 machines, and at least 5"):
+        list(train(cluster.client, "wide", 1, ranks=5, min_ranks=5))
+    assert cluster.client.status("wide").state == "refused"
+    events = train(cluster.client, "a", ENDLESS, min_ranks=3)
+    seen = until_step(events)
+    cluster.kill(1)
+    seen += until_notice(events, "refused")
+    assert "2 healthy rank slots" in seen[-1].message
+    assert cluster.client.status("a").state == "refused"
+    assert len(steps_in(train(cluster.client, "passing", 2, ranks=2))) == 2
+    cluster.start(1, slots=2)
+    seen += until_step(events, active_ranks=4)
+    finish(cluster, events, seen)
+
+
+def test_too_little_memory_is_refused_with_the_numbers(standing):
+    cluster = standing()
+    cluster.start(0, memory_bytes=100 << 20)
+    problem, params = small_problem()
+    with pytest.raises(RefusedError, match=r"100\.0 MiB free"):
+        cluster.client.session(problem).request(Evaluate(params))
+
+
+@pytest.mark.parametrize("ledger", ["directory", "etcd"])
+def test_the_queue_outlives_the_leaders_machine_and_then_all_machines(standing, ledger):
+    cluster = standing(3, ledger)
+    cluster.start(0, 1, 2, slots=2)
+    events = train(cluster.client, "a", ENDLESS)
+    waiting = train(cluster.client, "b", 3)
+    seen = until_step(events)
+    assert cluster.client.status("b").state == "queued"
+
+    leader = cluster.leader()
+    cluster.kill(leader)
+    shutil.rmtree(cluster.folder / "nodes" / f"n{leader}")
+    seen += until_step(events, step=cluster.client.status("a").step + 2)
+    assert cluster.leader() != leader
+    cluster.start(leader, slots=2)
+    eventually(lambda: len(cluster.client.cluster_status().nodes) == 3)
+
+    cluster.kill(0, 1, 2)
+    cluster.start(0, 1, 2, slots=2)
+    seen += until_step(events, step=cluster.client.status("a").step + 2)
+    assert cluster.client.cluster_status().queue == ("a", "b")
+    finish(cluster, events, seen)
+    assert_like_twin(cluster.client, "b", list(waiting))
+
+
+def test_a_leader_that_wakes_in_the_middle_of_a_commit_is_fenced_out(standing, arm):
+    fault = arm("commit.before", "pause", step=3)
+    cluster = standing(2)
+    cluster.start(0, 1, slots=2)
+    events = train(cluster.client, "a", ENDLESS)
+    seen = until_step(events, step=5)
+    old = descendant(fault.firings[0].pid)
+    old.resume()
+    eventually(lambda: are_gone([old]))
+    finish(cluster, events, seen)
+
+
+def test_a_running_run_is_extended_and_its_first_client_follows(standing, arm):
+    fault = arm("rank.request", "pause", rank=0, step=3)
+    cluster = standing(timeouts=replace(QUICK, pause_s=600, stall_s=600))
+    cluster.start(0, slots=4)
+    events = train(cluster.client, "a", 4)
+    seen = until_step(events, step=2)
+    eventually(lambda: fault.firings)
+    assert [step.step for step in steps_in(cluster.client.resume("a", 6))] == [3, 4, 5, 6]
+    assert_like_twin(cluster.client, "a", [*seen, *events])
+
+
+@pytest.mark.parametrize(
+    ("point", "action"), [("rank.request", "kill"), ("memory.amplitude", "damage")]
+)
+def test_a_machine_that_keeps_failing_is_set_aside_by_name(standing, arm, point, action):
+    arm(point, action, times=1000, node="n1")
+    cluster = standing()
+    cluster.start(0, 1, 2, 3)
+    events = train(cluster.client, "a", ENDLESS)
+    seen = until(events, lambda event: "n1 is set aside" in getattr(event, "message", ""))
+    seen += until_step(events, active_ranks=3)
+    nodes = cluster.client.cluster_status().nodes
+    assert [node.name for node in nodes if node.set_aside] == ["n1"]
+    finish(cluster, events, seen)
+
+
+@pytest.mark.parametrize("shared", [False, True])
+def test_stored_files_are_checked_where_they_lie(standing, tmp_path, shared):
+    cluster = standing(shard_folder=str(tmp_path / "shared") if shared else None)
+    cluster.start(0, 1, slots=2)
+    list(train(cluster.client, "a", 2, min_ranks=4))
+    assert (cluster.client.verify("a").files, cluster.client.verify("a").problems) == (4, ())
+    (file,) = tmp_path.glob(f"{'shared' if shared else 'nodes/n1/shards'}/a/*/000003.shard")
+    file.write_bytes(file.read_bytes()[:100])
+    (problem,) = cluster.client.verify("a").problems
+    assert "000003.shard is short" in problem
+    assert cluster.client.verify("a", repair=True).repaired
+    cluster.kill(1)
+    eventually(lambda: len(cluster.client.cluster_status().nodes) == 1)
+    assert len(cluster.client.verify("a").problems) == (0 if shared else 2)
+
+
+def test_a_session_survives_its_coordinator(standing):
+    cluster = standing()
+    cluster.start(0, slots=4)
+    problem, params = small_problem()
+    session = cluster.client.session(problem, Options(ranks=4))
+    assert session.request(Evaluate(params, True)).outcome.energy == twin(1)[0][0][1]
+    role(cluster.nodes[0], "coordinator.main").kill()
+    assert session.request(Evaluate(params, True)).outcome.energy == twin(1)[0][0][1]
+
+
+def test_strangers_and_junk_are_turned_away(standing, tmp_path):
+    cluster = standing()
+    cluster.start(0)
+    leader = cluster.client.cluster_status().coordinator
+    with socket.create_connection(("127.0.0.1", cluster.file.coordinators[0].port)) as junk:
+        junk.sendall(b"GET / HTTP/1.1\r\n\r\n" * 10)
+    write_cluster_file(tmp_path / "other.toml", replace(cluster.file, secret="0" * 64))
+    with pytest.raises(InputError, match="secret"):
+        Client(tmp_path / "other.toml").cluster_status()
+    with pytest.raises(InputError, match="cannot name a run"):
+        train(cluster.client, "../outside", 1)
+    assert cluster.client.cluster_status().coordinator == leader

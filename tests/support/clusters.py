@@ -1,0 +1,179 @@
+"""Real clusters on loopback, with short timeouts, and a small run to train on them."""
+
+import functools
+import signal
+import subprocess
+import sys
+import tempfile
+from contextlib import suppress
+
+import numpy as np
+import psutil
+
+from qshard.cluster.client import Client
+from qshard.cluster.events import Committed, Notice
+from qshard.cluster.options import Options
+from qshard.model.problem import Problem
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.wire.cluster_file import (
+    ClusterFile,
+    Coordinator,
+    OwnEtcd,
+    SharedDirectory,
+    Timeouts,
+    write_cluster_file,
+)
+from tests.support.etcd import eventually, free_ports, require_etcd
+from tests.support.random_problems import random_circuit, random_params, random_pauli_sum
+
+QUICK = Timeouts(
+    heartbeat_s=0.2, silence_s=3, lease_s=2, pause_s=0.5, stall_s=2, settle_s=0.5, refuse_s=1.5
+)
+ADAM = OptimizerSettings()
+PLANNED_RANKS = 4
+ENDLESS = 10**9
+
+
+@functools.cache
+def small_problem():
+    rng = np.random.default_rng(7)
+    circuit = random_circuit(rng, 10, 60, 12, real=True)
+    return Problem(circuit, random_pauli_sum(rng, 10, 12, real=True)), random_params(rng, circuit)
+
+
+def train(client, run, steps, optimizer=ADAM, save_state=None, **options):
+    options = Options(**{"ranks": PLANNED_RANKS, "threads": 1} | options)
+    return client.train(str(run), *small_problem(), optimizer, steps, save_state, options)
+
+
+def steps_in(events):
+    return [event for event in events if isinstance(event, Committed)]
+
+
+def said(events, kind):
+    return [event.message for event in events if isinstance(event, Notice) and event.kind == kind]
+
+
+def until(events, condition):
+    """The events up to and including the first that meets the condition."""
+    seen = []
+    for event in events:
+        seen.append(event)
+        if condition(event):
+            return seen
+    raise AssertionError(f"the run ended first, after {seen[-3:]}")
+
+
+def until_step(events, **fields):
+    def matches(event):
+        return isinstance(event, Committed) and all(
+            getattr(event, name) == value for name, value in fields.items()
+        )
+
+    return until(events, matches)
+
+
+def fingerprint(client, run):
+    """All that must be the same, to the bit, as in a run without faults."""
+    status = client.status(str(run))
+    energies = [(step.step, step.energy) for step in steps_in(client.history(str(run)))]
+    return energies, status.params.tobytes(), status.manifest["optimizer"]
+
+
+@functools.cache
+def twin(steps, optimizer=ADAM):
+    with tempfile.TemporaryDirectory() as run, Client() as client:
+        list(train(client, run, steps, optimizer))
+        return fingerprint(client, run)
+
+
+def assert_like_twin(client, run, events, optimizer=ADAM):
+    """The run has its twin's bits, and the client saw its last steps once each, in order."""
+    found = fingerprint(client, run)
+    assert found == twin(len(found[0]), optimizer)
+    told = [(step.step, step.energy) for step in steps_in(events)]
+    assert told and told == found[0][-len(told) :]
+
+
+def descendant(pid):
+    """Tests signal only what they started."""
+    process = psutil.Process(pid)
+    assert psutil.Process() in process.parents()
+    return process
+
+
+def role(root, module):
+    """The oldest process under `root` that runs this module of the cluster."""
+
+    def find():
+        for process in root.children(recursive=True):
+            with suppress(psutil.Error):
+                if module in process.cmdline():
+                    return process
+
+    return eventually(find)
+
+
+def are_gone(processes):
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            if process.is_running() and process.status() != psutil.STATUS_ZOMBIE:
+                return False
+    return True
+
+
+class StandingCluster:
+    """Nodes named n0, n1, ..., each a `run_node` process. The first are the coordinators."""
+
+    def __init__(self, folder, coordinators=1, ledger="directory", timeouts=QUICK, **settings):
+        if ledger == "etcd":
+            require_etcd()
+        ports = free_ports(4 * coordinators)
+        self.folder, self.path, self.nodes = folder, folder / "cluster.toml", {}
+        self.file = ClusterFile(
+            data_folder=str(folder / "nodes"),
+            coordinators=tuple(
+                Coordinator("127.0.0.1", *ports[i::coordinators]) for i in range(coordinators)
+            ),
+            ledger=OwnEtcd() if ledger == "etcd" else SharedDirectory(str(folder / "ledger")),
+            timeouts=timeouts,
+            **settings,
+        )
+        write_cluster_file(self.path, self.file)
+        self.client = Client(self.path)
+
+    def start(self, *indices, slots=1, **settings):
+        for index in indices:
+            coordinator = index if index < len(self.file.coordinators) else -1
+            program = (
+                "import pathlib, sys; from qshard.cluster.node.lifeline import die_with; "
+                f"die_with({psutil.Process().pid}); from qshard.cluster.standing import run_node; "
+                f"run_node(pathlib.Path(sys.argv[1]), 'n{index}', {slots}, {coordinator}, "
+                f"**{settings!r})"
+            )
+            command = [sys.executable, "-c", program, str(self.path)]
+            self.nodes[index] = psutil.Popen(command, stdin=subprocess.DEVNULL)
+
+    def processes(self, index):
+        return [self.nodes[index], *self.nodes[index].children(recursive=True)]
+
+    def signal(self, index, number):
+        """The whole machine."""
+        processes = self.processes(index)
+        for process in processes:
+            with suppress(psutil.NoSuchProcess):
+                process.send_signal(number)
+        return processes
+
+    def kill(self, *indices):
+        for index in indices:
+            processes = self.signal(index, signal.SIGKILL)
+            self.nodes.pop(index).wait()
+            eventually(functools.partial(are_gone, processes))
+
+    def leader(self):
+        return int(self.client.cluster_status().coordinator.host[1:])
+
+    def close(self):
+        self.client.close()
+        self.kill(*self.nodes)
