@@ -6,6 +6,7 @@ from qshard.kernels.team import Team, allocate
 from qshard.numerics.exact import to_floats, zero_sums
 from qshard.planning.circuit.operations import Flip, Rotation, Sign, Unitary
 from qshard.planning.circuit.stages import Stage
+from qshard.planning.circuit.subspace import support
 from qshard.planning.layout import mask_of, members_of
 from qshard.sweeps.gates.sweep import bind_gates
 from qshard.sweeps.workspace import Workspace
@@ -42,6 +43,31 @@ def random_operations(rng, qubits, count, real, kinds=KINDS):
     return [random_operation(rng, rng.choice(kinds), qubits, real, place) for place in range(count)]
 
 
+def conserving_operation(rng, charges, qubits, real, angle):
+    """An excitation, a swap-like unitary, or something diagonal. Other qubits may do anything."""
+    moves = [rng.permutation(members_of(mask)).tolist() for mask in rng.choice(charges, 2).tolist()]
+    (a, b), (c, d) = moves[0][:2], moves[1][:2]
+    z = mask_of(rng.choice(qubits, 3).tolist())
+    free = members_of((1 << qubits) - 1 & ~sum(charges))
+    x, conditions = 1 << a | 1 << b, ((1 << a | 1 << b, 1),)
+    choice = rng.random()
+    if choice < 0.1:
+        return Sign(z & z - 1 or z) if choice < 0.07 else Sign(z)
+    if choice < 0.15:
+        entries = rng.normal(size=(2, 2, 2))
+        matrix = np.diag([1, 0, 0, -1]).astype(complex)
+        matrix[1:3, 1:3] = np.linalg.qr(entries[0] if real else entries[0] + 1j * entries[1])[0]
+        return Unitary((a, b), matrix)
+    if choice < 0.2 and free:
+        x, conditions = 1 << free[0], ()
+    elif choice < 0.35 and not real:
+        return Rotation(0, z, ((1 << a, 1), (1 << c, 1))[: rng.integers(3)], angle)
+    elif choice > 0.6 and len({a, b, c, d}) == 4:
+        x |= 1 << c | 1 << d
+        conditions += ((1 << c | 1 << d, 1), (1 << a | 1 << c, 0))
+    return Rotation(x, z ^ (x & -x) * (real and not (x & z).bit_count() % 2), conditions, angle)
+
+
 def backwards(stages):
     return [Stage(stage.operations[::-1], stage.global_mask) for stage in reversed(stages)]
 
@@ -73,27 +99,45 @@ def as_doubles(state, shape):
     return state.real.copy() if shape.real else np.concatenate([state.real, state.imag])
 
 
+def by_axis(index, layout):
+    return sum((index >> bit & 1) << axis for bit, axis in enumerate(layout))
+
+
+def random_layout(rng, lowest, tile, shard_bits, axes):
+    others = rng.permutation(members_of((1 << axes) - 1 & ~tile)).tolist()
+    split = shard_bits - tile.bit_count()
+    local = [*members_of(tile & ~mask_of(lowest)), *others[:split]]
+    return (*lowest, *rng.permutation(np.array(local, int)).tolist(), *others[split:])
+
+
+def _random_runs(passes, rng):
+    runs = []
+    for before, each in zip([None, *passes], passes, strict=False):
+        follows = before and getattr(before, "lowest_after", before.lowest) == each.lowest
+        if follows and not each.partner and not before.partner and rng.random() < 0.6:
+            runs[-1].append(each)
+        else:
+            runs.append([each])
+    return runs
+
+
 def run_passes(passes, shape, vectors, angles, rng, threads=1):
-    """Each pass gets a layout, a shard size and a division into ranks of its own.
+    """Each run of passes gets a layout, a shard size and a division into ranks of its own.
 
     `vectors` are psi, or psi and lam, by axis. Returns them, and the angles' sums.
     """
     team = _teams.get(threads) or _teams.setdefault(threads, Team(threads))
     sums = zero_sums(len(angles))
-    for each in passes:
-        shard_bits = int(rng.integers(max(each.tile.bit_count(), 6), shape.axes + 1))
-        inside = rng.permutation(members_of(each.tile & ~mask_of(each.lowest))).tolist()
-        others = rng.permutation(members_of((1 << shape.axes) - 1 & ~each.tile)).tolist()
-        split = shard_bits - each.tile.bit_count()
-        local = rng.permutation(np.array(inside + others[:split], int)).tolist()
-        layout = (*each.lowest, *local, *others[split:])
-        index = np.arange(1 << shape.axes)
-        logical = sum((index >> bit & 1) << axis for bit, axis in enumerate(layout))
-        before = [vector[logical] for vector in vectors]
+    index = np.arange(1 << shape.axes)
+    for run in _random_runs(passes, rng):
+        tile = support(each.tile for each in run)
+        shard_bits = int(rng.integers(max(tile.bit_count(), 6), shape.axes + 1))
+        layout = random_layout(rng, run[0].lowest, tile, shard_bits, shape.axes)
+        before = [vector[by_axis(index, layout)] for vector in vectors]
         after = [allocate(len(index)) for _ in vectors]
         for source, target in zip(before, after, strict=True):
             target[:] = source
-        sweep = bind_gates([each], layout, shape, shard_bits, len(vectors) == 2)
+        sweep = bind_gates(run, layout, shape, shard_bits, len(vectors) == 2)
         cut = int(rng.integers(len(index) >> shard_bits)) << shard_bits
         for first, end in [(0, cut), (cut, len(index))][not cut :]:
 
@@ -103,5 +147,7 @@ def run_passes(passes, shape, vectors, angles, rng, threads=1):
 
             psi, lam = (*(vector[first:end] for vector in after), None)[:2]
             sweep.run(Workspace(team, psi, lam, first, angles, sums, zero_sums(), stream))
-        vectors = [vector[np.argsort(logical)] for vector in after]
+        for each in run:
+            layout = each.layout_after(layout)
+        vectors = [vector[np.argsort(by_axis(index, layout))] for vector in after]
     return vectors, to_floats(sums)

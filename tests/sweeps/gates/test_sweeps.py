@@ -2,7 +2,7 @@ import numpy as np
 import pytest
 
 from qshard.codec import decode, encode
-from qshard.planning.circuit.passes import GatePass, basis_state
+from qshard.planning.circuit.passes import GatePass, SectorPass, basis_state
 from qshard.planning.circuit.stages import plan_stages
 from qshard.planning.circuit.tiles import plan_passes
 from qshard.planning.global_sets import choose_global_sets
@@ -12,6 +12,7 @@ from tests.support.gate_sweeps import (
     applied,
     as_doubles,
     backwards,
+    conserving_operation,
     gradient,
     random_operations,
     run_passes,
@@ -61,7 +62,7 @@ def check(rng, shape, operations, angles, initial, charges=()):
     np.testing.assert_allclose(undone, end, atol=1e-13, rtol=0)
     np.testing.assert_allclose(sums, gradient(state, lam, operations, angles), atol=1e-13, rtol=0)
     assert results[0] == results[1]
-    return stages, forward, adjoint
+    return forward + adjoint
 
 
 @pytest.mark.parametrize("real", [True, False])
@@ -81,6 +82,26 @@ def test_circuits_from_a_basis_state(qubits, global_bits, real, kinds):
     operations = random_operations(rng, qubits, 150, real, kinds)
     shape, initial = Shape(qubits, real, global_bits), int(rng.integers(1 << qubits))
     check(rng, shape, operations, rng.uniform(-7, 7, 150), initial)
+
+
+@pytest.mark.parametrize("real", [True, False])
+@pytest.mark.parametrize(
+    ("qubits", "global_bits", "charges"),
+    [
+        (8, 0, [0x55, 0xAA]),
+        (12, 3, [0x555, 0xAAA]),
+        (12, 1, [0xFFF]),
+        (13, 2, [0x3F, 0xFC0]),
+        (15, 0, [0x7, 0x38, 0xC0, 0x7F00]),
+        (16, 4, [0x5555, 0xAAAA]),
+    ],
+)
+def test_conserved_charges_use_the_sector_kernel(qubits, global_bits, charges, real):
+    rng = np.random.default_rng([qubits, real, len(charges)])
+    operations = [conserving_operation(rng, charges, qubits, real, place) for place in range(120)]
+    shape, initial = Shape(qubits, real, global_bits), 0b100100001011 % (1 << qubits)
+    passes = check(rng, shape, operations, rng.uniform(-7, 7, 120), initial, charges)
+    assert all(isinstance(each, SectorPass) for each in passes)
 
 
 @pytest.mark.parametrize("count", [0, 1, 2, 5])

@@ -29,9 +29,8 @@ def _prepare(
             slot = slots + t.SLOT * (turn - row[t.FIRST_TURN])
             for place in range(slot + t.GRADIENTS, slot + t.SLOT, LANES):
                 store(scratch, place, splat(0.0))
-            if scale < _SMALLEST_SCALE and -scale < _SMALLEST_SCALE:
-                if turn == steps[step, t.STEP_TURN]:
-                    scratch[slot + t.RESCALE], scale = scale, 1.0
+            if abs(scale) < _SMALLEST_SCALE and turn == steps[step, t.STEP_TURN]:
+                scratch[slot + t.RESCALE], scale = scale, 1.0
             cos, sin = factors[turn, 0], factors[turn, 1]
             scratch[slot + t.COS], scratch[slot + t.SIN] = cos, sin
             scratch[slot + t.WEIGHT] = factors[turn, 2] * scale * scale

@@ -31,7 +31,7 @@ STEP_COLUMNS = VECTORS + MOST_TILE_BITS
 # A turn. Its cosine and sine are in a table of floats.
 X, Z, CODE, ANGLE = range(4)
 
-# A condition. Flipping FIX makes it hold and changes no other; 0 if none does; BY_LANE if it varies.
+# A condition. Flipping FIX changes it and no other. FIX is 0 if the label decides it.
 MASK, VALUE, FIX = range(3)
 BY_LANE = -1
 

@@ -8,11 +8,10 @@ made global.
 from collections.abc import Iterator, Sequence
 
 import numpy as np
-from msgspec.structs import replace
 
 from qshard.kernels.vector import LANE_BITS
 from qshard.planning.circuit.operations import Condition
-from qshard.planning.circuit.passes import GatePass, Group, Step, Turn
+from qshard.planning.circuit.passes import GatePass, Group, Step, StreamPass, TilePass, Turn
 from qshard.planning.circuit.spans import Limits, best_runs, string_table
 from qshard.planning.circuit.subspace import (
     Basis,
@@ -45,14 +44,14 @@ def make_passes(
     Without a `start` the axes stay what they are.
     """
     memory = Basis(units((1 << axes) - 1))
-    passes = []
+    passes: list[GatePass] = []
     tiles_ahead = _spans_ahead([visit.tile for visit in visits])
     flips_ahead = _spans_ahead([[turn.x for turn in visit.turns] for visit in visits])
     for visit, upcoming, flips in zip(visits, tiles_ahead, flips_ahead, strict=True):
         if not visit.tile:
             turn = _express(visit.turns[0], memory)
             tile = mask_of(lowest)
-            passes.append(GatePass(tile=tile, lowest=lowest, partner=turn.x & ~tile, steps=(turn,)))
+            passes.append(StreamPass(tile=tile, lowest=lowest, partner=turn.x & ~tile, turn=turn))
             continue
         inside = _swizzle(visit.tile)
         places = [memory.coordinates(vector) for vector in inside]
@@ -64,7 +63,7 @@ def make_passes(
             memory = _line_up(own, rows, outside, upcoming)
         turns = [_express(turn, own) for turn in visit.turns]
         passes.append(
-            GatePass(
+            TilePass(
                 tile=support(places),
                 lowest=lowest,
                 steps=tuple(_steps(turns, len(inside), register_bits)),
@@ -75,15 +74,6 @@ def make_passes(
             )
         )
     return passes, memory
-
-
-def turned_round(each: GatePass) -> GatePass:
-    """The same pass for a sweep in the other direction."""
-    steps = [
-        replace(step, turns=step.turns[::-1]) if isinstance(step, Group) else step
-        for step in reversed(each.steps)
-    ]
-    return replace(each, steps=tuple(steps), source=each.target, target=each.source)
 
 
 def _spans_ahead(groups: list[list[int]]) -> list[list[int]]:

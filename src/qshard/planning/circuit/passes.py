@@ -4,9 +4,11 @@ from collections.abc import Sequence
 from typing import TypeAlias
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from qshard.planning.circuit.operations import Condition
-from qshard.planning.layout import Pass
+from qshard.planning.layout import Layout, Pass
+from qshard.planning.moves import bring_lowest
 
 
 class Turn(Struct, frozen=True, array_like=True, tag=True):
@@ -38,7 +40,7 @@ class Group(Struct, frozen=True, array_like=True, tag=True):
 Step: TypeAlias = Turn | Group
 
 
-class GatePass(Pass, frozen=True, kw_only=True):
+class TilePass(Pass, frozen=True, kw_only=True):
     """Steps, in the order of execution, written in the pass's own coordinates.
 
     The first `tile_bits` coordinates run through a tile, three vector lanes first, and the others
@@ -46,14 +48,12 @@ class GatePass(Pass, frozen=True, kw_only=True):
     is read from, and the axes `target[j]` of the place that it is written to, in the same tile.
     So between passes the axes hold a Clifford transform of the state. After a whole forward sweep,
     and before a whole adjoint sweep, they are the qubits.
-
-    A streaming pass has one turn, and its coordinates are the axes.
     """
 
     steps: tuple[Step, ...]
-    tile_bits: int = 0
-    source: tuple[int, ...] = ()
-    target: tuple[int, ...] = ()
+    tile_bits: int
+    source: tuple[int, ...]
+    target: tuple[int, ...]
     live: tuple[Condition, ...] = ()
     """Tiles that fail one of these are zero, and are left alone."""
     sign: int = 1
@@ -61,9 +61,50 @@ class GatePass(Pass, frozen=True, kw_only=True):
     """See `basis_state`."""
 
 
+class StreamPass(Pass, frozen=True, kw_only=True):
+    """One turn that flips axes which no shard can hold."""
+
+    turn: Turn
+
+
+class SectorPass(Pass, frozen=True, kw_only=True):
+    """Turns on a state that is zero unless each of `charges`, (axes, count), has that many ones.
+
+    A tile's other amplitudes form matrices, with `row_axes` down and its other axes across.
+    In the adjoint, what lam has outside the sector cannot reach a gradient, and is not kept.
+    """
+
+    turns: tuple[Turn, ...]
+    charges: tuple[tuple[int, int], ...]
+    row_axes: int
+    lowest_after: tuple[int, ...]
+
+    def layout_after(self, layout: Layout) -> Layout:
+        return bring_lowest(layout, self.lowest_after)
+
+
+GatePass: TypeAlias = TilePass | StreamPass | SectorPass
+
+
 def basis_state(passes: Sequence[GatePass], initial: int) -> int:
     """Where a forward sweep planned for `initial` wants its 1.0, and an adjoint sweep leaves it.
 
     It differs from `initial` because Clifford gates act on it in advance. It is a mask of axes.
     """
-    return next((each.start for each in passes if each.start is not None), initial)
+    starts = (each.start for each in passes if isinstance(each, TilePass))
+    return next((start for start in starts if start is not None), initial)
+
+
+def turned_round(each: GatePass) -> GatePass:
+    """The same pass for a sweep in the other direction."""
+    match each:
+        case TilePass():
+            steps = [
+                replace(step, turns=step.turns[::-1]) if isinstance(step, Group) else step
+                for step in reversed(each.steps)
+            ]
+            return replace(each, steps=tuple(steps), source=each.target, target=each.source)
+        case SectorPass():
+            lowest, after = each.lowest_after, each.lowest
+            return replace(each, turns=each.turns[::-1], lowest=lowest, lowest_after=after)
+    return each

@@ -22,7 +22,7 @@ _WORDS = WINDOW // 64
 _MOST_BRANCHES = 40
 _UNIT = 1 << 20
 
-# Columns of a turn. The Pauli strings that it is a function of follow in pairs, flipping ones first.
+# Columns of a turn. Its Pauli strings follow as (x, z), those that flip first.
 _STRINGS, _FLIPS, _FIRST_STRING = range(3)
 
 # Columns of a search state. It keeps its span modulo each of three subspaces.

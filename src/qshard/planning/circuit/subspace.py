@@ -99,3 +99,25 @@ def support(vectors: Iterable[int]) -> int:
     for vector in vectors:
         union |= vector
     return union
+
+
+def eliminate(
+    conditions: Iterable[tuple[int, int]], bits: int
+) -> tuple[list[tuple[int, int, int]], list[tuple[int, int]]]:
+    """Equivalent (mask, value) parity conditions, in two lists.
+
+    Each of the first comes with one of `bits` that it alone has. The second have none of `bits`.
+    """
+    solved: list[tuple[int, int, int]] = []
+    rest = []
+    for mask, value in conditions:
+        for other, other_value, bit in solved:
+            if mask & bit:
+                mask, value = mask ^ other, value ^ other_value
+        if mask & bits:
+            pivot = 1 << (mask & bits).bit_length() - 1
+            solved = [(m ^ mask, v ^ value, b) if m & pivot else (m, v, b) for m, v, b in solved]
+            solved.append((mask, value, pivot))
+        else:
+            rest.append((mask, value))
+    return solved, rest

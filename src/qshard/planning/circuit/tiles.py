@@ -5,9 +5,10 @@ from collections.abc import Iterator, Sequence
 from msgspec.structs import replace
 
 from qshard.kernels.vector import LANE_BITS
-from qshard.planning.circuit.coordinates import make_passes, turned_round
+from qshard.planning.circuit.coordinates import make_passes
 from qshard.planning.circuit.footprints import flipped_qubits
-from qshard.planning.circuit.passes import GatePass
+from qshard.planning.circuit.passes import GatePass, TilePass, turned_round
+from qshard.planning.circuit.sectors import plan_in_sector
 from qshard.planning.circuit.stages import Stage
 from qshard.planning.circuit.subspace import units
 from qshard.planning.circuit.turns import Frame, through_frame
@@ -43,7 +44,9 @@ def plan_passes(
             for each in _plan_in_place(stage, shape, sizes, register_bits, lowest)
         ]
     else:
-        passes = _plan_in_frame(stages, shape, sizes, register_bits, lowest, initial)
+        passes = plan_in_sector(stages, shape, lowest, initial, charges) or _plan_in_frame(
+            stages, shape, sizes, register_bits, lowest, initial
+        )
     return tuple(passes) if adjoint else tuple(map(turned_round, reversed(passes)))
 
 
@@ -96,8 +99,9 @@ def _plan_in_frame(
         visits.append(tour.idle(stretches[-1].local))
     start, sign = frame.carry(initial)
     passes, memory = make_passes(visits, lowest, shape.axes, register_bits, start)
-    passes[-1] = replace(passes[-1], sign=sign, start=memory.coordinates(start))
-    return passes
+    *passes, last = passes
+    assert isinstance(last, TilePass)
+    return [*passes, replace(last, sign=sign, start=memory.coordinates(start))]
 
 
 def _in_small_steps(stages: Sequence[Stage], most_swaps: int) -> Iterator[Stage]:

@@ -7,7 +7,7 @@ import numpy as np
 from qshard.arrays import Floats
 from qshard.kernels.gates.streaming import stream_turn
 from qshard.numerics.exact import LIMBS
-from qshard.planning.circuit.passes import GatePass, Turn
+from qshard.planning.circuit.passes import StreamPass
 from qshard.planning.layout import Layout, bits_of
 from qshard.sweeps.gates.factors import Factors
 from qshard.sweeps.workspace import Workspace
@@ -16,9 +16,8 @@ from qshard.sweeps.workspace import Workspace
 class StreamedSweep:
     scratch_doubles = LIMBS
 
-    def __init__(self, each: GatePass, layout: Layout, adjoint: bool) -> None:
-        (turn,) = each.steps
-        assert isinstance(turn, Turn)
+    def __init__(self, each: StreamPass, layout: Layout, adjoint: bool) -> None:
+        turn = each.turn
         masks = [bits_of(turn.x, layout), bits_of(turn.z, layout)]
         self._turn = np.array([*masks, 0, turn.angle], np.int64)
         conditions = [(bits_of(mask, layout), value) for mask, value in turn.conditions]

@@ -1,10 +1,13 @@
 """Binds gate passes to a layout."""
 
 from collections.abc import Sequence
+from functools import reduce
 from itertools import groupby
+from typing import Any
 
-from qshard.planning.circuit.passes import GatePass
+from qshard.planning.circuit.passes import GatePass, SectorPass, StreamPass
 from qshard.planning.layout import Layout, Shape
+from qshard.sweeps.gates.sectors import SectorSweep
 from qshard.sweeps.gates.streamed import StreamedSweep
 from qshard.sweeps.gates.tiled import TiledSweep
 from qshard.sweeps.workspace import Sweep, Workspace
@@ -25,9 +28,13 @@ def bind_gates(
 ) -> Sweep:
     """The `adjoint` undoes each step on psi and lam, and adds to the angles' sums."""
     parts: list[Sweep] = []
-    for streams, run in groupby(passes, lambda each: each.partner != 0):
-        if streams:
+    for kind, members in groupby(passes, type):
+        run: list[Any] = list(members)
+        if kind is StreamPass:
             parts += [StreamedSweep(each, layout, adjoint) for each in run]
+        elif kind is SectorPass:
+            parts.append(SectorSweep(run, layout, shard_bits, adjoint))
         else:
-            parts.append(TiledSweep(list(run), layout, shard_bits, adjoint))
+            parts.append(TiledSweep(run, layout, shard_bits, adjoint))
+        layout = reduce(lambda before, each: each.layout_after(before), run, layout)
     return _Chain(parts)

@@ -11,8 +11,16 @@ from qshard.kernels.gates import tables as t
 from qshard.kernels.gates.block import rotation_code
 from qshard.kernels.gates.passes import run_passes
 from qshard.kernels.vector import LANE_BITS, LANES
-from qshard.planning.circuit.passes import GatePass, Group, Turn
-from qshard.planning.circuit.subspace import Basis, combine, dot, kernel, reduced, restrict, units
+from qshard.planning.circuit.passes import Group, TilePass, Turn
+from qshard.planning.circuit.subspace import (
+    Basis,
+    combine,
+    eliminate,
+    kernel,
+    reduced,
+    restrict,
+    units,
+)
 from qshard.planning.layout import Layout
 from qshard.sweeps.gates.factors import Factors
 from qshard.sweeps.workspace import Workspace
@@ -23,7 +31,7 @@ _BLOCK_BITS = LANE_BITS + 4
 
 class TiledSweep:
     def __init__(
-        self, passes: Sequence[GatePass], layout: Layout, shard_bits: int, adjoint: bool
+        self, passes: Sequence[TilePass], layout: Layout, shard_bits: int, adjoint: bool
     ) -> None:
         self._shard_bits = shard_bits
         self._vectors = 1 + adjoint
@@ -70,7 +78,7 @@ class _Builder:
         self.turn_rows: list[list[int]] = []
         self.conditions: list[list[int]] = []
 
-    def add_pass(self, each: GatePass) -> Ints:
+    def add_pass(self, each: TilePass) -> Ints:
         row = np.zeros(t.PASS_COLUMNS, np.int64)
         row[t.TILE_BITS], row[t.SIGN] = each.tile_bits, each.sign
         self._place(each, row)
@@ -86,7 +94,7 @@ class _Builder:
         row[t.END_STEP], row[t.END_TURN] = len(self.steps), len(self.turns)
         return row
 
-    def _place(self, each: GatePass, row: Ints) -> None:
+    def _place(self, each: TilePass, row: Ints) -> None:
         """Where each tile lies. It is copied in the order of memory."""
         bits, tile_mask = self._bits, (1 << each.tile_bits) - 1
         tile = reduced(combine(bits, axes) for axes in each.source[: each.tile_bits])
@@ -120,9 +128,9 @@ class _Builder:
 
     def _add_pairs(self, turn: Turn, tile_bits: int) -> None:
         vector_mask, first = (1 << tile_bits) - LANES, len(self.conditions)
-        by_lane, rest = _eliminate([[*each] for each in turn.conditions], _LANE_MASK)
-        by_vector, by_tile = _eliminate(rest, vector_mask)
-        self.conditions += [[*each, 0] for each in by_tile] + by_vector
+        by_lane, rest = eliminate(turn.conditions, _LANE_MASK)
+        by_vector, by_tile = eliminate(rest, vector_mask)
+        self.conditions += [[*each, 0] for each in by_tile] + [[*each] for each in by_vector]
         self.conditions += [[mask, value, t.BY_LANE] for mask, value, _ in by_lane]
         half = 1 << turn.x.bit_length() >> 1
         pairs = kernel(units(vector_mask), [*(each[0] for each in by_vector), half])
@@ -132,20 +140,6 @@ class _Builder:
         strides = _strides(inner) + _strides(classes)
         self.steps.append([t.PAIRS, *ranges, len(classes), len(inner), *strides])
         self._add_turn(turn)
-
-
-def _eliminate(conditions: list[list[int]], bits: int) -> tuple[list[list[int]], list[list[int]]]:
-    """Equivalent conditions: those that have one of `bits` alone, with that bit, and the others."""
-    solved: list[list[int]] = []
-    while pivot := next((each for each in conditions if each[0] & bits), None):
-        conditions = [each for each in conditions if each is not pivot]
-        bit = 1 << (pivot[0] & bits).bit_length() - 1
-        for other in solved + conditions:
-            if dot(other[0], bit):
-                other[0] ^= pivot[0]
-                other[1] ^= pivot[1]
-        solved.append([*pivot, bit])
-    return solved, conditions
 
 
 def _strides(vectors: list[int]) -> list[int]:

@@ -1,0 +1,35 @@
+"""The columns of the tables that drive the sector kernel.
+
+A *charge* is an integer with one byte for each conserved count. A tile's axes are cut in two in
+three ways: rows and columns for arithmetic, and upper and lower bits before and after the pass.
+The patterns of one such half are sorted into *classes* of equal charge.
+"""
+
+# A pass. Each half is a range of classes, from its column to the next.
+TILE_BITS, OUTER_MASK, CHARGE, ROW_BITS, LOWER_BITS, RANKS, FIRST_TURN, END_TURN = range(8)
+ROWS, COLUMNS = 8, 9
+READ, WRITE = 10, 12
+"""The upper half, and in the next column the lower half."""
+READS_PACKED, WRITES_PACKED = 15, 16
+AXES = 17
+"""For each physical bit that names tiles, the mask of its axis."""
+CHARGES = AXES + 64
+PASS_COLUMNS = CHARGES + 64
+
+# A class, and its range of patterns.
+CLASS_CHARGE, FIRST, END = range(3)
+
+COORDINATE_BITS = 20
+"""A pattern has its row bits and then its column bits, and above these its offset in memory."""
+
+# A turn, with its masks of axes. Its buckets of rows are followed by its buckets of columns.
+Z, MIRROR, ANGLE, FIRST_CONDITION, END_CONDITION, ROW_BUCKETS, COLUMN_BUCKETS, END_BUCKETS = range(
+    8
+)
+TURN_COLUMNS = 8
+
+# A bucket: a range of pairs of ranks that agree in the classes, in the sign, and in what they add
+# to the parity of each condition. Classes count from the first of their half.
+CLASS, OTHER_CLASS, SIGN = 0, 3, 4
+PARITIES = 5
+BUCKET_COLUMNS = 6

@@ -1,0 +1,231 @@
+"""Runs sector passes: only the amplitudes with the right charge are copied and turned.
+
+Between the passes of one call the state is *packed*: each run of the lowest bits keeps its
+amplitudes side by side, so that few cache lines move. Whatever is read is set to zero.
+"""
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.bits import deposit, parity, trailing_zeros
+from qshard.kernels.gates import sector_tables as t
+from qshard.kernels.gates.elements import turn_both, turn_pair
+from qshard.kernels.gates.passes import publish
+from qshard.kernels.gates.tables import MASK, VALUE
+from qshard.kernels.team import finish, take, wait_until
+from qshard.kernels.vector import LANES, prefetch
+from qshard.numerics.exact import LIMBS, accumulate
+from qshard.numerics.jit import entry, inlined, kernel
+
+_COORDINATES = (1 << t.COORDINATE_BITS) - 1
+_AHEAD = 4
+_at = np.uint64
+"""Unsigned indices need no test for wrapping round."""
+
+
+@inlined
+def _find(classes: Ints, first: int, end: int, charge: int) -> int:
+    """The class with this charge, or -1."""
+    while end - first > 1:
+        middle = (first + end) >> 1
+        first, end = (first, middle) if classes[middle, t.CLASS_CHARGE] > charge else (middle, end)
+    return first if classes[first, t.CLASS_CHARGE] == charge else -1
+
+
+@kernel
+def _arrange(
+    row: Ints, classes: Ints, patterns: Ints, charge: int, matrices: Ints, starts: Ints
+) -> int:
+    """Place a matrix for each class of rows: its start, its width and its class of columns."""
+    size = 0
+    for each in range(row[t.ROWS], row[t.COLUMNS]):
+        across = _find(classes, row[t.COLUMNS], row[t.READ], charge - classes[each, t.CLASS_CHARGE])
+        width = classes[across, t.END] - classes[across, t.FIRST] if across >= 0 else 0
+        place = 3 * (each - row[t.ROWS])
+        matrices[place], matrices[place + 1] = size, width
+        matrices[place + 2] = across - row[t.COLUMNS]
+        for pattern in range(classes[each, t.FIRST], classes[each, t.END] if width else 0):
+            starts[patterns[pattern] & _COORDINATES] = size
+            size += width
+    return size
+
+
+@inlined
+def _packed_place(address: int, lower_bits: int, count: int) -> int:
+    """Runs start at scattered offsets, or they would all use the same few cache sets."""
+    room = (1 << lower_bits - 1) - 1 if 2 * count <= 1 << lower_bits else 0
+    return address + ((address >> lower_bits) * 0x1E3779B97F4A7C15 >> 40 & room & -LANES)
+
+
+@inlined
+def _copy(
+    row: Ints,
+    side: int,
+    classes: Ints,
+    patterns: Ints,
+    charge: int,
+    starts: Ints,
+    psi: Floats,
+    lam: Floats,
+    origin: int,
+    scratch: Floats,
+    vectors: int,
+) -> float:
+    """Returns the squares of what it overwrites in lam, which lay outside the sector."""
+    dropped = 0.0
+    packed = row[t.READS_PACKED if side == t.READ else t.WRITES_PACKED]
+    row_bits, lower_bits, ranks = row[t.ROW_BITS], row[t.LOWER_BITS], row[t.RANKS]
+    row_mask = (1 << row_bits) - 1
+    for upper in range(row[side], row[side + 1]):
+        missing = charge - classes[upper, t.CLASS_CHARGE]
+        lower = _find(classes, row[side + 1], row[side + 2], missing)
+        if lower < 0:
+            continue
+        first, end = classes[lower, t.FIRST], classes[lower, t.END]
+        last = classes[upper, t.END] - 1
+        for number in range(classes[upper, t.FIRST], last + 1):
+            high = patterns[number]
+            address = origin + (high >> t.COORDINATE_BITS)
+            if packed:
+                address = _packed_place(address, lower_bits, end - first) - first
+                coming = origin + (patterns[min(number + _AHEAD, last)] >> t.COORDINATE_BITS)
+                coming = _packed_place(coming, lower_bits, end - first)
+                for line in range(coming, coming + end - first, LANES):
+                    prefetch(psi, line)
+                    if vectors == 2:
+                        prefetch(lam, line)
+            for each in range(first, end):
+                low = patterns[_at(each)]
+                here = _at(address + (each if packed else low >> t.COORDINATE_BITS))
+                both = (high | low) & _COORDINATES
+                place = starts[_at(both & row_mask)] + patterns[_at(ranks + (both >> row_bits))]
+                if side == t.READ:
+                    scratch[_at(vectors * place)], psi[here] = psi[here], 0.0
+                    if vectors == 2:
+                        scratch[_at(2 * place + 1)], lam[here] = lam[here], 0.0
+                else:
+                    psi[here] = scratch[_at(vectors * place)]
+                    if vectors == 2:
+                        dropped += lam[here] * lam[here]
+                        lam[here] = scratch[_at(2 * place + 1)]
+    return dropped
+
+
+@kernel
+def _run_turn(
+    turn: Ints,
+    conditions: Ints,
+    buckets: Ints,
+    pairs: Ints,
+    cos: float,
+    sin: float,
+    label: int,
+    matrices: Ints,
+    scratch: Floats,
+    vectors: int,
+) -> float:
+    """Returns <lam|G psi> for the turn's generator G."""
+    wanted, gradient = 0, 0.0
+    for each in range(turn[t.FIRST_CONDITION], turn[t.END_CONDITION]):
+        missing = parity(conditions[each, MASK] & label) ^ conditions[each, VALUE]
+        wanted |= missing << each - turn[t.FIRST_CONDITION]
+    for down in range(turn[t.ROW_BUCKETS], turn[t.COLUMN_BUCKETS]):
+        own, other = 3 * buckets[down, t.CLASS], 3 * buckets[down, t.OTHER_CLASS]
+        width, other_width = matrices[own + 1], matrices[other + 1]
+        for across in range(turn[t.COLUMN_BUCKETS], turn[t.END_BUCKETS] if width else 0):
+            if (
+                buckets[across, t.CLASS] != matrices[own + 2]
+                or buckets[across, t.PARITIES] ^ buckets[down, t.PARITIES] != wanted
+            ):
+                continue
+            negative = parity(turn[t.Z] & label) ^ buckets[down, t.SIGN] ^ buckets[across, t.SIGN]
+            sign = 1.0 - 2.0 * negative
+            factor, mirrored = sign * sin, sign * sin * turn[t.MIRROR]
+            first, end = buckets[across, t.FIRST], buckets[across, t.END]
+            for pair in range(buckets[down, t.FIRST], buckets[down, t.END]):
+                here = matrices[own] + width * pairs[_at(2 * pair)]
+                there = matrices[other] + other_width * pairs[_at(2 * pair + 1)]
+                if vectors == 1:
+                    for each in range(first, end):
+                        a, b = here + pairs[_at(2 * each)], there + pairs[_at(2 * each + 1)]
+                        turn_pair(scratch, a, b, cos, factor, mirrored)
+                else:
+                    sums = 0.0, 0.0
+                    for each in range(first, end):
+                        a, b = here + pairs[_at(2 * each)], there + pairs[_at(2 * each + 1)]
+                        sums = turn_both(sums, scratch, a, b, cos, factor, mirrored)
+                    gradient += sign * (sums[1] - sums[0])
+    return gradient
+
+
+@entry(
+    "void(i8[::1], i8, i8[:, ::1], i8[:, ::1], i8[::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
+    " u2[::1], f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, f8[:, ::1], i8[:, ::1], i8, i8[:, ::1],"
+    " i8[::1])"
+)
+def run_sector_passes(
+    tickets: Ints,
+    thread: int,
+    passes: Ints,
+    classes: Ints,
+    patterns: Ints,
+    turns: Ints,
+    conditions: Ints,
+    buckets: Ints,
+    pairs: Ints,
+    factors: Floats,
+    psi: Floats,
+    lam: Floats,
+    vectors: int,
+    first_index: int,
+    shard_bits: int,
+    all_scratch: Floats,
+    all_words: Ints,
+    tile_doubles: int,
+    angle_sums: Ints,
+    lam_dropped: Ints,
+) -> None:
+    """After a tile, scratch holds 4 words for each row pattern and then the exact sums."""
+    scratch = all_scratch[thread]
+    ticket, begin = take(tickets), 0
+    for number in range(len(passes)):
+        row = passes[number]
+        starts = all_words[thread, tile_doubles:]
+        matrices, sums = starts[1 << row[t.ROW_BITS] :], starts[4 << row[t.ROW_BITS] :]
+        first_turn, end_turn = row[t.FIRST_TURN], row[t.END_TURN]
+        end = begin + (len(psi) >> row[t.TILE_BITS])
+        if ticket >= end:
+            begin = end
+            continue
+        for word in range(LIMBS * (1 + end_turn - first_turn)):
+            sums[word] = 0
+        wait_until(tickets, begin)
+        while ticket < end:
+            tile = ticket - begin
+            origin = tile >> shard_bits - row[t.TILE_BITS] << shard_bits
+            origin |= deposit(tile, row[t.OUTER_MASK])
+            label, charge, bits = 0, row[t.CHARGE], first_index + origin
+            while bits:
+                label |= row[t.AXES + trailing_zeros(bits)]
+                charge -= row[t.CHARGES + trailing_zeros(bits)]
+                bits &= bits - 1
+            if _arrange(row, classes, patterns, charge, matrices, starts):
+                where = charge, starts, psi, lam, origin, scratch
+                if vectors == 1:
+                    _copy(row, t.READ, classes, patterns, *where, 1)
+                else:
+                    _copy(row, t.READ, classes, patterns, *where, 2)
+                for turn in range(first_turn, end_turn):
+                    how = factors[turn, 0], factors[turn, 1], label, matrices, scratch, vectors
+                    gradient = _run_turn(turns[turn], conditions, buckets, pairs, *how)
+                    accumulate(sums[LIMBS * (1 + turn - first_turn) :], gradient * factors[turn, 2])
+                if vectors == 1:
+                    _copy(row, t.WRITE, classes, patterns, *where, 1)
+                else:
+                    accumulate(sums, _copy(row, t.WRITE, classes, patterns, *where, 2))
+            finish(tickets)
+            ticket = take(tickets)
+        for turn in range(first_turn, end_turn):
+            publish(sums, LIMBS * (1 + turn - first_turn), turns[turn, t.ANGLE], angle_sums)
+        publish(sums, 0, 0, lam_dropped)
+        begin = end

@@ -1,0 +1,184 @@
+"""Consecutive sector passes, as tables for one kernel call."""
+
+from collections.abc import Sequence
+from math import comb
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arrays import Ints
+from qshard.kernels.gates import sector_tables as t
+from qshard.kernels.gates.sectors import run_sector_passes
+from qshard.numerics.exact import LIMBS
+from qshard.planning.circuit.passes import SectorPass, Turn
+from qshard.planning.circuit.subspace import dot, eliminate, restrict, units
+from qshard.planning.layout import Layout, bits_of, members_of
+from qshard.sweeps.gates.factors import Factors
+from qshard.sweeps.workspace import Workspace
+
+
+class SectorSweep:
+    def __init__(
+        self, passes: Sequence[SectorPass], layout: Layout, shard_bits: int, adjoint: bool
+    ) -> None:
+        self._shard_bits = shard_bits
+        self._vectors = 1 + adjoint
+        builder, rows = _Builder(), []
+        for each in passes:
+            rows.append(builder.add_pass(each, layout, shard_bits))
+            layout = each.layout_after(layout)
+        table = np.array(rows)
+        table[1:, t.READS_PACKED] = table[:-1, t.WRITES_PACKED] = 1
+        self._tables = table, *builder.tables()
+        self._factors = Factors([turn for each in passes for turn in each.turns], adjoint)
+        self._tile_bits = int(table[:, t.TILE_BITS].max())
+        self._tile_doubles = self._vectors * builder.most_amplitudes
+        sums = LIMBS * max(1 + len(each.turns) for each in passes)
+        self.scratch_doubles = self._tile_doubles + (4 << int(table[:, t.ROW_BITS].max())) + sums
+
+    def run(self, work: Workspace) -> None:
+        scratch = work.team.scratch(self.scratch_doubles)
+        work.team.run(
+            run_sector_passes,
+            *self._tables,
+            self._factors.at(work.angles),
+            work.psi,
+            work.psi if work.lam is None else work.lam,
+            self._vectors,
+            work.first_index,
+            self._shard_bits,
+            scratch,
+            scratch.view(np.int64),
+            self._tile_doubles,
+            work.angle_sums,
+            work.lam_dropped,
+            threads=len(work.psi) >> self._tile_bits,
+        )
+
+
+class _Half(NamedTuple):
+    """Some of a tile's axes. The arrays go by pattern, except `order`, which goes by class."""
+
+    axes: list[int]
+    order: Ints
+    classes: Ints
+    ranks: Ints
+
+
+class _Pile:
+    """A table that grows by blocks of rows."""
+
+    def __init__(self, *columns: int) -> None:
+        self._blocks = [np.zeros((0, *columns), np.int64)]
+        self.length = 0
+
+    def add(self, rows: Ints | Sequence[Sequence[int]]) -> None:
+        if len(rows):
+            self._blocks.append(np.asarray(rows))
+            self.length += len(rows)
+
+    def whole(self) -> Ints:
+        return np.concatenate(self._blocks)
+
+
+class _Builder:
+    def __init__(self) -> None:
+        self._classes, self._patterns = _Pile(3), _Pile()
+        self._turns, self._conditions = _Pile(t.TURN_COLUMNS), _Pile(2)
+        self._buckets, self._pairs = _Pile(t.BUCKET_COLUMNS), _Pile(2)
+        self.most_amplitudes = 0
+
+    def tables(self) -> tuple[np.ndarray, ...]:
+        piles = self._classes, self._patterns, self._turns, self._conditions, self._buckets
+        return *(pile.whole() for pile in piles), self._pairs.whole().astype(np.uint16).ravel()
+
+    def add_pass(self, each: SectorPass, layout: Layout, shard_bits: int) -> Ints:
+        charges = [
+            sum((mask >> axis & 1) << 8 * place for place, (mask, _) in enumerate(each.charges))
+            for axis in range(len(layout))
+        ]
+        row = np.zeros(t.PASS_COLUMNS, np.int64)
+        row[t.TILE_BITS], row[t.LOWER_BITS] = each.tile.bit_count(), len(each.lowest)
+        row[t.OUTER_MASK] = (1 << shard_bits) - 1 & ~bits_of(each.tile, layout)
+        row[t.CHARGE] = sum(count << 8 * place for place, (_, count) in enumerate(each.charges))
+        row[t.AXES : t.AXES + len(layout)] = [1 << axis for axis in layout]
+        row[t.CHARGES : t.CHARGES + len(layout)] = [charges[axis] for axis in layout]
+        down, across = members_of(each.row_axes), members_of(each.tile & ~each.row_axes)
+        row[t.ROW_BITS] = len(down)
+        cuts = [(down, layout), (across, layout)]
+        for places in layout, each.layout_after(layout):
+            axes = tuple(axis for axis in places if each.tile >> axis & 1)
+            cuts += [(axes[len(each.lowest) :], places), (axes[: len(each.lowest)], places)]
+        halves = []
+        for column, (axes, places) in enumerate(cuts, t.ROWS):
+            row[column] = self._classes.length
+            entries = [
+                1 << places.index(axis) + t.COORDINATE_BITS | 1 << (down + across).index(axis)
+                for axis in axes
+            ]
+            halves.append(self._add_half(axes, [charges[axis] for axis in axes], entries))
+        row[t.WRITE + 2], row[t.RANKS] = self._classes.length, self._patterns.length
+        self._patterns.add(halves[1].ranks)
+        row[t.FIRST_TURN] = self._turns.length
+        for turn in each.turns:
+            self._add_turn(turn, halves[0], halves[1])
+        row[t.END_TURN] = self._turns.length
+        self.most_amplitudes = max(self.most_amplitudes, _most_amplitudes(each))
+        return row
+
+    def _add_half(self, axes: Sequence[int], charges: list[int], entries: list[int]) -> _Half:
+        kinds, classes, sizes = np.unique(_sums(charges), return_inverse=True, return_counts=True)
+        order, ends = np.argsort(classes, kind="stable"), np.cumsum(sizes)
+        ranks = np.argsort(order) - (ends - sizes)[classes]
+        ends += self._patterns.length
+        self._classes.add(np.stack([kinds, ends - sizes, ends], axis=1))
+        self._patterns.add(_sums(entries)[order])
+        return _Half([1 << axis for axis in axes], order, classes, ranks)
+
+    def _add_turn(self, turn: Turn, rows: _Half, columns: _Half) -> None:
+        # Each pair is visited once, from the side that has a zero at one of the flipped axes.
+        flipped = turn.x & sum(rows.axes) or turn.x
+        conditions = [*turn.conditions, *((unit, 0) for unit in units(flipped)[:1])]
+        first = self._conditions.length
+        self._conditions.add(conditions)
+        row = [turn.z, 1 - 2 * dot(turn.x, turn.z), turn.angle, first, self._conditions.length]
+        for half in rows, columns:
+            row.append(self._buckets.length)
+            self._add_buckets(turn, conditions, half)
+        self._turns.add([[*row, self._buckets.length]])
+
+    def _add_buckets(self, turn: Turn, conditions: list[tuple[int, int]], half: _Half) -> None:
+        patterns = half.order
+        for mask, value in eliminate(conditions, ~sum(half.axes))[1]:
+            patterns = patterns[np.bitwise_count(patterns & restrict(mask, half.axes)) & 1 == value]
+        if not len(patterns):
+            return
+        masks = [restrict(mask, half.axes) for mask in (turn.z, *(m for m, _ in conditions))]
+        odd = np.bitwise_count(patterns[:, None] & masks) & 1
+        tags = (odd << np.arange(len(masks))).sum(axis=1)
+        partners = patterns ^ restrict(turn.x, half.axes)
+        keys = np.stack([tags, half.classes[partners], half.classes[patterns]])
+        order = np.lexsort(keys)
+        keys = keys[:, order]
+        bounds = np.flatnonzero([True, *(keys[:, 1:] != keys[:, :-1]).any(axis=0).tolist(), True])
+        tags, others, owns = keys[:, bounds[:-1]]
+        bounds += self._pairs.length
+        self._buckets.add(np.stack([owns, bounds[:-1], bounds[1:], others, tags & 1, tags >> 1], 1))
+        self._pairs.add(half.ranks[np.stack([patterns, partners], axis=1)[order]])
+
+
+def _sums(values: list[int]) -> Ints:
+    """For each pattern of bits, the sum of the values that it chooses."""
+    sums = np.zeros(1, np.int64)
+    for value in values:
+        sums = np.concatenate([sums, sums + value])
+    return sums
+
+
+def _most_amplitudes(each: SectorPass) -> int:
+    count = 1 << each.tile.bit_count()
+    for mask, ones in each.charges:
+        inside = (mask & each.tile).bit_count()
+        fewest = max(0, ones - (mask & ~each.tile).bit_count())
+        count = (count >> inside) * max(comb(inside, some) for some in range(fewest, ones + 1))
+    return count
