@@ -70,3 +70,8 @@ def test_a_conserving_ansatz_stays_in_its_sector(cluster, order, caplog):
 def test_options_that_a_molecule_would_ignore_are_refused():
     with pytest.raises(qshard.InputError, match="already has its basis"):
         qshard.load_molecule("lih", basis="6-31g")
+
+
+@pytest.mark.parametrize("source", ["lih", "h2o", "Li 0 0 0; H 0 0 1.6"])
+def test_rounding_does_not_make_a_molecule_unrestricted(source):
+    assert qshard.load_molecule(source).restricted

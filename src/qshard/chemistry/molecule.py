@@ -48,7 +48,8 @@ class Molecule(Struct, frozen=True, eq=False):
         one = _symmetric(np.broadcast_to(one, (2, *pair)), (0, 2, 1))
         two = _symmetric(np.broadcast_to(two, (3, *pair, *pair)), (0, 2, 1, 3, 4))
         two = _symmetric(two, (0, 1, 2, 4, 3))
-        two[::2] = _symmetric(two[::2], (0, 3, 4, 1, 2))
+        same_orbitals = slice(None, None, 1 if (two == two[0]).all() else 2)
+        two[same_orbitals] = _symmetric(two[same_orbitals], (0, 3, 4, 1, 2))
         return cls(float(constant), one, two, (int(electrons[0]), int(electrons[1])))
 
     @property

@@ -1,5 +1,6 @@
 """`cluster init|up|status|down` and `node`."""
 
+import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal, TypeAlias
 
@@ -8,11 +9,13 @@ from typer import Argument, Option
 from qshard.api.units import size
 from qshard.cli.options import Json
 from qshard.cli.output import print_json, print_table, say
+from qshard.errors import InputError, QshardError, RefusedError
 
 if TYPE_CHECKING:
     from qshard.cluster.events import ClusterStatus
 
 _DEFAULT_FILE = Path("cluster.toml")
+_POLL_S = 0.2
 
 File: TypeAlias = Annotated[Path | None, Argument(help="The same as --cluster.")]
 FileOption: TypeAlias = Annotated[Path, Option(help="The cluster file.")]
@@ -55,12 +58,30 @@ def up(
     _show(cluster_up(file or cluster, nodes, slots), json)
 
 
-def status(file: File = None, cluster: FileOption = _DEFAULT_FILE, json: Json = False) -> None:
+def status(
+    file: File = None,
+    cluster: FileOption = _DEFAULT_FILE,
+    wait_for: Annotated[int, Option(metavar="N", help="First wait until N nodes have joined.")] = 0,
+    timeout: Annotated[float, Option(min=0, help="Seconds to wait, before exit code 3.")] = 120,
+    json: Json = False,
+) -> None:
     """Show the leader, the nodes, the queue and the runs."""
     from qshard.cluster.client import Client
 
+    deadline = time.monotonic() + timeout
     with Client(file or cluster) as client:
-        _show(client.cluster_status(), json)
+        while True:
+            try:
+                found = client.cluster_status()
+                if len(found.nodes) >= wait_for or time.monotonic() > deadline:
+                    break
+            except QshardError as error:
+                if not wait_for or isinstance(error, InputError) or time.monotonic() > deadline:
+                    raise
+            time.sleep(_POLL_S)
+    _show(found, json)
+    if len(found.nodes) < wait_for:
+        raise RefusedError(f"only {len(found.nodes)} of {wait_for} nodes joined in {timeout:g} s")
 
 
 def down(file: File = None, cluster: FileOption = _DEFAULT_FILE) -> None:
@@ -76,7 +97,7 @@ def node(
     name: Annotated[str | None, Option(help="By default, the machine's.")] = None,
     slots: Slots = 1,
     coordinator: Annotated[
-        int | None, Option(min=0, help="Be this coordinator of the file, counting from 0.")
+        int | None, Option(min=-1, help="Be this coordinator of the file, from 0; -1 for none.")
     ] = None,
     data_folder: Annotated[Path | None, Option(help="For this node's own files.")] = None,
     advertise: Annotated[str | None, Option(help="The address that other nodes use.")] = None,

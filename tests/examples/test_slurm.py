@@ -1,0 +1,82 @@
+import json
+import shutil
+from pathlib import Path
+
+import psutil
+import pytest
+
+import qshard
+from tests.support.commands import SmallProblem, qshard_json
+from tests.support.slurm import Slurm, wait_until
+
+SCRIPT = Path(__file__).parents[2] / "examples" / "slurm" / "train.sbatch"
+
+pytestmark = [
+    pytest.mark.slow,
+    pytest.mark.skipif(not shutil.which("slurmctld"), reason="needs Debian's slurm-wlm and munge"),
+]
+
+
+@pytest.fixture
+def slurm(tmp_path_factory):
+    with Slurm(tmp_path_factory.mktemp("slurm"), nodes=5) as started:
+        started.start()
+        yield started
+
+
+def printed_steps(log):
+    lines = log.read_text().split("\n")[:-1] if log.exists() else []
+    return [json.loads(line) for line in lines if line.startswith("{")]
+
+
+def submit(slurm, problem, folder, steps, *options):
+    command = "train", *problem.arguments, "--run=run", f"--steps={steps}", "--json"
+    batch = "sbatch", "--parsable", "--nodes=3", "--output=out", "--error=err", *options, SCRIPT
+    return slurm.run(*batch, *command, cwd=folder).strip()
+
+
+def test_a_run_outlives_a_dead_node_and_the_time_limit(slurm, tmp_path):
+    problem, log = SmallProblem(tmp_path), tmp_path / "out"
+    cluster = tmp_path / "qshard-runs" / "cluster.toml"
+    job = submit(slurm, problem, tmp_path, 10**9, "--time=2", "--signal=B:USR1@20")
+    wait_until(lambda: printed_steps(log))
+
+    with qshard.Connection(cluster) as connection:
+        batch_host, nodes = slurm.job(job)["BatchHost"], connection.client.cluster_status().nodes
+        victim = next(node for node in nodes if node.rank_pids and node.name != batch_host)
+        node = psutil.Process(victim.pid)
+        for process in node, *node.children(recursive=True):
+            process.kill()
+        slurm.run("scontrol", "update", f"NodeName={victim.name}", "State=DOWN", "Reason=test")
+        wait_until(
+            lambda: (
+                victim.name
+                not in slurm.run("scontrol", "show", "hostnames", slurm.job(job)["NodeList"])
+            )
+        )
+        before = qshard.status("run", cluster=connection).step
+    wait_until(lambda: printed_steps(log)[-1]["step"] > before + 100)
+    assert printed_steps(log)[-1]["active_ranks"] == 2
+    assert slurm.job(job)["Restarts"] == "0"
+
+    wait_until(lambda: slurm.job(job)["Restarts"] == "1")
+    before = printed_steps(log)[-1]["step"]
+    wait_until(lambda: printed_steps(log)[-1]["step"] > before + 100)
+    assert "time limit is near" in log.read_text()
+
+    steps = [each for each in qshard.history("run", cluster=cluster) if hasattr(each, "energy")]
+    slurm.run("scancel", job)
+    twin = "--run", tmp_path / "twin", "--steps", len(steps), "--ranks=2"
+    expected = qshard_json("train", *problem.arguments, *twin)
+    assert [(each.step, each.energy) for each in steps] == [
+        (e["step"], e["energy"]) for e in expected
+    ]
+
+
+def test_the_job_ends_with_the_commands_exit_code(slurm, tmp_path):
+    problem = SmallProblem(tmp_path)
+    for steps, outcome in (5, ("COMPLETED", "0:0")), (0, ("FAILED", "2:0")):
+        job = submit(slurm, problem, tmp_path, steps)
+        wait_until(lambda job=job: not slurm.run("squeue", "-hj", job))
+        assert (slurm.job(job)["JobState"], slurm.job(job)["ExitCode"]) == outcome
+    assert [each["step"] for each in printed_steps(tmp_path / "out")] == [1, 2, 3, 4, 5]
