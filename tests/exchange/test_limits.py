@@ -1,10 +1,12 @@
 import multiprocessing
 import resource
+from pathlib import Path
 
 import numpy as np
 import psutil
 import pytest
 
+from qshard.exchange import arena
 from qshard.exchange.schedule import schedule_remap, stream_pairs
 from qshard.exchange.window import Window
 from qshard.kernels.movement import mail
@@ -100,6 +102,26 @@ def test_resident_memory_stays_bounded_over_many_kinds_of_remap():
         return most - before
 
     assert max(run_ranks(work, [64])) < 34 << 20
+
+
+@pytest.mark.skipif(not arena.is_supported(), reason="needs MADV_COLLAPSE")
+@pytest.mark.parametrize("threads", [1, 8])
+def test_peak_memory_stays_bounded_in_the_arena(threads):
+    ownership = Ownership(24, (0, 1, 2, 3, 4))
+
+    def peak_bytes():
+        status = Path("/proc/self/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) << 10
+
+    def work(mesh):
+        vectors, team = mesh.allocate(ownership, 1), Team(threads)
+        vectors[0][:] = 1 + mesh.rank
+        before = peak_bytes()
+        for swaps in [(7, 24), (9, 25)], [(23, 25)], [(0, 25), (1, 24)]:
+            mesh.remap(vectors, swaps, ownership, team)
+        return peak_bytes() - before
+
+    assert max(run_ranks(work, [4], threads=threads)) < 48 << 20
 
 
 @pytest.mark.slow

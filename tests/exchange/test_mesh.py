@@ -174,6 +174,7 @@ def test_remaps_in_the_arena(machines, shard_bits, global_bits):
             for number, vector in enumerate(chosen):
                 vector[:] = value_at(index, number, density)
             history = [random_swaps(rng, ownership) for _ in range(2)]
+            history[0] = [(turn + k, high) for k, (_, high) in enumerate(history[0][:3])]
             for swaps in history:
                 mesh.remap(chosen, swaps, ownership, team)
             origin = swapped(swapped(index, history[1]), history[0])

@@ -4,7 +4,6 @@ import multiprocessing
 import traceback
 from multiprocessing.connection import wait
 
-import qshard.exchange.shuffle  # noqa: F401 (its entries are loaded before the fork)
 from qshard.exchange.fabric import Fabric
 from qshard.exchange.mesh import Mesh
 from qshard.numerics.jit import load_entries

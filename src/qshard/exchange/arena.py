@@ -74,7 +74,7 @@ def _map(descriptor: int, size_bytes: int) -> Floats:
         raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
     memory = (ctypes.c_byte * size_bytes).from_address(start)
     vars(memory)["room"] = room  # which unmaps it when the last view is gone
-    return np.frombuffer(memory, np.float64)
+    return np.frombuffer(memoryview(memory), np.float64)
 
 
 def _make_resident(part: Floats) -> bool:

@@ -14,8 +14,9 @@ from qshard.exchange.arena import HUGE_PAGE_BYTES, Arena
 from qshard.exchange.collectives import Hypercube
 from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.links import Links
-from qshard.exchange.schedule import schedule_remap, stream_pairs
+from qshard.exchange.schedule import Swaps, lift_low_bits, schedule_remap, stream_pairs
 from qshard.exchange.shared import SharedTransport
+from qshard.exchange.shuffle import shuffle
 from qshard.exchange.tcp import CHUNK_ROWS, TcpTransport
 from qshard.exchange.trade import Trade, Watch, addresses_of
 from qshard.exchange.window import Window
@@ -30,6 +31,7 @@ MAX_MESSAGE_BYTES = 1 << 30
 _STREAM_BLOCK_BITS = 19
 _OPENING_BYTES = 4096
 _MEASURED_ROWS = 1 << 18  # smaller remaps are too short to time
+_INJECTED_DAMAGE = 1e-3
 _ENDLESS = (1 << 48) - 1
 
 
@@ -116,37 +118,11 @@ class Mesh:
         team: Team,
     ) -> None:
         """Exchange pairs of a local and a global bit of the physical index, in place."""
-        plan = schedule_remap(tuple(swaps), ownership, self.rank)
-        assert all(len(vector) == ownership.doubles_of(self.rank) for vector in vectors)
-        starts = addresses_of(vectors)
-        self._route[chunks.REMAP] += 1
-        halfway = self._once("remap.halfway")
-        rows, blocks = plan.block_rows * len(vectors), (plan.blocks[:, None] + starts).ravel()
-        volume_rows = (
-            len(vectors) * ownership.bounds[-1] << ownership.shard_bits - 3
-        ) // self.ranks
-        trade = Trade(
-            plan.jobs * (1, rows, rows),
-            blocks,
-            blocks,
-            plan.mask,
-            plan.most_peers,
-            volume_rows,
-            halfway=halfway,
-        )
-        if self._arena and (addresses := self._arena.addresses_of(vectors, ownership)) is not None:
-            trade = trade._replace(
-                partners=(addresses[plan.peers] + plan.partners[:, None]).ravel()
-            )
-        if self._tcp and volume_rows >= _MEASURED_ROWS:
-            self._trade_adapting(trade, team, self._tcp)
-        else:
-            self._trade(trade, team)
-        halfway()
-        if plan.own_pairs.size:
-            these, those = (plan.own_pairs[:, :, None] + starts).reshape(2, -1)
-            threads = 1 + len(these) * plan.block_rows // ROWS_PER_TICKET
-            team.run(swap_blocks, these, those, plan.mask, threads=threads)
+        swaps, bits = tuple(swaps), ownership.shard_bits
+        usual, lifted = tuple(range(bits)), lift_low_bits(swaps, bits)
+        shuffle(vectors, usual, lifted, bits, team)
+        self._remap(vectors, tuple((lifted[low], high) for low, high in swaps), ownership, team)
+        shuffle(vectors, lifted, usual, bits, team)
 
     def stream(
         self,
@@ -199,6 +175,44 @@ class Mesh:
     def close(self) -> None:
         if self._tcp:
             self._tcp.close()
+
+    def _remap(
+        self, vectors: Sequence[Floats], swaps: Swaps, ownership: Ownership, team: Team
+    ) -> None:
+        plan = schedule_remap(swaps, ownership, self.rank)
+        assert all(len(vector) == ownership.doubles_of(self.rank) for vector in vectors)
+        starts = addresses_of(vectors)
+        self._route[chunks.REMAP] += 1
+        halfway = self._once("remap.halfway")
+        rows, blocks = plan.block_rows * len(vectors), (plan.blocks[:, None] + starts).ravel()
+        volume_rows = (
+            len(vectors) * ownership.bounds[-1] << ownership.shard_bits - 3
+        ) // self.ranks
+        trade = Trade(
+            plan.jobs * (1, rows, rows),
+            blocks,
+            blocks,
+            plan.mask,
+            plan.most_peers,
+            volume_rows,
+            halfway=halfway,
+        )
+        if self._arena and (addresses := self._arena.addresses_of(vectors, ownership)) is not None:
+            trade = trade._replace(
+                partners=(addresses[plan.peers] + plan.partners[:, None]).ravel()
+            )
+        if self._tcp and volume_rows >= _MEASURED_ROWS:
+            self._trade_adapting(trade, team, self._tcp)
+        else:
+            self._trade(trade, team)
+        halfway()
+        if plan.own_pairs.size:
+            these, those = (plan.own_pairs[:, :, None] + starts).reshape(2, -1)
+            threads = 1 + len(these) * plan.block_rows // ROWS_PER_TICKET
+            team.run(swap_blocks, these, those, plan.mask, threads=threads)
+        if self._route[chunks.DAMAGE]:  # a fault point asked for it, and no chunk was sent since
+            self._route[chunks.DAMAGE] = 0
+            vectors[0][len(vectors[0]) // 3] += _INJECTED_DAMAGE
 
     def _swap(self, peer: int, message: bytes) -> bytes:
         """The opening has a fixed size and gives the length. Padding is zeros, so is not sent."""

@@ -13,7 +13,7 @@ from qshard.faults import fault_context, fault_point
 from qshard.kernels.state.digest import COARSE_BITS, FINE_BITS, KEY_MULTIPLIER, digest_shards
 from qshard.kernels.state.indices import spread
 from qshard.kernels.state.sums import TICKET_DOUBLES, add_moments, clear
-from qshard.kernels.team import Team, allocate
+from qshard.kernels.team import Team
 from qshard.numerics.exact import zero_sums
 from qshard.planning.layout import bits_of
 from qshard.planning.moves import Remap, Shuffle
@@ -38,8 +38,7 @@ class LocalState:
         self.stopwatch = Stopwatch()
         self.team = Team(threads)
         self.team.scratch(program.scratch_doubles)
-        doubles = self.ownership.doubles_of(mesh.rank)
-        self._vectors = [allocate(doubles) for _ in range(program.plan.vectors)]
+        self._vectors = mesh.allocate(self.ownership, program.plan.vectors)
         self.work = Workspace(
             team=self.team,
             psi=self._vectors[0],
