@@ -2,6 +2,7 @@
 
 import os
 import ssl
+from contextlib import closing
 from http.client import HTTPException, HTTPSConnection
 
 import psutil
@@ -82,3 +83,13 @@ def test_old_entries_leave_no_keys_and_their_space_comes_back(tmp_path):
         assert status("dbSize") > 10 << 20
         Housekeeper(cluster.client, 0, limit_bytes=1 << 20).tidy()
         assert status("dbSize") < 1 << 20
+
+
+def test_the_secret_can_be_changed(tmp_path):
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        cluster.ledger.run_log("run").append(0, b"kept")
+        cluster.stop(0)
+        cluster.file = replace(cluster.file, secret="1" * 64)
+        cluster.start(0)
+        with closing(open_ledger(cluster.file)) as ledger:
+            assert ledger.run_log("run").entries() == {0: b"kept"}

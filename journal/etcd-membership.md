@@ -1,0 +1,60 @@
+# Members that come back with the wrong disk
+
+## Problem
+
+Raft assumes that a voter forgets nothing. Say C lags, A and B commit steps, and B comes back with an
+old disk. B and C are a majority, elect a leader without those steps, and overwrite them on A.
+`etcd-membership/plain_restart.py` does this to a supervisor that simply restarts etcd: 7 steps were
+acknowledged, and the ledger then had 2.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| Restart from whatever is on the disk | loses steps, as above |
+| Always rejoin as a new member | needs a quorum, so a power cut of all never heals; and every reboot throws away a good copy |
+| Restart only when all members are present | a power cut in which one machine dies for good never heals |
+| Count restarts, with the peers as witnesses | misses a copy made since the last restart |
+| Start a member only where forgetting cannot matter | chosen |
+
+Only the first and last were built.
+
+## Choice
+
+`storage/etcd/rejoin.py` is one pure function.
+
+- **Beside a live quorum** a member may restart once a majority that excludes it has served a
+  linearizable read. Whatever it forgot is then held by a majority anyway.
+- **With no quorum** the supervisors compare log positions, and only the smallest majority that
+  includes the newest log starts. Every vote then needs that member. Members that are already running
+  count towards that majority, or a lagging one and an old disk would be a quorum of their own.
+- **Copies of files are recognised** by a stamp of one file's inode and change time, which `cp -a`
+  and `tar` cannot reproduce. Such a member is replaced, and does not count while others are away.
+
+etcd serves no client until it has a quorum, so the supervisors have a port of their own, and read
+positions from the write-ahead log. A test compares those with what etcd reports.
+
+One case has no answer. If B's disk is rolled back below the file system and A stays away, B and C
+see exactly what they would see after a power cut that destroyed A. One of the two must be handled
+wrongly. We wait 20 s for A and then assume the power cut, because it is far more common, and because
+lost steps are computed again to the same bits.
+
+## What failed
+
+- **`--force-new-cluster` lost a step** that the survivor had on its disk: 4 of 5 came back. It keeps
+  only entries up to the commit index on disk, which lags the log. Now the emptied members take their
+  old identities and vote for the survivor, which commits its whole log.
+- **Two members that joined at once hung**, in 5 of 6 tries. Each opens its peer port, then asks the
+  other for its version before serving, and that request has no timeout in 3.4. Supervisors now stop a
+  member that has no log after a few seconds, a different number for each. 8 of 8 then joined.
+- **A port in use cost a member its disk.** etcd kept exiting, so it was taken for damaged and
+  replaced, over and over. Ports are now tried first.
+
+## Checked
+
+A slow test has two writers take one run from each other while random sets of members are killed,
+and one comes back with an empty, a copied or a silently rolled-back disk: 40 rounds for each of four
+seeds, with 3 and 5 members. None of 58,585 acknowledged steps was lost or changed.
+
+In one timing with a small ledger, a cluster of three was founded in 1.3 s, an emptied member served
+again after 0.3 s, and all three were back 2.7 s after being killed.
