@@ -9,7 +9,7 @@ from msgspec import Struct
 
 from qshard.model.expression import Angle
 from qshard.planning.circuit.passes import GatePass
-from qshard.planning.hamiltonian.passes import HamiltonianPass
+from qshard.planning.hamiltonian.passes import DensityPass, HamiltonianPass
 from qshard.planning.layout import Layout, Shape
 
 ARITHMETIC_VERSION = 1
@@ -21,13 +21,15 @@ STEP_PHASES = ("forward", "basis", "hamiltonian", "backward")
 
 class Phase(Struct, frozen=True):
     kind: Literal["gates", "operator", "adjoint", "density"]
-    passes: tuple[GatePass | HamiltonianPass, ...] = ()
+    passes: tuple[GatePass | HamiltonianPass | DensityPass, ...] = ()
     vectors: int = 1
     """2 if lam takes part."""
     stops: tuple[int, ...] = ()
     """The passes before which a simulation can be saved and resumed."""
     constant: float = 0.0
     """An operator's identity term, which its passes leave out."""
+    spin_order: Literal["interleaved", "blocked"] = "interleaved"
+    """For density matrices."""
     basis_state: int = 0
     """Where the forward sweep starts, or the adjoint sweep ends, as a mask of axes."""
 

@@ -12,6 +12,7 @@ from qshard.planning.circuit.operations import LoweredCircuit
 from qshard.planning.circuit.passes import GatePass, basis_state
 from qshard.planning.circuit.stages import Stage, plan_stages
 from qshard.planning.circuit.tiles import plan_passes
+from qshard.planning.hamiltonian.density import DensityElements
 from qshard.planning.hamiltonian.planner import is_real, plan_hamiltonian
 from qshard.planning.layout import MIN_SHARD_QUBITS, Layout, Shape, mask_of
 from qshard.planning.ownership import even_global_bits
@@ -142,6 +143,9 @@ def _plan_analysis(
         phases[f"basis {number}"] = _gates(basis, shape)
         phases[f"observable {number}"] = operator
         phases[f"basis {number} undone"] = _gates(_backwards(basis), shape)
+    if order := problem.density_matrices:
+        passes = DensityElements(problem.circuit.qubits // 2, order, shape).passes()
+        phases["density"] = Phase("density", passes, spin_order=order)
     return phases
 
 

@@ -14,8 +14,9 @@ from qshard.kernels.state.probabilities import (
     keep_largest,
     list_arrivals,
 )
-from qshard.numerics.exact import to_float
+from qshard.numerics.exact import to_float, to_floats, zero_sums
 from qshard.numerics.softmath import cos, sin
+from qshard.planning.hamiltonian.density import DensityElements
 from qshard.rank.evaluation import total
 from qshard.rank.queries import (
     Amplitudes,
@@ -24,6 +25,7 @@ from qshard.rank.queries import (
     Expectations,
     Largest,
     Marginals,
+    Matrices,
     Query,
     Samples,
     Shots,
@@ -70,13 +72,25 @@ def _read(state: LocalState, norm: float, query: Query) -> Answer:
 
 def _measure(state: LocalState, norm: float) -> dict[type, Answer]:
     plan, values = state.program.plan, []
+    answers: dict[type, Answer] = {}
     for name in plan.analysis:
+        if plan.phases[name].kind == "density":
+            answers[DensityMatrices] = _density_matrices(state, name, norm)
+            continue
         state.work.energy_sum[:] = 0
         state.run(name, "hamiltonian")
         if plan.phases[name].kind == "operator":
             expectation = to_float(total(state, state.work.energy_sum))
             values.append(plan.phases[name].constant + expectation / norm)
-    return {Expectations: Values(np.array(values))}
+    return answers | {Expectations: Values(np.array(values))}
+
+
+def _density_matrices(state: LocalState, phase: str, norm: float) -> Matrices:
+    plan = state.program.plan
+    elements = DensityElements(plan.qubits // 2, plan.phases[phase].spin_order, plan.shape)
+    state.work.density_sums = zero_sums(elements.sums)
+    state.run(phase, "hamiltonian")
+    return Matrices(*elements.matrices(to_floats(total(state, state.work.density_sums)) / norm))
 
 
 def _amplitudes(state: LocalState, indices: Ints) -> Complexes:

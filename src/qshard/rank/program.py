@@ -11,6 +11,7 @@ from qshard.planning.moves import Action, Remap, Run, Shuffle
 from qshard.planning.placement import Placement
 from qshard.planning.plan import Phase, Plan
 from qshard.sweeps.gates.sweep import bind_gates
+from qshard.sweeps.hamiltonian.density import DensitySweep
 from qshard.sweeps.hamiltonian.sweep import bind_hamiltonian
 from qshard.sweeps.workspace import Sweep
 
@@ -50,4 +51,6 @@ class Program:
         where = action.layout, self.plan.shape, self.placement.ownership.shard_bits
         if phase.kind == "operator":
             return BoundRun(bind_hamiltonian(passes, *where), after)
+        if phase.kind == "density":
+            return BoundRun(DensitySweep(passes, where[0], where[2]), after)
         return BoundRun(bind_gates(passes, *where, phase.kind == "adjoint"), after)

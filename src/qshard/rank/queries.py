@@ -3,9 +3,10 @@
 A basis state is an index whose bit k is the user's qubit k.
 """
 
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 from msgspec import Struct
+from numpy.typing import NDArray
 
 from qshard.arrays import Complexes, Floats, Ints
 from qshard.errors import InputError
@@ -66,10 +67,10 @@ class Values(Struct, frozen=True, tag=True, eq=False):
 
 
 class Matrices(Struct, frozen=True, tag=True, eq=False):
-    """Summed over spin, in PySCF's order."""
+    """Summed over spin, in PySCF's order. They are complex unless the state is real."""
 
-    one: Floats
-    two: Floats
+    one: NDArray[Any]
+    two: NDArray[Any]
 
 
 Answer: TypeAlias = States | Shots | Values | Matrices

@@ -46,6 +46,8 @@ class Workspace:
     lam_sum: Ints = field(default_factory=zero_sums)
     """An exact sum. Hamiltonian sweeps add the plain sum of all that they put into `lam`, which
     a check compares with what `lam` then holds."""
+    density_sums: Ints = field(default_factory=lambda: zero_sums(0))
+    """Exact sums, one for each correlator of the density passes."""
     lam_dropped: Ints = field(default_factory=zero_sums)
     """An exact sum. An adjoint sweep that keeps to one charge sector adds the squares of the
     entries of `lam` that it overwrites outside it."""

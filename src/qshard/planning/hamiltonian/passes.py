@@ -39,7 +39,7 @@ class ElectronPass(Pass, frozen=True, kw_only=True):
 
 
 class Correlators(Items, frozen=True, eq=False):
-    """Sums of psi[i] psi[i ^ x] (-1)^(i . z) over the i that equal `pattern` on the axes `fixed`."""
+    """Sums of psi[i] psi[i ^ x] (-1)^(i . z) over the i that show `pattern` on the axes `fixed`."""
 
     z: Ints
     fixed: Ints

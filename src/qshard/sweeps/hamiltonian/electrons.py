@@ -117,7 +117,7 @@ class _Tables:
 
     def arrays(self) -> tuple[NDArray[Any], ...]:
         lanes = np.arange(ROW)
-        signs = 1.0 - 2 * parities(np.arange(2 * ROW)[:, None] & (lanes | ROW))
+        signs: Floats = 1.0 - 2.0 * parities(np.arange(2 * ROW)[:, None] & (lanes | ROW))
         integers = (self._passes, self._jobs, self._outers, self._a_strings, self._b_strings)
         return (
             *(table.whole() for table in (*integers, self._chunks, self._sources, self._pointers)),
