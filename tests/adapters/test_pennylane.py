@@ -5,7 +5,7 @@ from pennylane import numpy as pnp
 from pennylane.exceptions import DeviceError
 from scipy.stats import unitary_group
 
-from qshard.adapters.pennylane import QshardDevice, to_pauli_sum
+from qshard.adapters.pennylane import FixedHamiltonian, QshardDevice, to_pauli_sum
 from qshard.adapters.pennylane.gates import GATE_NAMES, Translation, is_native
 from qshard.cluster.client import Client
 from qshard.errors import InputError
@@ -88,6 +88,32 @@ def test_gradient_of_a_function_of_several_observables(device_vjp):
 
     ours, theirs = both(means, diff_method="adjoint", device_vjp=device_vjp)
     close(qml.grad(loss(ours))(point()), qml.grad(loss(theirs))(point()))
+
+
+def test_a_fixed_hamiltonian_on_other_wires():
+    def energy(x, observable):
+        ansatz(x)
+        return qml.expval(observable)
+
+    wires = WIRES[::-1]
+    fixed = FixedHamiltonian(
+        to_pauli_sum(hamiltonian(), {w: k for k, w in enumerate(wires)}), wires
+    )
+    ours, theirs = both(energy)
+    close(qml.grad(ours)(point(), fixed), qml.grad(theirs)(point(), hamiltonian()))
+
+
+@pytest.mark.parametrize("device_vjp", [False, True])
+def test_jitted_jax_gradient(device_vjp):
+    jax = pytest.importorskip("jax")
+
+    def energy(x):
+        ansatz(x)
+        return qml.expval(hamiltonian())
+
+    ours, theirs = both(energy, diff_method="adjoint", device_vjp=device_vjp)
+    jax.config.update("jax_enable_x64", True)
+    close(jax.jit(jax.grad(ours))(np.array(point())), qml.grad(theirs)(point()))
 
 
 def test_a_training_step_is_one_request_on_one_plan(monkeypatch):

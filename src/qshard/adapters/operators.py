@@ -54,7 +54,12 @@ def from_entries(rows: Ints, columns: Ints, entries: Complexes, qubits: list[int
         table = np.stack([low + high, low - high], axis=1) / 2
     x, z = np.repeat(flips, size), np.tile(np.arange(size), len(flips))
     values = table.ravel() * np.array([1, -1j, -1, 1j])[np.bitwise_count(x & z) % 4]
-    masks = np.zeros((2, len(values)), np.int64)
+    return hermitian_sum(moved_bits(x, qubits), moved_bits(z, qubits), values)
+
+
+def moved_bits(masks: Ints, qubits: list[int]) -> Ints:
+    """Bit k goes to bit `qubits[k]`."""
+    moved = np.zeros(len(masks), np.int64)
     for bit, qubit in enumerate(qubits):
-        masks |= (np.stack([x, z]) >> bit & 1) << qubit
-    return hermitian_sum(masks[0], masks[1], values)
+        moved |= (masks.astype(np.int64) >> bit & 1) << qubit
+    return moved

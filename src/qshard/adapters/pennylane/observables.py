@@ -1,15 +1,35 @@
 """PennyLane's observables as Pauli sums."""
 
 from collections.abc import Hashable, Mapping
+from functools import lru_cache
 from typing import Any
 
 import numpy as np
 import pennylane as qml
 from scipy.sparse import coo_array
 
-from qshard.adapters.operators import from_entries, hermitian_sum
+from qshard.adapters.operators import from_entries, hermitian_sum, moved_bits
+from qshard.arrays import Ints
 from qshard.errors import InputError
 from qshard.model.pauli import MAX_QUBITS, PauliSum
+
+
+class FixedHamiltonian(qml.operation.Operator):  # type: ignore[misc]
+    """A Pauli sum as one observable, whose terms PennyLane does not walk at every call.
+
+    Qubit k is wire k, or `wires[k]`. It is for exact `expval` and `var` on this device.
+    """
+
+    num_params = 0
+    is_verified_hermitian = True
+
+    def __init__(self, operator: PauliSum, wires: Any = None) -> None:
+        super().__init__(wires=range(max(operator.qubits, 1)) if wires is None else wires)
+        if len(self.wires) < operator.qubits:
+            raise InputError(
+                f"the operator has {operator.qubits} qubits, and so needs as many wires"
+            )
+        self.hyperparameters["operator"] = operator
 
 
 def to_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int] | None = None) -> PauliSum:
@@ -18,6 +38,13 @@ def to_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int] | None = None
         qubit_of = {qubit: qubit for qubit in range(MAX_QUBITS)}
         if strange := [wire for wire in observable.wires if wire not in qubit_of]:
             raise InputError(f"the wire {strange[0]!r} is not a qubit's number; give `qubit_of`")
+    if isinstance(observable, FixedHamiltonian):
+        fixed: PauliSum = observable.hyperparameters["operator"]
+        qubits = [qubit_of[wire] for wire in observable.wires]
+        if qubits == [*range(len(qubits))]:
+            return fixed
+        x, z = (moved_bits(masks, qubits) for masks in (fixed.x, fixed.z))
+        return PauliSum.from_masks(x, z, fixed.coefficients, fixed.constant)
     if (sentence := observable.pauli_rep) is not None:
         return _from_sentence(sentence, qubit_of)
     if isinstance(observable, qml.ops.Sum):
@@ -32,11 +59,21 @@ def to_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int] | None = None
 
 
 def _from_sentence(sentence: Any, qubit_of: Mapping[Hashable, int]) -> PauliSum:
+    x, z = _masks(_Words(sentence), tuple(qubit_of.items()))
+    return hermitian_sum(x, z, [*sentence.values()])
+
+
+class _Words(list[Any]):
+    """A cache key that is quick to compare when it holds the very same immutable words again."""
+
+    def __hash__(self) -> int:  # type: ignore[override]
+        return len(self)
+
+
+@lru_cache(maxsize=8)
+def _masks(words: _Words, qubits: tuple[tuple[Hashable, int], ...]) -> Ints:
     """A word's two masks are summed as one integer, with z above x."""
     letters = {"X": 1, "Y": 1 | 1 << 64, "Z": 1 << 64}
-    bits = {(wire, p): letters[p] << qubit for wire, qubit in qubit_of.items() for p in letters}
-    masks = b"".join(
-        [sum(map(bits.__getitem__, w.items())).to_bytes(16, "little") for w in sentence]
-    )
-    x, z = np.frombuffer(masks, "<i8").reshape(-1, 2).T
-    return hermitian_sum(x, z, qml.math.unwrap([*sentence.values()]))
+    bits = {(wire, p): letters[p] << qubit for wire, qubit in qubits for p in letters}
+    packed = [sum(map(bits.__getitem__, word.items())).to_bytes(16, "little") for word in words]
+    return np.frombuffer(b"".join(packed), "<i8").reshape(-1, 2).T
