@@ -16,7 +16,7 @@ from qshard.model.problem import Problem
 
 FilePath: TypeAlias = str | PathLike[str]
 
-log = logging.getLogger("qshard")
+log = logging.getLogger("qshard.api")
 
 _KEPT_SESSIONS = 8
 _ROUTINE_NOTICES = ("started", "ended")

@@ -26,8 +26,9 @@ _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 def main() -> NoReturn:
     for number in _STOP_SIGNALS:
         signal.signal(number, _interrupt)
-    logging.getLogger("qshard").addHandler(MessageHandler())
-    logging.getLogger("qshard").setLevel(logging.INFO)
+    messages = logging.getLogger("qshard.api")
+    messages.addHandler(MessageHandler())
+    messages.setLevel(logging.INFO)
     try:
         sys.exit(build_app()(sys.argv[1:] or ["--help"], "qshard", standalone_mode=False))
     except typer.TyperException as error:

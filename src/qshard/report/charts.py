@@ -42,7 +42,6 @@ def energy_chart(steps: Sequence[Committed], references: dict[str, float]) -> st
     if trials := [(step.step, step.energy) for step in steps if not step.accepted]:
         axes.plot(*zip(*_thinned(trials), strict=True), "x", color=_MUTED, ms=4, label="trials")
     axes.ticklabel_format(axis="y", useOffset=False)
-    axes.legend(frameon=False)
     return _svg(axes)
 
 
@@ -51,7 +50,6 @@ def error_chart(steps: Sequence[Committed], exact: float) -> str:
     _draw(axes, [(s.step, s.energy - exact) for s in steps if s.accepted and s.energy > exact])
     axes.axhline(_CHEMICAL_ACCURACY, color=_GOOD, linestyle="--", linewidth=1, label="1.6 mHa")
     axes.set_yscale("log")
-    axes.legend(frameon=False)
     return _svg(axes)
 
 
@@ -86,7 +84,6 @@ def timeline_chart(steps: Sequence[Committed], notices: Sequence[Notice]) -> str
     ):
         if marks := [(_date(each.time), each.step) for each in notices if each.kind in kinds]:
             axes.plot(*zip(*_thinned(marks), strict=True), marker, color=colour, label=label)
-            axes.legend(frameon=False, loc="upper left")
     locator = dates.AutoDateLocator(tz=UTC, minticks=3)
     axes.xaxis.set_major_locator(locator)
     axes.xaxis.set_major_formatter(dates.ConciseDateFormatter(locator, tz=UTC))
@@ -114,7 +111,7 @@ def _step_axes(quantity: str) -> Axes:
 
 
 def _axes(across: str, up: str) -> Axes:
-    axes = Figure(figsize=(10, 3)).add_axes((0.1, 0.17, 0.88, 0.8), xlabel=across, ylabel=up)
+    axes = Figure(figsize=(10, 3.2)).add_axes((0.1, 0.17, 0.88, 0.73), xlabel=across, ylabel=up)
     axes.spines[["top", "right"]].set_visible(False)
     axes.grid(axis="y", color="#e5e7eb")
     axes.set_axisbelow(True)
@@ -122,6 +119,8 @@ def _axes(across: str, up: str) -> Axes:
 
 
 def _svg(axes: Axes) -> str:
+    if axes.get_legend_handles_labels()[0]:
+        axes.legend(frameon=False, loc="lower right", bbox_to_anchor=(1, 0.97), ncols=4)
     text = io.StringIO()
     no_metadata = dict.fromkeys(("Creator", "Date", "Format", "Type"))
     with rc_context({"svg.hashsalt": "qshard"}):
