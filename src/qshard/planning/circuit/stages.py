@@ -1,17 +1,19 @@
 """Cuts a circuit into stages, each of which runs without any exchange between shards."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 
 import numpy as np
 from msgspec import Struct
 
-from qshard.planning.circuit.footprints import NEEDS, footprints
-from qshard.planning.circuit.operations import Operation
-from qshard.planning.circuit.search import Rules, Visit, cover, split
+from qshard.planning.circuit.footprints import NEEDS, WEIGHT, footprints
+from qshard.planning.circuit.operations import Flip, Operation
+from qshard.planning.circuit.search import Rules, Visit, cover, split, traffic
 from qshard.planning.layout import Shape, mask_of, members_of
 
 LANE_QUBITS = 3
 """Local qubits that an operation must leave alone, for the kernels' vector lanes."""
+_FLIPS_PER_ROTATION = 1000
 
 
 class Stage(Struct, frozen=True):
@@ -33,19 +35,29 @@ def plan_stages(
         return (Stage(tuple(operations), 0),)
     qubits, local_count = (1 << shape.qubits) - 1, shape.qubits - shape.global_bits
     table = footprints(operations, local_count - LANE_QUBITS)
-    pending, visits, start = np.arange(len(table)), [], 0
+    pending, opening, start = np.arange(len(table)), [], 0
     if start_global_mask is not None:
         start = qubits & ~start_global_mask
         first, pending = split(table, pending, start)
-        visits.append(Visit(start, first))
-    visits += cover(table, Rules(local_count, qubits, previous=start), _effort(shape), pending)
-    visits = visits or [Visit(0, pending)]
-    used = [int(np.bitwise_or.reduce(table[visit.operations, NEEDS])) for visit in visits]
-    used[0] |= start
-    return tuple(
-        Stage(tuple(operations[index] for index in visit.operations.tolist()), global_mask)
-        for visit, global_mask in zip(visits, _global_masks(used, shape), strict=True)
-    )
+        opening.append(Visit(start, first))
+    rules, tables, options = Rules(local_count, qubits, previous=start), [table], []
+    if any(flips := [isinstance(operation, Flip) for operation in operations]):
+        # Counting every CX lures the search into dense entanglers and away from the critical path.
+        tables.append(table.copy())
+        tables[1][:, WEIGHT] *= np.where(flips, 1, _FLIPS_PER_ROTATION)
+    for weighted in tables:
+        visits = opening + cover(weighted, rules, _effort(shape) // len(tables), pending)
+        visits = visits or [Visit(0, pending)]
+        used = [int(np.bitwise_or.reduce(table[visit.operations, NEEDS])) for visit in visits]
+        used[0] |= start
+        members = ([operations[index] for index in visit.operations.tolist()] for visit in visits)
+        options.append(tuple(map(Stage, map(tuple, members), _global_masks(used, shape))))
+    return min(options, key=lambda stages: (len(stages), exchanged_shards(stages)))
+
+
+def exchanged_shards(stages: Sequence[Stage]) -> float:
+    """What each rank sends in the remaps between these stages, in units of its shard."""
+    return sum(traffic(before.global_mask, after.global_mask) for before, after in pairwise(stages))
 
 
 def _effort(shape: Shape) -> int:

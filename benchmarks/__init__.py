@@ -1,0 +1,1 @@
+"""Times qshard beside other simulators. Run `python -m benchmarks --help`."""

@@ -1,0 +1,10 @@
+"""Other simulators, each driven as fast as we know how. They share no code with qshard."""
+
+PACKAGES = {
+    "aer": "qiskit-aer",
+    "kokkos": "pennylane-lightning-kokkos",
+    "lightning": "pennylane-lightning",
+    "pyscf": "pyscf",
+    "qsim": "qsimcirq",
+    "qulacs": "qulacs",
+}

@@ -1,0 +1,1 @@
+"""Circuits and Hamiltonians to time, generated from their names."""
