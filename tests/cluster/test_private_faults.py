@@ -50,6 +50,15 @@ def test_faults_at_each_point_cost_a_retry_and_no_bit(client, run, arm):
     assert_like_twin(client, run, events)
 
 
+def test_a_lone_rank_that_runs_ahead_of_the_commits_loses_no_step(client, run, arm):
+    list(train(client, run, 1))
+    arm("rank.request", "kill", step=4)
+    arm("commit.before", "disk_full", step=7)
+    events = list(train(client, run, 10, ranks=1))
+    assert [step.step for step in steps_in(events) if step.retries] == [4, 7]
+    assert_like_twin(client, run, events)
+
+
 def test_the_coordinator_dies_around_its_commits_and_in_recovery(client, run, arm):
     faults = [
         arm("commit.before", "kill", step=1),

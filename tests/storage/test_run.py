@@ -26,7 +26,7 @@ def test_a_reader_sees_what_was_committed(log):
     view = RunView(log)
     assert codec.encode(view.manifest) == codec.encode(manifest)
     assert (view.step, view.epoch, view.activity.state) == (1, 1, "running")
-    assert [(event.step, event.epoch) for event in view.events()] == [(1, 1)]
+    assert [(event.step, event.epoch) for event in view.events()] == [(0, 1)]
     assert (view.blob(manifest.problem), view.blob(manifest.plan)) == (b"problem", b"plan")
     assert view.verify() == []
 

@@ -4,7 +4,6 @@ import os
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import closing
 from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
@@ -21,7 +20,7 @@ from qshard.cluster.leader import Leader
 from qshard.cluster.node.resources import available_memory_bytes
 from qshard.cluster.node.settings import local_shard_folder
 from qshard.cluster.options import Options, SaveState, check_schedule
-from qshard.cluster.private import PrivateCluster, describe_live, live_leader
+from qshard.cluster.private import PrivateCluster, describe_live, stop_live, watch_live
 from qshard.cluster.session import Session as Session
 from qshard.cluster.session import with_setup_since
 from qshard.errors import InputError, RefusedError
@@ -115,19 +114,17 @@ class Client:
         """Follow a run to its end, from now or from the step after `after_step`."""
         run = self._name(run)
         step = self._entry(run).steps.length if after_step is None else after_step
-        leader = self._standing or (live_leader(run) if describe_live(run) else None)
-        if leader is None:
-            return iter(records.events_of(RunView(DirectoryLog(Path(run))), step))
-        return follow(leader, run, step, 0.0)
+        if self._standing:
+            return follow(self._standing, run, step, 0.0, self._standing.timeouts.patience_s)
+        return watch_live(run, step)
 
     def stop(self, run: str) -> None:
         run = self._name(run)
         self._entry(run)
         if self._standing:
             self._standing.ask(calls.Stop(run), calls.Done)
-        elif describe_live(run) and (leader := live_leader(run)):
-            with closing(leader):
-                leader.ask(calls.Stop(run), calls.Done)
+        else:
+            stop_live(run)
 
     def status(self, run: str) -> RunStatus:
         run = self._name(run)
@@ -219,10 +216,19 @@ class Client:
             self._private.claim(run)
 
     def _submit(self, call: calls.Submit) -> Iterator[Event]:
+        def again() -> calls.Submit:
+            """Holding the client, it also keeps the private cluster alive for the events."""
+            if self._private:
+                self._private.claim(call.run)
+            return calls.Submit(call.run, call.goal)
+
         self._claim(call.run)
-        accepted = self._leader().ask(call, calls.Accepted)
-        again = None if self._standing else calls.Submit(call.run, call.goal)
-        return _holding(self, follow(self._leader(), call.run, accepted.step, accepted.time, again))
+        leader = self._leader()
+        accepted = leader.ask(call, calls.Accepted)
+        start = leader, call.run, accepted.step, accepted.time
+        if self._standing:
+            return follow(*start, patience_s=leader.timeouts.patience_s)
+        return follow(*start, again=again)
 
     def _settled(self, options: Options) -> Options:
         if options.ranks is None and not self._standing:
@@ -282,11 +288,6 @@ class Client:
             nodes = self._leader().ask(calls.Survey(settled=True), ClusterStatus).nodes
             ranks = max(sum(node.slots for node in nodes) - options.spares, options.min_ranks)
         return codec.encode(make_plan(problem, ranks, options.layout, gradient=gradient))
-
-
-def _holding(client: Client, events: Iterator[Event]) -> Iterator[Event]:
-    """Its frame keeps a private cluster alive for as long as the events are read."""
-    yield from events
 
 
 def _existing(run: str, found: calls.Description) -> RunEntry:

@@ -1,7 +1,7 @@
 """Following a run across changes of leader, so that each event is seen once."""
 
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 
 from qshard.cluster import calls
 from qshard.cluster.events import Committed, Event
@@ -10,7 +10,12 @@ from qshard.errors import RefusedError
 
 
 def follow(
-    leader: Leader, run: str, after_step: int, since: float, again: calls.Submit | None = None
+    leader: Leader,
+    run: str,
+    after_step: int,
+    since: float,
+    patience_s: float | None = None,
+    again: Callable[[], calls.Submit] | None = None,
 ) -> Iterator[Event]:
     """`again` is submitted after each lost connection, for a cluster whose queue does not last."""
     seen: set[tuple[float, str]] = set()
@@ -21,11 +26,10 @@ def follow(
         nonlocal attempts
         attempts += 1
         if again and attempts > 1:
-            yield from leader.exchange(again)
+            yield from leader.exchange(again())
         return (yield from leader.exchange(calls.Watch(run, after_step, since)))
 
-    patience_s = leader.timeouts.patience_s
-    for event in leader.converse(attempt, None if again else patience_s):
+    for event in leader.converse(attempt, patience_s):
         if isinstance(event, Committed):
             if event.step > after_step:
                 after_step, refusal = event.step, None
@@ -37,7 +41,7 @@ def follow(
                 started = refusal[0] if refusal else time.monotonic()
                 refusal = (started, event.message) if event.kind == "refused" else None
             yield event
-        if refusal and time.monotonic() - refusal[0] > patience_s:
+        if refusal and time.monotonic() - refusal[0] > leader.timeouts.patience_s:
             raise RefusedError(
                 f"{refusal[1]}. It stays queued, but this client has stopped waiting"
             )

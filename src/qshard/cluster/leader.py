@@ -20,6 +20,10 @@ _MAX_LOSSES = 50
 """Connections lost in the middle of one call, with no step in between."""
 
 
+class UnreachableError(QshardError):
+    """No coordinator has answered as the leader for too long."""
+
+
 class Leader:
     """Calls may come from any thread. Each is repeated until some leader has answered it."""
 
@@ -106,9 +110,9 @@ class Leader:
             raise _ERRORS.get(message.exit_code, QshardError)(message.message)
         return message
 
-    def _unreachable(self, error: OSError, waited_s: float) -> QshardError:
+    def _unreachable(self, error: OSError, waited_s: float) -> UnreachableError:
         places = ", ".join(f"{each.host}:{each.port}" for each in self._cluster.coordinators)
-        return QshardError(
+        return UnreachableError(
             f"no leader answered at {places} for {waited_s:.0f} s ({error}). Check that the nodes "
             "are running. Committed steps are safe, and the same command goes on from them"
         )

@@ -173,7 +173,7 @@ class Failed(_Message, frozen=True):
     """Whatever the machine was doing has failed."""
 
     ticket: int
-    """Of the last order that it had."""
+    """Of the oldest order that it has not answered."""
     cause: Cause
     message: str
     suspects: tuple[int, ...] = ()

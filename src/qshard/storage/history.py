@@ -44,7 +44,7 @@ class Event(Struct, frozen=True):
     """How long it lasted, where that applies."""
     unix_time: float = field(default_factory=time.time)
     step: int = 0
-    """The last committed step. `Run` fills in this and `epoch`."""
+    """The last step committed before it. `Run` fills in this and `epoch`."""
     epoch: int = 0
 
 

@@ -206,7 +206,7 @@ class Run(RunView):
         self, change: str, activity: Activity | None, events: Sequence[Event], **fields: Any
     ) -> None:
         entry = replace(self.entry, change=change, activity=activity or self.activity, **fields)
-        placed = [replace(event, step=entry.steps.length, epoch=entry.epoch) for event in events]
+        placed = [replace(event, step=self.step, epoch=entry.epoch) for event in events]
         entry = replace(entry, events=extended(self._log, "events", entry.events, placed))
         self._in_doubt = True
         self._register.store(entry)

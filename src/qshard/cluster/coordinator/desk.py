@@ -121,6 +121,7 @@ class Desk:
                 if call.goal.repair_only:
                     raise InputError(f"{call.run} is {old.state}. Stop it before repairing it")
                 if old.goal == call.goal:
+                    await self.scheduler.store_queue()
                     return calls.Accepted(run.step, submitted_at)
             job = self._training(call.run, call.goal, run)
             if old:
@@ -136,9 +137,9 @@ class Desk:
                     raise
                 job.announce("failed", str(error))
             step = job.step
-            await self.scheduler.add(job, place)
             if old:
                 old.ended.set()
+            await self.scheduler.add(job, place)
             return calls.Accepted(step, submitted_at)
 
     async def _stop(self, name: str) -> calls.Done:

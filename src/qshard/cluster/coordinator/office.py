@@ -68,7 +68,7 @@ class ElectedOffice(Office):
                 seen = await self._in_thread(self._register.load) or Tenure()
                 unchanged_s = unchanged_s + tick_s if self._register.number == number else 0.0
                 # A leader that reaches the ledger but few of the nodes is of no use.
-                outreached_s = outreached_s + tick_s if self._reach() > 2 * seen.reach else 0.0
+                outreached_s = outreached_s + tick_s if self._reach() > 1.5 * seen.reach else 0.0
                 number = self._register.number
                 vacant = seen.leader in (-1, self._index) or not self._rivals
                 lease_s = self._timeouts.lease_s

@@ -14,12 +14,14 @@ from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.events import Notice, NoticeKind, RunState
 from qshard.cluster.options import Options
 from qshard.storage import history
-from qshard.storage.ledger import UnavailableError
+from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.manifest import Activity, SavedState
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 
 T = TypeVar("T")
+
+_OPERATIONS_PER_WRITE = 3
 
 
 class RunJob(Job):
@@ -89,11 +91,13 @@ class RunJob(Job):
     async def read(self, reading: Callable[[Run], T]) -> T:
         future = asyncio.get_running_loop().run_in_executor(self._writer, reading, self._run)
         try:
-            async with asyncio.timeout(self._ledger_s):
+            async with asyncio.timeout(_OPERATIONS_PER_WRITE * self._ledger_s):
                 return await future
+        except TimeoutError:
+            # The thread is lost, and only a new coordinator can fence out what it may yet write.
+            raise FencedError("an access to the ledger hangs, so this coordinator ends") from None
         except OSError as error:
-            cause = str(error) or f"no answer in {self._ledger_s:g} s"
-            raise UnavailableError(f"the ledger failed: {cause}") from error
+            raise UnavailableError(f"the ledger failed: {error}") from error
 
     async def write(self, change: Callable[[Run, list[history.Event]], object]) -> None:
         """One change to the run. Then publishes all that is new, whichever write brought it."""

@@ -41,7 +41,7 @@ class Scheduler:
         self.jobs.insert(len(self.jobs) if place is None else place, job)
         self._wake.set()
         if isinstance(job, Training):
-            await self._store_queue()
+            await self.store_queue()
 
     async def withdraw(self, job: Job) -> None:
         """Take a job off the ranks and out of the queue, without ending it."""
@@ -59,14 +59,21 @@ class Scheduler:
         if job.run and not isinstance(error, FencedError):
             job.announce("ended", str(error) if error else f"{state} at step {job.step}")
             for _ in range(_LAST_WORD_TRIES):
-                with suppress(UnavailableError):
+                try:
                     await job.conclude(state, str(error or ""))
+                    break
+                except UnavailableError as failure:
+                    log.warning("cannot record the end of %s: %s", job.run, failure)
+                except FencedError as fence:
+                    if not self._private:
+                        raise
+                    error = fence
                     break
         with suppress(ValueError):
             self.jobs.remove(job)
         if isinstance(job, Training):
             with suppress(UnavailableError):
-                await self._store_queue()
+                await self.store_queue()
         job.error = error
         job.ended.set()
 
@@ -133,5 +140,5 @@ class Scheduler:
             with suppress(UnavailableError):
                 await job.enter("refused", str(refusal))
 
-    async def _store_queue(self) -> None:
+    async def store_queue(self) -> None:
         await self._office.set_queue(tuple(j.run for j in self.jobs if isinstance(j, Training)))

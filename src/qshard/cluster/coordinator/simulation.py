@@ -25,6 +25,7 @@ class Simulation(RunJob):
         self._request = call.request
         self._attempt_names = run.new_attempt
         self._files_are_damaged = False
+        self._retries = 0
 
     def failed(self, cause: orders.Cause, message: str) -> None:
         super().failed(cause, message)
@@ -53,9 +54,15 @@ class Simulation(RunJob):
             if save_as:
                 await self.save(SavedState(0, stage.params, state, stop))
                 self._files_are_damaged = False
+                self._retries, self.causes = self._retries + len(self.causes), []
                 save_s = reports.phase_seconds.get("save", 0.0)
                 next_save_at = time.perf_counter() + _WORK_PER_SAVE * save_s
             stage = Prepare(stage.params, start_pass=stop or 0)
         by_rank = tuple(map(sum, zip(*(part.bytes_sent_by_rank for part in parts), strict=True)))
-        self.result = replace(parts[-1], bytes_sent=sum(by_rank), bytes_sent_by_rank=by_rank)
+        self.result = replace(
+            parts[-1],
+            bytes_sent=sum(by_rank),
+            bytes_sent_by_rank=by_rank,
+            retries=self._retries + len(self.causes),
+        )
         return True

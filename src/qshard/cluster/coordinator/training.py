@@ -1,6 +1,7 @@
 """Training: one committed step after another, from whatever the ledger holds."""
 
 import time
+from collections import deque
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -10,7 +11,6 @@ from qshard.arrays import Floats
 from qshard.cluster.calls import Goal
 from qshard.cluster.coordinator.crew import Crew, Reports
 from qshard.cluster.coordinator.job import Job
-from qshard.cluster.coordinator.roster import Round
 from qshard.cluster.coordinator.run_job import RunJob, matching_state
 from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.events import RunState
@@ -21,6 +21,8 @@ from qshard.storage.history import StepRecord
 from qshard.storage.manifest import Activity, SavedState
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
+
+_QUICK_STEP_S = 0.25
 
 
 class Training(RunJob):
@@ -52,7 +54,7 @@ class Training(RunJob):
             self.most_wanted = recent[-1].active_ranks
             since_s = max(0.0, time.time() - recent[-1].unix_time)
             self._last_commit_at = time.monotonic() - since_s
-        self.failed("crash", "the leading coordinator was lost, and another has taken over")
+        self.failed("crash", "the leader ended or was lost, and a new one goes on with the run")
 
     def succeed(self, old: Job) -> None:
         """Take the place of a job for the same run with another goal."""
@@ -128,18 +130,23 @@ class Training(RunJob):
         That is safe because they change nothing that lasts. If the commit fails they are killed.
         """
         self._last_commit_at = self._last_commit_at or time.monotonic()
-        running: Round | None
         if manifest := self.entry.manifest:
             params = manifest.optimizer.point
-            running = crew.begin(replace(self._request(self.step + 1), start=manifest.optimizer))
+            first = crew.begin(replace(self._request(self.step + 1), start=manifest.optimizer))
         else:
             params = self.entry.spec.initial_params
-            running = crew.begin(self._request(1), initial=params)
-        while running:
-            reports = await crew.finish(running)
+            first = crew.begin(self._request(1), initial=params)
+        begun = deque([first])
+        while begun:
+            reports = await crew.finish(begun.popleft())
             step = self.step + 1
             last = step >= self.goal.steps or reports.outcome.converged
-            running = crew.begin(self._request(step + 1)) if keeps_crew() and not last else None
+            if keeps_crew() and not last:
+                ahead = min(_steps_ahead(crew, reports), self.goal.steps - step)
+                while len(begun) < ahead:
+                    begun.append(crew.begin(self._request(step + 1 + len(begun))))
+            else:
+                begun.clear()
             params = (await self._commit(crew, reports, params, last)).point
 
     def _request(self, step: int) -> Step:
@@ -184,3 +191,8 @@ class Training(RunJob):
         if state.attempt:
             await self.sweep()
         return optimizer
+
+
+def _steps_ahead(crew: Crew, reports: Reports) -> int:
+    """A lone rank with quick steps would spend much of its time waiting for the next request."""
+    return 2 if crew.ranks == 1 and sum(reports.phase_seconds.values()) < _QUICK_STEP_S else 1

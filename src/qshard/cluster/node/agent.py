@@ -1,6 +1,7 @@
 """The node agent: follows the leader, and speaks for the machine. Nothing ever blocks it."""
 
 import asyncio
+import ipaddress
 import logging
 import os
 import socket
@@ -80,10 +81,10 @@ class Agent:
                 redial_s = min(1.2 * redial_s, _LONGEST_REDIAL_S)
             else:
                 redial_s = _FIRST_REDIAL_S
-                await self._converse(channel)
+                await self._converse(channel, self._own_address(channel, coordinator))
             await asyncio.sleep(redial_s)
 
-    async def _converse(self, channel: Channel[orders.Order]) -> None:
+    async def _converse(self, channel: Channel[orders.Order], address: str) -> None:
         channel.post(orders.Beat())
         self._channels.add(channel)
         with suppress(OSError):
@@ -94,13 +95,22 @@ class Agent:
                 elif isinstance(order, orders.Welcome):
                     self._adopt(channel, order.term)
                 elif channel is self._leader:
-                    self._obey(order, channel)
+                    self._obey(order, address)
         channel.abort()
         self._channels.remove(channel)
         if channel is self._leader:
             log.warning("lost the leader")
             self._leader = None
             self._host.order(orders.Halt())
+
+    def _own_address(self, channel: Channel[orders.Order], coordinator: Coordinator) -> str:
+        """Many machines resolve their own name to loopback, which is of no use to the others."""
+        if self._settings.advertise:
+            return self._settings.advertise
+        if self._settings.cluster.listen not in ("0.0.0.0", "::"):
+            return self._settings.cluster.listen
+        is_here = ipaddress.ip_address(channel.local_host).is_loopback
+        return coordinator.host if is_here else channel.local_host
 
     def _adopt(self, channel: Channel[orders.Order], term: int) -> None:
         if self._leader and term < self._term:
@@ -115,9 +125,9 @@ class Agent:
         channel.post(orders.Hello(*identity, self._host.plan_hash, self._host.pulse()))
         log.info("follows the leader of term %d at %s", term, channel.peer_host)
 
-    def _obey(self, order: orders.Order, channel: Channel[orders.Order]) -> None:
+    def _obey(self, order: orders.Order, address: str) -> None:
         if isinstance(order, orders.Open):
-            order = replace(order, address=self._settings.advertise or channel.local_host)
+            order = replace(order, address=address)
         if isinstance(order, orders.HostOrder):
             self._host.order(order)
         elif isinstance(order, orders.Check | orders.Sweep):

@@ -58,7 +58,7 @@ class Host:
                     for order in self._agent.read():
                         self._obey(order)
                     break  # The other events may be of ranks that are gone now.
-                if self._ranks and (answer := self._ranks.hear(key.data)):
+                for answer in self._ranks.hear(key.data) if self._ranks else ():
                     self._answer(answer)
             if time.monotonic() >= next_tick:
                 next_tick = time.monotonic() + tick_s

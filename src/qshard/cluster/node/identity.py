@@ -68,13 +68,12 @@ def choose_coordinator(
 
 
 def _take(cluster: ClusterFile, index: int, held: ExitStack) -> bool:
-    """Holding the port for UDP keeps other nodes off it, also while the coordinator restarts."""
-    address = cluster.listen, cluster.coordinators[index].port
-    if not _can_bind(*address):
+    """An abstract socket's name keeps other nodes off the port while its coordinator restarts."""
+    host, port = cluster.listen, cluster.coordinators[index].port
+    if not _can_bind(host, port):
         return False
-    family = socket.AF_INET6 if ":" in cluster.listen else socket.AF_INET
     try:
-        held.enter_context(socket.socket(family, socket.SOCK_DGRAM)).bind(address)
+        held.enter_context(socket.socket(socket.AF_UNIX)).bind(f"\0qshard {host} {port}")
     except OSError:
         return False
     return True

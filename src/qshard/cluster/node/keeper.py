@@ -34,7 +34,7 @@ class HostKeeper:
         self._process: subprocess.Popen[bytes] | None = None
         self._channel: Channel[orders.Answer | orders.Pulse] | None = None
         self._load: orders.Load | None = None
-        self._ticket = 0
+        self._unanswered: set[int] = set()
         self._false_starts = 0
         self._ready = False
         self._has_ranks = False
@@ -48,11 +48,13 @@ class HostKeeper:
     def order(self, order: orders.HostOrder) -> None:
         if isinstance(order, orders.Load):
             self._load = order
-        elif not isinstance(order, orders.Halt):
-            self._ticket = order.ticket
-            if not self._ready:
-                self._tell(orders.Failed(order.ticket, "crash", "the host process is not ready"))
-                return
+        elif isinstance(order, orders.Halt):
+            self._unanswered.clear()
+        elif self._ready:
+            self._unanswered.add(order.ticket)
+        else:
+            self._tell(orders.Failed(order.ticket, "crash", "the host process is being replaced"))
+            return
         if self._channel:
             self._channel.post(order)
 
@@ -81,7 +83,8 @@ class HostKeeper:
             self._has_ranks = False
             message = f"the host process {complaint or describe_exit(code)}"
             log.warning(message)
-            self._tell(orders.Failed(self._ticket, "crash", message))
+            while self._unanswered:
+                self._tell(orders.Failed(self._unanswered.pop(), "crash", message))
             await asyncio.sleep(min(0.1 * self._false_starts**2, 60))
 
     async def kill(self) -> int:
@@ -121,6 +124,7 @@ class HostKeeper:
             advanced, busy = before.advanced or message.advanced, before.busy or message.busy
             self._activity = replace(message, advanced=advanced, busy=busy)
         else:
+            self._unanswered.discard(message.ticket)
             self._has_ranks |= isinstance(message, orders.Opened)
             self._tell(message)
 

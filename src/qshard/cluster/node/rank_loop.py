@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from qshard.arrays import Ints
 from qshard.cluster import orders
-from qshard.cluster.node.lifeline import die_with
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import AttemptError, CorruptionError, InputError, RefusedError
@@ -38,10 +37,7 @@ class RankSetup:
     threads: int
 
 
-def be_rank(
-    setup: RankSetup, slot: int, host: Pipe[orders.Work], gauge: Ints, host_pid: int
-) -> None:
-    die_with(host_pid)
+def be_rank(setup: RankSetup, slot: int, host: Pipe[orders.Work], gauge: Ints) -> None:
     launch, cluster = setup.launch, setup.settings.cluster
     rank, ticket = launch.first_rank + slot, launch.ticket
     fault_context(rank=rank, epoch=launch.epoch)

@@ -1,17 +1,21 @@
 """One machine's rank processes during one epoch, as their host sees them."""
 
-import gc
 import mmap
 import os
 import selectors
 import signal
 import socket
+from collections import deque
+from collections.abc import Iterator
+from contextlib import ExitStack, suppress
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard import codec
 from qshard.cluster import orders
 from qshard.cluster.node.children import describe_exit, is_working
+from qshard.cluster.node.forking import fork_all
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.rank_loop import GAUGE_WORDS, RankSetup, be_rank
 from qshard.rank.requests import Report
@@ -29,9 +33,10 @@ class Ranks:
         shared = mmap.mmap(-1, 8 * GAUGE_WORDS * count)
         self._gauges = np.frombuffer(shared, np.int64).reshape(count, GAUGE_WORDS)
         self._progress = np.zeros(count, np.int64)
-        self._ticket = setup.launch.ticket
+        self._tickets: deque[int] = deque()
+        """Of unanswered requests. Only a lone rank is ever given a second one."""
         self._reports: dict[int, Report] = {}
-        self._working = self._heard = False
+        self._heard = False
         self._stopped = 0, 0.0
         self._restless: set[int] = set()
 
@@ -40,26 +45,25 @@ class Ranks:
         return tuple(self._pids.values())
 
     def fork(self, inherited: socket.socket) -> None:
-        host_pid = os.getpid()
-        gc.freeze()  # A collection in a rank would copy every page that holds an object.
-        for slot, gauge in enumerate(self._gauges):
-            ours, theirs = socket.socketpair()
-            self._pipes.append(Pipe(ours, orders.Worked | orders.Failed))
-            self._selector.register(ours, selectors.EVENT_READ, slot)
-            with theirs:
-                if (pid := os.fork()) == 0:
-                    try:
-                        for each in (inherited, *(pipe.socket for pipe in self._pipes)):
-                            os.close(each.fileno())
-                        be_rank(self._setup, slot, Pipe(theirs, orders.Work), gauge, host_pid)
-                    finally:
-                        os._exit(1)
-            self._pids[slot] = pid
-            ours.settimeout(self._timeouts.silence_s / 2)
-        gc.unfreeze()
+        with ExitStack() as theirs:
+            lines = []
+            for slot in range(len(self._gauges)):
+                ours, line = socket.socketpair()
+                ours.settimeout(self._timeouts.silence_s / 2)
+                lines.append(theirs.enter_context(line))
+                self._pipes.append(Pipe(ours, orders.Worked | orders.Failed))
+                self._selector.register(ours, selectors.EVENT_READ, slot)
+
+            def main(slot: int) -> None:
+                be_rank(self._setup, slot, Pipe(lines[slot], orders.Work), self._gauges[slot])
+
+            pids = fork_all(lines, [inherited, *(pipe.socket for pipe in self._pipes)], main)
+        self._pids = {slot: pid for slot, pid in enumerate(pids) if pid}
+        if len(self._pids) < len(pids):
+            raise OSError(f"only {len(self._pids)} of {len(pids)} ranks could be forked")
 
     def give(self, work: orders.Work) -> orders.Failed | None:
-        self._ticket, self._working = work.ticket, True
+        self._tickets.append(work.ticket)
         encoded = codec.encode(work)
         for slot, pipe in enumerate(self._pipes):
             try:
@@ -70,22 +74,22 @@ class Ranks:
                 return self._died(slot)
         return None
 
-    def hear(self, slot: int) -> orders.Worked | orders.Failed | None:
+    def hear(self, slot: int) -> Iterator[orders.Worked | orders.Failed]:
         """Call when the rank's pipe can be read."""
         try:
             messages = self._pipes[slot].read()
         except OSError:
-            return self._died(slot)
+            yield self._died(slot)
+            return
         self._heard = True
         for message in messages:
             if isinstance(message, orders.Failed):
-                return self._death_behind(message) or message
+                yield self._death_behind(message) or replace(message, ticket=self._ticket)
+                return
             self._reports[slot] = message.reports[0]
-        if len(self._reports) < len(self._pipes):
-            return None
-        reports = tuple(self._reports.pop(each) for each in range(len(self._pipes)))
-        self._working = False
-        return orders.Worked(self._ticket, reports)
+            if len(self._reports) == len(self._pipes):
+                reports = tuple(self._reports.pop(each) for each in range(len(self._pipes)))
+                yield orders.Worked(self._tickets.popleft(), reports)
 
     def look(self, tick_s: float) -> orders.Pulse | orders.Failed:
         """What the ranks did since the last look, `tick_s` ago."""
@@ -94,7 +98,7 @@ class Ranks:
         progress = self._gauges[:, 0].copy()
         advanced = self._heard or bool((progress != self._progress).any())
         self._progress, self._heard = progress, False
-        if advanced or not self._working:
+        if advanced or not self._tickets:
             return orders.Pulse(advanced=advanced)
         pending = [slot for slot in self._pids if slot not in self._reports]
         first = self._setup.launch.first_rank
@@ -118,10 +122,18 @@ class Ranks:
         for pipe in self._pipes:
             self._selector.unregister(pipe.socket)
             pipe.socket.close()
+        with suppress(ChildProcessError):  # A killed forker may leave a child that nobody knows.
+            while os.waitpid(-1, os.WNOHANG)[0]:
+                pass
+
+    @property
+    def _ticket(self) -> int:
+        return self._tickets[0] if self._tickets else 0
 
     def _long_stopped(self, tick_s: float) -> int | None:
         found = os.waitid(os.P_ALL, 0, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT)
         pid = found.si_pid if found and found.si_code == os.CLD_STOPPED else 0
+        pid = pid if pid in self._pids.values() else 0
         stopped_s = self._stopped[1] + tick_s if pid and pid == self._stopped[0] else 0.0
         self._stopped = pid, stopped_s
         return self.pids.index(pid) if stopped_s >= self._timeouts.pause_s else None

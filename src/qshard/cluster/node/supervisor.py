@@ -40,7 +40,7 @@ class Supervisor:
         for line in list(self._lines.values()):
             with suppress(OSError):
                 line.shutdown(socket.SHUT_RDWR)
-        for thread in self._threads:
+        for thread in set(self._threads) - {threading.current_thread()}:
             thread.join()
 
     def _keep_running(self, module: str, patience_s: float) -> None:

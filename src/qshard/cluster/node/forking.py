@@ -1,0 +1,70 @@
+"""Forking many ranks quickly.
+
+A fork copies page tables, which takes milliseconds. So the host forks a few short-lived
+processes that fork the ranks side by side, and adopts the ranks when they exit.
+"""
+
+import gc
+import math
+import mmap
+import os
+import socket
+import time
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from qshard.cluster.node.lifeline import adopt_orphans, die_with
+
+_ADOPTION_POLL_S = 0.005
+
+
+def fork_all(
+    lines: Sequence[socket.socket],
+    withheld: Sequence[socket.socket],
+    main: Callable[[int], None],
+) -> list[int]:
+    """Run `main(i)` in a child that holds `lines[i]`, but no other line and none of `withheld`.
+
+    Returns the pids, with 0 for each child that could not be made.
+    """
+    host_pid = os.getpid()
+    pids = np.frombuffer(mmap.mmap(-1, 8 * len(lines)), np.int64)
+    groups = min(math.isqrt(len(lines)), len(os.sched_getaffinity(0)))
+
+    def be_child(index: int, forker_pid: int) -> None:
+        for other in range(index + groups, len(lines), groups):
+            lines[other].close()
+        while os.getppid() == forker_pid:
+            time.sleep(_ADOPTION_POLL_S)
+        die_with(host_pid)
+        main(index)
+
+    def be_forker(group: int) -> None:
+        die_with(host_pid)
+        for each in (*withheld, *(line for i, line in enumerate(lines) if i % groups != group)):
+            each.close()
+        for index in range(group, len(lines), groups):
+            pids[index] = _fork(be_child, index, os.getpid())
+            lines[index].close()
+
+    adopt_orphans()
+    gc.freeze()  # A collection in a child would copy every page that holds an object.
+    forkers = [_fork(be_forker, group) for group in range(groups)]
+    gc.unfreeze()
+    for forker in filter(None, forkers):
+        os.waitpid(forker, 0)
+    return [int(pid) for pid in pids]
+
+
+def _fork(main: Callable[..., None], *arguments: int) -> int:
+    try:
+        pid = os.fork()
+    except OSError:
+        return 0
+    if pid == 0:
+        try:
+            main(*arguments)
+        finally:
+            os._exit(1)
+    return pid
