@@ -55,3 +55,10 @@ def turn_both(
     total = builder.fadd(_both(builder, *cgutils.unpack_tuple(builder, sums, 2)), products)
     parts = [builder.extract_element(total, ir.IntType(32)(lane)) for lane in range(2)]
     return cgutils.pack_array(builder, parts)
+
+
+@instruction(types.int64, ARRAY, types.int64)
+def word(builder: Any, data: Any, index: Any) -> Any:
+    """`data.flat[index]`, without Numba's test for negative indices."""
+    value = builder.load(builder.gep(data, [index]))
+    return value if value.type == index.type else builder.zext(value, index.type)

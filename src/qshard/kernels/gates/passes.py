@@ -1,21 +1,19 @@
-"""Runs many passes in one call. A ticket is a run of tiles of one pass."""
+"""Runs many passes in one call. Each tile counts as one ticket."""
 
 import math
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import deposit, parity, trailing_zeros
 from qshard.kernels.gates import tables as t
-from qshard.kernels.gates.copies import gather, scatter
+from qshard.kernels.gates.claims import claim
+from qshard.kernels.gates.copies import Cursor, copy_tile
 from qshard.kernels.gates.steps import odd_lanes, run_group, run_pairs, undo_group
-from qshard.kernels.team import fetch_add, finish, take, wait_until
+from qshard.kernels.team import fetch_add, finish, wait_until
 from qshard.kernels.vector import LANES, lane_sum, load, negate_lanes, splat, store
 from qshard.numerics.exact import LIMBS, accumulate
 from qshard.numerics.jit import entry, inlined, kernel
 
 _SMALLEST_SCALE = 1e-30
-_TICKET_BITS = 15
-"""A ticket is worth at least 2^_TICKET_BITS doubles, if that leaves _FEWEST_TICKETS."""
-_FEWEST_TICKETS = 64
 
 
 @kernel
@@ -57,13 +55,21 @@ def _run_steps(
     steps: Ints,
     turns: Ints,
     conditions: Ints,
+    copies: Ints,
     label: int,
     scratch: Floats,
     slots: int,
     vectors: int,
+    psi: Floats,
+    lam: Floats,
+    ahead: Cursor,
 ) -> None:
     for number in range(row[t.FIRST_STEP], row[t.END_STEP]):
         step = steps[number]
+        if step[t.KIND] == t.RECAST:
+            for first in range(0, vectors * LANES, LANES):
+                copy_tile(copies[step[t.COPY]], scratch, first, scratch, first, 1.0, 0)
+            continue
         slot = slots + t.SLOT * (step[t.STEP_TURN] - row[t.FIRST_TURN])
         if scratch[slot + t.RESCALE]:
             factor = splat(scratch[slot + t.RESCALE])
@@ -72,9 +78,9 @@ def _run_steps(
         if step[t.KIND] == t.PAIRS:
             run_pairs(step, turns, conditions, label, scratch, slot, vectors)
         elif vectors == 1:
-            run_group(step, turns, label, scratch, slot)
+            ahead = run_group(step, turns, label, scratch, slot, row, psi, ahead)
         else:
-            undo_group(step, turns, label, scratch, slot)
+            ahead = undo_group(step, turns, label, scratch, slot, row, psi, lam, ahead)
 
 
 @kernel
@@ -103,17 +109,37 @@ def publish(sums: Ints, first: int, angle: int, angle_sums: Ints) -> None:
             fetch_add(angle_sums, LIMBS * angle + limb, sums[first + limb])
 
 
+@inlined
+def tile_origin(tile: int, tile_bits: int, outer_mask: int, shard_bits: int) -> int:
+    return tile >> shard_bits - tile_bits << shard_bits | deposit(tile, outer_mask)
+
+
+@inlined
+def _locate(row: Ints, bits: int) -> tuple[int, int, int]:
+    """The label of the tile with these physical bits, and where its origin is read and written."""
+    label = read = write = 0
+    while bits:
+        bit = trailing_zeros(bits)
+        label ^= row[t.LABELS + bit]
+        read ^= row[t.READ_SHIFTS + bit]
+        write ^= row[t.WRITE_SHIFTS + bit]
+        bits &= bits - 1
+    return label, read, write
+
+
 @entry(
-    "void(i8[::1], i8, i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], f8[:, ::1],"
-    " f8[::1], f8[::1], i8, i8, i8, f8[:, ::1], i8[:, ::1], i8, i8[:, ::1])"
+    "void(i8[::1], i8, i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
+    " f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, f8[:, ::1], i8[:, ::1], i8, i8[:, ::1], i8)"
 )
 def run_passes(
     tickets: Ints,
     thread: int,
+    claims: Ints,
     passes: Ints,
     steps: Ints,
     turns: Ints,
     conditions: Ints,
+    copies: Ints,
     factors: Floats,
     psi: Floats,
     lam: Floats,
@@ -124,47 +150,52 @@ def run_passes(
     all_sums: Ints,
     slots: int,
     angle_sums: Ints,
+    mode: int,
 ) -> None:
     """`factors` has each turn's cosine, sine and gradient weight. `all_sums` is the scratch."""
     scratch, sums = all_scratch[thread], all_sums[thread]
-    ticket, begin = take(tickets), 0
+    tiles_before = 0
     for number in range(len(passes)):
         row = passes[number]
-        tiles = len(psi) >> row[t.TILE_BITS]
-        shard_tile_bits = shard_bits - row[t.TILE_BITS]
-        share = max(1, min(1 << max(0, _TICKET_BITS - row[t.TILE_BITS]), tiles // _FEWEST_TICKETS))
-        end = begin + (tiles + share - 1) // share
-        if ticket < end:
+        tiles, shape = len(psi) >> row[t.TILE_BITS], (row[t.TILE_BITS], row[t.OUTER_MASK])
+        tile, emptied = claim(claims, thread, number, tiles, 0)
+        if tile >= 0:
             scale = _prepare(row, steps, turns, factors, scratch, slots)
-            wait_until(tickets, begin)
-            while ticket < end:
-                for tile in range(
-                    (ticket - begin) * share, min((ticket - begin + 1) * share, tiles)
-                ):
-                    origin = tile >> shard_tile_bits << shard_bits | deposit(
-                        tile, row[t.OUTER_MASK]
-                    )
-                    label = read = write = 0
-                    bits = first_index + origin
-                    while bits:
-                        bit = trailing_zeros(bits)
-                        label ^= row[t.LABELS + bit]
-                        read ^= row[t.READ + t.SHIFTS + bit]
-                        write ^= row[t.WRITE + t.SHIFTS + bit]
-                        bits &= bits - 1
-                    if not _is_live(row, conditions, label):
-                        continue
-                    for each in range(vectors):
-                        gather(row, lam if each else psi, origin, scratch, read ^ each * LANES)
-                    _run_steps(row, steps, turns, conditions, label, scratch, slots, vectors)
-                    for each in range(vectors):
-                        state = lam if each else psi
-                        scatter(row, state, origin, scratch, write ^ each * LANES, scale)
+            wait_until(tickets, tiles_before)
+            while tile >= 0:
+                origin = tile_origin(tile, *shape, shard_bits)
+                label, read, write = _locate(row, first_index + origin)
+                if _is_live(row, conditions, label):
+                    gather, scatter = copies[row[t.GATHER]], copies[row[t.SCATTER]]
+                    copy_tile(gather, psi, origin, scratch, read, 1.0, 0 if mode & 8 else t.FROM)
                     if vectors == 2:
+                        copy_tile(
+                            gather,
+                            lam,
+                            origin,
+                            scratch,
+                            read ^ LANES,
+                            1.0,
+                            0 if mode & 8 else t.FROM,
+                        )
+                    ahead = tile_origin(tile + 1, *shape, shard_bits), 0 if mode & 1 else 1 << 40, 0
+                    tables = row, steps, turns, conditions, copies
+                    _run_steps(*tables, label, scratch, slots, vectors, psi, lam, ahead)
+                    copy_tile(scatter, scratch, write, psi, origin, scale, t.TO if mode & 2 else 0)
+                    if vectors == 2:
+                        copy_tile(
+                            scatter,
+                            scratch,
+                            write ^ LANES,
+                            lam,
+                            origin,
+                            scale,
+                            t.TO if mode & 2 else 0,
+                        )
                         _collect_gradients(row, steps, turns, scratch, sums, slots)
                 finish(tickets)
-                ticket = take(tickets)
+                tile, emptied = claim(claims, thread, number, tiles, emptied)
             for turn in range(row[t.FIRST_TURN], row[t.END_TURN] if vectors == 2 else 0):
                 first = slots + t.SLOT * (turn - row[t.FIRST_TURN]) + t.SUM
                 publish(sums, first, turns[turn, t.ANGLE], angle_sums)
-        begin = end
+        tiles_before += tiles

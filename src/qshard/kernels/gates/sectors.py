@@ -7,12 +7,13 @@ amplitudes side by side, so that few cache lines move. Whatever is read is set t
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.bits import deposit, parity, trailing_zeros
+from qshard.kernels.bits import parity, trailing_zeros
 from qshard.kernels.gates import sector_tables as t
+from qshard.kernels.gates.claims import claim
 from qshard.kernels.gates.elements import turn_both, turn_pair
-from qshard.kernels.gates.passes import publish
+from qshard.kernels.gates.passes import publish, tile_origin
 from qshard.kernels.gates.tables import MASK, VALUE
-from qshard.kernels.team import finish, take, wait_until
+from qshard.kernels.team import finish, wait_until
 from qshard.kernels.vector import LANES, prefetch
 from qshard.numerics.exact import LIMBS, accumulate
 from qshard.numerics.jit import entry, inlined, kernel
@@ -159,13 +160,15 @@ def _run_turn(
 
 
 @entry(
-    "void(i8[::1], i8, i8[:, ::1], i8[:, ::1], i8[::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
+    "void(i8[::1], i8, i8[:, ::1], i8[:, ::1],"
+    " i8[:, ::1], i8[::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
     " u2[::1], f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, f8[:, ::1], i8[:, ::1], i8, i8[:, ::1],"
     " i8[::1])"
 )
 def run_sector_passes(
     tickets: Ints,
     thread: int,
+    claims: Ints,
     passes: Ints,
     classes: Ints,
     patterns: Ints,
@@ -187,23 +190,22 @@ def run_sector_passes(
 ) -> None:
     """After a tile, scratch holds 4 words for each row pattern and then the exact sums."""
     scratch = all_scratch[thread]
-    ticket, begin = take(tickets), 0
+    tiles_before = 0
     for number in range(len(passes)):
         row = passes[number]
         starts = all_words[thread, tile_doubles:]
         matrices, sums = starts[1 << row[t.ROW_BITS] :], starts[4 << row[t.ROW_BITS] :]
         first_turn, end_turn = row[t.FIRST_TURN], row[t.END_TURN]
-        end = begin + (len(psi) >> row[t.TILE_BITS])
-        if ticket >= end:
-            begin = end
+        tiles = len(psi) >> row[t.TILE_BITS]
+        tile, emptied = claim(claims, thread, number, tiles, 0)
+        tiles_before += tiles
+        if tile < 0:
             continue
         for word in range(LIMBS * (1 + end_turn - first_turn)):
             sums[word] = 0
-        wait_until(tickets, begin)
-        while ticket < end:
-            tile = ticket - begin
-            origin = tile >> shard_bits - row[t.TILE_BITS] << shard_bits
-            origin |= deposit(tile, row[t.OUTER_MASK])
+        wait_until(tickets, tiles_before - tiles)
+        while tile >= 0:
+            origin = tile_origin(tile, row[t.TILE_BITS], row[t.OUTER_MASK], shard_bits)
             label, charge, bits = 0, row[t.CHARGE], first_index + origin
             while bits:
                 label |= row[t.AXES + trailing_zeros(bits)]
@@ -224,8 +226,7 @@ def run_sector_passes(
                 else:
                     accumulate(sums, _copy(row, t.WRITE, classes, patterns, *where, 2))
             finish(tickets)
-            ticket = take(tickets)
+            tile, emptied = claim(claims, thread, number, tiles, emptied)
         for turn in range(first_turn, end_turn):
             publish(sums, LIMBS * (1 + turn - first_turn), turns[turn, t.ANGLE], angle_sums)
         publish(sums, 0, 0, lam_dropped)
-        begin = end

@@ -3,6 +3,8 @@
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import next_within, parity, trailing_zeros
 from qshard.kernels.gates.block import SLICE, load_block, rotate, rotate_both, store_block
+from qshard.kernels.gates.copies import Cursor, look_ahead
+from qshard.kernels.gates.elements import word
 from qshard.kernels.gates.tables import (
     BY_LANE,
     CLASS_BITS,
@@ -20,6 +22,7 @@ from qshard.kernels.gates.tables import (
     SLOT,
     STEP_END_TURN,
     STEP_TURN,
+    TURN_COLUMNS,
     VALUE,
     VECTORS,
     X,
@@ -39,42 +42,73 @@ def odd_lanes(mask: int, index: int) -> int:
 
 
 @kernel
-def run_group(step: Ints, turns: Ints, label: int, scratch: Floats, slots: int) -> None:
+def run_group(
+    step: Ints,
+    turns: Ints,
+    label: int,
+    scratch: Floats,
+    slots: int,
+    row: Ints,
+    psi: Floats,
+    ahead: Cursor,
+) -> Cursor:
     offsets = step[VECTORS], step[VECTORS + 1], step[VECTORS + 2], step[VECTORS + 3]
-    first, end, free = step[STEP_TURN], step[STEP_END_TURN], step[FREE_MASK]
+    first, end, free = (
+        TURN_COLUMNS * step[STEP_TURN],
+        TURN_COLUMNS * step[STEP_END_TURN],
+        step[FREE_MASK],
+    )
     base = 0
     while True:
+        ahead = look_ahead(row, psi, psi, 1, ahead)
         for lane in range(0, LANES, SLICE):
             block = load_block(scratch, base + lane, offsets)
             slot = slots + lane + COEFFICIENTS
-            for turn in range(first, end):
-                side = LANES * parity(turns[turn, Z] & (label | base))
-                block = rotate(block, turns[turn, CODE], scratch, slot + side)
-                slot += SLOT
+            turn = first
+            while turn != end:
+                side = LANES * parity(word(turns, turn + Z) & (label | base))
+                block = rotate(block, word(turns, turn + CODE), scratch, slot + side)
+                turn, slot = turn + TURN_COLUMNS, slot + SLOT
             store_block(scratch, base + lane, offsets, block)
         base = next_within(base, free)
         if not base:
-            break
+            return ahead
 
 
 @kernel
-def undo_group(step: Ints, turns: Ints, label: int, scratch: Floats, slots: int) -> None:
+def undo_group(
+    step: Ints,
+    turns: Ints,
+    label: int,
+    scratch: Floats,
+    slots: int,
+    row: Ints,
+    psi: Floats,
+    lam: Floats,
+    ahead: Cursor,
+) -> Cursor:
     offsets = 2 * step[VECTORS], 2 * step[VECTORS + 1], 2 * step[VECTORS + 2], LANES
-    first, end, free = step[STEP_TURN], step[STEP_END_TURN], step[FREE_MASK]
+    first, end, free = (
+        TURN_COLUMNS * step[STEP_TURN],
+        TURN_COLUMNS * step[STEP_END_TURN],
+        step[FREE_MASK],
+    )
     base = 0
     while True:
+        ahead = look_ahead(row, psi, lam, 2, ahead)
         for lane in range(0, LANES, SLICE):
             block = load_block(scratch, 2 * base + lane, offsets)
             slot = slots + lane
-            for turn in range(first, end):
-                side = slot + LANES * parity(turns[turn, Z] & (label | base))
-                code = turns[turn, CODE]
+            turn = first
+            while turn != end:
+                side = slot + LANES * parity(word(turns, turn + Z) & (label | base))
+                code = word(turns, turn + CODE)
                 block = rotate_both(block, code, scratch, side + COEFFICIENTS, side + GRADIENTS)
-                slot += SLOT
+                turn, slot = turn + TURN_COLUMNS, slot + SLOT
             store_block(scratch, 2 * base + lane, offsets, block)
         base = next_within(base, free)
         if not base:
-            break
+            return ahead
 
 
 @kernel

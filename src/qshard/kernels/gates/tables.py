@@ -9,20 +9,28 @@ MOST_TILE_BITS = 20
 # A pass. Its steps, turns and live conditions are ranges of rows in other tables.
 TILE_BITS, OUTER_MASK, SIGN = range(3)
 FIRST_STEP, END_STEP, FIRST_TURN, END_TURN, FIRST_LIVE, END_LIVE = range(3, 9)
-LABELS = 9
+BLOCKS = 9
+"""How many blocks of registers all the groups go through in one tile."""
+LABELS = 10
 """For each physical bit that names tiles, what it adds to the label."""
 MEMORY_STRIDES = LABELS + 64
 """What changes in a vector's address when a count of vectors reaches so many trailing zeros."""
-READ = MEMORY_STRIDES + MOST_TILE_BITS
-# Offsets from READ and WRITE: how the place in scratch follows the place in memory.
-SHIFTS, LANE_PLACES, SCRATCH_STRIDES = 0, 64, 72
-WRITE = READ + SCRATCH_STRIDES + MOST_TILE_BITS
-PASS_COLUMNS = WRITE + SCRATCH_STRIDES + MOST_TILE_BITS
+READ_SHIFTS = MEMORY_STRIDES + MOST_TILE_BITS
+WRITE_SHIFTS = READ_SHIFTS + 64
+"""For each physical bit that names tiles, how it moves the tile's origin in scratch."""
+GATHER, SCATTER = WRITE_SHIFTS + 64, WRITE_SHIFTS + 65
+PASS_COLUMNS = SCATTER + 1
+
+# A copy. Each of its sides has the offsets of a block's vectors, 8 orders of lanes to choose from
+# by the low bits of a vector's index, and the strides between blocks.
+BLOCK_COUNT, TRADED_LANES = 0, 1
+OFFSETS, LANE_ORDERS, STRIDES = 0, 8, 72
+FROM, TO, COPY_COLUMNS = 8, 96, 184
 
 # A step.
-GROUP, PAIRS = range(2)
+GROUP, PAIRS, RECAST = range(3)
 KIND, STEP_TURN, STEP_END_TURN, FIRST_CONDITION, END_CONDITION = range(5)
-FREE_MASK = CLASS_BITS = 5
+FREE_MASK = CLASS_BITS = COPY = 5
 INNER_BITS = 6
 VECTORS = 7
 """A group's registers, or the strides through the pairs: within a class, then between classes."""
@@ -30,6 +38,7 @@ STEP_COLUMNS = VECTORS + MOST_TILE_BITS
 
 # A turn. Its cosine and sine are in a table of floats.
 X, Z, CODE, ANGLE = range(4)
+TURN_COLUMNS = 4
 
 # A condition. Flipping FIX changes it and no other. FIX is 0 if the label decides it.
 MASK, VALUE, FIX = range(3)

@@ -5,31 +5,22 @@ with the visits to come, so that what is needed soonest lies lowest, and what is
 made global.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
-import numpy as np
-
-from qshard.kernels.vector import LANE_BITS
 from qshard.planning.circuit.operations import Condition
-from qshard.planning.circuit.passes import GatePass, Group, Step, StreamPass, TilePass, Turn
-from qshard.planning.circuit.spans import Limits, best_runs, string_table
+from qshard.planning.circuit.passes import GatePass, StreamPass, TilePass
+from qshard.planning.circuit.steps import express, make_steps
 from qshard.planning.circuit.subspace import (
     Basis,
     combine,
     dot,
     kernel,
     reduced,
-    restrict,
     support,
     units,
 )
 from qshard.planning.circuit.visits import Visit
 from qshard.planning.layout import mask_of, members_of
-
-_MOST_IN_GROUP = {3: 6, 4: 14}
-"""By register bits. So many tangents cannot overflow, even multiplied together in the adjoint."""
-_GROUP_WINDOW = 96
-_CACHE_SET_BITS = 6
 
 
 def make_passes(
@@ -49,28 +40,31 @@ def make_passes(
     flips_ahead = _spans_ahead([[turn.x for turn in visit.turns] for visit in visits])
     for visit, upcoming, flips in zip(visits, tiles_ahead, flips_ahead, strict=True):
         if not visit.tile:
-            turn = _express(visit.turns[0], memory)
+            turn = express(visit.turns[0], memory)
             tile = mask_of(lowest)
             passes.append(StreamPass(tile=tile, lowest=lowest, partner=turn.x & ~tile, turn=turn))
             continue
-        inside = _swizzle(visit.tile)
-        places = [memory.coordinates(vector) for vector in inside]
+        places = [memory.coordinates(vector) for vector in visit.tile]
         rows = [1 << axis for axis in lowest] + reduced(each & ~mask_of(lowest) for each in places)
         outside = members_of((1 << axes) - 1 & ~Basis(rows).pivots)
-        own = Basis(inside + [memory.vectors[axis] for axis in outside])
-        source = (*places, *(1 << axis for axis in outside))
+        steps, before, after = make_steps(
+            visit.turns,
+            [combine(memory.vectors, row) for row in rows],
+            [memory.vectors[axis] for axis in outside],
+            register_bits,
+        )
+        source = tuple(map(memory.coordinates, before.vectors))
         if start is not None:
-            memory = _line_up(own, rows, outside, upcoming)
-        turns = [_express(turn, own) for turn in visit.turns]
+            memory = _line_up(after, rows, outside, upcoming)
         passes.append(
             TilePass(
-                tile=support(places),
+                tile=support(rows),
                 lowest=lowest,
-                steps=tuple(_steps(turns, len(inside), register_bits)),
-                tile_bits=len(inside),
+                steps=tuple(steps),
+                tile_bits=len(rows),
                 source=source,
-                target=tuple(map(memory.coordinates, own.vectors)),
-                live=() if start is None else _live(own, inside + flips, start),
+                target=tuple(map(memory.coordinates, after.vectors)),
+                live=() if start is None else _live(after, visit.tile + flips, start),
             )
         )
     return passes, memory
@@ -82,14 +76,6 @@ def _spans_ahead(groups: list[list[int]]) -> list[list[int]]:
     for group in reversed(groups[1:]):
         spans.append(Basis(group + spans[-1]).vectors)
     return spans[::-1]
-
-
-def _swizzle(tile: list[int]) -> list[int]:
-    """Another basis, in which the vectors of a register group fall into different cache sets."""
-    lanes, rest = tile[:LANE_BITS], tile[LANE_BITS:]
-    low, high = rest[:_CACHE_SET_BITS], rest[_CACHE_SET_BITS:]
-    mixes = 0b010111, 0b101110, 0b011101, 0b111010, 0b110101, 0b101011, 0b001111, 0b110011, 0b111001
-    return lanes + low + [each ^ combine(low, mix) for each, mix in zip(high, mixes, strict=False)]
 
 
 def _line_up(own: Basis, rows: list[int], outside: tuple[int, ...], upcoming: list[int]) -> Basis:
@@ -110,32 +96,6 @@ def _line_up(own: Basis, rows: list[int], outside: tuple[int, ...], upcoming: li
     return Basis(held)
 
 
-def _express(turn: Turn, basis: Basis) -> Turn:
-    vectors = basis.vectors
-    conditions = tuple((restrict(mask, vectors), value) for mask, value in turn.conditions)
-    x, z = basis.coordinates(turn.x), restrict(turn.z, vectors)
-    return Turn(x, z, conditions, turn.cos, turn.sin, turn.angle)
-
-
 def _live(own: Basis, reachable: list[int], start: int) -> tuple[Condition, ...]:
     masks = kernel(units((1 << len(own)) - 1), map(own.coordinates, Basis(reachable).vectors))
     return tuple((mask, dot(mask, own.coordinates(start))) for mask in masks)
-
-
-def _steps(turns: list[Turn], tile_bits: int, register_bits: int) -> Iterator[Step]:
-    table, pending = string_table(turns), np.arange(len(turns))
-    plain = np.array([turn.is_plain_rotation for turn in turns], np.int64)
-    spare = [1 << bit for bit in range(LANE_BITS, max(tile_bits, LANE_BITS + register_bits))]
-    while len(pending):
-        if plain[pending[0]]:
-            window = pending[:_GROUP_WINDOW]
-            ran = best_runs(table, window, plain, Limits(register_bits), 4)[0]
-            places = np.flatnonzero(ran)[: _MOST_IN_GROUP[register_bits]]
-            members = tuple(turns[row] for row in pending[places].tolist())
-            registers = Basis(turn.x for turn in members)
-            registers.extend(spare, register_bits)
-            yield Group(tuple(registers.vectors), members)
-            pending = np.delete(pending, places)
-        else:
-            yield turns[pending[0]]
-            pending = pending[1:]

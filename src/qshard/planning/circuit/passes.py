@@ -7,6 +7,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.planning.circuit.operations import Condition
+from qshard.planning.circuit.subspace import Basis, units
 from qshard.planning.layout import Layout, Pass
 from qshard.planning.moves import bring_lowest
 
@@ -37,7 +38,13 @@ class Group(Struct, frozen=True, array_like=True, tag=True):
     turns: tuple[Turn, ...]
 
 
-Step: TypeAlias = Turn | Group
+class Recast(Struct, frozen=True, array_like=True, tag=True):
+    """New coordinates within the tile: the j-th is what the old ones called `places[j]`."""
+
+    places: tuple[int, ...]
+
+
+Step: TypeAlias = Turn | Group | Recast
 
 
 class TilePass(Pass, frozen=True, kw_only=True):
@@ -99,12 +106,18 @@ def turned_round(each: GatePass) -> GatePass:
     """The same pass for a sweep in the other direction."""
     match each:
         case TilePass():
-            steps = [
-                replace(step, turns=step.turns[::-1]) if isinstance(step, Group) else step
-                for step in reversed(each.steps)
-            ]
-            return replace(each, steps=tuple(steps), source=each.target, target=each.source)
+            steps = tuple(map(_step_turned_round, reversed(each.steps)))
+            return replace(each, steps=steps, source=each.target, target=each.source)
         case SectorPass():
             lowest, after = each.lowest_after, each.lowest
             return replace(each, turns=each.turns[::-1], lowest=lowest, lowest_after=after)
     return each
+
+
+def _step_turned_round(step: Step) -> Step:
+    match step:
+        case Group(registers, turns):
+            return Group(registers, turns[::-1])
+        case Recast(places):
+            return Recast(tuple(map(Basis(places).coordinates, units((1 << len(places)) - 1))))
+    return step

@@ -80,6 +80,12 @@ def kernel(vectors: Iterable[int], functionals: Iterable[int]) -> list[int]:
     return rest
 
 
+def meet(one: Iterable[int], other: Iterable[int]) -> list[int]:
+    """A basis of the vectors that lie in both spans."""
+    both = Basis([vector << 64 | vector for vector in one] + [vector << 64 for vector in other])
+    return [row for row in both.rows if not row >> 64]
+
+
 def reduced(vectors: Iterable[int]) -> list[int]:
     """The span's one basis in which no vector has the highest bit of another, ascending."""
     rows: list[int] = []

@@ -10,7 +10,6 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.arrays import Ints
-from qshard.kernels.vector import LANE_BITS
 from qshard.planning.circuit.passes import Turn
 from qshard.planning.circuit.spans import Limits, best_runs, string_table
 from qshard.planning.circuit.subspace import Basis, dot, kernel, restrict, support, units
@@ -34,7 +33,7 @@ class Stretch(NamedTuple):
 
 class Visit(NamedTuple):
     tile: list[int]
-    """A basis whose lanes come first. It is empty if the visit streams its one turn."""
+    """A basis. It is empty if the visit streams its one turn."""
     turns: list[Turn]
 
 
@@ -84,7 +83,7 @@ class Tour:
 
     def _choose(self, table: Ints, pending: Ints, allowed: Ints) -> Ints:
         tile_bits, lowest_bits, excess, beam = self._sizes
-        free = limits = Limits(tile_bits - LANE_BITS, self._carried, tile_bits - lowest_bits)
+        free = limits = Limits(tile_bits, self._carried, tile_bits - lowest_bits)
         if self._seen is not None:
             seen = self._seen.vectors
             limits = free._replace(seen=seen, seen_support=support(seen), excess=excess)
@@ -110,19 +109,16 @@ class Tour:
         """The turns' flips, the overlap with `carried`, and then what else fits."""
         tile_bits, lowest_bits, _, _ = self._sizes
         tile = Basis(turn.x for turn in turns)
-        flips = tile.vectors.copy()
-        new_rank = len(Basis(carried + flips)) - len(carried)
-        spare = tile.extend(carried[:LANE_BITS])
-        spare += tile.extend(carried, new_rank + lowest_bits)
-        spare += tile.extend(wishes, tile_bits)
+        new_rank = len(Basis(carried + tile.vectors)) - len(carried)
+        tile.extend(carried, new_rank + lowest_bits)
+        tile.extend(wishes, tile_bits)
         if self._seen is not None and self._movable:
             gaps = units(support(self._seen.vectors + tile.vectors))
             self._seen.extend(tile.vectors)
-            spare += tile.extend((gap for gap in gaps if gap not in self._seen), tile_bits)
-        spare += tile.extend(carried + local, tile_bits)
-        basis = spare[:LANE_BITS] + flips + spare[LANE_BITS:]
+            tile.extend((gap for gap in gaps if gap not in self._seen), tile_bits)
+        tile.extend(carried + local, tile_bits)
         if self._movable:
-            self._carried = basis
+            self._carried = tile.vectors
             if self._seen is not None:
-                self._seen.extend(basis)
-        return basis
+                self._seen.extend(tile.vectors)
+        return tile.vectors

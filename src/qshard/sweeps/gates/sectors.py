@@ -8,6 +8,7 @@ import numpy as np
 
 from qshard.arrays import Ints
 from qshard.kernels.gates import sector_tables as t
+from qshard.kernels.gates.claims import no_claims
 from qshard.kernels.gates.sectors import run_sector_passes
 from qshard.numerics.exact import LIMBS
 from qshard.planning.circuit.passes import SectorPass, Turn
@@ -38,8 +39,10 @@ class SectorSweep:
 
     def run(self, work: Workspace) -> None:
         scratch = work.team.scratch(self.scratch_doubles)
+        threads = min(work.team.size, len(work.psi) >> self._tile_bits)
         work.team.run(
             run_sector_passes,
+            no_claims(threads, len(self._tables[0])),
             *self._tables,
             self._factors.at(work.angles),
             work.psi,
@@ -52,7 +55,7 @@ class SectorSweep:
             self._tile_doubles,
             work.angle_sums,
             work.lam_dropped,
-            threads=len(work.psi) >> self._tile_bits,
+            threads=threads,
         )
 
 

@@ -1,17 +1,16 @@
 """Consecutive tile passes, as tables for one kernel call."""
 
-from collections.abc import Iterable, Sequence
-from itertools import accumulate
-from operator import xor
+from collections.abc import Sequence
 
 import numpy as np
 
 from qshard.arrays import Ints
 from qshard.kernels.gates import tables as t
 from qshard.kernels.gates.block import rotation_code
+from qshard.kernels.gates.claims import no_claims
 from qshard.kernels.gates.passes import run_passes
 from qshard.kernels.vector import LANE_BITS, LANES
-from qshard.planning.circuit.passes import Group, TilePass, Turn
+from qshard.planning.circuit.passes import Group, Recast, TilePass, Turn
 from qshard.planning.circuit.subspace import (
     Basis,
     combine,
@@ -22,9 +21,11 @@ from qshard.planning.circuit.subspace import (
     units,
 )
 from qshard.planning.layout import Layout
+from qshard.sweeps.gates.copies import copy_table, put, strides
 from qshard.sweeps.gates.factors import Factors
 from qshard.sweeps.workspace import Workspace
 
+MODE = 3
 _LANE_MASK = LANES - 1
 _BLOCK_BITS = LANE_BITS + 4
 
@@ -40,8 +41,9 @@ class TiledSweep:
         self._tables = (
             rows,
             _table(builder.steps, t.STEP_COLUMNS),
-            _table(builder.turn_rows, 4),
+            _table(builder.turn_rows, t.TURN_COLUMNS),
             _table(builder.conditions, 3),
+            np.array(builder.copies),
         )
         self._factors = Factors(builder.turns, adjoint)
         self._tile_bits = int(rows[:, t.TILE_BITS].max())
@@ -51,8 +53,10 @@ class TiledSweep:
 
     def run(self, work: Workspace) -> None:
         scratch = work.team.scratch(self.scratch_doubles)
+        threads = min(work.team.size, len(work.psi) >> self._tile_bits)
         work.team.run(
             run_passes,
+            no_claims(threads, len(self._tables[0])),
             *self._tables,
             self._factors.at(work.angles),
             work.psi,
@@ -64,7 +68,8 @@ class TiledSweep:
             scratch.view(np.int64),
             self._slots,
             work.angle_sums,
-            threads=len(work.psi) >> self._tile_bits,
+            MODE,
+            threads=threads,
         )
 
 
@@ -74,6 +79,7 @@ class _Builder:
         self._shard_bits = shard_bits
         self._vectors = vectors
         self.steps: list[list[int]] = []
+        self.copies: list[Ints] = []
         self.turns: list[Turn] = []
         self.turn_rows: list[list[int]] = []
         self.conditions: list[list[int]] = []
@@ -89,6 +95,9 @@ class _Builder:
         for step in each.steps:
             if isinstance(step, Group):
                 self._add_group(step, each.tile_bits)
+                row[t.BLOCKS] += 1 << max(0, each.tile_bits - LANE_BITS - len(step.registers))
+            elif isinstance(step, Recast):
+                self._add_recast(step)
             else:
                 self._add_pairs(step, each.tile_bits)
         row[t.END_STEP], row[t.END_TURN] = len(self.steps), len(self.turns)
@@ -100,16 +109,22 @@ class _Builder:
         tile = reduced(combine(bits, axes) for axes in each.source[: each.tile_bits])
         outer = (1 << len(bits)) - 1 & ~Basis(tile).pivots
         row[t.OUTER_MASK] = outer & (1 << self._shard_bits) - 1
-        _put(row, t.MEMORY_STRIDES, _strides(tile[LANE_BITS:]))
-        for side, places in (t.READ, each.source), (t.WRITE, each.target):
+        put(row, t.MEMORY_STRIDES, strides(tile[LANE_BITS:]))
+        inside = []
+        for shifts, places in (t.READ_SHIFTS, each.source), (t.WRITE_SHIFTS, each.target):
             index_of = Basis(combine(bits, axes) for axes in places).coordinates
-            inside = [self._in_scratch(index_of(vector)) for vector in tile]
-            _put(row, side + t.LANE_PLACES, (combine(inside, lane) for lane in range(LANES)))
-            _put(row, side + t.SCRATCH_STRIDES, _strides(inside[LANE_BITS:]))
+            inside.append([self._in_scratch(index_of(vector)) for vector in tile])
             for unit in units(outer):
                 index, bit = index_of(unit), unit.bit_length() - 1
                 row[t.LABELS + bit] = index & ~tile_mask
-                row[side + t.SHIFTS + bit] = self._in_scratch(index & tile_mask)
+                row[shifts + bit] = self._in_scratch(index & tile_mask)
+        row[t.GATHER], row[t.SCATTER] = len(self.copies), len(self.copies) + 1
+        self.copies += [copy_table(tile, inside[0]), copy_table(inside[1], tile)]
+
+    def _add_recast(self, recast: Recast) -> None:
+        self.steps.append([t.RECAST, 0, 0, 0, 0, len(self.copies)])
+        sides = recast.places, units((1 << len(recast.places)) - 1)
+        self.copies.append(copy_table(*([*map(self._in_scratch, side)] for side in sides)))
 
     def _in_scratch(self, index: int) -> int:
         return (index & ~_LANE_MASK) * self._vectors | index & _LANE_MASK
@@ -137,18 +152,9 @@ class _Builder:
         inner = kernel(pairs, [*(each[0] for each in by_lane), turn.z])
         classes = Basis(inner).extend(pairs)
         ranges = [len(self.turns), len(self.turns) + 1, first, len(self.conditions)]
-        strides = _strides(inner) + _strides(classes)
-        self.steps.append([t.PAIRS, *ranges, len(classes), len(inner), *strides])
+        walks = strides(inner) + strides(classes)
+        self.steps.append([t.PAIRS, *ranges, len(classes), len(inner), *walks])
         self._add_turn(turn)
-
-
-def _strides(vectors: list[int]) -> list[int]:
-    return list(accumulate(vectors, xor))
-
-
-def _put(row: Ints, first: int, values: Iterable[int]) -> None:
-    entries = list(values)
-    row[first : first + len(entries)] = entries
 
 
 def _table(rows: list[list[int]], columns: int) -> Ints:

@@ -1,0 +1,33 @@
+"""Shares out a pass's tiles: each thread starts on a run of its own, and then helps the others.
+
+Neighbouring tiles interleave in memory, and a core's prefetcher reads beyond the ends of its own.
+Giving neighbours to different cores would make them fight for those lines.
+"""
+
+import numpy as np
+
+from qshard.arrays import Ints
+from qshard.kernels.team import fetch_add, load_acquire
+from qshard.numerics.jit import inlined
+
+_PADDING = 16
+
+
+def no_claims(threads: int, passes: int) -> Ints:
+    """How many tiles of each thread's run have been taken in each pass."""
+    return np.zeros((threads, passes + _PADDING), np.int64)
+
+
+@inlined
+def claim(claims: Ints, thread: int, number: int, tiles: int, emptied: int) -> tuple[int, int]:
+    """A tile of pass `number`, or -1, and the count of `emptied` runs for the next call."""
+    threads, width = claims.shape
+    while emptied < threads:
+        owner = (thread + emptied) % threads
+        first, end = tiles * owner // threads, tiles * (owner + 1) // threads
+        if first + load_acquire(claims, owner * width + number) < end:
+            tile = first + fetch_add(claims, owner * width + number, 1)
+            if tile < end:
+                return tile, emptied
+        emptied += 1
+    return -1, emptied
