@@ -16,6 +16,7 @@ from qshard.wire.handshake import Handshake, WireError, as_caller, as_listener
 _SILENCE_S = 7
 """How long the other machine's kernel may fail to answer. Its process may take far longer."""
 _NAP_S = 0.2
+_LOW_WATER_BYTES = 256 << 10
 _HANDSHAKE_S = 60
 _MOST_STRANGERS = 256
 
@@ -33,6 +34,7 @@ class Link:
         ):
             connection.setsockopt(socket.IPPROTO_TCP, option, value)
         self.socket, self.peer, self._watch = connection, peer, watch
+        self._poller, self._low_water = select.poll(), 1
         self.chunks = 0
         """How many went each way in earlier trades."""
 
@@ -50,15 +52,23 @@ class Link:
             return 0
         raise WireError("the other end closed the connection")
 
-    def wait(self, *, to_send: bool, to_receive: bool) -> None:
-        poller = select.poll()
-        poller.register(self.socket, select.POLLOUT * to_send | select.POLLIN * to_receive)
+    def wait(self, to_send: bool, wanted_bytes: int) -> tuple[bool, bool]:
+        """Returns whether to send and whether to receive. It does not wake for every packet."""
+        low_water = min(wanted_bytes, _LOW_WATER_BYTES)
+        if low_water not in (0, self._low_water):
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, low_water)
+            self._low_water = low_water
+        events = select.POLLOUT * to_send | select.POLLIN * (wanted_bytes > 0)
+        self._poller.register(self.socket, events)
+        [(_, ready)] = self._poller.poll(1000 * _NAP_S) or self._wait_long()
+        ready = ready if ready & events else events  # to find out what the error is
+        return bool(ready & select.POLLOUT), bool(ready & select.POLLIN)
+
+    def _wait_long(self) -> list[tuple[int, int]]:
         since = time.monotonic()
-        if poller.poll(1000 * _NAP_S):
-            return
         # Probing all idle links all the time would cost ranks squared.
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-        while not poller.poll(1000 * _NAP_S):
+        while not (ready := self._poller.poll(1000 * _NAP_S)):
             self._watch.still_waiting(self, [self.peer], since)
             # TCP_USER_TIMEOUT would also end a link whose reader is merely slow.
             retransmits, probes = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)[2:]
@@ -66,6 +76,7 @@ class Link:
                 raise TimeoutError(f"nothing was acknowledged for {_SILENCE_S} s")
         self._watch.waiting.pop(self, None)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
+        return ready
 
 
 @dataclass
@@ -140,7 +151,7 @@ class Links:
         handshake = as_caller(self._secret, f"{self._label} rank {peer}", self._watch.rank)
         greeting = _Greeting(connection, handshake)
         while greeting.advance() is None:
-            link.wait(to_send=False, to_receive=True)
+            link.wait(False, 1)
         return link
 
     def _answer(self) -> None:

@@ -45,11 +45,14 @@ class _Courier:
                 number = link.chunks + packed
                 words = chunks.pack(route, trade.sources, first, count, out_address, number, False)
                 unsent, packed = outbox[: 8 * words], packed + 1
-            sent = link.send(unsent) if unsent else 0
+            # Rows may be overwritten only after they were packed.
+            room = inbox[filled : length or _HEADER_BYTES] if unpacked < packed else inbox[:0]
+            can_send, can_receive = link.wait(bool(unsent), len(room))
+            sent = link.send(unsent) if can_send else 0
+            received = link.receive(room) if can_receive else 0
             unsent = unsent[sent:]
             self.bytes_sent += sent
-            has_room = unpacked < packed  # rows may be overwritten only after they were packed
-            received = link.receive(inbox[filled : length or _HEADER_BYTES]) if has_room else 0
+            self.progress += sent + received
             filled += received
             if received and filled >= _HEADER_BYTES:
                 (first, count), number = pieces[unpacked], link.chunks + unpacked
@@ -61,10 +64,6 @@ class _Courier:
                     ):
                         raise self._watch.damaged(route, link.peer, number)
                     unpacked, filled, length = unpacked + 1, 0, 0
-            if sent or received:
-                self.progress += 1
-            else:
-                link.wait(to_send=bool(unsent), to_receive=has_room)
         link.chunks += len(pieces)
 
 

@@ -18,7 +18,7 @@ from qshard.kernels.team import finish, take
 from qshard.kernels.vector import Vector
 from qshard.numerics.jit import entry, inlined, kernel
 
-PREFETCH_ROWS = 32
+PREFETCH_ROWS = 64
 ROWS_PER_TICKET = 4096
 ALL_BUT_SIGN = (1 << 63) - 1
 
