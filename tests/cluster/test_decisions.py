@@ -1,0 +1,119 @@
+"""The leader's decisions that need no process: who gets ranks, and who is at fault."""
+
+import asyncio
+
+import pytest
+
+from qshard.cluster.coordinator.assignment import Offer, assign, spread
+from qshard.cluster.coordinator.conduct import Conduct
+from qshard.cluster.coordinator.failure import Failure, diagnose, holding_up
+from qshard.cluster.orders import Failed, Placed
+from qshard.errors import RefusedError
+from qshard.planning.layout import Shape
+
+GIB = 1 << 30
+
+
+def assigned(offers, wanted, least=1, state_bytes=4096 * GIB):
+    """A tight placement is even, and a quick one gives some rank twice its share."""
+
+    async def place(ranks, threads, tight):
+        share = state_bytes // (ranks if tight else 1 << ranks.bit_length() - 1)
+        return Placed(0, b"", ranks, share, GIB // 2, state_bytes, Shape(38, True, 9), ())
+
+    return asyncio.run(assign(offers, wanted, least, None, place))
+
+
+def test_ranks_are_spread_as_evenly_as_capacities_allow():
+    assert spread([4, 1, 0, 4], 6) == [3, 1, 0, 2]
+    assert spread([2, 2, 2], 2) == [1, 1, 0]
+
+
+def test_a_lost_machine_leaves_a_tight_placement_on_the_rest():
+    found = assigned([Offer(1, 16, 9 * GIB)] * 511, 512)
+    assert found.counts == [1] * 511 and found.placed.rank_bytes < 8.1 * GIB
+
+
+def test_a_machine_without_room_gets_no_rank():
+    found = assigned([Offer(2, 4, GIB), *[Offer(2, 4, 9 * GIB)] * 2], 6, state_bytes=16 * GIB)
+    assert found.counts == [0, 2, 2]
+
+
+def test_refusals_give_the_numbers():
+    with pytest.raises(RefusedError, match=r"4,096\.00 GiB.* 400 healthy machines have 3,600\.00"):
+        assigned([Offer(1, 16, 9 * GIB)] * 400, 512)
+    with pytest.raises(RefusedError, match=r"511 healthy rank slots .* at least 512"):
+        assigned([Offer(1, 16, 99 * GIB)] * 511, 512, least=512)
+
+
+def test_a_death_is_the_cause_of_the_broken_links_around_it():
+    reports = [
+        ("m0", Failed(0, "link", "closed", (2,))),
+        ("m2", Failed(0, "crash", "rank 2 was killed")),
+    ]
+    failure = diagnose(reports, "m{}".format)
+    assert (failure.cause, failure.culprits) == ("crash", ("m2",))
+
+
+def test_the_machine_that_all_broken_links_share_is_at_fault():
+    reports = [(f"m{rank}", Failed(0, "link", "timed out", (3,))) for rank in range(3)]
+    assert diagnose(reports, "m{}".format).culprits == ("m3",)
+
+
+def test_finding_a_wrong_sum_is_no_evidence():
+    assert diagnose([("m0", Failed(0, "corruption", "norm"))], str).culprits == ()
+
+
+@pytest.mark.parametrize(
+    ("waits", "ranks"),
+    [
+        ({0: (1,), 1: (2,), 2: ()}, {2}),
+        ({0: (1,), 1: (2,), 2: (1,), 3: (0,)}, {1, 2}),
+        ({0: (1,), 1: (2,)}, {1, 2}),
+        ({}, set()),
+    ],
+)
+def test_a_stall_is_traced_to_its_bottom(waits, ranks):
+    assert holding_up(waits) == ranks
+
+
+def test_rare_crashes_are_forgiven_and_repeated_ones_are_not():
+    conduct, crew, crash = Conduct(100), {"a", "b"}, Failure("crash", "killed", ("b",))
+    for _ in range(50):
+        assert not conduct.failed(crash, crew, 0)
+        assert [conduct.succeeded(crew, 0) for _ in range(4)] == [None] * 4
+    for start, seconds in (0, 100), (1000, 200):
+        assert [len(conduct.failed(crash, crew, start)) for _ in range(3)] == [0, 0, 1]
+        assert list(conduct.exclusions(start + seconds - 1)) == [{"b"}, set()]
+        assert not conduct.aside(start + seconds)
+
+
+def test_one_end_of_a_cut_link_is_set_aside():
+    conduct = Conduct(100)
+    for _ in range(2):
+        conduct.failed(Failure("link", "cut", ("a", "b")), {"a", "b", "c"}, 0)
+    assert list(conduct.aside(0)) == ["b"]
+
+
+def test_a_full_shared_disk_is_no_machines_fault():
+    conduct = Conduct(100)
+    for _ in range(9):
+        conduct.failed(Failure("resource", "full", ("a", "b")), {"a", "b"}, 0)
+    assert not conduct.aside(0)
+
+
+@pytest.mark.parametrize("every", [1, 7])
+@pytest.mark.parametrize("culprit", [0, 137, 511])
+def test_a_machine_that_corrupts_unseen_is_found_by_halving(culprit, every):
+    conduct, everyone = Conduct(100), {f"m{index:03}" for index in range(512)}
+    turns = failures = 0
+    while not conduct.aside(0):
+        crew = everyone - next(conduct.exclusions(0))
+        turns += f"m{culprit:03}" in crew
+        if f"m{culprit:03}" in crew and turns % every == 0:
+            failures += 1
+            conduct.failed(Failure("corruption", "norm"), crew, 0)
+        else:
+            conduct.succeeded(crew, 0)
+        assert failures <= 3 + 9
+    assert list(conduct.aside(0)) == [f"m{culprit:03}"]
