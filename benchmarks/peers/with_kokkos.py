@@ -1,4 +1,4 @@
-"""The compiled layer under PennyLane's lightning.kokkos, on gates merged into two-qubit matrices."""
+"""The compiled layer under PennyLane's lightning.kokkos, on merged two-qubit matrices."""
 
 from collections.abc import Callable
 from pathlib import Path

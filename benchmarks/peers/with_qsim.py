@@ -16,7 +16,7 @@ def prepare(folder: Path, recipe: Recipe, threads: int) -> Callable[[], list[flo
         cirq.MatrixGate(matrix).on(*(line[-1 - qubit] for qubit in qubits[::-1]))
         for qubits, matrix in gate_matrices(recipe)
     ]
-    circuit = qsimcirq.QSimCircuit(cirq.Circuit(gates))
+    circuit = qsimcirq.QSimCircuit(cirq.Circuit(cirq.I.on_each(line), gates))
     options = qsimcirq.QSimOptions(4, threads, denormals_are_zeros=True)
     simulator = qsimcirq.QSimSimulator(options, circuit_memoization_size=1)
     return lambda: parts(simulator.compute_amplitudes(circuit, probe_indices(recipe.qubits)))

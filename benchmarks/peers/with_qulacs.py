@@ -1,4 +1,4 @@
-"""Qulacs. Its own `backprop` would repeat the forward pass, so the adjoint sweep is written here."""
+"""Qulacs. Its own `backprop` would repeat the forward pass, so the adjoint sweep is here."""
 
 from collections.abc import Callable
 from pathlib import Path

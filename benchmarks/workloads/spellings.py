@@ -27,7 +27,7 @@ def native_qasm(recipe: Recipe, definitions: str = "") -> str:
     lines = ["OPENQASM 3.0;", 'include "stdgates.inc";', definitions]
     lines += [f"input float[64] {_name(index)};" for index in range(len(recipe.params))]
     lines.append(f"qubit[{recipe.qubits}] q;")
-    for op in recipe.ops:
+    for op in (part for op in recipe.ops for part in _without_strings(op)):
         angles = [_name(op.parameter)] if op.parameter is not None else []
         arguments = ", ".join(angles + [repr(angle) for angle in op.angles])
         operands = ", ".join(f"q[{qubit}]" for qubit in op.qubits)
@@ -35,6 +35,20 @@ def native_qasm(recipe: Recipe, definitions: str = "") -> str:
             f"{op.name}({arguments}) {operands};" if arguments else f"{op.name} {operands};"
         )
     return "\n".join(lines) + "\n"
+
+
+def _without_strings(op: Op) -> list[Op]:
+    """OpenQASM has no gate that reads other qubits than its own, so CZ gates apply the string."""
+    if not op.name.startswith("fermionic"):
+        return [op]
+    signs = [Op("cz", (qubit, op.qubits[0])) for span in _spans(op) for qubit in span[1:-1]]
+    name = op.name.removeprefix("fermionic_") + "_excitation"
+    return [*signs, Op(name, op.qubits, parameter=op.parameter), *signs]
+
+
+def _spans(op: Op) -> list[list[int]]:
+    ends = zip(op.qubits[::2], op.qubits[1::2], strict=True)
+    return [list(range(low, high + 1)) for low, high in ends]
 
 
 def excitation_definitions() -> str:
@@ -103,10 +117,7 @@ def _pennylane_gates(op: Op, angle: Parameter) -> Iterator[tuple[str, list[int],
 
 
 def _decomposed(op: Op, angle: float) -> list[qml.operation.Operator]:
-    spans = [
-        list(range(low, high + 1))
-        for low, high in zip(op.qubits[::2], op.qubits[1::2], strict=True)
-    ]
+    spans = _spans(op)
     match op.name:
         case "single_excitation":
             return qml.SingleExcitation(angle, op.qubits).decomposition()

@@ -13,6 +13,9 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.gates import GATES
 from qshard.planning.circuit.lowering import lower
 from qshard.planning.circuit.operations import LoweredCircuit, Rotation
+from qshard.planning.circuit.rewriting.folding import fold_constants
+from qshard.planning.circuit.rewriting.stream import primitive_gates
+from qshard.planning.circuit.rewriting.turns import Angles
 from tests.support.lowered import run_lowered
 from tests.support.random_problems import (
     random_circuit,
@@ -156,3 +159,16 @@ def test_result_is_stored_and_no_rotations_share_an_angle():
     assert codec.encode(codec.decode(data, LoweredCircuit)) == data
     indices = [each.angle for each in lowered.operations if isinstance(each, Rotation)]
     assert indices == list(range(len(lowered.angles)))
+
+
+@pytest.mark.parametrize("names", [None, ["h", "s", "sx", "cx", "cz", "t", "rz", "ry", "y", "cp"]])
+def test_folding_constants_keeps_the_state(names):
+    rng, changed = np.random.default_rng(6), 0
+    for trial in range(200):
+        circuit = random_circuit(rng, 3, 40, trial % 2, names=names)
+        gates, params = primitive_gates(circuit), random_params(rng, circuit)
+        folded = fold_constants(gates, Angles())
+        changed += folded is not gates
+        actual = reference.state(replace(circuit, gates=folded), params)
+        assert_allclose(actual, reference.state(circuit, params), rtol=0, atol=1e-13)
+    assert changed > 10

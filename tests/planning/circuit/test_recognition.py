@@ -160,3 +160,12 @@ def test_doubles_alone_show_both_spins():
     ]
     gates = [Gate("double_excitation", qubits, (math.e,)) for qubits in quadruples]
     assert lower(Circuit(6, [], gates)).charges == (0b010101, 0b101010)
+
+
+def test_rotations_that_cancel_across_clifford_gates():
+    """As resynthesis leaves them: inside the block, and multiplied into neighbouring gates."""
+    before = "h a; rz(0.3) a; rx(1.1) b; cx a, b; rx(-1.1) b; U(0, 0, -0.3) a;"
+    after = "ry(pi/2) b; rz(0.7) b; ry(-pi/2) b; rz(2) a; cx a, b; rx(0.7) b; rz(-2) a; h a;"
+    lowered = lowered_from(before + "ry(T/2) a; ry(T/2) b;" + after)
+    assert shapes(lowered) == [(0b11, 1)]
+    assert lowered.real

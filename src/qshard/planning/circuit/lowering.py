@@ -1,15 +1,26 @@
 """From a circuit as it was written to a few cheap operations that do the same."""
 
+from copy import deepcopy
+from typing import NamedTuple
+
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle
 from qshard.planning.circuit.operations import Flip, LoweredCircuit, Operation, Rotation, Unitary
 from qshard.planning.circuit.rewriting.charges import conserved_charges
 from qshard.planning.circuit.rewriting.cliffords import remove_cliffords
 from qshard.planning.circuit.rewriting.diagonals import merge_diagonals
+from qshard.planning.circuit.rewriting.folding import fold_constants
 from qshard.planning.circuit.rewriting.fusion import fuse
 from qshard.planning.circuit.rewriting.merging import merge_rotations
 from qshard.planning.circuit.rewriting.stream import Stream, primitive_gates
-from qshard.planning.circuit.rewriting.turns import Angles, Step, Turn, is_real, support
+from qshard.planning.circuit.rewriting.turns import (
+    Angles,
+    Step,
+    Turn,
+    exact_quarters,
+    is_real,
+    support,
+)
 
 
 def lower(circuit: Circuit) -> LoweredCircuit:
@@ -17,7 +28,7 @@ def lower(circuit: Circuit) -> LoweredCircuit:
 
     Constant angles within rounding of a multiple of pi/2, or of each other, are taken as exact.
     """
-    stream, initial, steps = _recognise(circuit)
+    stream, initial, steps = _best_reading(circuit)
     steps = merge_diagonals(fuse(steps), stream.angles)
     operations: list[Operation] = []
     angles: list[Angle] = []
@@ -39,21 +50,52 @@ def lower(circuit: Circuit) -> LoweredCircuit:
     )
 
 
-def _recognise(circuit: Circuit) -> tuple[Stream, int, list[Step]]:
-    """A cautious reading keeps rotations narrow. A bold one wins if it shows more charges."""
-    gates, readings = primitive_gates(circuit), []
-    for bold in (False, True):
-        kept = _enclosed_quarter_turns(gates) if bold else frozenset()
-        stream = Stream(circuit.qubits, gates, kept)
-        initial, steps = remove_cliffords(stream, at_any_width=bold)
-        steps = merge_diagonals(merge_rotations(steps, stream.angles), stream.angles)
-        initial, steps = _fold_classical_start(initial, steps)
-        if not bold and not any(isinstance(step, Flip | Unitary) for step in steps):
-            return stream, initial, steps
-        readings.append((stream, initial, steps))
-    return max(
-        readings, key=lambda each: sum(conserved_charges(each[2], circuit.qubits)).bit_count()
-    )
+class _Reading(NamedTuple):
+    stream: Stream
+    initial: int
+    steps: list[Step]
+
+    @property
+    def has_cliffords(self) -> bool:
+        return any(isinstance(step, Flip | Unitary) for step in self.steps)
+
+    def structure(self) -> tuple[int, bool]:
+        """The qubits that have a charge, and realness."""
+        charges = conserved_charges(self.steps, len(self.stream.start_wires))
+        return sum(charges).bit_count(), all(map(is_real, self.steps))
+
+
+def _best_reading(circuit: Circuit) -> _Reading:
+    """Other readings are tried while Clifford gates are left, and win by more structure."""
+    qubits, gates = circuit.qubits, primitive_gates(circuit)
+    best = _read(qubits, gates, Angles())
+    if not best.has_cliffords:
+        return best
+    angles = Angles()
+    folded = fold_constants(gates, angles)
+    if folded is not gates:
+        other = _read(qubits, folded, deepcopy(angles))
+        best = max(best, other, key=lambda reading: (reading.structure(), -len(reading.steps)))
+    if best.has_cliffords:
+        best = max(best, _read(qubits, folded, angles, at_any_width=True), key=_Reading.structure)
+    if best.has_cliffords and (kept := _enclosed_quarter_turns(gates)):
+        best = max(
+            best, _read(qubits, gates, Angles(), kept, at_any_width=True), key=_Reading.structure
+        )
+    return best
+
+
+def _read(
+    qubits: int,
+    gates: list[Gate],
+    angles: Angles,
+    kept: frozenset[int] = frozenset(),
+    at_any_width: bool = False,
+) -> _Reading:
+    stream = Stream(qubits, gates, kept, angles)
+    initial, steps = remove_cliffords(stream, at_any_width)
+    steps = merge_diagonals(merge_rotations(steps, angles), angles)
+    return _Reading(stream, *_fold_classical_start(initial, steps))
 
 
 def _fold_classical_start(initial: int, steps: list[Step]) -> tuple[int, list[Step]]:
@@ -73,7 +115,7 @@ def _enclosed_quarter_turns(gates: list[Gate]) -> frozenset[int]:
 
     They may be Clifford gates by accident, as in a Givens rotation by pi, and then hide the block.
     """
-    angles, wires = Angles(), dict[int, list[int]]()
+    wires: dict[int, list[int]] = {}
     for position, gate in enumerate(gates):
         for qubit in _qubits_of(gate):
             wires.setdefault(qubit, []).append(position)
@@ -86,7 +128,7 @@ def _enclosed_quarter_turns(gates: list[Gate]) -> frozenset[int]:
         and gates[before].name in ("x", "z")
         and gates[before].controls
         and _qubits_of(gates[before]) == _qubits_of(gates[after])
-        and (angles.whole_quarters(angle) or 0) % 2
+        and (exact_quarters(angle) or 0) % 2
     )
 
 

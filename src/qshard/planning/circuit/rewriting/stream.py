@@ -82,8 +82,10 @@ def primitive_gates(circuit: Circuit) -> list[Gate]:
 class Stream:
     """`kept` holds the positions of gates that stay rotations even if they are Clifford gates."""
 
-    def __init__(self, qubits: int, gates: list[Gate], kept: frozenset[int]) -> None:
-        self.angles = Angles()
+    def __init__(
+        self, qubits: int, gates: list[Gate], kept: frozenset[int], angles: Angles
+    ) -> None:
+        self.angles = angles
         self.items: list[Item] = []
         self._rows: list[int] = []
         self._wires = list(range(qubits))

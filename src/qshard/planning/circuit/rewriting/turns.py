@@ -55,6 +55,14 @@ def is_real(step: Step) -> bool:
     return not (isinstance(step, Unitary) and step.matrix.imag.any())
 
 
+def exact_quarters(angle: float) -> int | None:
+    """The number of quarter turns, if rounding explains what is left."""
+    if not abs(angle) <= _LARGEST_SPLIT:
+        return None
+    quarters = round(angle / QUARTER)
+    return quarters if abs(angle - quarters * QUARTER) <= _ROUNDING else None
+
+
 class Angles:
     """The bases met so far, the global phase, and the rounding residue that may still go."""
 
