@@ -49,7 +49,7 @@ def measure(mesh: Mesh, options: argparse.Namespace) -> None:
     global_bits = mesh.ranks.bit_length() - 1
     bits = options.qubits - global_bits
     ownership, team = Ownership(bits, tuple(range(mesh.ranks + 1))), Team(options.threads)
-    vector = allocate(1 << bits) if options.private else mesh.allocate(ownership, 1)[0]
+    vector = allocate(1 << bits) if options.private else mesh.allocate(ownership, 1, team)[0]
     rng = np.random.default_rng(mesh.rank)
     for piece in vector.reshape(64, -1):
         piece[:] = rng.random(len(piece)) * (rng.random(len(piece)) < options.density)

@@ -118,7 +118,7 @@ def test_damage_at_fault_points(fault_folder, transport, point, work):
 def test_a_peer_in_another_step(transport, shard_bits):
     def work(mesh):
         mesh.step, ownership = mesh.rank, Ownership(shard_bits, (0, 1, 2))
-        mesh.remap(mesh.allocate(ownership, 1), [(7, shard_bits)], ownership, Team(1))
+        mesh.remap(mesh.allocate(ownership, 1, Team(1)), [(7, shard_bits)], ownership, Team(1))
 
     for error in run_ranks(work, [2], transport=transport, until=[0, 1]):
         assert isinstance(error, CorruptionError)

@@ -114,7 +114,8 @@ def test_peak_memory_stays_bounded_in_the_arena(threads):
         return int(status.partition("VmHWM:")[2].split()[0]) << 10
 
     def work(mesh):
-        vectors, team = mesh.allocate(ownership, 1), Team(threads)
+        team = Team(threads)
+        vectors = mesh.allocate(ownership, 1, team)
         vectors[0][:] = 1 + mesh.rank
         before = peak_bytes()
         for swaps in [(7, 24), (9, 25)], [(23, 25)], [(0, 25), (1, 24)]:

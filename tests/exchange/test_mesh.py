@@ -167,7 +167,7 @@ def test_remaps_in_the_arena(machines, shard_bits, global_bits):
 
     def work(mesh):
         rng, team = np.random.default_rng(mesh.ranks), Team(1 + mesh.rank % 3)
-        index, vectors = own_indices(ownership, mesh.rank), mesh.allocate(ownership, 2)
+        index, vectors = own_indices(ownership, mesh.rank), mesh.allocate(ownership, 2, team)
         assert not any(vector.any() for vector in vectors)
         for turn, density in enumerate([1, 0.04, 1, 0.5, 1, 1]):
             chosen = [vectors, vectors[:1], vectors[1:]][turn % 3]

@@ -9,6 +9,7 @@ import io
 import mmap
 import os
 import resource
+from collections import deque
 from collections.abc import Sequence
 from functools import cache
 
@@ -19,8 +20,10 @@ from qshard.planning.ownership import Ownership
 
 HUGE_PAGE_BYTES = 2 << 20
 
+_PIECE_DOUBLES = 1 << 24
 _MAP_FIXED = 0x10
 _MADV_COLLAPSE = 25
+_TRIES = 3  # it fails while the kernel holds one of the small pages
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.argtypes, _libc.mmap.restype = [ctypes.c_long] * 6, ctypes.c_long
 _libc.madvise.argtypes = [ctypes.c_long] * 3
@@ -41,12 +44,20 @@ class Arena:
         starts = count * (np.cumsum(lengths) - lengths)
         whole = _map(descriptor, 8 * count * int(lengths.sum()))
         own = whole[starts[rank] :][: count * lengths[rank]]
-        _make_resident(own)
+        self._unbacked = deque(np.split(own, range(_PIECE_DOUBLES, len(own), _PIECE_DOUBLES)))
         self._ownership = ownership
         self.vectors = [row[: ownership.doubles_of(rank)] for row in own.reshape(count, -1)]
         self._addresses = (
             (whole.ctypes.data >> 3) + starts[:, None] + np.outer(lengths, range(count))
         )
+
+    def back(self) -> bool:
+        """Give memory to one more piece of the vectors, from any thread. False if none is left."""
+        try:
+            _make_resident(self._unbacked.popleft())
+        except IndexError:
+            return False
+        return True
 
     def addresses_of(self, vectors: Sequence[Floats], ownership: Ownership) -> Ints | None:
         """A row for each rank, if these vectors are the arena's. Only this machine's are valid."""
@@ -79,6 +90,9 @@ def _map(descriptor: int, size_bytes: int) -> Floats:
 
 def _make_resident(part: Floats) -> bool:
     """Back whole huge pages of an arena with zeros. False if some had to be made of small ones."""
-    pages = part.reshape(-1, HUGE_PAGE_BYTES // 8)
-    pages[:, 0] = 0  # an empty range cannot be collapsed
-    return not sum(_libc.madvise(page.ctypes.data, page.nbytes, _MADV_COLLAPSE) for page in pages)
+    part[:: HUGE_PAGE_BYTES // 8] = 0  # an empty range cannot be collapsed
+    # One call for all, since each call waits for every CPU of the machine.
+    for _ in range(_TRIES):
+        if not _libc.madvise(part.ctypes.data, part.nbytes, _MADV_COLLAPSE):
+            return True
+    return False

@@ -63,6 +63,7 @@ class Mesh:
         self._cube = Hypercube(rank, self.ranks, self._swap)
         self._copies = allocate(0)
         self._arena: Arena | None = None
+        self._pieces_backed = 0
         self._arena_file = fabric.arena_file
         self.windows: dict[int, Window] = {}
         """By the number of peers."""
@@ -93,22 +94,30 @@ class Mesh:
     @property
     def progress(self) -> int:
         """A number that changes for as long as bytes move."""
-        return self._shared.progress + (self._tcp.progress if self._tcp else 0)
+        return (
+            self._pieces_backed + self._shared.progress + (self._tcp.progress if self._tcp else 0)
+        )
 
     @property
     def waiting_on(self) -> tuple[int, ...]:
         """The peers that have kept this rank waiting for more than a moment."""
         return tuple(sorted(set().union(*self._watch.waiting.copy().values())))
 
-    def allocate(self, ownership: Ownership, count: int) -> list[Floats]:
+    def allocate(self, ownership: Ownership, count: int, team: Team) -> list[Floats]:
         """Zeroed vectors that remap faster than any others. Call it once, alike on all ranks."""
         near = np.flatnonzero(self._is_near)
         is_large = 8 * ownership.most_doubles >= HUGE_PAGE_BYTES
         if not (self._arena_file and len(near) > 1 and is_large):
             return [allocate(ownership.doubles_of(self.rank)) for _ in range(count)]
         assert self._arena is None
-        self._arena = Arena(self._arena_file.fileno(), ownership, count, self.rank, near)
-        return self._arena.vectors
+        arena = self._arena = Arena(self._arena_file.fileno(), ownership, count, self.rank, near)
+
+        def back(*_: object) -> None:
+            while arena.back():
+                self._pieces_backed += 1
+
+        team.run(back)
+        return arena.vectors
 
     def remap(
         self,

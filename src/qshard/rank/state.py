@@ -38,7 +38,7 @@ class LocalState:
         self.stopwatch = Stopwatch()
         self.team = Team(threads)
         self.team.scratch(program.scratch_doubles)
-        self._vectors = mesh.allocate(self.ownership, program.plan.vectors)
+        self._vectors = mesh.allocate(self.ownership, program.plan.vectors, self.team)
         self.work = Workspace(
             team=self.team,
             psi=self._vectors[0],
