@@ -1,0 +1,1 @@
+"""The ways in which a running job is broken."""

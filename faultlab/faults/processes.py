@@ -1,0 +1,149 @@
+"""Faults of single processes, their memory and their disk. They need no standing cluster."""
+
+import os
+import signal
+from contextlib import suppress
+from functools import partial
+
+import psutil
+
+from faultlab.faults.scene import Fault, Scene
+from faultlab.rig.sandbox import send
+from qshard.faults import Action
+
+_PHASES = ("forward", "hamiltonian", "backward")
+_FILLING = bytes(1 << 16)
+
+
+def kill_rank(scene: Scene) -> bool:
+    return bool(send(signal.SIGKILL, [scene.any_rank()]))
+
+
+def _in_a_rank(point: str, action: Action, scene: Scene, **where: str) -> None:
+    scene.trip(point, action, 1, rank=scene.rng.randrange(scene.job().min_ranks), **where)
+
+
+def _anywhere(point: str, action: Action, times: int, scene: Scene) -> None:
+    scene.trip(point, action, times)
+
+
+def _kill_during_recovery(point: str, scene: Scene) -> None:
+    with scene.armed(point, "kill"):
+        scene.trip("rank.request", "kill")
+
+
+def _kill_while_reproducing(scene: Scene) -> None:
+    """A new leader first computes the last state again."""
+    with scene.armed("remap.halfway", "kill", request="prepare"):
+        scene.trip("commit.before", "kill")
+
+
+def _kill_helper(module: str, scene: Scene) -> bool:
+    """The nearest process above a rank that runs this module."""
+    with suppress(psutil.NoSuchProcess):
+        rank = scene.any_rank()
+        for parent in rank.parents() if rank else ():
+            if (process := scene.lab.sandbox.process(parent.pid)) and module in process.cmdline():
+                return bool(send(signal.SIGKILL, [process]))
+    return False
+
+
+def _wake_once_replaced(point: str, scene: Scene, **where: int | str) -> None:
+    sleeper = scene.trip(point, "pause", 1, **where)
+    scene.lab.await_steps()
+    send(signal.SIGCONT, [sleeper])
+
+
+def _wake_rank_in_time(scene: Scene) -> bool:
+    if not send(signal.SIGSTOP, [rank := scene.any_rank()]):
+        return False
+    scene.lab.sleep(scene.rng.uniform(0, 2))
+    send(signal.SIGCONT, [rank])
+    return True
+
+
+def _fail_a_commit(point: str, action: Action, scene: Scene) -> None:
+    """Twice, from a standstill just before a commit: the leader's lease may take one of them."""
+    coordinator = scene.trip("commit.before", "pause")
+    with scene.armed(point, action, 2):
+        with suppress(psutil.NoSuchProcess):
+            if coordinator:
+                scene.lab.wait_until("it stops", lambda: coordinator.status() == "stopped")
+        send(signal.SIGCONT, [coordinator])
+
+
+def _fill_disk(scene: Scene) -> None:
+    """Keeps it full, although old files are removed, until a client hears of it."""
+    path = scene.lab.sandbox.inside(scene.disk) / "filling"
+    complaints = scene.complaints()
+    with path.open("wb", buffering=0) as filling:
+
+        def is_noticed() -> bool:
+            with suppress(OSError):
+                while True:
+                    os.write(filling.fileno(), _FILLING)
+            return scene.complaints() > complaints
+
+        scene.lab.wait_until("the full disk is reported", is_noticed)
+    path.unlink()
+
+
+DEATHS = (
+    Fault("kill-rank", kill_rank),
+    *(
+        Fault(f"kill-in-{phase}-swap", partial(_in_a_rank, "remap.halfway", "kill", phase=phase))
+        for phase in _PHASES
+    ),
+    Fault("kill-in-reduction", partial(_in_a_rank, "reduce.halfway", "kill", phase="reduction")),
+    Fault("kill-writing-shards", partial(_in_a_rank, "shard.writing", "kill")),
+    Fault("kill-before-report", partial(_in_a_rank, "rank.report", "kill")),
+    Fault("kill-rank-in-recovery", partial(_kill_during_recovery, "rank.start")),
+)
+
+DAMAGE = (
+    *(
+        Fault(f"damage-{phase}-chunk", partial(_in_a_rank, "remap.halfway", "damage", phase=phase))
+        for phase in _PHASES
+    ),
+    Fault("damage-reduction", partial(_in_a_rank, "reduce.halfway", "damage", phase="reduction")),
+    *(
+        Fault(
+            f"damage-{vector}-in-{phase}",
+            partial(_in_a_rank, "memory.amplitude", "damage", phase=phase, vector=vector),
+        )
+        for vector, phases in (("psi", _PHASES), ("lam", _PHASES[1:]))
+        for phase in phases
+    ),
+    Fault("no-room-for-shards", partial(_anywhere, "shard.writing", "disk_full", 3)),
+)
+
+FAILED_COMMITS = (
+    Fault("no-room-for-commit", partial(_fail_a_commit, "ledger.writing", "disk_full")),
+    Fault("commit-outcome-unknown", partial(_fail_a_commit, "ledger.written", "io_error")),
+)
+
+FULL_DISK = Fault("full-disk", _fill_disk)
+
+STALLS = (
+    Fault("pause-rank", partial(_wake_once_replaced, "remap.halfway")),
+    Fault("pause-rank-briefly", _wake_rank_in_time, aborts=False),
+    Fault("hang-rank", partial(_in_a_rank, "remap.halfway", "hang")),
+    Fault("pause-before-commit", partial(_wake_once_replaced, "commit.before")),
+)
+
+OVERSEERS = (
+    Fault("kill-before-commit", partial(_anywhere, "commit.before", "kill", 1)),
+    Fault("kill-after-commit", partial(_anywhere, "commit.after", "kill", 1)),
+    Fault("kill-inside-ledger-write", partial(_anywhere, "ledger.placing", "kill", 1)),
+    Fault("kill-coordinator-in-recovery", partial(_kill_during_recovery, "recovery")),
+    Fault("kill-after-new-epoch", partial(_kill_during_recovery, "epoch.after")),
+    Fault("kill-host-in-recovery", partial(_kill_during_recovery, "host.open")),
+    Fault("kill-host", partial(_kill_helper, "node.host")),
+    Fault("kill-agent", partial(_kill_helper, "node.agent")),
+)
+
+WITH_STANDBYS = (
+    Fault("pause-inside-ledger-write", partial(_wake_once_replaced, "ledger.placing")),
+    Fault("pause-after-commit", partial(_wake_once_replaced, "commit.after")),
+    Fault("kill-while-reproducing", _kill_while_reproducing),
+)

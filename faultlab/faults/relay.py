@@ -1,0 +1,58 @@
+"""Passes redirected connections on, and flips one bit in the first to send OFFSET bytes.
+
+Arguments: PORT OFFSET BIT. It runs on a sandbox's hub, and ends when its standard input closes.
+"""
+
+import socket
+import struct
+import sys
+import threading
+from contextlib import suppress
+
+_ORIGINAL_DESTINATION = 80
+
+_only_once = threading.Lock()
+
+
+def main() -> None:
+    port, offset, bit = map(int, sys.argv[1:])
+    listener = socket.create_server(("", port))
+
+    def accept() -> None:
+        while True:
+            arguments = listener.accept()[0], offset, bit
+            threading.Thread(target=_serve, args=arguments, daemon=True).start()
+
+    threading.Thread(target=accept, daemon=True).start()
+    print("listening", flush=True)
+    sys.stdin.read()
+
+
+def _serve(caller: socket.socket, offset: int, bit: int) -> None:
+    with caller, suppress(OSError):
+        wanted = caller.getsockopt(socket.SOL_IP, _ORIGINAL_DESTINATION, 16)
+        port, host = struct.unpack("!2xH4s8x", wanted)
+        with socket.create_connection((socket.inet_ntoa(host), port)) as callee:
+            threading.Thread(target=_pump, args=(callee, caller, -1, 0), daemon=True).start()
+            _pump(caller, callee, offset, bit)
+
+
+def _pump(source: socket.socket, sink: socket.socket, offset: int, bit: int) -> None:
+    has_flipped = False
+    with suppress(OSError):
+        sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        while data := bytearray(source.recv(1 << 16)):
+            if 0 <= offset < len(data) and _only_once.acquire(blocking=False):
+                data[offset] ^= 1 << bit
+                has_flipped = True
+                print("flipped", flush=True)
+            offset -= len(data)
+            sink.sendall(data)
+    with suppress(OSError):
+        sink.shutdown(socket.SHUT_RDWR)
+    if has_flipped:
+        print("closed", flush=True)
+
+
+if __name__ == "__main__":
+    main()

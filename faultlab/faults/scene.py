@@ -1,0 +1,85 @@
+"""What a fault is, and what it may lay hands on."""
+
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+import psutil
+
+from faultlab.record import Fired, Json
+from faultlab.rig.cluster import Cluster
+from faultlab.rig.jobs import Job
+from faultlab.rig.lab import Lab
+from faultlab.rig.load import RUN_MAY_BE_NEW
+from qshard import faults
+
+
+@dataclass(frozen=True)
+class Fault:
+    name: str
+    inject: Callable[["Scene"], object]
+    """Strikes, and undoes what would not heal by itself. False if it found nothing to strike."""
+    aborts: bool = True
+    """Whether the run's history must show a failed attempt."""
+
+
+@dataclass
+class Scene:
+    lab: Lab
+    rng: Random
+    job: Callable[[], Job]
+    """The one that is running."""
+    disk: Path
+    """Small enough to fill."""
+    standing: Cluster | None = None
+    is_shared: bool = False
+    """Other jobs and faults come and go, so nobody knows which attempt a fault hits."""
+
+    @property
+    def cluster(self) -> Cluster:
+        assert self.standing
+        return self.standing
+
+    def strike(self, fault: Fault) -> None:
+        """Returns when the fault has struck and steps are being committed again."""
+        began = time.time()
+        self.lab.wait_until(f"{fault.name} strikes", lambda: fault.inject(self) is not False)
+        self.lab.await_steps()
+        aborts = self.job().run if fault.aborts and not self.is_shared else ""
+        self.lab.recorder.add(Fired(fault.name, began, aborts))
+
+    @contextmanager
+    def armed(
+        self, point: str, action: faults.Action, times: int = 1, **where: int | str
+    ) -> Iterator[faults.Fault]:
+        """Leaving the block waits until it has fired that many times."""
+        armed = faults.arm(self.lab.points, point, action, times, **where)
+        try:
+            yield armed
+            self.lab.wait_until(f"{point} {where} is reached", lambda: len(armed.firings) == times)
+        finally:
+            armed.disarm()
+
+    def trip(
+        self, point: str, action: faults.Action, times: int = 1, **where: int | str
+    ) -> psutil.Process | None:
+        """Returns the process that reached it first, if that still lives."""
+        with self.armed(point, action, times, **where) as armed:
+            pass
+        return self.lab.sandbox.process(armed.firings[0].pid)
+
+    def ranks(self) -> list[Json]:
+        """As `qshard status` lists them."""
+        statuses = self.job().status(self.lab, RUN_MAY_BE_NEW).lines
+        return list(statuses[0]["ranks"]) if statuses else []
+
+    def any_rank(self) -> psutil.Process | None:
+        ranks = self.ranks()
+        return self.lab.sandbox.process(self.rng.choice(ranks)["pid"]) if ranks else None
+
+    def complaints(self) -> int:
+        """Grows whenever a training client is told of trouble."""
+        return sum(len(each.errors) for each in self.lab.commands if each.started.role == "train")

@@ -1,0 +1,87 @@
+"""Broken copies of the product, each with a trial that must catch it.
+
+The broken file is mounted over the real one, inside the trial's sandbox only.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+import qshard
+from faultlab.rig.lab import Lab
+from faultlab.trials import files, restarts, scripts
+
+
+@dataclass(frozen=True)
+class Mutant:
+    file: str
+    edits: dict[str, str]
+    trial: Callable[[Lab], None]
+    promise: int
+    """The checker must find this one broken."""
+
+    def run(self, lab: Lab) -> None:
+        original = Path(qshard.__file__).parent / self.file
+        text = original.read_text()
+        for old, new in self.edits.items():
+            if text.count(old) != 1:
+                raise LookupError(f"{self.file} no longer holds {old!r} once. Update {__file__}")
+            text = text.replace(old, new)
+        (broken := lab.folder / original.name).write_text(text)
+        lab.sandbox.environment["PYTHONDONTWRITEBYTECODE"] = "1"
+        lab.sandbox.shell('mount --bind "$1" "$2"', broken, original)
+        self.trial(lab)
+
+
+def _script(name: str, transport: str = "auto") -> Callable[[Lab], None]:
+    faults = [f for group in scripts.ON_ONE_MACHINE.values() for f in group if f.name == name]
+    return partial(scripts.on_one_machine, faults=faults, transport=transport)
+
+
+_COMMIT = "        await self.write(\n            lambda run, events: run.commit("
+_ANNOUNCE = """\
+        import asyncio
+        from qshard.cluster.records import committed_of
+        self.publish(committed_of(record))
+        await asyncio.sleep(0.01)
+"""
+
+MUTANTS = {
+    "announce-before-commit": Mutant(
+        "cluster/coordinator/training.py",
+        {_COMMIT: _ANNOUNCE + _COMMIT},
+        _script("kill-before-commit"),
+        promise=4,
+    ),
+    "ledger-overwrites": Mutant(
+        "storage/directory.py",
+        {"max(entries, default=-1) == number - 1": "True", "os.link(": "os.replace("},
+        partial(restarts.two_commands, point="commit.before"),
+        promise=4,
+    ),
+    "no-chunk-checksum": Mutant(
+        "exchange/tcp.py",
+        {"raise self._watch.damaged(": "self._watch.damaged("},
+        _script("damage-forward-chunk", "tcp"),
+        promise=10,
+    ),
+    "no-memory-check": Mutant(
+        "rank/health.py",
+        {"raise CorruptionError(": "CorruptionError("},
+        _script("damage-psi-in-forward"),
+        promise=8,
+    ),
+    "moments-dropped": Mutant(
+        "cluster/coordinator/training.py",
+        {"start=manifest.optimizer": "start=replace(o := manifest.optimizer, vectors=0*o.vectors)"},
+        _script("kill-rank"),
+        promise=8,
+    ),
+    "no-file-hash": Mutant(
+        "storage/shard_files.py",
+        {"hasher.hexdigest() == record.file_hash": "True"},
+        files.damaged_shards,
+        promise=6,
+    ),
+}

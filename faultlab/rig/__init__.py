@@ -1,0 +1,1 @@
+"""Sandboxes, clusters and clients, with everything that they say recorded."""

@@ -1,0 +1,123 @@
+"""A standing cluster with one `qshard node` on each machine of the sandbox."""
+
+import subprocess
+import sys
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+import psutil
+from msgspec.structs import replace
+
+from faultlab.record import Demand, Json
+from faultlab.rig.lab import DEADLINE_S, QSHARD, Lab
+from qshard.wire.cluster_file import Timeouts, read_cluster_file, write_cluster_file
+
+COORDINATOR_PORT = 7340
+FIRST_RANK_PORT = 8000
+NO_LEADER = "no leader answered"
+QUICK = Timeouts(
+    heartbeat_s=0.25, silence_s=4, lease_s=3, pause_s=1, stall_s=3, settle_s=0.5, refuse_s=3
+)
+"""Shorter than the defaults, so false alarms are likelier. They may cost only time."""
+
+_COORDINATORS = 3
+_DISK_MIB = 64
+
+
+@dataclass(frozen=True)
+class Setup:
+    ledger: Literal["directory", "etcd"] = "directory"
+    nodes: int = 3
+    slots: int = 2
+    timeouts: Timeouts = QUICK
+    small_disk: bool = True
+    """Shard files, and a directory ledger, share a disk that can be filled. Otherwise shard files
+    go to the nodes' own folders."""
+
+
+class Cluster:
+    """Nodes are n0, n1 and so on. The first three are coordinators too."""
+
+    def __init__(self, lab: Lab, setup: Setup) -> None:
+        self.lab, self.setup = lab, setup
+        self.names = [f"n{index}" for index in range(setup.nodes)]
+        self.coordinators = self.names[:_COORDINATORS]
+        self.file, self.disk = lab.folder / "cluster.toml", lab.folder / "shared"
+        self._nodes: dict[str, psutil.Popen] = {}
+        for name in self.names:
+            lab.sandbox.add_machine(name)
+        hosts = ",".join(lab.sandbox.addresses[name] for name in self.coordinators)
+        options = [
+            "--hosts",
+            hosts,
+            "--ledger",
+            setup.ledger,
+            "--data-folder",
+            lab.folder / "nodes",
+        ]
+        if setup.ledger == "directory":
+            options += ["--ledger-folder", self.disk / "ledger"]
+        if setup.small_disk:
+            lab.sandbox.mount_disk(self.disk, _DISK_MIB)
+            options += ["--shard-folder", self.disk / "shards"]
+        lab.run("cluster", "init", "--cluster", self.file, "--port", COORDINATOR_PORT, *options)
+        settings = replace(read_cluster_file(self.file), timeouts=setup.timeouts)
+        self.file.unlink()
+        write_cluster_file(self.file, settings)
+        self.start(*self.names)
+        self.await_health()
+
+    def folder_of(self, name: str) -> Path:
+        return self.lab.folder / "nodes" / name
+
+    def start(self, *names: str, file: Path | None = None) -> None:
+        for name in names:
+            options = ["--name", name, "--slots", self.setup.slots, "--rank-port", FIRST_RANK_PORT]
+            with self.log_of(name).open("ab") as log:
+                self._nodes[name] = self.lab.sandbox.spawn(
+                    [*QSHARD, "node", "--cluster", file or self.file, *options],
+                    name,
+                    stdout=log,
+                    stderr=subprocess.STDOUT,
+                )
+
+    def log_of(self, name: str) -> Path:
+        return self.lab.folder / f"{name}.log"
+
+    def kill(self, *names: str) -> None:
+        for name in names:
+            self.lab.kill_all(name)
+            self._nodes.pop(name).wait(DEADLINE_S)
+
+    def survey(self) -> Json | None:
+        """What `cluster status` says, if a leader answers."""
+        arguments = "cluster", "status", "--cluster", self.file, "--json"
+        lines = self.lab.run(*arguments, demand=Demand(excuses=(NO_LEADER,))).lines
+        return lines[0] if lines else None
+
+    def leader(self) -> str:
+        return str(self.lab.wait_until("a coordinator leads", self.survey)["coordinator"]["host"])
+
+    def await_health(self) -> None:
+        """Until the cluster can again lose any one machine."""
+        if self.setup.ledger == "etcd":
+            probe = self.lab.sandbox.spawn(
+                [sys.executable, "-m", "faultlab.rig.etcd_probe", self.file]
+            )
+            self.lab.wait_until("every etcd member catches up", lambda: probe.poll() == 0)
+
+        def is_whole() -> bool:
+            nodes = (self.survey() or {}).get("nodes", [])
+            return {node["name"] for node in nodes} >= set(self.names)
+
+        self.lab.wait_until("every node joins", is_whole)
+
+    def shut_down(self) -> None:
+        self.lab.run("cluster", "down", "--cluster", self.file)
+        for node in self._nodes.values():
+            node.wait(DEADLINE_S)
+        self.lab.observe_nothing_left("cluster down")
+        for name in self.names:
+            is_clean = "Traceback" not in self.log_of(name).read_text(errors="replace")
+            self.lab.observe(10, f"{self.log_of(name)} holds no traceback", is_clean)

@@ -1,0 +1,103 @@
+"""A training run as its commands name it, its twin without faults, and its conclusion."""
+
+import tempfile
+from dataclasses import dataclass, replace
+from functools import cache
+from pathlib import Path
+
+from faultlab.checker import check
+from faultlab.record import Concluded, Demand, Outcome
+from faultlab.rig.lab import SUCCESS, Abandoned, Command, Lab
+from faultlab.rig.workloads import workload
+
+ENDLESS = 10**9
+
+_STEPS_AFTER_A_STOP = 7
+_COMPILING_S = 3000
+
+
+@dataclass(frozen=True)
+class Job:
+    run: str
+    workload: str = "ladder"
+    optimizer: str = "adam"
+    learning_rate: float = 0.01
+    ranks: int = 4
+    min_ranks: int = 1
+    threads: int = 1
+    transport: str = "auto"
+    save_state: int | str = 5
+    cluster: Path | None = None
+
+    @property
+    def where(self) -> list[object]:
+        """The arguments of `status`, `stop` and the like."""
+        return [self.run, *(["--cluster", self.cluster] if self.cluster else [])]
+
+    def arguments(self, lab: Lab, steps: int) -> list[object]:
+        names = (
+            "optimizer",
+            "learning_rate",
+            "ranks",
+            "min_ranks",
+            "threads",
+            "transport",
+            "save_state",
+        )
+        options = [
+            word for name in names for word in (f"--{name}".replace("_", "-"), getattr(self, name))
+        ]
+        files = workload(self.workload).files(lab.folder)
+        return ["train", *files, "--steps", steps, "--json", *options, "--run", *self.where]
+
+    def train(
+        self,
+        lab: Lab,
+        steps: int = ENDLESS,
+        demand: Demand = SUCCESS,
+        env: dict[str, str] | None = None,
+    ) -> Command:
+        return lab.start(self.arguments(lab, steps), "train", self.run, demand, env)
+
+    def status(self, lab: Lab, demand: Demand = SUCCESS) -> Command:
+        return lab.start(["status", *self.where, "--json"], "status", self.run, demand).wait()
+
+    def outcome(self, lab: Lab) -> Outcome:
+        (status,) = lab.ask("status", *self.where)
+        history = "history", *self.where
+        return Outcome(status, lab.ask(*history), lab.ask(*history, "--notices"))
+
+    def twin(self, steps: int) -> Outcome:
+        """Started alike, on a private cluster, with the other settings at their defaults."""
+        return _undisturbed(
+            Job("", self.workload, self.optimizer, self.learning_rate, self.ranks), steps
+        )
+
+    def finish(self, lab: Lab) -> None:
+        """Give a run that is at rest a few last steps, and conclude it."""
+        steps = lab.ask("status", *self.where)[0]["step"] + _STEPS_AFTER_A_STOP
+        self.train(lab, steps).wait()
+        self.conclude(lab, steps)
+
+    def conclude(self, lab: Lab, steps: int, repair: bool = False) -> None:
+        """Record all that the checker needs. `repair` is for files that went with a disk."""
+        lab.run("verify", *self.where, *["--repair"] * repair, demand=Demand(6))
+        found = self.outcome(lab)
+        energy = workload(self.workload).energy(found.status["params"])
+        lab.recorder.add(Concluded(self.run, steps, found, self.twin(steps), energy))
+
+
+def compile_kernels(lab: Lab, env: dict[str, str] | None = None) -> None:
+    """So that no deadline of the trial has to allow for it."""
+    evaluation = ["evaluate", *workload("ladder").files(lab.folder), "--threads", 1]
+    if lab.start(evaluation, env=env).wait(_COMPILING_S).code:
+        raise Abandoned
+
+
+@cache
+def _undisturbed(job: Job, steps: int) -> Outcome:
+    with tempfile.TemporaryDirectory() as folder, Lab(Path(folder)) as lab:
+        job = replace(job, run=f"{folder}/twin", save_state="never")
+        job.train(lab, steps).wait()
+        return job.outcome(lab)
+    raise RuntimeError(f"the twin failed: {check(lab.recorder.entries)}")

@@ -1,0 +1,36 @@
+"""Holds a sandbox's namespaces, and ends what is left in them when its standard input closes.
+
+So nothing outlives a harness that is killed. Its argument is the harness's own user namespace.
+"""
+
+import os
+import sys
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+
+def namespace_of(pid: int, kind: str) -> str | None:
+    """None for a process that has ended, or that belongs to somebody else."""
+    with suppress(OSError):
+        return str(Path(f"/proc/{pid}/ns/{kind}").readlink())
+    return None
+
+
+def main() -> None:
+    own = namespace_of(os.getpid(), "user")
+    if own in (None, sys.argv[1]):
+        sys.exit("the warden is not in a user namespace of its own")
+    print("ready", flush=True)
+    sys.stdin.read()
+    while left := [p for p in psutil.pids() if p != os.getpid() and namespace_of(p, "user") == own]:
+        for pid in left:
+            with suppress(psutil.NoSuchProcess):
+                process = psutil.Process(pid)
+                if namespace_of(pid, "user") == own:
+                    process.kill()
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,75 @@
+"""Small problems, as the files that a user would give, and their answers from the reference."""
+
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+
+from qshard import formats
+from qshard.chemistry import build_ansatz, jordan_wigner
+from qshard.model import reference
+from qshard.model.builder import CircuitBuilder
+from qshard.model.circuit import Circuit
+from qshard.model.pauli import PauliSum
+
+
+@dataclass(frozen=True, eq=False)
+class Workload:
+    name: str
+    circuit: Circuit
+    hamiltonian: PauliSum
+
+    def params(self, point: int) -> list[float]:
+        values = np.random.default_rng(point).uniform(-1, 1, len(self.circuit.parameters))
+        return [*map(float, values)]
+
+    def files(self, folder: Path, point: int = 0) -> list[object]:
+        """The arguments that name it."""
+        stem = folder / "inputs" / self.name
+        stem.parent.mkdir(exist_ok=True)
+        writers: dict[Path, Callable[[], str]] = {
+            Path(f"{stem}.qasm"): lambda: formats.write_qasm(self.circuit),
+            Path(f"{stem}.txt"): lambda: formats.write_operator(self.hamiltonian),
+            Path(f"{stem}-{point}.params"): lambda: formats.write_params(
+                np.array(self.params(point))
+            ),
+        }
+        for path, text in writers.items():
+            if not path.exists():
+                path.write_text(text())
+        circuit, hamiltonian, params = writers
+        return [circuit, hamiltonian, "--params", params]
+
+    def energy(self, params: Sequence[float]) -> float:
+        return reference.expectation(self.circuit, self.hamiltonian, params)
+
+
+@cache
+def workload(name: str) -> Workload:
+    """`ladder`, `complex` and `conserving` are on water. `wide` and `crowd` are on spin chains.
+
+    `wide` has shards of 2 MiB on 4 ranks, which they swap in place. `crowd` keeps 256 ranks busy.
+    """
+    if name in ("wide", "crowd"):
+        qubits = 20 if name == "wide" else 26
+        bonds = [(1 + k / 7, f"{p}{k} {p}{k + 1}") for k in range(qubits - 1) for p in "XZ"]
+        return Workload(name, _layers(qubits, ["ry", "ry"]), PauliSum.from_terms(bonds))
+    water = formats.bundled_molecule("h2o")
+    circuits = {
+        "ladder": lambda: _layers(water.qubits, ["ry", "ry", "ry"]),
+        "complex": lambda: _layers(water.qubits, ["ry", "rz", "rx"]),
+        "conserving": lambda: build_ansatz("uccsd", water).circuit,
+    }
+    return Workload(name, circuits[name](), jordan_wigner(water, "interleaved"))
+
+
+def _layers(qubits: int, rotations: list[str]) -> Circuit:
+    builder = CircuitBuilder(qubits)
+    for rotation in rotations:
+        for qubit in range(qubits):
+            builder.add(rotation, [qubit], [builder.parameter()])
+        for qubit in range(qubits):
+            builder.cx(qubit, (qubit + 1) % qubits)
+    return builder.build()

@@ -1,0 +1,121 @@
+"""Every process is killed, and the same command is run again."""
+
+import platform
+import signal
+from dataclasses import replace
+from random import Random
+
+import numpy as np
+
+from faultlab.faults.scene import Scene
+from faultlab.record import Demand, Fired
+from faultlab.rig.jobs import ENDLESS, Job, compile_kernels
+from faultlab.rig.lab import Lab
+from faultlab.rig.sandbox import send
+
+_STARTING_S = 4.0
+_LINE_SEARCH_STEPS = 40
+_BEFORE_THE_FIRST_COMMIT = ("run.creating", "epoch.after", "commit.before")
+
+
+def older_cpu() -> dict[str, str]:
+    """Kernels for AVX2 at most, and none of glibc's or NumPy's optional instructions."""
+    is_x86 = platform.machine() == "x86_64"
+    return {
+        "NUMBA_CPU_NAME": "haswell" if is_x86 else "generic",
+        "NUMBA_CPU_FEATURES": "+avx,+avx2,+fma,+bmi,+bmi2" if is_x86 else "",
+        "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-AVX512F,-AVX2,-AVX,-FMA,-FMA4,-SSE4_1",
+        "NPY_DISABLE_CPU_FEATURES": " ".join(
+            np.show_config("dicts")["SIMD Extensions"].get("found", [])
+        ),
+    }
+
+
+def at_random_moments(lab: Lab, workload: str, optimizer: str = "adam", seed: int = 0) -> None:
+    """It is planned on the older CPU and its twin on this one, so the plans must agree too."""
+    rng, job = Random(seed), Job(str(lab.folder / "run"), workload, optimizer)
+    compile_kernels(lab)
+    compile_kernels(lab, older_cpu())
+    for point in _BEFORE_THE_FIRST_COMMIT:
+        _kill_all_at(lab, job, point, env=older_cpu())
+    for variant, env in _variants(job):
+        trainer = variant.train(lab, env=env)
+        lab.await_steps(rng.randint(1, 20))
+        lab.sleep(rng.uniform(0, 0.05))
+        _kill_all(lab, "kill-all-in-a-step", trainer.started.time)
+    trainer = job.train(lab)
+    lab.sleep(rng.uniform(0, _STARTING_S))
+    _kill_all(lab, "kill-all-while-starting", trainer.started.time)
+    _kill_all_at(lab, job, "shard.writing")
+    job.finish(lab)
+
+
+def in_line_searches(lab: Lab, workload: str, seed: int = 0) -> None:
+    """Each time just after a rejected trial was committed. The long first step makes some."""
+    job = Job(str(lab.folder / "run"), workload, "lbfgs", learning_rate=30.0)
+    compile_kernels(lab)
+    compile_kernels(lab, older_cpu())
+    history = job.twin(_LINE_SEARCH_STEPS).steps[:-1]
+    rejected = [row["step"] for row in history if not row["accepted"]]
+    lab.observe(8, f"the line search rejects some trials ({rejected})", rejected)
+    others = [row["step"] for row in history if row["accepted"]]
+    variants = _variants(job)
+    moments = [*rejected, *Random(seed).sample(others, len(variants))][: len(variants)]
+    for step, (variant, env) in zip(sorted(moments), variants, strict=True):
+        _kill_all_at(lab, variant, "commit.after", _LINE_SEARCH_STEPS, env, step=step)
+    job.train(lab, _LINE_SEARCH_STEPS).wait()
+    job.conclude(lab, _LINE_SEARCH_STEPS)
+
+
+def two_commands(lab: Lab, point: str) -> None:
+    """The second is refused while the first lives, and takes over while that is frozen.
+
+    Then the first wakes in the middle of its commit, so that two coordinators have one run.
+    """
+    job = Job(str(lab.folder / "run"))
+    compile_kernels(lab)
+    first = job.train(lab, demand=Demand(9, excuses=("another coordinator",)))
+    lab.await_steps()
+    job.train(lab, demand=Demand(9, 2, ("another command is working",))).wait()
+    Scene(lab, Random(0), lambda: job, lab.folder).trip(point, "pause")
+    send(signal.SIGSTOP, frozen := lab.sandbox.processes())
+    second = job.train(lab, demand=first.started.demand)
+    lab.await_steps()
+    told = len(first.output) + 3
+    send(signal.SIGCONT, frozen)
+    lab.wait_until("the first acts", lambda: first.ended.is_set() or len(first.output) > told)
+    lab.await_steps()
+    _kill_all(lab, "two-commands", second.started.time)
+    job.finish(lab)
+
+
+def _variants(job: Job) -> list[tuple[Job, dict[str, str]]]:
+    return [
+        (job, {}),
+        (replace(job, threads=3), {}),
+        (replace(job, ranks=1, threads=2), {}),
+        (replace(job, ranks=3, transport="tcp"), older_cpu()),
+        (replace(job, ranks=8), {}),
+        (job, older_cpu()),
+    ]
+
+
+def _kill_all_at(
+    lab: Lab,
+    job: Job,
+    point: str,
+    steps: int = ENDLESS,
+    env: dict[str, str] | None = None,
+    **where: int,
+) -> None:
+    with Scene(lab, Random(0), lambda: job, lab.folder).armed(point, "pause", 1, **where):
+        trainer = job.train(lab, steps, env=env)
+    _kill_all(lab, f"kill-all-at-{point}", trainer.started.time)
+
+
+def _kill_all(lab: Lab, name: str, began: float) -> None:
+    lab.observe(7, f"there is something to kill for {name}", lab.sandbox.processes())
+    lab.kill_all()
+    for command in lab.commands:
+        command.wait()
+    lab.recorder.add(Fired(name, began))

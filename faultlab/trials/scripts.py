@@ -1,0 +1,88 @@
+"""Named faults, one after another, on one run that several clients follow."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from random import Random
+
+from faultlab.faults import machines, network, processes
+from faultlab.faults.scene import Fault, Scene
+from faultlab.record import Demand
+from faultlab.rig.cluster import Cluster, Setup
+from faultlab.rig.jobs import Job, compile_kernels
+from faultlab.rig.lab import Command, Lab
+from faultlab.rig.load import Load
+
+ON_ONE_MACHINE: dict[str, tuple[Fault, ...]] = {
+    "ranks": (*processes.DEATHS, *processes.DAMAGE, *processes.FAILED_COMMITS, processes.FULL_DISK),
+    "overseers": (*processes.OVERSEERS, *processes.STALLS),
+}
+ON_A_CLUSTER: dict[str, tuple[Fault, ...]] = {
+    "ranks": (network.LASTING_CUT, *ON_ONE_MACHINE["ranks"], *network.NOISE),
+    "overseers": (*ON_ONE_MACHINE["overseers"], *processes.WITH_STANDBYS),
+    "machines": (*machines.LOSSES, *network.CUTS),
+    "disks": machines.DISKS,
+    "etcd": (machines.KILL_ETCD, *machines.ETCD_FILES),
+}
+IN_SWAPS = tuple(f for f in ON_ONE_MACHINE["ranks"] if f.name.endswith(("-swap", "-chunk")))
+
+_DISK_MIB = 64
+_QUEUED_STEPS = 12
+
+
+def on_one_machine(
+    lab: Lab,
+    faults: Sequence[Fault],
+    transport: str = "auto",
+    workload: str = "ladder",
+    seed: int = 0,
+) -> None:
+    """`qshard train` without a cluster file, and so with the default timeouts."""
+    compile_kernels(lab)
+    lab.sandbox.mount_disk(disk := lab.folder / "disk", _DISK_MIB)
+    job = Job(str(disk / "run"), workload, min_ranks=4, transport=transport)
+    with Load(lab) as load:
+        trainer = job.train(lab)
+        lab.await_steps()
+        load.onlookers(lambda: job)
+        _play(Scene(lab, Random(seed), lambda: job, disk), faults, trainer, load)
+    job.finish(lab)
+    lab.observe_nothing_left("the run")
+
+
+def on_a_cluster(
+    lab: Lab, faults: Sequence[Fault], setup: Setup, transport: str = "auto", seed: int = 0
+) -> None:
+    """A second run and evaluations wait in the queue all the while."""
+    compile_kernels(lab)
+    cluster = Cluster(lab, setup)
+    job = Job("first", min_ranks=4, transport=transport, cluster=cluster.file)
+    second = replace(job, run="second", workload="conserving")
+    with Load(lab) as load:
+        trainer = job.train(lab)
+        lab.await_steps()
+        load.onlookers(lambda: job)
+        load.evaluations(cluster.file)
+        queued = second.train(lab, _QUEUED_STEPS)
+        lab.wait_until("jobs queue", lambda: len((cluster.survey() or {}).get("queue", [])) == 3)
+        _play(Scene(lab, Random(seed), lambda: job, cluster.disk, cluster), faults, trainer, load)
+    queued.wait()
+    second.conclude(lab, _QUEUED_STEPS, repair=not setup.small_disk)
+    job.finish(lab)
+    cluster.shut_down()
+
+
+def _play(scene: Scene, faults: Sequence[Fault], trainer: Command, load: Load) -> None:
+    """The one training command must live through all of them."""
+    lab = scene.lab
+
+    def watch_trainer() -> None:
+        if trainer.ended.is_set() and not load.ending.is_set():
+            lab.observe(7, "the run goes on by itself", False)
+            lab.abandoned.set()
+
+    load.repeat(watch_trainer, pause_s=0.2)
+    for fault in faults:
+        scene.strike(fault)
+    load.ending.set()
+    lab.run("stop", *scene.job().where, demand=Demand(10))
+    trainer.wait()

@@ -1,0 +1,53 @@
+"""Real processes under faults. A failure's record and logs are in its temporary folder."""
+
+from functools import partial
+
+import pytest
+
+from faultlab.catalogue import LONG, SHORT, run_trial, soak_setup
+from faultlab.checker import check
+from faultlab.mutants import MUTANTS
+from faultlab.record import Concluded, Fired, only
+from faultlab.trials.soak import soak
+from tests.support.etcd import require_etcd
+
+pytestmark = pytest.mark.timeout(7200)  # The harness has deadlines of its own, and says more.
+
+
+def kept_promises(trial, folder):
+    require_etcd()
+    record = run_trial(trial, folder)
+    violations = check(record)
+    assert not violations, "\n".join([f"in {folder}:", *map(str, violations[:10])])
+    return record
+
+
+@pytest.mark.parametrize("name", SHORT)
+def test_promises_hold(name, tmp_path):
+    record = kept_promises(SHORT[name], tmp_path)
+    assert only(Concluded, record)
+    if name.startswith("script"):
+        planned = [fault.name for fault in SHORT[name].keywords["faults"]]
+        assert [fault.name for fault in only(Fired, record)] == planned
+
+
+@pytest.mark.parametrize("name", MUTANTS)
+def test_a_broken_product_is_caught(name, tmp_path):
+    mutant = MUTANTS[name]
+    record = run_trial(mutant.run, tmp_path)
+    assert only(Concluded, record)
+    assert mutant.promise in {violation.promise for violation in check(record)}
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("name", LONG)
+def test_long_trials(name, tmp_path):
+    kept_promises(LONG[name], tmp_path)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [1, 2])
+@pytest.mark.parametrize("ledger", ["directory", "etcd"])
+def test_long_soak(ledger, seed, tmp_path):
+    record = kept_promises(partial(soak, setup=soak_setup(ledger), faults=250, seed=seed), tmp_path)
+    assert len(only(Fired, record)) >= 250
