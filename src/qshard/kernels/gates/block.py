@@ -19,7 +19,7 @@ _FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.C
 SLICE = LANES if "+avx512f" in _FEATURES else LANES // 2
 
 _SIZE = 16
-_SLICE = ir.VectorType(ir.DoubleType(), SLICE)
+SLICE_TYPE = ir.VectorType(ir.DoubleType(), SLICE)
 _WORD = ir.IntType(64)
 _OFFSETS = types.UniTuple(types.int64, 4)
 
@@ -34,7 +34,7 @@ _block = _BlockType("Block")
 @register_model(_BlockType)
 class _BlockModel(models.PrimitiveModel):  # type: ignore[misc]
     def __init__(self, manager: Any, kind: Any) -> None:
-        super().__init__(manager, kind, ir.ArrayType(_SLICE, _SIZE))
+        super().__init__(manager, kind, ir.ArrayType(SLICE_TYPE, _SIZE))
 
 
 def rotation_code(x: int, z: int) -> int:
@@ -42,8 +42,8 @@ def rotation_code(x: int, z: int) -> int:
     return x * _SIZE + z
 
 
-def _pointer(builder: Any, data: Any, index: Any) -> Any:
-    return builder.bitcast(builder.gep(data, [index]), _SLICE.as_pointer())
+def slice_pointer(builder: Any, data: Any, index: Any) -> Any:
+    return builder.bitcast(builder.gep(data, [index]), SLICE_TYPE.as_pointer())
 
 
 def _pointers(builder: Any, data: Any, base: Any, offsets: Any) -> list[tuple[int, Any]]:
@@ -55,7 +55,7 @@ def _pointers(builder: Any, data: Any, base: Any, offsets: Any) -> list[tuple[in
             index = builder.xor(index, builder.extract_value(offsets, _trailing_zeros(count)))
         else:
             index = builder.call(hide, [index])
-        pointers.append((count ^ count >> 1, _pointer(builder, data, index)))
+        pointers.append((count ^ count >> 1, slice_pointer(builder, data, index)))
     return pointers
 
 
@@ -76,16 +76,16 @@ def store_block(builder: Any, data: Any, base: Any, offsets: Any, block: Any) ->
         builder.store(builder.extract_value(block, row), at, align=8)
 
 
-def _fma(builder: Any, negative: int, a: Any, b: Any, c: Any) -> Any:
+def slice_fma(builder: Any, negative: int, a: Any, b: Any, c: Any) -> Any:
     a = builder.fneg(a) if negative.bit_count() & 1 else a
-    return call_llvm(builder, f"llvm.fma.v{SLICE}f64", _SLICE, a, b, c)
+    return call_llvm(builder, f"llvm.fma.v{SLICE}f64", SLICE_TYPE, a, b, c)
 
 
 def _rotated(builder: Any, rows: Sequence[Any], tangent: Any, x: int, z: int) -> list[Any]:
     result = list(rows)
     for row in range(len(rows)):
         for each in (row, row ^ x) if row < row ^ x else ():
-            result[each] = _fma(builder, each & z, rows[each ^ x], tangent, rows[each])
+            result[each] = slice_fma(builder, each & z, rows[each ^ x], tangent, rows[each])
     return result
 
 
@@ -102,7 +102,7 @@ def _switch(builder: Any, code: Any, size: int, emit: Callable[[int, int], list[
     builder.position_at_end(invalid)
     builder.unreachable()
     builder.position_at_end(after)
-    merged = [builder.phi(_SLICE) for _ in range(_SIZE)]
+    merged = [builder.phi(SLICE_TYPE) for _ in range(_SIZE)]
     for rows, case in results:
         for phi, row in zip(merged, rows, strict=True):
             phi.add_incoming(row, case)
@@ -113,7 +113,7 @@ def _switch(builder: Any, code: Any, size: int, emit: Callable[[int, int], list[
 def rotate(builder: Any, block: Any, code: Any, data: Any, index: Any) -> Any:
     """block[i] += (-1)^(z.i) t block[i ^ x], where t is the vector at `index`."""
     rows = cgutils.unpack_tuple(builder, block, _SIZE)
-    tangent = builder.load(_pointer(builder, data, index), align=8)
+    tangent = builder.load(slice_pointer(builder, data, index), align=8)
     return _switch(builder, code, _SIZE, lambda x, z: _rotated(builder, rows, tangent, x, z))
 
 
@@ -122,13 +122,13 @@ def rotate_both(builder: Any, block: Any, code: Any, data: Any, index: Any, tota
     """Add (-1)^(z.i) lam[i] psi[i ^ x] to the vector at `total`, and then rotate psi and lam."""
     rows, half = cgutils.unpack_tuple(builder, block, _SIZE), _SIZE // 2
     psi, lam = rows[:half], rows[half:]
-    tangent = builder.load(_pointer(builder, data, index), align=8)
-    total = _pointer(builder, data, total)
+    tangent = builder.load(slice_pointer(builder, data, index), align=8)
+    total = slice_pointer(builder, data, total)
 
     def emit(x: int, z: int) -> list[Any]:
         sums = [builder.fmul(lam[0], psi[x]), builder.load(total, align=8)]
         for row in range(1, half):
-            sums[row & 1] = _fma(builder, row & z, lam[row], psi[row ^ x], sums[row & 1])
+            sums[row & 1] = slice_fma(builder, row & z, lam[row], psi[row ^ x], sums[row & 1])
         builder.store(builder.fadd(*sums), total, align=8)
         return _rotated(builder, psi, tangent, x, z) + _rotated(builder, lam, tangent, x, z)
 

@@ -7,6 +7,7 @@ from qshard.kernels.bits import deposit, parity, trailing_zeros
 from qshard.kernels.gates import tables as t
 from qshard.kernels.gates.claims import claim
 from qshard.kernels.gates.copies import Cursor, copy_tile
+from qshard.kernels.gates.mixing import run_mix
 from qshard.kernels.gates.steps import odd_lanes, run_group, run_pairs, undo_group
 from qshard.kernels.team import fetch_add, finish, wait_until
 from qshard.kernels.vector import LANES, lane_sum, load, negate_lanes, splat, store
@@ -56,6 +57,7 @@ def _run_steps(
     turns: Ints,
     conditions: Ints,
     copies: Ints,
+    entries: Floats,
     label: int,
     scratch: Floats,
     slots: int,
@@ -69,6 +71,11 @@ def _run_steps(
         if step[t.KIND] == t.RECAST:
             for first in range(0, vectors * LANES, LANES):
                 copy_tile(copies[step[t.COPY]], scratch, first, scratch, first, 1.0, 0)
+            continue
+        if step[t.KIND] == t.MIX:
+            ahead = run_mix(
+                step, conditions, entries, label, scratch, vectors, row, psi, lam, ahead
+            )
             continue
         slot = slots + t.SLOT * (step[t.STEP_TURN] - row[t.FIRST_TURN])
         if scratch[slot + t.RESCALE]:
@@ -129,7 +136,7 @@ def _locate(row: Ints, bits: int) -> tuple[int, int, int]:
 
 @entry(
     "void(i8[::1], i8, i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
-    " f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, f8[:, ::1], i8[:, ::1], i8, i8[:, ::1], i8)"
+    " f8[::1], f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, f8[:, ::1], i8[:, ::1], i8, i8[:, ::1], i8)"
 )
 def run_passes(
     tickets: Ints,
@@ -140,6 +147,7 @@ def run_passes(
     turns: Ints,
     conditions: Ints,
     copies: Ints,
+    entries: Floats,
     factors: Floats,
     psi: Floats,
     lam: Floats,
@@ -179,7 +187,7 @@ def run_passes(
                             0 if mode & 8 else t.FROM,
                         )
                     ahead = tile_origin(tile + 1, *shape, shard_bits), 0 if mode & 1 else 1 << 40, 0
-                    tables = row, steps, turns, conditions, copies
+                    tables = row, steps, turns, conditions, copies, entries
                     _run_steps(*tables, label, scratch, slots, vectors, psi, lam, ahead)
                     copy_tile(scatter, scratch, write, psi, origin, scale, t.TO if mode & 2 else 0)
                     if vectors == 2:

@@ -28,13 +28,14 @@ OFFSETS, LANE_ORDERS, STRIDES = 0, 8, 72
 FROM, TO, COPY_COLUMNS = 8, 96, 184
 
 # A step.
-GROUP, PAIRS, RECAST = range(3)
+GROUP, PAIRS, RECAST, MIX = range(4)
 KIND, STEP_TURN, STEP_END_TURN, FIRST_CONDITION, END_CONDITION = range(5)
-FREE_MASK = CLASS_BITS = COPY = 5
+FREE_MASK = CLASS_BITS = COPY = ENTRIES = 5
 INNER_BITS = 6
 VECTORS = 7
 """A group's registers, or the strides through the pairs: within a class, then between classes."""
-STEP_COLUMNS = VECTORS + MOST_TILE_BITS
+SIGN_MASKS = VECTORS + MOST_TILE_BITS
+STEP_COLUMNS = SIGN_MASKS + 3
 
 # A turn. Its cosine and sine are in a table of floats.
 X, Z, CODE, ANGLE = range(4)

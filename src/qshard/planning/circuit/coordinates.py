@@ -8,7 +8,8 @@ made global.
 from collections.abc import Sequence
 
 from qshard.planning.circuit.operations import Condition
-from qshard.planning.circuit.passes import GatePass, StreamPass, TilePass
+from qshard.planning.circuit.passes import GatePass, StreamPass, TilePass, Turn
+from qshard.planning.circuit.spans import flips_of
 from qshard.planning.circuit.steps import express, make_steps
 from qshard.planning.circuit.subspace import (
     Basis,
@@ -37,10 +38,11 @@ def make_passes(
     memory = Basis(units((1 << axes) - 1))
     passes: list[GatePass] = []
     tiles_ahead = _spans_ahead([visit.tile for visit in visits])
-    flips_ahead = _spans_ahead([[turn.x for turn in visit.turns] for visit in visits])
+    flips_ahead = _spans_ahead([flips_of(visit.turns) for visit in visits])
     for visit, upcoming, flips in zip(visits, tiles_ahead, flips_ahead, strict=True):
         if not visit.tile:
             turn = express(visit.turns[0], memory)
+            assert isinstance(turn, Turn)
             tile = mask_of(lowest)
             passes.append(StreamPass(tile=tile, lowest=lowest, partner=turn.x & ~tile, turn=turn))
             continue

@@ -6,6 +6,7 @@ from typing import TypeAlias
 from msgspec import Struct
 from msgspec.structs import replace
 
+from qshard.arrays import Floats
 from qshard.planning.circuit.operations import Condition
 from qshard.planning.circuit.subspace import Basis, units
 from qshard.planning.layout import Layout, Pass
@@ -27,8 +28,31 @@ class Turn(Struct, frozen=True, array_like=True, tag=True):
     """Unless negative: multiply `cos` and `sin` by the cosine and sine of half this angle."""
 
     @property
+    def flips(self) -> tuple[int, ...]:
+        return (self.x,)
+
+    @property
     def is_plain_rotation(self) -> bool:
         return not self.conditions and (self.x & self.z).bit_count() % 2 == 1
+
+
+String: TypeAlias = tuple[int, int, int]
+"""(negative, x, z): the operator psi[v] <- (-1)^(negative + z.v) psi[v ^ x]."""
+
+
+class Mix(Struct, frozen=True, array_like=True, tag=True):
+    """A real matrix on two or three bits. `strings[j]` flips bit j, and `zeros[j]` says it is 0."""
+
+    strings: tuple[String, ...]
+    zeros: tuple[Condition, ...]
+    matrix: Floats
+
+    @property
+    def flips(self) -> tuple[int, ...]:
+        return tuple(x for _, x, _ in self.strings)
+
+
+Move: TypeAlias = Turn | Mix
 
 
 class Group(Struct, frozen=True, array_like=True, tag=True):
@@ -44,7 +68,7 @@ class Recast(Struct, frozen=True, array_like=True, tag=True):
     places: tuple[int, ...]
 
 
-Step: TypeAlias = Turn | Group | Recast
+Step: TypeAlias = Turn | Mix | Group | Recast
 
 
 class TilePass(Pass, frozen=True, kw_only=True):

@@ -4,7 +4,8 @@ It serves for tiles and for register groups. The beam search adds one turn's fli
 then runs every turn that the span allows. Its effort is fixed by its width, never by a clock.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +13,7 @@ import numpy as np
 from qshard.arrays import Ints
 from qshard.kernels.bits import bit_count, parity, trailing_zeros
 from qshard.numerics.jit import compiled, inlined, kernel
-from qshard.planning.circuit.passes import Turn
+from qshard.planning.circuit.passes import Move, Turn
 from qshard.planning.circuit.subspace import Basis
 
 WINDOW = 512
@@ -44,14 +45,20 @@ class Limits(NamedTuple):
     """Together with `seen`, the span may touch this many more axes than it has dimensions."""
 
 
-def string_table(turns: Sequence[Turn]) -> Ints:
-    width = 1 + max((len(turn.conditions) for turn in turns), default=0)
-    table = np.zeros((len(turns), _FIRST_STRING + 2 * width), np.int64)
-    for row, turn in zip(table, turns, strict=True):
-        tests = [part for mask, _ in turn.conditions for part in (0, mask)]
-        entries = [1 + len(turn.conditions), 1, turn.x, turn.z, *tests]
-        row[: len(entries)] = entries
-    return table
+def flips_of(moves: Iterable[Move]) -> list[int]:
+    return [flip for move in moves for flip in move.flips]
+
+
+def string_table(moves: Sequence[Move]) -> Ints:
+    rows = []
+    for move in moves:
+        if isinstance(move, Turn):
+            strings = [(move.x, move.z), *((0, mask) for mask, _ in move.conditions)]
+        else:
+            strings = [(x, z) for _, x, z in move.strings] + [(0, mask) for mask, _ in move.zeros]
+        rows.append([len(strings), len(move.flips), *chain.from_iterable(strings)])
+    width = max(map(len, rows), default=1)
+    return np.array([row + [0] * (width - len(row)) for row in rows], np.int64).reshape(-1, width)
 
 
 def best_runs(

@@ -5,12 +5,13 @@ that each leave three directions alone, and between spells the tile is recast in
 """
 
 from collections.abc import Iterator, Sequence
+from typing import cast
 
 import numpy as np
 
 from qshard.kernels.vector import LANE_BITS, LANES
-from qshard.planning.circuit.passes import Group, Recast, Step, Turn
-from qshard.planning.circuit.spans import Limits, best_runs, string_table
+from qshard.planning.circuit.passes import Group, Mix, Move, Recast, Step, Turn
+from qshard.planning.circuit.spans import Limits, best_runs, flips_of, string_table
 from qshard.planning.circuit.subspace import Basis, combine, meet, restrict
 
 _MOST_IN_GROUP = {3: 6, 4: 14}
@@ -22,14 +23,14 @@ _MIXES = 0b010111, 0b101110, 0b011101, 0b111010, 0b110101, 0b101011, 0b001111, 0
 
 
 def make_steps(
-    turns: list[Turn], tile: list[int], outside: list[int], register_bits: int
+    turns: list[Move], tile: list[int], outside: list[int], register_bits: int
 ) -> tuple[list[Step], Basis, Basis]:
     """The steps, and the pass's coordinates before and after them. `tile` starts with its lanes."""
     steps: list[Step] = []
     first = own = None
     for spell in _spells(turns, len(tile) - LANE_BITS):
         inside = tile if own is None else own.vectors[: len(tile)]
-        flips = Basis(turn.x for turn in spell)
+        flips = Basis(flips_of(spell))
         lanes = Basis(flips.vectors).extend(inside)[:LANE_BITS]
         rest = Basis(lanes).extend(flips.vectors + inside[LANE_BITS:] + inside)
         if own is None:
@@ -43,17 +44,21 @@ def make_steps(
     return steps, first, own
 
 
-def express(turn: Turn, basis: Basis) -> Turn:
+def express(move: Move, basis: Basis) -> Move:
     vectors = basis.vectors
-    conditions = tuple((restrict(mask, vectors), value) for mask, value in turn.conditions)
-    x, z = basis.coordinates(turn.x), restrict(turn.z, vectors)
-    return Turn(x, z, conditions, turn.cos, turn.sin, turn.angle)
+    if isinstance(move, Mix):
+        strings = tuple((s, basis.coordinates(x), restrict(z, vectors)) for s, x, z in move.strings)
+        zeros = tuple((restrict(mask, vectors), value) for mask, value in move.zeros)
+        return Mix(strings, zeros, move.matrix)
+    conditions = tuple((restrict(mask, vectors), value) for mask, value in move.conditions)
+    x, z = basis.coordinates(move.x), restrict(move.z, vectors)
+    return Turn(x, z, conditions, move.cos, move.sin, move.angle)
 
 
-def _spells(turns: list[Turn], rank: int) -> Iterator[list[Turn]]:
+def _spells(turns: list[Move], rank: int) -> Iterator[list[Move]]:
     """At least one."""
     table, pending = string_table(turns), np.arange(len(turns))
-    while len(Basis(turns[row].x for row in pending.tolist())) > rank:
+    while len(Basis(flips_of(turns[row] for row in pending.tolist()))) > rank:
         ran = best_runs(table, pending, np.ones(len(turns), np.int64), Limits(rank), _BEAM)[0]
         yield [turns[row] for row in pending[ran != 0].tolist()]
         pending = pending[ran == 0]
@@ -77,16 +82,18 @@ def _recast(old: Basis, lanes: list[int], rest: list[int]) -> list[int]:
     return lanes + [combine(traded + stay, places.coordinates(unit)) for unit in units]
 
 
-def _grouped(turns: Sequence[Turn], tile_bits: int, register_bits: int) -> Iterator[Step]:
+def _grouped(turns: Sequence[Move], tile_bits: int, register_bits: int) -> Iterator[Step]:
     table, pending = string_table(turns), np.arange(len(turns))
-    plain = np.array([turn.is_plain_rotation for turn in turns], np.int64)
+    plain = np.array(
+        [isinstance(each, Turn) and each.is_plain_rotation for each in turns], np.int64
+    )
     spare = [1 << bit for bit in range(LANE_BITS, max(tile_bits, LANE_BITS + register_bits))]
     while len(pending):
         if plain[pending[0]]:
             window = pending[:_GROUP_WINDOW]
             ran = best_runs(table, window, plain, Limits(register_bits), _BEAM)[0]
             places = np.flatnonzero(ran)[: _MOST_IN_GROUP[register_bits]]
-            members = tuple(turns[row] for row in pending[places].tolist())
+            members = tuple(cast(Turn, turns[row]) for row in pending[places].tolist())
             registers = Basis(turn.x for turn in members)
             registers.extend(spare, register_bits)
             yield Group(tuple(registers.vectors), members)

@@ -62,7 +62,9 @@ def _plan_in_place(
     stage: Stage, shape: Shape, sizes: Sizes, register_bits: int, hint: Sequence[int]
 ) -> list[GatePass]:
     lowest = _lowest(stage, shape, sizes.lowest_bits, hint)
-    turns = through_frame(stage.operations, None, shape, stage.global_mask)
+    turns = through_frame(
+        stage.operations, Frame(shape.axes), shape, stage.global_mask, absorb=False
+    )
     local = units((1 << shape.axes) - 1 & ~stage.global_mask)
     tour = Tour([1 << axis for axis in lowest], sizes, movable=False)
     visits = list(tour.through(Stretch(turns, local, units(stage.global_mask)), ()))
@@ -80,7 +82,7 @@ def _plan_in_frame(
     stages = list(_in_small_steps(stages, shape.shard_bits - sizes.lowest_bits))
     frame, stretches = Frame(shape.axes), []
     for stage in stages:
-        turns = through_frame(stage.operations, frame, shape, stage.global_mask)
+        turns = through_frame(stage.operations, frame, shape, stage.global_mask, absorb=True)
         local = frame.flips((1 << shape.axes) - 1 & ~stage.global_mask)
         stretches.append(Stretch(turns, local, frame.values(stage.global_mask)))
     # The frame has not yet spread the first stretch's local axes.

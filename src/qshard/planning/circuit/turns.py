@@ -5,25 +5,23 @@ earlier operations are seen. So those gates finish up acting on the initial basi
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
+from qshard.arrays import Floats
 from qshard.planning.circuit.operations import Condition, Flip, Operation, Rotation, Sign, Unitary
-from qshard.planning.circuit.passes import Turn
+from qshard.planning.circuit.passes import Mix, Move, String, Turn
 from qshard.planning.circuit.subspace import combine, dot
 from qshard.planning.layout import Shape, members_of
-
-_String = tuple[int, int, int]
-"""(negative, x, z): the operator psi[v] <- (-1)^(negative + z.v) psi[v ^ x]."""
 
 
 class Frame:
     """What X and Z on each axis amount to at the end of the circuit."""
 
     def __init__(self, axes: int) -> None:
-        self._x: list[_String] = [(0, 1 << axis, 0) for axis in range(axes)]
-        self._z: list[_String] = [(0, 0, 1 << axis) for axis in range(axes)]
+        self._x: list[String] = [(0, 1 << axis, 0) for axis in range(axes)]
+        self._z: list[String] = [(0, 0, 1 << axis) for axis in range(axes)]
         self._absorbed: list[Flip | Sign] = []
 
     def absorb(self, operation: Operation, global_mask: int) -> bool:
@@ -31,33 +29,37 @@ class Frame:
         xs, zs = self._x, self._z
         match operation:
             case Flip(target, 0):
-                zs[target] = _product(zs[target], (1, 0, 0))
+                zs[target] = product(zs[target], (1, 0, 0))
             case Flip(target, controls) if (
                 controls.bit_count() == 1 and not global_mask >> target & 1
             ):
                 control = controls.bit_length() - 1
-                xs[control] = _product(xs[control], xs[target])
-                zs[target] = _product(zs[target], zs[control])
+                xs[control] = product(xs[control], xs[target])
+                zs[target] = product(zs[target], zs[control])
             case Sign(qubits) if qubits.bit_count() == 1:
                 qubit = qubits.bit_length() - 1
-                xs[qubit] = _product(xs[qubit], (1, 0, 0))
+                xs[qubit] = product(xs[qubit], (1, 0, 0))
             case Sign(qubits) if qubits.bit_count() == 2:
                 one, other = members_of(qubits)
-                xs[one] = _product(xs[one], zs[other])
-                xs[other] = _product(xs[other], zs[one])
+                xs[one] = product(xs[one], zs[other])
+                xs[other] = product(xs[other], zs[one])
             case _:
                 return False
         self._absorbed.append(operation)
         return True
 
     def view(self, turn: Turn) -> Turn:
-        negative, x, z = _product(_image(self._z, turn.z), _image(self._x, turn.x))
-        conditions = tuple(
-            (image[2], value ^ image[0])
-            for mask, value in turn.conditions
-            for image in [_image(self._z, mask)]
-        )
-        return Turn(x, z, conditions, turn.cos, -turn.sin if negative else turn.sin, turn.angle)
+        negative, x, z = product(image(self._z, turn.z), image(self._x, turn.x))
+        sin = -turn.sin if negative else turn.sin
+        return Turn(x, z, self._conditions(turn.conditions), turn.cos, sin, turn.angle)
+
+    def view_matrix(self, axes: list[int], matrix: Floats) -> Mix:
+        strings = tuple(image(self._x, axis) for axis in axes)
+        return Mix(strings, self._conditions((axis, 0) for axis in axes), matrix)
+
+    def _conditions(self, conditions: Iterable[Condition]) -> tuple[Condition, ...]:
+        images = [(image(self._z, mask), value) for mask, value in conditions]
+        return tuple((z, value ^ negative) for (negative, _, z), value in images)
 
     def flips(self, axes: int) -> list[int]:
         return [self._x[axis][1] for axis in members_of(axes)]
@@ -89,12 +91,17 @@ def turns_of(operation: Operation, shape: Shape) -> list[Turn]:
             return [Turn(1 << target, 0, _all_set(controls), 0.0, 1.0)]
         case Sign(qubits):
             return [Turn(0, 0, _all_set(qubits), -1.0, 0.0)]
-        case Unitary(qubits, matrix, conditions):
-            axes, real = [1 << qubit for qubit in qubits], matrix.real
-            if matrix.imag.any():
-                axes.append(shape.imaginary_mask)
-                real = np.block([[real, -matrix.imag], [matrix.imag, real]])
-            return list(_two_level_turns(real.tolist(), axes, conditions))[::-1]
+        case Unitary(_, _, conditions):
+            axes, matrix = _real_form(operation, shape)
+            return list(_two_level_turns(matrix.tolist(), axes, conditions))[::-1]
+
+
+def _real_form(unitary: Unitary, shape: Shape) -> tuple[list[int], Floats]:
+    axes = [1 << qubit for qubit in unitary.qubits]
+    real, imaginary = unitary.matrix.real, unitary.matrix.imag
+    if not imaginary.any():
+        return axes, real.copy()
+    return [*axes, shape.imaginary_mask], np.block([[real, -imaginary], [imaginary, real]])
 
 
 def _two_level_turns(
@@ -127,26 +134,29 @@ def _all_set(qubits: int) -> tuple[Condition, ...]:
     return tuple((1 << qubit, 1) for qubit in members_of(qubits))
 
 
-def _product(left: _String, right: _String) -> _String:
+def product(left: String, right: String) -> String:
     return left[0] ^ right[0] ^ dot(left[1], right[2]), left[1] ^ right[1], left[2] ^ right[2]
 
 
-def _image(strings: list[_String], axes: int) -> _String:
-    image = 0, 0, 0
+def image(strings: Sequence[String], axes: int) -> String:
+    total = 0, 0, 0
     while axes:
-        image = _product(image, strings[(axes & -axes).bit_length() - 1])
+        total = product(total, strings[(axes & -axes).bit_length() - 1])
         axes &= axes - 1
-    return image
+    return total
 
 
 def through_frame(
-    operations: Iterable[Operation], frame: Frame | None, shape: Shape, global_mask: int
-) -> list[Turn]:
-    """Both the operations and the turns run from the end of the circuit towards its start."""
-    turns: list[Turn] = []
+    operations: Iterable[Operation], frame: Frame, shape: Shape, global_mask: int, *, absorb: bool
+) -> list[Move]:
+    """Both the operations and the moves run from the end of the circuit towards its start."""
+    moves: list[Move] = []
     for operation in operations:
-        if frame is None:
-            turns += reversed(turns_of(operation, shape))
-        elif not frame.absorb(operation, global_mask):
-            turns += map(frame.view, reversed(turns_of(operation, shape)))
-    return turns
+        if isinstance(operation, Unitary) and not operation.conditions:
+            axes, matrix = _real_form(operation, shape)
+            if len(axes) > 1 and not sum(axes) & global_mask:
+                moves.append(frame.view_matrix(axes, matrix))
+                continue
+        if not (absorb and frame.absorb(operation, global_mask)):
+            moves += map(frame.view, reversed(turns_of(operation, shape)))
+    return moves

@@ -10,9 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.arrays import Ints
-from qshard.planning.circuit.passes import Turn
-from qshard.planning.circuit.spans import Limits, best_runs, string_table
-from qshard.planning.circuit.subspace import Basis, dot, kernel, restrict, support, units
+from qshard.planning.circuit.passes import Move
+from qshard.planning.circuit.spans import Limits, best_runs, flips_of, string_table
+from qshard.planning.circuit.subspace import Basis, kernel, restrict, support, units
 
 
 class Sizes(NamedTuple):
@@ -26,7 +26,7 @@ class Sizes(NamedTuple):
 class Stretch(NamedTuple):
     """A stage's turns, the subspace that is inside a shard, and the functionals that name it."""
 
-    turns: list[Turn]
+    turns: list[Move]
     local: list[int]
     names: list[int]
 
@@ -34,7 +34,7 @@ class Stretch(NamedTuple):
 class Visit(NamedTuple):
     tile: list[int]
     """A basis. It is empty if the visit streams its one turn."""
-    turns: list[Turn]
+    turns: list[Move]
 
 
 class Tour:
@@ -50,7 +50,7 @@ class Tour:
         turns, sizes = stretch.turns, self._sizes
         self._carried = kernel(self._carried, stretch.names)
         table, pending = string_table(turns), np.arange(len(turns))
-        inside = [not any(dot(name, turn.x) for name in stretch.names) for turn in turns]
+        inside = [not any(restrict(flip, stretch.names) for flip in turn.flips) for turn in turns]
         allowed = np.array(inside, np.int64)
         # The next global axes come into being in passes whose tiles tell their values apart.
         wanted = len(Basis(restrict(name, stretch.local) for name in next_names))
@@ -65,7 +65,7 @@ class Tour:
             chosen = [turns[row] for row in pending[ran != 0].tolist()]
             pending = pending[ran == 0]
             if len(pending):
-                blocking = [] if chosen else units(first.x)
+                blocking = [] if chosen else units(support(first.flips))
                 wishes = [each for each in blocking if each not in (self._seen or ())]
                 tile = self._fill(chosen, self._carried, wishes, stretch.local)
             else:
@@ -93,10 +93,10 @@ class Tour:
         return runs[0] if runs else np.zeros(len(pending), np.int64)
 
     def _closing_tile(
-        self, turns: list[Turn], local: list[int], next_names: Sequence[int], told: Basis
+        self, turns: list[Move], local: list[int], next_names: Sequence[int], told: Basis
     ) -> list[int]:
         staying = kernel(self._carried, next_names)
-        flips = [turn.x for turn in turns]
+        flips = flips_of(turns)
         ready = Basis(kernel(Basis(flips).vectors, next_names))
         wishes = ready.extend(staying + kernel(local, next_names), self._sizes.lowest_bits)
         known = Basis(told.vectors + [restrict(flip, next_names) for flip in flips])
@@ -104,11 +104,11 @@ class Tour:
         return self._fill(turns, Basis(staying + self._carried).vectors, wishes, local)
 
     def _fill(
-        self, turns: list[Turn], carried: list[int], wishes: list[int], local: list[int]
+        self, turns: list[Move], carried: list[int], wishes: list[int], local: list[int]
     ) -> list[int]:
         """The turns' flips, the overlap with `carried`, and then what else fits."""
         tile_bits, lowest_bits, _, _ = self._sizes
-        tile = Basis(turn.x for turn in turns)
+        tile = Basis(flips_of(turns))
         new_rank = len(Basis(carried + tile.vectors)) - len(carried)
         tile.extend(carried, new_rank + lowest_bits)
         tile.extend(wishes, tile_bits)

@@ -4,22 +4,25 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from qshard.arrays import Ints
+from qshard.arrays import Floats, Ints
 from qshard.kernels.gates import tables as t
 from qshard.kernels.gates.block import rotation_code
 from qshard.kernels.gates.claims import no_claims
 from qshard.kernels.gates.passes import run_passes
+from qshard.kernels.team import allocate
 from qshard.kernels.vector import LANE_BITS, LANES
-from qshard.planning.circuit.passes import Group, Recast, TilePass, Turn
+from qshard.planning.circuit.passes import Group, Mix, Recast, TilePass, Turn
 from qshard.planning.circuit.subspace import (
     Basis,
     combine,
+    dot,
     eliminate,
     kernel,
     reduced,
     restrict,
     units,
 )
+from qshard.planning.circuit.turns import image
 from qshard.planning.layout import Layout
 from qshard.sweeps.gates.copies import copy_table, put, strides
 from qshard.sweeps.gates.factors import Factors
@@ -44,7 +47,9 @@ class TiledSweep:
             _table(builder.turn_rows, t.TURN_COLUMNS),
             _table(builder.conditions, 3),
             np.array(builder.copies),
+            allocate(len(builder.entries)),
         )
+        self._tables[-1][:] = builder.entries
         self._factors = Factors(builder.turns, adjoint)
         self._tile_bits = int(rows[:, t.TILE_BITS].max())
         self._slots = self._vectors << max(self._tile_bits, _BLOCK_BITS)
@@ -80,6 +85,7 @@ class _Builder:
         self._vectors = vectors
         self.steps: list[list[int]] = []
         self.copies: list[Ints] = []
+        self.entries: list[float] = []
         self.turns: list[Turn] = []
         self.turn_rows: list[list[int]] = []
         self.conditions: list[list[int]] = []
@@ -96,6 +102,9 @@ class _Builder:
             if isinstance(step, Group):
                 self._add_group(step, each.tile_bits)
                 row[t.BLOCKS] += 1 << max(0, each.tile_bits - LANE_BITS - len(step.registers))
+            elif isinstance(step, Mix):
+                self._add_mix(step, each.tile_bits)
+                row[t.BLOCKS] += 1 << each.tile_bits - LANE_BITS - len(step.strings)
             elif isinstance(step, Recast):
                 self._add_recast(step)
             else:
@@ -141,6 +150,17 @@ class _Builder:
         free = (1 << tile_bits) - LANES & ~registers.pivots
         self.steps.append([t.GROUP, first, len(self.turns), 0, 0, free, 0, *group.registers])
 
+    def _add_mix(self, mix: Mix, tile_bits: int) -> None:
+        first = len(self.conditions)
+        self.conditions += [[*zero, flip] for zero, flip in zip(mix.zeros, mix.flips, strict=True)]
+        blocks = kernel(units((1 << tile_bits) - LANES), (mask for mask, _ in mix.zeros))
+        row = [t.MIX, 0, 0, first, len(self.conditions), len(self.entries), len(blocks)]
+        row += strides(blocks)
+        self.steps.append(row + [0] * (t.SIGN_MASKS - len(row)) + [z for _, _, z in mix.strings])
+        entries = _by_lane(mix)
+        # The kernel goes column by column, and the adjoint wants the transpose.
+        self.entries += entries.transpose(2 - self._vectors, self._vectors - 1, 2).ravel().tolist()
+
     def _add_pairs(self, turn: Turn, tile_bits: int) -> None:
         vector_mask, first = (1 << tile_bits) - LANES, len(self.conditions)
         by_lane, rest = eliminate(turn.conditions, _LANE_MASK)
@@ -155,6 +175,19 @@ class _Builder:
         walks = strides(inner) + strides(classes)
         self.steps.append([t.PAIRS, *ranges, len(classes), len(inner), *walks])
         self._add_turn(turn)
+
+
+def _by_lane(mix: Mix) -> Floats:
+    """The matrix as each lane sees it, in a block whose first lane has all the bits zero."""
+    size = len(mix.matrix)
+    strings = [image(mix.strings, state) for state in range(size)]
+    matrices = []
+    for lane in range(LANES):
+        own = restrict(lane, [mask for mask, _ in mix.zeros])
+        signs = np.array([1 - 2 * (s ^ dot(z, lane ^ strings[own][1])) for s, _, z in strings])
+        states = np.arange(size) ^ own
+        matrices.append((signs[:, None] * mix.matrix * signs)[np.ix_(states, states)])
+    return np.stack(matrices, axis=2)
 
 
 def _table(rows: list[list[int]], columns: int) -> Ints:
