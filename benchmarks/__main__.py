@@ -21,6 +21,7 @@ def main() -> None:
     add = parser.add_argument
     add("pattern", nargs="?", default="", help="a regular expression that picks cases by name")
     add("--list", action="store_true", help="only print the cases' names")
+    add("--prepare", action="store_true", help="only generate the workloads")
     add("--json", type=Path, help="also write the results to this file")
     add("--folder", type=Path, default=root / "build/benchmarks", help="where workloads are kept")
     add("--reuse-peers", action="store_true", help="take the peers' timings from the last run")
@@ -36,6 +37,8 @@ def main() -> None:
     jobs = [case.job for case in cases.values()]
     jobs += [case.baseline for case in cases.values() if isinstance(case, Slowdown)]
     bench.generate({each.workload for job in jobs for each in (job, job.original)})
+    if options.prepare:
+        return
     limits, results = measure_limits(bench.cores), []
     print(
         f"{bench.cores} cores: {limits.fmas_per_s / 1e9:.0f} G FMA/s, "

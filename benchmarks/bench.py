@@ -3,11 +3,11 @@
 import json
 import os
 import statistics
-import subprocess
 import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from subprocess import PIPE, Popen, run
 from time import perf_counter
 
 import msgspec
@@ -99,16 +99,18 @@ class Bench:
         """Each line of JSON, with the seconds from the command to its arrival."""
         command = [sys.executable, "-m", "qshard", *map(str, arguments), "--json"]
         environment, start = os.environ | {"PYTHONPATH": str(self._source)}, perf_counter()
-        with subprocess.Popen(command, stdout=subprocess.PIPE, env=environment) as process:
-            lines = [(perf_counter() - start, json.loads(line)) for line in process.stdout]
-        if process.returncode:
-            raise subprocess.CalledProcessError(process.returncode, command)
+        with tempfile.TemporaryFile("w+") as messages:
+            with Popen(command, stdout=PIPE, stderr=messages, env=environment) as process:
+                lines = [(perf_counter() - start, json.loads(line)) for line in process.stdout]
+            if process.returncode:
+                messages.seek(0)
+                raise RuntimeError(f"{' '.join(command)} failed:\n{messages.read()}")
         return lines
 
 
 def _median(runs: list[dict], answer: list[float], **fields: float) -> Timing:
-    seconds = statistics.median_low(run["seconds"] for run in runs)
-    phases = next(run for run in runs if run["seconds"] == seconds).get("phase_seconds", {})
+    seconds = statistics.median_low(each["seconds"] for each in runs)
+    phases = next(each for each in runs if each["seconds"] == seconds).get("phase_seconds", {})
     return Timing("qshard", seconds, len(runs), answer, phases, **fields)
 
 
@@ -123,6 +125,4 @@ def _python(module: str, *arguments: object, threads: int) -> str:
         "RAYON_NUM_THREADS": str(threads),
     }
     command = [sys.executable, "-m", module, *map(str, arguments)]
-    return subprocess.run(
-        command, env=environment, stdout=subprocess.PIPE, text=True, check=True
-    ).stdout
+    return run(command, env=environment, stdout=PIPE, text=True, check=True).stdout

@@ -1,6 +1,7 @@
 """One circuit as OpenQASM: in native gates, or as Qiskit and PennyLane decompose and export it."""
 
 from collections.abc import Iterator
+from itertools import chain
 
 import pennylane as qml
 from qiskit import QuantumCircuit, qasm3, transpile
@@ -27,7 +28,7 @@ def native_qasm(recipe: Recipe, definitions: str = "") -> str:
     lines = ["OPENQASM 3.0;", 'include "stdgates.inc";', definitions]
     lines += [f"input float[64] {_name(index)};" for index in range(len(recipe.params))]
     lines.append(f"qubit[{recipe.qubits}] q;")
-    for op in (part for op in recipe.ops for part in _without_strings(op)):
+    for op in chain.from_iterable(map(_without_strings, recipe.ops)):
         angles = [_name(op.parameter)] if op.parameter is not None else []
         arguments = ", ".join(angles + [repr(angle) for angle in op.angles])
         operands = ", ".join(f"q[{qubit}]" for qubit in op.qubits)
