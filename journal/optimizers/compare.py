@@ -1,6 +1,7 @@
 """Counts the evaluations that each optimizer needs on 12-qubit molecules.
 
 It holds the two forms of SPSA that lost, and SciPy's L-BFGS-B as the yardstick.
+Columns are millihartree above full CI after 1, 5, 30, 200 and all evaluations.
 """
 
 import numpy as np
@@ -76,9 +77,7 @@ def main():
             molecule = qshard.bundled_molecule(name)
             ansatz, exact = qshard.build_ansatz(kind, molecule), chemistry.exact_energy(molecule)
             hamiltonian = chemistry.jordan_wigner(molecule)
-            print(
-                f"{name}, {kind}, {len(ansatz.params)} parameters: mHa above FCI after 1, 5, 30, 200, all"
-            )
+            print(f"{name}, {kind}, {len(ansatz.params)} parameters")
             for label, method in METHODS.items():
                 errors = 1000 * (trace(method, ansatz, hamiltonian, cluster) - exact)
                 shown = "".join(f"{errors[:count][-1]:10.4f}" for count in (1, 5, 30, 200, BUDGET))

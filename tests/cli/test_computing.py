@@ -51,12 +51,13 @@ def test_plan_and_its_refusal(problem):
         (["train", "C", "H", "--run=r", "--steps=1", "--learning-rate=-1"], "learning rate is -1"),
         (["train", "C", "H", "--run=r", "--steps=1", "--save-state=often"], "final, never"),
         (["train", "C", "H", "--run=r", "--steps=1", "--sz-penalty=1"], "electron count"),
+        (["train", "C", "H", "--params", "P", "--run=", "--steps=1"], "name is empty"),
         (["status", "\x1b[2Jnowhere"], "\\x1b[2Jnowhere"),
         (["solve", "water.xyz", "--run=r"], "is not a file"),
     ],
 )
 def test_bad_input_gets_one_line_and_leaves_nothing(problem, tmp_path, arguments, cause):
-    files = {"C": problem.circuit_file, "H": problem.hamiltonian_file}
+    files = {"C": problem.circuit_file, "H": problem.hamiltonian_file, "P": problem.params_file}
     done = qshard(*(files.get(word, word) for word in arguments), expect=2, cwd=tmp_path)
     [line] = done.stderr.splitlines()
     assert line.startswith("error: ") and cause in line

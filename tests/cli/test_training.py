@@ -2,6 +2,8 @@ import csv
 import json
 import signal
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import numpy as np
 import psutil
@@ -71,6 +73,23 @@ def test_a_signal_ends_every_process_and_keeps_the_steps(problem, tmp_path, numb
     [status] = qshard_json("status", tmp_path / "r")
     assert status["state"] == "stopped"
     assert status["step"] >= first["step"] + len(rest.splitlines())
+
+
+def test_another_command_watches_and_stops_a_run(problem, tmp_path):
+    run, pipes = tmp_path / "r", {"stdout": subprocess.PIPE, "text": True}
+    train = [*QSHARD, "train", *problem.arguments, "--run", run, "--steps=1000000000"]
+    watch = [*QSHARD, "status", run, "--watch", "--json"]
+    with ThreadPoolExecutor() as pool, ExitStack() as stack:
+        outputs, processes = [], []
+        for command in train, watch:
+            processes.append(stack.enter_context(subprocess.Popen(command, **pipes)))
+            stack.callback(processes[-1].kill)
+            assert processes[-1].stdout.readline()
+            outputs.append(pool.submit(processes[-1].stdout.readlines))
+        [stopped] = qshard_json("stop", run)
+        assert [process.wait(120) for process in processes] == [1, 0]
+        watched = json.loads(outputs[1].result()[-1])
+    assert (watched["state"], watched["step"]) == ("stopped", stopped["step"])
 
 
 def test_a_standing_cluster(problem, trained, tmp_path):

@@ -1,13 +1,12 @@
 """What a state is like. Everything is computed on the shards, from one forward pass."""
 
-import os
 import time
 from collections.abc import Iterable
 from typing import Unpack
 
 from msgspec.structs import replace
 
-from qshard.api.connection import Connection, FilePath, Resources, log, started
+from qshard.api.connection import Connection, FilePath, Resources, log, run_name, started
 from qshard.api.evaluation import Simulation, cost_fields
 from qshard.api.inputs import (
     CircuitLike,
@@ -21,11 +20,11 @@ from qshard.api.inputs import (
 from qshard.api.notes import Notes
 from qshard.api.questions import Questions
 from qshard.api.sector import Sector, sector_from, sector_operators
-from qshard.arrays import Floats
+from qshard.arrays import Complexes, Floats
 from qshard.chemistry import SpinOrder
 from qshard.errors import InputError
 from qshard.model.problem import Problem
-from qshard.rank.queries import DensityMatrices, Expectations, Matrices, Query, Values
+from qshard.rank.queries import DensityMatrices, Expectations, Matrices, Values
 from qshard.rank.requests import Evaluate, Prepare
 
 
@@ -36,9 +35,9 @@ class Analysis(Simulation, frozen=True, eq=False):
     observables: list[float]
     sector: Sector | None
     """None for an odd number of qubits, which cannot be spin orbitals."""
-    one_rdm: Floats | None
-    two_rdm: Floats | None
-    """Summed over spin, in PySCF's order."""
+    one_rdm: Floats | Complexes | None
+    two_rdm: Floats | Complexes | None
+    """Summed over spin, in PySCF's order. Complex if the state is."""
 
 
 def analyze(
@@ -79,24 +78,21 @@ def analyze(
 
         own = [load_operator(each, order) for each in observables]
         spins = sector_operators(notes) if fermionic else []
-        energy = [operator] if operator and not variance else []
-        problem = Problem(
-            subject.circuit, None, (*own, *spins, *energy), order if density_matrices else None
-        )
+        measured = *own, *spins, *([operator] if operator and not variance else [])
+        fermions = order if density_matrices else None
+        problem = Problem(subject.circuit, operator if variance else None, measured, fermions)
         questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
-        extra: list[Query] = [DensityMatrices()] if density_matrices else []
-        request = Prepare(values, queries=(*questions.queries, Expectations(), *extra))
-        result = connection.session(problem, options).request(request)
+        queries = *questions.queries, Expectations(), *[DensityMatrices()] * density_matrices
+
+        session = connection.session(problem, options)
+        moments = session.request(Evaluate(values, variance=True)) if variance else None
+        result = session.request(Prepare(values, queries=queries))
         means, *rest = result.outcome.answers[len(questions.queries) :]
         assert isinstance(means, Values)
         found = means.values.tolist()
         matrices = next((each for each in rest if isinstance(each, Matrices)), None)
-        moments: tuple[float | None, float | None] = (found[-1] if energy else None), None
-        if variance:
-            session = connection.session(Problem(subject.circuit, operator), options)
-            second = session.request(Evaluate(values, variance=True))
-            result = replace(result, seconds=result.seconds + second.seconds)
-            moments = second.outcome.energy, second.outcome.variance
+        if moments:
+            result = replace(result, seconds=result.seconds + moments.seconds)
 
         spin_means = found[len(own) : len(own) + len(spins)]
         sector = sector_from(spin_means, electrons or notes.electrons, order) if spins else None
@@ -105,7 +101,8 @@ def analyze(
         return Analysis(
             qubits,
             *questions.replies(result.outcome.answers),
-            *moments,
+            energy=moments.outcome.energy if moments else found[-1] if operator else None,
+            variance=moments.outcome.variance if moments else None,
             observables=found[: len(own)],
             sector=sector,
             one_rdm=matrices.one if matrices else None,
@@ -133,8 +130,8 @@ def _subject(
             "analyse either a circuit or a run. A run has its own Hamiltonian and parameters; "
             "give another operator as an observable"
         )
-    problem = connection.client.problem(os.fspath(run))
+    problem = connection.client.problem(run_name(run))
     notes = Notes.of(problem)
     if notes.electrons and spin_order not in (None, notes.spin_order):
         raise InputError(f"the run {run} has {notes.spin_order} spins, not {spin_order}")
-    return problem, connection.client.status(os.fspath(run)).params
+    return problem, connection.client.status(run_name(run)).params

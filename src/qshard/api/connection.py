@@ -3,7 +3,7 @@
 import logging
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from os import PathLike
+from os import PathLike, fspath
 from pathlib import Path
 from typing import Self, TypeAlias, TypedDict, cast
 
@@ -11,6 +11,7 @@ from qshard import codec
 from qshard.cluster.client import Client, Session
 from qshard.cluster.events import Notice
 from qshard.cluster.options import Options, Transport
+from qshard.errors import InputError
 from qshard.model.builder import validate
 from qshard.model.problem import Problem
 
@@ -93,6 +94,13 @@ def options_of(resources: Resources) -> Options:
     if (layout := resources.get("layout")) is not None:
         fields["layout"] = tuple(map(int, layout))
     return Options(**fields)  # type: ignore[arg-type]
+
+
+def run_name(run: FilePath) -> str:
+    """An empty name, as an unset shell variable leaves, would mean the current folder."""
+    if not (name := fspath(run)):
+        raise InputError("the run's name is empty")
+    return name
 
 
 def announce(notice: Notice) -> None:

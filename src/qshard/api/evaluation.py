@@ -1,13 +1,12 @@
 """One energy and its gradient, or the amplitudes and samples of one state."""
 
-import os
 import time
 from collections.abc import Iterable
 from typing import Any, Unpack
 
 from msgspec import Struct
 
-from qshard.api.connection import FilePath, Resources, announce, started
+from qshard.api.connection import FilePath, Resources, announce, run_name, started
 from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
@@ -98,7 +97,7 @@ def simulate(
         if run is None:
             result = connection.session(problem, options).request(request)
         else:
-            result = connection.client.simulate(os.fspath(run), problem, request, options, announce)
+            result = connection.client.simulate(run_name(run), problem, request, options, announce)
         replies = questions.replies(result.outcome.answers)
         return Simulation(qubits, *replies, **cost_fields(result, began))
 

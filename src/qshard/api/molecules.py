@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from qshard import chemistry, codec, formats
 from qshard.api.analysis import Analysis, analyze
-from qshard.api.connection import Connection, FilePath, Resources, log, started
+from qshard.api.connection import Connection, FilePath, Resources, log, run_name, started
 from qshard.api.inputs import load_problem, show_reference
 from qshard.api.notes import Notes, Penalties
 from qshard.api.runs import OnStep, follow, status
@@ -108,7 +108,7 @@ def solve(
     check_schedule(steps, save_state)
     choice = AnsatzSettings(ansatz) if isinstance(ansatz, str) else ansatz
     with started(resources) as (connection, options):
-        client, name, loaded = connection.client, os.fspath(run), load_molecule(molecule)
+        client, name, loaded = connection.client, run_name(run), load_molecule(molecule)
         show_reference(loaded)
         built = choice.build(loaded)
         circuit = built.circuit

@@ -1,10 +1,9 @@
 """Looking at a run. It is a directory, or with `cluster` a name in that cluster's ledger."""
 
-import os
 from collections.abc import Callable, Iterable
 from typing import TypeAlias
 
-from qshard.api.connection import Cluster, FilePath, announce, connected
+from qshard.api.connection import Cluster, FilePath, announce, connected, run_name
 from qshard.cluster.events import Committed, Event, RunStatus, Verdict
 
 OnStep: TypeAlias = Callable[[Committed], object]
@@ -12,25 +11,25 @@ OnStep: TypeAlias = Callable[[Committed], object]
 
 def status(run: FilePath, *, cluster: Cluster = None) -> RunStatus:
     with connected(cluster) as connection:
-        return connection.client.status(os.fspath(run))
+        return connection.client.status(run_name(run))
 
 
 def history(run: FilePath, *, cluster: Cluster = None) -> list[Event]:
     """Every committed step and every notice, in order."""
     with connected(cluster) as connection:
-        return connection.client.history(os.fspath(run))
+        return connection.client.history(run_name(run))
 
 
 def verify(run: FilePath, *, repair: bool = False, cluster: Cluster = None) -> Verdict:
     """Check the ledger and every stored shard file. `repair` recomputes those that are wrong."""
     with connected(cluster) as connection:
-        return connection.client.verify(os.fspath(run), repair)
+        return connection.client.verify(run_name(run), repair)
 
 
 def stop(run: FilePath, *, cluster: Cluster = None) -> None:
     """Stop at the last committed step. `resume` goes on from there."""
     with connected(cluster) as connection:
-        connection.client.stop(os.fspath(run))
+        connection.client.stop(run_name(run))
 
 
 def watch(
@@ -38,7 +37,7 @@ def watch(
 ) -> RunStatus:
     """Call `on_step` for each step from now, or after `after_step`, until the run ends."""
     with connected(cluster) as connection:
-        follow(connection.client.watch(os.fspath(run), after_step), on_step)
+        follow(connection.client.watch(run_name(run), after_step), on_step)
         return status(run, cluster=connection)
 
 

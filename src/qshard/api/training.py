@@ -1,11 +1,10 @@
 """Training runs. Each step is committed to the run's ledger before it is reported."""
 
-import os
 from typing import Unpack
 
 import numpy as np
 
-from qshard.api.connection import Connection, FilePath, Resources, log, started
+from qshard.api.connection import Connection, FilePath, Resources, log, run_name, started
 from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
@@ -59,7 +58,7 @@ def train(
             connection, warm_start, problem.circuit, load_params(params, problem.circuit)
         )
         events = connection.client.train(
-            os.fspath(run), problem, start, settings, steps, save_state, options
+            run_name(run), problem, start, settings, steps, save_state, options
         )
         follow(events, on_step)
         return status(run, cluster=connection)
@@ -77,9 +76,7 @@ def resume(
     """Go on from the last committed step, to a total of `steps` if that is given."""
     check_schedule(steps, save_state)
     with started(resources) as (connection, options):
-        follow(
-            connection.client.resume(os.fspath(run), steps, save_state, options, replan), on_step
-        )
+        follow(connection.client.resume(run_name(run), steps, save_state, options, replan), on_step)
         return status(run, cluster=connection)
 
 
@@ -87,7 +84,7 @@ def warmed(connection: Connection, run: FilePath | None, circuit: Circuit, start
     """`start`, with `run`'s result for each parameter of the same name."""
     if run is None:
         return start
-    names = connection.client.problem(os.fspath(run)).circuit.parameters
+    names = connection.client.problem(run_name(run)).circuit.parameters
     trained = dict(zip(names, status(run, cluster=connection).params.tolist(), strict=True))
     shared = len(trained.keys() & circuit.parameters)
     if not shared:

@@ -37,7 +37,8 @@ def analyze(
     resources: ResourceOptions,
 ) -> None:
     """Describe a state: energy, electrons, spin, largest determinants and more."""
-    subject: dict[str, Any] = {"circuit" if Path(source).is_file() else "run": source}
+    is_circuit = Path(source).is_file() or source.endswith(".qasm")
+    subject: dict[str, Any] = {"circuit" if is_circuit else "run": source}
     found = qshard.analyze(
         **subject,
         hamiltonian=hamiltonian,

@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 
 from qshard.api.units import counted, duration
 from qshard.cli.output import print_json, say
+from qshard.errors import QshardError
 
 if TYPE_CHECKING:
     from rich.progress import Progress
@@ -59,7 +60,12 @@ class StepDisplay:
 
 
 def show_outcome(status: "RunStatus", as_json: bool) -> None:
-    verb = "Converged" if status.converged else status.state.capitalize()
+    if status.state != "done":
+        raise QshardError(
+            f"the run is {status.state} after {status.step:,} of {counted(status.steps, 'step')}; "
+            "qshard resume goes on with it"
+        )
+    verb = "Converged" if status.converged else "Done"
     energy = "" if status.energy is None else f" Energy {status.energy:.12f}"
     (say if as_json else print)(f"{verb} after {counted(status.step, 'step')}.{energy}")
 

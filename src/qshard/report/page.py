@@ -1,6 +1,5 @@
 """Fills the page's template. Jinja escapes every value, so names and messages stay text."""
 
-import os
 from collections import Counter
 from collections.abc import Sequence
 from datetime import UTC, datetime
@@ -9,7 +8,7 @@ from statistics import median
 
 from jinja2 import Environment, PackageLoader, StrictUndefined
 
-from qshard.api.connection import Cluster, FilePath, connected
+from qshard.api.connection import Cluster, FilePath, connected, run_name
 from qshard.api.notes import Notes
 from qshard.api.units import counted, duration, size
 from qshard.cluster.events import Committed, Event, Notice, RunStatus
@@ -21,7 +20,7 @@ _LISTED_NOTICES = 500
 
 def write_report(run: FilePath, path: FilePath | None = None, *, cluster: Cluster = None) -> Path:
     """Write the page, by default to the run's name with ".html" in the current folder."""
-    name = os.fspath(run)
+    name = run_name(run)
     with connected(cluster) as connection:
         client = connection.client
         page = render(name, client.status(name), client.problem(name), client.history(name))
