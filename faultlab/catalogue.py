@@ -16,7 +16,11 @@ Trial: TypeAlias = Callable[[Lab], None]
 _LEDGERS: tuple[Literal["directory", "etcd"], ...] = ("directory", "etcd")
 _TRANSPORTS = ("auto", "tcp")
 _DEFAULTS = Timeouts()
-_PLACES = {"local": None, **{ledger: Setup(ledger, timeouts=_DEFAULTS) for ledger in _LEDGERS}}
+_PLACES = {
+    "local": None,
+    "directory": Setup("directory", timeouts=_DEFAULTS),
+    "etcd": Setup("etcd", timeouts=_DEFAULTS),
+}
 
 
 def soak_setup(ledger: Literal["directory", "etcd"]) -> Setup:

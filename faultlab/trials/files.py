@@ -77,7 +77,7 @@ def changed_inputs(lab: Lab) -> None:
     refusal = Demand(6, 2, ("started with other inputs",))
     for changed in replace(job, learning_rate=0.010000001), replace(job, optimizer="sgd"):
         changed.train(lab, 9, refusal).wait()
-    edits = {
+    edits: dict[str, Callable[[str], str]] = {
         "ladder.qasm": lambda text: text.replace("cx ", "cz ", 1),
         "ladder.txt": lambda text: text.replace("[Z0]", "[X0]", 1),
         "ladder-0.params": lambda text: text.replace("0.", "0.0", 1),

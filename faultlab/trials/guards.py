@@ -4,6 +4,7 @@ import secrets
 import signal
 import sys
 import time
+from collections.abc import Callable
 from dataclasses import replace
 from random import Random
 
@@ -106,7 +107,7 @@ def interruptions(lab: Lab) -> None:
     compile_kernels(lab)
     job = Job(str(lab.folder / "run"), "wide", save_state="final")
     scene = Scene(lab, Random(0), lambda: job, lab.folder)
-    moments = {
+    moments: dict[str, Callable[[], object]] = {
         "starting": lambda: lab.wait_until(
             "it has children", lambda: len(lab.sandbox.processes()) > 1
         ),
