@@ -55,7 +55,7 @@ def main() -> None:
         windows, rates = [], []
         for _ in range(options.remaps + options.remaps % 2):
             if in_flight or not rates:
-                window = mesh.windows[peers] = Window(peers)
+                window = mesh.trader.windows[peers] = Window(peers)
                 window.size = in_flight or window.size
             windows.append(window.size)
             rates.append(timed_remap())

@@ -27,10 +27,10 @@ def remap_and_check(mesh, ownership, swaps, density=1.0):
 @pytest.mark.parametrize("start", [2**31 - 3, 2**32 - 3, 2**63 - 1000])
 def test_large_numbers_and_poisoned_buffers(transport, start):
     def work(mesh):
-        shared, peer = mesh._shared, 1 - mesh.rank
+        shared, peer = mesh.trader.shared, 1 - mesh.rank
         if transport == "tcp":
-            mesh._tcp._links.to(peer).chunks = start
-            for buffer in mesh._tcp._couriers[0]._buffers:
+            mesh.trader.tcp._links.to(peer).chunks = start
+            for buffer in mesh.trader.tcp._couriers[0]._buffers:
                 buffer.view(np.int64)[:] = -1
         else:
             shared._outboxes.reshape(2, -1)[mesh.rank] = -1
@@ -80,7 +80,7 @@ def test_ranks_choose_their_window_alike():
         sizes = []
         for _ in range(4):
             remap_and_check(mesh, Ownership(21, (0, 1, 2, 3, 4)), [(9, 21), (3, 22)])
-            sizes.append(mesh.windows[3].size)
+            sizes.append(mesh.trader.windows[3].size)
         return sizes
 
     first, *others = run_ranks(work, [2, 1, 1])

@@ -9,7 +9,6 @@ import io
 import mmap
 import os
 import resource
-from collections import deque
 from collections.abc import Sequence
 from functools import cache
 
@@ -44,20 +43,19 @@ class Arena:
         starts = count * (np.cumsum(lengths) - lengths)
         whole = _map(descriptor, 8 * count * int(lengths.sum()))
         own = whole[starts[rank] :][: count * lengths[rank]]
-        self._unbacked = deque(np.split(own, range(_PIECE_DOUBLES, len(own), _PIECE_DOUBLES)))
+        self.pieces_backed = 0
+        self._pieces = iter(np.split(own, range(_PIECE_DOUBLES, len(own), _PIECE_DOUBLES)))
         self._ownership = ownership
         self.vectors = [row[: ownership.doubles_of(rank)] for row in own.reshape(count, -1)]
         self._addresses = (
             (whole.ctypes.data >> 3) + starts[:, None] + np.outer(lengths, range(count))
         )
 
-    def back(self) -> bool:
-        """Give memory to one more piece of the vectors, from any thread. False if none is left."""
-        try:
-            _make_resident(self._unbacked.popleft())
-        except IndexError:
-            return False
-        return True
+    def back(self, tickets: Ints, thread: int) -> None:
+        """Give the vectors their memory, a piece at a time. For `Team.run`."""
+        for piece in self._pieces:
+            _make_resident(piece)
+            self.pieces_backed += 1
 
     def addresses_of(self, vectors: Sequence[Floats], ownership: Ownership) -> Ints | None:
         """A row for each rank, if these vectors are the arena's. Only this machine's are valid."""

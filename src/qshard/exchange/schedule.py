@@ -7,11 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.arrays import Ints
-from qshard.kernels.vector import LANE_BITS
-from qshard.planning.layout import Layout
 from qshard.planning.ownership import Ownership
-
-_RUN_BITS = 6
 
 Swaps = tuple[tuple[int, int], ...]
 """Pairs of a local and a global bit of the physical index."""
@@ -73,20 +69,6 @@ def schedule_remap(swaps: Swaps, ownership: Ownership, rank: int) -> RemapSchedu
         ),
         most_peers=_most_shards(ownership) * (len(distances) - 1),
     )
-
-
-def lift_low_bits(swaps: Swaps, shard_bits: int) -> Layout:
-    """Exchanges of local bits to make before and after a remap, if they make it cheaper.
-
-    With k swapped bits inside a cache line, 2^k peers each fetch every line for a part of it.
-    """
-    lows = {low for low, _ in swaps}
-    layout = list(range(shard_bits))
-    if len(lows & set(range(LANE_BITS))) >= 2:
-        free = [bit for bit in reversed(range(_RUN_BITS, shard_bits)) if bit not in lows]
-        for low, high in zip(sorted(low for low in lows if low < _RUN_BITS), free, strict=False):
-            layout[low], layout[high] = high, low
-    return tuple(layout)
 
 
 def stream_pairs(

@@ -2,13 +2,13 @@
 
 import mmap
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from functools import partial
 
 import numpy as np
 
 from qshard.arrays import Ints
-from qshard.exchange.fabric import Address, Fabric
+from qshard.exchange.fabric import Fabric
 from qshard.exchange.trade import Trade, Watch, addresses_of
 from qshard.kernels.movement import direct, mail, rings
 from qshard.kernels.team import Team
@@ -23,14 +23,9 @@ _FAULT_AROUND_BYTES = 64 << 10
 
 
 class SharedTransport:
-    def __init__(
-        self, fabric: Fabric, addresses: Sequence[Address], watch: Watch, chunk_rows: int
-    ) -> None:
-        own = addresses[watch.rank]
-        self.slots = np.array(
-            [each.slot if each.fabric == own.fabric else -1 for each in addresses]
-        )
-        """Each rank's slot, or -1 if it is on another machine."""
+    def __init__(self, fabric: Fabric, slots: Ints, watch: Watch, chunk_rows: int) -> None:
+        self.slots = slots
+        """Each rank's slot in the fabric, or -1 if it is reached by TCP."""
         self._fabric, self._watch = fabric, watch
         self._chunk_rows = min(chunk_rows, _MOST_CHUNK_ROWS)
         self._mapped_bytes: dict[bytes, int] = {}
@@ -43,7 +38,7 @@ class SharedTransport:
         states[:, mail.OUTBOXES] = addresses_of(list(self._outboxes))
         states[:, mail.OUTBOX_WORDS] = fabric.outbox_bytes // 8
         states[:, mail.SLOTS] = fabric.count
-        states[:, mail.OWN_SLOT] = own.slot
+        states[:, mail.OWN_SLOT] = slots[watch.rank]
         states[:, mail.CHANNEL] = range(fabric.channels)
         states[:, mail.SPINS] = 0 if fabric.crowded else _SPINS
         self._states = states

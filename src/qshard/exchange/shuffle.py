@@ -15,7 +15,7 @@ from qshard.planning.layout import Layout
 _FEWEST_TILE_BITS = 9  # the old lanes, the new lanes, and three bits to stand in for them
 _USUAL_TILE_BITS = 13
 _MOST_TILE_BITS = 16
-_RUN_BITS = 6  # shorter runs than this waste memory bandwidth
+RUN_BITS = 6  # shorter runs than this waste memory bandwidth
 
 Moves = tuple[int, ...]
 """The bit to which each bit goes."""
@@ -70,7 +70,7 @@ def _tile(moves: Moves) -> set[int]:
     for bit in range(len(moves)):
         wider = tile.union(_cycle(moves, bit))
         needed = len(tile) < _FEWEST_TILE_BITS and len(wider) <= _MOST_TILE_BITS
-        if bit < _RUN_BITS or needed or len(wider) <= _USUAL_TILE_BITS:
+        if bit < RUN_BITS or needed or len(wider) <= _USUAL_TILE_BITS:
             tile = wider
     return tile
 

@@ -1,0 +1,55 @@
+"""Showing each block of a rank a copy of its partner, for operators that fit no layout."""
+
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from qshard.arrays import Floats
+from qshard.exchange.schedule import stream_pairs
+from qshard.exchange.trade import Trade, addresses_of
+from qshard.exchange.trader import Trader
+from qshard.kernels.movement.blocks import ROWS_PER_TICKET, copy_flipped
+from qshard.kernels.team import Team, allocate
+from qshard.planning.ownership import Ownership
+
+_BLOCK_BITS = 19
+
+
+class Streamer:
+    def __init__(self, trader: Trader) -> None:
+        self._trader = trader
+        self._copies = allocate(0)
+
+    def __call__(
+        self,
+        ownership: Ownership,
+        team: Team,
+        vectors: Sequence[Floats],
+        flip: int,
+        tile_bits: int,
+        consume: Callable[[int, Sequence[Floats]], None],
+    ) -> None:
+        """With its first two arguments bound, this is a `sweeps.workspace.Stream`."""
+        trader, block_bits = self._trader, max(tile_bits, min(ownership.shard_bits, _BLOCK_BITS))
+        doubles, first = 1 << block_bits, ownership.first_index(trader.rank)
+        rows, inner_flip = len(vectors) * doubles // 8, flip % doubles
+        if len(self._copies) < 2 * 8 * rows:
+            self._copies = allocate(2 * 8 * rows)
+        copies = self._copies[: 2 * 8 * rows].reshape(2, len(vectors), doubles)
+        starts, targets = addresses_of(vectors) - first, addresses_of([*copies[0], *copies[1]])
+        pairs = list(stream_pairs(ownership, trader.rank, block_bits, flip))
+        for turn, (block, partner) in enumerate(pairs):
+            if turn == len(pairs) // 2:
+                trader.point("stream.halfway")()
+            peer = ownership.owner_of(partner >> ownership.shard_bits)
+            if peer == trader.rank:
+                blocks = sorted({block, partner})  # both are copied before either changes
+                sources = np.concatenate([starts + each for each in reversed(blocks)])
+                threads = 1 + rows // ROWS_PER_TICKET
+                team.run(copy_flipped, sources, targets, doubles, inner_flip, threads=threads)
+            else:
+                blocks, jobs = [block], np.array([[peer, 0, rows]])
+                trade = Trade(jobs, starts + block, targets, doubles - 1, 1, rows, inner_flip)
+                trader.run(trade, team)
+            for each, copy in zip(blocks, copies, strict=False):
+                consume(each - first, list(copy))

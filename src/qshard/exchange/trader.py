@@ -1,0 +1,94 @@
+"""Carries out a rank's trades, each part on the transport that reaches its peer."""
+
+import threading
+import time
+from collections.abc import Callable
+
+import numpy as np
+
+from qshard.arrays import Ints
+from qshard.errors import CorruptionError
+from qshard.exchange.collectives import Hypercube
+from qshard.exchange.shared import SharedTransport
+from qshard.exchange.tcp import TcpTransport
+from qshard.exchange.trade import Trade, Watch, addresses_of
+from qshard.exchange.window import Window
+from qshard.faults import fault_point
+from qshard.kernels.movement import chunks
+from qshard.kernels.team import Team
+
+_MAX_MESSAGE_BYTES = 1 << 30
+_OPENING_BYTES = 4096
+_MEASURED_ROWS = 1 << 18  # smaller trades are too short to time
+_ENDLESS = (1 << 48) - 1  # the mask of a block that is just consecutive words
+
+
+class Trader:
+    def __init__(
+        self, watch: Watch, shared: SharedTransport, tcp: TcpTransport | None, epoch: int
+    ) -> None:
+        self.rank, self.shared, self.tcp = watch.rank, shared, tcp
+        self.route: Ints = np.zeros(chunks.ROUTE_WORDS, np.int64)
+        self.route[chunks.EPOCH] = epoch
+        self.cube = Hypercube(watch.rank, len(shared.slots), self._swap_messages)
+        self.windows: dict[int, Window] = {}
+        """By the number of peers."""
+        self._watch = watch
+
+    def run(self, trade: Trade, team: Team | None = None) -> None:
+        """Peers on this machine and on others are served at the same time."""
+        self.route[chunks.MASK : chunks.DAMAGE] = trade.mask, trade.flip, trade.significant
+        couriers = []
+        if self.tcp:
+            is_near = self.shared.slots[trade.jobs[:, 0]] >= 0
+            far, trade = (trade._replace(jobs=trade.jobs[part]) for part in (~is_near, is_near))
+            if len(far.jobs):
+                couriers = self.tcp.start(far, self.route, may_block=not len(trade.jobs))
+        if len(trade.jobs):
+            self._watch.guard(self.shared.run, trade, self.route, team)
+        for courier in couriers:
+            courier.result()
+        if self._watch.failure:
+            raise self._watch.failure
+
+    def run_together(self, trade: Trade, team: Team) -> None:
+        """For a trade that all ranks make at once. They time it, to choose the next `Window`."""
+        if not self.tcp or trade.volume_rows < _MEASURED_ROWS:
+            self.run(trade, team)
+            return
+        peers = min(trade.most_peers, len(self.shared.slots) - 1)
+        window = self.windows.setdefault(peers, Window(peers))
+        self.cube.all_gather(b"")  # so that a late rank does not count as a slow network
+        before = np.array([self.tcp.bytes_sent, time.monotonic_ns()])
+        self.run(trade._replace(peers_in_flight=window.size), team)
+        used = np.array([self.tcp.bytes_sent, time.monotonic_ns()]) - before
+        sent, nanoseconds = self.cube.all_reduce(used, lambda: None).tolist()
+        window.record(sent / nanoseconds)
+
+    def point(self, name: str) -> Callable[[], None]:
+        """A fault point that only its first caller reaches. Its damage hits the next chunk."""
+        first = threading.Lock()
+
+        def reach() -> None:
+            if first.acquire(blocking=False) and fault_point(name, rank=self.rank):
+                self.route[chunks.DAMAGE] = 1
+
+        return reach
+
+    def _swap_messages(self, peer: int, message: bytes) -> bytes:
+        """The opening has a fixed size and gives the length. Padding is zeros, so is not sent."""
+        message = len(message).to_bytes(8, "little") + message
+        reply = self._swap_padded(peer, message[:_OPENING_BYTES], _OPENING_BYTES)
+        length = 8 + int.from_bytes(reply[:8], "little")
+        if length > _MAX_MESSAGE_BYTES:
+            raise CorruptionError(f"rank {peer} announced a message of {length:,} bytes", (peer,))
+        if (rest := max(length, len(message)) - _OPENING_BYTES) > 0:
+            reply += self._swap_padded(peer, message[_OPENING_BYTES:], rest)
+        return reply[8:length]
+
+    def _swap_padded(self, peer: int, data: bytes, size_bytes: int) -> bytes:
+        rows = -(-size_bytes // 64)
+        buffer = np.frombuffer(bytearray(data.ljust(64 * rows, b"\0")), np.int64)
+        block, jobs = addresses_of([buffer]), np.array([[peer, 0, rows]])
+        self.run(Trade(jobs, block, block, _ENDLESS, most_peers=1, volume_rows=0, significant=-1))
+        return buffer.tobytes()
