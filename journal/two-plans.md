@@ -39,3 +39,24 @@ would end a stage whenever any is needed. Instead the nine outer bits are placed
 ranks, and the three inner ones are fitted in between. The ranks with nine shards come last, so that
 the other 503 hold aligned groups of eight, for whom an inner remap sends nothing. Both ways are
 costed for each shard count and the cheapest is taken.
+
+For `ladder-38` planned on 512 ranks and placed on 511, in units of a rank's part of one vector:
+
+| Placement | Average rank | Busiest rank |
+| --- | --- | --- |
+| 512 ranks | 26.4 | 26.4 |
+| 511, all twelve bits chosen together | 37.3 | 66 |
+| 511, nine outer and three inner bits | 26.8 | 67 |
+| planned afresh for 511 | 34.6 | 40 |
+
+The busiest ranks are the eight whose runs straddle two aligned groups, and no choice of bits helps
+them: the Hamiltonian's tiles fill 24 of 26 local axes, so nearly every pass changes an inner bit.
+A spare machine is the cure.
+
+## Keeping busy bits inside a machine
+
+Of the axes that a remap makes global, those needed soonest take the lowest global bits, which lie
+inside a machine. We also tried treating all of a machine's bits as inner ones. With 2 or 8 ranks a
+machine it never won; with 32 it saved 15% of `scramble-38`'s network traffic (65.1 to 55.6 volumes)
+for 88 remaps instead of 49, and nothing on `ladder`. Stages are searched to use every local qubit,
+so there is little slack to find. We dropped it.
