@@ -1,12 +1,88 @@
-"""The seconds that a rank computes in one step."""
+"""The seconds that a rank computes in one step: counts of work, times measured rates."""
 
+import math
+from collections.abc import Iterator
+
+from qshard.planning.circuit.passes import Group, Mix, SectorPass, TilePass, Turn
+from qshard.planning.hamiltonian.passes import ElectronPass, PauliPass
+from qshard.planning.layout import Pass
+from qshard.planning.moves import Remap, Shuffle
 from qshard.planning.placement import Placement
-from qshard.planning.plan import STEP_PHASES, Plan
+from qshard.planning.plan import Plan
 
-_TRIP_S = 3e-9
-"""For one double on one busy core."""
+NANOSECONDS = {
+    "plain trips": 2.0,
+    "remaps": 2.0,
+    "shuffles": 2.0,
+    "gate trips": 2.0,
+    "turns": 0.05,
+    "adjoint turns": 0.15,
+    "sector trips": 1.0,
+    "sector turns": 1.0,
+    "operator trips": 4.0,
+    "excitations": 0.02,
+    "pauli masks": 0.1,
+}
+"""For one double on one core, with all cores busy. `benchmarks/calibrate.py` fits them."""
+
+_PLAIN_TRIPS = {1: 4, 2: 5}
+"""To clear, digest and check one or two vectors."""
 
 
 def compute_seconds(plan: Plan, placement: Placement, cores: int) -> float:
-    trips = sum(plan.phases[name].trips for name in STEP_PHASES if name in plan.phases)
-    return trips * _TRIP_S * placement.ownership.most_doubles / cores
+    nanoseconds = sum(NANOSECONDS[kind] * count for _, kind, count in work_of(plan, placement))
+    return 1e-9 * nanoseconds * placement.ownership.most_doubles / cores
+
+
+def work_of(plan: Plan, placement: Placement) -> Iterator[tuple[str, str, float]]:
+    """Part of a step, kind of work, and how often it is done for one double of a vector."""
+    yield "other", "plain trips", _PLAIN_TRIPS[plan.vectors]
+    occupied = occupied_share(plan)
+    for name in plan.chains[0]:
+        phase, part = plan.phases[name], "hamiltonian" if name == "basis" else name
+        for action in placement.phases[name].actions:
+            if isinstance(action, Remap):
+                yield "exchange", "remaps", action.vectors
+            elif isinstance(action, Shuffle):
+                yield part, "shuffles", action.vectors
+        for each in phase.passes:
+            for kind, count in _work_in(each, phase.vectors, occupied):
+                yield part, kind, count
+
+
+def occupied_share(plan: Plan) -> float:
+    """The share of amplitudes that the circuit's conserved charges allow to be non-zero."""
+    passes = (each for each in plan.phases["forward"].passes if isinstance(each, SectorPass))
+    charges = next((each.charges for each in passes), ())
+    return math.prod(math.comb(axes.bit_count(), n) / 2 ** axes.bit_count() for axes, n in charges)
+
+
+def _work_in(each: Pass, vectors: int, occupied: float) -> Iterator[tuple[str, float]]:
+    match each:
+        case TilePass():
+            share = 0.5 ** len(each.live)
+            yield "gate trips", vectors * share
+            yield "adjoint turns" if vectors == 2 else "turns", share * sum(map(_turns, each.steps))
+        case SectorPass():
+            yield "sector trips", vectors
+            yield "sector turns", vectors * occupied * sum(map(_turns, each.turns))
+        case ElectronPass():
+            yield "operator trips", 1
+            yield "excitations", math.sqrt(occupied) * (len(each.doubles) + 4 * len(each.hops))
+        case PauliPass():
+            yield "operator trips", 1
+            yield "pauli masks", len(set(each.terms.x.tolist()))
+        case _:
+            yield "remaps", 2 * vectors
+
+
+def _turns(step: object) -> float:
+    """In units of one rotation that shares its trip through the registers."""
+    match step:
+        case Group():
+            return 2 + len(step.turns)
+        case Turn():
+            return 4 * 0.5 ** len(step.conditions)
+        case Mix():
+            return 2 + len(step.matrix)
+    return 2
