@@ -38,10 +38,10 @@ def make_passes(
     memory = Basis(units((1 << axes) - 1))
     passes: list[GatePass] = []
     tiles_ahead = _spans_ahead([visit.tile for visit in visits])
-    flips_ahead = _spans_ahead([flips_of(visit.turns) for visit in visits])
+    flips_ahead = _spans_ahead([flips_of(visit.moves) for visit in visits])
     for visit, upcoming, flips in zip(visits, tiles_ahead, flips_ahead, strict=True):
         if not visit.tile:
-            turn = express(visit.turns[0], memory)
+            turn = express(visit.moves[0], memory)
             assert isinstance(turn, Turn)
             tile = mask_of(lowest)
             passes.append(StreamPass(tile=tile, lowest=lowest, partner=turn.x & ~tile, turn=turn))
@@ -50,7 +50,7 @@ def make_passes(
         rows = [1 << axis for axis in lowest] + reduced(each & ~mask_of(lowest) for each in places)
         outside = members_of((1 << axes) - 1 & ~Basis(rows).pivots)
         steps, before, after = make_steps(
-            visit.turns,
+            visit.moves,
             [combine(memory.vectors, row) for row in rows],
             [memory.vectors[axis] for axis in outside],
             register_bits,

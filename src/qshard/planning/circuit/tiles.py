@@ -16,6 +16,8 @@ from qshard.planning.circuit.visits import Sizes, Stretch, Tour
 from qshard.planning.layout import Shape, mask_of, members_of
 
 _HEADROOM_BITS = 3
+_MOST_PATHS = 16
+_SEARCH_BUDGET = 80_000
 
 
 def plan_passes(
@@ -35,7 +37,7 @@ def plan_passes(
     """
     if not adjoint:
         stages = [Stage(stage.operations[::-1], stage.global_mask) for stage in reversed(stages)]
-    sizes = _sizes(shape, adjoint)
+    sizes = _sizes(shape, adjoint, sum(len(stage.operations) for stage in stages))
     register_bits = 3 if adjoint else 4
     if initial is None:
         passes = [
@@ -50,12 +52,13 @@ def plan_passes(
     return tuple(passes) if adjoint else tuple(map(turned_round, reversed(passes)))
 
 
-def _sizes(shape: Shape, adjoint: bool) -> Sizes:
+def _sizes(shape: Shape, adjoint: bool, operations: int) -> Sizes:
     bits = shape.shard_bits
     tile_bits = max(6, min(bits - 4, 14 if adjoint else 15))
     lowest_bits = max(LANE_BITS, min(tile_bits - 8, 6))
     excess = max(0, min(bits - _HEADROOM_BITS - tile_bits, 4))
-    return Sizes(tile_bits, lowest_bits, excess, 8)
+    paths = min(1 << max(0, bits // 2 - 9), _MOST_PATHS, 1 + _SEARCH_BUDGET // (1 + operations))
+    return Sizes(tile_bits, lowest_bits, excess, paths)
 
 
 def _plan_in_place(
