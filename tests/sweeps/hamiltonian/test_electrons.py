@@ -21,12 +21,12 @@ def flipping_pauli_terms(plan):
 @pytest.mark.parametrize(
     ("orbitals", "real", "global_bits", "ranks", "irreps"),
     [
-        (6, True, 0, 1, 1),
+        (7, True, 0, 1, 1),
         (6, False, 2, 3, 1),
         (7, True, 3, 8, 1),
         (7, False, 0, 1, 2),
         (8, True, 1, 2, 1),
-        (8, True, 4, 7, 4),
+        (8, True, 4, 7, 3),
     ],
 )
 def test_molecules_take_the_fast_path(spin_order, orbitals, real, global_bits, ranks, irreps):

@@ -1,79 +1,57 @@
 """A molecule's excitations, applied block by block.
 
-A tile has two sides, and an occupation of one side is a *string*. Strings are sorted by their
-electron counts into *sectors*. A *line* is one string of side A with every string of a sector of
-side B, a row for each. Excitations keep electron counts, so they stay within a *block* of lines.
-
-A block is gathered with the signs of the mode order A, B, others, in which one table serves all
-tiles and lanes. Each line of the result is then summed in the first-level cache and scattered.
+A block is gathered once. Each line of the result is summed in the first-level cache and scattered.
 """
 
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.bits import bit_count, deposit, parity
-from qshard.kernels.hamiltonian.lanes import nonzero_lanes
+from qshard.kernels.bits import bit_count
+from qshard.kernels.hamiltonian import electron_tables as at
+from qshard.kernels.hamiltonian.blocks import (
+    gather,
+    list_rows,
+    locate,
+    scatter,
+)
+from qshard.kernels.hamiltonian.electron_tables import (
+    TABLES_TYPE,
+    Block,
+    Scratch,
+    Tables,
+    sector_of,
+    span_of,
+    start_of,
+)
+from qshard.kernels.hamiltonian.hops import add_hops, sum_outer_parts
 from qshard.kernels.hamiltonian.multiply import MAX_SOURCES, PANEL_STRIDE, ROW, multiply_rows
-from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES, add_totals, close_totals
+from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES, close_totals
 from qshard.kernels.team import finish, take, wait_until
-from qshard.kernels.vector import fma, load, prefetch, splat, store
+from qshard.kernels.vector import fma, load, splat, store
 from qshard.numerics.jit import entry, inlined, kernel
 
-MAX_SIDE = 12
-NEGATED = ROW * ROW
-"""A sign code is an offset into `signs`. This bit of it negates every lane."""
-
-# Columns of `passes`. Those from HOP_LANES on are offsets into `values`, and then come the first
-# strings of side B's sectors.
-FIRST_JOB, END_JOB, TILE, OVERWRITES, ONE_SPIN, FIRST_OUTER, END_OUTER, SIDE_B = range(8)
-A_HOPS, HOPS, HOP_POINTERS, HOP_LANES, HOP_OUTER, HOP_ENTRIES, SECTORS = range(8, 15)
-# Columns of `jobs`: a block's lines, and those of them that the job computes.
-FIRST_LINE, END_LINE, FIRST_TARGET, END_TARGET, ELECTRONS = range(5)
-# Columns of `outers`: an axis outside the tile, and the modes of each side above it.
-BIT, ABOVE_IN_A, ABOVE_IN_B = range(3)
-# Columns of `a_strings`. `b_strings` has the first three.
-OFFSET, CODE, STRING, COUNT, CROSSED, FIRST_CHUNK, END_CHUNK, FIRST_HOP, END_HOP = range(9)
-HOP_VALUES = 9
-# Columns of `chunks`: the sources of one product that lead to one string of side A.
-FIRST_SOURCE, END_SOURCE, GAIN, POINTERS, COLUMNS = range(5)
-# Columns of `sources`. For a hop, WEIGHTS is its number.
-SOURCE, WEIGHTS, SIGN = range(3)
-
 _MAX_LINE = 928
-_MAX_HOPS = 136
-_PANEL = TOTALS_DOUBLES
-_HOP_OUTER = _PANEL + MAX_SOURCES * PANEL_STRIDE
-_HOP_ROWS = _HOP_OUTER + _MAX_HOPS
-_INTEGERS = _HOP_ROWS + 2 * ROW * _MAX_HOPS
-_Y = _INTEGERS + 16 + 2 * _MAX_LINE + (1 << MAX_SIDE)
+_MAX_HOPS = 160
+_SLOTS = TOTALS_DOUBLES
+_WANTED = _SLOTS + 16
+_STARTS = _WANTED + _MAX_LINE
+_PANEL = _STARTS + (1 << at.MAX_SIDE)
+_OUTER_HOPS = _PANEL + MAX_SOURCES * PANEL_STRIDE
+_HOP_ROWS = _OUTER_HOPS + _MAX_HOPS
+_Y = _HOP_ROWS + 2 * ROW * _MAX_HOPS
 _X = _Y + ROW * _MAX_LINE
-_ROWS_AHEAD = 24
 
 
 def scratch_for(block_rows: int) -> int:
     return _X + ROW * block_rows
 
 
-@entry(
-    "void(i8[::1], i8, f8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], "
-    "i4[:, ::1], i4[:, ::1], u4[::1], u2[::1], f8[::1], f8[::1], "
-    "f8[::1], f8[::1], i8, i8[::1], i8[::1])"
-)
+@entry(f"void(i8[::1], i8, f8[:, ::1], {TABLES_TYPE}, f8[::1], f8[::1], i8, i8[::1], i8[::1])")
 def apply_excitations(
     tickets: Ints,
     thread: int,
     scratches: Floats,
-    passes: Ints,
-    jobs: Ints,
-    outers: Ints,
-    a_strings: Ints,
-    b_strings: Ints,
-    chunks: Ints,
-    sources: Ints,
-    pointers: Ints,
-    entries: Ints,
-    values: Floats,
-    signs: Floats,
+    arrays: Tables,
     psi: Floats,
     lam: Floats,
     first_index: int,
@@ -81,251 +59,111 @@ def apply_excitations(
     lam_sum: Ints,
 ) -> None:
     """lam += excitations * psi. lam may be empty."""
-    scratch = scratches[thread]
-    totals = scratch[:TOTALS_DOUBLES].view(np.int64)
-    integers = scratch[_INTEGERS:_Y].view(np.int64)
-    wanted, starts = integers[16 : 16 + 2 * _MAX_LINE], integers[16 + 2 * _MAX_LINE :]
-    panel, x, y = scratch[_PANEL:_HOP_OUTER], scratch[_X:], scratch[_Y:_X]
-    hop_outer, hop_rows = scratch[_HOP_OUTER:_HOP_ROWS], scratch[_HOP_ROWS:_INTEGERS]
-    totals[:] = 0
-    y[:] = 0.0
+    tables, doubles = Tables(*arrays), scratches[thread]
+    integers = doubles[:_PANEL].view(np.int64)
+    scratch = Scratch(
+        totals=integers[:_SLOTS],
+        slots=integers[_SLOTS:_WANTED],
+        wanted=integers[_WANTED:_STARTS],
+        starts=integers[_STARTS:],
+        panel=doubles[_PANEL:_OUTER_HOPS],
+        outer_hops=doubles[_OUTER_HOPS:_HOP_ROWS],
+        hop_rows=doubles[_HOP_ROWS:_Y],
+        y=doubles[_Y:_X],
+        x=doubles[_X:],
+    )
+    scratch.totals[:] = 0
+    scratch.y[:] = 0.0
     ticket, first_ticket = take(tickets), 0
-    for step in passes:
-        job_count = step[END_JOB] - step[FIRST_JOB]
-        tile_doubles = 1 << bit_count(step[TILE])
-        end_ticket = first_ticket + len(psi) // tile_doubles * job_count
-        outer_axes = outers[step[FIRST_OUTER] : step[END_OUTER]]
+    for step in tables.passes:
+        tiles = len(psi) >> bit_count(step[at.TILE])
+        end_ticket = first_ticket + tiles * (step[at.END_JOB] - step[at.FIRST_JOB])
         while ticket < end_ticket:
-            tile, number = divmod(ticket - first_ticket, job_count)
-            job, base = jobs[step[FIRST_JOB] + number], deposit(tile, ~step[TILE])
-            above_in_a = above_in_b = 0
-            for axis in outer_axes:
-                full = -((first_index + base) >> axis[BIT] & 1)
-                above_in_a ^= axis[ABOVE_IN_A] & full
-                above_in_b ^= axis[ABOVE_IN_B] & full
-            present = _gather(
-                step,
-                job,
-                a_strings,
-                b_strings,
-                signs,
-                psi[base:],
-                above_in_a,
-                above_in_b,
-                starts,
-                x,
-            )
+            block = locate(tables, step, ticket - first_ticket, first_index)
+            present = gather(tables, scratch, block, psi)
             if present:
-                _sum_outer_hops(step, outer_axes, values, first_index + base, hop_outer)
+                sum_outer_parts(tables, scratch, block, first_index)
             if len(lam):
                 wait_until(tickets, first_ticket)
-            for target in range(job[FIRST_TARGET], job[END_TARGET]):
-                if not (present or step[OVERWRITES]):
-                    break
-                string = a_strings[target]
-                sector = job[ELECTRONS] - step[ONE_SPIN] * string[COUNT]
-                first, end = step[SECTORS + sector], step[SECTORS + sector + 1]
-                line = b_strings[first:end]
-                own = x[starts[target - job[FIRST_LINE]] :]
-                out = lam[base + string[OFFSET] :]
-                if present:
-                    wanted[0] = psi.ctypes.data
-                    count = len(line) if len(lam) else 1
-                    if len(lam):
-                        for row in range(count):
-                            wanted[row] = np.int64(out.ctypes.data) + 8 * line[row, OFFSET]
-                    fetched = 0
-                    for chunk in chunks[string[FIRST_CHUNK] : string[END_CHUNK]]:
-                        if 0 <= sector + chunk[GAIN] <= step[SIDE_B]:
-                            members = sources[chunk[FIRST_SOURCE] : chunk[END_SOURCE]]
-                            for slot in range(len(members)):
-                                integers[slot] = starts[members[slot, SOURCE] - job[FIRST_LINE]]
-                            _fill_panel(members, chunk[COLUMNS], values, panel)
-                            at = SECTORS + sector + chunk[GAIN]
-                            rows = step[at + 1] - step[at]
-                            bounds = pointers[chunk[POINTERS] + step[at] - step[SECTORS] :]
-                            _multiply(
-                                len(members),
-                                x,
-                                integers,
-                                y,
-                                panel,
-                                bounds,
-                                rows,
-                                entries,
-                                wanted[fetched:count],
-                            )
-                            fetched = min(fetched + 2 * rows, count - 1)
-                    if step[HOPS]:
-                        _tabulate_hops(step, values, string[HOP_VALUES], hop_outer, hop_rows)
-                        for hop in sources[string[FIRST_HOP] : string[END_HOP]]:
-                            by_string = (
-                                step[HOP_OUTER]
-                                + len(outer_axes) * step[HOPS]
-                                + (hop[WEIGHTS] << step[SIDE_B])
-                            )
-                            _hop_on_a(
-                                hop,
-                                hop_rows,
-                                values[by_string + first - step[SECTORS] :][: len(line)],
-                                x[starts[hop[SOURCE] - job[FIRST_LINE]] :],
-                                y,
-                            )
-                        if step[HOPS] > step[A_HOPS]:
-                            bounds = pointers[step[HOP_POINTERS] + first - step[SECTORS] :][
-                                : len(line) + 1
-                            ]
-                            _hop_on_b(bounds, entries, values, step[HOP_ENTRIES], hop_rows, own, y)
-                code = string[CODE] ^ NEGATED * parity(string[STRING] & above_in_a)
-                _scatter(
-                    line,
-                    signs,
-                    code,
-                    string[CROSSED] ^ above_in_b,
-                    own,
-                    y,
-                    out,
-                    step[OVERWRITES],
-                    totals,
-                )
+            if present or step[at.OVERWRITES]:
+                for line in range(block.job[at.FIRST_TARGET], block.job[at.END_TARGET]):
+                    if present:
+                        _sum_line(tables, scratch, block, line, lam)
+                    scatter(tables, scratch, block, line, lam)
             finish(tickets)
             ticket = take(tickets)
         first_ticket = end_ticket
-    close_totals(totals, energy_sum, lam_sum, len(lam) > 0)
+    close_totals(scratch.totals, energy_sum, lam_sum, len(lam) > 0)
+
+
+@inlined
+def _sum_line(tables: Tables, scratch: Scratch, block: Block, line: int, lam: Floats) -> None:
+    """Meanwhile it prefetches the line's rows of lam."""
+    wanted = list_rows(tables, block, line, lam, scratch.wanted) if len(lam) else 0
+    step, string = block.step, tables.a_strings[line]
+    sector, fetched = sector_of(tables, block, line), 0
+    for number in range(string[at.FIRST_CHUNK], string[at.END_CHUNK]):
+        chunk = tables.chunks[np.uint64(number)]
+        if not 0 <= sector + chunk[at.GAIN] <= step[at.SIDE_B]:
+            continue
+        count, columns = chunk[at.END_SOURCE] - chunk[at.FIRST_SOURCE], chunk[at.COLUMNS]
+        for slot in range(count):
+            source = tables.sources[np.uint64(chunk[at.FIRST_SOURCE] + slot)]
+            scratch.slots[slot] = start_of(scratch, block, source[at.SOURCE])
+            sign, weights = splat(source[at.SIGN]), source[at.WEIGHTS]
+            for column in range(0, columns, ROW):
+                for place in column, column + 8:
+                    value = sign * load(tables.values, weights + place)
+                    store(scratch.panel, slot * PANEL_STRIDE + place, value)
+        first, rows = span_of(block, sector + chunk[at.GAIN])
+        bounds = tables.pointers[chunk[at.POINTERS] + first :][: rows + 1]
+        addresses = scratch.wanted[fetched:wanted]
+        _multiply(
+            scratch.slots[:count],
+            scratch.x,
+            scratch.y,
+            scratch.panel,
+            bounds,
+            tables.entries,
+            addresses,
+        )
+        fetched += rows
+    if step[at.STILL_WEIGHTS] >= 0:
+        first, rows = span_of(block, sector)
+        bounds = tables.pointers[step[at.STILL_POINTERS] + first :][: rows + 1]
+        own = scratch.x[start_of(scratch, block, line) :]
+        _move_within_b(
+            bounds, tables.entries, tables.values[step[at.STILL_WEIGHTS] :], own, scratch.y
+        )
+    if step[at.HOPS]:
+        add_hops(tables, scratch, block, line)
 
 
 @kernel
 def _multiply(
-    count: int,
-    x: Floats,
-    starts: Ints,
-    y: Floats,
-    panel: Floats,
-    pointers: Ints,
-    rows: int,
-    entries: Ints,
-    wanted: Ints,
+    starts: Ints, x: Floats, y: Floats, panel: Floats, bounds: Ints, entries: Ints, wanted: Ints
 ) -> None:
-    multiply_rows(count, x, starts, y, panel, pointers, rows, entries, wanted, len(wanted) - 1)
+    multiply_rows(
+        len(starts), x, starts, y, panel, bounds, len(bounds) - 1, entries, wanted, len(wanted)
+    )
 
 
 @kernel
-def _gather(
-    step: Ints,
-    job: Ints,
-    a_strings: Ints,
-    b_strings: Ints,
-    signs: Floats,
-    psi: Floats,
-    above_in_a: int,
-    above_in_b: int,
-    starts: Ints,
-    x: Floats,
-) -> bool:
-    """Whether the block holds anything but zeros."""
-    present = at = 0
-    strings = a_strings[job[FIRST_LINE] : job[END_LINE]]
-    for number in range(len(strings)):
-        string, following = strings[number], strings[min(number + 1, len(strings) - 1)]
-        sector = SECTORS + job[ELECTRONS] - step[ONE_SPIN] * string[COUNT]
-        line = b_strings[step[sector] : step[sector + 1]]
-        code = string[CODE] ^ NEGATED * parity(string[STRING] & above_in_a)
-        crossed = string[CROSSED] ^ above_in_b
-        starts[number] = at
-        for row in range(len(line)):
-            ahead = following[OFFSET] + line[row, OFFSET]
-            prefetch(psi, ahead)
-            prefetch(psi, ahead + 8)
-            sign = code ^ line[row, CODE] ^ NEGATED * parity(line[row, STRING] & crossed)
-            for half in 0, 8:
-                value = load(psi, string[OFFSET] + line[row, OFFSET] + half)
-                present |= nonzero_lanes(value)
-                store(x, at + ROW * row + half, value * load(signs, sign + half))
-        at += ROW * (len(line) | 1)
-    return present != 0
+def _move_within_b(bounds: Ints, entries: Ints, weights: Floats, x: Floats, y: Floats) -> None:
+    """With side A still there is one source line, so the target waits in registers instead.
 
-
-@inlined
-def _fill_panel(members: Ints, columns: int, values: Floats, panel: Floats) -> None:
-    for slot in range(len(members)):
-        weights, sign = members[slot, WEIGHTS], splat(members[slot, SIGN])
-        for column in range(0, columns, 8):
-            store(panel, slot * PANEL_STRIDE + column, sign * load(values, weights + column))
-
-
-@kernel
-def _sum_outer_hops(step: Ints, outer_axes: Ints, values: Floats, index: int, sums: Floats) -> None:
-    """The part of each hop's amplitude that comes from the axes outside the tile."""
-    sums[: step[HOPS]] = 0.0
-    for number in range(len(outer_axes)):
-        sign = 1.0 - 2 * (index >> outer_axes[number, BIT] & 1)
-        amplitudes = values[step[HOP_OUTER] + number * step[HOPS] :]
-        for hop in range(step[HOPS]):
-            sums[hop] += sign * amplitudes[hop]
-
-
-@inlined
-def _tabulate_hops(step: Ints, values: Floats, by_hop: int, outer: Floats, rows: Floats) -> None:
-    """Each hop's amplitude in every lane, but for side B's part, and then its negative."""
-    for hop in range(step[HOPS]):
-        shared = splat(outer[hop] + values[by_hop + hop])
-        for half in 0, 8:
-            value = load(values, step[HOP_LANES] + ROW * hop + half) + shared
-            store(rows, 2 * ROW * hop + half, value)
-            store(rows, 2 * ROW * hop + ROW + half, splat(0.0) - value)
-
-
-@kernel
-def _hop_on_a(hop: Ints, hop_rows: Floats, by_row: Floats, x: Floats, y: Floats) -> None:
-    at = 2 * ROW * hop[WEIGHTS] + ROW * (hop[SIGN] < 0)
-    low, high, sign = load(hop_rows, at), load(hop_rows, at + 8), splat(hop[SIGN])
-    for row in range(len(by_row)):
-        part, at = splat(by_row[row]), ROW * row
-        store(y, at, fma(fma(sign, part, low), load(x, at), load(y, at)))
-        store(y, at + 8, fma(fma(sign, part, high), load(x, at + 8), load(y, at + 8)))
-
-
-@kernel
-def _hop_on_b(
-    bounds: Ints, entries: Ints, values: Floats, parts: int, hop_rows: Floats, x: Floats, y: Floats
-) -> None:
+    Entries name sources here, and come in pairs.
+    """
     for row in range(len(bounds) - 1):
         low, high = load(y, ROW * row), load(y, ROW * row + 8)
-        for each in range(bounds[row], bounds[row + 1]):
-            source, at = entries[np.uint64(2 * each)], entries[np.uint64(2 * each + 1)]
-            part = splat(values[np.uint64(parts + each)])
-            low = fma(load(hop_rows, at) + part, load(x, source), low)
-            high = fma(load(hop_rows, at + 8) + part, load(x, source + 8), high)
-        store(y, ROW * row, low)
-        store(y, ROW * row + 8, high)
-
-
-@kernel
-def _scatter(
-    line: Ints,
-    signs: Floats,
-    code: int,
-    crossed: int,
-    x: Floats,
-    y: Floats,
-    lam: Floats,
-    overwrites: int,
-    totals: Ints,
-) -> None:
-    """Add the line to lam and to the totals, and clear it."""
-    energy = added = splat(0.0)
-    for row in range(len(line)):
-        at, offset = ROW * row, line[row, OFFSET]
-        low, high = load(y, at), load(y, at + 8)
-        store(y, at, splat(0.0))
-        store(y, at + 8, splat(0.0))
-        energy = energy + fma(load(x, at), low, load(x, at + 8) * high)
-        if len(lam):
-            sign = code ^ line[row, CODE] ^ NEGATED * parity(line[row, STRING] & crossed)
-            low, high = low * load(signs, sign), high * load(signs, sign + 8)
-            added = added + (low + high)
-            if not overwrites:
-                low, high = load(lam, offset) + low, load(lam, offset + 8) + high
-            store(lam, offset, low)
-            store(lam, offset + 8, high)
-    add_totals(totals, energy, added)
+        other_low = other_high = splat(0.0)
+        for each in range(2 * bounds[row], 2 * bounds[row + 1], 4):
+            source, column = entries[np.uint64(each)], entries[np.uint64(each + 1)]
+            other, other_column = entries[np.uint64(each + 2)], entries[np.uint64(each + 3)]
+            weight, other_weight = splat(weights[column]), splat(weights[other_column])
+            low = fma(weight, load(x, source), low)
+            high = fma(weight, load(x, source + 8), high)
+            other_low = fma(other_weight, load(x, other), other_low)
+            other_high = fma(other_weight, load(x, other + 8), other_high)
+        store(y, ROW * row, low + other_low)
+        store(y, ROW * row + 8, high + other_high)

@@ -23,16 +23,15 @@ from qshard.kernels.vector import (
 
 ROW = 2 * LANES
 MAX_SOURCES = 14
-PANEL_STRIDE = 2616
+PANEL_STRIDE = 1592
 """Doubles between the weights of two sources. It spreads them over the cache's sets."""
 
+_MOST_SOURCES_FOR_TWO = 12
 _I32, _I64 = ir.IntType(32), ir.IntType(64)
 _FEATURES = config.CPU_FEATURES
 _HAS_32_WIDE_REGISTERS = "+avx512f" in (
     binding.get_host_cpu_features().flatten() if _FEATURES is None else _FEATURES
 )
-UNROLL = 2
-XPF = 1
 
 
 def prefetch_address(builder: Any, address: Any, locality: int) -> None:
@@ -56,10 +55,6 @@ class _Emitter:
         builder = self._builder
         row = builder.gep(self._x, [builder.mul(number, _I64(ROW))])
         rows = [builder.gep(row, [self.read(starts, _I64(source))]) for source in range(count)]
-        if XPF:
-            for each in rows:
-                for half in 0, LANES:
-                    prefetch_address(builder, builder.gep(each, [_I64(XPF * ROW + half)]), 3)
         if _HAS_32_WIDE_REGISTERS:
             self._send(dict(enumerate(rows)), (0, LANES), first, end)
             return
@@ -75,16 +70,13 @@ class _Emitter:
             source: [builder.load(vector_pointer(builder, row, _I64(h)), align=8) for h in halves]
             for source, row in rows.items()
         }
-        unroll = UNROLL if len(rows) <= 12 else 1
-        rest = builder.sub(end, builder.urem(builder.sub(end, first), _I64(unroll)))
-        with cgutils.for_range_slice(builder, first, rest, _I64(unroll)) as (entry, _):
-            self._update(held, halves, entry, unroll)
-        if unroll == 2:
-            with builder.if_then(builder.icmp_signed("<", rest, end)):
-                self._update(held, halves, rest, 1)
-        elif unroll > 2:
-            with cgutils.for_range_slice(builder, rest, end, _I64(1)) as (entry, _):
-                self._update(held, halves, entry, 1)
+        together = 2 if len(rows) <= _MOST_SOURCES_FOR_TWO else 1
+        odd = builder.urem(builder.sub(end, first), _I64(together))
+        rest = builder.sub(end, odd)
+        with cgutils.for_range_slice(builder, first, rest, _I64(together)) as (entry, _):
+            self._update(held, halves, entry, together)
+        with builder.if_then(builder.trunc(odd, ir.IntType(1))):
+            self._update(held, halves, rest, 1)
 
     def _update(
         self, held: dict[int, list[Any]], halves: tuple[int, ...], entry: Any, count: int
@@ -138,12 +130,12 @@ def multiply_rows(
     rows: Any,
     entries: Any,
     wanted: Any,
-    last_wanted: Any,
+    wanted_rows: Any,
 ) -> None:
     """y[target] += panel[source, column] * x[starts[source] + row], for `count` sources.
 
     `pointers[row]` bound the row's `entries`, each a target's offset and a column. Meanwhile it
-    prefetches the rows whose addresses are in `wanted`, two for each row, up to `last_wanted`.
+    prefetches the rows whose addresses are in `wanted`, one for each row, up to `wanted_rows`.
     """
     emitter = _Emitter(builder, x, y, panel, entries)
     done = builder.append_basic_block("done")
@@ -153,10 +145,8 @@ def multiply_rows(
         switch.add_case(_I64(sources), case)
         builder.position_at_end(case)
         with cgutils.for_range(builder, rows) as loop:
-            for ahead in 0, 1:
-                index = builder.add(builder.shl(loop.index, _I64(1)), _I64(ahead))
-                index = call_llvm(builder, "llvm.smin.i64", _I64, index, last_wanted)
-                row = builder.inttoptr(emitter.read(wanted, index), x.type)
+            with builder.if_then(builder.icmp_signed("<", loop.index, wanted_rows)):
+                row = builder.inttoptr(emitter.read(wanted, loop.index), x.type)
                 for half in 0, LANES:
                     prefetch_address(builder, builder.gep(row, [_I64(half)]), 2)
             first, end = (emitter.read(pointers, loop.index, offset) for offset in (0, 1))

@@ -5,9 +5,10 @@ excitation local, except those that move two electrons of it, which get one layo
 """
 
 from collections.abc import Iterator
-from dataclasses import dataclass
 from functools import partial
+from itertools import pairwise
 from math import comb
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,42 +16,34 @@ from qshard.arrays import Ints
 from qshard.planning.hamiltonian.covering import cover
 from qshard.planning.hamiltonian.excitations import Doubles, Excitations
 from qshard.planning.hamiltonian.products import product_cycles, products_of
+from qshard.planning.hamiltonian.routes import ROW_BITS, Station, Stop, Tile, route
 from qshard.planning.hamiltonian.terms import counts
 from qshard.planning.layout import Shape, mask_of, members_of
 
-ROW_BITS = 4
-"""A row is two vectors, on axes that its pass does not flip."""
-
 _MAX_SIDE = 12
-_MAX_SAME_SPIN_B = 10
 _MAX_SAME_SPIN = 16
 _MAX_BLOCK_ROWS = 1 << 16
+_HEADROOM_BITS = 3
+_HEADROOM_WORTH = 0.03
+"""The share of the time that each bit of headroom may cost."""
+_FINALISTS = 8
 _CACHED_ROWS = 6000
-# Cycles for a row.
-_TRIP_CYCLES = 50
+_CACHED_LINE_ROWS = 256
+# Cycles for a row, and for a line of rows.
+_TRIP_CYCLES = 80
+_LINE_CYCLES = 800
 _SHUFFLE_CYCLES = 100
 _REMAP_CYCLES = 1500
 
 
-@dataclass(frozen=True)
-class Tile:
-    side_a: int
-    side_b: int
+class _Cover(NamedTuple):
+    """Tiles for the moves of one electron of each spin, by the split spin's local modes."""
 
-    @property
-    def mask(self) -> int:
-        return self.side_a | self.side_b
+    cycles: float
+    layouts: list[tuple[int, list[Tile]]]
 
 
-@dataclass(frozen=True)
-class Station:
-    """Tiles that share a layout, which keeps its global axes among `spare`."""
-
-    spare: int
-    tiles: list[Tile]
-
-
-def plan_stations(found: Excitations, shape: Shape) -> list[Station] | None:
+def plan_stops(found: Excitations, shape: Shape, entry_global_mask: int) -> list[Stop] | None:
     """None if shards are too small for this method."""
     flips = np.concatenate([found.doubles.x, found.hops.x])
     modes = int(np.bitwise_or.reduce(flips))
@@ -60,60 +53,72 @@ def plan_stations(found: Excitations, shape: Shape) -> list[Station] | None:
     room = _tile_bits(shape) - ROW_BITS
     if min(other.bit_count() - needed, room // 2) < 3:
         return None
+    split_tiles, other_tiles = (
+        list(_same_spin_tiles(found.doubles, spin, room)) for spin in (split, other)
+    )
+
+    def routed(option: _Cover) -> tuple[float, list[Stop]]:
+        stations = [Station(idle | split & ~local, tiles) for local, tiles in option.layouts]
+        stations[-1] = Station(stations[-1].spare, stations[-1].tiles + other_tiles)
+        stations.append(Station(idle | other, split_tiles))
+        if not needed:
+            stations = [Station(idle, [tile for each in stations for tile in each.tiles])]
+        stops = list(route(stations, shape, entry_global_mask))
+        shuffles = sum(before.lowest != after.lowest for before, after in pairwise(stops))
+        return option.cycles + _SHUFFLE_CYCLES * shuffles, stops
+
     pairs = [np.unique((flips & spin)[counts(flips & spin) == 2]) for spin in (split, other)]
-    options = _mixed_stations(pairs[0], pairs[1], split.bit_count() - needed, room, needed)
-    _, mixed = min(options, key=lambda option: option[0])
-    stations = [Station(idle | split & ~local, tiles) for local, tiles in mixed]
-    stations[-1].tiles.extend(_same_spin_tiles(found.doubles, other, room))
-    last = Station(idle | other, list(_same_spin_tiles(found.doubles, split, room)))
-    if not needed:
-        return [Station(idle, [tile for each in [*stations, last] for tile in each.tiles])]
-    return [*stations, last]
+    covers = _covers(pairs[0], pairs[1], split.bit_count() - needed, needed, shape)
+    finalists = sorted(covers, key=lambda option: option.cycles)[:_FINALISTS]
+    return min(map(routed, finalists), key=lambda option: option[0])[1]
 
 
 def _tile_bits(shape: Shape) -> int:
     """Large runs keep room to lose a machine, and small ones to go on with twice the ranks."""
-    if shape.global_bits > 4 and shape.shard_bits >= 20:
-        return shape.shard_bits - 3
-    return max(shape.axes - max(shape.global_bits + 1, 4), min(shape.shard_bits, 16))
+    if shape.global_bits == 0:
+        return shape.axes
+    if shape.axes < 20:
+        return max(shape.shard_bits - 1, min(shape.shard_bits, 12))
+    if shape.global_bits <= 4:
+        return shape.axes - max(shape.global_bits + 1, 4)
+    return max(shape.shard_bits - _HEADROOM_BITS, min(shape.shard_bits - 1, 16))
 
 
-def _mixed_stations(
-    split_pairs: Ints, other_pairs: Ints, local: int, room: int, global_bits: int
-) -> Iterator[tuple[float, list[tuple[int, list[Tile]]]]]:
-    """Options for moves of one electron of each spin: cycles, and tiles by their local axes."""
-    split_modes, other_modes = (
-        int(np.bitwise_or.reduce(pairs)).bit_count() for pairs in (split_pairs, other_pairs)
-    )
-    for split_size in _sizes(split_modes, min(local, room - 3)):
+def _covers(
+    split_pairs: Ints, other_pairs: Ints, local: int, global_bits: int, shape: Shape
+) -> Iterator[_Cover]:
+    """One for each choice of block sizes."""
+    room = _tile_bits(shape) - ROW_BITS
+    for split_size in _sizes(split_pairs, min(local, room - 3)):
         for local_size in sorted({local, split_size}) if global_bits else [local]:
-            layouts = [
-                (outer, _share_out(pairs, cover(pairs, split_size) or [0]))
-                for outer, pairs in _share_out(split_pairs, cover(split_pairs, local_size) or [0])
+            shares = [
+                (outer, _share_out(pairs, split_size))
+                for outer, pairs in _share_out(split_pairs, local_size)
             ]
-            moving = _REMAP_CYCLES * len(layouts) * (1 - 1 / (1 << global_bits))
-            for other_size in _sizes(other_modes, room - split_size):
-                blocks = _share_out(other_pairs, cover(other_pairs, other_size) or [0])
-                cycles = moving + _SHUFFLE_CYCLES * min(
-                    len(blocks), sum(len(inner) for _, inner in layouts)
-                )
-                stations = []
-                for outer, inner in layouts:
+            for other_size in _sizes(other_pairs, room - split_size):
+                blocks = _share_out(other_pairs, other_size)
+                cycles = _REMAP_CYCLES * len(shares) * (1 - 1 / (1 << global_bits))
+                layouts = []
+                for outer, inner in shares:
                     timed = [_oriented(first, second) for first in inner for second in blocks]
                     cycles += sum(time for time, _ in timed)
-                    stations.append((outer, [tile for _, tile in timed]))
-                yield cycles, stations
+                    layouts.append((outer, [tile for _, tile in timed]))
+                headroom = shape.shard_bits - split_size - other_size - ROW_BITS
+                yield _Cover(
+                    cycles * (1 - _HEADROOM_WORTH * min(headroom, _HEADROOM_BITS)), layouts
+                )
 
 
-def _sizes(modes: int, most: int) -> range:
+def _sizes(pairs: Ints, most: int) -> range:
+    modes = int(np.bitwise_or.reduce(pairs)).bit_count()
     largest = max(2, min(modes, most, _MAX_SIDE))
     return range(min(largest, max(3, (modes + 2) // 3)), largest + 1)
 
 
-def _share_out(sets: Ints, blocks: list[int]) -> list[tuple[int, Ints]]:
-    """Each block with the sets that no earlier block holds."""
+def _share_out(sets: Ints, size: int) -> list[tuple[int, Ints]]:
+    """Blocks that cover the sets, each with those that no earlier block holds."""
     shares = []
-    for block in blocks:
+    for block in cover(sets, size) or [0]:
         shares.append((block, sets[sets & ~block == 0]))
         sets = sets[sets & ~block != 0]
     return shares
@@ -127,7 +132,9 @@ def _oriented(first: tuple[int, Ints], second: tuple[int, Ints]) -> tuple[float,
         return np.inf, Tile(side_a, side_b)
     missed = max(0.0, 1 - _CACHED_ROWS / rows)
     cycles = product_cycles(len(on_a) / 2, len(on_b) / 2) + 4 * missed * len(on_a)
-    return _TRIP_CYCLES + cycles, Tile(side_a, side_b)
+    if _widest_sector(side_b) > _CACHED_LINE_ROWS:
+        cycles *= 1.15
+    return cycles + _TRIP_CYCLES + _LINE_CYCLES / _widest_sector(side_b), Tile(side_a, side_b)
 
 
 def _widest_sector(side: int) -> int:
@@ -149,11 +156,11 @@ def _splits(flips: Ints, block: int) -> Iterator[Tile]:
     regular = len(flips) == comb(len(modes), 4)
     for rare in [size] if regular else sorted({size, size // 2, 0}):
         side_a = mask_of(modes[:rare] + modes[len(modes) - size + rare :])
-        yield Tile(side_a, block & ~side_a)
+        yield Tile(side_a, block & ~side_a, one_spin=True)
 
 
 def _side_a_size(modes: int) -> int:
-    return max(modes - _MAX_SAME_SPIN_B, (2 * modes + 2) // 5)
+    return 0 if modes <= 8 else (2 * modes + 2) // 5
 
 
 def _cycles(doubles: Doubles, tile: Tile) -> float:

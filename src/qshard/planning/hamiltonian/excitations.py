@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.planning.hamiltonian.terms import Items, Terms, counts
-from qshard.planning.layout import Shape
+from qshard.planning.layout import Shape, mask_of, members_of
 
 PAIR_PATTERNS = (0b0011, 0b0101, 0b0110)
 """Which two of a double excitation's four modes are full, up to swapping full and empty."""
@@ -28,7 +28,10 @@ class Doubles(Items, frozen=True, eq=False):
 
 
 class Hops(Items, frozen=True, eq=False):
-    """Each moves an electron between the two modes of `x`, with the sign of their string."""
+    """Each moves an electron between the two modes of `x`, with the sign of their string.
+
+    If `x` has one mode, the hop moves nothing and is Z on that mode.
+    """
 
     amplitudes: Floats
     """The amplitude is the last column plus, for each axis k, column k times Z on that axis."""
@@ -62,15 +65,26 @@ def lowest_members(masks: Ints, count: int) -> Ints:
     return np.stack(columns, axis=1)
 
 
+def has_fermion_shape(terms: Terms) -> NDArray[np.bool_]:
+    weights, watched = counts(terms.x), counts(_watched(terms))
+    shaped: NDArray[np.bool_] = (weights == 4) & (watched == 0) | (weights == 2) & (watched <= 1)
+    return shaped
+
+
+def inverted_modes(terms: Terms) -> int:
+    """The modes in which 0 stands for an electron. Most of their doubles seem to lose one."""
+    _, _, members, tables = _tabulate(terms[has_fermion_shape(terms) & (counts(terms.x) == 4)])
+    x = members.sum(axis=1)
+    odd = counts(np.abs(tables).argmax(axis=1)) & 1
+    modes = members_of(int(np.bitwise_or.reduce(x)))
+    return mask_of(mode for mode in modes if (2 * odd - 1)[x >> mode & 1 == 1].sum() > 0)
+
+
 def find_excitations(terms: Terms, shape: Shape, spin_choices: list[int]) -> Excitations:
     """Takes the choice of spins under which most terms qualify."""
-    weights = counts(terms.x)
-    watched = terms.z & ~terms.x ^ string_of(terms.x)
-    shaped = (weights == 4) & (watched == 0) | (weights == 2) & (counts(watched) <= 1)
-    chosen = np.flatnonzero(shaped & (terms.x & shape.imaginary_mask == 0))
-    keys, group = np.unique((terms.x << 6 | _place(watched))[chosen], return_inverse=True)
-    x, members = keys >> 6, lowest_members(keys >> 6, 4)
-    tables = _tabulate(terms[chosen], group, members)
+    chosen = np.flatnonzero(has_fermion_shape(terms) & (terms.x & shape.imaginary_mask == 0))
+    keys, group, members, tables = _tabulate(terms[chosen])
+    x = keys >> 6
     options = [(_conserving(members, spins), spins) for spins in spin_choices]
     allowed, spin_up = max(options, key=lambda option: _clean(tables, option[0])[0].sum())
     accepted, residue = _clean(tables, allowed)
@@ -84,7 +98,8 @@ def find_excitations(terms: Terms, shape: Shape, spin_choices: list[int]) -> Exc
     amplitudes = np.zeros((len(hop_x), shape.axes + 1))
     amplitudes[row, (keys[hop] & 63) - 1] = tables[hop, 1]
     doubles = Doubles(x[double], np.ascontiguousarray(tables[double][:, PAIR_PATTERNS]))
-    return Excitations(spin_up, doubles, Hops(hop_x, amplitudes), terms[~taken], residue + dropped)
+    hops, rest = _with_diagonal(Hops(hop_x, amplitudes), terms[~taken])
+    return Excitations(spin_up, doubles, hops, rest, residue + dropped)
 
 
 def usual_spins(terms: Terms) -> list[int]:
@@ -96,20 +111,42 @@ def usual_spins(terms: Terms) -> list[int]:
     return [0x5555_5555_5555_5555, *((1 << border) - 1 for border in borders if border < width)]
 
 
+def _with_diagonal(hops: Hops, terms: Terms) -> tuple[Hops, Terms]:
+    """Turn terms of one or two Z into hops, which saves them a pass of their own."""
+    hopping = terms.z & np.bitwise_or.reduce(hops.x)
+    chosen = (terms.x == 0) & (counts(terms.z) <= 2) & (hopping != 0)
+    diagonal, mode = terms[chosen], (hopping & -hopping)[chosen]
+    modes, row = np.unique(mode, return_inverse=True)
+    amplitudes = np.zeros((len(modes), hops.amplitudes.shape[1]))
+    amplitudes[row, _place(diagonal.z ^ mode) - 1] = diagonal.coefficients
+    return Hops(np.append(hops.x, modes), np.vstack([hops.amplitudes, amplitudes])), terms[~chosen]
+
+
 def _place(single_bits: Ints) -> Ints:
     """k + 1 for bit k, and 0 for none."""
     return np.where(single_bits == 0, 0, counts(single_bits - 1) + 1)
 
 
-def _tabulate(terms: Terms, group: Ints, members: Ints) -> Floats:
-    """Each group's matrix element for every occupation of its own modes."""
+def _watched(terms: Terms) -> Ints:
+    """Where a term's Z differ from its Jordan-Wigner string, outside the modes that it flips."""
+    return terms.z & ~terms.x ^ string_of(terms.x)
+
+
+def _tabulate(terms: Terms) -> tuple[Ints, Ints, Ints, Floats]:
+    """Group terms by flip and watched mode.
+
+    It gives the groups' keys, each term's group, each group's flipped modes, and its matrix
+    element for every occupation of those.
+    """
+    keys, group = np.unique(terms.x << 6 | _place(_watched(terms)), return_inverse=True)
+    members = lowest_members(keys >> 6, 4)
     tables = np.zeros((len(members), 2, 2, 2, 2))
     own = (terms.z[:, None] & members[group] != 0).astype(np.int64)
     tables[group, own[:, 3], own[:, 2], own[:, 1], own[:, 0]] = terms.coefficients
     for axis in 4, 3, 2, 1:
         empty, full = tables.take(0, axis), tables.take(1, axis)
         tables = np.stack([empty + full, empty - full], axis)
-    return tables.reshape(-1, 16)
+    return keys, group, members, tables.reshape(-1, 16)
 
 
 def _conserving(members: Ints, spin_up: int) -> NDArray[np.bool_]:

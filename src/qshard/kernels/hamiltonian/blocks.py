@@ -1,0 +1,116 @@
+"""Bring blocks from psi and lines to lam, with the signs of the mode order A, B, others.
+
+In that order an excitation's sign depends on the tile alone, so one table serves all tiles and
+all lanes.
+"""
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.bits import deposit, parity
+from qshard.kernels.hamiltonian import electron_tables as at
+from qshard.kernels.hamiltonian.electron_tables import (
+    Block,
+    Scratch,
+    Tables,
+    sector_of,
+    span_of,
+    start_of,
+)
+from qshard.kernels.hamiltonian.lanes import nonzero_lanes
+from qshard.kernels.hamiltonian.multiply import ROW
+from qshard.kernels.hamiltonian.totals import add_totals
+from qshard.kernels.vector import fma, load, prefetch, splat, store
+from qshard.numerics.jit import inlined
+
+
+@inlined
+def locate(tables: Tables, step: Ints, number: int, first_index: int) -> Block:
+    tile, job = divmod(number, step[at.END_JOB] - step[at.FIRST_JOB])
+    base = deposit(tile, ~step[at.TILE])
+    above_in_a = above_in_b = 0
+    for axis in tables.outers[step[at.FIRST_OUTER] : step[at.END_OUTER]]:
+        full = -((first_index + base) >> axis[at.BIT] & 1)
+        above_in_a ^= axis[at.ABOVE_IN_A] & full
+        above_in_b ^= axis[at.ABOVE_IN_B] & full
+    return Block(step, tables.jobs[step[at.FIRST_JOB] + job], base, above_in_a, above_in_b)
+
+
+@inlined
+def _rows_of(tables: Tables, block: Block, line: int) -> tuple[int, int, int]:
+    """The line's rows as a range of `b_strings`, and the index in psi that they count from."""
+    first, rows = span_of(block, sector_of(tables, block, line))
+    first += block.step[at.SECTORS]
+    return first, first + rows, block.base + tables.a_strings[line, at.OFFSET]
+
+
+@inlined
+def _line_signs(tables: Tables, block: Block, line: int) -> tuple[int, int]:
+    string = tables.a_strings[line]
+    code = string[at.CODE] ^ at.NEGATED * parity(string[at.STRING] & block.above_in_a)
+    return code, string[at.CROSSED] ^ block.above_in_b
+
+
+@inlined
+def _row_code(line_signs: tuple[int, int], row: Ints) -> int:
+    code, crossed = line_signs
+    return int(code ^ row[at.CODE] ^ at.NEGATED * parity(row[at.STRING] & crossed))
+
+
+@inlined
+def list_rows(tables: Tables, block: Block, line: int, vector: Floats, addresses: Ints) -> int:
+    """Write down where the line's rows are in the vector, and return their number."""
+    first, end, origin = _rows_of(tables, block, line)
+    start = np.int64(vector.ctypes.data) + 8 * origin
+    for row in range(end - first):
+        addresses[row] = start + 8 * tables.b_strings[np.uint64(first + row), at.OFFSET]
+    return end - first
+
+
+@inlined
+def gather(tables: Tables, scratch: Scratch, block: Block, psi: Floats) -> bool:
+    """Whether the block holds anything but zeros."""
+    present = start = 0
+    first_line, end_line = block.job[at.FIRST_LINE], block.job[at.END_LINE]
+    for line in range(first_line, end_line):
+        first, end, origin = _rows_of(tables, block, line)
+        ahead = block.base + tables.a_strings[min(line + 1, end_line - 1), at.OFFSET]
+        signs = _line_signs(tables, block, line)
+        scratch.starts[line - first_line] = start
+        for number in range(end - first):
+            row = tables.b_strings[np.uint64(first + number)]
+            code = _row_code(signs, row)
+            for half in 0, 8:
+                prefetch(psi, ahead + row[at.OFFSET] + half)
+                value = load(psi, origin + row[at.OFFSET] + half)
+                present |= nonzero_lanes(value)
+                store(
+                    scratch.x, start + ROW * number + half, value * load(tables.signs, code + half)
+                )
+        # Lines of odd length fall on different sets of the cache.
+        start += ROW * (end - first | 1)
+    return present != 0
+
+
+@inlined
+def scatter(tables: Tables, scratch: Scratch, block: Block, line: int, lam: Floats) -> None:
+    """Add the summed line to lam and to the totals, and clear it."""
+    first, end, origin = _rows_of(tables, block, line)
+    signs, adds = _line_signs(tables, block, line), not block.step[at.OVERWRITES]
+    x, y = scratch.x[start_of(scratch, block, line) :], scratch.y
+    energy = added = zero = splat(0.0)
+    for number in range(end - first):
+        row, here = tables.b_strings[np.uint64(first + number)], ROW * number
+        low, high = load(y, here), load(y, here + 8)
+        store(y, here, zero)
+        store(y, here + 8, zero)
+        energy = energy + fma(load(x, here), low, load(x, here + 8) * high)
+        if len(lam):
+            code, there = _row_code(signs, row), origin + row[at.OFFSET]
+            low, high = low * load(tables.signs, code), high * load(tables.signs, code + 8)
+            added = added + (low + high)
+            if adds:
+                low, high = load(lam, there) + low, load(lam, there + 8) + high
+            store(lam, there, low)
+            store(lam, there + 8, high)
+    add_totals(scratch.totals, energy, added)

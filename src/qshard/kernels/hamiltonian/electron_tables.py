@@ -1,0 +1,104 @@
+"""The tables and scratch of the molecular kernel.
+
+A tile has two sides, and an occupation of one side is a *string*. Strings are sorted by their
+electron counts into *sectors*. A *line* is one string of side A with every string of a sector of
+side B, a row for each. Excitations keep electron counts, so they stay within a *block* of lines.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.hamiltonian.multiply import ROW
+from qshard.numerics.jit import inlined
+
+MAX_SIDE = 12
+NEGATED = ROW * ROW
+"""A *code* is an offset into `signs`. This bit of it negates every lane."""
+
+# Columns of `passes`. The first strings of side B's sectors come last.
+FIRST_JOB, END_JOB, TILE, OVERWRITES, ONE_SPIN, FIRST_OUTER, END_OUTER, SIDE_B = range(8)
+STILL_POINTERS, STILL_WEIGHTS, HOPS, HOP_POINTERS = range(8, 12)
+HOPS_BY_LANE, HOPS_BY_OUTER, HOPS_BY_B, HOPS_BY_ENTRY, SECTORS = range(12, 17)
+# Columns of `jobs`: a block's lines, and those of them that the job computes.
+FIRST_LINE, END_LINE, FIRST_TARGET, END_TARGET, ELECTRONS = range(5)
+# Columns of `outers`: an axis outside the tile, and the modes of each side that come after it.
+BIT, ABOVE_IN_A, ABOVE_IN_B = range(3)
+# Columns of `a_strings`. `b_strings` has the first three.
+OFFSET, CODE, STRING, COUNT, CROSSED = range(5)
+FIRST_CHUNK, END_CHUNK, FIRST_HOP, END_HOP, HOPS_BY_A = range(5, 10)
+# Columns of `chunks`: sources of one product that lead to one string of side A.
+FIRST_SOURCE, END_SOURCE, GAIN, POINTERS, COLUMNS = range(5)
+# Columns of `sources`. For a hop, WEIGHTS is twice its number, plus one if it is negated.
+SOURCE, WEIGHTS, SIGN = range(3)
+
+
+class Tables(NamedTuple):
+    passes: Ints
+    jobs: Ints
+    outers: Ints
+    a_strings: Ints
+    b_strings: Ints
+    chunks: Ints
+    sources: Ints
+    pointers: Ints
+    """Runs of bounds in `entries`, one for each string of side B."""
+    entries: Ints
+    """Pairs of a row's offset in its line and the place of a weight."""
+    values: Floats
+    signs: Floats
+
+
+TABLES_TYPE = (
+    "Tuple((i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i4[:, ::1], i4[:, ::1], "
+    "u4[::1], u2[::1], f8[::1], f8[::1]))"
+)
+
+
+class Block(NamedTuple):
+    """One job on one tile."""
+
+    step: Ints
+    """Its row of `passes`."""
+    job: Ints
+    base: int
+    """The tile's first index in this rank."""
+    above_in_a: int
+    above_in_b: int
+    """The modes of each side that come after an odd number of the electrons outside the tile."""
+
+
+class Scratch(NamedTuple):
+    totals: Ints
+    slots: Ints
+    """Where the source lines in use start in `x`."""
+    wanted: Ints
+    """Addresses to prefetch."""
+    starts: Ints
+    """Where each line of the block starts in `x`."""
+    panel: Floats
+    outer_hops: Floats
+    hop_rows: Floats
+    y: Floats
+    """The line being summed. It is all zeros in between."""
+    x: Floats
+
+
+@inlined
+def sector_of(tables: Tables, block: Block, line: int) -> int:
+    """The number of electrons on side B."""
+    on_a = tables.a_strings[np.uint64(line), COUNT]
+    return int(block.job[ELECTRONS] - block.step[ONE_SPIN] * on_a)
+
+
+@inlined
+def span_of(block: Block, sector: int) -> tuple[int, int]:
+    """The sector's first string of side B, counted within the pass, and how many it has."""
+    first = block.step[np.uint64(SECTORS + sector)]
+    return first - block.step[SECTORS], block.step[np.uint64(SECTORS + sector + 1)] - first
+
+
+@inlined
+def start_of(scratch: Scratch, block: Block, line: int) -> int:
+    return int(scratch.starts[np.uint64(line - block.job[FIRST_LINE])])

@@ -1,0 +1,109 @@
+"""Hops: moves of one electron within a side, whose amplitudes depend on every other mode.
+
+An amplitude is a sum of four parts: from the lanes, the axes outside the tile, side A and side B.
+"""
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.hamiltonian import electron_tables as at
+from qshard.kernels.hamiltonian.electron_tables import (
+    Block,
+    Scratch,
+    Tables,
+    sector_of,
+    span_of,
+    start_of,
+)
+from qshard.kernels.hamiltonian.multiply import ROW
+from qshard.kernels.vector import Vector, fma, load, splat, store
+from qshard.numerics.jit import inlined, kernel
+
+HOPS_AT_ONCE = 4
+"""Each string's hops on side A are padded to a multiple of this with a hop of amplitude 0."""
+
+
+@inlined
+def sum_outer_parts(tables: Tables, scratch: Scratch, block: Block, first_index: int) -> None:
+    step, sums = block.step, scratch.outer_hops
+    sums[: step[at.HOPS]] = 0.0
+    for number, axis in enumerate(tables.outers[step[at.FIRST_OUTER] : step[at.END_OUTER]]):
+        sign = 1.0 - 2 * ((first_index + block.base) >> axis[at.BIT] & 1)
+        amplitudes = tables.values[step[at.HOPS_BY_OUTER] + number * step[at.HOPS] :]
+        for hop in range(step[at.HOPS]):
+            sums[hop] += sign * amplitudes[hop]
+
+
+@inlined
+def add_hops(tables: Tables, scratch: Scratch, block: Block, line: int) -> None:
+    step, string, values = block.step, tables.a_strings[line], tables.values
+    by_a = values[string[at.HOPS_BY_A] :]
+    for hop in range(step[at.HOPS]):
+        shared = splat(scratch.outer_hops[hop] + by_a[hop])
+        for half in 0, 8:
+            value = load(values, step[at.HOPS_BY_LANE] + ROW * hop + half) + shared
+            store(scratch.hop_rows, 2 * ROW * hop + half, value)
+            store(scratch.hop_rows, 2 * ROW * hop + ROW + half, splat(0.0) - value)
+    first, rows = span_of(block, sector_of(tables, block, line))
+    for hop in range(string[at.FIRST_HOP], string[at.END_HOP], HOPS_AT_ONCE):
+        for slot in range(HOPS_AT_ONCE):
+            source = tables.sources[np.uint64(hop + slot)]
+            scratch.slots[3 * slot] = start_of(scratch, block, source[at.SOURCE])
+            scratch.slots[3 * slot + 1] = ROW * source[at.WEIGHTS]
+            scratch.slots[3 * slot + 2] = source[at.WEIGHTS] << step[at.SIDE_B]
+        by_b = values[step[at.HOPS_BY_B] + first :]
+        _hop_on_a(scratch.slots, rows, scratch.hop_rows, by_b, scratch.x, scratch.y)
+    if step[at.HOP_POINTERS] >= 0:
+        bounds = tables.pointers[step[at.HOP_POINTERS] + first :][: rows + 1]
+        own = scratch.x[start_of(scratch, block, line) :]
+        _hop_on_b(
+            bounds, tables.entries, values, step[at.HOPS_BY_ENTRY], scratch.hop_rows, own, scratch.y
+        )
+
+
+@kernel
+def _hop_on_a(slots: Ints, rows: int, hop_rows: Floats, by_b: Floats, x: Floats, y: Floats) -> None:
+    hops = (
+        _hop(slots, 0, hop_rows),
+        _hop(slots, 3, hop_rows),
+        _hop(slots, 6, hop_rows),
+        _hop(slots, 9, hop_rows),
+    )
+    for row in range(rows):
+        low, high = load(y, ROW * row), load(y, ROW * row + 8)
+        for start, parts, by_low, by_high in hops:
+            part = splat(by_b[np.uint64(parts + row)])
+            low = fma(by_low + part, load(x, start + ROW * row), low)
+            high = fma(by_high + part, load(x, start + ROW * row + 8), high)
+        store(y, ROW * row, low)
+        store(y, ROW * row + 8, high)
+
+
+@inlined
+def _hop(slots: Ints, slot: int, hop_rows: Floats) -> tuple[int, int, Vector, Vector]:
+    place = slots[slot + 1]
+    return slots[slot], slots[slot + 2], load(hop_rows, place), load(hop_rows, place + 8)
+
+
+@kernel
+def _hop_on_b(
+    bounds: Ints, entries: Ints, values: Floats, parts: int, hop_rows: Floats, x: Floats, y: Floats
+) -> None:
+    """Entries come in pairs, which keep four sums going."""
+
+    def add(each: int, low: Vector, high: Vector) -> tuple[Vector, Vector]:
+        source, place = entries[np.uint64(2 * each)], entries[np.uint64(2 * each + 1)]
+        part = splat(values[np.uint64(parts + each)])
+        return (
+            fma(load(hop_rows, place) + part, load(x, source), low),
+            fma(load(hop_rows, place + 8) + part, load(x, source + 8), high),
+        )
+
+    for row in range(len(bounds) - 1):
+        low, high = load(y, ROW * row), load(y, ROW * row + 8)
+        other_low = other_high = splat(0.0)
+        for each in range(bounds[row], bounds[row + 1], 2):
+            low, high = add(each, low, high)
+            other_low, other_high = add(each + 1, other_low, other_high)
+        store(y, ROW * row, low + other_low)
+        store(y, ROW * row + 8, high + other_high)

@@ -1,0 +1,76 @@
+"""The occupations of one side of a tile, and the moves that link them."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.hamiltonian.electron_tables import MAX_SIDE
+from qshard.kernels.hamiltonian.multiply import ROW
+from qshard.planning.hamiltonian.excitations import string_of
+from qshard.planning.hamiltonian.products import Side, modes_above
+from qshard.planning.hamiltonian.terms import counts, extract, parities
+
+
+class Links(NamedTuple):
+    """Strings, in order, with each move that applies to them. Strings are given by number."""
+
+    number: Ints
+    move: Ints
+    beyond: Ints
+    odd: Ints
+    """1 where the sign is negative."""
+
+    @property
+    def signed_move(self) -> Ints:
+        return 2 * self.move + self.odd
+
+    def padded(self, multiple: int, idle_move: int) -> "Links":
+        """Give each string a multiple of this many links. The new ones lead back to it."""
+        sizes = np.bincount(self.number)
+        extra = np.repeat(np.arange(len(sizes)), -sizes % multiple)
+        links = np.hstack([self, np.broadcast_arrays(extra, idle_move, extra, 0)])
+        return Links(*links[:, np.argsort(links[0], kind="stable")])
+
+
+class Strings:
+    """Every occupation of the side, numbered sector by sector."""
+
+    def __init__(self, side: Side) -> None:
+        self.side = side
+        self.strings = np.argsort(counts(np.arange(1 << len(side))), kind="stable")
+        self.numbers = np.argsort(self.strings)
+        self.counts = counts(self.strings)
+        self.sectors = np.searchsorted(self.counts, np.arange(MAX_SIDE + 2))
+        self.rows = np.arange(len(self.strings)) - self.sectors[self.counts]
+
+    def codes(self, lanes: Side) -> Ints:
+        """Which lanes change their sign when these electrons go before them."""
+        odd = parities(self.strings[:, None] & modes_above(lanes, self.side))
+        codes: Ints = ROW * (odd << np.arange(len(lanes))).sum(axis=1)
+        return codes
+
+    def links(self, flips: Ints, patterns: Ints) -> Links:
+        """For moves that apply to the strings that show their pattern."""
+        number, move = np.nonzero(self.strings[:, None] & flips == patterns)
+        return self._links(number, move, flips, string_of(flips))
+
+    def hop_links(self, hops: Ints) -> Links:
+        masks = extract(hops, self.side)
+        still = counts(masks) == 1
+        number, move = np.nonzero(still | (counts(self.strings[:, None] & masks) == 1))
+        return self._links(number, move, masks * ~still, np.where(still, masks, string_of(masks)))
+
+    def _links(self, number: Ints, move: Ints, flips: Ints, signs: Ints) -> Links:
+        here = self.strings[number]
+        return Links(number, move, self.numbers[here ^ flips[move]], parities(here & signs[move]))
+
+    def bounds(self, numbers: Ints) -> Ints:
+        return np.searchsorted(numbers, np.arange(len(self.strings) + 1))
+
+    def z_sums(self, amplitudes: Floats) -> Floats:
+        """For each hop and string, the part of the amplitude that comes from this side."""
+        sums = np.zeros((len(amplitudes), len(self.strings)))
+        for bit, axis in enumerate(self.side):
+            sums += amplitudes[:, axis, None] * (1 - 2 * (self.strings >> bit & 1))
+        return sums
