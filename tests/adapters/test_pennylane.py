@@ -50,6 +50,10 @@ def example(name, rng):
     kind, wires = getattr(qml, name), [2, 0, 3, 1]
     if name == "QubitUnitary":
         return kind(unitary_group.rvs(8, random_state=2), wires[:3])
+    if name == "FermionicDoubleExcitation":
+        return kind(0.7, wires1=[2, 5, 0], wires2=[3, 6, 1])
+    if name == "FermionicSingleExcitation":
+        return kind(0.7, wires=wires)
     word = ["YXZ"] if name == "PauliRot" else []
     return kind(*rng.uniform(-3, 3, kind.num_params), *word, wires=wires[: kind.num_wires or 3])
 
@@ -59,10 +63,10 @@ def test_native_gates_have_pennylanes_matrices(name):
     op = example(name, np.random.default_rng(3))
     for variant in op, qml.ops.Adjoint(op), qml.ops.Controlled(op, [4], [False]):
         assert is_native(variant)
-        translated = Translation({wire: 4 - wire for wire in range(5)}, ())
+        translated = Translation({wire: 6 - wire for wire in range(7)}, ())
         translated.extend([variant])
-        columns = [reference.state(translated.circuit, translated.values, e) for e in np.eye(32)]
-        close(np.transpose(columns), qml.matrix(variant, range(5)), 1e-13)
+        columns = [reference.state(translated.circuit, translated.values, e) for e in np.eye(128)]
+        close(np.transpose(columns), qml.matrix(variant, range(7)), 1e-13)
 
 
 @pytest.mark.parametrize("device_vjp", [False, True])

@@ -42,6 +42,19 @@ def _phased_excitation(qubits: _Qubits, angle: Angle, rate: float) -> list[Gate]
     return [Gate(name, qubits, (angle,)), Gate("gphase", (), (rate * angle,)), *undone]
 
 
+def _fermionic_excitation(angle: Angle, *spans: _Qubits) -> list[Gate]:
+    """Between the ends of each span. The parity of the qubits inside them sets the sign."""
+    ends = tuple(qubit for span in spans for qubit in (span[0], span[-1]))
+    signs = [Gate("cz", (qubit, ends[0])) for span in spans for qubit in span[1:-1]]
+    name = "single_excitation" if len(spans) == 1 else "double_excitation"
+    return [*signs, Gate(name, ends, (angle,)), *signs]
+
+
+def _fermionic_double(op: Any, qubits: _Qubits, angles: tuple[Angle, ...]) -> list[Gate]:
+    split = len(op.hyperparameters["wires1"])
+    return _fermionic_excitation(angles[0], qubits[:split], qubits[split:])
+
+
 _RULES: dict[str, _Rule] = {
     "Identity": lambda *_: [],
     "Barrier": lambda *_: [],
@@ -50,6 +63,12 @@ _RULES: dict[str, _Rule] = {
     "IsingXY": lambda _, q, a: [Gate("xx_plus_yy", q, (-a[0], 0.0))],
     "MultiRZ": lambda _, q, a: _rotation("Z" * len(q), q, a),
     "PauliRot": lambda op, q, a: _rotation(op.hyperparameters["pauli_word"], q, a),
+    "FermionicSingleExcitation": lambda _, q, a: _fermionic_excitation(-a[0], q),
+    "FermionicDoubleExcitation": _fermionic_double,
+    "OrbitalRotation": lambda _, q, a: [
+        *_fermionic_excitation(a[0], q[:3]),
+        *_fermionic_excitation(a[0], q[1:]),
+    ],
     "SingleExcitationPlus": lambda _, q, a: _phased_excitation(q, a[0], 0.5),
     "SingleExcitationMinus": lambda _, q, a: _phased_excitation(q, a[0], -0.5),
     "DoubleExcitationPlus": lambda _, q, a: _phased_excitation(q, a[0], 0.5),
@@ -60,6 +79,8 @@ GATE_NAMES = {*_SAME_CONVENTION, *_RULES}
 
 def is_native(op: Any) -> bool:
     """PennyLane decomposes the others. A fixed matrix is taken as it is only as a last resort."""
+    if op.name == "FermionicDoubleExcitation":
+        return set(op.hyperparameters["wires1"]).isdisjoint(op.hyperparameters["wires2"])
     if op.name in GATE_NAMES:
         return True
     if isinstance(op, qml.ops.Controlled | qml.ops.Adjoint):
