@@ -55,9 +55,9 @@ def test_a_death_is_the_cause_of_the_broken_links_around_it():
     assert (failure.cause, failure.culprits) == ("crash", ("m2",))
 
 
-def test_the_machine_that_all_broken_links_share_is_at_fault():
+def test_both_ends_of_the_first_broken_link_are_suspects_and_echoes_rank_them():
     reports = [(f"m{rank}", Failed(0, "link", "timed out", (3,))) for rank in range(3)]
-    assert diagnose(reports, "m{}".format).culprits == ("m3",)
+    assert diagnose(reports, "m{}".format).culprits == ("m3", "m0")
 
 
 def test_finding_a_wrong_sum_is_no_evidence():
@@ -91,8 +91,15 @@ def test_rare_crashes_are_forgiven_and_repeated_ones_are_not():
 def test_one_end_of_a_cut_link_is_set_aside():
     conduct = Conduct(100)
     for _ in range(2):
-        conduct.failed(Failure("link", "cut", ("a", "b")), {"a", "b", "c"}, 0)
+        conduct.failed(Failure("link", "cut", ("b", "a")), {"a", "b", "c"}, 0)
     assert list(conduct.aside(0)) == ["b"]
+
+
+def test_a_machine_whose_links_break_before_it_is_lost_has_failed_once():
+    conduct, crew = Conduct(100), {"a", "b"}
+    conduct.failed(Failure("link", "reset", ("a", "b")), crew, 0)
+    assert not conduct.failed(Failure("crash", "lost", ("b",)), crew, 0)
+    assert (conduct.strikes("a"), conduct.strikes("b")) == (0, 1)
 
 
 def test_a_full_shared_disk_is_no_machines_fault():

@@ -3,6 +3,7 @@
 import signal
 import subprocess
 import sys
+import threading
 
 import numpy as np
 import psutil
@@ -69,6 +70,8 @@ def test_the_coordinator_dies_around_its_commits_and_in_recovery(client, run, ar
     events = list(train(client, run, 8))
     assert all(fault.firings for fault in faults)
     assert len(steps_in(events)) == 8
+    assert {step.step for step in steps_in(events) if step.retries} >= {1, 4, 5}
+    assert sum("leader" in each for each in said(client.history(run), "failed")) >= 3
     assert_like_twin(client, run, events)
 
 
@@ -90,6 +93,20 @@ def test_each_service_is_replaced(client, run, number):
         seen += until_step(events, step=client.status(run).step + 2)
     client.stop(run)
     assert_like_twin(client, run, [*seen, *events])
+
+
+def test_a_watcher_in_another_process_outlasts_the_coordinator(client, run):
+    events, seen = train(client, run, ENDLESS), []
+    owner = threading.Thread(target=seen.extend, args=(events,))
+    owner.start()
+    with Client() as other:
+        watched = other.watch(run, after_step=0)
+        heard = until_step(watched)
+        descendant(other.status(run).coordinator.pid).kill()
+        heard += until_step(watched, retries=1)
+        other.stop(run)
+        owner.join()
+        assert steps_in([*heard, *watched]) == steps_in(seen)
 
 
 def test_retries_are_bounded(client, run, arm):

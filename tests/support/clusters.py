@@ -82,6 +82,7 @@ def fingerprint(client, run):
 
 @functools.cache
 def twin(steps, optimizer=ADAM):
+    """It holds for any run that was planned for `PLANNED_RANKS`."""
     with tempfile.TemporaryDirectory() as run, Client() as client:
         list(train(client, run, steps, optimizer))
         return fingerprint(client, run)

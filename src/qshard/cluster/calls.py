@@ -52,6 +52,8 @@ class Submit(_Message, frozen=True):
     creation: Creation | None = None
     new_plan: tuple[int, bytes] | None = None
     """Its arithmetic version, and the plan."""
+    is_repeat: bool = False
+    """A coordinator that may be gone now has accepted it."""
 
 
 class Watch(_Message, frozen=True):

@@ -13,14 +13,14 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arrays import Floats
-from qshard.cluster import calls, records
+from qshard.cluster import calls, live, records
 from qshard.cluster.events import ClusterStatus, Event, Notice, Result, RunStatus, Verdict
 from qshard.cluster.following import follow
 from qshard.cluster.leader import Leader
 from qshard.cluster.node.resources import available_memory_bytes
 from qshard.cluster.node.settings import local_shard_folder
 from qshard.cluster.options import Options, SaveState, check_schedule
-from qshard.cluster.private import PrivateCluster, describe_live, stop_live, watch_live
+from qshard.cluster.private import PrivateCluster
 from qshard.cluster.session import Session as Session
 from qshard.cluster.session import with_setup_since
 from qshard.errors import InputError, RefusedError
@@ -116,7 +116,7 @@ class Client:
         step = self._entry(run).steps.length if after_step is None else after_step
         if self._standing:
             return follow(self._standing, run, step, 0.0, self._standing.timeouts.patience_s)
-        return watch_live(run, step)
+        return live.watch(run, step)
 
     def stop(self, run: str) -> None:
         run = self._name(run)
@@ -124,11 +124,11 @@ class Client:
         if self._standing:
             self._standing.ask(calls.Stop(run), calls.Done)
         else:
-            stop_live(run)
+            live.stop(run)
 
     def status(self, run: str) -> RunStatus:
         run = self._name(run)
-        found = None if self._standing else describe_live(run)
+        found = None if self._standing else live.describe(run)
         found = found or self._read(calls.Describe(run), calls.Description)
         return records.status_of(_existing(run, found), found)
 
@@ -220,7 +220,7 @@ class Client:
             """Holding the client, it also keeps the private cluster alive for the events."""
             if self._private:
                 self._private.claim(call.run)
-            return calls.Submit(call.run, call.goal)
+            return calls.Submit(call.run, call.goal, is_repeat=True)
 
         self._claim(call.run)
         leader = self._leader()

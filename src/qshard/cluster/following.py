@@ -1,12 +1,15 @@
 """Following a run across changes of leader, so that each event is seen once."""
 
 import time
+from collections import deque
 from collections.abc import Callable, Generator, Iterator
 
 from qshard.cluster import calls
 from qshard.cluster.events import Committed, Event
 from qshard.cluster.leader import Leader
 from qshard.errors import RefusedError
+
+_REMEMBERED_NOTICES = 10_000
 
 
 def follow(
@@ -18,7 +21,7 @@ def follow(
     again: Callable[[], calls.Submit] | None = None,
 ) -> Iterator[Event]:
     """`again` is submitted after each lost connection, for a cluster whose queue does not last."""
-    seen: set[tuple[float, str]] = set()
+    seen: deque[tuple[float, str]] = deque(maxlen=_REMEMBERED_NOTICES)
     refusal: tuple[float, str] | None = None
     attempts = 0
 
@@ -33,10 +36,9 @@ def follow(
         if isinstance(event, Committed):
             if event.step > after_step:
                 after_step, refusal = event.step, None
-                seen.clear()
                 yield event
         elif event and event.step >= after_step and (event.time, event.message) not in seen:
-            seen.add((event.time, event.message))
+            seen.append((event.time, event.message))
             if event.kind in ("refused", "started"):
                 started = refusal[0] if refusal else time.monotonic()
                 refusal = (started, event.message) if event.kind == "refused" else None

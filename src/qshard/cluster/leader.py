@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Generator
+from contextlib import suppress
 from typing import TypeVar
 
 from qshard.cluster import calls, orders
@@ -37,8 +38,7 @@ class Leader:
 
     def close(self) -> None:
         self._closed = True
-        while self._idle:
-            self._idle.pop()[1].close()
+        self._drop_idle()
 
     def ask(
         self, call: calls.Call, kind: type[R], announce: Callable[[Notice], None] | None = None
@@ -104,11 +104,17 @@ class Leader:
             self._coordinators = sorted(self._coordinators, key=coordinator.__eq__)
             if channel:
                 channel.close()
+            self._drop_idle()
             raise
         self._idle.append((coordinator, channel))
         if isinstance(message, calls.Error):
             raise _ERRORS.get(message.exit_code, QshardError)(message.message)
         return message
+
+    def _drop_idle(self) -> None:
+        with suppress(IndexError):
+            while True:
+                self._idle.pop()[1].close()
 
     def _unreachable(self, error: OSError, waited_s: float) -> UnreachableError:
         places = ", ".join(f"{each.host}:{each.port}" for each in self._cluster.coordinators)

@@ -78,6 +78,11 @@ def goal_of(entry: RunEntry) -> calls.Goal | None:
     return codec.decode(entry.activity.job, calls.Goal) if entry.activity.job else None
 
 
+def is_unfinished(entry: RunEntry) -> bool:
+    """Whether a coordinator had the run when this was written, and meant to go on."""
+    return entry.activity.state in ("queued", "running")
+
+
 def resting_state(entry: RunEntry) -> RunState:
     """The state of a run that no coordinator is working on."""
     state = entry.activity.state

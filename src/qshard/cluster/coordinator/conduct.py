@@ -33,6 +33,7 @@ class Conduct:
         self._aside: dict[str, tuple[float, str]] = {}
         self._times_aside: Counter[str] = Counter()
         self._successes = 0
+        self._just_blamed: tuple[str, ...] = ()
         self._unexplained: list[tuple[float, int]] = []
         """The time and the success count of each recent failure that named no machine."""
         self._search: _Search | None = None
@@ -57,8 +58,14 @@ class Conduct:
 
     def failed(self, failure: Failure, crew: Set[str], now: float) -> list[str]:
         """Returns what is to be announced."""
-        culprits = failure.culprits
-        if len(crew) < 2 and not set(culprits) - crew and failure.cause == "corruption":
+        culprits, blamed, self._just_blamed = failure.culprits, self._just_blamed, ()
+        if failure.cause == "crash" and set(culprits) & set(blamed):
+            # It was dying when its links broke. That is one failure, and not its neighbour's.
+            for name in self._strikes.keys() & blamed:
+                self._strikes[name] = max(0.0, self._strikes[name] - _STRIKES["link"])
+        if failure.cause in ("link", "stall") and len(culprits) <= 2:
+            self._just_blamed = culprits
+        if len(crew) == 1 and failure.cause == "corruption":
             culprits = tuple(crew)
         if failure.cause in ("corruption", "stall") and len(culprits) not in (1, 2):
             return self._search_on(crew, now)
@@ -67,13 +74,14 @@ class Conduct:
         out = [name for name in culprits if self._strike(name, failure, now)]
         if out and failure.cause != "crash":
             # A link has two ends. Leaving out one settles whether it was that one.
-            out = [max(out, key=lambda name: (self.strikes(name), -self._times_aside[name], name))]
+            out = [max(out, key=lambda name: (self.strikes(name), -self._times_aside[name]))]
         reason = f"it keeps failing, last with: {failure}"
         return [self._set_aside(name, reason, now) for name in out if name not in self.aside(now)]
 
     def succeeded(self, crew: Set[str], now: float) -> list[str] | None:
         """None if the crew may stay. Otherwise what is to be announced."""
         self._successes += 1
+        self._just_blamed = ()
         forgiven = ((name, count - _FORGIVEN_PER_SUCCESS) for name, count in self._strikes.items())
         self._strikes = {name: count for name, count in forgiven if count > 0}
         if search := self._search:

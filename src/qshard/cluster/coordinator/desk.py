@@ -13,6 +13,7 @@ from qshard.cluster import calls, orders, records
 from qshard.cluster.coordinator.job import Computation, Job
 from qshard.cluster.coordinator.office import Office
 from qshard.cluster.coordinator.roster import Roster
+from qshard.cluster.coordinator.run_job import Site
 from qshard.cluster.coordinator.scheduler import Scheduler
 from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.coordinator.simulation import Simulation
@@ -33,6 +34,10 @@ Tell = Callable[[Event], None]
 log = logging.getLogger(__name__)
 
 
+class NotYetError(QshardError):
+    """The client is to ask again."""
+
+
 class Desk:
     def __init__(
         self, settings: NodeSettings, ledger: Ledger | None, roster: Roster, office: Office
@@ -40,8 +45,8 @@ class Desk:
         self.scheduler = Scheduler(settings, roster, office)
         self._ledger, self._roster, self._office = ledger, roster, office
         self._process = Process(settings.name, os.getpid())
-        self._store = ShardStore(settings, roster)
-        self._ledger_s = settings.cluster.timeouts.ledger_s
+        store, ledger_s = ShardStore(settings, roster), settings.cluster.timeouts.ledger_s
+        self._site = Site(store, office.tenure.term, ledger_s, settings.private)
         self._plans: dict[str, orders.Load] = {}
         self._changing_queue = asyncio.Lock()
 
@@ -54,7 +59,7 @@ class Desk:
                 continue
             goal = records.goal_of(run.entry)
             if goal and run.activity.state in ("queued", "running", "refused"):
-                job = self._training(name, goal, run)
+                job = Training(name, goal, run, self._site)
                 job.inherit()
                 self.scheduler.jobs.append(job)
 
@@ -90,9 +95,6 @@ class Desk:
     def _log(self, run: str) -> Log:
         return self._ledger.run_log(run) if self._ledger else DirectoryLog(Path(run))
 
-    def _training(self, name: str, goal: calls.Goal, run: Run) -> Training:
-        return Training(name, goal, run, self._store, self._office.tenure.term, self._ledger_s)
-
     async def _open(self, name: str, creation: calls.Creation | None) -> Run:
         if creation and creation.plan:
             parts = creation.spec, creation.problem, creation.plan
@@ -123,7 +125,11 @@ class Desk:
                 if old.goal == call.goal:
                     await self.scheduler.store_queue()
                     return calls.Accepted(run.step, submitted_at)
-            job = self._training(call.run, call.goal, run)
+            job = Training(call.run, call.goal, run, self._site)
+            if call.is_repeat:
+                if old or not records.is_unfinished(run.entry):
+                    return calls.Accepted(run.step, submitted_at)
+                job.inherit()
             if old:
                 place = self.scheduler.jobs.index(old)
                 await self.scheduler.withdraw(old)
@@ -167,7 +173,7 @@ class Desk:
             for event in records.in_order([*past, *live]):
                 tell(event)
             if job is None:
-                return _verdict_on(view)
+                return _verdict_on(view, self._site.is_private)
             await _follow(job, tell)
             if job.error:
                 raise job.error
@@ -179,7 +185,9 @@ class Desk:
         loop = asyncio.get_running_loop()
 
         def check_files(state: StoredState) -> list[str]:
-            return asyncio.run_coroutine_threadsafe(self._store.check(name, state), loop).result()
+            return asyncio.run_coroutine_threadsafe(
+                self._site.store.check(name, state), loop
+            ).result()
 
         view = await asyncio.to_thread(RunView, self._log(name))
         return await asyncio.to_thread(records.verdict_of, view, check_files)
@@ -198,7 +206,7 @@ class Desk:
             await self._open(call.run, call.creation)
             await other.ended.wait()
         run = await self._open(call.run, call.creation)
-        job = Simulation(call, run, self._store, self._office.tenure.term, self._ledger_s)
+        job = Simulation(call, run, self._site)
         return await self._see_through(job, tell)
 
     async def _see_through(self, job: Job, tell: Tell) -> Result:
@@ -247,13 +255,15 @@ async def _follow(job: Job, tell: Tell) -> None:
         job.listeners.remove(tell)
 
 
-def _verdict_on(view: RunView) -> calls.Done:
+def _verdict_on(view: RunView, is_private: bool) -> calls.Done:
     """How a run that has left the queue ended."""
     activity = view.activity
     if activity.state == "refused":
         raise RefusedError(activity.message)
     if activity.state == "failed":
         raise QshardError(activity.message)
+    if is_private and records.is_unfinished(view.entry):
+        raise NotYetError("the run's command has not submitted it again")
     if activity.state not in ("done", "stopped"):
         raise QshardError(f"the run was interrupted at step {view.step}. Resume it")
     return calls.Done()

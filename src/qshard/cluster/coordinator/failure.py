@@ -19,7 +19,7 @@ _ROOT_CAUSES_FIRST: tuple[Cause, ...] = (
 
 
 class Failure(AttemptError):
-    """`culprits` names the machines at fault, as far as that can be told."""
+    """`culprits` names the machines at fault, as far as that can be told, the likeliest first."""
 
     def __init__(self, cause: Cause, message: str, culprits: tuple[str, ...] = ()) -> None:
         super().__init__(message)
@@ -39,6 +39,10 @@ def diagnose(reports: Sequence[tuple[str, Failed]], machine_of: Callable[[int], 
                 votes.update(named | {reporter})
     most = max(votes.values(), default=0)
     culprits = tuple(sorted(each for each, count in votes.items() if count == most))
+    if first.cause == "link":
+        # Later reports may only echo the first, so they just say which end is the likelier.
+        ends = {name, *map(machine_of, first.suspects)}
+        culprits = tuple(sorted(ends, key=lambda each: (-votes[each], each)))
     if first.cause == "input":
         return Failure("input", first.message)
     return Failure(first.cause, f"{name}: {first.message}" if culprits else first.message, culprits)

@@ -108,7 +108,7 @@ class Foreman:
                 crew = await self._choose(job)
                 break
             except RefusedError:
-                if not self._may_improve(time.monotonic() - asked_at):
+                if not self._may_improve(job, time.monotonic() - asked_at):
                     raise
                 await self._roster.await_change(self._timeouts.heartbeat_s)
         epoch = await job.begin_epoch()
@@ -132,14 +132,15 @@ class Foreman:
                 return
             await self._roster.await_change(settle_s / 20)
 
-    def _may_improve(self, waited_s: float) -> bool:
+    def _may_improve(self, job: Job, waited_s: float) -> bool:
         if self._roster.having("loading"):
             return waited_s < self._timeouts.setup_s
         if waited_s > 6 * self._timeouts.refuse_s:
             return False
         if self._private:
             return not self._roster.machines
-        return self._roster.quiet_s < self._timeouts.refuse_s
+        unchanged_s = time.monotonic() - self._roster.changed_at
+        return unchanged_s < self._timeouts.refuse_s and not job.outlives_refusal
 
     async def _choose(self, job: Job) -> Crew:
         ready = self._roster.having("ready")

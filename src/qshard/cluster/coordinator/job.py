@@ -25,9 +25,7 @@ class Job:
         """`run` is empty for a job that stores nothing."""
         self.load = orders.Load("", b"")
         self.state: RunState = "queued"
-        self.has_started = False
-        self.outlives_refusal = False
-        """Whether it waits for more machines even if it has not started."""
+        self.has_started = self.has_waited = False
         self.most_wanted = 0
         self.causes: list[orders.Cause] = []
         """Of the attempts that failed since the last progress."""
@@ -41,6 +39,11 @@ class Job:
     @property
     def step(self) -> int:
         return 0
+
+    @property
+    def outlives_refusal(self) -> bool:
+        """Whether it stays queued until there are enough machines."""
+        return False
 
     @property
     def crew_key(self) -> object:

@@ -11,7 +11,7 @@ from typing import Any
 
 from qshard import codec
 from qshard.cluster import calls, orders
-from qshard.cluster.coordinator.desk import Desk
+from qshard.cluster.coordinator.desk import Desk, NotYetError
 from qshard.cluster.coordinator.office import ElectedOffice, Office
 from qshard.cluster.coordinator.roster import Roster
 from qshard.cluster.node.children import beat_until_dismissed
@@ -138,7 +138,7 @@ class Coordinator:
             channel.post(await desk.answer(call, channel.post))
         except QshardError as error:
             elsewhere = isinstance(error, FencedError | UnavailableError)
-            if elsewhere and not self._settings.private:
+            if isinstance(error, NotYetError) or (elsewhere and not self._settings.private):
                 channel.post(calls.Standby(str(error)))
             else:
                 channel.post(calls.Error(str(error), error.exit_code))

@@ -82,7 +82,7 @@ class Roster:
         self.changes = 0
         """Counts arrivals, departures and changes of readiness."""
         self._timeouts = timeouts
-        self._stirred_at = time.monotonic()
+        self._stirred_at = self.changed_at = time.monotonic()
         self._changed = asyncio.Event()
 
     @property
@@ -152,8 +152,9 @@ class Roster:
 
     def _note_change(self, stirring: bool = True) -> None:
         self.changes += 1
+        self.changed_at = time.monotonic()
         if stirring:
-            self._stirred_at = time.monotonic()
+            self._stirred_at = self.changed_at
         self._changed.set()
         self._changed = asyncio.Event()
 

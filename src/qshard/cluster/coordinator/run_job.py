@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 from qshard.cluster import orders, records
 from qshard.cluster.coordinator.crew import Crew, Reports
@@ -24,15 +24,21 @@ T = TypeVar("T")
 _OPERATIONS_PER_WRITE = 3
 
 
+class Site(NamedTuple):
+    """What all of a leader's runs share."""
+
+    store: ShardStore
+    term: int
+    ledger_s: float
+    is_private: bool
+
+
 class RunJob(Job):
-    def __init__(
-        self, name: str, options: Options, run: Run, store: ShardStore, term: int, ledger_s: float
-    ) -> None:
+    def __init__(self, name: str, options: Options, run: Run, site: Site) -> None:
         super().__init__(name, options)
         self.entry = run.entry
         """As of the last write. `run` itself belongs to the thread that writes."""
-        self.store = store
-        self._run, self._term, self._ledger_s = run, term, ledger_s
+        self.site, self._run = site, run
         self._writer = ThreadPoolExecutor(1)
         self._unrecorded: dict[float, history.Event] = {}
         self._epoch_is_fresh = self._holds_run = False
@@ -74,24 +80,27 @@ class RunJob(Job):
         else:
             await self._take_run(activity)
 
+    def new_attempt(self) -> str:
+        return self._run.new_attempt()
+
     async def save(self, saved: SavedState) -> None:
         await self.write(lambda run, events: run.save(saved, None, events))
         await self.sweep()
 
     async def sweep(self) -> Round:
-        return self.store.sweep(self.run, await self.read(Run.retention))
+        return self.site.store.sweep(self.run, await self.read(Run.retention))
 
     async def conclude(self, state: RunState, message: str) -> None:
         """Leaves one stored state. Older ones last only while an entry that is kept names them."""
         await self.enter(state, message)
         while len((await self.read(Run.retention)).named) > 1:
             await self.enter(state, message)
-        await (await self.sweep()).wait(self._ledger_s)
+        await (await self.sweep()).wait(self.site.ledger_s)
 
     async def read(self, reading: Callable[[Run], T]) -> T:
         future = asyncio.get_running_loop().run_in_executor(self._writer, reading, self._run)
         try:
-            async with asyncio.timeout(_OPERATIONS_PER_WRITE * self._ledger_s):
+            async with asyncio.timeout(_OPERATIONS_PER_WRITE * self.site.ledger_s):
                 return await future
         except TimeoutError:
             # The thread is lost, and only a new coordinator can fence out what it may yet write.
@@ -122,7 +131,7 @@ class RunJob(Job):
                 self.publish(records.notice_of(event))
 
     async def _take_run(self, activity: Activity) -> None:
-        await self.write(lambda run, events: run.begin_epoch(activity, events, self._term))
+        await self.write(lambda run, events: run.begin_epoch(activity, events, self.site.term))
         self._epoch_is_fresh = True
 
 

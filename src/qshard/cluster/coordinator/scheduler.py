@@ -36,7 +36,7 @@ class Scheduler:
 
     async def add(self, job: Job, place: int | None = None) -> None:
         if place is None and (ahead := [each for each in self.jobs if each not in self._parked]):
-            job.outlives_refusal |= isinstance(job, Training) and not self._private
+            job.has_waited = True
             job.announce("queued", f"waiting for {len(ahead)} other job(s) to end")
         self.jobs.insert(len(self.jobs) if place is None else place, job)
         self._wake.set()
@@ -109,7 +109,9 @@ class Scheduler:
         if isinstance(error, FencedError) and not self._private:
             raise error
         if isinstance(error, RefusedError):
-            if job.outlives_refusal or (job.has_started and self._outlives(job)):
+            with suppress(UnavailableError):
+                await self.store_queue()  # A leader that was replaced has no machines either.
+            if job.outlives_refusal:
                 await self._park(job, error)
             else:
                 await self.end(job, "refused", error)
@@ -118,9 +120,6 @@ class Scheduler:
         else:
             unfinished = isinstance(job, Training) and not job.is_complete
             await self.end(job, "stopped" if unfinished else "done")
-
-    def _outlives(self, job: Job) -> bool:
-        return isinstance(job, Training) and not self._private
 
     async def _attempt(self, job: Job) -> QshardError | None:
         try:

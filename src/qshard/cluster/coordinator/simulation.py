@@ -7,8 +7,7 @@ from msgspec.structs import replace
 
 from qshard.cluster import calls, orders
 from qshard.cluster.coordinator.crew import Crew
-from qshard.cluster.coordinator.run_job import RunJob, matching_state
-from qshard.cluster.coordinator.shard_store import ShardStore
+from qshard.cluster.coordinator.run_job import RunJob, Site, matching_state
 from qshard.rank.requests import Prepare
 from qshard.storage.manifest import SavedState
 from qshard.storage.run import Run
@@ -18,12 +17,9 @@ _WORK_PER_SAVE = 2.0
 
 
 class Simulation(RunJob):
-    def __init__(
-        self, call: calls.Simulate, run: Run, store: ShardStore, term: int, ledger_s: float
-    ) -> None:
-        super().__init__(call.run, call.options, run, store, term, ledger_s)
+    def __init__(self, call: calls.Simulate, run: Run, site: Site) -> None:
+        super().__init__(call.run, call.options, run, site)
         self._request = call.request
-        self._attempt_names = run.new_attempt
         self._files_are_damaged = False
         self._retries = 0
 
@@ -42,7 +38,7 @@ class Simulation(RunJob):
         parts = []
         for stop in [*(each for each in stops if each > done), None]:
             due = stop is None or time.perf_counter() >= next_save_at
-            save_as = self._attempt_names() if due and not (saved and done == end) else None
+            save_as = self.new_attempt() if due and not (saved and done == end) else None
             queries = self._request.queries if stop is None else ()
             reports = await crew.ask(
                 replace(stage, stop_pass=stop, save_as=save_as, queries=queries)

@@ -11,8 +11,7 @@ from qshard.arrays import Floats
 from qshard.cluster.calls import Goal
 from qshard.cluster.coordinator.crew import Crew, Reports
 from qshard.cluster.coordinator.job import Job
-from qshard.cluster.coordinator.run_job import RunJob, matching_state
-from qshard.cluster.coordinator.shard_store import ShardStore
+from qshard.cluster.coordinator.run_job import RunJob, Site, matching_state
 from qshard.cluster.events import RunState
 from qshard.optimizers.state import OptimizerState, join_blocks
 from qshard.planning.ownership import even_bounds
@@ -26,12 +25,9 @@ _QUICK_STEP_S = 0.25
 
 
 class Training(RunJob):
-    def __init__(
-        self, name: str, goal: Goal, run: Run, store: ShardStore, term: int, ledger_s: float
-    ) -> None:
-        super().__init__(name, goal.options, run, store, term, ledger_s)
+    def __init__(self, name: str, goal: Goal, run: Run, site: Site) -> None:
+        super().__init__(name, goal.options, run, site)
         self.goal = goal
-        self._attempt_names = run.new_attempt
         self._replanned_at: int | None = None
         """Digests up to this step were made with other roundings."""
         self._files_are_damaged: bool | None = None
@@ -44,9 +40,13 @@ class Training(RunJob):
         manifest = self.entry.manifest
         return self.step >= self.goal.steps or bool(manifest and manifest.converged)
 
+    @property
+    def outlives_refusal(self) -> bool:
+        return not self.site.is_private and (self.has_started or self.has_waited)
+
     def inherit(self) -> None:
         """Go on as the last leader would have."""
-        self.outlives_refusal = True
+        self.has_waited = True
         if self.entry.activity.state == "queued":
             return
         self.has_started, self._files_are_damaged = True, False
@@ -59,7 +59,7 @@ class Training(RunJob):
     def succeed(self, old: Job) -> None:
         """Take the place of a job for the same run with another goal."""
         old.successor = self
-        self.has_started, self.outlives_refusal = old.has_started, old.outlives_refusal
+        self.has_started, self.has_waited = old.has_started, old.has_waited
 
     def activity(self, state: RunState, message: str = "") -> Activity:
         steps, job = self.goal.steps, codec.encode(self.goal)
@@ -72,7 +72,7 @@ class Training(RunJob):
             self._replanned_at = max((e.step for e in events if e.kind == "replan"), default=0)
         if self._files_are_damaged is None:
             saved = self.entry.saved
-            problems = await self.store.check(self.run, saved.state) if saved else []
+            problems = await self.site.store.check(self.run, saved.state) if saved else []
             for problem in problems:
                 self.announce("damaged", problem)
             self._files_are_damaged = bool(problems)
@@ -114,7 +114,7 @@ class Training(RunJob):
         self._proven |= instances
 
     async def _store(self, crew: Crew, step: int, params: Floats, digest: int) -> None:
-        state = await self._compute(crew, step, params, digest, self._attempt_names())
+        state = await self._compute(crew, step, params, digest, self.new_attempt())
         await self.save(SavedState(step, params, state))
 
     async def _compute(
@@ -152,7 +152,7 @@ class Training(RunJob):
     def _request(self, step: int) -> Step:
         every = self.goal.save_state
         saves = step == self.goal.steps or (isinstance(every, int) and step % every == 0)
-        save_as = self._attempt_names() if saves and every != "never" else None
+        save_as = self.new_attempt() if saves and every != "never" else None
         assert self.entry.spec.optimizer
         return Step(step, self.entry.spec.optimizer, save_as=save_as)
 

@@ -1,0 +1,100 @@
+"""The leader's cost with one connection a rank: `python -m journal.coordination.machines N...`.
+
+The coordinator and its ledger are real. The agents are stand-ins in this process, which answer
+every order at once with reports of the real size.
+"""
+
+import asyncio
+import statistics
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+import numpy as np
+import psutil
+
+from journal.coordination.measure import ANGLES, cpu_s, problem_of
+from qshard.cluster import orders
+from qshard.cluster.options import Options
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.optimizers.state import OptimizerState
+from qshard.planning.layout import Shape
+from qshard.planning.ownership import even_bounds
+from qshard.rank.requests import Outcome, Report
+from qshard.storage.state import ShardRecord
+from qshard.wire.channel import connect
+from qshard.wire.cluster_file import Timeouts
+from tests.support.clusters import StandingCluster, steps_in
+
+STEPS = 40
+SHAPE = Shape(38, True, 9)
+PHASES = dict.fromkeys(("forward", "hamiltonian", "backward", "exchange", "other"), 0.0)
+
+
+def report_of(rank, ranks):
+    bits = (ranks - 1).bit_length()
+    first, stop = even_bounds(1 << bits, ranks)[rank : rank + 2]
+    size = 1 << SHAPE.axes - bits
+    shards = tuple(ShardRecord(s, rank, s * size, (s + 1) * size, s) for s in range(first, stop))
+    width = np.diff(even_bounds(ANGLES, ranks))[rank]
+    block = OptimizerState(np.zeros(width), np.zeros((2, width)), (0.0, 0.0))
+    outcome = None if rank else Outcome(layout=tuple(range(SHAPE.axes)), energy=-1.0)
+    return Report(rank, 0, PHASES, shards, block, outcome)
+
+
+async def stand_in(cluster, index, ranks):
+    place = cluster.coordinators[0].host, cluster.coordinators[0].port
+    line = await connect(*place, key=cluster.key, label="control", kind=orders.Order, timeout_s=30)
+    pulse, reports = orders.Pulse("ready", 1 << 40), (report_of(index, ranks),)
+    line.post(orders.Beat())
+    while True:
+        match order := await line.receive(60):
+            case orders.Welcome():
+                line.post(orders.Hello(f"m{index}", str(index), 0, 1, 1, "", pulse))
+            case orders.Beat():
+                line.post(pulse)
+            case orders.Place():
+                line.post(orders.Placed(order.ticket, bytes(50_000), ranks, 1, 1, 1, SHAPE, (1,)))
+            case orders.Open():
+                line.post(orders.Opened(order.ticket, bytes(70)))
+            case orders.Launch():
+                line.post(orders.Launched(order.ticket, (0,)))
+            case orders.Work():
+                line.post(orders.Worked(order.ticket, reports))
+            case orders.Sweep():
+                line.post(orders.Checked(order.ticket))
+
+
+def measure(ranks, folder):
+    cluster = StandingCluster(folder, timeouts=Timeouts())
+    cluster.start(0, slots=0)
+    coordinator = psutil.Process(cluster.client.cluster_status().coordinator.pid)
+
+    async def everyone():
+        agents = (stand_in(cluster.file, index, ranks) for index in range(ranks))
+        await asyncio.gather(*agents, return_exceptions=True)
+
+    threading.Thread(target=asyncio.run, args=(everyone(),), daemon=True).start()
+    start = problem_of(20), np.zeros(ANGLES), OptimizerSettings(), STEPS, "never"
+    events = cluster.client.train("a", *start, Options(ranks=ranks, min_ranks=ranks))
+    next(events)
+    joined = cpu_s(coordinator)
+    steps = steps_in(events)
+    stepped = cpu_s(coordinator)
+    time.sleep(5)
+    print(
+        f"{ranks} machines: CPU to join and launch {joined:.2f} s (start-up included), "
+        f"a step {1e3 * (stepped - joined) / STEPS:.1f} ms, "
+        f"heartbeats {200 * (cpu_s(coordinator) - stepped):.0f} ms a second; "
+        f"step {1e3 * statistics.median(step.seconds for step in steps):.0f} ms; "
+        f"{coordinator.memory_info().rss >> 20} MiB"
+    )
+    cluster.close()
+
+
+if __name__ == "__main__":
+    for count in sys.argv[1:]:
+        with tempfile.TemporaryDirectory() as scratch:
+            measure(int(count), Path(scratch))

@@ -1,0 +1,106 @@
+"""Reaching the command that works on a run's directory, from any process on its machine.
+
+The command keeps its cluster file in the directory, and holds a lock on it. The lock only says
+whether asking is worth while: the ledger alone decides who may commit.
+"""
+
+import fcntl
+import math
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from qshard.cluster import calls, records
+from qshard.cluster.events import Event
+from qshard.cluster.following import follow
+from qshard.cluster.leader import Leader, UnreachableError
+from qshard.errors import InputError
+from qshard.storage.directory import DirectoryLog
+from qshard.storage.view import RunView
+from qshard.wire.cluster_file import ClusterFile, read_cluster_file, write_cluster_file
+
+_LIVE_FILE = "live.toml"
+_RESTART_S = 3.0
+"""How long a command gets to replace its coordinator."""
+
+
+def claim(run: str, cluster: ClusterFile, held: ExitStack) -> None:
+    """Refuse a run that another command has. A paused one is fenced out by the ledger."""
+    path = Path(run, _LIVE_FILE)
+    if Path(run).exists() and not Path(run).is_dir():
+        raise InputError(f"{run} is a file, and a run is a directory")
+    if _holder(path) == cluster:
+        return
+    if (live := describe(run)) and live.coordinator:
+        raise InputError(
+            f"another command is working on {run} (its coordinator has pid "
+            f"{live.coordinator.pid}). Wait for it, or end it with: qshard stop {run}"
+        )
+    _remove(path)
+    write_cluster_file(path, cluster)
+    with suppress(OSError):  # Some shared file systems have no locks.
+        fcntl.flock(held.enter_context(path.open("r+")), fcntl.LOCK_EX)
+    held.callback(_give_up, path, cluster)
+
+
+def describe(run: str) -> calls.Description | None:
+    """None unless a command is working on the run."""
+    deadline = time.monotonic() + _RESTART_S
+    while time.monotonic() < deadline and (leader := _leader_of(run)):
+        with closing(leader), suppress(OSError):
+            found = leader.ask_once(calls.Describe(run), calls.Description)
+            if found.state:
+                return found
+            if not (found.entry and records.is_unfinished(found.entry)):
+                return None
+        time.sleep(_RESTART_S / 100)
+    return None
+
+
+def stop(run: str) -> None:
+    """The other command may end its cluster before the answer is sent."""
+    while describe(run) and (leader := _leader_of(run)):
+        with closing(leader), suppress(UnreachableError):
+            leader.ask(calls.Stop(run), calls.Done)
+
+
+def watch(run: str, after_step: int) -> Iterator[Event]:
+    """What the other command did not get to say is read from the ledger."""
+    since = 0.0
+    while describe(run) and (leader := _leader_of(run)):
+        with closing(leader), suppress(UnreachableError):
+            for event in follow(leader, run, after_step, since):
+                after_step = max(after_step, event.step)
+                since = math.nextafter(event.time, math.inf)
+                yield event
+            return
+    yield from records.events_of(RunView(DirectoryLog(Path(run))), after_step, since)
+
+
+def _leader_of(run: str) -> Leader | None:
+    if cluster := _holder(Path(run, _LIVE_FILE)):
+        brief = replace(cluster.timeouts, ledger_s=_RESTART_S / 2)
+        return Leader(replace(cluster, timeouts=brief), is_starting=True)
+    return None
+
+
+def _holder(path: Path) -> ClusterFile | None:
+    with suppress(OSError, InputError), path.open() as file:
+        with suppress(OSError):
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            return None
+        return read_cluster_file(path)
+    return None
+
+
+def _give_up(path: Path, cluster: ClusterFile) -> None:
+    if _holder(path) == cluster:
+        _remove(path)
+
+
+def _remove(path: Path) -> None:
+    with suppress(OSError):
+        path.unlink()
