@@ -42,3 +42,8 @@ def test_bringing_axes_to_the_lowest_bits(count):
 def test_one_long_cycle(fixed):
     before = tuple(range(19))
     check(before, (*before[:fixed], *before[fixed + 1 :], fixed), 19, 1, Team(2))
+
+
+def test_vectors_too_large_for_the_cache():
+    before = tuple(range(21))
+    check(before, (20, 7, 1, 3, 18, *range(5, 7), 0, *range(8, 18), 4, 19, 2), 21, 1, Team(2))

@@ -13,9 +13,10 @@ from qshard.kernels.team import Team
 from qshard.planning.layout import Layout
 
 _FEWEST_TILE_BITS = 9  # the old lanes, the new lanes, and three bits to stand in for them
-_USUAL_TILE_BITS = 13
+_USUAL_TILE_BITS = 15
 _MOST_TILE_BITS = 16
 RUN_BITS = 6  # shorter runs than this waste memory bandwidth
+_COLD_DOUBLES = 1 << 22  # so many leave the cache anyway
 
 Moves = tuple[int, ...]
 """The bit to which each bit goes."""
@@ -46,10 +47,11 @@ def shuffle(
         return
     starts = np.arange(0, len(vectors[0]), 1 << shard_bits)
     shards = (addresses_of(vectors)[:, None] + starts).ravel()
-    threads = max(1, len(vectors) * len(vectors[0]) >> 16)
+    doubles = len(vectors) * len(vectors[0])
+    threads, cold = max(1, doubles >> 16), doubles >= _COLD_DOUBLES and not (shards % 8).any()
     for trip in _plan(moves):
         scratch = addresses_of(list(team.scratch(2 << shard_bits - len(trip.outer))))
-        team.run(permute_tiles, shards, *trip, scratch, threads=threads)
+        team.run(permute_tiles, shards, *trip, scratch, cold, threads=threads)
 
 
 @lru_cache(256)

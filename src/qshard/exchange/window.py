@@ -28,7 +28,8 @@ class Window:
             return  # it also opened the links
         if self._remaps % _REMAPS_BETWEEN_TRIALS == 0:
             self._rates = {self._best: self._rates[self._best]}
-        self._rates[self.size] = (rate + self._rates.get(self.size, rate)) / 2
+        # A disturbance only ever slows a remap, so one low rate counts for little.
+        self._rates[self.size] = max(rate, 0.2 * rate + 0.8 * self._rates.get(self.size, rate))
         leader = max(self._rates, key=self._rates.__getitem__)
         if self._rates[leader] > _WORTHWHILE_GAIN * self._rates[self._best]:
             self._best = leader

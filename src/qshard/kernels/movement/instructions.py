@@ -41,6 +41,15 @@ def _lane_pointers(builder: Any, address: Any, strides: Any) -> list[Any]:
     return [_pointer(builder, each, ir.DoubleType()) for each in addresses]
 
 
+def _store(builder: Any, value: Any, pointer: Any) -> None:
+    builder.store(value, builder.bitcast(pointer, DOUBLES.as_pointer()), align=8)
+
+
+def _store_past_cache(builder: Any, value: Any, pointer: Any) -> None:
+    store = builder.store(value, builder.bitcast(pointer, DOUBLES.as_pointer()), align=64)
+    store.set_metadata("nontemporal", builder.module.add_metadata([_I32(1)]))
+
+
 def _shuffle(builder: Any, a: Any, b: Any, lanes: list[int]) -> Any:
     return builder.shuffle_vector(a, b, ir.VectorType(_I32, LANES)(lanes))
 
@@ -72,14 +81,13 @@ def read_vector(builder: Any, address: Any) -> Any:
 
 @instruction(types.void, _int, vector)
 def write_vector(builder: Any, address: Any, value: Any) -> None:
-    builder.store(value, _pointer(builder, address, DOUBLES), align=8)
+    _store(builder, value, _pointer(builder, address, DOUBLES))
 
 
 @instruction(types.void, _int, vector)
 def write_past_cache(builder: Any, address: Any, value: Any) -> None:
-    """Write a whole, aligned cache line without fetching it. `publish` waits for such writes."""
-    store = builder.store(value, _pointer(builder, address, DOUBLES), align=64)
-    store.set_metadata("nontemporal", builder.module.add_metadata([_I32(1)]))
+    """Write a whole, aligned cache line without fetching it. Atomic operations wait for it."""
+    _store_past_cache(builder, value, _pointer(builder, address, DOUBLES))
 
 
 @instruction(vector, _int, _strides)
@@ -164,9 +172,9 @@ def mix_lanes(builder: Any, value: Any) -> Any:
     return state
 
 
-@instruction(types.void, _int, _strides, _int, _strides)
-def transpose(builder: Any, source: Any, loads: Any, target: Any, stores: Any) -> None:
-    """Read 8 vectors, spaced as in `gather`, and write their transposition."""
+@instruction(types.void, _int, _strides, _int, _strides, types.boolean)
+def transpose(builder: Any, source: Any, loads: Any, target: Any, stores: Any, cold: Any) -> None:
+    """Read 8 vectors, and write their transposition, if `cold` past the cache."""
     rows = [
         builder.load(builder.bitcast(pointer, DOUBLES.as_pointer()), align=8)
         for pointer in _lane_pointers(builder, source, loads)
@@ -178,8 +186,12 @@ def transpose(builder: Any, source: Any, loads: Any, target: Any, stores: Any) -
             _shuffle(builder, rows[row & ~bit], rows[row | bit], high if row & bit else low)
             for row in range(LANES)
         ]
-    for row, pointer in zip(rows, _lane_pointers(builder, target, stores), strict=True):
-        builder.store(row, builder.bitcast(pointer, DOUBLES.as_pointer()), align=8)
+    pointers = _lane_pointers(builder, target, stores)
+    with builder.if_else(cold) as branches:
+        for branch, store in zip(branches, (_store_past_cache, _store), strict=True):
+            with branch:
+                for row, pointer in zip(rows, pointers, strict=True):
+                    store(builder, row, pointer)
 
 
 @instruction(_int, _int)

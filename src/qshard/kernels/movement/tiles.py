@@ -14,17 +14,17 @@ from qshard.numerics.jit import entry, inlined
 STRIDE_ROWS = 3
 """A *walk* has a column for source and target: three rows of strides, then each group's offset."""
 
-_PREFETCH_GROUPS = 6
+_PREFETCH_GROUPS = 16
 
 
 @inlined
-def _walk(walk: Ints, source: int, target: int, prefetching: bool) -> None:
+def _walk(walk: Ints, source: int, target: int, prefetching: bool, cold: bool) -> None:
     loads = walk[0, 0], walk[1, 0], walk[2, 0]
     stores = walk[0, 1], walk[1, 1], walk[2, 1]
     for group in range(STRIDE_ROWS, len(walk)):
         if prefetching:
             prefetch_eight(source + walk[min(group + _PREFETCH_GROUPS, len(walk) - 1), 0], loads)
-        transpose(source + walk[group, 0], loads, target + walk[group, 1], stores)
+        transpose(source + walk[group, 0], loads, target + walk[group, 1], stores, cold)
 
 
 @inlined
@@ -35,7 +35,7 @@ def _moved(index: int, outer: Ints) -> int:
     return result
 
 
-@entry("void(i8[::1], i8, i8[::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[::1])")
+@entry("void(i8[::1], i8, i8[::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[::1], b1)")
 def permute_tiles(
     tickets: Ints,
     thread: int,
@@ -44,10 +44,12 @@ def permute_tiles(
     outward: Ints,
     outer: Ints,
     scratch: Ints,
+    cold: bool,
 ) -> None:
     """`outer` has a row for each bit outside the tile: its value, and its value afterwards.
 
-    `shards` and `scratch` hold addresses. A thread's scratch has room for two tiles.
+    `shards` and `scratch` hold addresses. A thread's scratch has room for two tiles. `cold` writes
+    past the cache.
     """
     first_copy = scratch[thread]
     second_copy = first_copy + 64 * (len(inward) - STRIDE_ROWS)
@@ -63,11 +65,11 @@ def permute_tiles(
             tile = _moved(tile, outer)
         if tile == leader:  # else the cycle belongs to a lower tile
             held, spare = first_copy, second_copy
-            _walk(inward, shard + leader, held, True)
+            _walk(inward, shard + leader, held, True, False)
             tile = _moved(leader, outer)
             while tile != leader:
-                _walk(inward, shard + tile, spare, True)
-                _walk(outward, held, shard + tile, False)
+                _walk(inward, shard + tile, spare, True, False)
+                _walk(outward, held, shard + tile, False, cold)
                 held, spare, tile = spare, held, _moved(tile, outer)
-            _walk(outward, held, shard + leader, False)
+            _walk(outward, held, shard + leader, False, cold)
         finish(tickets)
