@@ -5,6 +5,8 @@ from functools import partial
 from pathlib import Path
 from typing import Literal, TypeAlias
 
+from faultlab.faults import lasting, machines, network
+from faultlab.faults.scene import Fault
 from faultlab.record import Entry
 from faultlab.rig.cluster import Setup
 from faultlab.rig.lab import Lab
@@ -25,22 +27,32 @@ _PLACES = {
 
 def soak_setup(ledger: Literal["directory", "etcd"]) -> Setup:
     """With etcd nothing is shared, and disks are lost. With a directory the disk fills up."""
-    return Setup(ledger, nodes=4, small_disk=ledger == "directory")
+    return Setup(ledger, nodes=4, small_disk="shared" if ledger == "directory" else None)
 
 
 def _scripts() -> dict[str, Trial]:
     found: dict[str, Trial] = {}
+
+    def add(name: str, faults: tuple[Fault, ...], setup: Setup, transport: str = "auto") -> None:
+        found[f"script/{name}/{setup.ledger}/{transport}"] = partial(
+            scripts.on_a_cluster, faults=faults, setup=setup, transport=transport
+        )
+
     for transport in _TRANSPORTS:
         for group, faults in scripts.ON_A_CLUSTER.items():
-            for ledger in _LEDGERS[group == "etcd" :]:
-                setup = Setup(ledger, small_disk=group not in ("disks", "etcd"))
-                found[f"script/{group}/{ledger}/{transport}"] = partial(
-                    scripts.on_a_cluster, faults=faults, setup=setup, transport=transport
-                )
+            for ledger in _LEDGERS:
+                add(group, faults, Setup(ledger), transport)
         for group, faults in scripts.ON_ONE_MACHINE.items():
             found[f"script/{group}/local/{transport}"] = partial(
                 scripts.on_one_machine, faults=faults, transport=transport
             )
+    for ledger in _LEDGERS:
+        add("disks", machines.DISKS, Setup(ledger, small_disk=None))
+    add("etcd", (machines.KILL_ETCD, *machines.ETCD_FILES), Setup("etcd", small_disk=None))
+    add("bad-machines", lasting.BAD_MACHINES, Setup())
+    add("bad-links", (network.LASTING_CUT,) * 3, Setup(), "tcp")
+    add("full-node", (lasting.FULL_NODE,), Setup("etcd", small_disk="n0"))
+    add("full-ledger", (lasting.FULL_LEDGER,), Setup())
     found["script/ranks/local/in-place"] = partial(
         scripts.on_one_machine, faults=scripts.IN_SWAPS, workload="wide"
     )
@@ -54,16 +66,17 @@ SHORT: dict[str, Trial] = {
     },
     **_scripts(),
     **{
-        f"restart/{name}": partial(restarts.at_random_moments, workload=name)
+        f"restart/{name}": partial(restarts.at_random_moments, circuit=name)
         for name in ("ladder", "complex", "conserving")
     },
-    "restart/line-search": partial(restarts.in_line_searches, workload="complex"),
+    "restart/line-search": partial(restarts.in_line_searches, circuit="complex"),
+    "restart/simulation": restarts.in_a_simulation,
     **{
         f"two-commands/{point}": partial(restarts.two_commands, point=point)
         for point in ("commit.before", "ledger.placing")
     },
     "files/shards/local": files.damaged_shards,
-    "files/shards/etcd": partial(files.damaged_shards, setup=Setup("etcd", small_disk=False)),
+    "files/shards/etcd": partial(files.damaged_shards, setup=Setup("etcd", small_disk=None)),
     "files/ledger": files.damaged_ledger,
     "files/changed-inputs": files.changed_inputs,
     "guard/too-few-ranks": guards.too_few_ranks,

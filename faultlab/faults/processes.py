@@ -2,6 +2,7 @@
 
 import os
 import signal
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
@@ -66,26 +67,37 @@ def _fail_a_commit(point: str, action: Action, scene: Scene) -> None:
     """Twice, from a standstill just before a commit: the leader's lease may take one of them."""
     coordinator = scene.trip("commit.before", "pause")
     with scene.armed(point, action, 2):
-        with suppress(psutil.NoSuchProcess):
-            if coordinator:
-                scene.lab.wait_until("it stops", lambda: coordinator.status() == "stopped")
-        send(signal.SIGCONT, [coordinator])
+        scene.wake(coordinator)
 
 
-def _fill_disk(scene: Scene) -> None:
-    """Keeps it full, although old files are removed, until a client hears of it."""
+def fill_disk(scene: Scene, claim: str, condition: Callable[[], bool]) -> None:
+    """Keeps it full, although old files are removed, until the condition is met."""
     path = scene.lab.sandbox.inside(scene.disk) / "filling"
-    complaints = scene.complaints()
     with path.open("wb", buffering=0) as filling:
 
-        def is_noticed() -> bool:
+        def is_over() -> bool:
             with suppress(OSError):
                 while True:
                     os.write(filling.fileno(), _FILLING)
-            return scene.complaints() > complaints
+            return condition()
 
-        scene.lab.wait_until("the full disk is reported", is_noticed)
+        scene.lab.wait_until(claim, is_over)
     path.unlink()
+
+
+def _fill_disk_briefly(scene: Scene) -> None:
+    complaints = scene.complaints()
+    fill_disk(scene, "the full disk is reported", lambda: scene.complaints() > complaints)
+
+
+def _pause_client(scene: Scene) -> bool:
+    """The run must not wait for it, and it must miss no step."""
+    watchers = [c for c in scene.lab.commands if c.started.role == "watch" and not c.ended.is_set()]
+    if not send(signal.SIGSTOP, sleepers := [each.process for each in watchers]):
+        return False
+    scene.lab.await_steps(20)
+    send(signal.SIGCONT, sleepers)
+    return True
 
 
 DEATHS = (
@@ -122,11 +134,12 @@ FAILED_COMMITS = (
     Fault("commit-outcome-unknown", partial(_fail_a_commit, "ledger.written", "io_error")),
 )
 
-FULL_DISK = Fault("full-disk", _fill_disk)
+FULL_DISK = Fault("full-disk", _fill_disk_briefly)
 
 STALLS = (
     Fault("pause-rank", partial(_wake_once_replaced, "remap.halfway")),
     Fault("pause-rank-briefly", _wake_rank_in_time, aborts=False),
+    Fault("pause-watcher", _pause_client, aborts=False),
     Fault("hang-rank", partial(_in_a_rank, "remap.halfway", "hang")),
     Fault("pause-before-commit", partial(_wake_once_replaced, "commit.before")),
 )

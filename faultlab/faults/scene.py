@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
@@ -70,6 +70,14 @@ class Scene:
         with self.armed(point, action, times, **where) as armed:
             pass
         return self.lab.sandbox.process(armed.firings[0].pid)
+
+    def wake(self, paused: psutil.Process | None) -> None:
+        """A point leaves its mark just before it pauses, so first wait for the pause."""
+        if paused:
+            with suppress(psutil.NoSuchProcess):
+                resting = psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE
+                self.lab.wait_until("it pauses", lambda: paused.status() in resting)
+                paused.resume()
 
     def ranks(self) -> list[Json]:
         """As `qshard status` lists them."""

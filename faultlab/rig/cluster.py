@@ -22,7 +22,7 @@ QUICK = Timeouts(
 """Shorter than the defaults, so false alarms are likelier. They may cost only time."""
 
 _COORDINATORS = 3
-_DISK_MIB = 64
+_SHARED_DISK_MIB, _NODE_DISK_MIB = 64, 256
 
 
 @dataclass(frozen=True)
@@ -31,9 +31,9 @@ class Setup:
     nodes: int = 3
     slots: int = 2
     timeouts: Timeouts = QUICK
-    small_disk: bool = True
-    """Shard files, and a directory ledger, share a disk that can be filled. Otherwise shard files
-    go to the nodes' own folders."""
+    small_disk: Literal["shared", "n0"] | None = "shared"
+    """The one that can be filled. A shared one holds shard files and a directory ledger.
+    Otherwise shard files go to the nodes' own folders."""
 
 
 class Cluster:
@@ -58,9 +58,12 @@ class Cluster:
         ]
         if setup.ledger == "directory":
             options += ["--ledger-folder", self.disk / "ledger"]
-        if setup.small_disk:
-            lab.sandbox.mount_disk(self.disk, _DISK_MIB)
+        if setup.small_disk == "shared":
+            lab.sandbox.mount_disk(self.disk, _SHARED_DISK_MIB)
             options += ["--shard-folder", self.disk / "shards"]
+        elif setup.small_disk:
+            self.disk = self.folder_of(setup.small_disk)
+            lab.sandbox.mount_disk(self.disk, _NODE_DISK_MIB)
         lab.run("cluster", "init", "--cluster", self.file, "--port", COORDINATOR_PORT, *options)
         settings = replace(read_cluster_file(self.file), timeouts=setup.timeouts)
         self.file.unlink()

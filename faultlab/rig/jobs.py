@@ -11,6 +11,8 @@ from faultlab.rig.lab import SUCCESS, Abandoned, Command, Lab
 from faultlab.rig.workloads import workload
 
 ENDLESS = 10**9
+STOPPED = Demand(code=1, phrases=("the run is stopped",))
+"""For the client of a run that `qshard stop` will end."""
 
 _STEPS_AFTER_A_STOP = 7
 _COMPILING_S = 3000

@@ -24,11 +24,17 @@ def main() -> None:
         sys.exit("the warden is not in a user namespace of its own")
     print("ready", flush=True)
     sys.stdin.read()
-    while left := [p for p in psutil.pids() if p != os.getpid() and namespace_of(p, "user") == own]:
+
+    def is_ours(pid: int) -> bool:
+        """A zombie keeps its user namespace, but has no network."""
+        is_alive = namespace_of(pid, "net") is not None
+        return is_alive and pid != os.getpid() and namespace_of(pid, "user") == own
+
+    while left := list(filter(is_ours, psutil.pids())):
         for pid in left:
             with suppress(psutil.NoSuchProcess):
                 process = psutil.Process(pid)
-                if namespace_of(pid, "user") == own:
+                if is_ours(pid):
                     process.kill()
 
 

@@ -42,6 +42,8 @@ def damaged_shards(lab: Lab, setup: Setup | None = None) -> None:
     _flip(_shard_files(lab, job)[1])
     lab.run("verify", *job.where, "--repair", demand=Demand(6, 0, ("is altered",)))
     job.conclude(lab, steps)
+    if cluster:
+        cluster.shut_down()
 
 
 def damaged_ledger(lab: Lab) -> None:

@@ -13,7 +13,7 @@ import msgspec
 from faultlab.faults.scene import Scene
 from faultlab.record import Demand, Fired
 from faultlab.rig.cluster import COORDINATOR_PORT, Cluster, Setup
-from faultlab.rig.jobs import Job, compile_kernels
+from faultlab.rig.jobs import STOPPED, Job, compile_kernels
 from faultlab.rig.lab import Lab
 from qshard.wire.cluster_file import read_cluster_file, write_cluster_file
 
@@ -36,7 +36,9 @@ def too_few_ranks(lab: Lab) -> None:
     job = Job("run", ranks=6, min_ranks=3, cluster=cluster.file)
     too_many = replace(job, run="large", ranks=9, min_ranks=9)
     too_many.train(lab, 3, Demand(11, 3, (r"6 healthy.*at least 9",))).wait()
-    trainer = job.train(lab, demand=Demand(11, 0, ("4 of 6 ranks", r"2 healthy.*at least 3")))
+    trainer = job.train(
+        lab, demand=Demand(11, 1, ("4 of 6 ranks", r"2 healthy.*at least 3", *STOPPED.phrases))
+    )
 
     def await_ranks(count: int) -> None:
         seen = len(lab.commits)
@@ -70,7 +72,7 @@ def strangers(lab: Lab) -> None:
     compile_kernels(lab)
     cluster = Cluster(lab, Setup("etcd"))
     job, began = Job("run", cluster=cluster.file), time.time()
-    trainer = job.train(lab)
+    trainer = job.train(lab, demand=STOPPED)
     lab.await_steps()
     wrong = lab.folder / "wrong.toml"
     changes = {"secret": secrets.token_hex(32), "data_folder": str(lab.folder / "stranger")}

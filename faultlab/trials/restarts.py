@@ -12,6 +12,8 @@ from faultlab.record import Demand, Fired
 from faultlab.rig.jobs import ENDLESS, Job, compile_kernels
 from faultlab.rig.lab import Lab
 from faultlab.rig.sandbox import send
+from faultlab.rig.workloads import workload
+from qshard.model import reference
 
 _STARTING_S = 4.0
 _LINE_SEARCH_STEPS = 40
@@ -31,9 +33,9 @@ def older_cpu() -> dict[str, str]:
     }
 
 
-def at_random_moments(lab: Lab, workload: str, optimizer: str = "adam", seed: int = 0) -> None:
+def at_random_moments(lab: Lab, circuit: str, optimizer: str = "adam", seed: int = 0) -> None:
     """It is planned on the older CPU and its twin on this one, so the plans must agree too."""
-    rng, job = Random(seed), Job(str(lab.folder / "run"), workload, optimizer)
+    rng, job = Random(seed), Job(str(lab.folder / "run"), circuit, optimizer)
     compile_kernels(lab)
     compile_kernels(lab, older_cpu())
     for point in _BEFORE_THE_FIRST_COMMIT:
@@ -50,9 +52,9 @@ def at_random_moments(lab: Lab, workload: str, optimizer: str = "adam", seed: in
     job.finish(lab)
 
 
-def in_line_searches(lab: Lab, workload: str, seed: int = 0) -> None:
+def in_line_searches(lab: Lab, circuit: str, seed: int = 0) -> None:
     """Each time just after a rejected trial was committed. The long first step makes some."""
-    job = Job(str(lab.folder / "run"), workload, "lbfgs", learning_rate=30.0)
+    job = Job(str(lab.folder / "run"), circuit, "lbfgs", learning_rate=30.0)
     compile_kernels(lab)
     compile_kernels(lab, older_cpu())
     history = job.twin(_LINE_SEARCH_STEPS).steps[:-1]
@@ -65,6 +67,31 @@ def in_line_searches(lab: Lab, workload: str, seed: int = 0) -> None:
         _kill_all_at(lab, variant, "commit.after", _LINE_SEARCH_STEPS, env, step=step)
     job.train(lab, _LINE_SEARCH_STEPS).wait()
     job.conclude(lab, _LINE_SEARCH_STEPS)
+
+
+def in_a_simulation(lab: Lab) -> None:
+    """`simulate --run` is killed after a stage was saved, and while the next is written."""
+    compile_kernels(lab)
+    problem, job = workload("complex"), Job(str(lab.folder / "run"))
+    circuit, _, *params = problem.files(lab.folder)
+    indices = range(0, 1 << problem.circuit.qubits, 97)
+    command = "simulate", circuit, *params, "--amplitudes", ",".join(map(str, indices))
+    scene = Scene(lab, Random(0), lambda: job, lab.folder)
+    with scene.armed("shard.writing", "pause") as writing:
+        client = lab.start([*command, "--ranks", 8, "--run", job.run])
+    with scene.armed("ledger.written", "pause"):
+        scene.wake(lab.sandbox.process(writing.firings[0].pid))
+    _kill_all(lab, "kill-all-after-a-stage", client.started.time)
+    with scene.armed("shard.writing", "pause"):
+        client = lab.start([*command, "--ranks", 4, "--run", job.run])
+    _kill_all(lab, "kill-all-writing-a-stage", client.started.time)
+    (found,) = lab.ask(*command, "--ranks", 3, "--run", job.run)
+    (twin,) = lab.ask(*command, "--ranks", 8, "--run", lab.folder / "twin")
+    wanted = reference.state(problem.circuit, problem.params(0))
+    error = max(abs(complex(*found["amplitudes"][str(k)]) - wanted[k]) for k in indices)
+    lab.observe(1, f"the amplitudes are {error:.0e} from the reference", error <= 1e-10)
+    lab.observe(8, "they have the twin's bits", found["amplitudes"] == twin["amplitudes"])
+    lab.run("verify", job.run, demand=Demand(6))
 
 
 def two_commands(lab: Lab, point: str) -> None:

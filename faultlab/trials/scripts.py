@@ -8,7 +8,7 @@ from faultlab.faults import machines, network, processes
 from faultlab.faults.scene import Fault, Scene
 from faultlab.record import Demand
 from faultlab.rig.cluster import Cluster, Setup
-from faultlab.rig.jobs import Job, compile_kernels
+from faultlab.rig.jobs import STOPPED, Job, compile_kernels
 from faultlab.rig.lab import Command, Lab
 from faultlab.rig.load import Load
 
@@ -20,8 +20,6 @@ ON_A_CLUSTER: dict[str, tuple[Fault, ...]] = {
     "ranks": (network.LASTING_CUT, *ON_ONE_MACHINE["ranks"], *network.NOISE),
     "overseers": (*ON_ONE_MACHINE["overseers"], *processes.WITH_STANDBYS),
     "machines": (*machines.LOSSES, *network.CUTS),
-    "disks": machines.DISKS,
-    "etcd": (machines.KILL_ETCD, *machines.ETCD_FILES),
 }
 IN_SWAPS = tuple(f for f in ON_ONE_MACHINE["ranks"] if f.name.endswith(("-swap", "-chunk")))
 
@@ -41,7 +39,7 @@ def on_one_machine(
     lab.sandbox.mount_disk(disk := lab.folder / "disk", _DISK_MIB)
     job = Job(str(disk / "run"), workload, min_ranks=4, transport=transport)
     with Load(lab) as load:
-        trainer = job.train(lab)
+        trainer = job.train(lab, demand=STOPPED)
         lab.await_steps()
         load.onlookers(lambda: job)
         _play(Scene(lab, Random(seed), lambda: job, disk), faults, trainer, load)
@@ -58,7 +56,7 @@ def on_a_cluster(
     job = Job("first", min_ranks=4, transport=transport, cluster=cluster.file)
     second = replace(job, run="second", workload="conserving")
     with Load(lab) as load:
-        trainer = job.train(lab)
+        trainer = job.train(lab, demand=STOPPED)
         lab.await_steps()
         load.onlookers(lambda: job)
         load.evaluations(cluster.file)
@@ -66,7 +64,7 @@ def on_a_cluster(
         lab.wait_until("jobs queue", lambda: len((cluster.survey() or {}).get("queue", [])) == 3)
         _play(Scene(lab, Random(seed), lambda: job, cluster.disk, cluster), faults, trainer, load)
     queued.wait()
-    second.conclude(lab, _QUEUED_STEPS, repair=not setup.small_disk)
+    second.conclude(lab, _QUEUED_STEPS, repair=setup.small_disk != "shared")
     job.finish(lab)
     cluster.shut_down()
 

@@ -69,7 +69,7 @@ def soak(lab: Lab, setup: Setup, faults: int, seed: int, steps: int = 300) -> No
             for lane, choices in enumerate([_small_faults(), _large_faults(setup)]):
                 lanes.repeat(partial(strike_randomly, choices, lane))
     for job in jobs:
-        job.conclude(lab, steps, repair=not setup.small_disk)
+        job.conclude(lab, steps, repair=setup.small_disk != "shared")
     cluster.shut_down()
 
 

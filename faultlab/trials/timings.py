@@ -11,7 +11,7 @@ from faultlab.faults.network import rules
 from faultlab.faults.scene import Scene
 from faultlab.record import Fired
 from faultlab.rig.cluster import Cluster, Setup
-from faultlab.rig.jobs import Job, compile_kernels
+from faultlab.rig.jobs import STOPPED, Job, compile_kernels
 from faultlab.rig.lab import DEADLINE_S, Lab
 from faultlab.rig.sandbox import send
 
@@ -26,7 +26,7 @@ def recovery(lab: Lab, setup: Setup | None = None, repeats: int = 7) -> None:
     run, file = ("run", cluster.file) if cluster else (str(lab.folder / "run"), None)
     job = Job(run, min_ranks=4, save_state="final", cluster=file)
     scene = Scene(lab, Random(0), lambda: job, lab.folder, cluster)
-    trainer = job.train(lab)
+    trainer = job.train(lab, demand=STOPPED)
 
     def measure(name: str, limit_s: float, count: int, blow: Callable[[], float]) -> None:
         seconds = []

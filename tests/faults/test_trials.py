@@ -7,7 +7,7 @@ import pytest
 from faultlab.catalogue import LONG, SHORT, run_trial, soak_setup
 from faultlab.checker import check
 from faultlab.mutants import MUTANTS
-from faultlab.record import Concluded, Fired, only
+from faultlab.record import Concluded, Fired, Observed, only
 from faultlab.trials.soak import soak
 from tests.support.etcd import require_etcd
 
@@ -25,7 +25,7 @@ def kept_promises(trial, folder):
 @pytest.mark.parametrize("name", SHORT)
 def test_promises_hold(name, tmp_path):
     record = kept_promises(SHORT[name], tmp_path)
-    assert only(Concluded, record)
+    assert only(Concluded, record) or only(Observed, record)
     if name.startswith("script"):
         planned = [fault.name for fault in SHORT[name].keywords["faults"]]
         assert [fault.name for fault in only(Fired, record)] == planned
