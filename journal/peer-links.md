@@ -1,0 +1,68 @@
+# Chunks and links between machines
+
+## One primitive
+
+Remaps, streams and collectives all come down to "swap these rows with that peer", so there is one
+chunk format, one checksum and one loop for each transport. Collectives use a fixed 4 KiB opening that
+carries their length. Its padding is free, since zeros are not sent.
+
+## Zeros
+
+Electron-conserving states are 95 to 97% zeros, scattered, so skipping whole blocks saves little. One
+byte of flags for 8 doubles costs 1.6% and is one `vcompresspd`. A chunk chooses by sampling 8 rows; a
+wrong guess costs only bytes. Kernels produce -0.0 freely, so it must count as zero, or half of the
+zeros could travel. Integers go through the same code with all 64 bits significant, because -2^63 looks
+like -0.0.
+
+## Checksum
+
+A library hash would be one more pass over each chunk, and rings write past the cache, so that pass
+would go to memory. Two accumulators in the packing loop cost five vector operations a row. The plain
+sum catches any change to one word with certainty. Products of halves keyed by position, as in XXH3,
+catch reordered rows and pairs of flips that cancel. Being taken over the unpacked values, it covers
+the flags too. The header has its own hash: a damaged length would otherwise leave the reader waiting
+for bytes that never come.
+
+## Slow is not dead
+
+`TCP_USER_TIMEOUT` was the obvious way to notice a cut. It also ends a link whose reader keeps the
+window closed, and a rank may be minutes behind. So a rank that has waited 7 s reads `TCP_INFO`, and
+gives up only after three unanswered retransmissions or probes. Keep-alive is on only during a wait;
+left on, 512 ranks would probe 130,000 idle links. One-way cuts made with nftables failed after 7.1
+to 8.0 s.
+
+## Peers in flight
+
+Plain sockets on test machines were 6 times faster with 7 peers in flight than with one among 8 nodes,
+and 3 times *slower* with 16 than with 4 among 64. Congestion is made by everybody, so a rank that tunes
+alone would credit itself with the others' choices. Ranks therefore add up bytes and seconds after a
+large remap, and all take the same step of a hill climb. A barrier first keeps lateness out of the rate.
+
+The first version averaged each new rate with the old. In 32 network namespaces on a busy machine, two
+disturbed remaps (8 and 6 MiB/s, against 14) unseated the best setting. A rate now rises at once and
+falls slowly.
+
+## Cost for each byte
+
+One Python thread serves a peer in both directions, and the kernel's socket buffers overlap packing with
+the wire. On loopback with one core a rank, the kernel took 66% of the time, packing and unpacking 21%,
+and Python about 7%, so compiling the loop was not worth it. MiB sent for one CPU second, 8 ranks:
+
+| Chunk | 64 KiB | 128 KiB | 256 KiB | 512 KiB |
+| --- | --- | --- | --- | --- |
+| Try, and poll when blocked | 1,020 | 1,220 | 1,290 | 1,290 |
+| Poll first with `SO_RCVLOWAT`, prefetch 64 rows instead of 32 | 1,030 | 1,270 | 1,390 | 1,450 |
+
+Against plain sockets that send one constant buffer, best setting of each, in network namespaces on a
+busy machine and before that change:
+
+| Network | Plain sockets, MiB/s | Remap |
+| --- | --- | --- |
+| 8 nodes of one core, unlimited | 1,027 | 832 |
+| 8 nodes, 2 Gbit/s | 216 | 220 |
+
+## Not built
+
+Overlapping a remap with arithmetic needs passes that run on part of a shard. Where the network uses
+the node's own cores it gains nothing. At 38 qubits on 100 Gbit/s it could hide at most about a fifth of
+a step. A peer is served by one thread, so a remap of one bit cannot fill such a link.
