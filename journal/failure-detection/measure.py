@@ -57,6 +57,7 @@ def start_node(path, index):
 class Trial:
     def __init__(self, client, nodes):
         self.client, self.nodes, self.events, self.seen = client, nodes, queue.Queue(), []
+        train(client, "a", ENDLESS)
         stream = train(client, "a", ENDLESS, ranks=2 * NODES)
         self.reader = threading.Thread(target=self._read, args=(stream,), daemon=True)
         self.reader.start()

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from qshard.cluster import client as client_module
+from qshard.cluster import submission
 from qshard.cluster.client import Client
 from qshard.cluster.options import Options
 from qshard.errors import InputError, QshardError, RefusedError
@@ -127,7 +127,7 @@ def test_a_state_that_cannot_be_reproduced_stops_the_run_until_it_is_replanned(c
 
 def test_another_arithmetic_needs_a_replan(client, run, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(client_module, "_arithmetic", lambda: 0)
+        patch.setattr(submission, "arithmetic", lambda: 0)
         list(train(client, run, 1))
     with pytest.raises(InputError, match="--replan"):
         client.resume(run, 2)

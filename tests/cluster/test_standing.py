@@ -157,15 +157,27 @@ def test_a_leader_that_wakes_in_the_middle_of_a_commit_is_fenced_out(standing, a
     finish(cluster, events, seen)
 
 
-def test_a_running_run_is_extended_and_its_first_client_follows(standing, arm):
+def test_a_running_run_is_extended_and_keeps_its_client_and_its_place(standing, arm):
     fault = arm("rank.request", "pause", rank=0, step=3)
     cluster = standing(timeouts=replace(QUICK, pause_s=600, stall_s=600))
     cluster.start(0, slots=4)
     events = train(cluster.client, "a", 4)
+    waiting = train(cluster.client, "b", ENDLESS)
     seen = until_step(events, step=2)
     eventually(lambda: fault.firings)
     assert [step.step for step in steps_in(cluster.client.resume("a", 6))] == [3, 4, 5, 6]
     assert_like_twin(cluster.client, "a", [*seen, *events])
+    assert until_step(waiting)[-1].step == 1
+
+
+def test_a_slow_step_on_few_ranks_gives_way_when_the_other_machines_arrive(standing, arm):
+    fault = arm("rank.request", "pause", rank=0, step=1)
+    cluster = standing(timeouts=replace(QUICK, pause_s=600, stall_s=600))
+    cluster.start(0)
+    events = train(cluster.client, "a", 2)
+    eventually(lambda: fault.firings)
+    cluster.start(1, slots=3)
+    assert [(step.active_ranks, step.retries) for step in steps_in(events)] == [(4, 0), (4, 0)]
 
 
 @pytest.mark.parametrize(

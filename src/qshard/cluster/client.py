@@ -8,28 +8,26 @@ from functools import partial
 from pathlib import Path
 from typing import Self, TypeVar
 
-import numpy as np
 from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arrays import Floats
-from qshard.cluster import calls, live, records
+from qshard.cluster import calls, live, records, submission
 from qshard.cluster.events import ClusterStatus, Event, Notice, Result, RunStatus, Verdict
 from qshard.cluster.following import follow
 from qshard.cluster.leader import Leader
-from qshard.cluster.node.resources import available_memory_bytes
 from qshard.cluster.node.settings import local_shard_folder
 from qshard.cluster.options import Options, SaveState, check_schedule
 from qshard.cluster.private import PrivateCluster
 from qshard.cluster.session import Session as Session
 from qshard.cluster.session import with_setup_since
-from qshard.errors import InputError, RefusedError
+from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.rank.requests import Prepare
 from qshard.storage.directory import DirectoryLog
 from qshard.storage.ledger import checked_name
-from qshard.storage.manifest import RunEntry, RunSpec
+from qshard.storage.manifest import RunEntry
 from qshard.storage.shard_files import verify_shards
 from qshard.storage.view import NoSuchRunError, RunView
 from qshard.wire.cluster_file import Timeouts, read_cluster_file
@@ -49,6 +47,7 @@ class Client:
 
     def __init__(self, cluster_file: Path | None = None, timeouts: Timeouts | None = None) -> None:
         self._standing = Leader(read_cluster_file(cluster_file)) if cluster_file else None
+        self._is_private = cluster_file is None
         self._timeouts = timeouts or Timeouts()
         self._private: PrivateCluster | None = None
         self._starting = threading.Lock()
@@ -85,8 +84,9 @@ class Client:
             raise InputError("training needs a Hamiltonian")
         run = self._name(run)
         entry = self._read(calls.Describe(run), calls.Description).entry
-        goal = self._goal(entry, steps, save_state, options)
-        creation = self._creation(entry, problem, params, optimizer, goal.options)
+        goal = submission.goal_for(entry, steps, save_state, options, self._is_private)
+        plan = self._planner(problem, goal.options)
+        creation = submission.creation_for(entry, problem, params, optimizer, plan)
         return self._submit(calls.Submit(run, goal, creation))
 
     def resume(
@@ -102,13 +102,13 @@ class Client:
         entry = self._entry(run)
         if entry.spec.optimizer is None:
             raise InputError(f"{run} is a simulation. Run the same simulate to resume it")
-        goal = self._goal(entry, steps, save_state, options)
+        goal = submission.goal_for(entry, steps, save_state, options, self._is_private)
         self.warm_up()
         if not replan:
-            _require_arithmetic(entry)
+            submission.require_arithmetic(entry)
             return self._submit(calls.Submit(run, goal))
-        plan = self._plan(self.problem(run), goal.options, needs_gradient(entry.spec.optimizer))
-        return self._submit(calls.Submit(run, goal, new_plan=(_arithmetic(), plan)))
+        plan = self._planner(self.problem(run), goal.options)(needs_gradient(entry.spec.optimizer))
+        return self._submit(calls.Submit(run, goal, new_plan=(submission.arithmetic(), plan)))
 
     def watch(self, run: str, after_step: int | None = None) -> Iterator[Event]:
         """Follow a run to its end, from now or from the step after `after_step`."""
@@ -146,9 +146,9 @@ class Client:
         if not (repair and verdict.problems):
             return verdict
         entry = self._entry(run)
-        _require_arithmetic(entry)
-        goal = replace(self._goal(entry, None, None, _DEFAULTS), repair_only=True)
-        for _ in self._submit(calls.Submit(run, goal)):
+        submission.require_arithmetic(entry)
+        goal = submission.goal_for(entry, None, None, _DEFAULTS, self._is_private)
+        for _ in self._submit(calls.Submit(run, replace(goal, repair_only=True))):
             pass
         return replace(verdict, repaired=not self._check(run).problems)
 
@@ -159,10 +159,8 @@ class Client:
         announce: Callable[[Notice], None] | None = None,
     ) -> Session:
         """A client may have many sessions. Each switch between them restarts the ranks."""
-        options = self._settled(options)
-        return Session(
-            self._leader(), partial(self._plan, problem, options), options, announce, self
-        )
+        options = submission.settled(options, self._is_private)
+        return Session(self._leader(), self._planner(problem, options), options, announce, self)
 
     def simulate(
         self,
@@ -173,9 +171,11 @@ class Client:
         announce: Callable[[Notice], None] | None = None,
     ) -> Result:
         """A `Prepare` that saves between stages, and resumes there when it is asked again."""
-        started, run, options = time.perf_counter(), self._name(run), self._settled(options)
+        started, run = time.perf_counter(), self._name(run)
+        options = submission.settled(options, self._is_private)
         entry = self._read(calls.Describe(run), calls.Description).entry
-        creation = self._creation(entry, problem, request.params, None, options)
+        plan = self._planner(problem, options)
+        creation = submission.creation_for(entry, problem, request.params, None, plan)
         self._claim(run)
         call = calls.Simulate(run, creation, options, request)
         return with_setup_since(started, self._leader().ask(call, Result, announce))
@@ -189,6 +189,10 @@ class Client:
         with self._starting:
             self._private = self._private or PrivateCluster(self._timeouts)
             return self._private.leader
+
+    def _planner(self, problem: Problem, options: Options) -> Callable[[bool], bytes]:
+        self.warm_up()
+        return partial(submission.plan_for, self._standing, problem, options)
 
     def _name(self, run: str) -> str:
         return checked_name(run) if self._standing else os.path.realpath(run)
@@ -230,92 +234,8 @@ class Client:
             return follow(*start, patience_s=leader.timeouts.patience_s)
         return follow(*start, again=again)
 
-    def _settled(self, options: Options) -> Options:
-        if options.ranks is None and not self._standing:
-            return replace(options, ranks=options.min_ranks)
-        if options.ranks is not None and options.ranks < options.min_ranks:
-            raise RefusedError(
-                f"refused: --ranks is {options.ranks}, and --min-ranks is {options.min_ranks}"
-            )
-        return options
-
-    def _goal(
-        self, entry: RunEntry | None, steps: int | None, save: SaveState | None, options: Options
-    ) -> calls.Goal:
-        """What is not given stays as it was. Giving any option resets the others, but `ranks`."""
-        if old := records.goal_of(entry) if entry else None:
-            steps, save = steps or old.steps, save or old.save_state
-            given = replace(options, ranks=options.ranks or old.options.ranks)
-            options = old.options if options == _DEFAULTS else given
-        if steps is None:
-            raise InputError("this run never got as far as storing its length. Give --steps")
-        return calls.Goal(steps, save or "final", self._settled(options))
-
-    def _creation(
-        self,
-        entry: RunEntry | None,
-        problem: Problem,
-        params: Floats,
-        optimizer: OptimizerSettings | None,
-        options: Options,
-    ) -> calls.Creation:
-        self.warm_up()
-        params, count = np.array(params, np.float64), len(problem.circuit.parameters)
-        if params.shape != (count,) or not np.isfinite(params).all():
-            raise InputError(f"the circuit needs {count} finite parameters, not {params}")
-        encoded, plan = codec.encode(problem), b""
-        if entry:
-            _require_arithmetic(entry)
-        else:
-            plan = self._plan(problem, options, optimizer is not None and needs_gradient(optimizer))
-        spec = RunSpec(
-            problem=codec.content_hash(encoded),
-            plan=codec.content_hash(plan),
-            arithmetic=_arithmetic(),
-            initial_params=params,
-            optimizer=optimizer,
-        )
-        return calls.Creation(spec, encoded if plan else b"", plan)
-
-    def _plan(self, problem: Problem, options: Options, gradient: bool) -> bytes:
-        # Imported late: it loads Numba, which the processes that are starting need not wait for.
-        from qshard.planning.planner import make_plan
-
-        if not self._standing:
-            _require_room(problem.circuit.qubits, 1 + gradient)
-        ranks = options.ranks
-        if ranks is None:
-            nodes = self._leader().ask(calls.Survey(settled=True), ClusterStatus).nodes
-            ranks = max(sum(node.slots for node in nodes) - options.spares, options.min_ranks)
-        return codec.encode(make_plan(problem, ranks, options.layout, gradient=gradient))
-
 
 def _existing(run: str, found: calls.Description) -> RunEntry:
     if found.entry is None:
         raise NoSuchRunError(f"there is no run at {run}. Start one with: qshard train")
     return found.entry
-
-
-def _arithmetic() -> int:
-    from qshard.planning.plan import ARITHMETIC_VERSION
-
-    return ARITHMETIC_VERSION
-
-
-def _require_arithmetic(entry: RunEntry) -> None:
-    if entry.spec.arithmetic != _arithmetic():
-        raise InputError(
-            f"this run was planned for arithmetic {entry.spec.arithmetic}, and this release has "
-            f"{_arithmetic()}, which rounds otherwise. To go on with it, use: resume --replan"
-        )
-
-
-def _require_room(qubits: int, vectors: int) -> None:
-    """Refuse before a long planning what even real amplitudes could not fit."""
-    needed_gib, free_gib = vectors * 2.0 ** (qubits - 27), available_memory_bytes() / 2**30
-    if needed_gib > 2 * free_gib + 1:
-        raise RefusedError(
-            f"refused: not enough memory. {vectors} state vector(s) of {qubits} qubits take at "
-            f"least {needed_gib:,.0f} GiB, and this machine has {free_gib:,.1f} GiB free. "
-            "Use --cluster with more machines; qshard plan says how many"
-        )

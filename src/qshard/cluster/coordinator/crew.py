@@ -3,7 +3,7 @@
 import asyncio
 from bisect import bisect_right
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import Any
@@ -24,6 +24,10 @@ _ECHOES_S = 0.05
 _BUSY_PATIENCE = 40
 """Ranks that compute without getting on are borne with this many times longer than idle ones."""
 _UPLOADS_AT_ONCE = 16
+
+
+class DwarfedError(Exception):
+    """So many machines have come that starting again is quicker than finishing."""
 
 
 @dataclass(frozen=True)
@@ -60,6 +64,7 @@ class Crew:
         self.counts, self.placed = counts, placed
         self.pids: dict[Machine, tuple[int, ...]] = {}
         self.patience = 1
+        self.is_dwarfed: Callable[[], bool] = lambda: False
         self._roster, self._timeouts = roster, timeouts
         self._machines = list(counts)
         self._bounds = (0, *accumulate(counts.values()))
@@ -109,6 +114,8 @@ class Crew:
             was_busy, round_.advanced, round_.busy = round_.busy, False, False
             if stalled_s >= limit_s:
                 raise self._stall(round_, limit_s)
+            if self.is_dwarfed():
+                raise DwarfedError
         return Reports([report for each in await self._answers(round_) for report in each.reports])
 
     async def ask(self, request: Request) -> Reports:

@@ -48,7 +48,6 @@ class Desk:
         store, ledger_s = ShardStore(settings, roster), settings.cluster.timeouts.ledger_s
         self._site = Site(store, office.tenure.term, ledger_s, settings.private)
         self._plans: dict[str, orders.Load] = {}
-        self._changing_queue = asyncio.Lock()
 
     async def inherit_queue(self) -> None:
         for name in self._office.tenure.queue:
@@ -113,7 +112,7 @@ class Desk:
         return replace(found, state=state, coordinator=self._process, ranks=ranks)
 
     async def _submit(self, call: calls.Submit) -> calls.Accepted:
-        async with self._changing_queue:
+        async with self.scheduler.changing:
             submitted_at = time.time()
             run = await self._open(call.run, call.creation)
             if run.spec.optimizer is None:
@@ -149,7 +148,7 @@ class Desk:
             return calls.Accepted(step, submitted_at)
 
     async def _stop(self, name: str) -> calls.Done:
-        async with self._changing_queue:
+        async with self.scheduler.changing:
             if job := self.scheduler.job_of(name):
                 await self.scheduler.withdraw(job)
                 await self.scheduler.end(job, "stopped")
@@ -160,7 +159,7 @@ class Desk:
     async def _watch(self, call: calls.Watch, tell: Tell) -> calls.Done:
         """Replays what the client has missed, then follows the run. The client drops repeats."""
         while True:
-            async with self._changing_queue:
+            async with self.scheduler.changing:
                 job = self.scheduler.job_of(call.run)
             live: list[Event] = [*job.notices] if job else []
             listeners = job.listeners if job else []

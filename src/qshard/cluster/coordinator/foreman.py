@@ -7,10 +7,11 @@ from functools import partial
 from qshard.cluster import orders
 from qshard.cluster.coordinator.assignment import Offer, assign
 from qshard.cluster.coordinator.conduct import Conduct
-from qshard.cluster.coordinator.crew import Crew, await_setup, listing, upload
+from qshard.cluster.coordinator.crew import Crew, DwarfedError, await_setup, listing, upload
 from qshard.cluster.coordinator.failure import Failure, diagnose
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.roster import Machine, Roster, Round
+from qshard.cluster.events import NoticeKind
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import AttemptError, InputError, QshardError, RefusedError
 from qshard.faults import fault_point
@@ -19,6 +20,8 @@ MAX_RETRIES = 20
 """In a row, with no progress between them."""
 _MAX_DEFECTS = 2
 _KEPT_PLACEMENTS = 16
+_DWARFING = 2
+"""A request is given up half done if this many times as many ranks could run it."""
 _FRESH_PATIENCE = 15
 """A job that has not started can wait this many times longer for machines that are joining."""
 
@@ -47,6 +50,8 @@ class Foreman:
                 if await job.work(self.crew, partial(self._keeps_crew, job)):
                     return
                 self.dismiss()
+            except DwarfedError:
+                self.dismiss()
             except AttemptError as error:
                 await self._recover(job, error)
 
@@ -65,12 +70,15 @@ class Foreman:
             self.crew_key = None
         return self.crew_key is not None
 
-    def _is_outgrown(self, job: Job) -> bool:
+    def _is_outgrown(self, job: Job, factor: int = 1) -> bool:
         if self._slots_at_launch is None or self._roster.quiet_s < self._timeouts.settle_s:
             return False
         slots = self._usable_slots()
         assert self.crew
-        return slots > self._slots_at_launch and job.wanted(slots) > self.crew.ranks
+        possible = min(slots, job.wanted(slots))
+        return slots > self._slots_at_launch and possible >= max(
+            self.crew.ranks + 1, factor * self.crew.ranks
+        )
 
     def _usable_slots(self) -> int:
         aside = self.conduct.aside(time.monotonic())
@@ -105,14 +113,16 @@ class Foreman:
         while True:
             await self._await_machines(job, asked_at)
             try:
-                crew = await self._choose(job)
+                crew, news = await self._choose(job)
                 break
             except RefusedError:
                 if not self._may_improve(job, time.monotonic() - asked_at):
                     raise
                 await self._roster.await_change(self._timeouts.heartbeat_s)
         epoch = await job.begin_epoch()
-        self.crew = crew
+        if news:
+            job.announce(*news)
+        self.crew, crew.is_dwarfed = crew, partial(self._is_outgrown, job, _DWARFING)
         await crew.launch(job.load, job.run, epoch, job.options)
         self.crew_key = job.crew_key
         where = "this machine" if self._private else listing(each.name for each in crew.counts)
@@ -142,7 +152,8 @@ class Foreman:
         unchanged_s = time.monotonic() - self._roster.changed_at
         return unchanged_s < self._timeouts.refuse_s and not job.outlives_refusal
 
-    async def _choose(self, job: Job) -> Crew:
+    async def _choose(self, job: Job) -> tuple[Crew, tuple[NoticeKind, str] | None]:
+        """The crew, and what is to be announced once the ledger has let it start."""
         ready = self._roster.having("ready")
         if not ready and (broken := self._roster.having("broken")):
             names = listing(machine.name for machine in broken)
@@ -166,16 +177,16 @@ class Foreman:
         counts = dict(zip(machines, found.counts, strict=True))
         ranks = found.placed.ranks
         self._slots_at_launch = slots if ranks == found.offered else None
+        news: tuple[NoticeKind, str] | None = None
         if ranks < found.offered:
             spares = found.offered - ranks
-            job.announce("spares", f"the plan's tiles fit {ranks} ranks at most. Spares: {spares}")
+            news = "spares", f"the plan's tiles fit {ranks} ranks at most. Spares: {spares}"
         elif ranks < wanted:
-            limit = (
-                "are healthy" if ranks == sum(each.slots for each in offers) else "fit in memory"
-            )
-            job.announce("degraded", f"going on with {ranks} of {wanted} ranks: no more {limit}")
+            is_all = ranks == sum(each.slots for each in offers)
+            limit = "are healthy" if is_all else "fit in memory"
+            news = "degraded", f"going on with {ranks} of {wanted} ranks: no more {limit}"
         used = {machine: counts[machine] for machine in ready if counts.get(machine)}
-        return Crew(used, found.placed, self._roster, self._timeouts)
+        return Crew(used, found.placed, self._roster, self._timeouts), news
 
     async def _place(
         self, load: orders.Load, machines: list[Machine], ranks: int, threads: int, tight: bool

@@ -152,5 +152,6 @@ class Coordinator:
 async def _first_of(*coroutines: Any) -> None:
     tasks = [asyncio.create_task(each) for each in coroutines]
     done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    for task in done:
-        task.result()
+    for error in [task.exception() for task in done]:
+        if error:
+            raise error

@@ -24,6 +24,8 @@ class Scheduler:
         self.foreman = Foreman(settings, roster)
         self.jobs: list[Job] = []
         self.current: Job | None = None
+        self.changing = asyncio.Lock()
+        """While it is held no turn begins, so a job that is being replaced keeps its place."""
         self._private, self._timeouts = settings.private, settings.cluster.timeouts
         self._roster, self._office = roster, office
         self._turn: asyncio.Task[None] | None = None
@@ -80,8 +82,9 @@ class Scheduler:
     async def run(self) -> None:
         """Raises `FencedError` when another leader has taken over."""
         while True:
-            self._wake.clear()
-            self.current = next(filter(self._is_due, self.jobs), None)
+            async with self.changing:
+                self._wake.clear()
+                self.current = next(filter(self._is_due, self.jobs), None)
             if self.current is None:
                 with suppress(TimeoutError):
                     async with asyncio.timeout(self._timeouts.heartbeat_s / 4):
