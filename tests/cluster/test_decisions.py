@@ -88,6 +88,15 @@ def test_rare_crashes_are_forgiven_and_repeated_ones_are_not():
         assert not conduct.aside(start + seconds)
 
 
+def test_the_machine_that_failed_longest_ago_is_taken_back_first():
+    conduct = Conduct(100)
+    for now, name in enumerate("aaabbb"):
+        conduct.failed(Failure("crash", "killed", (name,)), {"a", "b", "c"}, now)
+    assert list(conduct.exclusions(9)) == [{"a", "b"}, {"b"}, set()]
+    conduct.failed(Failure("crash", "killed", ("a",)), {"a", "c"}, 9)
+    assert list(conduct.exclusions(9)) == [{"a", "b"}, {"a"}, set()]
+
+
 def test_one_end_of_a_cut_link_is_set_aside():
     conduct = Conduct(100)
     for _ in range(2):

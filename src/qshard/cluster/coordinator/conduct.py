@@ -32,6 +32,7 @@ class Conduct:
         self._corruptions: dict[str, list[float]] = {}
         self._aside: dict[str, tuple[float, str]] = {}
         self._times_aside: Counter[str] = Counter()
+        self._last_failed: dict[str, float] = {}
         self._successes = 0
         self._just_blamed: tuple[str, ...] = ()
         self._unexplained: list[tuple[float, int]] = []
@@ -46,15 +47,17 @@ class Conduct:
         return {name: reason for name, (until, reason) in self._aside.items() if now < until}
 
     def exclusions(self, now: float) -> Iterator[set[str]]:
-        """Machines to leave out, from the most to none. The first that leaves enough applies."""
-        aside = set(self.aside(now))
+        """Machines to leave out, from the most to none. The first that leaves enough applies.
+
+        Those that were set aside come back one by one, first the one that failed longest ago.
+        """
+        aside = sorted(self.aside(now), key=self._last_failed.__getitem__)
         suspects = self._search.suspects if self._search else []
-        count = len(suspects)
-        while count := count // 2:
-            yield aside | set(suspects[-count:])
-        if aside:
-            yield aside
-        yield set()
+        count = max(1, len(suspects))
+        while count:
+            count //= 2
+            for back in range(len(aside) + 1):
+                yield {*aside[back:], *suspects[len(suspects) - count :]}
 
     def failed(self, failure: Failure, crew: Set[str], now: float) -> list[str]:
         """Returns what is to be announced."""
@@ -91,6 +94,7 @@ class Conduct:
         return None
 
     def _strike(self, name: str, failure: Failure, now: float) -> bool:
+        self._last_failed[name] = now
         if failure.cause == "corruption":
             recent = [t for t in self._corruptions.get(name, []) if now - t < _CORRUPTION_MEMORY_S]
             self._corruptions[name] = [*recent, now]
@@ -123,6 +127,7 @@ class Conduct:
     def _set_aside(self, name: str, reason: str, now: float) -> str:
         seconds = self._set_aside_s * 2 ** min(self._times_aside[name], _MOST_DOUBLINGS)
         self._times_aside[name] += 1
+        self._last_failed[name] = now
         self._aside[name] = now + seconds, reason
         self._strikes.pop(name, None)
         self._corruptions.pop(name, None)
