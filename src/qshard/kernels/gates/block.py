@@ -1,7 +1,7 @@
-"""A block of 16 vectors that stays in registers while rotations act on it.
+"""A block of vectors that stays in registers while rotations act on it.
 
-Lanes never meet, so a CPU with narrower registers does a slice of them at a time, to the same bits.
-The forward sweep holds 16 vectors of psi. The adjoint holds 8 of psi and then 8 of lam.
+Lanes never meet, so a CPU with fewer and narrower registers holds half as many vectors, and a
+slice of their lanes at a time. It gets the same bits.
 """
 
 from collections.abc import Callable, Sequence
@@ -16,10 +16,12 @@ from numba.extending import models, register_model
 from qshard.kernels.vector import ARRAY, LANES, call_llvm, instruction
 
 _FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
-SLICE = LANES if "+avx512f" in _FEATURES else LANES // 2
-
-_SIZE = 16
+WIDE = "+avx512f" in _FEATURES
+SLICE, BLOCK_BITS = (LANES, 4) if WIDE else (LANES // 2, 3)
 SLICE_TYPE = ir.VectorType(ir.DoubleType(), SLICE)
+
+_SIZE = 1 << BLOCK_BITS
+_ADJOINT_SIZE = 8
 _WORD = ir.IntType(64)
 _OFFSETS = types.UniTuple(types.int64, 4)
 
@@ -46,21 +48,23 @@ def slice_pointer(builder: Any, data: Any, index: Any) -> Any:
     return builder.bitcast(builder.gep(data, [index]), SLICE_TYPE.as_pointer())
 
 
+def slice_fma(builder: Any, negative: int, a: Any, b: Any, c: Any) -> Any:
+    """c + a b, or c - a b if `negative` has odd parity."""
+    a = builder.fneg(a) if negative.bit_count() & 1 else a
+    return call_llvm(builder, f"llvm.fma.v{SLICE}f64", SLICE_TYPE, a, b, c)
+
+
 def _pointers(builder: Any, data: Any, base: Any, offsets: Any) -> list[tuple[int, Any]]:
-    """In Gray code order. Each index is hidden from LLVM, which would keep all 16 on the stack."""
+    """In Gray code order. The base is hidden from LLVM, which would keep them all on the stack."""
     hide = ir.InlineAsm(ir.FunctionType(_WORD, [_WORD]), "", "=r,0", side_effect=True)
-    pointers, index = [], base
-    for count in range(_SIZE):
-        if count:
-            index = builder.xor(index, builder.extract_value(offsets, _trailing_zeros(count)))
-        else:
-            index = builder.call(hide, [index])
+    index = builder.call(hide, [base])
+    pointers = [(0, slice_pointer(builder, data, index))]
+    for count in range(1, _SIZE):
+        index = builder.xor(
+            index, builder.extract_value(offsets, (count & -count).bit_length() - 1)
+        )
         pointers.append((count ^ count >> 1, slice_pointer(builder, data, index)))
     return pointers
-
-
-def _trailing_zeros(count: int) -> int:
-    return (count & -count).bit_length() - 1
 
 
 @instruction(_block, ARRAY, types.int64, _OFFSETS)
@@ -76,9 +80,11 @@ def store_block(builder: Any, data: Any, base: Any, offsets: Any, block: Any) ->
         builder.store(builder.extract_value(block, row), at, align=8)
 
 
-def slice_fma(builder: Any, negative: int, a: Any, b: Any, c: Any) -> Any:
-    a = builder.fneg(a) if negative.bit_count() & 1 else a
-    return call_llvm(builder, f"llvm.fma.v{SLICE}f64", SLICE_TYPE, a, b, c)
+@instruction(types.void, ARRAY, types.int64, _block)
+def keep_block(builder: Any, data: Any, first: Any, block: Any) -> None:
+    for row in range(_SIZE):
+        at = builder.gep(slice_pointer(builder, data, first), [_WORD(row)])
+        builder.store(builder.extract_value(block, row), at, align=8)
 
 
 def _rotated(builder: Any, rows: Sequence[Any], tangent: Any, x: int, z: int) -> list[Any]:
@@ -87,6 +93,15 @@ def _rotated(builder: Any, rows: Sequence[Any], tangent: Any, x: int, z: int) ->
         for each in (row, row ^ x) if row < row ^ x else ():
             result[each] = slice_fma(builder, each & z, rows[each ^ x], tangent, rows[each])
     return result
+
+
+def _add_gradient(
+    builder: Any, total: Any, lam: Sequence[Any], psi: Callable[[int], Any], x: int, z: int
+) -> None:
+    sums = [builder.fmul(lam[0], psi(x)), builder.load(total, align=8)]
+    for row in range(1, _ADJOINT_SIZE):
+        sums[row & 1] = slice_fma(builder, row & z, lam[row], psi(row ^ x), sums[row & 1])
+    builder.store(builder.fadd(*sums), total, align=8)
 
 
 def _switch(builder: Any, code: Any, size: int, emit: Callable[[int, int], list[Any]]) -> Any:
@@ -117,19 +132,24 @@ def rotate(builder: Any, block: Any, code: Any, data: Any, index: Any) -> Any:
     return _switch(builder, code, _SIZE, lambda x, z: _rotated(builder, rows, tangent, x, z))
 
 
-@instruction(_block, _block, types.int64, ARRAY, types.int64, types.int64)
-def rotate_both(builder: Any, block: Any, code: Any, data: Any, index: Any, total: Any) -> Any:
-    """Add (-1)^(z.i) lam[i] psi[i ^ x] to the vector at `total`, and then rotate psi and lam."""
-    rows, half = cgutils.unpack_tuple(builder, block, _SIZE), _SIZE // 2
-    psi, lam = rows[:half], rows[half:]
+@instruction(_block, _block, types.int64, ARRAY, types.int64, types.int64, types.int64)
+def rotate_adjoint(
+    builder: Any, block: Any, code: Any, data: Any, index: Any, total: Any, kept: Any
+) -> Any:
+    """Add (-1)^(z.i) lam[i] psi[i ^ x] to the vector at `total`, and then rotate.
+
+    A wide block is psi and then lam. A narrow one is lam alone, and psi has been `kept`.
+    """
+    rows = cgutils.unpack_tuple(builder, block, _SIZE)
+    parts = [rows[first : first + _ADJOINT_SIZE] for first in range(0, _SIZE, _ADJOINT_SIZE)]
     tangent = builder.load(slice_pointer(builder, data, index), align=8)
-    total = slice_pointer(builder, data, total)
+    total, kept = slice_pointer(builder, data, total), slice_pointer(builder, data, kept)
+
+    def psi(row: int) -> Any:
+        return rows[row] if WIDE else builder.load(builder.gep(kept, [_WORD(row)]), align=8)
 
     def emit(x: int, z: int) -> list[Any]:
-        sums = [builder.fmul(lam[0], psi[x]), builder.load(total, align=8)]
-        for row in range(1, half):
-            sums[row & 1] = slice_fma(builder, row & z, lam[row], psi[row ^ x], sums[row & 1])
-        builder.store(builder.fadd(*sums), total, align=8)
-        return _rotated(builder, psi, tangent, x, z) + _rotated(builder, lam, tangent, x, z)
+        _add_gradient(builder, total, parts[-1], psi, x, z)
+        return [row for part in parts for row in _rotated(builder, part, tangent, x, z)]
 
-    return _switch(builder, code, half, emit)
+    return _switch(builder, code, _ADJOINT_SIZE, emit)

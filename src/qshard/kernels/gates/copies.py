@@ -1,7 +1,7 @@
 """Copies a tile through any linear map of its indices: into scratch, within it, or back.
 
-A copy goes through blocks of 8 vectors, chosen so that each becomes 8 whole vectors again. It
-shifts each vector's lanes, trades lanes between the vectors, and permutes each vector's lanes.
+A copy goes through blocks of 8 vectors, chosen so that each becomes 8 whole vectors again. With
+AVX-512 it permutes each vector's lanes, trades lanes between the vectors, and permutes again.
 """
 
 from typing import Any, TypeAlias
@@ -12,7 +12,7 @@ from numba import types
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import trailing_zeros
 from qshard.kernels.gates import tables as t
-from qshard.kernels.gates.block import SLICE
+from qshard.kernels.gates.block import WIDE
 from qshard.kernels.gates.elements import word
 from qshard.kernels.vector import (
     ARRAY,
@@ -36,43 +36,57 @@ Cursor: TypeAlias = tuple[int, int, int]
 """How far the next tile has been asked for: an address, a count of vectors, and a credit."""
 
 
-def _permuted(builder: Any, value: Any, sources: Any) -> Any:
-    if SLICE == LANES:
-        return call_llvm(builder, "llvm.x86.avx512.permvar.df.512", DOUBLES, value, sources)
-    result = DOUBLES(None)
-    for lane in map(ir.IntType(32), range(LANES)):
-        chosen = builder.extract_element(value, builder.extract_element(sources, lane))
-        result = builder.insert_element(result, chosen, lane)
-    return result
-
-
 @instruction(types.void, ARRAY, ARRAY, types.int64, ARRAY, types.int64, types.float64)
 def _copy_block(
     builder: Any, table: Any, source: Any, read: Any, target: Any, write: Any, scale: Any
 ) -> None:
-    def entry(column: int) -> Any:
-        return builder.load(builder.gep(table, [read.type(column)]))
+    reads, writes = (
+        [builder.xor(base, _entry(builder, table, side + t.OFFSETS + row)) for row in range(LANES)]
+        for base, side in ((read, t.FROM), (write, t.TO))
+    )
+    rows = (_by_permutes if WIDE else _by_lanes)(builder, table, source, reads, writes)
+    for value, index in zip(rows, writes, strict=True):
+        at = vector_pointer(builder, target, builder.and_(index, index.type(-LANES)))
+        builder.store(builder.fmul(broadcast(builder, scale), value), at, align=8)
 
-    def split(base: Any, side: int, row: int) -> tuple[Any, Any]:
-        """The index of the block's vector, and the permutation of its lanes."""
-        index = builder.xor(base, entry(side + t.OFFSETS + row))
-        flip = builder.and_(index, index.type(LANES - 1))
+
+def _entry(builder: Any, table: Any, column: int) -> Any:
+    return builder.load(builder.gep(table, [ir.IntType(64)(column)]))
+
+
+def _lane_of(builder: Any, index: Any) -> Any:
+    return builder.and_(index, index.type(LANES - 1))
+
+
+def _by_permutes(builder: Any, table: Any, source: Any, reads: Any, writes: Any) -> list[Any]:
+    def permuted(value: Any, side: int, index: Any) -> Any:
         orders = builder.gep(table, [index.type(side + t.LANE_ORDERS)])
-        order = builder.gep(builder.bitcast(orders, WORDS.as_pointer()), [flip])
-        return builder.xor(index, flip), builder.load(order, align=8)
+        at = builder.gep(builder.bitcast(orders, WORDS.as_pointer()), [_lane_of(builder, index)])
+        order = builder.load(at, align=8)
+        return call_llvm(builder, "llvm.x86.avx512.permvar.df.512", DOUBLES, value, order)
 
     rows = []
-    for row in range(LANES):
-        index, order = split(read, t.FROM, row)
-        value = builder.load(vector_pointer(builder, source, index), align=8)
-        rows.append(_permuted(builder, value, order))
+    for index in reads:
+        at = vector_pointer(builder, source, builder.and_(index, index.type(-LANES)))
+        rows.append(permuted(builder.load(at, align=8), t.FROM, index))
     for bit in range(LANE_BITS):
-        traded = lane_flags(builder, entry(t.TRADED_LANES + bit))
+        traded = lane_flags(builder, _entry(builder, table, t.TRADED_LANES + bit))
         rows = [builder.select(traded, rows[row ^ 1 << bit], rows[row]) for row in range(LANES)]
-    for row, value in enumerate(rows):
-        index, order = split(write, t.TO, row)
-        scaled = builder.fmul(broadcast(builder, scale), _permuted(builder, value, order))
-        builder.store(scaled, vector_pointer(builder, target, index), align=8)
+    return [permuted(value, t.TO, index) for value, index in zip(rows, writes, strict=True)]
+
+
+def _by_lanes(builder: Any, table: Any, source: Any, reads: Any, writes: Any) -> list[Any]:
+    lanes = builder.gep(table, [ir.IntType(64)(t.LANE_SOURCES)])
+    offsets = [_entry(builder, lanes, lane) for lane in range(LANES)]
+    rows = []
+    for read, write in zip(reads, writes, strict=True):
+        first = builder.xor(read, builder.load(builder.gep(lanes, [_lane_of(builder, write)])))
+        row = DOUBLES(None)
+        for lane, offset in enumerate(offsets):
+            value = builder.load(builder.gep(source, [builder.xor(first, offset)]))
+            row = builder.insert_element(row, value, ir.IntType(32)(lane))
+        rows.append(row)
+    return rows
 
 
 @kernel

@@ -26,7 +26,7 @@ def _prepare(
     for step in range(row[t.FIRST_STEP], row[t.END_STEP]):
         for turn in range(steps[step, t.STEP_TURN], steps[step, t.STEP_END_TURN]):
             slot = slots + t.SLOT * (turn - row[t.FIRST_TURN])
-            for place in range(slot + t.GRADIENTS, slot + t.SLOT, LANES):
+            for place in range(slot + t.GRADIENTS, slot + t.KEPT, LANES):
                 store(scratch, place, splat(0.0))
             if abs(scale) < _SMALLEST_SCALE and turn == steps[step, t.STEP_TURN]:
                 scratch[slot + t.RESCALE], scale = scale, 1.0

@@ -6,7 +6,7 @@ The patterns of one such half are sorted into *classes* of equal charge.
 """
 
 # A pass. Each half is a range of classes, from its column to the next.
-TILE_BITS, OUTER_MASK, CHARGE, ROW_BITS, LOWER_BITS, RANKS, FIRST_TURN, END_TURN = range(8)
+TILE_BITS, OUTER_MASK, CHARGE, LOWER_BITS, RANKS, FIRST_TURN, END_TURN = range(7)
 ROWS, COLUMNS = 8, 9
 READ, WRITE = 10, 12
 """The upper half, and in the next column the lower half."""
@@ -19,8 +19,11 @@ PASS_COLUMNS = CHARGES + 64
 # A class, and its range of patterns.
 CLASS_CHARGE, FIRST, END = range(3)
 
-COORDINATE_BITS = 20
+HALF_BITS, COORDINATE_BITS = 10, 23
 """A pattern has its row bits and then its column bits, and above these its offset in memory."""
+
+# Words of scratch, after the tile. First comes where each row starts.
+MATRICES, RUNS, SUMS = 1 << HALF_BITS, 4 << HALF_BITS, 8 << HALF_BITS
 
 # A turn, with its masks of axes. Its buckets of rows are followed by its buckets of columns.
 Z, MIRROR, ANGLE, FIRST_CONDITION, END_CONDITION, ROW_BUCKETS, COLUMN_BUCKETS, END_BUCKETS = range(

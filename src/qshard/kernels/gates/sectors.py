@@ -10,7 +10,7 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import parity, trailing_zeros
 from qshard.kernels.gates import sector_tables as t
 from qshard.kernels.gates.claims import claim
-from qshard.kernels.gates.elements import turn_both, turn_pair
+from qshard.kernels.gates.elements import turn_both, turn_pair, word
 from qshard.kernels.gates.passes import publish, tile_origin
 from qshard.kernels.gates.tables import MASK, VALUE
 from qshard.kernels.team import finish, wait_until
@@ -19,7 +19,8 @@ from qshard.numerics.exact import LIMBS, accumulate
 from qshard.numerics.jit import entry, inlined, kernel
 
 _COORDINATES = (1 << t.COORDINATE_BITS) - 1
-_AHEAD = 4
+_HALF, _OTHER_HALF = (1 << t.HALF_BITS) - 1, _COORDINATES >> t.HALF_BITS
+_AHEAD = 4 * 6
 _at = np.uint64
 """Unsigned indices need no test for wrapping round."""
 
@@ -58,58 +59,90 @@ def _packed_place(address: int, lower_bits: int, count: int) -> int:
     return address + ((address >> lower_bits) * 0x1E3779B97F4A7C15 >> 40 & room & -LANES)
 
 
+@kernel
+def _list_runs(
+    row: Ints, side: int, classes: Ints, patterns: Ints, charge: int, origin: int, runs: Ints
+) -> int:
+    """Four words for each run of the lowest bits: address, upper pattern, range of lower ones."""
+    packed, length = row[t.READS_PACKED if side == t.READ else t.WRITES_PACKED], 0
+    for upper in range(row[side], row[side + 1]):
+        missing = charge - classes[upper, t.CLASS_CHARGE]
+        lower = _find(classes, row[side + 1], row[side + 2], missing)
+        first, end = classes[lower, t.FIRST], classes[lower, t.END]
+        for each in range(classes[upper, t.FIRST], classes[upper, t.END] if lower >= 0 else 0):
+            address = origin + (patterns[each] >> t.COORDINATE_BITS)
+            if packed:
+                address = _packed_place(address, row[t.LOWER_BITS], end - first)
+            runs[length], runs[length + 1] = address, patterns[each] & _COORDINATES
+            runs[length + 2], runs[length + 3] = first, end
+            length += 4
+    return length
+
+
 @inlined
 def _copy(
     row: Ints,
-    side: int,
-    classes: Ints,
+    runs: Ints,
     patterns: Ints,
-    charge: int,
     starts: Ints,
     psi: Floats,
     lam: Floats,
-    origin: int,
     scratch: Floats,
+    packed: bool,
+    reading: bool,
     vectors: int,
 ) -> float:
     """Returns the squares of what it overwrites in lam, which lay outside the sector."""
     dropped = 0.0
-    packed = row[t.READS_PACKED if side == t.READ else t.WRITES_PACKED]
-    row_bits, lower_bits, ranks = row[t.ROW_BITS], row[t.LOWER_BITS], row[t.RANKS]
-    row_mask = (1 << row_bits) - 1
-    for upper in range(row[side], row[side + 1]):
-        missing = charge - classes[upper, t.CLASS_CHARGE]
-        lower = _find(classes, row[side + 1], row[side + 2], missing)
-        if lower < 0:
+    for run in range(-_AHEAD, len(runs), 4):
+        if run + _AHEAD < len(runs):
+            address, first = word(runs, run + _AHEAD), word(runs, run + _AHEAD + 2)
+            for each in range(first, word(runs, run + _AHEAD + 3), LANES if packed else 1):
+                offset = each - first if packed else word(patterns, each) >> t.COORDINATE_BITS
+                prefetch(psi, address + offset)
+                if vectors == 2:
+                    prefetch(lam, address + offset)
+        if run < 0:
             continue
-        first, end = classes[lower, t.FIRST], classes[lower, t.END]
-        last = classes[upper, t.END] - 1
-        for number in range(classes[upper, t.FIRST], last + 1):
-            high = patterns[number]
-            address = origin + (high >> t.COORDINATE_BITS)
-            if packed:
-                address = _packed_place(address, lower_bits, end - first) - first
-                coming = origin + (patterns[min(number + _AHEAD, last)] >> t.COORDINATE_BITS)
-                coming = _packed_place(coming, lower_bits, end - first)
-                for line in range(coming, coming + end - first, LANES):
-                    prefetch(psi, line)
-                    if vectors == 2:
-                        prefetch(lam, line)
-            for each in range(first, end):
-                low = patterns[_at(each)]
-                here = _at(address + (each if packed else low >> t.COORDINATE_BITS))
-                both = (high | low) & _COORDINATES
-                place = starts[_at(both & row_mask)] + patterns[_at(ranks + (both >> row_bits))]
-                if side == t.READ:
-                    scratch[_at(vectors * place)], psi[here] = psi[here], 0.0
-                    if vectors == 2:
-                        scratch[_at(2 * place + 1)], lam[here] = lam[here], 0.0
-                else:
-                    psi[here] = scratch[_at(vectors * place)]
-                    if vectors == 2:
+        address, high, first, end = runs[run], runs[run + 1], runs[run + 2], runs[run + 3]
+        down, across = high & _HALF, row[t.RANKS] + (high >> t.HALF_BITS)
+        for each in range(first, end):
+            low = word(patterns, each)
+            here = _at(address + (each - first if packed else low >> t.COORDINATE_BITS))
+            place = word(starts, down + (low & _HALF))
+            place += word(patterns, across + (low >> t.HALF_BITS & _OTHER_HALF))
+            if reading:
+                scratch[_at(vectors * place)], psi[here] = psi[here], 0.0
+                if vectors == 2:
+                    scratch[_at(2 * place + 1)], lam[here] = lam[here], 0.0
+            else:
+                psi[here] = scratch[_at(vectors * place)]
+                if vectors == 2:
+                    if lam[here]:
                         dropped += lam[here] * lam[here]
-                        lam[here] = scratch[_at(2 * place + 1)]
+                    lam[here] = scratch[_at(2 * place + 1)]
     return dropped
+
+
+@kernel
+def _copy_side(
+    row: Ints,
+    side: int,
+    runs: Ints,
+    patterns: Ints,
+    starts: Ints,
+    psi: Floats,
+    lam: Floats,
+    scratch: Floats,
+    vectors: int,
+) -> float:
+    """Packed runs are the common case, and get loops of their own."""
+    where = row, runs, patterns, starts, psi, lam, scratch
+    if not row[t.READS_PACKED if side == t.READ else t.WRITES_PACKED]:
+        return _copy(*where, False, side == t.READ, vectors)
+    if side == t.READ:
+        return _copy(*where, True, True, 1) if vectors == 1 else _copy(*where, True, True, 2)
+    return _copy(*where, True, False, 1) if vectors == 1 else _copy(*where, True, False, 2)
 
 
 @kernel
@@ -188,21 +221,20 @@ def run_sector_passes(
     angle_sums: Ints,
     lam_dropped: Ints,
 ) -> None:
-    """After a tile, scratch holds 4 words for each row pattern and then the exact sums."""
     scratch = all_scratch[thread]
+    words = all_words[thread, tile_doubles:]
+    starts, matrices, runs, sums = words, words[t.MATRICES :], words[t.RUNS :], words[t.SUMS :]
     tiles_before = 0
     for number in range(len(passes)):
         row = passes[number]
-        starts = all_words[thread, tile_doubles:]
-        matrices, sums = starts[1 << row[t.ROW_BITS] :], starts[4 << row[t.ROW_BITS] :]
         first_turn, end_turn = row[t.FIRST_TURN], row[t.END_TURN]
         tiles = len(psi) >> row[t.TILE_BITS]
         tile, emptied = claim(claims, thread, number, tiles, 0)
         tiles_before += tiles
         if tile < 0:
             continue
-        for word in range(LIMBS * (1 + end_turn - first_turn)):
-            sums[word] = 0
+        for limb in range(LIMBS * (1 + end_turn - first_turn)):
+            sums[limb] = 0
         wait_until(tickets, tiles_before - tiles)
         while tile >= 0:
             origin = tile_origin(tile, row[t.TILE_BITS], row[t.OUTER_MASK], shard_bits)
@@ -212,19 +244,15 @@ def run_sector_passes(
                 charge -= row[t.CHARGES + trailing_zeros(bits)]
                 bits &= bits - 1
             if _arrange(row, classes, patterns, charge, matrices, starts):
-                where = charge, starts, psi, lam, origin, scratch
-                if vectors == 1:
-                    _copy(row, t.READ, classes, patterns, *where, 1)
-                else:
-                    _copy(row, t.READ, classes, patterns, *where, 2)
+                where = patterns, starts, psi, lam, scratch, vectors
+                length = _list_runs(row, t.READ, classes, patterns, charge, origin, runs)
+                _copy_side(row, t.READ, runs[:length], *where)
                 for turn in range(first_turn, end_turn):
                     how = factors[turn, 0], factors[turn, 1], label, matrices, scratch, vectors
                     gradient = _run_turn(turns[turn], conditions, buckets, pairs, *how)
                     accumulate(sums[LIMBS * (1 + turn - first_turn) :], gradient * factors[turn, 2])
-                if vectors == 1:
-                    _copy(row, t.WRITE, classes, patterns, *where, 1)
-                else:
-                    accumulate(sums, _copy(row, t.WRITE, classes, patterns, *where, 2))
+                length = _list_runs(row, t.WRITE, classes, patterns, charge, origin, runs)
+                accumulate(sums, _copy_side(row, t.WRITE, runs[:length], *where))
             finish(tickets)
             tile, emptied = claim(claims, thread, number, tiles, emptied)
         for turn in range(first_turn, end_turn):

@@ -1,8 +1,16 @@
-"""The sweeps through a tile in scratch. `slots` is where the step's first turn has its slot."""
+"""The sweeps through a tile in scratch. `slot` is where the step's first turn has its slot."""
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import next_within, parity, trailing_zeros
-from qshard.kernels.gates.block import SLICE, load_block, rotate, rotate_both, store_block
+from qshard.kernels.gates.block import (
+    SLICE,
+    WIDE,
+    keep_block,
+    load_block,
+    rotate,
+    rotate_adjoint,
+    store_block,
+)
 from qshard.kernels.gates.copies import Cursor, look_ahead
 from qshard.kernels.gates.elements import word
 from qshard.kernels.gates.tables import (
@@ -17,6 +25,7 @@ from qshard.kernels.gates.tables import (
     FREE_MASK,
     GRADIENTS,
     INNER_BITS,
+    KEPT,
     MASK,
     SIN,
     SLOT,
@@ -32,6 +41,7 @@ from qshard.kernels.vector import LANES, fma, load, negate_lanes, select, splat,
 from qshard.numerics.jit import inlined, kernel
 
 _ALL_LANES = (1 << LANES) - 1
+_PLAIN, _KEEPING, _WITH_GRADIENT = range(3)
 
 
 @inlined
@@ -41,36 +51,55 @@ def odd_lanes(mask: int, index: int) -> int:
     return lanes ^ parity(mask & index) * _ALL_LANES
 
 
+@inlined
+def _turn_block(
+    step: Ints,
+    turns: Ints,
+    index: int,
+    scratch: Floats,
+    place: int,
+    offsets: tuple[int, int, int, int],
+    slot: int,
+    mode: int,
+) -> None:
+    block = load_block(scratch, place, offsets)
+    turn, end = TURN_COLUMNS * step[STEP_TURN], TURN_COLUMNS * step[STEP_END_TURN]
+    while turn != end:
+        code = word(turns, turn + CODE)
+        side = slot + LANES * parity(word(turns, turn + Z) & index)
+        kept = (slot & -LANES) + KEPT
+        if mode == _KEEPING:
+            keep_block(scratch, kept, block)
+        if mode == _WITH_GRADIENT:
+            block = rotate_adjoint(
+                block, code, scratch, side + COEFFICIENTS, side + GRADIENTS, kept
+            )
+        else:
+            block = rotate(block, code, scratch, side + COEFFICIENTS)
+        turn, slot = turn + TURN_COLUMNS, slot + SLOT
+    store_block(scratch, place, offsets, block)
+
+
 @kernel
 def run_group(
     step: Ints,
     turns: Ints,
     label: int,
     scratch: Floats,
-    slots: int,
+    slot: int,
     row: Ints,
     psi: Floats,
     ahead: Cursor,
 ) -> Cursor:
     offsets = step[VECTORS], step[VECTORS + 1], step[VECTORS + 2], step[VECTORS + 3]
-    first, end, free = (
-        TURN_COLUMNS * step[STEP_TURN],
-        TURN_COLUMNS * step[STEP_END_TURN],
-        step[FREE_MASK],
-    )
     base = 0
     while True:
         ahead = look_ahead(row, psi, psi, 1, ahead)
         for lane in range(0, LANES, SLICE):
-            block = load_block(scratch, base + lane, offsets)
-            slot = slots + lane + COEFFICIENTS
-            turn = first
-            while turn != end:
-                side = LANES * parity(word(turns, turn + Z) & (label | base))
-                block = rotate(block, word(turns, turn + CODE), scratch, slot + side)
-                turn, slot = turn + TURN_COLUMNS, slot + SLOT
-            store_block(scratch, base + lane, offsets, block)
-        base = next_within(base, free)
+            _turn_block(
+                step, turns, label | base, scratch, base + lane, offsets, slot + lane, _PLAIN
+            )
+        base = next_within(base, step[FREE_MASK])
         if not base:
             return ahead
 
@@ -81,32 +110,23 @@ def undo_group(
     turns: Ints,
     label: int,
     scratch: Floats,
-    slots: int,
+    slot: int,
     row: Ints,
     psi: Floats,
     lam: Floats,
     ahead: Cursor,
 ) -> Cursor:
     offsets = 2 * step[VECTORS], 2 * step[VECTORS + 1], 2 * step[VECTORS + 2], LANES
-    first, end, free = (
-        TURN_COLUMNS * step[STEP_TURN],
-        TURN_COLUMNS * step[STEP_END_TURN],
-        step[FREE_MASK],
-    )
     base = 0
     while True:
         ahead = look_ahead(row, psi, lam, 2, ahead)
         for lane in range(0, LANES, SLICE):
-            block = load_block(scratch, 2 * base + lane, offsets)
-            slot = slots + lane
-            turn = first
-            while turn != end:
-                side = slot + LANES * parity(word(turns, turn + Z) & (label | base))
-                code = word(turns, turn + CODE)
-                block = rotate_both(block, code, scratch, side + COEFFICIENTS, side + GRADIENTS)
-                turn, slot = turn + TURN_COLUMNS, slot + SLOT
-            store_block(scratch, 2 * base + lane, offsets, block)
-        base = next_within(base, free)
+            index, place = label | base, 2 * base + lane
+            if not WIDE:
+                _turn_block(step, turns, index, scratch, place, offsets, slot + lane, _KEEPING)
+                place += LANES
+            _turn_block(step, turns, index, scratch, place, offsets, slot + lane, _WITH_GRADIENT)
+        base = next_within(base, step[FREE_MASK])
         if not base:
             return ahead
 

@@ -23,9 +23,9 @@ PASS_COLUMNS = SCATTER + 1
 
 # A copy. Each of its sides has the offsets of a block's vectors, 8 orders of lanes to choose from
 # by the low bits of a vector's index, and the strides between blocks.
-BLOCK_COUNT, TRADED_LANES = 0, 1
+BLOCK_COUNT, TRADED_LANES, LANE_SOURCES = 0, 1, 8
 OFFSETS, LANE_ORDERS, STRIDES = 0, 8, 72
-FROM, TO, COPY_COLUMNS = 8, 96, 184
+FROM, TO, COPY_COLUMNS = 16, 104, 192
 
 # A step.
 GROUP, PAIRS, RECAST, MIX = range(4)
@@ -48,4 +48,6 @@ BY_LANE = -1
 # A turn's slot in a thread's scratch. Coefficients and gradients come in two signs.
 COEFFICIENTS, GRADIENTS, SUM = 0, 16, 32
 COS, SIN, WEIGHT, RESCALE = range(40, 44)
-SLOT = 48
+KEPT = 48
+"""The block of psi that lam will meet, on a CPU that cannot hold both in registers."""
+SLOT = 80

@@ -22,10 +22,12 @@ def plan_in_sector(
     stages: Sequence[Stage], shape: Shape, hint: Sequence[int], initial: int, charges: Sequence[int]
 ) -> list[GatePass]:
     """From the end of the circuit to its start. None at all if dense tiles are the better way."""
+    if not charges:
+        return []
     masks = sorted(charges, key=int.bit_count, reverse=True)[:MOST_CHARGES]
     counts = tuple((mask, (initial & mask).bit_count()) for mask in masks)
     density = prod(comb(mask.bit_count(), ones) / (1 << mask.bit_count()) for mask, ones in counts)
-    tile_bits = _tile_bits(shape, len(masks))
+    tile_bits = _tile_bits(shape, masks)
     size = tile_bits - (not shape.real)
     tables = [footprints(stage.operations) for stage in stages]
     fits = all(
@@ -65,19 +67,19 @@ def plan_in_sector(
     return passes
 
 
-def _tile_bits(shape: Shape, charges: int) -> int:
+def _tile_bits(shape: Shape, charges: list[int]) -> int:
     """Small shards keep three bits of headroom, and larger ones enough tiles for many threads."""
-    bits = max(6, min(shape.shard_bits - 3, shape.shard_bits // 2 + 6, _MOST_TILE_BITS))
-    while bits > 6 and _amplitudes(bits, shape, charges) > _MOST_AMPLITUDES:
+    bits = max(6, min(shape.shard_bits - 3, 3 * shape.shard_bits // 4 + 1, _MOST_TILE_BITS))
+    free = shape.axes - sum(charges).bit_count()
+    while _amplitudes(min(free, bits), max(0, bits - free), len(charges)) > _MOST_AMPLITUDES:
         bits -= 1
     return bits
 
 
-def _amplitudes(bits: int, shape: Shape, charges: int) -> int:
-    """At half filling, with the tile's qubits shared evenly between one charge or two."""
-    qubits = bits - (not shape.real)
-    parts = [qubits] if charges < 2 else [qubits // 2, qubits - qubits // 2]
-    return prod(comb(part, part // 2) for part in parts) << (not shape.real)
+def _amplitudes(free: int, charged: int, charges: int) -> int:
+    """At half filling, with the charged axes shared evenly between one charge or two."""
+    parts = [charged] if charges < 2 else [charged // 2, charged - charged // 2]
+    return prod(comb(part, part // 2) for part in parts) << free
 
 
 def _pays(operations: list[Operation], density: float) -> bool:
@@ -90,7 +92,7 @@ def _pays(operations: list[Operation], density: float) -> bool:
             share = 1 / (1 << len(each.conditions))
             sparse += 1.4 * share + 0.2
             dense += 0.4 * share + 0.3 if each.conditions else 0.25
-    return density * sparse < dense and density < 1
+    return density * sparse < dense
 
 
 def _turns(operations: list[Operation], frame: Frame, shape: Shape) -> list[Turn]:

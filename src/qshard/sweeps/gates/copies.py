@@ -29,6 +29,7 @@ def copy_table(sources: Sequence[int], targets: Sequence[int]) -> Ints:
 
     table = np.zeros(t.COPY_COLUMNS, np.int64)
     table[t.BLOCK_COUNT] = 1 << len(rest) - LANE_BITS
+    put(table, t.LANE_SOURCES, (combine(sources, combine(new, lane)) for lane in range(LANES)))
     for bit in range(len(trades)):
         flags = (role >> len(kept) + bit & 1 for role in roles)
         table[t.TRADED_LANES + bit] = sum(flag << lane for lane, flag in enumerate(flags))

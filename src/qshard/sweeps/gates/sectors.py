@@ -35,7 +35,7 @@ class SectorSweep:
         self._tile_bits = int(table[:, t.TILE_BITS].max())
         self._tile_doubles = self._vectors * builder.most_amplitudes
         sums = LIMBS * max(1 + len(each.turns) for each in passes)
-        self.scratch_doubles = self._tile_doubles + (4 << int(table[:, t.ROW_BITS].max())) + sums
+        self.scratch_doubles = self._tile_doubles + t.SUMS + sums
 
     def run(self, work: Workspace) -> None:
         scratch = work.team.scratch(self.scratch_doubles)
@@ -107,7 +107,9 @@ class _Builder:
         row[t.AXES : t.AXES + len(layout)] = [1 << axis for axis in layout]
         row[t.CHARGES : t.CHARGES + len(layout)] = [charges[axis] for axis in layout]
         down, across = members_of(each.row_axes), members_of(each.tile & ~each.row_axes)
-        row[t.ROW_BITS] = len(down)
+        coordinates = {
+            axis: bit for bit, axis in [*enumerate(down), *enumerate(across, t.HALF_BITS)]
+        }
         cuts = [(down, layout), (across, layout)]
         for places in layout, each.layout_after(layout):
             axes = tuple(axis for axis in places if each.tile >> axis & 1)
@@ -116,7 +118,7 @@ class _Builder:
         for column, (axes, places) in enumerate(cuts, t.ROWS):
             row[column] = self._classes.length
             entries = [
-                1 << places.index(axis) + t.COORDINATE_BITS | 1 << (down + across).index(axis)
+                1 << places.index(axis) + t.COORDINATE_BITS | 1 << coordinates[axis]
                 for axis in axes
             ]
             halves.append(self._add_half(axes, [charges[axis] for axis in axes], entries))

@@ -6,12 +6,13 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.gates import tables as t
-from qshard.kernels.gates.block import rotation_code
+from qshard.kernels.gates.block import BLOCK_BITS, rotation_code
 from qshard.kernels.gates.claims import no_claims
 from qshard.kernels.gates.passes import run_passes
 from qshard.kernels.team import allocate
 from qshard.kernels.vector import LANE_BITS, LANES
 from qshard.planning.circuit.passes import Group, Mix, Recast, TilePass, Turn
+from qshard.planning.circuit.spans import flips_of
 from qshard.planning.circuit.subspace import (
     Basis,
     combine,
@@ -30,7 +31,6 @@ from qshard.sweeps.workspace import Workspace
 
 MODE = 3
 _LANE_MASK = LANES - 1
-_BLOCK_BITS = LANE_BITS + 4
 
 
 class TiledSweep:
@@ -52,7 +52,7 @@ class TiledSweep:
         self._tables[-1][:] = builder.entries
         self._factors = Factors(builder.turns, adjoint)
         self._tile_bits = int(rows[:, t.TILE_BITS].max())
-        self._slots = self._vectors << max(self._tile_bits, _BLOCK_BITS)
+        self._slots = self._vectors << max(self._tile_bits, LANE_BITS + BLOCK_BITS)
         most_turns = int((rows[:, t.END_TURN] - rows[:, t.FIRST_TURN]).max())
         self.scratch_doubles = self._slots + t.SLOT * most_turns
 
@@ -100,8 +100,9 @@ class _Builder:
         row[t.FIRST_STEP], row[t.FIRST_TURN] = len(self.steps), len(self.turns)
         for step in each.steps:
             if isinstance(step, Group):
-                self._add_group(step, each.tile_bits)
-                row[t.BLOCKS] += 1 << max(0, each.tile_bits - LANE_BITS - len(step.registers))
+                for group in _fitted(step):
+                    self._add_group(group, each.tile_bits)
+                    row[t.BLOCKS] += 1 << max(0, each.tile_bits - LANE_BITS - len(group.registers))
             elif isinstance(step, Mix):
                 self._add_mix(step, each.tile_bits)
                 row[t.BLOCKS] += 1 << each.tile_bits - LANE_BITS - len(step.strings)
@@ -175,6 +176,21 @@ class _Builder:
         walks = strides(inner) + strides(classes)
         self.steps.append([t.PAIRS, *ranges, len(classes), len(inner), *walks])
         self._add_turn(turn)
+
+
+def _fitted(group: Group) -> list[Group]:
+    """Groups that this CPU's registers hold. Only forward ones can be too large."""
+    if len(group.registers) <= BLOCK_BITS:
+        return [group]
+    parts: list[list[Turn]] = [[]]
+    for turn in group.turns:
+        if len(Basis(flips_of([*parts[-1], turn]))) > BLOCK_BITS:
+            parts.append([])
+        parts[-1].append(turn)
+    return [
+        Group(tuple(Basis().extend([*flips_of(part), *group.registers], BLOCK_BITS)), tuple(part))
+        for part in parts
+    ]
 
 
 def _by_lane(mix: Mix) -> Floats:

@@ -1,0 +1,57 @@
+import hashlib
+import os
+import platform
+import subprocess
+import sys
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from qshard.kernels.gates.block import WIDE
+from qshard.planning.circuit.passes import basis_state
+from qshard.planning.circuit.stages import plan_stages
+from qshard.planning.circuit.tiles import plan_passes
+from qshard.planning.layout import Shape
+from tests.support.gate_sweeps import backwards, conserving_operation, random_operations, run_passes
+
+
+def fingerprint():
+    """Of psi and the gradient, for circuits that between them use every kernel."""
+    rng, digest = np.random.default_rng(7), hashlib.sha256()
+    for shape, charges, operations in [
+        (Shape(13, False, 0), (), random_operations(rng, 13, 300, False, ["rotation", "flip"])),
+        (Shape(12, False, 2), (), random_operations(rng, 12, 150, False)),
+        (Shape(12, True, 0), (), random_operations(rng, 12, 150, True)),
+        (
+            Shape(12, True, 0),
+            (0x555, 0xAAA),
+            [conserving_operation(rng, [0x555, 0xAAA], 12, True, place) for place in range(100)],
+        ),
+    ]:
+        stages, angles = plan_stages(operations, shape), rng.uniform(-7, 7, len(operations))
+        forward = plan_passes(stages, shape, adjoint=False, initial=15, charges=charges)
+        adjoint = plan_passes(backwards(stages), shape, adjoint=True, initial=15, charges=charges)
+        start = (np.arange(1 << shape.axes) == basis_state(forward, 15)).astype(float)
+        (psi,), _ = run_passes(forward, shape, [start], angles, rng)
+        _, sums = run_passes(adjoint, shape, [psi, rng.uniform(-1, 1, len(psi))], angles, rng)
+        digest.update((psi + 0.0).tobytes() + sums.tobytes())
+    return digest.hexdigest()
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="AVX2 is an x86 instruction set")
+def test_avx2_gives_the_same_bits():
+    avx2 = {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx2,+fma,+bmi,+bmi2,+popcnt"}
+    output = subprocess.run(
+        [sys.executable, "-m", "tests.sweeps.gates.test_instruction_sets"],
+        env=os.environ | avx2,
+        cwd=Path(__file__).parents[3],
+        capture_output=True,
+        text=True,
+        check=True,
+    )
+    assert output.stdout.split() == ["False", fingerprint()]
+
+
+if __name__ == "__main__":
+    print(WIDE, fingerprint())
