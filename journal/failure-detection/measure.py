@@ -57,7 +57,6 @@ def start_node(path, index):
 class Trial:
     def __init__(self, client, nodes):
         self.client, self.nodes, self.events, self.seen = client, nodes, queue.Queue(), []
-        train(client, "a", ENDLESS)
         stream = train(client, "a", ENDLESS, ranks=2 * NODES)
         self.reader = threading.Thread(target=self._read, args=(stream,), daemon=True)
         self.reader.start()
@@ -135,7 +134,7 @@ def main(ledger, repeats):
                 print(f"{fault.__name__}: median {median:.2f} s, worst {worst:.2f} s", flush=True)
             trial.client.stop("a")
             trial.reader.join()
-            assert_like_twin(trial.client, "a", trial.seen)
+            assert_like_twin(trial.client, "a", trial.seen, planned_ranks=2 * NODES)
             print("same bits as the twin")
         finally:
             for node in nodes:

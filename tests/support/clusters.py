@@ -81,17 +81,17 @@ def fingerprint(client, run):
 
 
 @functools.cache
-def twin(steps, optimizer=ADAM):
-    """It holds for any run that was planned for `PLANNED_RANKS`."""
+def twin(steps, optimizer=ADAM, planned_ranks=PLANNED_RANKS):
+    """The rank count at a run's start fixes its roundings."""
     with tempfile.TemporaryDirectory() as run, Client() as client:
-        list(train(client, run, steps, optimizer))
+        list(train(client, run, steps, optimizer, ranks=planned_ranks))
         return fingerprint(client, run)
 
 
-def assert_like_twin(client, run, events, optimizer=ADAM):
+def assert_like_twin(client, run, events, optimizer=ADAM, planned_ranks=PLANNED_RANKS):
     """The run has its twin's bits, and the client saw its last steps once each, in order."""
     found = fingerprint(client, run)
-    assert found == twin(len(found[0]), optimizer)
+    assert found == twin(len(found[0]), optimizer, planned_ranks)
     told = [(step.step, step.energy) for step in steps_in(events)]
     assert told and told == found[0][-len(told) :]
 

@@ -1,0 +1,38 @@
+# The leader is chosen through the ledger alone
+
+## Problem
+
+A standby must take over within seconds, with either ledger, and two leaders at once must do no harm.
+
+## Options
+
+None but the last was built.
+
+- etcd leases or file locks. Each exists in one back end only, a paused process keeps its lock, and
+  a lease does not exclude anybody by itself.
+- Standbys probe the leader over the network. Two coordinators that are cut from each other but both
+  reach the ledger would take the term from each other for ever.
+- **The leader appends to a numbered log once a second.** A standby appends when that log stands
+  still. It needs only the operation that commits already use, and the queue rides in the same entry.
+
+Safety never rests on this log. Each run's own log fences its writers, so an election that goes wrong
+only wastes time.
+
+## A leader that reaches only the ledger
+
+With a shared directory, a leader whose network is gone still renews its term. Having it resign when
+it loses most machines fails when they really are dead, and does nothing for a standby that is cut
+off and wins. Instead agents stay connected to every coordinator, and the leader writes how many it
+reaches. A standby that reaches over one and a half times as many takes over. Reach only grows by
+that rule, so it cannot go back and forth. The same connections give a new leader all its machines
+within 15 ms, with no storm of reconnections.
+
+## What went wrong
+
+A replaced leader can commit nothing, but it could still talk. One that woke from a pause found no
+machines and told its client that the run was refused; one whose agents were leaving announced that
+it went on with 1 of 8 ranks. Both now write to the ledger first, and so learn that they are replaced.
+
+Reading the code showed a third case: a paused command without a cluster would wake, lose its
+coordinator, submit its run again, and take it back from the command that had replaced it. It now
+asks first whether another has it.
