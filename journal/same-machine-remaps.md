@@ -67,8 +67,8 @@ registers and memory, which no pass over the state covers either.
 
 ## Smaller findings
 
-- Collapsing one huge page a call took 8.8 s for 64 ranks of 32 MiB on a busy machine, since each call
-  waits for every CPU. One call for each 128 MiB took 0.2 to 0.6 s, as private memory does.
+- Collapsing one huge page a call took 8.8 s for 64 ranks of 32 MiB on a busy machine, probably since
+  each call waits for every CPU. One call a rank took 0.2 to 0.6 s, as private memory does.
 - With all three lane bits swapped a remap took 6 to 8 trips, since 8 peers each fetch every line.
   Such bits are now shuffled upwards first and back afterwards, at about 1.1 trips each way.
 - A read fault maps 64 KiB around it. Each new kind of remap would add up to 20 MiB of peers' outboxes
