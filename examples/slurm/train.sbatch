@@ -61,6 +61,9 @@ trap end_cluster EXIT
 trap requeue USR1
 
 qshard cluster status "$cluster" --wait-for "$workers" --timeout 600
+if ((${SLURM_RESTART_COUNT:-0} == 0)); then
+    qshard cluster clear "$cluster" # The run of a cancelled job would go on, ahead of this one.
+fi
 qshard "$@" --cluster "$cluster" --ranks $((workers * slots)) --spares $((spares * slots)) &
 client=$!
 wait "$client"

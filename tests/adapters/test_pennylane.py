@@ -2,7 +2,7 @@ import numpy as np
 import pennylane as qml
 import pytest
 from pennylane import numpy as pnp
-from pennylane.exceptions import DeviceError
+from pennylane.exceptions import QuantumFunctionError
 from scipy.stats import unitary_group
 
 from qshard.adapters.pennylane import FixedHamiltonian, QshardDevice, to_pauli_sum
@@ -170,13 +170,34 @@ def test_samples_in_one_basis_are_correlated_and_follow_the_seed():
     assert set(first[2]) == {"100", "111"}
 
 
-def test_trainable_coefficients_are_refused_and_not_given_a_zero_gradient():
+def test_trained_coefficients_need_parameter_shifts():
     def energy(x):
         qml.RY(x[0], "a")
-        return qml.expval(qml.s_prod(x[1], qml.Z("a")))
+        return qml.expval(qml.Hamiltonian([x[1]], [qml.Z("a")]))
 
-    with pytest.raises(DeviceError, match="parameter-shift"):
+    close(*(qml.grad(node)(point()) for node in both(energy)))
+    with pytest.raises(QuantumFunctionError, match="does not support adjoint"):
         qml.grad(both(energy, diff_method="adjoint")[0])(point())
+
+
+@pytest.mark.parametrize("device_vjp", [False, True])
+def test_constants_that_autograd_marks_as_trainable(device_vjp):
+    def energy(x):
+        ansatz(x)
+        qml.QubitUnitary(pnp.array([[0, 1j], [1, 0]]), 1)
+        return qml.expval(qml.Hamiltonian(pnp.array([1.0, 2.0]), [qml.Z("a"), qml.Y(1)]))
+
+    ours, theirs = both(energy, diff_method="adjoint", device_vjp=device_vjp)
+    close(qml.grad(ours)(point()), qml.grad(theirs)(point()))
+
+
+def test_a_device_without_wires_orders_them_as_default_qubit_does():
+    def state():
+        qml.X(3)
+        qml.RY(0.3, 1)
+        return qml.state()
+
+    close(*(qml.QNode(state, device)() for device in (QshardDevice(), qml.device("default.qubit"))))
 
 
 def test_tiny_terms_survive():

@@ -29,8 +29,8 @@ def printed_steps(log):
     return [json.loads(line) for line in lines if line.startswith("{")]
 
 
-def submit(slurm, problem, folder, steps, *options):
-    command = "train", *problem.arguments, "--run=run", f"--steps={steps}", "--json"
+def submit(slurm, problem, folder, steps, *options, run="run"):
+    command = "train", *problem.arguments, f"--run={run}", f"--steps={steps}", "--json"
     batch = "sbatch", "--parsable", "--nodes=3", "--output=out", "--error=err", *options, SCRIPT
     return slurm.run(*batch, *command, cwd=folder).strip()
 
@@ -73,8 +73,13 @@ def test_a_run_outlives_a_dead_node_and_the_time_limit(slurm, tmp_path):
     ]
 
 
-def test_the_job_ends_with_the_commands_exit_code(slurm, tmp_path):
+def test_a_job_after_a_cancelled_one_ends_with_its_commands_exit_code(slurm, tmp_path):
     problem = SmallProblem(tmp_path)
+    job = submit(slurm, problem, tmp_path, 10**9, run="cancelled")
+    wait_until(lambda: printed_steps(tmp_path / "out"))
+    slurm.run("scancel", job)
+    wait_until(lambda: not slurm.run("squeue", "-h"))
+    (tmp_path / "out").unlink()
     for steps, outcome in (5, ("COMPLETED", "0:0")), (0, ("FAILED", "2:0")):
         job = submit(slurm, problem, tmp_path, steps)
         wait_until(lambda job=job: not slurm.run("squeue", "-hj", job))

@@ -32,4 +32,8 @@ def plan(
     operator = None if hamiltonian is None else load_operator(hamiltonian, spin_order)
     problem = Problem(load_circuit(circuit), operator)
     arithmetic = make_plan(problem, planned_ranks or ranks, layout, gradient=gradient)
-    return forecast(arithmetic, place(arithmetic, ranks), hardware or Hardware(), steps)
+    hardware = hardware or Hardware()
+    found = forecast(arithmetic, place(arithmetic, ranks), hardware, steps)
+    if found.fits is False:  # A cluster would then give up speed for more even shares.
+        found = forecast(arithmetic, place(arithmetic, ranks, max_doubles=1), hardware, steps)
+    return found

@@ -1,4 +1,4 @@
-"""`cluster init|up|status|down` and `node`."""
+"""`cluster init|up|status|clear|down` and `node`."""
 
 import time
 from pathlib import Path
@@ -82,6 +82,17 @@ def status(
     _show(found, json)
     if len(found.nodes) < wait_for:
         raise RefusedError(f"only {len(found.nodes)} of {wait_for} nodes joined in {timeout:g} s")
+
+
+def clear(file: File = None, cluster: FileOption = _DEFAULT_FILE) -> None:
+    """Stop every run that is running or waiting. Their saved steps are kept."""
+    from qshard.cluster.client import Client
+
+    with Client(file or cluster) as client:
+        found = client.cluster_status()
+        for run in filter(found.runs.__contains__, reversed(found.queue)):
+            client.stop(run)
+            say(f"Stopped {run}.")
 
 
 def down(file: File = None, cluster: FileOption = _DEFAULT_FILE) -> None:

@@ -9,6 +9,7 @@ import pennylane as qml
 from pennylane import measurements as kinds
 from pennylane.devices import Device, ExecutionConfig, preprocess
 from pennylane.devices.modifiers import simulator_tracking, single_tape_support
+from pennylane.exceptions import DeviceError
 
 from qshard.adapters.backend import Backend
 from qshard.adapters.pennylane.execution import Execution
@@ -56,6 +57,8 @@ class QshardDevice(Device):  # type: ignore[misc]
             name=self.name,
         )
         program.add_transform(preprocess.validate_measurements, name=self.name)
+        if execution_config and execution_config.gradient_method == "adjoint":
+            program.add_transform(_refuse_trained_observables)
         program.add_transform(_split_sampled_sums)
         program.add_transform(qml.transforms.broadcast_expand)
         return program
@@ -71,6 +74,7 @@ class QshardDevice(Device):  # type: ignore[misc]
         return circuit is None or (
             not circuit.shots
             and all(isinstance(each, kinds.ExpectationMP) for each in circuit.measurements)
+            and not _trains_an_observable(circuit)
         )
 
     def supports_vjp(self, execution_config: Any = None, circuit: Any = None) -> bool:
@@ -99,6 +103,24 @@ def _wants_gradient(tape: Any) -> bool:
     """Whether to get the Jacobian with the results, which saves a forward pass if it is used."""
     operations = () if tape is None else tape.operations
     return any(is_differentiated(number) for op in operations for number in op.data)
+
+
+def _trains_an_observable(tape: Any) -> bool:
+    in_gates = sum(len(op.data) for op in tape.operations)
+    if max(tape.trainable_params, default=-1) < in_gates:
+        return False
+    return any(map(is_differentiated, tape.get_parameters(trainable_only=False)[in_gates:]))
+
+
+@qml.transform  # type: ignore[untyped-decorator]
+def _refuse_trained_observables(tape: Any) -> Any:
+    """PennyLane chooses the method by a batch's first tape alone."""
+    if _trains_an_observable(tape):
+        raise DeviceError(
+            "the adjoint method cannot differentiate an observable's coefficients; "
+            'use diff_method="parameter-shift"'
+        )
+    return (tape,), preprocess.null_postprocessing
 
 
 @qml.transform  # type: ignore[untyped-decorator]

@@ -6,7 +6,6 @@ from typing import Any
 import numpy as np
 import pennylane as qml
 from pennylane import measurements as kinds
-from pennylane.exceptions import DeviceError
 
 from qshard.adapters.backend import Backend
 from qshard.adapters.pennylane.gates import Translation, is_native
@@ -21,6 +20,8 @@ class Execution:
     """Only the wires that the tape uses become qubits, in the order of the device's wires."""
 
     def __init__(self, backend: Backend, tape: Any, device_wires: Any) -> None:
+        if device_wires is None and not all(each.wires for each in tape.measurements):
+            tape = tape.map_to_standard_wires()  # This decides the order of "all wires".
         self._backend, self._tape = backend, tape
         used = tape.wires.labels
         if device_wires is not None:
@@ -55,18 +56,15 @@ class Execution:
         return tuple(self._differentiate(sum(rest, first))[1])
 
     def _differentiate(self, operator: PauliSum) -> tuple[float, Floats]:
+        """Matrices and coefficients that are marked trainable, but not traced, get NaN."""
         translated = self._translate()
-        if max(self._tape.trainable_params, default=-1) >= translated.numbers_seen:
-            raise DeviceError(
-                "the adjoint method cannot differentiate an observable's coefficients; give them "
-                'requires_grad=False, or use diff_method="parameter-shift"'
-            )
         request = Evaluate(np.array(translated.values, float), gradient=True)
         outcome = self._backend.evaluate(translated.circuit, operator, request)
         assert outcome.energy is not None
-        by_slot = np.zeros(translated.numbers_seen)
+        trainable = list(self._tape.trainable_params)
+        by_slot = np.full(max([translated.numbers_seen, *trainable]) + 1, np.nan)
         by_slot[translated.slots] = outcome.gradient
-        return outcome.energy, by_slot[list(self._tape.trainable_params)]
+        return outcome.energy, by_slot[trainable]
 
     def _exact(self) -> list[Any]:
         wanted = self._tape.measurements
