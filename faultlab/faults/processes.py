@@ -24,6 +24,12 @@ def _in_a_rank(point: str, action: Action, scene: Scene, **where: str) -> None:
     scene.trip(point, action, 1, rank=scene.rng.randrange(scene.job().min_ranks), **where)
 
 
+def _in_a_swap(phase: str, action: Action, scene: Scene) -> None:
+    """The planner decides whether a phase remaps or streams."""
+    rank = scene.rng.randrange(scene.job().min_ranks)
+    scene.trip_either(("remap.halfway", "stream.halfway"), action, rank=rank, phase=phase)
+
+
 def _anywhere(point: str, action: Action, times: int, scene: Scene) -> None:
     scene.trip(point, action, times)
 
@@ -102,10 +108,7 @@ def _pause_client(scene: Scene) -> bool:
 
 DEATHS = (
     Fault("kill-rank", kill_rank),
-    *(
-        Fault(f"kill-in-{phase}-swap", partial(_in_a_rank, "remap.halfway", "kill", phase=phase))
-        for phase in _PHASES
-    ),
+    *(Fault(f"kill-in-{phase}-swap", partial(_in_a_swap, phase, "kill")) for phase in _PHASES),
     Fault("kill-in-reduction", partial(_in_a_rank, "reduce.halfway", "kill", phase="reduction")),
     Fault("kill-writing-shards", partial(_in_a_rank, "shard.writing", "kill")),
     Fault("kill-before-report", partial(_in_a_rank, "rank.report", "kill")),
@@ -113,10 +116,7 @@ DEATHS = (
 )
 
 DAMAGE = (
-    *(
-        Fault(f"damage-{phase}-chunk", partial(_in_a_rank, "remap.halfway", "damage", phase=phase))
-        for phase in _PHASES
-    ),
+    *(Fault(f"damage-{phase}-chunk", partial(_in_a_swap, phase, "damage")) for phase in _PHASES),
     Fault("damage-reduction", partial(_in_a_rank, "reduce.halfway", "damage", phase="reduction")),
     *(
         Fault(
@@ -128,6 +128,12 @@ DAMAGE = (
     ),
     Fault("no-room-for-shards", partial(_anywhere, "shard.writing", "disk_full", 3)),
 )
+
+IN_STREAMS = (
+    Fault("kill-in-stream", partial(_in_a_rank, "stream.halfway", "kill")),
+    Fault("damage-stream", partial(_in_a_rank, "stream.halfway", "damage")),
+)
+"""For plans with terms that are too wide for any layout."""
 
 FAILED_COMMITS = (
     Fault("no-room-for-commit", partial(_fail_a_commit, "ledger.writing", "disk_full")),

@@ -1,7 +1,7 @@
 """What a fault is, and what it may lay hands on."""
 
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from pathlib import Path
@@ -15,6 +15,12 @@ from faultlab.rig.jobs import Job
 from faultlab.rig.lab import Lab
 from faultlab.rig.load import RUN_MAY_BE_NEW
 from qshard import faults
+
+_STEPS_TO_REACH_A_POINT = 30
+
+
+class NotOnItsWay(Exception):
+    """The job of the moment passes no such point: SPSA has no adjoint, for one."""
 
 
 @dataclass(frozen=True)
@@ -59,9 +65,17 @@ class Scene:
         armed = faults.arm(self.lab.points, point, action, times, **where)
         try:
             yield armed
-            self.lab.wait_until(f"{point} {where} is reached", lambda: len(armed.firings) == times)
+            self._await_firing(f"{point} {where}", [armed])
         finally:
             armed.disarm()
+
+    def trip_either(self, points: Sequence[str], action: faults.Action, **where: int | str) -> None:
+        armed = [faults.arm(self.lab.points, point, action, 1, **where) for point in points]
+        try:
+            self._await_firing(f"one of {points} {where}", armed)
+        finally:
+            for each in armed:
+                each.disarm()
 
     def trip(
         self, point: str, action: faults.Action, times: int = 1, **where: int | str
@@ -91,3 +105,15 @@ class Scene:
     def complaints(self) -> int:
         """Grows whenever a training client is told of trouble."""
         return sum(len(each.errors) for each in self.lab.commands if each.started.role == "train")
+
+    def _await_firing(self, what: str, armed: list[faults.Fault]) -> None:
+        limit = len(self.lab.commits) + _STEPS_TO_REACH_A_POINT
+
+        def has_fired() -> bool:
+            if any(len(each.firings) == each.times for each in armed):
+                return True
+            if self.is_shared and len(self.lab.commits) > limit:
+                raise NotOnItsWay
+            return False
+
+        self.lab.wait_until(f"{what} is reached", has_fired)

@@ -5,12 +5,13 @@ The seed fixes which faults are drawn. Where they land depends on timing.
 
 import signal
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 from functools import partial
 from random import Random
 
 from faultlab.faults import machines, network, processes
-from faultlab.faults.scene import Fault, Scene
+from faultlab.faults.scene import Fault, NotOnItsWay, Scene
 from faultlab.record import Fired, only
 from faultlab.rig.cluster import Cluster, Setup
 from faultlab.rig.jobs import Job, compile_kernels
@@ -57,7 +58,8 @@ def soak(lab: Lab, setup: Setup, faults: int, seed: int, steps: int = 300) -> No
         order, aim = Random(f"{seed} order {lane}"), Random(f"{seed} aim {lane}")
         scene = Scene(lab, aim, current, cluster.disk, cluster, is_shared=True)
         while len(only(Fired, lab.recorder.entries)) < faults:
-            scene.strike(order.choice(choices))
+            with suppress(NotOnItsWay):
+                scene.strike(order.choice(choices))
 
     with Load(lab) as load:
         for index in range(_TRAINERS):
@@ -75,7 +77,12 @@ def soak(lab: Lab, setup: Setup, faults: int, seed: int, steps: int = 300) -> No
 
 def _small_faults() -> list[Fault]:
     """Those that hit ranks and clients, and so can overlap with any other."""
-    return [*processes.DEATHS, *processes.DAMAGE, Fault("kill-client", _kill_client)]
+    return [
+        *processes.DEATHS,
+        *processes.DAMAGE,
+        *processes.IN_STREAMS,
+        Fault("kill-client", _kill_client),
+    ]
 
 
 def _large_faults(setup: Setup) -> list[Fault]:
