@@ -145,6 +145,19 @@ def test_the_queue_outlives_the_leaders_machine_and_then_all_machines(standing, 
     assert_like_twin(cluster.client, "b", list(waiting))
 
 
+def test_a_run_outlasts_a_ledger_that_is_full_for_longer_than_its_retries(standing, arm):
+    cluster = standing(timeouts=replace(QUICK, settle_s=0.001))
+    cluster.start(0, slots=4)
+    events = train(cluster.client, "a", ENDLESS)
+    seen = until_step(events)
+    first = descendant(cluster.client.cluster_status().coordinator.pid)
+    fault = arm("ledger.writing", "disk_full", times=2000)
+    eventually(lambda: are_gone([first]))
+    fault.disarm()
+    seen += until_step(events, step=cluster.client.status("a").step + 2)
+    finish(cluster, events, seen)
+
+
 def test_a_leader_that_wakes_in_the_middle_of_a_commit_is_fenced_out(standing, arm):
     fault = arm("commit.before", "pause", step=3)
     cluster = standing(2)

@@ -21,8 +21,9 @@ from qshard.cluster.coordinator.training import Training
 from qshard.cluster.events import ClusterStatus, Event, NodeStatus, Process, Result, Verdict
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import InputError, QshardError, RefusedError
+from qshard.rank.requests import Prepare
 from qshard.storage.directory import DirectoryLog
-from qshard.storage.ledger import DamagedError, Ledger, Log
+from qshard.storage.ledger import DamagedError, Ledger, Log, UnavailableError
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
@@ -150,8 +151,13 @@ class Desk:
     async def _stop(self, name: str) -> calls.Done:
         async with self.scheduler.changing:
             if job := self.scheduler.job_of(name):
+                place = self.scheduler.jobs.index(job)
                 await self.scheduler.withdraw(job)
-                await self.scheduler.end(job, "stopped")
+                try:
+                    await self.scheduler.end(job, "stopped")
+                except UnavailableError:
+                    await self.scheduler.add(job, place)
+                    raise
             else:
                 await asyncio.to_thread(RunView, self._log(name))
             return calls.Done()
@@ -192,6 +198,8 @@ class Desk:
         return await asyncio.to_thread(records.verdict_of, view, check_files)
 
     async def _compute(self, call: calls.Compute, tell: Tell) -> Result | calls.PlanWanted:
+        if isinstance(call.request, Prepare) and (call.request.save_as or call.request.start):
+            raise InputError("only a run can save a state or start from one")
         load = self._plans.pop(call.plan_hash, None)
         if load is None and not call.plan:
             return calls.PlanWanted()

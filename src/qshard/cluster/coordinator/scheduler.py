@@ -55,22 +55,22 @@ class Scheduler:
             await asyncio.wait([self._turn])
 
     async def end(self, job: Job, state: RunState, error: QshardError | None = None) -> None:
-        """Record the end, then tell the clients. They are told even if it cannot be recorded."""
+        """Record the end, then tell the clients."""
         if job.ended.is_set():
             return
         if job.run and not isinstance(error, FencedError):
             job.announce("ended", str(error) if error else f"{state} at step {job.step}")
-            for _ in range(_LAST_WORD_TRIES):
-                try:
-                    await job.conclude(state, str(error or ""))
-                    break
-                except UnavailableError as failure:
-                    log.warning("cannot record the end of %s: %s", job.run, failure)
-                except FencedError as fence:
-                    if not self._private:
-                        raise
-                    error = fence
-                    break
+            try:
+                await self._conclude(job, state, str(error or ""))
+            except FencedError as fence:
+                if not self._private:
+                    raise
+                error = fence
+            except UnavailableError as failure:
+                if job.outlives_refusal:
+                    # The run stays queued for whoever reaches the ledger next.
+                    raise
+                log.warning("cannot record the end of %s: %s", job.run, failure)
         with suppress(ValueError):
             self.jobs.remove(job)
         if isinstance(job, Training):
@@ -80,7 +80,7 @@ class Scheduler:
         job.ended.set()
 
     async def run(self) -> None:
-        """Raises `FencedError` when another leader has taken over."""
+        """Raises when another leader has taken over, or the ledger stays out of reach."""
         while True:
             async with self.changing:
                 self._wake.clear()
@@ -96,6 +96,12 @@ class Scheduler:
                 self.foreman.dismiss()
             else:
                 self._turn.result()
+
+    async def _conclude(self, job: Job, state: RunState, message: str) -> None:
+        for _ in range(_LAST_WORD_TRIES - 1):
+            with suppress(UnavailableError):
+                return await job.conclude(state, message)
+        return await job.conclude(state, message)
 
     def _is_due(self, job: Job) -> bool:
         if job not in self._parked:

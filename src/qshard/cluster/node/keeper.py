@@ -12,7 +12,7 @@ import psutil
 from msgspec.structs import replace
 
 from qshard.cluster import orders
-from qshard.cluster.node.children import describe_exit, spawn, thread_states
+from qshard.cluster.node.children import describe_exit, is_working, spawn, thread_states
 from qshard.cluster.node.lifeline import adopt_orphans
 from qshard.cluster.node.pipe import open_pipe
 from qshard.cluster.node.resources import available_memory_bytes
@@ -106,8 +106,7 @@ class HostKeeper:
                 self._pass_on(await channel.receive(timeouts.heartbeat_s))
                 silent_s = idle_s = 0.0
             except TimeoutError:
-                states = thread_states(pid)
-                working = states & {"R", "D"} if self._ready else "T" not in states
+                working = "T" not in thread_states(pid) and (not self._ready or _has_work(pid))
                 silent_s += timeouts.heartbeat_s
                 idle_s = 0.0 if working else idle_s + timeouts.heartbeat_s
                 self._activity = replace(self._activity, busy=True)
@@ -137,6 +136,15 @@ class HostKeeper:
                 self._memory_bytes += used.rss - used.shared
         if self._settings.memory_bytes:
             self._memory_bytes = min(self._memory_bytes, self._settings.memory_bytes)
+
+
+def _has_work(pid: int) -> bool:
+    """A host sleeps while its children fork ranks, or give their memory back."""
+    with suppress(psutil.Error):
+        return is_working(pid) or any(
+            is_working(each.pid) for each in psutil.Process(pid).children()
+        )
+    return False
 
 
 def _reap_group(leader: subprocess.Popen[bytes]) -> int:
