@@ -18,8 +18,6 @@ from benchmarks.recipe import Timing, probe_indices
 _ROOT = Path(__file__).resolve().parent.parent
 _WARM_UP_STEPS = 2
 _FORWARD_RUNS = 3
-_SMALL_QUBITS = 20
-"""Up to here a peer may be faster on fewer threads, so several counts are tried."""
 
 
 class Bench:
@@ -41,11 +39,13 @@ class Bench:
         with ThreadPoolExecutor(self.cores) as pool:
             list(pool.map(write, missing))
 
+    def thread_counts(self, job: Job) -> list[int]:
+        """On small states a peer may be faster with fewer threads."""
+        some = min(8, self.cores)
+        return [some, 1] if job.qubits <= 16 else [some, self.cores][job.qubits > 20 :]
+
     def peer(self, peer: str, job: Job) -> Timing:
-        counts = (
-            {1, min(8, self.cores), self.cores} if job.qubits <= _SMALL_QUBITS else {self.cores}
-        )
-        timings = (self.peer_on(peer, job, threads) for threads in sorted(counts))
+        timings = (self.peer_on(peer, job, threads) for threads in self.thread_counts(job))
         return min(timings, key=lambda timing: timing.seconds)
 
     def peer_on(self, peer: str, job: Job, threads: int) -> Timing:

@@ -1,5 +1,6 @@
 """What is compared with what, and the ratio that each comparison should reach."""
 
+import re
 from collections.abc import Iterator
 
 from msgspec import Struct
@@ -36,7 +37,7 @@ class Job(Struct, frozen=True):
     @property
     def original(self) -> "Job":
         """The job that has the same answer and the simplest form."""
-        own_answer = self.workload.endswith(("tapered", "blocked"))
+        own_answer = re.fullmatch(r".*-tapered|excite-\d+-blocked", self.workload)
         return Job(self.workload if own_answer else f"{self.family}-{self.qubits}")
 
     @property

@@ -86,7 +86,7 @@ def _checked(bench: Bench, job: Job) -> tuple[Timing, float | None]:
     if job.checker is None:
         return own, None
     return own, _difference(
-        job.workload, own, bench.peer_on(job.checker, job.original, bench.cores)
+        job.workload, own, bench.peer_on(job.checker, job.original, bench.thread_counts(job)[0])
     )
 
 

@@ -12,6 +12,11 @@ def encoding_gates(encoding: str, qubits: int) -> list[Op]:
     return [Op("cx", pair) for pair in enumerate(targets) if pair[1] < qubits]
 
 
+def reordering_signs(orbitals: int) -> list[Op]:
+    """What a state needs, besides renumbered qubits, to go from alternating to blocked spins."""
+    return [Op("cz", (up, orbitals + down)) for up in range(orbitals) for down in range(up)]
+
+
 def encoded(operator: PauliSum, gates: list[Op]) -> PauliSum:
     x, z, coefficients = operator.x, operator.z, operator.coefficients
     for control, target in (gate.qubits for gate in gates):

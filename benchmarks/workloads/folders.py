@@ -1,7 +1,7 @@
 """Writes a workload from its name, FAMILY-QUBITS or FAMILY-QUBITS-VARIANT.
 
 A folder holds circuit.qasm and recipe.json, and for training also params.txt and hamiltonian.txt.
-A variant is a spelling or an encoding. All but "tapered" have the plain workload's answer.
+A variant is a spelling or an encoding. `Job.original` says which have the same answer.
 """
 
 import sys
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from benchmarks.recipe import Recipe
 from benchmarks.workloads.ansatze import LATTICE, MOLECULAR, random_params
-from benchmarks.workloads.encodings import encoded, encoding_gates, tapered
+from benchmarks.workloads.encodings import encoded, encoding_gates, reordering_signs, tapered
 from benchmarks.workloads.families import FORWARD, TRAINING
 from benchmarks.workloads.molecules import Integrals, hydrogen_cluster, real_molecule
 from benchmarks.workloads.spellings import (
@@ -71,6 +71,7 @@ def _recipe(family: str, qubits: int, variant: str) -> tuple[Recipe, Integrals |
     if variant == "blocked":
         moved = [qubit // 2 + qubit % 2 * qubits // 2 for qubit in range(qubits)]
         recipe.ops = [replace(op, qubits=tuple(moved[q] for q in op.qubits)) for op in ops]
+        recipe.ops += [] if family == "excite" else reordering_signs(qubits // 2)
     return recipe, hydrogen_cluster(qubits // 2 + recipe.tapered)
 
 
