@@ -1,0 +1,52 @@
+# A fault harness that judges from outside
+
+## Problem
+
+The cluster's own tests know its insides, and were written with it. The promises needed a check
+that shares none of its assumptions, and a way to know that the check itself works.
+
+## The twin is not enough
+
+The first idea was to compare everything with a twin run. But the product is deterministic, so the
+worst faults leave no trace in the bits: a commit that was announced and then lost is computed
+again, to the same energy. A product that announces before it commits passes a twin check.
+
+What differs is the commit's time, which a client is told and the history keeps. So the checker
+wants every step that any client was told to be in the final history with the same time. That one
+comparison catches both the early announcement and the ledger that overwrites.
+
+The same goes for checksums. With the chunk checksum ignored, a flipped lowest bit of one amplitude
+left every energy and parameter as in the twin. So a scripted fault must also appear in the history
+as a failed attempt. That rule found the first real fault below.
+
+## Options for the network
+
+| Option | Outcome |
+| --- | --- |
+| A proxy on loopback for every connection | Not built. It acknowledges packets itself, so a cut would look like a slow peer, and the product's TCP probes would never be tested |
+| A namespace for each node, and nftables on a router | Chosen. Cuts are silent and one-way, counters show that they struck, ports are fixed, and "which processes are left?" has an exact answer |
+| Flipping bits with an nftables payload rule | The kernel refuses that in a user namespace, and the harness must not need root |
+| A relay to which new connections are redirected for a moment | Chosen for flipped bits |
+
+Broken copies of the product are single files mounted over the real ones. A copied tree would
+compile every kernel again, since Numba's cache is keyed by path.
+
+Starting a cluster costs more than most faults do (about 10 s against 0.7 s), so a test plays a
+whole script on one endless run, stops it, and only then runs a twin of that length.
+
+## What it found
+
+| Fault | Found by |
+| --- | --- |
+| Once two machines were set aside and the job needed one of them, all were taken back, the bad one too. The run failed after 21 attempts although two healthy machines could have run it | `script/bad-machines` and `script/bad-links`: one lasting fault after another. No single fault shows it |
+| Without `--cluster`, a lost coordinator was neither announced nor recorded | `script/overseers/local` |
+| `status --watch` then failed, and told the user to resume a run that was still going | the watching client in the same trial |
+| A replaced leader that woke announced a false refusal, and logged a traceback | `script/overseers/etcd`, `soak/directory` |
+
+## Mistakes of the harness
+
+- The soak waited for a remap in the Hamiltonian phase. Some plans have none: they stream instead.
+  It called that a hang. Faults in a swap now arm both points, and a soak draws another fault if 30
+  steps pass without the point being reached.
+- The process that cleans a sandbox never ended while a zombie was in it. Zombies keep their user
+  namespace.
