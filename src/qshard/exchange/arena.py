@@ -21,6 +21,7 @@ HUGE_PAGE_BYTES = 2 << 20
 
 _PIECE_DOUBLES = 1 << 24
 _MAP_FIXED = 0x10
+_MFD_CLOEXEC = 1
 _MADV_COLLAPSE = 25
 _TRIES = 3  # it fails while the kernel holds one of the small pages
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -64,12 +65,20 @@ class Arena:
         return self._addresses[:, numbers] if is_ours else None
 
 
+def open_file() -> io.FileIO:
+    """Some builds of Python lack `os.memfd_create`."""
+    descriptor = _libc.memfd_create(b"qshard", _MFD_CLOEXEC)
+    if descriptor < 0:
+        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
+    return io.FileIO(descriptor)
+
+
 @cache
 def is_supported() -> bool:
     if resource.getrlimit(resource.RLIMIT_FSIZE)[0] != resource.RLIM_INFINITY:
         return False
-    with io.FileIO(os.memfd_create("qshard")) as file:
-        return _make_resident(_map(file.fileno(), HUGE_PAGE_BYTES))
+    with open_file() as file:
+        return mmap.PAGESIZE == 4096 and _make_resident(_map(file.fileno(), HUGE_PAGE_BYTES))
 
 
 def _map(descriptor: int, size_bytes: int) -> Floats:

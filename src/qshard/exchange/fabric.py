@@ -1,7 +1,6 @@
 """What a machine prepares before it forks its ranks: a port for each, and shared memory."""
 
 import errno
-import io
 import mmap
 import os
 import resource
@@ -53,7 +52,7 @@ class Fabric:
         self.mail = mmap.mmap(-1, self.channels * (1 + count) * count * _LINE_BYTES)
         self.outboxes = mmap.mmap(-1, self.channels * count * self.outbox_bytes)
         can_share = count > 1 and arena.is_supported()
-        self.arena_file = io.FileIO(os.memfd_create("qshard")) if can_share else None
+        self.arena_file = arena.open_file() if can_share else None
         self._listeners: list[socket.socket] = []
         candidates = iter(ports if ports is not None else [0] * count)
         try:
