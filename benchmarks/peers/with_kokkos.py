@@ -11,7 +11,15 @@ from benchmarks.recipe import Recipe, probe_indices
 
 
 def prepare(folder: Path, recipe: Recipe, threads: int) -> Callable[[], Callable[[], list[float]]]:
-    gates, state = gate_matrices(recipe, merge_pairs=True), kokkos.StateVectorC128(recipe.qubits)
+    # Controlled phases have a faster kernel of their own, and merging would drop the smallest.
+    gates = gate_matrices(recipe, merge_pairs=all(op.name != "cp" for op in recipe.ops))
+    state, calls = kokkos.StateVectorC128(recipe.qubits), []
+    for qubits, matrix in gates:
+        wires = [recipe.qubits - 1 - qubit for qubit in qubits[::-1]]
+        if np.array_equal(matrix, np.diag([1, 1, 1, matrix[-1, -1]])):
+            calls.append((state.ControlledPhaseShift, wires, False, [np.angle(matrix[-1, -1])]))
+        else:
+            calls.append((state.applyMatrix, matrix, wires, False))
 
     def read() -> list[float]:
         vector = np.empty(1 << recipe.qubits, complex)
@@ -20,8 +28,8 @@ def prepare(folder: Path, recipe: Recipe, threads: int) -> Callable[[], Callable
 
     def forward() -> Callable[[], list[float]]:
         state.resetStateVector()
-        for qubits, matrix in gates:
-            state.applyMatrix(matrix, [recipe.qubits - 1 - qubit for qubit in qubits[::-1]], False)
+        for function, *arguments in calls:
+            function(*arguments)
         return read
 
     return forward
