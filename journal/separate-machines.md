@@ -1,0 +1,57 @@
+# Separate machines
+
+Tests on one machine share a kernel, a clock and a page cache, and their sockets never lose a packet.
+These tests ask what is left of the promises without that. They ran on virtual machines whose
+traffic goes through tunnels that use the machines' own cores, so the network is slow and variable.
+Current figures are in [docs/scaling.md](../docs/scaling.md).
+
+## Method
+
+Each machine ran `qshard node` with default timeouts, the etcd ledger and its own disk. Three were
+also coordinators. A client on a further machine ran `qshard train --json`, and everything that it
+sent and was told was recorded with the time. Faults came from outside the machines. A power loss
+kills the processes without closing their connections and drops unsynced writes.
+
+The record was then checked, by a script that shares no code with the product:
+
+| Promise | Check |
+| --- | --- |
+| 4, 5, 9 | The client was told of each step once and in order, and the ledger's history says the same |
+| 7 | The command exited with 0 |
+| 8 | Every energy and gradient norm, and the last manifest's parameters, optimizer state and state digest, equal the twin's bit for bit |
+| 11 | Each step on fewer ranks follows a recorded announcement of that number |
+
+"Running again" is the time from the fault to the start of the attempt that went on to commit.
+
+## Eight machines with 2 cores, at 8baf578
+
+`ladder-24`, 135 steps of about 3 s, amplitudes stored every 10. The twin ran on a different, single
+machine, over shared memory with 1 thread a rank instead of TCP with 2. Every check held, through
+28 epochs, with steps on 8, 7 and 6 ranks. The client's command was given once.
+
+| Fault | Running again, s | Next commit, s |
+| --- | --- | --- |
+| A rank killed | 0.1 | 3.2 |
+| Power loss on a worker | 2.6 | 7.2 |
+| Power loss on the leader | 6.9 | 12.3 |
+| Power loss on all, from their start | 3.4 | 7.3 |
+| A worker, then each standby, cut off | 7.3, 7.3, 7.3 | 12.1, 10.9, 11.7 |
+| A standby that hears but is not heard | 7.2 | 12.3 |
+| The leader cut from the other two etcd members only | 8.6 | 13.7 |
+| All three etcd members cut apart, from the healing | 2.0 | 5.2 |
+| A one-way cut between two workers | 24.3 | 28.9 |
+| A worker paused, the leader paused | 7.4, 8.1 | 12.0, 13.7 |
+| The leader destroyed with its disk | 8.1 | 13.0 |
+| The next leader lost, so that the quorum needs the empty replacement | 6.8 | 12.3 |
+| 20 to 30 ms of delay, 2% loss, 2% reordering, 1% duplicates, for 35 s | no failure | |
+
+With shard files on each machine's own disk, `verify` named a removed, a shortened and an altered
+file with their machines, and `--repair` restored them.
+
+What broke, none of it in a result:
+
+- One power loss was counted twice, as the broken link and as the lost machine, and the machine was
+  set aside because it "keeps failing".
+- The one-way cut took three attempts before an end was set aside. Two tell as much.
+- A leader that had lost its quorum saw its agents leave for the new one, and told the client that it
+  was going on with 1 of 8 ranks. It could commit nothing, but the message was false.
