@@ -72,5 +72,8 @@ The cost is linear, and 0.3% of a 60 s step at 1,000 machines, so there is no tr
 - Heartbeats carried a dictionary with integer keys, which the codec then refused. It was filled
   only when no rank had advanced for half a second, so every quick test passed and the first slow
   step killed the host.
+- `verify` started over when the run had replaced its files meanwhile. Under random faults a run that
+  saved every 7 quick steps outran it for minutes. It now reads the ledger once, and the files at
+  most ten times.
 - After a power cut the first machines to come back started the step alone, and the run grew only
   at its next commit. A step is now given up as soon as its ranks could double.

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from qshard.cluster import submission
+from qshard.cluster import records, submission
 from qshard.cluster.client import Client
 from qshard.cluster.options import Options
 from qshard.errors import InputError, QshardError, RefusedError
@@ -19,6 +19,7 @@ from qshard.optimizers.settings import OptimizerSettings
 from qshard.rank.requests import Evaluate
 from qshard.storage.directory import DirectoryLog
 from qshard.storage.run import Run
+from qshard.storage.view import RunView
 from tests.support.clusters import (
     ADAM,
     ENDLESS,
@@ -110,6 +111,18 @@ def test_damaged_files_are_named_and_computed_again(client, run):
     shard_files(run)[0].write_bytes(b"")
     assert client.verify(run, repair=True).repaired
     assert client.status(run).state == "done"
+
+
+def test_checking_a_run_that_keeps_replacing_its_files_comes_to_an_end(client, run):
+    events = train(client, run, ENDLESS, save_state=1)
+    until_step(events)
+
+    def outrun(state):
+        until_step(events, step=client.status(run).step + 1)
+        return ["gone"]
+
+    with pytest.raises(QshardError, match="Stop it first"):
+        records.verdict_of(RunView(DirectoryLog(Path(run))), outrun)
 
 
 def test_a_state_that_cannot_be_reproduced_stops_the_run_until_it_is_replanned(client, run):

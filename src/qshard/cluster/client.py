@@ -100,14 +100,13 @@ class Client:
         check_schedule(steps, save_state)
         run = self._name(run)
         entry = self._entry(run)
-        if entry.spec.optimizer is None:
-            raise InputError(f"{run} is a simulation. Run the same simulate to resume it")
+        optimizer = records.require_training(run, entry)
         goal = submission.goal_for(entry, steps, save_state, options, self._is_private)
         self.warm_up()
         if not replan:
             submission.require_arithmetic(entry)
             return self._submit(calls.Submit(run, goal))
-        plan = self._planner(self.problem(run), goal.options)(needs_gradient(entry.spec.optimizer))
+        plan = self._planner(self.problem(run), goal.options)(needs_gradient(optimizer))
         return self._submit(calls.Submit(run, goal, new_plan=(submission.arithmetic(), plan)))
 
     def watch(self, run: str, after_step: int | None = None) -> Iterator[Event]:
@@ -146,6 +145,7 @@ class Client:
         if not (repair and verdict.problems):
             return verdict
         entry = self._entry(run)
+        records.require_training(run, entry)
         submission.require_arithmetic(entry)
         goal = submission.goal_for(entry, None, None, _DEFAULTS, self._is_private)
         for _ in self._submit(calls.Submit(run, replace(goal, repair_only=True))):

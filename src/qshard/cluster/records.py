@@ -8,6 +8,8 @@ import msgspec
 from qshard import codec
 from qshard.cluster import calls
 from qshard.cluster.events import Committed, Event, Notice, NoticeKind, RunState, RunStatus, Verdict
+from qshard.errors import InputError, QshardError
+from qshard.optimizers.settings import OptimizerSettings
 from qshard.storage import history
 from qshard.storage.ledger import Log
 from qshard.storage.manifest import Manifest, RunEntry
@@ -15,6 +17,7 @@ from qshard.storage.state import StoredState
 from qshard.storage.view import NoSuchRunError, RunView
 
 _STORAGE_KINDS = {"damage": "damaged", "replan": "replanned"}
+_CHECK_TRIES = 10
 _FINAL_STATES = ("refused", "stopped", "failed", "done")
 
 
@@ -39,15 +42,16 @@ def events_of(view: RunView, after_step: int = 0, since: float = 0.0) -> list[Ev
 
 
 def verdict_of(view: RunView, check_files: Callable[[StoredState], list[str]]) -> Verdict:
-    while True:
-        problems, saved = view.verify(), view.saved
-        if saved is None:
-            return Verdict(None, 0, tuple(problems))
-        problems += check_files(saved.state)
+    in_ledger = view.verify()
+    view.refresh()
+    for _ in range(_CHECK_TRIES):
+        if (saved := view.saved) is None:
+            return Verdict(None, 0, tuple(in_ledger))
+        in_files = check_files(saved.state)
         view.refresh()
-        # A running run may have replaced the files while they were read.
-        if not problems or (view.saved and view.saved.state.attempt == saved.state.attempt):
-            return Verdict(saved.step, saved.state.shards, tuple(problems))
+        if not in_files or (view.saved and view.saved.state.attempt == saved.state.attempt):
+            return Verdict(saved.step, saved.state.shards, (*in_ledger, *in_files))
+    raise QshardError("the run replaces its stored state faster than it can be read. Stop it first")
 
 
 def in_order(events: Iterable[Event]) -> list[Event]:
@@ -76,6 +80,12 @@ def notice_of(event: history.Event) -> Notice:
 
 def goal_of(entry: RunEntry) -> calls.Goal | None:
     return codec.decode(entry.activity.job, calls.Goal) if entry.activity.job else None
+
+
+def require_training(run: str, entry: RunEntry) -> OptimizerSettings:
+    if entry.spec.optimizer is None:
+        raise InputError(f"{run} is a simulation. Run the same simulate to resume or repair it")
+    return entry.spec.optimizer
 
 
 def is_unfinished(entry: RunEntry) -> bool:

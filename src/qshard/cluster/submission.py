@@ -93,9 +93,10 @@ def arithmetic() -> int:
 
 def require_arithmetic(entry: RunEntry) -> None:
     if entry.spec.arithmetic != arithmetic():
+        remedy = "Use resume --replan" if entry.spec.optimizer else "Choose another --run"
         raise InputError(
             f"this run was planned for arithmetic {entry.spec.arithmetic}, and this release has "
-            f"{arithmetic()}, which rounds otherwise. To go on with it, use: resume --replan"
+            f"{arithmetic()}, which rounds otherwise. {remedy}"
         )
 
 

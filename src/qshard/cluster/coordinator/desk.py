@@ -116,8 +116,7 @@ class Desk:
         async with self.scheduler.changing:
             submitted_at = time.time()
             run = await self._open(call.run, call.creation)
-            if run.spec.optimizer is None:
-                raise InputError(f"{call.run} is a simulation. Run the same simulate to resume it")
+            records.require_training(call.run, run.entry)
             old, place = self.scheduler.job_of(call.run), None
             if isinstance(old, Training) and not call.new_plan:
                 if call.goal.repair_only:
@@ -134,18 +133,17 @@ class Desk:
                 place = self.scheduler.jobs.index(old)
                 await self.scheduler.withdraw(old)
                 job.succeed(old)
+            step = None
             try:
                 await job.enter("queued")
                 if new := call.new_plan:
                     await job.write(lambda run, _: run.replan(new[1], new[0]))
-            except QshardError as error:
-                if not old:
-                    raise
-                job.announce("failed", str(error))
-            step = job.step
-            if old:
-                old.ended.set()
-            await self.scheduler.add(job, place)
+                step = job.step
+            finally:
+                if old:
+                    old.ended.set()
+                if old or step is not None:  # A run that was going on does so in any case.
+                    await self.scheduler.add(job, place)
             return calls.Accepted(step, submitted_at)
 
     async def _stop(self, name: str) -> calls.Done:
@@ -190,9 +188,8 @@ class Desk:
         loop = asyncio.get_running_loop()
 
         def check_files(state: StoredState) -> list[str]:
-            return asyncio.run_coroutine_threadsafe(
-                self._site.store.check(name, state), loop
-            ).result()
+            checking = self._site.store.check(name, state)
+            return asyncio.run_coroutine_threadsafe(checking, loop).result()
 
         view = await asyncio.to_thread(RunView, self._log(name))
         return await asyncio.to_thread(records.verdict_of, view, check_files)

@@ -76,9 +76,8 @@ class Foreman:
         slots = self._usable_slots()
         assert self.crew
         possible = min(slots, job.wanted(slots))
-        return slots > self._slots_at_launch and possible >= max(
-            self.crew.ranks + 1, factor * self.crew.ranks
-        )
+        worth_while = max(self.crew.ranks + 1, factor * self.crew.ranks)
+        return slots > self._slots_at_launch and possible >= worth_while
 
     def _usable_slots(self) -> int:
         aside = self.conduct.aside(time.monotonic())
@@ -131,14 +130,13 @@ class Foreman:
     async def _await_machines(self, job: Job, asked_at: float) -> None:
         """A machine that has just left or joined may be ready in a moment."""
         settle_s = self._timeouts.settle_s
+        longest_s = 2 * settle_s * (1 if job.has_started else _FRESH_PATIENCE)
         while self._usable_slots() < (job.options.ranks or job.most_wanted or float("inf")):
             waited_s = time.monotonic() - asked_at
             if self._roster.having("loading") and not job.has_started:
                 if waited_s > self._timeouts.setup_s:
                     return
-            elif self._roster.quiet_s >= settle_s or waited_s >= 2 * settle_s * (
-                1 if job.has_started else _FRESH_PATIENCE
-            ):
+            elif self._roster.quiet_s >= settle_s or waited_s >= longest_s:
                 return
             await self._roster.await_change(settle_s / 20)
 
@@ -148,7 +146,9 @@ class Foreman:
         if waited_s > 6 * self._timeouts.refuse_s:
             return False
         if self._private:
-            return not self._roster.machines
+            # The ranks of an agent that died may still be giving their memory back.
+            is_early = job.has_started and waited_s < self._timeouts.refuse_s
+            return is_early or not self._roster.machines
         unchanged_s = time.monotonic() - self._roster.changed_at
         return unchanged_s < self._timeouts.refuse_s and not job.outlives_refusal
 

@@ -7,7 +7,8 @@ import asyncio
 import logging
 import os
 import socket
-from typing import Any
+from collections.abc import Coroutine
+from typing import Any, NoReturn
 
 from qshard import codec
 from qshard.cluster import calls, orders
@@ -29,13 +30,7 @@ log = logging.getLogger(__name__)
 
 
 def main(settings: NodeSettings, supervisor: socket.socket) -> None:
-    try:
-        asyncio.new_event_loop().run_until_complete(Coordinator(settings).run(supervisor))
-    except (QshardError, OSError) as error:
-        log.error("the coordinator ends: %s", error)
-    except Exception:
-        log.exception("the coordinator failed")
-    os._exit(_TERM_IS_OVER)
+    asyncio.run(_exit_after_first(Coordinator(settings).run(supervisor)))
 
 
 class Coordinator:
@@ -49,7 +44,7 @@ class Coordinator:
     async def run(self, supervisor: socket.socket) -> None:
         cluster = self._settings.cluster
         assert self._settings.coordinator is not None
-        server = await listen(
+        await listen(
             self._serve,
             cluster.listen,
             cluster.coordinators[self._settings.coordinator].port,
@@ -59,8 +54,7 @@ class Coordinator:
             timeout_s=self._timeouts.connect_s,
         )
         beating = beat_until_dismissed(supervisor, self._timeouts.heartbeat_s)
-        await _first_of(beating, self._beat(), self._lead(self._settings.coordinator))
-        server.close()
+        await _exit_after_first(beating, self._beat(), self._lead(self._settings.coordinator))
 
     async def _lead(self, index: int) -> None:
         cluster, ledger, office = self._settings.cluster, None, Office()
@@ -72,8 +66,7 @@ class Coordinator:
         await office.win()
         roster = Roster(self._timeouts)
         desk = Desk(self._settings, ledger, roster, office)
-        await _first_of(office.hold(), self._govern(office.tenure.term, roster, desk))
-        log.warning("term %d is over", self._term)
+        await _exit_after_first(office.hold(), self._govern(office.tenure.term, roster, desk))
 
     async def _govern(self, term: int, roster: Roster, desk: Desk) -> None:
         log.info("leads in term %d", term)
@@ -149,9 +142,13 @@ class Coordinator:
             self._callers.discard(channel)
 
 
-async def _first_of(*coroutines: Any) -> None:
+async def _exit_after_first(*coroutines: Coroutine[Any, Any, None]) -> NoReturn:
+    """The others do not get another turn, so they say nothing more in a term that is over."""
     tasks = [asyncio.create_task(each) for each in coroutines]
     done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    for error in [task.exception() for task in done]:
-        if error:
-            raise error
+    error = done.pop().exception()
+    if isinstance(error, QshardError | OSError):
+        log.error("the coordinator ends: %s", error)
+    elif error:
+        log.error("the coordinator failed", exc_info=error)
+    os._exit(_TERM_IS_OVER)

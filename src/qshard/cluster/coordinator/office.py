@@ -42,7 +42,7 @@ class Office:
         """Returns when this coordinator leads."""
 
     async def hold(self) -> None:
-        """Returns when it no longer does."""
+        """Raises when it no longer does."""
         await asyncio.Event().wait()
 
     async def set_queue(self, queue: tuple[str, ...]) -> None:
@@ -92,10 +92,9 @@ class ElectedOffice(Office):
                 async with asyncio.timeout(limit_s):
                     await self.set_queue(self.tenure.queue)
                 renewed_at = time.monotonic()
-            except FencedError:
-                return
             except (UnavailableError, TimeoutError) as error:
                 log.warning("cannot renew the lease: %s", str(error) or "no answer")
+        raise FencedError(f"the ledger was out of reach for {limit_s:g} s, so another may lead")
 
     async def set_queue(self, queue: tuple[str, ...]) -> None:
         tenure = self.tenure = replace(self.tenure, reach=self._reach(), queue=queue)

@@ -113,7 +113,7 @@ class Scheduler:
     async def _take_turn(self, job: Job) -> None:
         self._parked.pop(job, None)
         error = await self._attempt(job)
-        if error or job.run:
+        if error or job.run or self.foreman.crew_key is None:
             self.foreman.dismiss()
         if isinstance(error, FencedError) and not self._private:
             raise error
