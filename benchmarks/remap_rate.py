@@ -42,26 +42,27 @@ def main() -> None:
     vector[:] = original = np.random.default_rng(mesh.rank).random(len(vector))
 
     def timed_remap() -> float:
-        """MiB a second that one rank sends, by the clock of the slowest."""
-        mesh.all_gather(b"")
+        """MiB a second that this rank sends, by its own clock."""
         start = time.perf_counter()
         mesh.remap([vector], swaps, ownership, team)
-        seconds = max(map(float, mesh.all_gather(b"%f" % (time.perf_counter() - start))))
-        return vector.nbytes / 2**20 * (1 - 1 / mesh.ranks) / seconds
+        return vector.nbytes / 2**20 * (1 - 1 / mesh.ranks) / (time.perf_counter() - start)
 
     timed_remap(), timed_remap()  # opens the links
     peers = mesh.ranks - 1
     for in_flight in options.in_flight:
         windows, rates = [], []
+        mesh.all_gather(b"")
         for _ in range(options.remaps + options.remaps % 2):
             if in_flight or not rates:
                 window = mesh.trader.windows[peers] = Window(peers)
                 window.size = in_flight or window.size
             windows.append(window.size)
             rates.append(timed_remap())
+        mesh.all_gather(b"")
         assert np.array_equal(vector, original), "two equal remaps must undo each other"
         each = " ".join(f"{rate:.0f}@{size}" for rate, size in zip(rates, windows, strict=True))
-        print(f"in flight {in_flight or 'adapting'}: {statistics.median(rates):.0f} MiB/s ({each})")
+        overall = statistics.harmonic_mean(rates)
+        print(f"in flight {in_flight or 'adapting'}: {overall:.0f} MiB/s ({each})")
 
 
 def join(index: int, port: int, hosts: list[str], secret: bytes) -> Mesh:

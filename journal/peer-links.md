@@ -38,9 +38,13 @@ and 3 times *slower* with 16 than with 4 among 64. Congestion is made by everybo
 alone would credit itself with the others' choices. Ranks therefore add up bytes and seconds after a
 large remap, and all take the same step of a hill climb. A barrier first keeps lateness out of the rate.
 
-The first version averaged each new rate with the old. In 32 network namespaces on a busy machine, two
-disturbed remaps (8 and 6 MiB/s, against 14) unseated the best setting. A rate now rises at once and
-falls slowly.
+The first version timed every remap and averaged the rates, which was wrong twice. In 32 network
+namespaces on a busy machine, two disturbed remaps (8 and 6 MiB/s, against 14) unseated the best
+setting. And on 8 separate machines remaps reached only 82% and 75% of plain sockets (198 and 188 MiB/s
+against 241 and 252), less inside a step. Two collectives round every remap make early ranks wait for
+the latest, when they could trade with each other. Now only short trials are timed, the fastest rate
+counts, and the holder gets a second try. That benchmark also used the slowest rank's clock where the
+plain sockets use each node's own, so later figures are not directly comparable with these.
 
 ## Cost for each byte
 

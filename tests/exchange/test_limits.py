@@ -67,12 +67,21 @@ def test_schedules_agree_at_38_qubits_on_511_ranks():
 @pytest.mark.parametrize("best", [1, 2, 4, 8, 16])
 def test_the_window_finds_and_follows_the_best_size(best):
     window = Window(63)
-    for peak, remaps in (best, 12), (4, 110):
+    for peak, remaps in (best, 20), (4, 70):
         sizes = []
         for _ in range(remaps):
             sizes.append(window.size)
-            window.record(1 / (1 + abs(np.log2(window.size / peak))))
-        assert sizes[-10:].count(peak) >= 5
+            rate = 1 / (1 + abs(np.log2(window.size / peak)))
+            window.record(rate) if window.wants_rate else window.skip()
+        assert sizes[-10:] == [peak] * 10
+
+
+def test_one_disturbed_remap_does_not_move_the_window():
+    window, rates = Window(63), {2: [7], 4: [5, 10], 8: [8]}
+    window.skip()
+    while window.wants_rate:
+        window.record(rates[window.size].pop(0))
+    assert window.size == 4
 
 
 def test_ranks_choose_their_window_alike():

@@ -52,15 +52,20 @@ class Trader:
             raise self._watch.failure
 
     def run_together(self, trade: Trade, team: Team) -> None:
-        """For a trade that all ranks make at once. They time it, to choose the next `Window`."""
+        """For a trade that all ranks make at once. They time some, to choose their `Window`."""
         if not self.tcp or trade.volume_rows < _MEASURED_ROWS:
             self.run(trade, team)
             return
         peers = min(trade.most_peers, len(self.shared.slots) - 1)
         window = self.windows.setdefault(peers, Window(peers))
+        trade = trade._replace(peers_in_flight=window.size)
+        if not window.wants_rate:
+            self.run(trade, team)
+            window.skip()
+            return
         self.cube.all_gather(b"")  # so that a late rank does not count as a slow network
         before = np.array([self.tcp.bytes_sent, time.monotonic_ns()])
-        self.run(trade._replace(peers_in_flight=window.size), team)
+        self.run(trade, team)
         used = np.array([self.tcp.bytes_sent, time.monotonic_ns()]) - before
         sent, nanoseconds = self.cube.all_reduce(used, lambda: None).tolist()
         window.record(sent / nanoseconds)
