@@ -106,7 +106,8 @@ def _plan_operator(
 ) -> tuple[tuple[Stage, ...], Phase, float]:
     """The stages that change the basis, the operator's own phase, and its clean-up."""
     entry = stages[-1].global_mask if stages else 0
-    planned = plan_hamiltonian(operator, shape, entry_global_mask=entry)
+    charges = [(mask, (mask & circuit.initial).bit_count()) for mask in circuit.charges]
+    planned = plan_hamiltonian(operator, shape, entry_global_mask=entry, charges=charges)
     basis = plan_stages(planned.basis_change, shape) if planned.basis_change else ()
     return basis, Phase("operator", planned.passes, constant=operator.constant), planned.cleanup
 

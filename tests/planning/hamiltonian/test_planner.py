@@ -8,7 +8,7 @@ from qshard.chemistry import jordan_wigner
 from qshard.model.pauli import PauliSum
 from qshard.planning.global_sets import choose_global_sets
 from qshard.planning.hamiltonian.covering import cover
-from qshard.planning.hamiltonian.passes import ElectronPass, HamiltonianPlan
+from qshard.planning.hamiltonian.passes import ElectronPass, HamiltonianPlan, PauliPass
 from qshard.planning.hamiltonian.planner import plan_hamiltonian
 from qshard.planning.layout import Shape, mask_of
 from tests.support.operators import random_molecule
@@ -34,7 +34,8 @@ def test_38_qubits_on_512_ranks_need_7_layouts(spin_order, real):
 
 
 @pytest.mark.parametrize(
-    ("qubits", "global_bits", "most_bits"), [(16, 1, 2), (20, 1, 4), (24, 3, 4), (30, 8, 11)]
+    ("qubits", "global_bits", "most_bits"),
+    [(16, 1, 2), (20, 1, 4), (24, 3, 4), (30, 8, 9), (34, 6, 9)],
 )
 def test_plans_leave_room_for_more_shards(qubits, global_bits, most_bits):
     plan = plan_hamiltonian(molecule_of(qubits // 2), Shape(qubits, True, global_bits))
@@ -52,7 +53,7 @@ def test_only_rounding_residue_is_cleaned_up(size, kept):
     breaking = PauliSum.from_terms([(size, "X0 Y1 Y2 X3"), (size, "X0 X1 X2 X3")])
     operator = molecule_of(7) * 1e-3 + breaking
     plan = plan_hamiltonian(operator, Shape(14, True, 0))
-    general = [each for each in plan.passes if not isinstance(each, ElectronPass)]
+    general = [each for each in plan.passes if isinstance(each, PauliPass)]
     assert [set(each.terms.x.tolist()) for each in general] == [{0b1111}] * kept
     assert plan.cleanup <= 1e-12
 

@@ -3,7 +3,7 @@ import pytest
 
 from qshard.chemistry import jordan_wigner
 from qshard.model.pauli import PauliSum
-from qshard.planning.hamiltonian.passes import ElectronPass
+from qshard.planning.hamiltonian.passes import ElectronPass, PauliPass
 from qshard.planning.layout import Shape
 from tests.support.operators import check_against_numpy, random_molecule
 
@@ -46,7 +46,7 @@ def test_an_encoded_molecule_is_all_on_the_fast_path(rows, spin_order):
     rng = np.random.default_rng(0)
     operator = encoded(jordan_wigner(random_molecule(rng, 7), spin_order), rows(14))
     plan = check_against_numpy(operator, Shape(14, True, 1), rng, ranks=2)
-    assert all(isinstance(each, ElectronPass) for each in plan.passes)
+    assert not any(isinstance(each, PauliPass) for each in plan.passes)
 
 
 @pytest.mark.parametrize("odd_electrons", [0, 1])

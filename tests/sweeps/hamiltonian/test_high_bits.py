@@ -29,7 +29,7 @@ def test_signs_from_index_bits_above_31(molecular):
     shape, shard = Shape(40, True, 26), 0b10_1100_0000_0000_0000_0000_0100 << 14 | 1 << 33
     idle = tuple(range(7, 33))
     plan = plan_hamiltonian(wide, shape, entry_global_mask=(1 << 33) - (1 << 7))
-    assert hasattr(plan.passes[0], "doubles") == molecular
+    assert hasattr(plan.passes[-1], "doubles") == molecular
 
     state = operators.random_state(rng, 14, real=True)
     natural = (*range(7), *range(33, 40))

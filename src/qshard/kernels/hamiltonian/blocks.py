@@ -7,7 +7,7 @@ all lanes.
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.bits import deposit, parity
+from qshard.kernels.bits import bit_count, deposit, parity
 from qshard.kernels.hamiltonian import electron_tables as at
 from qshard.kernels.hamiltonian.electron_tables import (
     Block,
@@ -25,19 +25,46 @@ from qshard.numerics.jit import inlined
 
 
 @inlined
-def locate(tables: Tables, step: Ints, number: int, first_index: int) -> Block:
-    tile, job = divmod(number, step[at.END_JOB] - step[at.FIRST_JOB])
-    base = deposit(tile, ~step[at.TILE])
-    above_in_a = above_in_b = 0
-    for axis in tables.outers[step[at.FIRST_OUTER] : step[at.END_OUTER]]:
-        full = -((first_index + base) >> axis[at.BIT] & 1)
-        above_in_a ^= axis[at.ABOVE_IN_A] & full
-        above_in_b ^= axis[at.ABOVE_IN_B] & full
-    return Block(step, tables.jobs[step[at.FIRST_JOB] + job], base, above_in_a, above_in_b)
+def parts_of(job: Ints, part_rows: int) -> int:
+    return int(min(-(-job[at.ROWS] // part_rows), job[at.END_LINE] - job[at.FIRST_LINE]))
 
 
 @inlined
-def _rows_of(tables: Tables, block: Block, line: int) -> tuple[int, int, int]:
+def locate(tables: Tables, step: Ints, number: int, part: int, part_rows: int) -> Block:
+    """A part that the job does not have gets no targets."""
+    tile, job_number = divmod(number, step[at.END_JOB] - step[at.FIRST_JOB])
+    job = tables.jobs[step[at.FIRST_JOB] + job_number]
+    lanes = tables.lanes[job[at.FIRST_LANE] : job[at.END_LANE]]
+    lines, parts = job[at.END_LINE] - job[at.FIRST_LINE], parts_of(job, part_rows)
+    first = job[at.FIRST_LINE] + lines * min(part, parts) // parts
+    end = job[at.FIRST_LINE] + lines * min(part + 1, parts) // parts
+    return Block(step, job, deposit(tile, ~step[at.TILE]), lanes, first, end)
+
+
+@inlined
+def is_in_sector(block: Block, first_index: int) -> bool:
+    for charge in range(at.MOST_CHARGES):
+        count = bit_count(first_index + block.base & block.step[at.CHARGES + charge])
+        if count != block.job[at.OUTER_COUNTS + charge]:
+            return False
+    return True
+
+
+@inlined
+def find_signs(tables: Tables, scratch: Scratch, block: Block, first_index: int) -> None:
+    """Fill `scratch.above`. Unless lanes are packed, their codes tell how they differ."""
+    step = block.step
+    for lane in range(len(block.lanes) if step[at.PACKED] else 1):
+        in_a = in_b = 0
+        for axis in tables.outers[step[at.FIRST_OUTER] : step[at.END_OUTER]]:
+            full = -((first_index + block.base + block.lanes[lane]) >> axis[at.BIT] & 1)
+            in_a ^= axis[at.ABOVE_IN_A] & full
+            in_b ^= axis[at.ABOVE_IN_B] & full
+        scratch.above[2 * lane], scratch.above[2 * lane + 1] = in_a, in_b
+
+
+@inlined
+def rows_of(tables: Tables, block: Block, line: int) -> tuple[int, int, int]:
     """The line's rows as a range of `b_strings`, and the index in psi that they count from."""
     first, rows = span_of(block, sector_of(tables, block, line))
     first += block.step[at.SECTORS]
@@ -45,10 +72,10 @@ def _rows_of(tables: Tables, block: Block, line: int) -> tuple[int, int, int]:
 
 
 @inlined
-def _line_signs(tables: Tables, block: Block, line: int) -> tuple[int, int]:
+def _line_signs(tables: Tables, scratch: Scratch, line: int) -> tuple[int, int]:
     string = tables.a_strings[line]
-    code = string[at.CODE] ^ at.NEGATED * parity(string[at.STRING] & block.above_in_a)
-    return code, string[at.CROSSED] ^ block.above_in_b
+    code = string[at.CODE] ^ at.NEGATED * parity(string[at.STRING] & scratch.above[0])
+    return code, string[at.CROSSED] ^ scratch.above[1]
 
 
 @inlined
@@ -60,7 +87,7 @@ def _row_code(line_signs: tuple[int, int], row: Ints) -> int:
 @inlined
 def list_rows(tables: Tables, block: Block, line: int, vector: Floats, addresses: Ints) -> int:
     """Write down where the line's rows are in the vector, and return their number."""
-    first, end, origin = _rows_of(tables, block, line)
+    first, end, origin = rows_of(tables, block, line)
     start = np.int64(vector.ctypes.data) + 8 * origin
     for row in range(end - first):
         addresses[row] = start + 8 * tables.b_strings[np.uint64(first + row), at.OFFSET]
@@ -73,9 +100,9 @@ def gather(tables: Tables, scratch: Scratch, block: Block, psi: Floats) -> bool:
     present = start = 0
     first_line, end_line = block.job[at.FIRST_LINE], block.job[at.END_LINE]
     for line in range(first_line, end_line):
-        first, end, origin = _rows_of(tables, block, line)
+        first, end, origin = rows_of(tables, block, line)
         ahead = block.base + tables.a_strings[min(line + 1, end_line - 1), at.OFFSET]
-        signs = _line_signs(tables, block, line)
+        signs = _line_signs(tables, scratch, line)
         scratch.starts[line - first_line] = start
         for number in range(end - first):
             row = tables.b_strings[np.uint64(first + number)]
@@ -95,8 +122,8 @@ def gather(tables: Tables, scratch: Scratch, block: Block, psi: Floats) -> bool:
 @inlined
 def scatter(tables: Tables, scratch: Scratch, block: Block, line: int, lam: Floats) -> None:
     """Add the summed line to lam and to the totals, and clear it."""
-    first, end, origin = _rows_of(tables, block, line)
-    signs, adds = _line_signs(tables, block, line), not block.step[at.OVERWRITES]
+    first, end, origin = rows_of(tables, block, line)
+    signs, adds = _line_signs(tables, scratch, line), not block.step[at.OVERWRITES]
     x, y = scratch.x[start_of(scratch, block, line) :], scratch.y
     energy = added = zero = splat(0.0)
     for number in range(end - first):

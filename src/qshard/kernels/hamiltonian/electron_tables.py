@@ -14,16 +14,20 @@ from qshard.kernels.hamiltonian.multiply import ROW
 from qshard.numerics.jit import inlined
 
 MAX_SIDE = 12
+MOST_CHARGES = 2
 NEGATED = ROW * ROW
 """A *code* is an offset into `signs`. This bit of it negates every lane."""
 
-# Columns of `passes`. The first strings of side B's sectors come last.
-FIRST_JOB, END_JOB, TILE, OVERWRITES, ONE_SPIN, FIRST_OUTER, END_OUTER, SIDE_B = range(8)
-STILL_POINTERS, STILL_WEIGHTS, HOPS, HOP_POINTERS = range(8, 12)
-HOPS_BY_LANE, HOPS_BY_OUTER, HOPS_BY_B, HOPS_BY_ENTRY, SECTORS = range(12, 17)
-# Columns of `jobs`: a block's lines, and those of them that the job computes.
-FIRST_LINE, END_LINE, FIRST_TARGET, END_TARGET, ELECTRONS = range(5)
-# Columns of `outers`: an axis outside the tile, and the modes of each side that come after it.
+# Columns of `passes`. CHARGES are masks of the bits outside the tile, and SECTORS are the first
+# strings of side B's sectors.
+FIRST_JOB, END_JOB, TILE, OVERWRITES, PACKED, ONE_SPIN, FIRST_OUTER, END_OUTER, SIDE_B = range(9)
+STILL_POINTERS, STILL_WEIGHTS, HOPS, HOP_POINTERS = range(9, 13)
+HOPS_BY_OUTER, HOPS_BY_B, HOPS_BY_ENTRY, CHARGES = range(13, 17)
+SECTORS = CHARGES + MOST_CHARGES
+# Columns of `jobs`: a block's lines with some lanes, in the tiles that have OUTER_COUNTS of the
+# charges. Those with the most ROWS come first.
+FIRST_LINE, END_LINE, FIRST_LANE, END_LANE, ROWS, ELECTRONS, OUTER_COUNTS = range(7)
+# Columns of `outers`: an axis of neither side, and the modes of each side that come after it.
 BIT, ABOVE_IN_A, ABOVE_IN_B = range(3)
 # Columns of `a_strings`. `b_strings` has the first three.
 OFFSET, CODE, STRING, COUNT, CROSSED = range(5)
@@ -37,6 +41,7 @@ SOURCE, WEIGHTS, SIGN = range(3)
 class Tables(NamedTuple):
     passes: Ints
     jobs: Ints
+    lanes: Ints
     outers: Ints
     a_strings: Ints
     b_strings: Ints
@@ -51,8 +56,8 @@ class Tables(NamedTuple):
 
 
 TABLES_TYPE = (
-    "Tuple((i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i4[:, ::1], i4[:, ::1], "
-    "u4[::1], u2[::1], f8[::1], f8[::1]))"
+    "Tuple((i8[:, ::1], i8[:, ::1], i8[::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i4[:, ::1], "
+    "i4[:, ::1], u4[::1], u2[::1], f8[::1], f8[::1]))"
 )
 
 
@@ -64,9 +69,11 @@ class Block(NamedTuple):
     job: Ints
     base: int
     """The tile's first index in this rank."""
-    above_in_a: int
-    above_in_b: int
-    """The modes of each side that come after an odd number of the electrons outside the tile."""
+    lanes: Ints
+    """Each lane's offset from there."""
+    first_target: int
+    end_target: int
+    """The lines to compute. Other threads may take the rest."""
 
 
 class Scratch(NamedTuple):
@@ -77,6 +84,10 @@ class Scratch(NamedTuple):
     """Addresses to prefetch."""
     starts: Ints
     """Where each line of the block starts in `x`."""
+    above: Ints
+    """For each lane and side, the modes that come after an odd number of the other electrons."""
+    odd_lanes: Ints
+    """For each string of side B, the packed lanes that it negates."""
     panel: Floats
     outer_hops: Floats
     hop_rows: Floats

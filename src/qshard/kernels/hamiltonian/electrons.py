@@ -9,9 +9,12 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import bit_count
 from qshard.kernels.hamiltonian import electron_tables as at
 from qshard.kernels.hamiltonian.blocks import (
+    find_signs,
     gather,
+    is_in_sector,
     list_rows,
     locate,
+    parts_of,
     scatter,
 )
 from qshard.kernels.hamiltonian.electron_tables import (
@@ -25,6 +28,7 @@ from qshard.kernels.hamiltonian.electron_tables import (
 )
 from qshard.kernels.hamiltonian.hops import add_hops, sum_outer_parts
 from qshard.kernels.hamiltonian.multiply import MAX_SOURCES, PANEL_STRIDE, ROW, multiply_rows
+from qshard.kernels.hamiltonian.packed import gather_lanes, scatter_lanes
 from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES, close_totals
 from qshard.kernels.team import finish, take, wait_until
 from qshard.kernels.vector import fma, load, splat, store
@@ -35,9 +39,11 @@ _MAX_HOPS = 160
 _SLOTS = TOTALS_DOUBLES
 _WANTED = _SLOTS + 16
 _STARTS = _WANTED + _MAX_LINE
-_PANEL = _STARTS + (1 << at.MAX_SIDE)
+_ABOVE = _STARTS + (1 << at.MAX_SIDE)
+_ODD_LANES = _ABOVE + 2 * ROW
+_PANEL = _ODD_LANES + (1 << at.MAX_SIDE)
 _OUTER_HOPS = _PANEL + MAX_SOURCES * PANEL_STRIDE
-_HOP_ROWS = _OUTER_HOPS + _MAX_HOPS
+_HOP_ROWS = _OUTER_HOPS + ROW * _MAX_HOPS
 _Y = _HOP_ROWS + 2 * ROW * _MAX_HOPS
 _X = _Y + ROW * _MAX_LINE
 
@@ -46,26 +52,29 @@ def scratch_for(block_rows: int) -> int:
     return _X + ROW * block_rows
 
 
-@entry(f"void(i8[::1], i8, f8[:, ::1], {TABLES_TYPE}, f8[::1], f8[::1], i8, i8[::1], i8[::1])")
+@entry(f"void(i8[::1], i8, f8[:, ::1], {TABLES_TYPE}, i8, f8[::1], f8[::1], i8, i8[::1], i8[::1])")
 def apply_excitations(
     tickets: Ints,
     thread: int,
     scratches: Floats,
     arrays: Tables,
+    part_rows: int,
     psi: Floats,
     lam: Floats,
     first_index: int,
     energy_sum: Ints,
     lam_sum: Ints,
 ) -> None:
-    """lam += excitations * psi. lam may be empty."""
+    """lam += excitations * psi. lam may be empty. Threads share blocks of over `part_rows`."""
     tables, doubles = Tables(*arrays), scratches[thread]
     integers = doubles[:_PANEL].view(np.int64)
     scratch = Scratch(
         totals=integers[:_SLOTS],
         slots=integers[_SLOTS:_WANTED],
         wanted=integers[_WANTED:_STARTS],
-        starts=integers[_STARTS:],
+        starts=integers[_STARTS:_ABOVE],
+        above=integers[_ABOVE:_ODD_LANES],
+        odd_lanes=integers[_ODD_LANES:],
         panel=doubles[_PANEL:_OUTER_HOPS],
         outer_hops=doubles[_OUTER_HOPS:_HOP_ROWS],
         hop_rows=doubles[_HOP_ROWS:_Y],
@@ -76,20 +85,32 @@ def apply_excitations(
     scratch.y[:] = 0.0
     ticket, first_ticket = take(tickets), 0
     for step in tables.passes:
-        tiles = len(psi) >> bit_count(step[at.TILE])
-        end_ticket = first_ticket + tiles * (step[at.END_JOB] - step[at.FIRST_JOB])
+        jobs, parts = tables.jobs[step[at.FIRST_JOB] : step[at.END_JOB]], 1
+        for job in jobs:
+            parts = max(parts, parts_of(job, part_rows))
+        end_ticket = first_ticket + (len(psi) >> bit_count(step[at.TILE])) * len(jobs) * parts
         while ticket < end_ticket:
-            block = locate(tables, step, ticket - first_ticket, first_index)
-            present = gather(tables, scratch, block, psi)
+            number, part = divmod(ticket - first_ticket, parts)
+            block = locate(tables, step, number, part, part_rows)
+            present = block.first_target < block.end_target and is_in_sector(block, first_index)
             if present:
+                find_signs(tables, scratch, block, first_index)
+                if step[at.PACKED]:
+                    gather_lanes(tables, scratch, block, psi)
+                else:
+                    present = gather(tables, scratch, block, psi)
+            if present and step[at.HOPS]:
                 sum_outer_parts(tables, scratch, block, first_index)
             if len(lam):
                 wait_until(tickets, first_ticket)
             if present or step[at.OVERWRITES]:
-                for line in range(block.job[at.FIRST_TARGET], block.job[at.END_TARGET]):
+                for line in range(block.first_target, block.end_target):
                     if present:
                         _sum_line(tables, scratch, block, line, lam)
-                    scatter(tables, scratch, block, line, lam)
+                    if step[at.PACKED]:
+                        scatter_lanes(tables, scratch, block, line, lam)
+                    else:
+                        scatter(tables, scratch, block, line, lam)
             finish(tickets)
             ticket = take(tickets)
         first_ticket = end_ticket
@@ -98,9 +119,10 @@ def apply_excitations(
 
 @inlined
 def _sum_line(tables: Tables, scratch: Scratch, block: Block, line: int, lam: Floats) -> None:
-    """Meanwhile it prefetches the line's rows of lam."""
-    wanted = list_rows(tables, block, line, lam, scratch.wanted) if len(lam) else 0
+    """Meanwhile it prefetches the next line's rows of lam."""
     step, string = block.step, tables.a_strings[line]
+    prefetching = len(lam) and not step[at.PACKED] and line + 1 < block.end_target
+    wanted = list_rows(tables, block, line + 1, lam, scratch.wanted) if prefetching else 0
     sector, fetched = sector_of(tables, block, line), 0
     for number in range(string[at.FIRST_CHUNK], string[at.END_CHUNK]):
         chunk = tables.chunks[np.uint64(number)]

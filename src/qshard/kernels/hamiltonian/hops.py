@@ -1,6 +1,6 @@
 """Hops: moves of one electron within a side, whose amplitudes depend on every other mode.
 
-An amplitude is a sum of four parts: from the lanes, the axes outside the tile, side A and side B.
+An amplitude is a sum of three parts: from side A, from side B, and from the other axes.
 """
 
 import numpy as np
@@ -16,7 +16,7 @@ from qshard.kernels.hamiltonian.electron_tables import (
     start_of,
 )
 from qshard.kernels.hamiltonian.multiply import ROW
-from qshard.kernels.vector import Vector, fma, load, splat, store
+from qshard.kernels.vector import Vector, fma, load, negate_lanes, splat, store
 from qshard.numerics.jit import inlined, kernel
 
 HOPS_AT_ONCE = 4
@@ -25,13 +25,20 @@ HOPS_AT_ONCE = 4
 
 @inlined
 def sum_outer_parts(tables: Tables, scratch: Scratch, block: Block, first_index: int) -> None:
+    """The constant comes last, as if from an axis that is always empty."""
     step, sums = block.step, scratch.outer_hops
-    sums[: step[at.HOPS]] = 0.0
-    for number, axis in enumerate(tables.outers[step[at.FIRST_OUTER] : step[at.END_OUTER]]):
-        sign = 1.0 - 2 * ((first_index + block.base) >> axis[at.BIT] & 1)
+    axes = tables.outers[step[at.FIRST_OUTER] : step[at.END_OUTER]]
+    sums[: ROW * step[at.HOPS]] = 0.0
+    for number in range(len(axes) + 1):
+        full = 0
+        for lane, offset in enumerate(block.lanes[: ROW * (number < len(axes))]):
+            full |= ((first_index + block.base + offset) >> axes[number, at.BIT] & 1) << lane
+        low, high = negate_lanes(full, splat(1.0)), negate_lanes(full >> 8, splat(1.0))
         amplitudes = tables.values[step[at.HOPS_BY_OUTER] + number * step[at.HOPS] :]
         for hop in range(step[at.HOPS]):
-            sums[hop] += sign * amplitudes[hop]
+            amplitude = splat(amplitudes[hop])
+            store(sums, ROW * hop, fma(low, amplitude, load(sums, ROW * hop)))
+            store(sums, ROW * hop + 8, fma(high, amplitude, load(sums, ROW * hop + 8)))
 
 
 @inlined
@@ -39,9 +46,9 @@ def add_hops(tables: Tables, scratch: Scratch, block: Block, line: int) -> None:
     step, string, values = block.step, tables.a_strings[line], tables.values
     by_a = values[string[at.HOPS_BY_A] :]
     for hop in range(step[at.HOPS]):
-        shared = splat(scratch.outer_hops[hop] + by_a[hop])
+        shared = splat(by_a[hop])
         for half in 0, 8:
-            value = load(values, step[at.HOPS_BY_LANE] + ROW * hop + half) + shared
+            value = load(scratch.outer_hops, ROW * hop + half) + shared
             store(scratch.hop_rows, 2 * ROW * hop + half, value)
             store(scratch.hop_rows, 2 * ROW * hop + ROW + half, splat(0.0) - value)
     first, rows = span_of(block, sector_of(tables, block, line))

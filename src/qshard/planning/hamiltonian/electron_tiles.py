@@ -14,26 +14,20 @@ import numpy as np
 
 from qshard.arrays import Ints
 from qshard.planning.hamiltonian.covering import cover
+from qshard.planning.hamiltonian.electron_costs import REMAP_CYCLES, SHUFFLE_CYCLES, CostModel
 from qshard.planning.hamiltonian.excitations import Doubles, Excitations
-from qshard.planning.hamiltonian.products import product_cycles, products_of
+from qshard.planning.hamiltonian.products import products_of
 from qshard.planning.hamiltonian.routes import ROW_BITS, Station, Stop, Tile, route
 from qshard.planning.hamiltonian.terms import counts
 from qshard.planning.layout import Shape, mask_of, members_of
 
 _MAX_SIDE = 12
 _MAX_SAME_SPIN = 16
-_MAX_BLOCK_ROWS = 1 << 16
+_LARGE_SHARD_BITS = 26
 _HEADROOM_BITS = 3
-_HEADROOM_WORTH = 0.03
-"""The share of the time that each bit of headroom may cost."""
+_HEADROOM_PENALTIES = 1.2, 1.07, 1.03, 1.0
+"""By bits of headroom. A plan that can use more ranks later may be a little slower."""
 _FINALISTS = 8
-_CACHED_ROWS = 6000
-_CACHED_LINE_ROWS = 256
-# Cycles for a row, and for a line of rows.
-_TRIP_CYCLES = 80
-_LINE_CYCLES = 800
-_SHUFFLE_CYCLES = 100
-_REMAP_CYCLES = 1500
 
 
 class _Cover(NamedTuple):
@@ -43,14 +37,15 @@ class _Cover(NamedTuple):
     layouts: list[tuple[int, list[Tile]]]
 
 
-def plan_stops(found: Excitations, shape: Shape, entry_global_mask: int) -> list[Stop] | None:
+def plan_stops(found: Excitations, costs: CostModel, entry_global_mask: int) -> list[Stop] | None:
     """None if shards are too small for this method."""
+    shape = costs.shape
     flips = np.concatenate([found.doubles.x, found.hops.x])
     modes = int(np.bitwise_or.reduce(flips))
     other, split = sorted([modes & ~found.spin_up, modes & found.spin_up], key=int.bit_count)
     idle = (1 << shape.qubits) - 1 & ~modes
     needed = max(0, shape.global_bits - idle.bit_count())
-    room = _tile_bits(shape) - ROW_BITS
+    room = _room(costs)
     if min(other.bit_count() - needed, room // 2) < 3:
         return None
     split_tiles, other_tiles = (
@@ -63,32 +58,39 @@ def plan_stops(found: Excitations, shape: Shape, entry_global_mask: int) -> list
         stations.append(Station(idle | other, split_tiles))
         if not needed:
             stations = [Station(idle, [tile for each in stations for tile in each.tiles])]
-        stops = list(route(stations, shape, entry_global_mask))
+        stops = list(route(stations, shape, entry_global_mask, costs.packed))
         shuffles = sum(before.lowest != after.lowest for before, after in pairwise(stops))
-        return option.cycles + _SHUFFLE_CYCLES * shuffles, stops
+        return option.cycles + SHUFFLE_CYCLES * shuffles, stops
 
     pairs = [np.unique((flips & spin)[counts(flips & spin) == 2]) for spin in (split, other)]
-    covers = _covers(pairs[0], pairs[1], split.bit_count() - needed, needed, shape)
+    covers = _covers(pairs[0], pairs[1], split.bit_count() - needed, needed, costs)
     finalists = sorted(covers, key=lambda option: option.cycles)[:_FINALISTS]
     return min(map(routed, finalists), key=lambda option: option[0])[1]
 
 
+def _room(costs: CostModel) -> int:
+    """For both sides. Packed lanes may lie in the headroom, and then go idle as it is used up."""
+    bits = _tile_bits(costs.shape)
+    return min(bits, costs.shape.shard_bits - ROW_BITS) if costs.packed else bits - ROW_BITS
+
+
 def _tile_bits(shape: Shape) -> int:
-    """Large runs keep room to lose a machine, and small ones to go on with twice the ranks."""
+    """A run can always go on with twice its ranks, or 16, and large shards can be shared evenly."""
     if shape.global_bits == 0:
         return shape.axes
     if shape.axes < 20:
         return max(shape.shard_bits - 1, min(shape.shard_bits, 12))
-    if shape.global_bits <= 4:
-        return shape.axes - max(shape.global_bits + 1, 4)
-    return max(shape.shard_bits - _HEADROOM_BITS, min(shape.shard_bits - 1, 16))
+    if shape.shard_bits >= _LARGE_SHARD_BITS:
+        return shape.shard_bits - _HEADROOM_BITS
+    return shape.axes - max(shape.global_bits + 1, 4)
 
 
 def _covers(
-    split_pairs: Ints, other_pairs: Ints, local: int, global_bits: int, shape: Shape
+    split_pairs: Ints, other_pairs: Ints, local: int, global_bits: int, costs: CostModel
 ) -> Iterator[_Cover]:
     """One for each choice of block sizes."""
-    room = _tile_bits(shape) - ROW_BITS
+    room = _room(costs)
+    split = int(np.bitwise_or.reduce(split_pairs))
     for split_size in _sizes(split_pairs, min(local, room - 3)):
         for local_size in sorted({local, split_size}) if global_bits else [local]:
             shares = [
@@ -97,16 +99,16 @@ def _covers(
             ]
             for other_size in _sizes(other_pairs, room - split_size):
                 blocks = _share_out(other_pairs, other_size)
-                cycles = _REMAP_CYCLES * len(shares) * (1 - 1 / (1 << global_bits))
+                cycles = REMAP_CYCLES * len(shares) * (1 - 1 / (1 << global_bits))
                 layouts = []
                 for outer, inner in shares:
-                    timed = [_oriented(first, second) for first in inner for second in blocks]
+                    top = mask_of(members_of(split & ~outer)[::-1][:global_bits])
+                    timed = [_oriented(one, two, costs, top) for one in inner for two in blocks]
                     cycles += sum(time for time, _ in timed)
                     layouts.append((outer, [tile for _, tile in timed]))
-                headroom = shape.shard_bits - split_size - other_size - ROW_BITS
-                yield _Cover(
-                    cycles * (1 - _HEADROOM_WORTH * min(headroom, _HEADROOM_BITS)), layouts
-                )
+                headroom = costs.shape.shard_bits - split_size - other_size
+                headroom -= 0 if costs.packed else ROW_BITS
+                yield _Cover(cycles * _HEADROOM_PENALTIES[min(headroom, _HEADROOM_BITS)], layouts)
 
 
 def _sizes(pairs: Ints, most: int) -> range:
@@ -124,21 +126,13 @@ def _share_out(sets: Ints, size: int) -> list[tuple[int, Ints]]:
     return shares
 
 
-def _oriented(first: tuple[int, Ints], second: tuple[int, Ints]) -> tuple[float, Tile]:
+def _oriented(
+    first: tuple[int, Ints], second: tuple[int, Ints], costs: CostModel, global_mask: int
+) -> tuple[float, Tile]:
     """The smaller block is side A, since the kernel reads its moves from farther away."""
     (side_a, on_a), (side_b, on_b) = sorted([first, second], key=lambda each: len(each[1]))
-    rows = _widest_sector(side_a) * _widest_sector(side_b)
-    if rows > _MAX_BLOCK_ROWS:
-        return np.inf, Tile(side_a, side_b)
-    missed = max(0.0, 1 - _CACHED_ROWS / rows)
-    cycles = product_cycles(len(on_a) / 2, len(on_b) / 2) + 4 * missed * len(on_a)
-    if _widest_sector(side_b) > _CACHED_LINE_ROWS:
-        cycles *= 1.15
-    return cycles + _TRIP_CYCLES + _LINE_CYCLES / _widest_sector(side_b), Tile(side_a, side_b)
-
-
-def _widest_sector(side: int) -> int:
-    return comb(side.bit_count(), side.bit_count() // 2)
+    tile = Tile(side_a, side_b)
+    return costs.cycles(tile, len(on_a), len(on_b), global_mask), tile
 
 
 def _same_spin_tiles(doubles: Doubles, spin: int, room: int) -> Iterator[Tile]:

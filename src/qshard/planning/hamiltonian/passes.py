@@ -10,6 +10,13 @@ from qshard.planning.hamiltonian.excitations import Doubles, Hops
 from qshard.planning.hamiltonian.terms import Items, Terms
 from qshard.planning.layout import Pass, mask_of
 
+Charge: TypeAlias = tuple[int, int]
+"""(axes, count): the state is zero except where that many of those axes are 1."""
+
+
+class ClearPass(Pass, frozen=True, kw_only=True):
+    """Sets lam to zero. Its tile only keeps it behind the moves that the next pass needs."""
+
 
 class PauliPass(Pass, frozen=True, kw_only=True):
     """Any terms that flip axes of the tile and, beside them, exactly the axes in `partner`.
@@ -23,7 +30,11 @@ class PauliPass(Pass, frozen=True, kw_only=True):
 
 
 class ElectronPass(Pass, frozen=True, kw_only=True):
-    """Excitations on two sides of the tile. The four `lowest` axes are lanes, and not flipped."""
+    """Excitations on two sides of the tile.
+
+    The four `lowest` axes are lanes, and not flipped. If there are none, lanes are *packed* from
+    wherever the layout has them, which changes no rounding.
+    """
 
     side_a: int
     one_spin: bool
@@ -31,6 +42,8 @@ class ElectronPass(Pass, frozen=True, kw_only=True):
     doubles: Doubles
     hops: Hops
     """Each lies within one side."""
+    charges: tuple[Charge, ...] = ()
+    """Only for packed lanes. Each holds all of a side, or none of it."""
     overwrites: bool = False
 
     @property
@@ -54,7 +67,7 @@ class DensityPass(Pass, frozen=True, kw_only=True):
     correlators: Correlators
 
 
-HamiltonianPass: TypeAlias = PauliPass | ElectronPass
+HamiltonianPass: TypeAlias = ClearPass | PauliPass | ElectronPass
 
 
 class HamiltonianPlan(Struct, frozen=True):

@@ -33,7 +33,7 @@ class Stop(NamedTuple):
     tile: Tile
 
 
-def route(stations: list[Station], shape: Shape, global_mask: int) -> Iterator[Stop]:
+def route(stations: list[Station], shape: Shape, global_mask: int, packed: bool) -> Iterator[Stop]:
     """It starts at the station nearest to `global_mask`, and changes the lanes seldom."""
     stations = [each for each in stations if each.tiles]
     first = max(stations, key=lambda each: (each.spare & global_mask).bit_count())
@@ -49,7 +49,9 @@ def route(stations: list[Station], shape: Shape, global_mask: int) -> Iterator[S
     lanes = -1
     for station, global_mask, ahead in zip(stations, global_masks, [*busy[1:], []], strict=True):
         tiles = station.tiles
-        while tiles:
+        if packed:
+            yield from (Stop(global_mask, (), tile) for tile in tiles)
+        while tiles and not packed:
             here = [tile.mask | global_mask for tile in tiles]
             if not _served(lanes, here):
                 lanes = _best_lanes(here, ahead, shape)

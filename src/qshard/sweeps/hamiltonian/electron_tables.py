@@ -1,6 +1,5 @@
 """Build the tables of the molecular kernel."""
 
-from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -21,11 +20,9 @@ from qshard.planning.hamiltonian.products import (
     products_of,
 )
 from qshard.planning.hamiltonian.terms import parities, spread
-from qshard.planning.layout import Layout, bits_of, members_of
+from qshard.planning.layout import Layout, members_of
+from qshard.sweeps.hamiltonian.jobs import numbered_parts, plan_jobs
 from qshard.sweeps.hamiltonian.strings import Strings
-
-_JOBS_IN_A_SHARD = 64
-_SMALLEST_JOB_ROWS = 512
 
 
 class _Growing:
@@ -54,10 +51,11 @@ class TableBuilder:
 
     def __init__(self, layout: Layout, shard_bits: int) -> None:
         self._layout = layout
-        self._job_rows = max((1 << shard_bits) // ROW // _JOBS_IN_A_SHARD, _SMALLEST_JOB_ROWS)
+        self._shard_bits = shard_bits
         self.block_rows = 0
         self._passes = _Growing(np.int64, kernel.SECTORS + kernel.MAX_SIDE + 2)
-        self._jobs, self._outers = _Growing(np.int64, 5), _Growing(np.int64, 3)
+        self._jobs = _Growing(np.int64, kernel.OUTER_COUNTS + kernel.MOST_CHARGES)
+        self._lanes, self._outers = _Growing(np.int64), _Growing(np.int64, 3)
         self._a_strings, self._b_strings = _Growing(np.int64, 10), _Growing(np.int64, 3)
         self._chunks, self._sources = _Growing(np.int32, 5), _Growing(np.int32, 3)
         self._pointers, self._entries = _Growing(np.uint32), _Growing(np.uint16, 2)
@@ -67,9 +65,11 @@ class TableBuilder:
         """The fields of the kernel's `Tables`."""
         lanes = np.arange(ROW)
         signs: Floats = 1.0 - 2.0 * parities(np.arange(2 * ROW)[:, None] & (lanes | ROW))
-        integers = (self._passes, self._jobs, self._outers, self._a_strings, self._b_strings)
+        integers = self._passes, self._jobs, self._lanes, self._outers, self._a_strings
         return (
-            *(table.whole() for table in (*integers, self._chunks, self._sources, self._pointers)),
+            *(table.whole() for table in integers),
+            *(table.whole() for table in (self._b_strings, self._chunks, self._sources)),
+            self._pointers.whole(),
             self._entries.whole().ravel(),
             _aligned(self._values.whole()),
             _aligned(signs.ravel()),
@@ -77,8 +77,12 @@ class TableBuilder:
 
     def add(self, each: ElectronPass) -> None:
         a, b = Strings(members_of(each.side_a)), Strings(members_of(each.side_b))
-        outer = members_of((1 << len(self._layout)) - 1 & ~each.tile)
-        first_job = self._add_jobs(a, b, each.one_spin)
+        outer = members_of((1 << len(self._layout)) - 1 & ~each.side_a & ~each.side_b)
+        jobs = plan_jobs(each, a, b, self._layout, self._shard_bits)
+        jobs.table[:, : kernel.FIRST_LANE] += self._a_strings.length
+        jobs.table[:, [kernel.FIRST_LANE, kernel.END_LANE]] += self._lanes.add(jobs.lanes)
+        first_job = self._jobs.add(jobs.table)
+        self.block_rows = max(self.block_rows, int(jobs.table[0, kernel.ROWS]))
         first_outer = self._outers.add_columns(
             self._bits(outer), modes_above(outer, a.side), modes_above(outer, b.side)
         )
@@ -103,10 +107,11 @@ class TableBuilder:
         )
         self._passes.add(
             [
-                *(first_job, self._jobs.length, bits_of(each.tile, self._layout)),
-                *(each.overwrites, each.one_spin, first_outer, self._outers.length, len(b.side)),
+                *(first_job, self._jobs.length, jobs.tile, each.overwrites, not each.lowest),
+                *(each.one_spin, first_outer, self._outers.length, len(b.side)),
                 *still,
                 *hop_fields,
+                *jobs.outer_charges,
                 *(first_b + b.sectors),
             ]
         )
@@ -117,27 +122,6 @@ class TableBuilder:
     def _add_values(self, values: Floats) -> int:
         """They start on a cache line."""
         return self._values.add(np.append(values, np.zeros(-values.size % LANES)))
-
-    def _add_jobs(self, a: Strings, b: Strings, one_spin: bool) -> int:
-        """Large blocks come first, and are shared out if a shard has few of them."""
-        a_size, b_size = len(a.side), len(b.side)
-        if one_spin:
-            totals = range(a_size + b_size + 1)
-            blocks = [(max(0, total - b_size), min(total, a_size), total) for total in totals]
-        else:
-            blocks = [(k, k, count) for k in range(a_size + 1) for count in range(b_size + 1)]
-        jobs = []
-        for fewest, most, electrons in blocks:
-            first, end = a.sectors[fewest], a.sectors[most + 1]
-            lengths = np.diff(b.sectors)[electrons - one_spin * a.counts[first:end]]
-            rows = int((lengths | 1).sum())
-            self.block_rows = max(self.block_rows, rows)
-            parts = min(-(-rows // self._job_rows), end - first)
-            cuts = first + (end - first) * np.arange(parts + 1) // parts
-            for start, stop in pairwise(cuts):
-                lines = self._a_strings.length + np.array([first, end, start, stop])
-                jobs.append((-rows, [*lines, electrons]))
-        return self._jobs.add([job for _, job in sorted(jobs, key=lambda job: job[0])])
 
     def _add_still(self, products: list[Product], b: Strings) -> tuple[int, int]:
         """The one product, if any, that leaves side A as it is."""
@@ -173,8 +157,7 @@ class TableBuilder:
         bounds = a.bounds(number)
         sizes = np.diff(bounds)
         parts = -(-sizes // MAX_SOURCES)
-        target = np.repeat(np.arange(len(parts)), parts)
-        part = np.arange(len(target)) - np.searchsorted(target, target)
+        target, part = numbered_parts(parts)
         start, end = (
             first + bounds[target] + sizes[target] * k // parts[target] for k in (part, part + 1)
         )
@@ -202,13 +185,10 @@ class TableBuilder:
         links = b.hop_links(b_hops.x).padded(2, -1)
         signed = 2 * a_count + links.signed_move
         first = self._entries.add_columns(ROW * b.rows[links.beyond], ROW * signed)
-        lanes = Strings(each.lowest)
-        by_lane = lanes.z_sums(amplitudes)[:, lanes.numbers] + amplitudes[:, -1:]
         fields = [
             len(amplitudes),
             self._pointers.add(first + b.bounds(links.number)) if len(b_hops) else -1,
-            self._add_values(by_lane),
-            self._add_values(amplitudes[:, outer].T),
+            self._add_values(amplitudes[:, [*outer, -1]].T),
             self._add_values(_with_negatives(by_b[:a_count])),
             self._add_values(_with_negatives(by_b)[signed, links.number]) - first,
         ]

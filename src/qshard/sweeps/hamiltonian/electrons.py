@@ -3,12 +3,15 @@
 from collections.abc import Sequence
 
 from qshard.kernels.hamiltonian import electrons as kernel
+from qshard.kernels.hamiltonian.multiply import ROW
+from qshard.planning.hamiltonian.electron_costs import share_filled
 from qshard.planning.hamiltonian.passes import ElectronPass
 from qshard.planning.layout import Layout
 from qshard.sweeps.hamiltonian.electron_tables import TableBuilder
 from qshard.sweeps.workspace import Workspace
 
-_PRODUCTS_FOR_A_THREAD = 1 << 26
+_PRODUCTS_FOR_A_THREAD = 1 << 20
+_SMALLEST_PART_ROWS = 256
 
 
 class ElectronSweep:
@@ -17,18 +20,22 @@ class ElectronSweep:
         for each in passes:
             tables.add(each)
         self._tables = tables.arrays()
+        self._filled = share_filled(passes[0].charges)
         self._excitations = sum(len(each.doubles) + len(each.hops) + 100 for each in passes)
         self.scratch_doubles = kernel.scratch_for(tables.block_rows)
 
     def run(self, work: Workspace) -> None:
+        rows = int(self._filled * len(work.psi)) // ROW
+        threads = min(1 + rows * self._excitations // _PRODUCTS_FOR_A_THREAD, work.team.size)
         work.team.run(
             kernel.apply_excitations,
             work.team.scratch(self.scratch_doubles),
             self._tables,
+            max(rows // (2 * threads), _SMALLEST_PART_ROWS) if threads > 1 else 1 << 62,
             work.psi,
             work.psi[:0] if work.lam is None else work.lam,
             work.first_index,
             work.energy_sum,
             work.lam_sum,
-            threads=1 + self._excitations * len(work.psi) // _PRODUCTS_FOR_A_THREAD,
+            threads=threads,
         )

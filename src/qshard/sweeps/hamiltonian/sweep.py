@@ -4,13 +4,27 @@ from collections.abc import Sequence
 from itertools import groupby
 from typing import Any
 
-from qshard.planning.hamiltonian.passes import ElectronPass, HamiltonianPass, PauliPass
+from qshard.kernels.state.sums import clear
+from qshard.planning.hamiltonian.passes import ClearPass, ElectronPass, HamiltonianPass, PauliPass
 from qshard.planning.layout import Layout, Shape
 from qshard.sweeps.hamiltonian.electrons import ElectronSweep
 from qshard.sweeps.hamiltonian.paulis import PauliSweep
 from qshard.sweeps.workspace import Sweep, Workspace
 
-_SWEEPS: dict[type, Any] = {PauliPass: PauliSweep, ElectronPass: ElectronSweep}
+
+class _ClearSweep:
+    scratch_doubles = 0
+
+    def run(self, work: Workspace) -> None:
+        if work.lam is not None:
+            work.team.run(clear, work.lam, threads=1 + (len(work.lam) >> 19))
+
+
+_SWEEPS: dict[type, Any] = {
+    ClearPass: lambda *_: _ClearSweep(),
+    PauliPass: PauliSweep,
+    ElectronPass: ElectronSweep,
+}
 
 
 class _Chain:

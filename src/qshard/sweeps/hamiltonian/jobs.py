@@ -1,0 +1,91 @@
+"""Cut an electron pass into jobs: a block each, with up to sixteen lanes."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arrays import Ints
+from qshard.kernels.hamiltonian.electron_tables import MOST_CHARGES
+from qshard.kernels.hamiltonian.multiply import ROW
+from qshard.planning.hamiltonian.electron_costs import MAX_COLUMN_BITS
+from qshard.planning.hamiltonian.passes import ElectronPass
+from qshard.planning.hamiltonian.routes import ROW_BITS
+from qshard.planning.hamiltonian.terms import counts, spread
+from qshard.planning.layout import Layout, bits_of, mask_of, members_of
+from qshard.sweeps.hamiltonian.strings import Strings
+
+
+class Jobs(NamedTuple):
+    table: Ints
+    """Rows of the kernel's `jobs`, with lines and lanes counted within the pass."""
+    lanes: Ints
+    """Offsets in psi."""
+    tile: int
+    """The bits of both sides and the lanes."""
+    outer_charges: list[int]
+    """The other bits that count towards each charge."""
+
+
+def plan_jobs(each: ElectronPass, a: Strings, b: Strings, layout: Layout, shard_bits: int) -> Jobs:
+    sides = bits_of(each.side_a | each.side_b, layout)
+    free = members_of((1 << shard_bits) - 1 & ~sides)
+    columns = free[: MAX_COLUMN_BITS if each.charges else ROW_BITS]
+    tile = sides | mask_of(columns)
+    charges = [*each.charges, *[(0, 0)] * (MOST_CHARGES - len(each.charges))]
+    masks = np.array([bits_of(mask, layout) for mask, _ in charges])
+    lanes, lane_bounds, in_lanes = _lane_groups(columns, masks)
+
+    blocks = np.array(_blocks(a, b, each.one_spin))
+    first, end, electrons, rows, on_a, on_b = blocks.T
+    in_sides = np.column_stack(
+        [on_a * bool(each.side_a & mask) + on_b * bool(each.side_b & mask) for mask, _ in charges]
+    )
+    outside = np.array([count for _, count in charges]) - in_sides[:, None] - in_lanes
+    block, group = np.nonzero(((outside >= 0) & (outside <= counts(masks & ~tile))).all(axis=2))
+
+    lane_span = lane_bounds[group], lane_bounds[group + 1]
+    table = np.column_stack(
+        [first[block], end[block], *lane_span, rows[block], electrons[block], outside[block, group]]
+    )
+    order = np.argsort(-rows[block], kind="stable")
+    return Jobs(table[order], lanes, tile, (masks & ~tile).tolist())
+
+
+def numbered_parts(parts: Ints) -> tuple[Ints, Ints]:
+    """Item k has `parts[k]` parts. For each part: its item, and its number within that."""
+    item = np.repeat(np.arange(len(parts)), parts)
+    return item, np.arange(len(item)) - np.searchsorted(item, item)
+
+
+def _lane_groups(columns: tuple[int, ...], charges: Ints) -> tuple[Ints, Ints, Ints]:
+    """Offsets, the bounds of groups of them that have equal charges, and those charges."""
+    offsets = spread(np.arange(1 << len(columns)), columns)
+    held = counts(offsets[:, None] & charges)
+    kinds, kind, sizes = np.unique(held, axis=0, return_inverse=True, return_counts=True)
+    owner, number = numbered_parts(-(-sizes // ROW))
+    starts = (np.cumsum(sizes) - sizes)[owner] + ROW * number
+    return offsets[np.argsort(kind, kind="stable")], np.append(starts, len(offsets)), kinds[owner]
+
+
+def _blocks(a: Strings, b: Strings, one_spin: bool) -> list[tuple[int, ...]]:
+    """First and end line, the kernel's ELECTRONS, rows, and one line's electrons on each side."""
+    a_size, b_size = len(a.side), len(b.side)
+    if one_spin:
+        totals = range(a_size + b_size + 1)
+        spans = [(max(0, total - b_size), min(total, a_size), total) for total in totals]
+    else:
+        spans = [(k, k, count) for k in range(a_size + 1) for count in range(b_size + 1)]
+    lines, lengths = np.diff(a.sectors).tolist(), np.diff(b.sectors).tolist()
+    return [
+        (
+            a.sectors[fewest],
+            a.sectors[most + 1],
+            electrons,
+            sum(
+                lines[k] * (lengths[electrons - one_spin * k] | 1) for k in range(fewest, most + 1)
+            ),
+            most,
+            electrons - one_spin * most,
+        )
+        for fewest, most, electrons in spans
+    ]
