@@ -9,7 +9,7 @@ import msgspec
 from benchmarks.bench import Bench
 from benchmarks.cases import Slowdown, all_cases
 from benchmarks.limits import measure_limits, shares
-from benchmarks.results import measure
+from benchmarks.results import Report, measure
 
 _DENSE_STEPS = re.compile(r"(step|large)/(ladder|scramble)-\d+")
 """Other cases skip most of a dense state, or spend their time outside the kernels."""
@@ -52,7 +52,7 @@ def main() -> None:
         print(result, flush=True)
         results.append(result)
         if options.json:
-            report = {"cores": bench.cores, "limits": limits, "results": results}
+            report = Report(bench.cores, limits, results)
             options.json.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
 
 

@@ -6,11 +6,12 @@ from collections.abc import Iterator
 from msgspec import Struct
 
 _SPELLED = {
-    "uccsd": ("qiskit", "pennylane", "optimized", "cz"),
-    "fabric": ("pennylane", "optimized", "cz"),
+    "uccsd": ("qiskit", "pennylane", "optimized", "cz", "routed"),
+    "fabric": ("pennylane", "optimized", "cz", "routed"),
     "lucj": ("qiskit", "optimized", "cz"),
     "heisenberg": ("qiskit", "optimized", "cz"),
-    "hubs": ("qiskit", "optimized", "cz"),
+    "trotter": ("qiskit", "optimized"),
+    "hubs": ("qiskit", "optimized", "cz", "routed"),
     "ladder": ("optimized", "cz"),
 }
 _DOUBLE_PRECISION = ("aer", "kokkos", "qulacs")

@@ -5,6 +5,7 @@ from msgspec import Struct
 
 from benchmarks.bench import Bench
 from benchmarks.cases import Case, Deadline, Job, Slowdown, Speedup
+from benchmarks.limits import Limits
 from benchmarks.recipe import Timing
 
 _TOLERANCE = 1e-10
@@ -48,6 +49,12 @@ class Result(Struct, omit_defaults=True):
             if seconds >= 0.01 * self.seconds
         ]
         return " ".join(parts) + ("\n    " + "; ".join(phases) if phases else "")
+
+
+class Report(Struct):
+    cores: int
+    limits: Limits
+    results: list[Result]
 
 
 class WrongAnswer(Exception):

@@ -94,6 +94,14 @@ def heisenberg(qubits: int, rng: Generator) -> Recipe:
     return _started(qubits, ops, rng, terms=terms)
 
 
+def trotter(qubits: int, rng: Generator) -> Recipe:
+    """The same gates with constant angles, which a transpiler rebuilds. Only the last bond trains."""
+    recipe = heisenberg(qubits, rng)
+    fixed = [Op(op.name, op.qubits, recipe.angles(op)) for op in recipe.ops[:-3]]
+    ops = fixed + [Op(op.name, op.qubits, parameter=0) for op in recipe.ops[-3:]]
+    return _started(qubits, ops, rng, terms=recipe.terms)
+
+
 def hubs(qubits: int, rng: Generator) -> Recipe:
     """Two very busy qubits that all the others interact with, as in a central-spin model."""
     bonds = [(hub, q) for hub in (0, qubits - 1) for q in range(1, qubits - 1)]
@@ -123,4 +131,4 @@ def _started(qubits: int, ops: list[Op], rng: Generator, **fields: object) -> Re
 
 
 MOLECULAR = {"uccsd": (uccsd, "h2o"), "fabric": (fabric, "n2"), "lucj": (lucj, "nh3")}
-LATTICE = {"heisenberg": heisenberg, "hubs": hubs}
+LATTICE = {"heisenberg": heisenberg, "trotter": trotter, "hubs": hubs}

@@ -8,6 +8,7 @@ from qiskit import QuantumCircuit, qasm3, transpile
 from qiskit.circuit import Parameter
 from qiskit.circuit.library import PauliEvolutionGate, XXPlusYYGate
 from qiskit.quantum_info import SparsePauliOp
+from qiskit.transpiler import CouplingMap
 
 from benchmarks.recipe import Op, Recipe
 
@@ -16,6 +17,7 @@ _BASES = {
     "pennylane": (_ELEMENTARY, 0),
     "qiskit": (_ELEMENTARY, 0),
     "optimized": (["cx", "rz", "sx", "x"], 3),
+    "routed": (["cx", "rz", "sx", "x"], 2),
     "cz": (["cz", "rz", "sx", "x"], 1),
 }
 """The gates and the optimisation level that each spelling is transpiled to."""
@@ -85,9 +87,17 @@ def exported_qasm(recipe: Recipe, spelling: str) -> str:
     basis, level = _BASES[spelling]
     # Qiskit 2.6 never finishes translating xx_plus_yy straight to CZ.
     circuit = transpile(circuit, basis_gates=_ELEMENTARY, optimization_level=0)
-    return qasm3.dumps(
-        transpile(circuit, basis_gates=basis, optimization_level=level, seed_transpiler=0)
+    line = CouplingMap.from_line(recipe.qubits) if spelling == "routed" else None
+    circuit = transpile(
+        circuit, basis_gates=basis, coupling_map=line, optimization_level=level, seed_transpiler=0
     )
+    return qasm3.dumps(_in_logical_order(circuit) if line else circuit)
+
+
+def _in_logical_order(routed: QuantumCircuit) -> QuantumCircuit:
+    """Renumbered so that each qubit ends on its own wire, where the Hamiltonian expects it."""
+    ends, circuit = routed.layout.final_index_layout(), QuantumCircuit(routed.num_qubits)
+    return circuit.compose(routed, [ends.index(wire) for wire in range(len(ends))])
 
 
 def _name(index: int) -> str:

@@ -169,3 +169,11 @@ def test_rotations_that_cancel_across_clifford_gates():
     lowered = lowered_from(before + "ry(T/2) a; ry(T/2) b;" + after)
     assert shapes(lowered) == [(0b11, 1)]
     assert lowered.real
+
+
+def test_routing_swaps_spelled_in_cx_are_renamings():
+    first, second = "cx b, c; cx c, b; cx b, c;", "cx c, d; cx d, c; cx c, d;"
+    middle = "h a; cx a, b; ry(T/2) a;" + first + second + "ry(T/2) d; cx a, d; h a;"
+    lowered = lowered_from(middle)
+    assert shapes(lowered) == [(0b1001, 1)]
+    assert lowered.start_axes == (0, 3, 1, 2, 4, 5)

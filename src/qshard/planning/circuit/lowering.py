@@ -12,6 +12,7 @@ from qshard.planning.circuit.rewriting.diagonals import merge_diagonals
 from qshard.planning.circuit.rewriting.folding import fold_constants
 from qshard.planning.circuit.rewriting.fusion import fuse
 from qshard.planning.circuit.rewriting.merging import merge_rotations
+from qshard.planning.circuit.rewriting.routing import closing_gates
 from qshard.planning.circuit.rewriting.stream import Stream, primitive_gates
 from qshard.planning.circuit.rewriting.turns import (
     Angles,
@@ -68,16 +69,17 @@ class _Reading(NamedTuple):
 def _best_reading(circuit: Circuit) -> _Reading:
     """Other readings are tried while Clifford gates are left, and win by more structure."""
     qubits, gates = circuit.qubits, primitive_gates(circuit)
-    best = _read(qubits, gates, Angles())
+    best = latest = _read(qubits, gates, Angles())
     if not best.has_cliffords:
         return best
     angles = Angles()
     folded = fold_constants(gates, angles)
     if folded is not gates:
-        other = _read(qubits, folded, deepcopy(angles))
-        best = max(best, other, key=lambda reading: (reading.structure(), -len(reading.steps)))
+        latest = _read(qubits, folded, deepcopy(angles))
+        best = max(best, latest, key=lambda reading: (reading.structure(), -len(reading.steps)))
     if best.has_cliffords:
-        best = max(best, _read(qubits, folded, angles, at_any_width=True), key=_Reading.structure)
+        closed = folded + closing_gates(latest.stream)
+        best = max(best, _read(qubits, closed, angles, at_any_width=True), key=_Reading.structure)
     if best.has_cliffords and (kept := _enclosed_quarter_turns(gates)):
         best = max(
             best, _read(qubits, gates, Angles(), kept, at_any_width=True), key=_Reading.structure

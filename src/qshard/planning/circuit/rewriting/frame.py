@@ -26,6 +26,11 @@ class Frame:
         """Multiply W by the gates that are not executed; return the probes, pulled back past it."""
         return _absorb(self._table, self.witness, rows, blocks)
 
+    def sources(self) -> list[int]:
+        """For each wire, the mask of the wires that its letters pull back to."""
+        masks: list[int] = np.bitwise_or.reduce(self._table[:, :, :2], axis=(1, 2)).tolist()
+        return masks
+
 
 @inlined
 def _times(x: int, z: int, k: int, factor: Ints) -> tuple[int, int, int]:
