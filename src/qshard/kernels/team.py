@@ -20,7 +20,7 @@ from qshard.kernels.vector import ARRAY, call_llvm, instruction
 from qshard.numerics.jit import inlined
 
 _TAKEN, _FINISHED = 0, 16  # in different cache lines
-_SPINS_BEFORE_YIELD = 2000
+_SPINS_BEFORE_YIELD = 200
 _HUGE_PAGE_BYTES = 2 << 20
 
 
@@ -39,6 +39,13 @@ def yield_cpu(builder: Any) -> None:
     call_llvm(builder, "sched_yield", ir.IntType(32))
 
 
+@instruction(types.void)
+def relax(builder: Any) -> None:
+    """In a spin loop, leave the core to its other hardware thread."""
+    if builder.module.triple.startswith("x86"):
+        call_llvm(builder, "llvm.x86.sse2.pause", ir.VoidType())
+
+
 @inlined
 def take(tickets: Ints) -> int:
     ticket: int = fetch_add(tickets, _TAKEN, 1)
@@ -55,6 +62,7 @@ def wait_until(tickets: Ints, finished: int) -> None:
     spins = 0
     while load_acquire(tickets, _FINISHED) < finished:
         spins += 1
+        relax()
         if spins > _SPINS_BEFORE_YIELD:
             yield_cpu()
 

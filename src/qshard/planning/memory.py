@@ -1,4 +1,4 @@
-"""How much memory a placed plan needs. docs/scaling.md has the measurements behind it."""
+"""How much memory a placed plan needs. docs/capacity.md has the measurements behind it."""
 
 from collections.abc import Sequence
 
@@ -8,7 +8,7 @@ from qshard.planning.plan import Plan
 MIB = 1 << 20
 _RANK_BYTES = 40 * MIB
 """Exchange buffers, and the pages of the interpreter that a forked rank makes its own."""
-_THREAD_BYTES = 24 * MIB
+_THREAD_BYTES = 10 * MIB
 _MACHINE_BYTES = 320 * MIB
 """The agent, the interpreter, the kernels and the tables, which a machine's ranks share."""
 _SMALLEST_RANK_BYTES = 12 * MIB

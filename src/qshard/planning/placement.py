@@ -141,8 +141,8 @@ class _Walk:
         actions: list[Action] = []
         for index, each in enumerate(phase.passes):
             vectors = phase.vectors_before(index)
-            moves = [*self._remaps(next(self._targets), vectors), *self._shuffles(each, vectors)]
-            actions += moves
+            actions += self._remaps(next(self._targets), vectors)
+            actions += self._shuffles(each, vectors)
             last = actions[-1] if actions and index not in phase.stops else None
             if isinstance(last, Run):
                 actions[-1] = Run(last.start, index + 1, last.layout)

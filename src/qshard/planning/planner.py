@@ -37,7 +37,8 @@ def make_plan(
         shape,
         start_global_mask=None if start is None else mask_of(start[shape.shard_bits :]),
     )
-    step, cleanup = {}, 0.0
+    step: dict[str, Phase] = {}
+    cleanup = 0.0
     if problem.hamiltonian is not None:
         step, cleanup = _plan_step(problem.hamiltonian, circuit, stages, shape, gradient)
     analysis = _plan_analysis(problem, circuit, stages, shape)

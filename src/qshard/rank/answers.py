@@ -107,7 +107,8 @@ def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
     real, imaginary = state.mesh.all_reduce(parts.view(np.int64)).view(np.float64).T
     sine, cosine = sin(state.phase), cos(state.phase)
     turned = np.stack([cosine * real - sine * imaginary, sine * real + cosine * imaginary], axis=1)
-    return (turned + 0.0).view(np.complex128)[:, 0]
+    amplitudes: Complexes = (turned + 0.0).view(np.complex128)[:, 0]
+    return amplitudes
 
 
 def _scan(state: LocalState, kernel: Any, places: list[int], *rest: Any, threads: int) -> None:

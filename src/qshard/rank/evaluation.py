@@ -86,4 +86,4 @@ def _own_gradient(state: LocalState, params: Floats) -> Floats:
     if not np.isfinite(terms).all():
         raise CorruptionError("the state is damaged: a derivative is not finite")
     first, stop = owners[mesh.rank : mesh.rank + 2]
-    return np.bincount(tape.parameter_of_entry[own] - first, terms, stop - first) + 0.0
+    return np.bincount(tape.parameter_of_entry[own] - first, terms, stop - first).astype(float)

@@ -27,8 +27,8 @@ def _digest_block(values: Floats, keys: Ints, block_key: int) -> tuple[int, int,
         square = values[i] * values[i]
         rounded = np.float64(square + _COARSE)
         rest = np.float64(square - (rounded - _COARSE) + _FINE)
-        coarse += rounded.view(np.int64) - _COARSE_WORD
-        fine += rest.view(np.int64) - _FINE_WORD
+        coarse += int(rounded.view(np.int64)) - _COARSE_WORD
+        fine += int(rest.view(np.int64)) - _FINE_WORD
     return digest, coarse, fine
 
 
