@@ -1,0 +1,66 @@
+# Adapters: what a step costs through PennyLane and Qiskit
+
+## Problem
+
+A host hands over a new circuit object at every step. Planning takes longer than a step, so a plan must be
+found again cheaply, and the goal was at most 1.2 times the native step at 24 qubits.
+
+## Choices
+
+**Plans are found by content.** The adapter converts the circuit at every call, and the connection hashes
+it with the operator (a few milliseconds for 4,100 gates and 29,737 terms). A cache by object identity would
+be quicker, but circuits are mutable, and it would then return the energy of an old circuit.
+
+**A tape's numbers become parameters**, trainable or not, so changing data plans nothing. The exception is a
+fixed multiple of pi/2, which stays a constant so that basis changes still fold away.
+
+**The Jacobian comes with the energy.** PennyLane otherwise runs the circuit once for the value and again for
+the gradient. Doing so always would make a plain call hold two vectors, so the device looks for a parameter
+that is really being traced.
+
+**Fermionic excitations pass natively.** We first let PennyLane decompose them. `qml.UCCSD` on 16 qubits then
+became 52,586 gates with unrelated angles, complex and with no conserved charge, and a step took 11 s.
+Written as one excitation between CZ gates, it lowers to 315 real operations and takes 0.06 s. Qiskit keeps
+shared parameters, so its 52,586 gates lower to the same 315 unaided, after 0.15 s of conversion a call.
+
+## What failed
+
+- We refused the adjoint method whenever a coefficient was marked trainable. But `pennylane.numpy` marks every
+  array so, and ordinary Hamiltonians were refused. Now only traced coefficients count, and they get parameter
+  shifts. The unused slots hold NaN, not zero, so that a mistake cannot pass for a gradient.
+- We sorted the wires of a device that declares none. `default.qubit` orders them by first use unless they
+  are 0 to n-1, so `qml.state()` came out permuted. PennyLane's device suite passed regardless; a comparison
+  with `default.qubit` found it.
+
+## Measurements
+
+CPU seconds in the calling process for one `ladder-24` gradient, with the ranks replaced by a stub (median of 7):
+
+| Native | Qiskit | PennyLane, `FixedHamiltonian` | PennyLane, `qml.Hamiltonian` |
+| --- | --- | --- | --- |
+| 0.006 | 0.022 | 0.27 | 0.74 |
+
+Every second or third PennyLane call takes about 0.6 s more. A profile puts about a sixth of the 0.27 s in
+our device; the rest is PennyLane building 4,100 operations and tracing them. Of the further 0.47 s, nearly all
+is PennyLane walking the Hamiltonian's terms for parameters, which `FixedHamiltonian` avoids. So Qiskit meets
+the goal, and PennyLane meets it only where a native step takes over 1.4 s (or 3.7 s with its own Hamiltonian).
+
+`adapters/step_cost.py` times whole steps in turns. On 16 oversubscribed cores, where the native step took 2.3 s
+(1.6 to 6.5), the medians of 5 were 1.14 times that through Qiskit, and 1.56 and 1.62 through PennyLane. With
+such scatter the CPU times above are the better guide.
+
+`adapters/analysis_cost.py` times the analysis features, in units of one energy and gradient of `ladder`, on a
+busy machine (best of 3):
+
+| Feature | 16 qubits, 2 ranks | 26 qubits, 4 ranks |
+| --- | --- | --- |
+| 1,000 amplitudes, 100 largest, 1,000 shots or a marginal | 0.7 to 1.0 | 0.2 to 0.3 |
+| 60,000 largest | 2.8 | 0.3 |
+| 1,000,000 shots | 15 (0.7 s) | 0.4 |
+| N, Sz and S^2 | 0.8 | 0.3 |
+| With the energy | 0.9 | 1.1 |
+| With the variance | 2.0 | 1.3 |
+| With density matrices | 1.2 | 1.3 |
+
+The variance first cost 6 steps at 16 qubits, because it was a second problem and each switch restarts the
+ranks. It now shares one plan with the rest.
