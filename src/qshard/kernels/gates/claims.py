@@ -1,8 +1,10 @@
 """Shares out a pass's tiles: each thread starts on a run of its own, and then helps the others.
 
 Neighbouring tiles interleave in memory, and a core's prefetcher reads beyond the ends of its own.
-Giving neighbours to different cores would make them fight for those lines.
+Giving neighbours to different cores would make them fight for those lines. A thread claims only
+once the pass before is finished, since a waiting thread is the likeliest to lose its core.
 """
+
 
 import numpy as np
 
@@ -16,6 +18,12 @@ _PADDING = 16
 def no_claims(threads: int, passes: int) -> Ints:
     """How many tiles of each thread's run have been taken in each pass."""
     return np.zeros((threads, passes + _PADDING), np.int64)
+
+
+@inlined
+def is_late(claims: Ints, thread: int, number: int) -> bool:
+    """Whether the others have begun on this thread's run of the next pass already."""
+    return bool(load_acquire(claims, thread * claims.shape[1] + number + 1))
 
 
 @inlined

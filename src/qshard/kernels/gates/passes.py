@@ -5,7 +5,7 @@ import math
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import deposit, parity, trailing_zeros
 from qshard.kernels.gates import tables as t
-from qshard.kernels.gates.claims import claim
+from qshard.kernels.gates.claims import claim, is_late
 from qshard.kernels.gates.copies import Cursor, copy_tile
 from qshard.kernels.gates.mixing import run_mix
 from qshard.kernels.gates.steps import odd_lanes, run_group, run_pairs, undo_group
@@ -28,7 +28,7 @@ def _prepare(
             slot = slots + t.SLOT * (turn - row[t.FIRST_TURN])
             for place in range(slot + t.GRADIENTS, slot + t.KEPT, LANES):
                 store(scratch, place, splat(0.0))
-            if abs(scale) < _SMALLEST_SCALE and turn == steps[step, t.STEP_TURN]:
+            if abs(scale) < _SMALLEST_SCALE and turns[turn, t.LEADS]:
                 scratch[slot + t.RESCALE], scale = scale, 1.0
             cos, sin = factors[turn, 0], factors[turn, 1]
             scratch[slot + t.COS], scratch[slot + t.SIN] = cos, sin
@@ -136,7 +136,8 @@ def _locate(row: Ints, bits: int) -> tuple[int, int, int]:
 
 @entry(
     "void(i8[::1], i8, i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
-    " f8[::1], f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, f8[:, ::1], i8[:, ::1], i8, i8[:, ::1], i8)"
+    " f8[::1], f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, f8[:, ::1], i8[:, ::1], i8,"
+    " i8[:, ::1], b1)"
 )
 def run_passes(
     tickets: Ints,
@@ -158,7 +159,7 @@ def run_passes(
     all_sums: Ints,
     slots: int,
     angle_sums: Ints,
-    mode: int,
+    looks_ahead: bool,
 ) -> None:
     """`factors` has each turn's cosine, sine and gradient weight. `all_sums` is the scratch."""
     scratch, sums = all_scratch[thread], all_sums[thread]
@@ -166,40 +167,28 @@ def run_passes(
     for number in range(len(passes)):
         row = passes[number]
         tiles, shape = len(psi) >> row[t.TILE_BITS], (row[t.TILE_BITS], row[t.OUTER_MASK])
-        tile, emptied = claim(claims, thread, number, tiles, 0)
-        if tile >= 0:
+        if not is_late(claims, thread, number):
             scale = _prepare(row, steps, turns, factors, scratch, slots)
             wait_until(tickets, tiles_before)
+            tile, emptied = claim(claims, thread, number, tiles, 0)
             while tile >= 0:
                 origin = tile_origin(tile, *shape, shard_bits)
                 label, read, write = _locate(row, first_index + origin)
                 if _is_live(row, conditions, label):
                     gather, scatter = copies[row[t.GATHER]], copies[row[t.SCATTER]]
-                    copy_tile(gather, psi, origin, scratch, read, 1.0, 0 if mode & 8 else t.FROM)
-                    if vectors == 2:
-                        copy_tile(
-                            gather,
-                            lam,
-                            origin,
-                            scratch,
-                            read ^ LANES,
-                            1.0,
-                            0 if mode & 8 else t.FROM,
-                        )
-                    ahead = tile_origin(tile + 1, *shape, shard_bits), 0 if mode & 1 else 1 << 40, 0
+                    for each in range(vectors):
+                        state = lam if each else psi
+                        copy_tile(gather, state, origin, scratch, read ^ each * LANES, 1.0, t.FROM)
+                    following = tile_origin(tile + 1, *shape, shard_bits)
+                    ahead = following, 0 if looks_ahead else len(psi), 0
                     tables = row, steps, turns, conditions, copies, entries
                     _run_steps(*tables, label, scratch, slots, vectors, psi, lam, ahead)
-                    copy_tile(scatter, scratch, write, psi, origin, scale, t.TO if mode & 2 else 0)
-                    if vectors == 2:
+                    for each in range(vectors):
+                        state = lam if each else psi
                         copy_tile(
-                            scatter,
-                            scratch,
-                            write ^ LANES,
-                            lam,
-                            origin,
-                            scale,
-                            t.TO if mode & 2 else 0,
+                            scatter, scratch, write ^ each * LANES, state, origin, scale, t.TO
                         )
+                    if vectors == 2:
                         _collect_gradients(row, steps, turns, scratch, sums, slots)
                 finish(tickets)
                 tile, emptied = claim(claims, thread, number, tiles, emptied)

@@ -25,11 +25,9 @@ HALF_BITS, COORDINATE_BITS = 10, 23
 # Words of scratch, after the tile. First comes where each row starts.
 MATRICES, RUNS, SUMS = 1 << HALF_BITS, 4 << HALF_BITS, 8 << HALF_BITS
 
-# A turn, with its masks of axes. Its buckets of rows are followed by its buckets of columns.
-Z, MIRROR, ANGLE, FIRST_CONDITION, END_CONDITION, ROW_BUCKETS, COLUMN_BUCKETS, END_BUCKETS = range(
-    8
-)
-TURN_COLUMNS = 8
+# A turn, with its masks of axes.
+Z, FORM, MIRROR, IMAGINARY_SIGN, ANGLE, FIRST_CONDITION, END_CONDITION = range(7)
+ROW_BUCKETS, END_ROW_BUCKETS, COLUMN_BUCKETS, END_COLUMN_BUCKETS, TURN_COLUMNS = range(7, 12)
 
 # A bucket: a range of pairs of ranks that agree in the classes, in the sign, and in what they add
 # to the parity of each condition. Classes count from the first of their half.

@@ -9,8 +9,8 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import parity, trailing_zeros
 from qshard.kernels.gates import sector_tables as t
-from qshard.kernels.gates.claims import claim
-from qshard.kernels.gates.elements import turn_both, turn_pair, word
+from qshard.kernels.gates.claims import claim, is_late
+from qshard.kernels.gates.elements import turn_pairs, word
 from qshard.kernels.gates.passes import publish, tile_origin
 from qshard.kernels.gates.tables import MASK, VALUE
 from qshard.kernels.team import finish, wait_until
@@ -163,10 +163,10 @@ def _run_turn(
     for each in range(turn[t.FIRST_CONDITION], turn[t.END_CONDITION]):
         missing = parity(conditions[each, MASK] & label) ^ conditions[each, VALUE]
         wanted |= missing << each - turn[t.FIRST_CONDITION]
-    for down in range(turn[t.ROW_BUCKETS], turn[t.COLUMN_BUCKETS]):
+    for down in range(turn[t.ROW_BUCKETS], turn[t.END_ROW_BUCKETS]):
         own, other = 3 * buckets[down, t.CLASS], 3 * buckets[down, t.OTHER_CLASS]
         width, other_width = matrices[own + 1], matrices[other + 1]
-        for across in range(turn[t.COLUMN_BUCKETS], turn[t.END_BUCKETS] if width else 0):
+        for across in range(turn[t.COLUMN_BUCKETS], turn[t.END_COLUMN_BUCKETS] if width else 0):
             if (
                 buckets[across, t.CLASS] != matrices[own + 2]
                 or buckets[across, t.PARITIES] ^ buckets[down, t.PARITIES] != wanted
@@ -174,21 +174,12 @@ def _run_turn(
                 continue
             negative = parity(turn[t.Z] & label) ^ buckets[down, t.SIGN] ^ buckets[across, t.SIGN]
             sign = 1.0 - 2.0 * negative
-            factor, mirrored = sign * sin, sign * sin * turn[t.MIRROR]
-            first, end = buckets[across, t.FIRST], buckets[across, t.END]
-            for pair in range(buckets[down, t.FIRST], buckets[down, t.END]):
-                here = matrices[own] + width * pairs[_at(2 * pair)]
-                there = matrices[other] + other_width * pairs[_at(2 * pair + 1)]
-                if vectors == 1:
-                    for each in range(first, end):
-                        a, b = here + pairs[_at(2 * each)], there + pairs[_at(2 * each + 1)]
-                        turn_pair(scratch, a, b, cos, factor, mirrored)
-                else:
-                    sums = 0.0, 0.0
-                    for each in range(first, end):
-                        a, b = here + pairs[_at(2 * each)], there + pairs[_at(2 * each + 1)]
-                        sums = turn_both(sums, scratch, a, b, cos, factor, mirrored)
-                    gradient += sign * (sums[1] - sums[0])
+            rows = buckets[down, t.FIRST], buckets[down, t.END]
+            columns = buckets[across, t.FIRST], buckets[across, t.END]
+            places = matrices[own], width, matrices[other], other_width
+            factors = cos, sign * sin, float(turn[t.MIRROR]), float(turn[t.IMAGINARY_SIGN])
+            where = scratch, pairs, rows, columns, places
+            gradient += sign * turn_pairs(turn[t.FORM], vectors, *where, factors)
     return gradient
 
 
@@ -229,13 +220,13 @@ def run_sector_passes(
         row = passes[number]
         first_turn, end_turn = row[t.FIRST_TURN], row[t.END_TURN]
         tiles = len(psi) >> row[t.TILE_BITS]
-        tile, emptied = claim(claims, thread, number, tiles, 0)
         tiles_before += tiles
-        if tile < 0:
+        if is_late(claims, thread, number):
             continue
         for limb in range(LIMBS * (1 + end_turn - first_turn)):
             sums[limb] = 0
         wait_until(tickets, tiles_before - tiles)
+        tile, emptied = claim(claims, thread, number, tiles, 0)
         while tile >= 0:
             origin = tile_origin(tile, row[t.TILE_BITS], row[t.OUTER_MASK], shard_bits)
             label, charge, bits = 0, row[t.CHARGE], first_index + origin

@@ -38,8 +38,8 @@ SIGN_MASKS = VECTORS + MOST_TILE_BITS
 STEP_COLUMNS = SIGN_MASKS + 3
 
 # A turn. Its cosine and sine are in a table of floats.
-X, Z, CODE, ANGLE = range(4)
-TURN_COLUMNS = 4
+X, Z, CODE, ANGLE, LEADS, TURN_COLUMNS = range(6)
+"""A turn LEADS if it is the first of one of the plan's steps. Only there is a tile rescaled."""
 
 # A condition. Flipping FIX changes it and no other. FIX is 0 if the label decides it.
 MASK, VALUE, FIX = range(3)

@@ -61,7 +61,7 @@ def plan_in_sector(
                 lowest_after=wishes,
                 turns=tuple(own),
                 charges=counts,
-                row_axes=_row_axes(tile, masks),
+                row_axes=_row_axes(tile & ~shape.imaginary_mask, masks),
             )
         )
     return passes
@@ -118,7 +118,7 @@ def _row_axes(tile: int, charges: list[int]) -> int:
     for mask in charges:
         cuts.append(cuts[-1] + (mask & tile).bit_count())
     cut = min(cuts, key=lambda each: abs(2 * each - size))
-    if abs(2 * cut - size) > 6:
+    if abs(2 * cut - size) > 5:
         axes, cut = axes + list(members_of(tile & ~mask_of(axes))), size // 2
     rows = mask_of(axes[:cut])
     return rows if 2 * cut <= size else tile & ~rows

@@ -5,10 +5,12 @@ from math import comb
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.arrays import Ints
 from qshard.kernels.gates import sector_tables as t
 from qshard.kernels.gates.claims import no_claims
+from qshard.kernels.gates.elements import COMPLEX, CROSSED, PHASE, REAL
 from qshard.kernels.gates.sectors import run_sector_passes
 from qshard.numerics.exact import LIMBS
 from qshard.planning.circuit.passes import SectorPass, Turn
@@ -20,11 +22,16 @@ from qshard.sweeps.workspace import Workspace
 
 class SectorSweep:
     def __init__(
-        self, passes: Sequence[SectorPass], layout: Layout, shard_bits: int, adjoint: bool
+        self,
+        passes: Sequence[SectorPass],
+        layout: Layout,
+        imaginary: int,
+        shard_bits: int,
+        adjoint: bool,
     ) -> None:
         self._shard_bits = shard_bits
         self._vectors = 1 + adjoint
-        builder, rows = _Builder(), []
+        builder, rows = _Builder(imaginary), []
         for each in passes:
             rows.append(builder.add_pass(each, layout, shard_bits))
             layout = each.layout_after(layout)
@@ -59,6 +66,14 @@ class SectorSweep:
         )
 
 
+class _View(NamedTuple):
+    """A turn as one half sees it: flips, z and the conditions' masks, and what it can test."""
+
+    x: int
+    masks: tuple[int, ...]
+    tests: tuple[tuple[int, int], ...]
+
+
 class _Half(NamedTuple):
     """Some of a tile's axes. The arrays go by pattern, except `order`, which goes by class."""
 
@@ -66,6 +81,7 @@ class _Half(NamedTuple):
     order: Ints
     classes: Ints
     ranks: Ints
+    buckets: dict[_View, tuple[int, int]]
 
 
 class _Pile:
@@ -85,7 +101,8 @@ class _Pile:
 
 
 class _Builder:
-    def __init__(self) -> None:
+    def __init__(self, imaginary: int) -> None:
+        self._imaginary = imaginary
         self._classes, self._patterns = _Pile(3), _Pile()
         self._turns, self._conditions = _Pile(t.TURN_COLUMNS), _Pile(2)
         self._buckets, self._pairs = _Pile(t.BUCKET_COLUMNS), _Pile(2)
@@ -106,7 +123,8 @@ class _Builder:
         row[t.CHARGE] = sum(count << 8 * place for place, (_, count) in enumerate(each.charges))
         row[t.AXES : t.AXES + len(layout)] = [1 << axis for axis in layout]
         row[t.CHARGES : t.CHARGES + len(layout)] = [charges[axis] for axis in layout]
-        down, across = members_of(each.row_axes), members_of(each.tile & ~each.row_axes)
+        down, rest = members_of(each.row_axes), each.tile & ~each.row_axes & ~self._imaginary
+        across = members_of(self._imaginary) + members_of(rest)
         coordinates = {
             axis: bit for bit, axis in [*enumerate(down), *enumerate(across, t.HALF_BITS)]
         }
@@ -138,30 +156,42 @@ class _Builder:
         ends += self._patterns.length
         self._classes.add(np.stack([kinds, ends - sizes, ends], axis=1))
         self._patterns.add(_sums(entries)[order])
-        return _Half([1 << axis for axis in axes], order, classes, ranks)
+        return _Half([1 << axis for axis in axes], order, classes, ranks, {})
 
     def _add_turn(self, turn: Turn, rows: _Half, columns: _Half) -> None:
+        form, imaginary, conditions = REAL, self._imaginary, list(turn.conditions)
+        if imaginary and not any(mask & imaginary for mask, _ in conditions):
+            form = PHASE if turn.x == imaginary else CROSSED if turn.x & imaginary else COMPLEX
+            conditions.append((imaginary, 0))
+            turn = replace(turn, x=turn.x & ~imaginary)
         # Each pair is visited once, from the side that has a zero at one of the flipped axes.
-        flipped = turn.x & sum(rows.axes) or turn.x
-        conditions = [*turn.conditions, *((unit, 0) for unit in units(flipped)[:1])]
+        conditions += [(unit, 0) for unit in units(turn.x & sum(rows.axes) or turn.x)[:1]]
         first = self._conditions.length
         self._conditions.add(conditions)
-        row = [turn.z, 1 - 2 * dot(turn.x, turn.z), turn.angle, first, self._conditions.length]
+        signs = 1 - 2 * dot(turn.x, turn.z), 1 - 2 * dot(imaginary, turn.z)
+        row = [turn.z, form, *signs, turn.angle, first, self._conditions.length]
         for half in rows, columns:
-            row.append(self._buckets.length)
-            self._add_buckets(turn, conditions, half)
-        self._turns.add([[*row, self._buckets.length]])
+            tests = eliminate(conditions, ~sum(half.axes))[1]
+            view = _View(
+                restrict(turn.x, half.axes),
+                tuple(restrict(mask, half.axes) for mask in (turn.z, *(m for m, _ in conditions))),
+                tuple((restrict(mask, half.axes), value) for mask, value in tests),
+            )
+            if view not in half.buckets:
+                first = self._buckets.length
+                self._add_buckets(view, half)
+                half.buckets[view] = first, self._buckets.length
+            row += half.buckets[view]
+        self._turns.add([row])
 
-    def _add_buckets(self, turn: Turn, conditions: list[tuple[int, int]], half: _Half) -> None:
+    def _add_buckets(self, view: _View, half: _Half) -> None:
         patterns = half.order
-        for mask, value in eliminate(conditions, ~sum(half.axes))[1]:
-            patterns = patterns[np.bitwise_count(patterns & restrict(mask, half.axes)) & 1 == value]
+        for mask, value in view.tests:
+            patterns = patterns[np.bitwise_count(patterns & mask) & 1 == value]
         if not len(patterns):
             return
-        masks = [restrict(mask, half.axes) for mask in (turn.z, *(m for m, _ in conditions))]
-        odd = np.bitwise_count(patterns[:, None] & masks) & 1
-        tags = (odd << np.arange(len(masks))).sum(axis=1)
-        partners = patterns ^ restrict(turn.x, half.axes)
+        odd = np.bitwise_count(patterns[:, None] & view.masks) & 1
+        tags, partners = (odd << np.arange(len(view.masks))).sum(axis=1), patterns ^ view.x
         keys = np.stack([tags, half.classes[partners], half.classes[patterns]])
         order = np.lexsort(keys)
         keys = keys[:, order]

@@ -33,7 +33,7 @@ def bind_gates(
         if kind is StreamPass:
             parts += [StreamedSweep(each, layout, adjoint) for each in run]
         elif kind is SectorPass:
-            parts.append(SectorSweep(run, layout, shard_bits, adjoint))
+            parts.append(SectorSweep(run, layout, shape.imaginary_mask, shard_bits, adjoint))
         else:
             parts.append(TiledSweep(run, layout, shard_bits, adjoint))
         layout = reduce(lambda before, each: each.layout_after(before), run, layout)

@@ -29,7 +29,7 @@ from qshard.sweeps.gates.copies import copy_table, put, strides
 from qshard.sweeps.gates.factors import Factors
 from qshard.sweeps.workspace import Workspace
 
-MODE = 3
+_UNCACHED_DOUBLES = 1 << 22
 _LANE_MASK = LANES - 1
 
 
@@ -73,7 +73,7 @@ class TiledSweep:
             scratch.view(np.int64),
             self._slots,
             work.angle_sums,
-            MODE,
+            len(work.psi) >= _UNCACHED_DOUBLES,
             threads=threads,
         )
 
@@ -99,6 +99,7 @@ class _Builder:
         row[t.END_LIVE] = len(self.conditions)
         row[t.FIRST_STEP], row[t.FIRST_TURN] = len(self.steps), len(self.turns)
         for step in each.steps:
+            first_turn = len(self.turns)
             if isinstance(step, Group):
                 for group in _fitted(step):
                     self._add_group(group, each.tile_bits)
@@ -110,6 +111,8 @@ class _Builder:
                 self._add_recast(step)
             else:
                 self._add_pairs(step, each.tile_bits)
+            if first_turn < len(self.turns):
+                self.turn_rows[first_turn][t.LEADS] = 1
         row[t.END_STEP], row[t.END_TURN] = len(self.steps), len(self.turns)
         return row
 
@@ -141,7 +144,7 @@ class _Builder:
 
     def _add_turn(self, turn: Turn, code: int = 0) -> None:
         self.turns.append(turn)
-        self.turn_rows.append([turn.x, turn.z, code, turn.angle])
+        self.turn_rows.append([turn.x, turn.z, code, turn.angle, 0])
 
     def _add_group(self, group: Group, tile_bits: int) -> None:
         registers, first = Basis(group.registers), len(self.turns)
