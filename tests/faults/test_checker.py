@@ -70,7 +70,7 @@ DOCTORINGS = {
         6,
         lambda c: c.rewrite("status", lambda s: nudge(s, "energy")),
     ),
-    "a client that failed": (7, lambda c: c.said("train", "Exited")[0].update(code=1)),
+    "a client that failed": (7, lambda c: c.said("train", "Exited")[0].update(code=2)),
     "an unfinished run": (7, lambda c: c.entries.remove(c.end)),
     "a run that ends early": (7, lambda c: c.end.update(steps=c.end["steps"] + 1)),
     "one bit of a parameter": (8, lambda c: nudge(c.twin["status"]["params"], 0)),
