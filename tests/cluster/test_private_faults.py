@@ -8,6 +8,7 @@ import threading
 import numpy as np
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from qshard.cluster.client import Client
 from qshard.cluster.coordinator.foreman import MAX_RETRIES
@@ -93,6 +94,15 @@ def test_each_service_is_replaced(client, run, number):
         seen += until_step(events, step=client.status(run).step + 2)
     client.stop(run)
     assert_like_twin(client, run, [*seen, *events])
+
+
+def test_an_agent_that_dies_after_a_long_start_is_waited_for(run, arm):
+    fault = arm("host.loading", "hang")
+    with Client(timeouts=replace(QUICK, refuse_s=0.001)) as client:
+        events = train(client, run, 2)
+        eventually(lambda: fault.firings and client.cluster_status().nodes)
+        role(psutil.Process(), "node.agent").kill()
+        assert_like_twin(client, run, list(events))
 
 
 def test_a_watcher_in_another_process_outlasts_the_coordinator(client, run):

@@ -115,7 +115,7 @@ class Foreman:
                 crew, news = await self._choose(job)
                 break
             except RefusedError:
-                if not self._may_improve(job, time.monotonic() - asked_at):
+                if self._is_final(job, asked_at):
                     raise
                 await self._roster.await_change(self._timeouts.heartbeat_s)
         epoch = await job.begin_epoch()
@@ -140,17 +140,22 @@ class Foreman:
                 return
             await self._roster.await_change(settle_s / 20)
 
-    def _may_improve(self, job: Job, waited_s: float) -> bool:
+    def _is_final(self, job: Job, asked_at: float) -> bool:
+        """Whether a refusal stands. While machines come and go, it may not."""
+        now, refuse_s = time.monotonic(), self._timeouts.refuse_s
+        unchanged_s = now - self._roster.changed_at
+        if now - asked_at > self._timeouts.setup_s:
+            return True
         if self._roster.having("loading"):
-            return waited_s < self._timeouts.setup_s
-        if waited_s > 6 * self._timeouts.refuse_s:
             return False
-        if self._private:
+        if not self._private:
+            return unchanged_s >= refuse_s or job.outlives_refusal
+        if self._roster.machines:
             # The ranks of an agent that died may still be giving their memory back.
-            is_early = job.has_started and waited_s < self._timeouts.refuse_s
-            return is_early or not self._roster.machines
-        unchanged_s = time.monotonic() - self._roster.changed_at
-        return unchanged_s < self._timeouts.refuse_s and not job.outlives_refusal
+            return unchanged_s >= refuse_s or not job.has_started
+        if unchanged_s > _FRESH_PATIENCE * self._timeouts.silence_s:
+            raise QshardError(f"this machine's agent did not start in {unchanged_s:.0f} s")
+        return False
 
     async def _choose(self, job: Job) -> tuple[Crew, tuple[NoticeKind, str] | None]:
         """The crew, and what is to be announced once the ledger has let it start."""

@@ -30,6 +30,7 @@ _PORTS_PER_SLOT = 4
 
 
 def main(settings: NodeSettings, agent: socket.socket) -> None:
+    fault_point("host.loading")
     load_entries()
     try:
         Host(settings, Pipe(agent, orders.HostOrder)).serve()
