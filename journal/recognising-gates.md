@@ -56,6 +56,17 @@ so merged basis changes do not matter.
 | Heisenberg | 160 | 1,144, no charges | 160 |
 | LUCJ | 232 | 326, no charges | 244 |
 
+A second round of circuits that we had not looked at (10 qubits; `u3`, ECR and RZZ bases, routed on a
+line, and with bound angles at levels 1 and 2) gave 44 forms, of which 34 lowered like their native
+form at once. The other ten had two causes.
+
+| Operations | Native | Before | After | Remedy |
+| --- | --- | --- | --- | --- |
+| UCCSD, routed, level 2 | 54 | 3,191, no charges | 54 | `routing.py`: the whole circuit is closed up to a permutation |
+| Heisenberg, routed | 208 | 292, no charges | 208 | The same |
+| Heisenberg, bound, level 2 | 208 | 716, no charges | 319 | `alignment.py`: follow each qubit's conserved axis numerically |
+| LUCJ, bound, level 2 | 254 | 695, no charges | 313 | The same |
+
 ## Constant gates
 
 The first version fused constant runs into one- and two-qubit matrices, counting multiplications. The
@@ -67,4 +78,4 @@ nine, so one-qubit runs are now Euler rotations, and a matrix must replace more 
 
 The frame, the closure and the gauges are compiled, and the rest is Python. `excite-20` (21,834 gates)
 takes 0.2 to 0.3 s, a UCCSD of 66,920 gates 0.2 s, and 150,000 controlled phases about 4 s. A circuit that
-keeps Clifford gates is read up to four times.
+keeps Clifford gates is read up to five times.

@@ -51,7 +51,7 @@ qubits where they are for as long as the stages allow.
 
 ## Against Qulacs
 
-On 13 wide public circuits and our six families at 38 qubits, all with 9 global qubits, qshard never
-needs more remaps, even from Qulacs's fixed first layout. It ties on 14 and wins on five:
+On 14 wide public and exported circuits and our six families at 38 qubits, all with 9 global qubits, qshard never
+needs more remaps, even from Qulacs's fixed first layout. It ties on 15 and wins on five:
 `scramble` (21 to 36), `excite` (60 to 131), `volume` (4 to 5), quantum volume at 32 qubits (12 to 32)
 and an adder (0 to 3, which is classical and folds into the initial state).

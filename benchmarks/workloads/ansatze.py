@@ -95,7 +95,7 @@ def heisenberg(qubits: int, rng: Generator) -> Recipe:
 
 
 def trotter(qubits: int, rng: Generator) -> Recipe:
-    """The same gates with constant angles, which a transpiler rebuilds. Only the last bond trains."""
+    """The same gates with constant angles, which a transpiler rebuilds. One bond trains."""
     recipe = heisenberg(qubits, rng)
     fixed = [Op(op.name, op.qubits, recipe.angles(op)) for op in recipe.ops[:-3]]
     ops = fixed + [Op(op.name, op.qubits, parameter=0) for op in recipe.ops[-3:]]

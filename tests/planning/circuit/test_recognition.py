@@ -109,7 +109,9 @@ def test_controlled_phases(body, conditions, angle):
 def test_parallel_blocks_listed_gate_by_gate_in_turn():
     first = GIVENS[2].split(";")[:-1]
     second = GIVENS[0].replace(" a", " c").replace(" b", " d").replace("T", "u").split(";")[:-1]
-    body = "".join(f"{p}; {q}; cz e, f; ry(u) e; cx e, f; h f;" for p, q in zip(first, second, strict=True))
+    body = "".join(
+        f"{p}; {q}; cz e, f; ry(u) e; cx e, f; h f;" for p, q in zip(first, second, strict=True)
+    )
     rotations = [each for each in lowered_from(body).operations if isinstance(each, Rotation)]
     assert sorted(each.x for each in rotations if each.x & 0b1111) == [0b11, 0b1100]
 
@@ -177,3 +179,25 @@ def test_routing_swaps_spelled_in_cx_are_renamings():
     lowered = lowered_from(middle)
     assert shapes(lowered) == [(0b1001, 1)]
     assert lowered.start_axes == (0, 3, 1, 2, 4, 5)
+
+
+@pytest.mark.parametrize("seed", range(20))
+@pytest.mark.parametrize("spoiled", [False, True])
+def test_conserving_blocks_in_arbitrary_bases(seed, spoiled):
+    """Each block is one matrix, with the bases before and after it multiplied in."""
+    rng, gates = np.random.default_rng(seed), []
+    bases = [np.eye(2)[:: rng.choice([1, -1])] for _ in range(6)]
+    for _ in range(15):
+        a, b = rng.permutation(6)[:2].tolist()
+        block = np.diag(np.exp(1j * rng.normal(size=4)))
+        if rng.random() < 0.8:
+            block[1:3, 1:3] = random_unitary(rng, 1)
+        block = block @ np.kron(bases[b], bases[a]).conj().T
+        bases[a], bases[b] = random_unitary(rng, 1), random_unitary(rng, 1)
+        gates.append(Gate("unitary", (a, b), matrix=np.kron(bases[b], bases[a]) @ block))
+    gates += [Gate("unitary", (k,), matrix=basis.conj().T + 0j) for k, basis in enumerate(bases)]
+    if spoiled:
+        gates.insert(rng.integers(15), Gate("cx", (0, 1)))
+    lowered = lower(circuit := Circuit(6, [], gates))
+    assert_allclose(run_lowered(lowered), reference.state(circuit), rtol=0, atol=1e-13)
+    assert spoiled or sum(lowered.charges) == 0b111111

@@ -1,11 +1,13 @@
 """From a circuit as it was written to a few cheap operations that do the same."""
 
+from collections.abc import Iterator
 from copy import deepcopy
 from typing import NamedTuple
 
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle
 from qshard.planning.circuit.operations import Flip, LoweredCircuit, Operation, Rotation, Unitary
+from qshard.planning.circuit.rewriting.alignment import align_blocks
 from qshard.planning.circuit.rewriting.charges import conserved_charges
 from qshard.planning.circuit.rewriting.cliffords import remove_cliffords
 from qshard.planning.circuit.rewriting.diagonals import merge_diagonals
@@ -13,7 +15,7 @@ from qshard.planning.circuit.rewriting.folding import fold_constants
 from qshard.planning.circuit.rewriting.fusion import fuse
 from qshard.planning.circuit.rewriting.merging import merge_rotations
 from qshard.planning.circuit.rewriting.routing import closing_gates
-from qshard.planning.circuit.rewriting.stream import Stream, primitive_gates
+from qshard.planning.circuit.rewriting.stream import Stream, primitive_gates, qubits_of
 from qshard.planning.circuit.rewriting.turns import (
     Angles,
     Step,
@@ -56,35 +58,41 @@ class _Reading(NamedTuple):
     initial: int
     steps: list[Step]
 
-    @property
-    def has_cliffords(self) -> bool:
-        return any(isinstance(step, Flip | Unitary) for step in self.steps)
-
-    def structure(self) -> tuple[int, bool]:
-        """The qubits that have a charge, and realness."""
+    def merit(self) -> tuple[int, bool, int]:
+        """Qubits that have a charge count most, then realness, then few and narrow rotations."""
         charges = conserved_charges(self.steps, len(self.stream.start_wires))
-        return sum(charges).bit_count(), all(map(is_real, self.steps))
+        paid = (step for step in self.steps if isinstance(step, Turn | Unitary))
+        cost = sum(1 + step.x.bit_count() if isinstance(step, Turn) else 2 for step in paid)
+        return sum(charges).bit_count(), all(map(is_real, self.steps)), -cost
 
 
 def _best_reading(circuit: Circuit) -> _Reading:
-    """Other readings are tried while Clifford gates are left, and win by more structure."""
-    qubits, gates = circuit.qubits, primitive_gates(circuit)
-    best = latest = _read(qubits, gates, Angles())
-    if not best.has_cliffords:
+    """If the first leaves Clifford gates, others are tried until every qubit has a charge."""
+    readings = _readings(circuit.qubits, primitive_gates(circuit))
+    best = next(readings)
+    if not any(isinstance(step, Flip | Unitary) for step in best.steps):
         return best
-    angles = Angles()
-    folded = fold_constants(gates, angles)
-    if folded is not gates:
-        latest = _read(qubits, folded, deepcopy(angles))
-        best = max(best, latest, key=lambda reading: (reading.structure(), -len(reading.steps)))
-    if best.has_cliffords:
-        closed = folded + closing_gates(latest.stream)
-        best = max(best, _read(qubits, closed, angles, at_any_width=True), key=_Reading.structure)
-    if best.has_cliffords and (kept := _enclosed_quarter_turns(gates)):
-        best = max(
-            best, _read(qubits, gates, Angles(), kept, at_any_width=True), key=_Reading.structure
-        )
+    merit = best.merit()
+    while merit[0] < circuit.qubits and (reading := next(readings, None)):
+        if (other := reading.merit()) > merit:
+            best, merit = reading, other
     return best
+
+
+def _readings(qubits: int, gates: list[Gate]) -> Iterator[_Reading]:
+    yield (latest := _read(qubits, gates, Angles()))
+    constants = (angle for gate in gates for angle in gate.angles if isinstance(angle, float))
+    rebuilt = None in map(exact_quarters, constants) or any(g.name == "unitary" for g in gates)
+    angles = Angles()
+    folded = fold_constants(gates, angles) if rebuilt else gates
+    if folded is not gates:
+        yield (latest := _read(qubits, folded, deepcopy(angles)))
+    yield _read(qubits, folded + closing_gates(latest.stream), angles, at_any_width=True)
+    if kept := _enclosed_quarter_turns(gates):
+        yield _read(qubits, gates, Angles(), kept, at_any_width=True)
+    angles = Angles()
+    if rebuilt and (aligned := align_blocks(gates, qubits, angles)) is not gates:
+        yield _read(qubits, fold_constants(aligned, angles), angles, at_any_width=True)
 
 
 def _read(
@@ -119,7 +127,7 @@ def _enclosed_quarter_turns(gates: list[Gate]) -> frozenset[int]:
     """
     wires: dict[int, list[int]] = {}
     for position, gate in enumerate(gates):
-        for qubit in _qubits_of(gate):
+        for qubit in qubits_of(gate):
             wires.setdefault(qubit, []).append(position)
     return frozenset(
         middle
@@ -129,10 +137,6 @@ def _enclosed_quarter_turns(gates: list[Gate]) -> frozenset[int]:
         and isinstance(angle := gates[middle].angles[0], float)
         and gates[before].name in ("x", "z")
         and gates[before].controls
-        and _qubits_of(gates[before]) == _qubits_of(gates[after])
+        and qubits_of(gates[before]) == qubits_of(gates[after])
         and (exact_quarters(angle) or 0) % 2
     )
-
-
-def _qubits_of(gate: Gate) -> set[int]:
-    return {*gate.qubits, *(qubit for qubit, _ in gate.controls)}

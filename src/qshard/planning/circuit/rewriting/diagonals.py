@@ -21,13 +21,18 @@ def merge_diagonals(steps: list[Step], angles: Angles) -> list[Step]:
         if isinstance(step, Turn) and not step.x:
             pool.add(step)
             continue
+        passing = []
         if isinstance(step, Turn):
+            if step.x.bit_count() == 2 and (step.x, 1) in step.conditions:
+                passing = pool.take_common_part(step.x)
             pool.release(step.x)
         elif isinstance(step, Flip):
             pool.release(1 << step.target)
         elif isinstance(step, Unitary):
             pool.release(mask_of(step.qubits))
         pool.steps.append(step)
+        for turn in passing:
+            pool.add(turn)
     pool.release(-1)
     return pool.steps
 
@@ -52,6 +57,15 @@ class _Pool:
             while qubits:
                 self._keys_on[qubits & -qubits].append(key)
                 qubits &= qubits - 1
+
+    def take_common_part(self, pair: int) -> list[Turn]:
+        """Equal phases on two qubits commute with a Givens rotation, so one of two can wait."""
+        low, high = ((z, (), CONSTANT) for z in (pair & -pair, pair & pair - 1))
+        if not (self._scales.get(low) and self._scales.get(high)):
+            return []
+        common = math.fsum(self._scales.pop(high))
+        self._scales[low].append(-common)
+        return [Turn(0, z, (), common) for z, _, _ in (low, high)]
 
     def release(self, qubits: int) -> None:
         """Emit all that touches these qubits, single qubits last: pairs may claim their terms."""

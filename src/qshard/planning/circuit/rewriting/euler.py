@@ -8,7 +8,7 @@ from qshard.numerics import softmath
 from qshard.planning.circuit.operations import Condition, Unitary
 from qshard.planning.circuit.rewriting.turns import QUARTER, Step, Turn, phase_turn
 
-_CHANGES_COUNT = np.not_equal.outer([0, 1, 1, 2], [0, 1, 1, 2])
+CHANGES_COUNT = np.not_equal.outer([0, 1, 1, 2], [0, 1, 1, 2])
 
 
 def as_rotations(unitary: Unitary) -> list[Step]:
@@ -23,10 +23,10 @@ def as_rotations(unitary: Unitary) -> list[Step]:
             *_phase_on(low, upper - lower, conditions),
             *_turn(0, 0, conditions, -2 * lower),
         ]
-    if matrix[_CHANGES_COUNT].any():
+    if matrix[CHANGES_COUNT].any():
         return [unitary]
     before, angle, about_y, lower, upper = _euler_angles(matrix[1:3, 1:3].tolist())
-    empty, full = _argument(matrix[0, 0]), _argument(matrix[3, 3])
+    empty, full = argument(matrix[0, 0]), argument(matrix[3, 3])
     both = full + empty - before - lower - upper
     return [
         *_phase_on(high, before, conditions),
@@ -41,10 +41,10 @@ def as_rotations(unitary: Unitary) -> list[Step]:
 def _euler_angles(rows: list[list[complex]]) -> tuple[float, float, bool, float, float]:
     """A phase on the upper state, an angle about Y (or else X), and a phase on each state."""
     (stay_lower, fall), (rise, stay_upper) = rows
-    cosine, sine = _modulus(stay_lower), _modulus(rise)
-    lower, upper = _argument(stay_lower), _argument(rise)
-    before = _argument(stay_upper) - upper if cosine >= sine else _argument(-fall) - lower
-    angle = 2 * softmath.atan2(sine, cosine)
+    cosine, sine = modulus(stay_lower), modulus(rise)
+    lower, upper = argument(stay_lower), argument(rise)
+    before = argument(stay_upper) - upper if cosine >= sine else argument(-fall) - lower
+    angle = polar_angle(stay_lower, rise)
     if sine and any(
         abs(math.remainder(a - QUARTER, math.pi)) < 1e-15 for a in (before, upper - lower)
     ):
@@ -62,9 +62,14 @@ def _turn(x: int, z: int, conditions: tuple[Condition, ...], angle: float) -> li
     return [Turn(x, z, conditions, angle)] if angle else []
 
 
-def _argument(entry: complex) -> float:
+def polar_angle(zero: complex, one: complex) -> float:
+    """On the Bloch sphere, of a state with these amplitudes."""
+    return 2 * softmath.atan2(modulus(one), modulus(zero))
+
+
+def argument(entry: complex) -> float:
     return softmath.atan2(entry.imag, entry.real)
 
 
-def _modulus(entry: complex) -> float:
+def modulus(entry: complex) -> float:
     return math.sqrt(entry.real * entry.real + entry.imag * entry.imag)

@@ -11,8 +11,11 @@ import math
 from msgspec import Struct
 
 from qshard.model.circuit import Gate
+from qshard.planning.circuit.operations import Unitary
+from qshard.planning.circuit.rewriting.euler import as_rotations
 from qshard.planning.circuit.rewriting.quaternions import Spin, simplified
-from qshard.planning.circuit.rewriting.turns import QUARTER, Angles, exact_quarters
+from qshard.planning.circuit.rewriting.stream import string_of
+from qshard.planning.circuit.rewriting.turns import QUARTER, Angles, Turn, exact_quarters
 from qshard.planning.layout import mask_of
 
 _MOST_DRIFTING = 64
@@ -53,7 +56,7 @@ class _Folder:
 
     def add(self, gate: Gate) -> None:
         qubits = [*gate.qubits, *(qubit for qubit, _ in gate.controls)]
-        if len(qubits) == 1 and (spins := self._spins(gate)):
+        if len(qubits) == 1 and (spins := self._spins(gate)) is not None:
             self.runs.setdefault(qubits[0], []).extend(spins)
             return
         self.end_runs(qubits)
@@ -63,15 +66,12 @@ class _Folder:
         if gate.name in ("x", "z") and len(qubits) == 2 and gate.controls[0][1]:
             self._pass_pair(gate.name == "x", qubits[1], qubits[0])
             return
-        x = z = mask_of(gate.qubits)
         if gate.name == "pauli_rotation" and not gate.controls:
-            x, z = (
-                mask_of(q for q, p in zip(qubits, gate.paulis, strict=True) if p in s)
-                for s in ("XY", "ZY")
-            )
+            x, z = string_of(gate)
             self._stop([each for each in self._drifters if _anticommute(each, x, z)])
         else:
-            self._stop([each for each in self._drifters if each.x & mask_of(qubits) or each.z & x])
+            read, changed = mask_of(qubits), mask_of(gate.qubits)
+            self._stop([each for each in self._drifters if each.x & read or each.z & changed])
 
     def end_runs(self, qubits: list[int]) -> None:
         for qubit in qubits:
@@ -85,17 +85,21 @@ class _Folder:
                     self._pass_quarters(x, z, quarters)
                 self.gates.append(Gate("pauli_rotation", (qubit,), (angle,), paulis=axis))
 
-    def _spins(self, gate: Gate) -> list[Spin]:
-        """Empty unless the gate is a constant one. Its phase is set aside."""
+    def _spins(self, gate: Gate) -> list[Spin] | None:
+        """None unless the gate is a constant one. Its phase is set aside."""
         if gate.name in _AS_SPINS:
             self.phases.append(QUARTER)
             return _AS_SPINS[gate.name]
+        if gate.matrix is not None:
+            turns = [t for t in as_rotations(Unitary((0,), gate.matrix)) if isinstance(t, Turn)]
+            self.phases += [-turn.scale / 2 for turn in turns if not turn.x | turn.z]
+            return [("IXZY"[turn.x + 2 * turn.z], turn.scale) for turn in turns if turn.x | turn.z]
         if not gate.angles or not isinstance(angle := gate.angles[0], float):
-            return []
+            return None
         if gate.name == "gphase":
             self.phases.append(angle / 2)
             return [("Z", angle if gate.controls[0][1] else -angle)]
-        return [(gate.paulis, angle)] if gate.paulis != "I" else []
+        return [(gate.paulis, angle)] if gate.paulis != "I" else None
 
     def _folded(self, qubit: int, run: list[Spin]) -> list[Spin]:
         generic = sum(exact_quarters(angle) is None for _, angle in run)

@@ -16,7 +16,8 @@ from qshard.arrays import Complexes, Ints
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle
 from qshard.model.gates import primitives
-from qshard.numerics import softmath
+from qshard.planning.circuit.operations import Unitary
+from qshard.planning.circuit.rewriting.euler import as_rotations
 from qshard.planning.circuit.rewriting.rows import (
     AXIS,
     CONTROL,
@@ -30,7 +31,7 @@ from qshard.planning.circuit.rewriting.rows import (
     ROOT_Y,
     ROOT_Z,
 )
-from qshard.planning.circuit.rewriting.turns import CONSTANT, QUARTER, Angles
+from qshard.planning.circuit.rewriting.turns import CONSTANT, QUARTER, Angles, Turn
 
 HADAMARD_MATRIX = np.array([[1, 1], [1, -1]], complex) * math.sqrt(0.5)
 _SWAP_MATRIX = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
@@ -79,6 +80,18 @@ def primitive_gates(circuit: Circuit) -> list[Gate]:
     return parts
 
 
+def qubits_of(gate: Gate) -> set[int]:
+    return {*gate.qubits, *(qubit for qubit, _ in gate.controls)}
+
+
+def string_of(gate: Gate, wires: Sequence[int] = ()) -> tuple[int, int]:
+    """A rotation's masks x and z, on `wires` or else on its own qubits."""
+    x = z = 0
+    for wire, letter in zip(wires or gate.qubits, gate.paulis, strict=True):
+        x, z = x | (letter in "XY") << wire, z | (letter in "ZY") << wire
+    return x, z
+
+
 class Stream:
     """`kept` holds the positions of gates that stay rotations even if they are Clifford gates."""
 
@@ -107,9 +120,7 @@ class Stream:
             case "x" | "z":
                 self._pauli(gate.name == "x", wires[0], controls)
             case "pauli_rotation":
-                x = z = 0
-                for wire, letter in zip(wires, gate.paulis, strict=True):
-                    x, z = x | (letter in "XY") << wire, z | (letter in "ZY") << wire
+                x, z = string_of(gate, wires)
                 self._rotation(x, z, gate.angles[0], controls, kept)
             case "gphase":
                 self._phase(gate.angles[0], controls, kept)
@@ -171,19 +182,32 @@ class Stream:
             self.items.append(Turning(scale, base, self._controls(kind, controls)))
 
     def _matrix(self, wires: list[int], matrix: Complexes, controls: Controls) -> None:
-        diagonal = matrix.diagonal().tolist()
-        if np.count_nonzero(matrix) == len(diagonal) and all(
-            self.angles.is_residue(entry.real * entry.real + entry.imag * entry.imag - 1)
-            for entry in diagonal
-        ):
-            for index, entry in enumerate(diagonal):
-                where = [(wire, index >> bit & 1) for bit, wire in enumerate(wires)]
-                self._phase(softmath.atan2(entry.imag, entry.real), [*where, *controls])
+        conditions = tuple((1 << wire, value) for wire, value in controls)
+        steps = as_rotations(Unitary(tuple(wires), matrix, conditions))
+        if not any(isinstance(step, Unitary) for step in steps):
+            for step in steps:
+                assert isinstance(step, Turn)
+                self._turn(step, wires[0], wires[-1])
             return
         item = len(self.items)
         for wire in wires:
             self._rows += FIXED_X, 1 << wire, 0, item, FIXED_Z, 0, 1 << wire, item
         self.items.append(Mixing(tuple(wires), matrix, self._controls(FIXED_Z, controls)))
+
+    def _turn(self, turn: Turn, low: int, high: int) -> None:
+        """A CX around a rotation of both wires makes its parity condition a plain control."""
+        both = turn.x.bit_count() == 2
+        controls = [
+            (low if mask & mask - 1 else mask.bit_length() - 1, v) for mask, v in turn.conditions
+        ]
+        if not turn.x | turn.z:
+            self._phase(-turn.scale / 2, controls)
+            return
+        if both:
+            self._pauli(True, low, [(high, 1)])
+        self._rotation(turn.x ^ both << low, turn.z, turn.scale, controls, False)
+        if both:
+            self._pauli(True, low, [(high, 1)])
 
     def _controls(self, kind: int, controls: Controls) -> tuple[int, ...]:
         if not controls:
