@@ -5,7 +5,6 @@ Giving neighbours to different cores would make them fight for those lines. A th
 once the pass before is finished, since a waiting thread is the likeliest to lose its core.
 """
 
-
 import numpy as np
 
 from qshard.arrays import Ints

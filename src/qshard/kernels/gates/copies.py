@@ -40,13 +40,11 @@ Cursor: TypeAlias = tuple[int, int, int]
 def _copy_block(
     builder: Any, table: Any, source: Any, read: Any, target: Any, write: Any, scale: Any
 ) -> None:
-    reads, writes = (
-        [builder.xor(base, _entry(builder, table, side + t.OFFSETS + row)) for row in range(LANES)]
-        for base, side in ((read, t.FROM), (write, t.TO))
-    )
-    rows = (_by_permutes if WIDE else _by_lanes)(builder, table, source, reads, writes)
-    for value, index in zip(rows, writes, strict=True):
-        at = vector_pointer(builder, target, builder.and_(index, index.type(-LANES)))
+    aligned = builder.and_(write, write.type(-LANES))
+    rows = (_by_permutes if WIDE else _by_lanes)(builder, table, source, read, write)
+    for row, value in enumerate(rows):
+        index = builder.xor(aligned, _entry(builder, table, t.TO + t.OFFSETS + row))
+        at = vector_pointer(builder, target, index)
         builder.store(builder.fmul(broadcast(builder, scale), value), at, align=8)
 
 
@@ -54,38 +52,43 @@ def _entry(builder: Any, table: Any, column: int) -> Any:
     return builder.load(builder.gep(table, [ir.IntType(64)(column)]))
 
 
-def _lane_of(builder: Any, index: Any) -> Any:
-    return builder.and_(index, index.type(LANES - 1))
+def _by_lane(builder: Any, table: Any, column: int, index: Any) -> Any:
+    """The entry, of the 8 from `column` on, for the lane that `index` has."""
+    lane = builder.and_(index, index.type(LANES - 1))
+    return builder.load(builder.gep(table, [builder.add(lane, index.type(column))]))
 
 
-def _by_permutes(builder: Any, table: Any, source: Any, reads: Any, writes: Any) -> list[Any]:
-    def permuted(value: Any, side: int, index: Any) -> Any:
-        orders = builder.gep(table, [index.type(side + t.LANE_ORDERS)])
-        at = builder.gep(builder.bitcast(orders, WORDS.as_pointer()), [_lane_of(builder, index)])
-        order = builder.load(at, align=8)
-        return call_llvm(builder, "llvm.x86.avx512.permvar.df.512", DOUBLES, value, order)
+def _by_permutes(builder: Any, table: Any, source: Any, read: Any, write: Any) -> list[Any]:
+    def permuted(rows: list[Any], side: int, base: Any) -> list[Any]:
+        shift = broadcast(builder, _by_lane(builder, table, side + t.LANE_ORDERS, base))
+        first = builder.gep(table, [base.type(side + t.LANE_ORDERS)])
+        orders = builder.bitcast(first, WORDS.as_pointer())
+        for row, value in enumerate(rows):
+            order = builder.xor(shift, builder.load(builder.gep(orders, [base.type(row)]), align=8))
+            rows[row] = call_llvm(builder, "llvm.x86.avx512.permvar.df.512", DOUBLES, value, order)
+        return rows
 
-    rows = []
-    for index in reads:
-        at = vector_pointer(builder, source, builder.and_(index, index.type(-LANES)))
-        rows.append(permuted(builder.load(at, align=8), t.FROM, index))
+    aligned, rows = builder.and_(read, read.type(-LANES)), []
+    for row in range(LANES):
+        index = builder.xor(aligned, _entry(builder, table, t.FROM + t.OFFSETS + row))
+        rows.append(builder.load(vector_pointer(builder, source, index), align=8))
+    rows = permuted(rows, t.FROM, read)
     for bit in range(LANE_BITS):
         traded = lane_flags(builder, _entry(builder, table, t.TRADED_LANES + bit))
         rows = [builder.select(traded, rows[row ^ 1 << bit], rows[row]) for row in range(LANES)]
-    return [permuted(value, t.TO, index) for value, index in zip(rows, writes, strict=True)]
+    return permuted(rows, t.TO, write)
 
 
-def _by_lanes(builder: Any, table: Any, source: Any, reads: Any, writes: Any) -> list[Any]:
-    lanes = builder.gep(table, [ir.IntType(64)(t.LANE_SOURCES)])
-    offsets = [_entry(builder, lanes, lane) for lane in range(LANES)]
-    rows = []
-    for read, write in zip(reads, writes, strict=True):
-        first = builder.xor(read, builder.load(builder.gep(lanes, [_lane_of(builder, write)])))
-        row = DOUBLES(None)
+def _by_lanes(builder: Any, table: Any, source: Any, read: Any, write: Any) -> list[Any]:
+    offsets = [_entry(builder, table, t.LANE_SOURCES + lane) for lane in range(LANES)]
+    read, rows = builder.xor(read, _by_lane(builder, table, t.LANE_SOURCES, write)), []
+    for row in range(LANES):
+        first = builder.xor(read, _entry(builder, table, t.ROW_SOURCES + row))
+        lanes = DOUBLES(None)
         for lane, offset in enumerate(offsets):
             value = builder.load(builder.gep(source, [builder.xor(first, offset)]))
-            row = builder.insert_element(row, value, ir.IntType(32)(lane))
-        rows.append(row)
+            lanes = builder.insert_element(lanes, value, ir.IntType(32)(lane))
+        rows.append(lanes)
     return rows
 
 

@@ -21,11 +21,11 @@ WRITE_SHIFTS = READ_SHIFTS + 64
 GATHER, SCATTER = WRITE_SHIFTS + 64, WRITE_SHIFTS + 65
 PASS_COLUMNS = SCATTER + 1
 
-# A copy. Each of its sides has the offsets of a block's vectors, 8 orders of lanes to choose from
-# by the low bits of a vector's index, and the strides between blocks.
-BLOCK_COUNT, TRADED_LANES, LANE_SOURCES = 0, 1, 8
+# A copy. Each side has the offsets of a block's vectors, the order of each one's lanes, and the
+# strides between blocks. Without permutes, an amplitude is read at a row's and a lane's source.
+BLOCK_COUNT, TRADED_LANES, LANE_SOURCES, ROW_SOURCES = 0, 1, 8, 16
 OFFSETS, LANE_ORDERS, STRIDES = 0, 8, 72
-FROM, TO, COPY_COLUMNS = 16, 104, 192
+FROM, TO, COPY_COLUMNS = 24, 112, 200
 
 # A step.
 GROUP, PAIRS, RECAST, MIX = range(4)

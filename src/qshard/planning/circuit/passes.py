@@ -46,6 +46,8 @@ class Mix(Struct, frozen=True, array_like=True, tag=True):
     strings: tuple[String, ...]
     zeros: tuple[Condition, ...]
     matrix: Floats
+    is_complex: bool
+    """Its last bit is the imaginary axis, on which it acts only by multiplying with i."""
 
     @property
     def flips(self) -> tuple[int, ...]:

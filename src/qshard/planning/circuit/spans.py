@@ -56,6 +56,9 @@ def string_table(moves: Sequence[Move]) -> Ints:
             strings = [(move.x, move.z), *((0, mask) for mask, _ in move.conditions)]
         else:
             strings = [(x, z) for _, x, z in move.strings] + [(0, mask) for mask, _ in move.zeros]
+            if move.is_complex:
+                x, z = strings[len(move.strings) - 1]
+                strings[len(move.strings) - 1] = x, z ^ strings.pop()[1]
         rows.append([len(strings), len(move.flips), *chain.from_iterable(strings)])
     width = max(map(len, rows), default=1)
     return np.array([row + [0] * (width - len(row)) for row in rows], np.int64).reshape(-1, width)

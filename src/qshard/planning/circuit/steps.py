@@ -49,7 +49,7 @@ def express(move: Move, basis: Basis) -> Move:
     if isinstance(move, Mix):
         strings = tuple((s, basis.coordinates(x), restrict(z, vectors)) for s, x, z in move.strings)
         zeros = tuple((restrict(mask, vectors), value) for mask, value in move.zeros)
-        return Mix(strings, zeros, move.matrix)
+        return Mix(strings, zeros, move.matrix, move.is_complex)
     conditions = tuple((restrict(mask, vectors), value) for mask, value in move.conditions)
     x, z = basis.coordinates(move.x), restrict(move.z, vectors)
     return Turn(x, z, conditions, move.cos, move.sin, move.angle)

@@ -53,9 +53,11 @@ def plan_passes(
 
 
 def _sizes(shape: Shape, adjoint: bool, operations: int) -> Sizes:
+    """A larger tile saves passes, but spills from a core's cache, and leaves fewer for threads."""
     bits = shape.shard_bits
-    tile_bits = max(6, min(bits - 4, 14 if adjoint else 15))
-    lowest_bits = max(LANE_BITS, min(tile_bits - 8, 6))
+    largest = 14 if bits < 22 else 15 if adjoint or bits < 25 else 16
+    tile_bits = max(6, min(bits - _HEADROOM_BITS, largest))
+    lowest_bits = max(LANE_BITS, tile_bits - (8 if tile_bits < 15 else 9))
     excess = max(0, min(bits - _HEADROOM_BITS - tile_bits, 4))
     paths = min(1 << max(0, bits // 2 - 9), _MOST_PATHS, 1 + _SEARCH_BUDGET // (1 + operations))
     return Sizes(tile_bits, lowest_bits, excess, paths)

@@ -53,9 +53,9 @@ class Frame:
         sin = -turn.sin if negative else turn.sin
         return Turn(x, z, self._conditions(turn.conditions), turn.cos, sin, turn.angle)
 
-    def view_matrix(self, axes: list[int], matrix: Floats) -> Mix:
+    def view_matrix(self, axes: list[int], matrix: Floats, is_complex: bool) -> Mix:
         strings = tuple(image(self._x, axis) for axis in axes)
-        return Mix(strings, self._conditions((axis, 0) for axis in axes), matrix)
+        return Mix(strings, self._conditions((axis, 0) for axis in axes), matrix, is_complex)
 
     def _conditions(self, conditions: Iterable[Condition]) -> tuple[Condition, ...]:
         images = [(image(self._z, mask), value) for mask, value in conditions]
@@ -155,7 +155,7 @@ def through_frame(
         if isinstance(operation, Unitary) and not operation.conditions:
             axes, matrix = _real_form(operation, shape)
             if len(axes) > 1 and not sum(axes) & global_mask:
-                moves.append(frame.view_matrix(axes, matrix))
+                moves.append(frame.view_matrix(axes, matrix, len(axes) > len(operation.qubits)))
                 continue
         if not (absorb and frame.absorb(operation, global_mask)):
             moves += map(frame.view, reversed(turns_of(operation, shape)))

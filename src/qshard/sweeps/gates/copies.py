@@ -29,15 +29,21 @@ def copy_table(sources: Sequence[int], targets: Sequence[int]) -> Ints:
 
     table = np.zeros(t.COPY_COLUMNS, np.int64)
     table[t.BLOCK_COUNT] = 1 << len(rest) - LANE_BITS
-    put(table, t.LANE_SOURCES, (combine(sources, combine(new, lane)) for lane in range(LANES)))
+    lane_sources = [combine(sources, combine(new, lane)) for lane in range(LANES)]
+    block = [combine(rest, row) for row in range(LANES)]
+    put(table, t.LANE_SOURCES, lane_sources)
+    firsts = (
+        combine(sources, each) ^ lane_sources[combine(targets, each) % LANES] for each in block
+    )
+    put(table, t.ROW_SOURCES, firsts)
     for bit in range(len(trades)):
         flags = (role >> len(kept) + bit & 1 for role in roles)
         table[t.TRADED_LANES + bit] = sum(flag << lane for lane, flag in enumerate(flags))
     for side, places, lanes in (t.FROM, sources, range(LANES)), (t.TO, targets, landing):
-        moves = [combine(places, each) for each in rest]
-        put(table, side + t.OFFSETS, (combine(moves, row) for row in range(LANES)))
-        put(table, side + t.STRIDES, strides(moves[LANE_BITS:]))
-        orders = (lanes.index(lane ^ flip) for flip in range(LANES) for lane in range(LANES))
+        offsets = [combine(places, each) for each in block]
+        put(table, side + t.OFFSETS, (offset & -LANES for offset in offsets))
+        put(table, side + t.STRIDES, strides(combine(places, each) for each in rest[LANE_BITS:]))
+        orders = (lanes.index(lane ^ offset % LANES) for offset in offsets for lane in range(LANES))
         put(table, side + t.LANE_ORDERS, orders)
     return table
 

@@ -9,7 +9,6 @@ from qshard.kernels.gates import tables as t
 from qshard.kernels.gates.block import BLOCK_BITS, rotation_code
 from qshard.kernels.gates.claims import no_claims
 from qshard.kernels.gates.passes import run_passes
-from qshard.kernels.team import allocate
 from qshard.kernels.vector import LANE_BITS, LANES
 from qshard.planning.circuit.passes import Group, Mix, Recast, TilePass, Turn
 from qshard.planning.circuit.spans import flips_of
@@ -46,10 +45,9 @@ class TiledSweep:
             _table(builder.steps, t.STEP_COLUMNS),
             _table(builder.turn_rows, t.TURN_COLUMNS),
             _table(builder.conditions, 3),
-            np.array(builder.copies),
-            allocate(len(builder.entries)),
+            _aligned(np.array(builder.copies)),
+            _aligned(np.array(builder.entries)),
         )
-        self._tables[-1][:] = builder.entries
         self._factors = Factors(builder.turns, adjoint)
         self._tile_bits = int(rows[:, t.TILE_BITS].max())
         self._slots = self._vectors << max(self._tile_bits, LANE_BITS + BLOCK_BITS)
@@ -207,6 +205,14 @@ def _by_lane(mix: Mix) -> Floats:
         states = np.arange(size) ^ own
         matrices.append((signs[:, None] * mix.matrix * signs)[np.ix_(states, states)])
     return np.stack(matrices, axis=2)
+
+
+def _aligned(table: np.ndarray) -> np.ndarray:
+    """Vectors are loaded from it, and should not straddle cache lines."""
+    spare = np.empty(table.size + LANES, table.dtype)
+    copy = spare[-spare.ctypes.data // 8 % LANES :][: table.size].reshape(table.shape)
+    copy[...] = table
+    return copy
 
 
 def _table(rows: list[list[int]], columns: int) -> Ints:
