@@ -98,6 +98,17 @@ def _seal(chunk: int) -> int:
 
 
 @inlined
+def _enter_block(
+    blocks: Ints, rows: int, first: int, done: int, count: int
+) -> tuple[int, int, int, int]:
+    """The next row's block and index, the index to prefetch, and `done` at that block's end."""
+    row, row_bits = first + done, bit_count(rows)
+    block = row >> row_bits
+    stop = min(count, ((block + 1) << row_bits) - first)
+    return blocks[block], deposit(row, rows), deposit(row + PREFETCH_ROWS, rows), stop
+
+
+@inlined
 def _looks_sparse(route: Ints, blocks: Ints, first: int, count: int) -> bool:
     strides, rows = split_mask(route[MASK], route[FLIP])
     values = 0
@@ -118,16 +129,13 @@ def pack(
     """
     flip, significant = route[FLIP], route[SIGNIFICANT]
     strides, rows = split_mask(route[MASK], flip)
-    row_bits = bit_count(rows)
     sparse = _looks_sparse(route, blocks, first, count)
     body = chunk + HEADER_WORDS
     cursor = start = body + (_flag_words(count) if sparse else 0)
     checksum = _new_checksum()
     done = 0
     while done < count:
-        block = (first + done) >> row_bits
-        base, stop = blocks[block], min(count, ((block + 1) << row_bits) - first)
-        index, ahead = deposit(first + done, rows), deposit(first + done + PREFETCH_ROWS, rows)
+        base, index, ahead, stop = _enter_block(blocks, rows, first, done, count)
         for position in range(done, stop):
             prefetch_row(base + (ahead ^ flip), strides)
             row = read_row(base + (index ^ flip), strides)
@@ -175,7 +183,6 @@ def checked_length(route: Ints, count: int, chunk: int, number: int) -> int:
 def unpack(route: Ints, blocks: Ints, first: int, count: int, chunk: int, cold: bool) -> bool:
     """Write the chunk's rows into the blocks, and say whether they were intact."""
     strides, rows = split_mask(route[MASK], 0)
-    row_bits = bit_count(rows)
     values = read_word(chunk + VALUES)
     body = chunk + HEADER_WORDS
     cursor, end = body + (_flag_words(count) if values > 0 else 0), chunk + _length(count, values)
@@ -184,9 +191,7 @@ def unpack(route: Ints, blocks: Ints, first: int, count: int, chunk: int, cold: 
     checksum = _new_checksum()
     done = 0
     while done < count:
-        block = (first + done) >> row_bits
-        base, stop = blocks[block], min(count, ((block + 1) << row_bits) - first)
-        index, ahead = deposit(first + done, rows), deposit(first + done + PREFETCH_ROWS, rows)
+        base, index, ahead, stop = _enter_block(blocks, rows, first, done, count)
         past_cache = cold and is_contiguous(strides) and base % 8 == 0
         for position in range(done, stop):
             prefetch_line(min(cursor + 8 * PREFETCH_ROWS, end - 1))
