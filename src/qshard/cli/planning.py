@@ -27,7 +27,7 @@ class HardwareOptions:
     ranks_per_machine: Annotated[int, _machines("They share memory and the network link.")] = 1
     memory_gib: Annotated[float | None, _machines("Of one machine.")] = None
     network_gbit: Annotated[float, _machines("Gbit/s that one machine sends.")] = 100.0
-    core_speed: Annotated[float, _machines("Relative to the core in docs/scaling.md.")] = 1.0
+    core_speed: Annotated[float, _machines("Relative to the core in docs/capacity.md.")] = 1.0
     failures_per_day: Annotated[float, _machines("In the whole cluster.")] = 0.0
 
     def described(self) -> "Hardware":

@@ -10,7 +10,7 @@ from qshard.planning.memory import machine_bytes
 from qshard.planning.moves import Remap, Run
 from qshard.planning.placement import Placement
 from qshard.planning.plan import STEP_PHASES, Plan
-from qshard.planning.timing import compute_seconds
+from qshard.planning.timing import compute_seconds, exchange_seconds
 from qshard.planning.traffic import Traffic
 
 _RECOVERY_S = 15.0
@@ -25,7 +25,7 @@ class Hardware(Struct, frozen=True):
     memory_bytes: int | None = None
     """Of one machine."""
     network_bytes_per_s: float = 12.5e9
-    """What one machine sends in an all-to-all."""
+    """What one machine sends in an all-to-all with plain sockets."""
     core_speed: float = 1.0
     """Relative to the core that the model was fitted on; see docs/capacity.md."""
     failures_per_day: float = 0.0
@@ -79,7 +79,7 @@ def forecast(
     exchanged = dict.fromkeys(labels, 0.0)
     layouts = set()
     sent = np.zeros(ownership.ranks)
-    network = 0.0
+    transfers = []
     unevenness = ownership.most_doubles * ownership.ranks / (1 << plan.shape.axes)
     for name in (name for name in STEP_PHASES if name in plan.phases):
         phase = plan.phases[name]
@@ -95,13 +95,13 @@ def forecast(
             remaps[label] += isinstance(action, Remap) and bool(volumes.any())
             exchanged[label] += float(volumes.mean()) * unevenness
             sent += volumes
-            network += float(between_machines.sent(action, phase).max()) * rank_bytes
+            transfers.append(float(between_machines.sent(action, phase).max()) * rank_bytes)
 
     together = min(hardware.ranks_per_machine, ownership.ranks)
     largest = range(ownership.ranks - together, ownership.ranks)
     memory = machine_bytes(plan, placement, largest, hardware.cores_per_rank)
     compute_s = compute_seconds(plan, placement, hardware.cores_per_rank) / hardware.core_speed
-    exchange_s = network * together / hardware.network_bytes_per_s
+    exchange_s = exchange_seconds(plan, transfers, hardware.network_bytes_per_s / together)
     step_s = compute_s + exchange_s
     return Forecast(
         qubits=plan.qubits,
