@@ -42,7 +42,7 @@ take 12 to 24%, more with more threads, hops 8 to 11% and shuffles 9%.
 | --- | --- |
 | Terms of one or two Z as hops that move nothing | one pass fewer, which was 4.5% |
 | Hops on side B wherever a tile allows, and in pairs | that loop from 8.6% to 6.4% |
-| Prefetch the next job's block during this one ([next_block.py](hamiltonian-kernel/next_block.py)) | 222 ms against 210 on 8 cores; 45% slower on 8 MB blocks. Dropped |
+| Prefetch the next job's block during this one ([next_block.py](hamiltonian-kernel/next_block.py)) | 222 ms against 210 on 8 cores, and 203 against 200 with sides of 8 and 12. Dropped |
 | Share out large blocks by the thread count, not in 64 parts | 46 to 31 ms in a sector, since each part gathers the whole block |
 
 ## Tile sizes

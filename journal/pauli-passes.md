@@ -27,7 +27,7 @@ of electrons also inverts a mode, which an X undoes.
 | Parity | 20 | 0 | 81 |
 | Parity or Bravyi-Kitaev, two qubits tapered | 18 | 4,935 of 14,250 | 37 to 39 |
 
-A tapered operator on 24 qubits (26 modes) takes 4.0 to 4.3 times as long as Jordan-Wigner on 24. Treating a
+A tapered operator on 24 qubits (26 modes) takes about 4 times as long as Jordan-Wigner on 24. Treating a
 removed mode as a phantom bit of a side, with packed lanes, would give about 2.7 by our estimate, and was
 not built.
 

@@ -23,6 +23,8 @@ from qshard.numerics.jit import entry, inlined, kernel
 # Columns of `correlators`. Masks of rows count doubles.
 NUMBER, OUTER_FIXED, OUTER_PATTERN, OUTER_Z = range(4)
 ROW_FLIP, ROW_FREE, ROW_PATTERN, ROW_Z, LANE_FLIP, LANES_KEPT, LANES_NEGATED = range(4, 11)
+FAMILY = 11
+"""Neighbours that differ only in their lanes and outer axes share one sum over rows."""
 
 
 def scratch_for(tile_bits: int, correlators: int) -> int:
@@ -70,16 +72,19 @@ def measure_correlators(
 
 @kernel
 def _measure_tile(members: Ints, index: int, own: Floats, other: Floats, totals: Ints) -> None:
+    family, products = -1, splat(0.0)
     for slot in range(len(members)):
         each = members[slot]
-        if index & each[OUTER_FIXED] == each[OUTER_PATTERN]:
+        if index & each[OUTER_FIXED] != each[OUTER_PATTERN]:
+            continue
+        if each[FAMILY] != family:
+            family = each[FAMILY]
             if each[LANE_FLIP]:
                 products = _sum_rows(each, each[LANE_FLIP], own, other)
             else:
                 products = _sum_rows(each, 0, own, other)
-            products = negate_lanes(each[LANES_NEGATED] ^ -parity(index & each[OUTER_Z]), products)
-            value = lane_sum(select(each[LANES_KEPT], products, splat(0.0)))
-            accumulate(totals[LIMBS * slot :], value)
+        signed = negate_lanes(each[LANES_NEGATED] ^ -parity(index & each[OUTER_Z]), products)
+        accumulate(totals[LIMBS * slot :], lane_sum(select(each[LANES_KEPT], signed, splat(0.0))))
 
 
 @inlined

@@ -12,6 +12,7 @@ _MAX_TILE_BITS = 15
 """A tile and its result fill half of a second-level cache."""
 _LOWEST_BITS = 4
 _HEADROOM_BITS = 3
+_SAMPLE = 4000
 _LAYOUT_TRIPS = 8
 """What a remap of psi and lam costs, in passes over them."""
 _REMOTE_TRIPS = 5
@@ -76,27 +77,28 @@ def fill_layout(
 ) -> tuple[list[Group[T]], T]:
     """Up to `most` passes that keep off `global_mask`, and the items that they leave."""
     groups: list[Group[T]] = []
-    size = tile_bits_for(shape)
-    flips = np.unique(items.x)
-    flips = flips[(flips & global_mask == 0) & (counts(flips | mask_of(lowest)) <= size)]
+    narrow = counts(items.x | mask_of(lowest)) <= tile_bits_for(shape)
+    waiting = np.flatnonzero(narrow & (items.x & global_mask == 0))
+    flips, left = np.unique(items.x[waiting]), np.ones(len(items), bool)
     while len(flips) and len(groups) < most:
-        tile = grow_tile(flips, shape, global_mask, lowest)
-        inside = items.x & ~tile == 0
-        groups.append(Group(tile, lowest, 0, items[inside]))
-        items, flips = items[~inside], flips[flips & ~tile != 0]
-    return groups, items
+        tile = _grow_tile(flips, shape, global_mask, lowest)
+        inside = items.x[waiting] & ~tile == 0
+        groups.append(Group(tile, lowest, 0, items[waiting[inside]]))
+        left[waiting[inside]] = False
+        waiting, flips = waiting[~inside], flips[flips & ~tile != 0]
+    return groups, items[left]
 
 
-def grow_tile(flips: Ints, shape: Shape, global_mask: int, lowest: tuple[int, ...]) -> int:
+def _grow_tile(flips: Ints, shape: Shape, global_mask: int, lowest: tuple[int, ...]) -> int:
     """Add, one by one, the axis that brings the most flips nearest to fitting."""
     tile = mask_of(lowest)
+    free = np.array(members_of((1 << shape.axes) - 1 & ~tile & ~global_mask))
     for room in range(tile_bits_for(shape) - len(lowest), 0, -1):
-        flips = flips[counts(flips & ~tile) <= room]
-        missing = flips & ~tile
+        flips = flips[np.bitwise_count(flips & ~tile) <= room]
+        missing = flips[:: len(flips) // _SAMPLE + 1] & ~tile
         weights = 1 << 2 * (_MAX_TILE_BITS - counts(missing))
-        free = members_of((1 << shape.axes) - 1 & ~tile & ~global_mask)
-        scores = [(weights * (missing >> axis & 1)).sum() for axis in free]
-        tile |= 1 << free[int(np.argmax(scores))]
+        best = np.argmax((missing >> free[:, None] & 1) @ weights)
+        tile, free = tile | 1 << int(free[best]), np.delete(free, best)
     return tile
 
 

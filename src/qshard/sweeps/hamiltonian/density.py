@@ -48,4 +48,6 @@ def _table_of(each: DensityPass, layout: Layout) -> Ints:
         extract(masks, lanes) for masks in (items.x, items.fixed, items.pattern, items.z)
     )
     kept = sum((lane & fixed == pattern).astype(np.int64) << lane for lane in range(LANES))
-    return np.column_stack([items.number, *outer, *inner, flip, kept, np.array(ODD_LANES)[z]])
+    _, family = np.unique(np.column_stack([*inner, flip]), axis=0, return_inverse=True)
+    columns = items.number, *outer, *inner, flip, kept, np.array(ODD_LANES)[z], family
+    return np.column_stack(columns)[np.argsort(family, kind="stable")]
