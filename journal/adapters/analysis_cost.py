@@ -17,7 +17,9 @@ def main(folder, ranks):
     params = qshard.read_params(Path(folder, "params.txt"))
     with qshard.Connection() as cluster:
         where = {"params": params, "ranks": int(ranks), "cluster": cluster}
-        simulate, analyze = (partial(f, circuit, **where) for f in (qshard.simulate, qshard.analyze))
+        simulate, analyze = (
+            partial(f, circuit, **where) for f in (qshard.simulate, qshard.analyze)
+        )
         features = {
             "step": partial(qshard.evaluate, circuit, hamiltonian, gradient=True, **where),
             "energy": partial(qshard.evaluate, circuit, hamiltonian, **where),
@@ -42,7 +44,7 @@ def main(folder, ranks):
                 seconds.append(time.perf_counter() - began)
             step = step or min(seconds)
             again = min(seconds)
-            print(f"{name:22} first {seconds[0]:6.2f} s, again {again:6.3f} s, {again / step:5.2f} steps")
+            print(f"{name:22} {seconds[0]:6.2f} s, then {again:6.3f} s, {again / step:5.2f} steps")
 
 
 if __name__ == "__main__":

@@ -27,7 +27,9 @@ def words(hamiltonian):
 
 
 def native(circuit, hamiltonian, connection):
-    return lambda x: qshard.evaluate(circuit, hamiltonian, x, gradient=True, cluster=connection).gradient
+    return lambda x: (
+        qshard.evaluate(circuit, hamiltonian, x, gradient=True, cluster=connection).gradient
+    )
 
 
 def through_qiskit(circuit, hamiltonian, connection):
@@ -64,7 +66,9 @@ def main(folder, rounds="5"):
             "native": native(circuit, hamiltonian, connection),
             "Qiskit": through_qiskit(circuit, hamiltonian, connection),
             "PennyLane": through_pennylane(circuit, pennylane_hamiltonian(hamiltonian), connection),
-            "PennyLane, fixed": through_pennylane(circuit, FixedHamiltonian(hamiltonian), connection),
+            "PennyLane, fixed": through_pennylane(
+                circuit, FixedHamiltonian(hamiltonian), connection
+            ),
         }
         seconds = {name: [] for name in ways}
         for _ in range(int(rounds)):
@@ -78,7 +82,9 @@ def main(folder, rounds="5"):
                 np.testing.assert_allclose(found, expected, atol=1e-10, rtol=0)
     for name, times in seconds.items():
         ratio = median(times) / median(seconds["native"])
-        print(f"{name:28} {median(times):7.3f} s  {min(times):.3f} to {max(times):.3f}  {ratio:.2f}x")
+        print(
+            f"{name:28} {median(times):7.3f} s  {min(times):.3f} to {max(times):.3f}  {ratio:.2f}x"
+        )
 
 
 if __name__ == "__main__":
