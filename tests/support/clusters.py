@@ -2,6 +2,7 @@
 
 import functools
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
@@ -123,6 +124,11 @@ def are_gone(processes):
     return True
 
 
+def _listens(coordinator):
+    with socket.socket() as probe:
+        return probe.connect_ex((coordinator.host, coordinator.port)) == 0
+
+
 class StandingCluster:
     """Nodes named n0, n1, ..., each a `run_node` process. The first are the coordinators."""
 
@@ -154,6 +160,9 @@ class StandingCluster:
             )
             command = [sys.executable, "-c", program, str(self.path)]
             self.nodes[index] = psutil.Popen(command, stdin=subprocess.DEVNULL)
+        # A client that has never heard of the cluster soon gives up, so let Python start first.
+        for coordinator in (each for i, each in enumerate(self.file.coordinators) if i in indices):
+            eventually(functools.partial(_listens, coordinator))
 
     def processes(self, index):
         return [self.nodes[index], *self.nodes[index].children(recursive=True)]
