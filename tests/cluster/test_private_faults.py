@@ -16,6 +16,7 @@ from qshard.cluster.options import Options
 from qshard.errors import QshardError
 from qshard.rank.queries import Amplitudes
 from qshard.rank.requests import Prepare
+from qshard.wire.cluster_file import Timeouts
 from tests.support.clusters import (
     ENDLESS,
     QUICK,
@@ -130,11 +131,14 @@ def test_retries_are_bounded(client, run, arm):
 
 
 def test_a_paused_command_that_wakes_after_it_was_replaced_changes_nothing(run, arm):
-    fault = arm("commit.before", "pause", step=3)
-    with Client(timeouts=QUICK) as new, Client() as old:
-        old_events = train(old, run, 6)
-        paused = descendant(eventually(lambda: fault.firings)[0].pid)
-        events = list(train(new, run, 6))
+    with Client(timeouts=QUICK) as new, Client(timeouts=Timeouts(silence_s=600)) as old:
+        old_events = train(old, run, ENDLESS)
+        until_step(old_events)
+        fault = arm("commit.before", "pause")
+        (firing,) = eventually(lambda: fault.firings)
+        paused = descendant(firing.pid)
+        events = list(train(new, run, firing.where["step"] + 3))
+        assert len(steps_in(events)) == 4
         paused.resume()
         with pytest.raises(QshardError, match="another coordinator"):
             list(old_events)
