@@ -50,3 +50,25 @@ whole script on one endless run, stops it, and only then runs a twin of that len
   steps pass without the point being reached.
 - The process that cleans a sandbox never ended while a zombie was in it. Zombies keep their user
   namespace.
+- When `train` began to exit with 1 after `qshard stop`, the trials still wanted 0, and one doctored
+  record (exit code 1) was no longer a lie. They now demand the code and its message.
+
+## Figures
+
+All were taken while other work kept the load at 60 to 250, on 16 cores or fewer.
+
+| From the blow to the retried commit, default timeouts | Directory: median, worst | etcd |
+| --- | --- | --- |
+| Killed rank, 21 times | 0.40 s, 0.55 s | 0.39 s, 0.59 s |
+| Silent machine, 7 times | 7.51 s, 7.56 s | 7.52 s, 7.57 s |
+| Leader's machine killed, 7 times | 5.41 s, 5.89 s | 6.15 s, 7.21 s |
+| Leader's machine silent, 7 times | 5.39 s, 7.27 s | 6.74 s, 7.82 s |
+
+Four soaks (seeds 1 and 3 on etcd, 2 and 4 on a directory) struck 1,043 faults of 56 kinds in 22
+runs. No result was wrong or lost, and nothing hung.
+
+Over 20,000 steps with 139 killed ranks, from about step 8,500 to about 18,500, no process gained a
+descriptor or thread. Ranks grew by 1 MiB at most and the coordinator by 1 to 2 MiB, which we did
+not trace. A directory ledger grew by 146 bytes a step. An etcd member held 205 MiB of memory and
+about 190 MiB of disk. The fastest tenth of the steps took 27 to 29 ms early and 30 to 33 ms late,
+as the machine's load rose.
