@@ -34,6 +34,8 @@ namespaces, ten ranks, three tries each on a busy machine (`failure-detection/me
 | Unplugged leader's machine | 7.4, 7.5 s | 8.0, 8.3 s |
 | Lasting one-way cut (one try) | 16.7 s | 16.8 s |
 
+No alarm was raised by 256 ranks on 16 busy cores, or by a step of 281 s with four ranks on one core.
+
 The cut takes two attempts, since the first cannot be told from a passing fault.
 
 ## Blame

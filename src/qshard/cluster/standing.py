@@ -1,5 +1,6 @@
 """Making, starting and ending a standing cluster."""
 
+import random
 import socket
 import subprocess
 import sys
@@ -47,7 +48,8 @@ def init_cluster(
 ) -> None:
     """Write a cluster file with a fresh secret and one coordinator for each of `hosts`.
 
-    A host may be repeated. Ports count up from `port`. Folders default to ones beside the file.
+    A host may be repeated. Ports count up from `port`: 7340, or free ones on loopback.
+    Folders default to ones beside the file.
     """
     if ledger == "etcd" and ledger_folder:
         raise InputError("an etcd ledger lives in the nodes' data folders, not in --ledger-folder")
@@ -173,8 +175,9 @@ def _log_path(cluster: ClusterFile, name: str) -> Path:
 
 
 def _free_ports_from(first: int, count: int) -> int:
-    """The start of a run of ports that nothing here uses now, so two clusters can share a host."""
-    for start in range(first, 1 << 14, count):
+    """A random run of ports that nothing here uses now, so that clusters can share a host."""
+    starts = range(first, 1 << 14, count)
+    for start in random.SystemRandom().sample(starts, len(starts)):
         with suppress(OSError), ExitStack() as held:
             for port in range(start, start + count):
                 held.enter_context(socket.socket()).bind((LOOPBACK, port))

@@ -28,7 +28,7 @@ from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
 
-_KEPT_PLANS = 32
+_KEPT_PLANS = 8
 
 Tell = Callable[[Event], None]
 
