@@ -1,6 +1,8 @@
 """Consecutive sector passes, as tables for one kernel call."""
 
 from collections.abc import Sequence
+from functools import lru_cache
+from itertools import chain
 from math import comb
 from typing import NamedTuple
 
@@ -9,10 +11,12 @@ from msgspec.structs import replace
 
 from qshard.arrays import Ints
 from qshard.kernels.gates import sector_tables as t
+from qshard.kernels.gates.buckets import RANK, fill_buckets
 from qshard.kernels.gates.claims import no_claims
 from qshard.kernels.gates.elements import COMPLEX, CROSSED, PHASE, REAL
 from qshard.kernels.gates.sectors import run_sector_passes
 from qshard.numerics.exact import LIMBS
+from qshard.planning.circuit.operations import Condition
 from qshard.planning.circuit.passes import SectorPass, Turn
 from qshard.planning.circuit.subspace import dot, eliminate, restrict, units
 from qshard.planning.layout import Layout, bits_of, members_of
@@ -66,32 +70,22 @@ class SectorSweep:
         )
 
 
-class _View(NamedTuple):
-    """A turn as one half sees it: flips, z and the conditions' masks, and what it can test."""
-
-    x: int
-    masks: tuple[int, ...]
-    tests: tuple[tuple[int, int], ...]
-
-
 class _Half(NamedTuple):
-    """Some of a tile's axes. The arrays go by pattern, except `order`, which goes by class."""
+    """Some of a tile's axes, their table for `fill_buckets`, and the buckets made so far."""
 
     axes: list[int]
-    order: Ints
-    classes: Ints
-    ranks: Ints
-    buckets: dict[_View, tuple[int, int]]
+    table: Ints
+    buckets: dict[tuple[int, ...], tuple[int, int]]
 
 
 class _Pile:
     """A table that grows by blocks of rows."""
 
-    def __init__(self, *columns: int) -> None:
-        self._blocks = [np.zeros((0, *columns), np.int64)]
+    def __init__(self, *columns: int, kind: type = np.int64) -> None:
+        self._blocks: list[np.ndarray] = [np.zeros((0, *columns), kind)]
         self.length = 0
 
-    def add(self, rows: Ints | Sequence[Sequence[int]]) -> None:
+    def add(self, rows: np.ndarray | Sequence[Sequence[int]]) -> None:
         if len(rows):
             self._blocks.append(np.asarray(rows))
             self.length += len(rows)
@@ -105,12 +99,12 @@ class _Builder:
         self._imaginary = imaginary
         self._classes, self._patterns = _Pile(3), _Pile()
         self._turns, self._conditions = _Pile(t.TURN_COLUMNS), _Pile(2)
-        self._buckets, self._pairs = _Pile(t.BUCKET_COLUMNS), _Pile(2)
+        self._buckets, self._pairs = _Pile(t.BUCKET_COLUMNS), _Pile(2, kind=np.uint16)
         self.most_amplitudes = 0
 
     def tables(self) -> tuple[np.ndarray, ...]:
         piles = self._classes, self._patterns, self._turns, self._conditions, self._buckets
-        return *(pile.whole() for pile in piles), self._pairs.whole().astype(np.uint16).ravel()
+        return *(pile.whole() for pile in piles), self._pairs.whole().ravel()
 
     def add_pass(self, each: SectorPass, layout: Layout, shard_bits: int) -> Ints:
         charges = [
@@ -132,31 +126,27 @@ class _Builder:
         for places in layout, each.layout_after(layout):
             axes = tuple(axis for axis in places if each.tile >> axis & 1)
             cuts += [(axes[len(each.lowest) :], places), (axes[: len(each.lowest)], places)]
-        halves = []
         for column, (axes, places) in enumerate(cuts, t.ROWS):
             row[column] = self._classes.length
             entries = [
                 1 << places.index(axis) + t.COORDINATE_BITS | 1 << coordinates[axis]
                 for axis in axes
             ]
-            halves.append(self._add_half(axes, [charges[axis] for axis in axes], entries))
+            classes, table = _classified(tuple(charges[axis] for axis in axes))
+            self._classes.add(classes + np.array([0, 1, 1]) * self._patterns.length)
+            self._patterns.add(_sums(entries)[table[-1]])
+        halves = []
+        for axes in down, across:
+            masks, table = [1 << a for a in axes], _classified(tuple(charges[a] for a in axes))[1]
+            halves.append(_Half(masks, np.vstack([_sums(masks), table]), {}))
         row[t.WRITE + 2], row[t.RANKS] = self._classes.length, self._patterns.length
-        self._patterns.add(halves[1].ranks)
+        self._patterns.add(halves[1].table[RANK])
         row[t.FIRST_TURN] = self._turns.length
         for turn in each.turns:
             self._add_turn(turn, halves[0], halves[1])
         row[t.END_TURN] = self._turns.length
         self.most_amplitudes = max(self.most_amplitudes, _most_amplitudes(each))
         return row
-
-    def _add_half(self, axes: Sequence[int], charges: list[int], entries: list[int]) -> _Half:
-        kinds, classes, sizes = np.unique(_sums(charges), return_inverse=True, return_counts=True)
-        order, ends = np.argsort(classes, kind="stable"), np.cumsum(sizes)
-        ranks = np.argsort(order) - (ends - sizes)[classes]
-        ends += self._patterns.length
-        self._classes.add(np.stack([kinds, ends - sizes, ends], axis=1))
-        self._patterns.add(_sums(entries)[order])
-        return _Half([1 << axis for axis in axes], order, classes, ranks, {})
 
     def _add_turn(self, turn: Turn, rows: _Half, columns: _Half) -> None:
         form, imaginary, conditions = REAL, self._imaginary, list(turn.conditions)
@@ -171,42 +161,41 @@ class _Builder:
         signs = 1 - 2 * dot(turn.x, turn.z), 1 - 2 * dot(imaginary, turn.z)
         row = [turn.z, form, *signs, turn.angle, first, self._conditions.length]
         for half in rows, columns:
-            tests = eliminate(conditions, ~sum(half.axes))[1]
-            view = _View(
-                restrict(turn.x, half.axes),
-                tuple(restrict(mask, half.axes) for mask in (turn.z, *(m for m, _ in conditions))),
-                tuple((restrict(mask, half.axes), value) for mask, value in tests),
-            )
-            if view not in half.buckets:
-                first = self._buckets.length
-                self._add_buckets(view, half)
-                half.buckets[view] = first, self._buckets.length
-            row += half.buckets[view]
+            row += self._buckets_of(turn, conditions, half)
         self._turns.add([row])
 
-    def _add_buckets(self, view: _View, half: _Half) -> None:
-        patterns = half.order
-        for mask, value in view.tests:
-            patterns = patterns[np.bitwise_count(patterns & mask) & 1 == value]
-        if not len(patterns):
-            return
-        odd = np.bitwise_count(patterns[:, None] & view.masks) & 1
-        tags, partners = (odd << np.arange(len(view.masks))).sum(axis=1), patterns ^ view.x
-        keys = np.stack([tags, half.classes[partners], half.classes[patterns]])
-        order = np.lexsort(keys)
-        keys = keys[:, order]
-        bounds = np.flatnonzero([True, *(keys[:, 1:] != keys[:, :-1]).any(axis=0).tolist(), True])
-        tags, others, owns = keys[:, bounds[:-1]]
-        bounds += self._pairs.length
-        self._buckets.add(np.stack([owns, bounds[:-1], bounds[1:], others, tags & 1, tags >> 1], 1))
-        self._pairs.add(half.ranks[np.stack([patterns, partners], axis=1)[order]])
+    def _buckets_of(self, turn: Turn, conditions: list[Condition], half: _Half) -> tuple[int, int]:
+        inside = sum(half.axes)
+        tests = eliminate(conditions, ~inside)[1]
+        masks = [*chain(*tests), turn.z & inside, *(mask & inside for mask, _ in conditions)]
+        key = turn.x & inside, len(tests), *masks
+        if key not in half.buckets:
+            flip, size = restrict(turn.x, half.axes), half.table.shape[1]
+            buckets, pairs = (np.empty((size, width), np.int64) for width in (t.BUCKET_COLUMNS, 3))
+            count, total = fill_buckets(
+                half.table, flip, np.array(masks), len(tests), buckets, pairs
+            )
+            buckets[:count, t.FIRST : t.END + 1] += self._pairs.length
+            half.buckets[key] = self._buckets.length, self._buckets.length + count
+            self._buckets.add(buckets[:count].copy())
+            self._pairs.add(pairs[:total, :2].astype(np.uint16))
+        return half.buckets[key]
 
 
-def _sums(values: list[int]) -> Ints:
+@lru_cache(256)
+def _classified(charges: tuple[int, ...]) -> tuple[Ints, Ints]:
+    """The classes of patterns of axes with these charges, and a half's rows from CLASS on."""
+    kinds, classes, sizes = np.unique(_sums(charges), return_inverse=True, return_counts=True)
+    order, ends = np.argsort(classes, kind="stable"), np.cumsum(sizes)
+    ranks = np.argsort(order) - (ends - sizes)[classes]
+    return np.stack([kinds, ends - sizes, ends], axis=1), np.stack([classes, ranks, order])
+
+
+def _sums(values: Sequence[int]) -> Ints:
     """For each pattern of bits, the sum of the values that it chooses."""
-    sums = np.zeros(1, np.int64)
-    for value in values:
-        sums = np.concatenate([sums, sums + value])
+    sums = np.zeros(1 << len(values), np.int64)
+    for bit, value in enumerate(values):
+        np.add(sums[: 1 << bit], value, out=sums[1 << bit : 2 << bit])
     return sums
 
 

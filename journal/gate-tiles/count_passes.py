@@ -1,0 +1,24 @@
+"""Passes with plain sets of qubits as tiles, against the planner's: count_passes.py CIRCUIT...
+
+The qubit tiles are given every advantage: the same size, a long search, and CX gates for free.
+"""
+
+import sys
+from pathlib import Path
+
+from qshard.formats import read_circuit
+from qshard.planning.circuit.footprints import footprints
+from qshard.planning.circuit.lowering import lower
+from qshard.planning.circuit.search import Rules, cover
+from qshard.planning.circuit.stages import Stage
+from qshard.planning.circuit.tiles import plan_passes
+from qshard.planning.layout import Shape
+
+for name in sys.argv[1:]:
+    circuit = lower(read_circuit(Path(name)))
+    shape, extra = Shape(circuit.qubits, circuit.real, 0), not circuit.real
+    stages = [Stage(circuit.operations, 0)]
+    passes = plan_passes(stages, shape, adjoint=False, initial=circuit.initial)
+    size, shared = passes[0].tile_bits - extra, len(passes[0].lowest) - extra
+    rules = Rules(size, (1 << circuit.qubits) - 1, shared=shared)
+    print(name, len(cover(footprints(circuit.operations), rules, 1 << 27)), len(passes))
