@@ -33,7 +33,7 @@ def measure_limits(cores: int) -> Limits:
 
         def best_seconds(work: Callable[[np.ndarray], object]) -> float:
             seconds = []
-            for _ in range(4):
+            for _ in range(8):
                 start = perf_counter()
                 list(pool.map(work, slices))
                 seconds.append(perf_counter() - start)
