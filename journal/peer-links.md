@@ -65,6 +65,11 @@ busy machine and before that change:
 | 8 nodes of one core, unlimited | 1,027 | 832 |
 | 8 nodes, 2 Gbit/s | 216 | 220 |
 
+A later run of the first row, with both changes, gave 784 and 612: 78%, just under the goal of 80%. There
+the core is the limit, and a remap must also fetch its data from memory and write it back. `MSG_MORE`
+between chunks, unpacking past the cache, and packing at most two or three chunks ahead each changed the
+CPU time by less than the noise of about 7%, or made it worse. None was kept.
+
 ## Not built
 
 Overlapping a remap with arithmetic needs passes that run on part of a shard. Where the network uses

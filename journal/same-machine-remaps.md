@@ -65,6 +65,20 @@ The last row is the worst case for unmapping: each mapped page yields only 8 KiB
 The price is a second protocol, and no checksum on this path. A checksum would have covered only
 registers and memory, which no pass over the state covers either.
 
+## In a whole step
+
+Others used the machine during all of these.
+
+| Work | One rank | Many | Of which exchange | Ratio |
+| --- | --- | --- | --- | --- |
+| `ladder-28`, 16 ranks, seconds | 4.4 | 6.1 | 0.8 | 1.37 |
+| The same, 25 minutes and some changes later | 5.7 | 6.4 | 1.0 | 1.13 |
+| `scramble-30`, 256 ranks, CPU seconds over 32, without first touches | 38 | 53 | 9.9 | 1.4 |
+
+Seconds of exchange include waiting for the slowest rank. The rest of the gap is extra passes: 69 against
+50 in the first row. Between plain trips on 256 ranks, remaps with the bits of real placements took 125 ms,
+or 1.7 trips. `SCHED_BATCH`, which keeps a woken rank from preempting a working one, changed nothing.
+
 ## Smaller findings
 
 - Collapsing one huge page a call took 8.8 s for 64 ranks of 32 MiB on a busy machine, probably since
