@@ -21,6 +21,7 @@ from qshard.kernels.team import Team
 from qshard.planning.ownership import Ownership
 from tests.exchange.states import filled, own_indices, swapped, value_at
 from tests.support.meshes import run_ranks
+from tests.support.programs import require_programs
 
 HANDSHAKE_BYTES = 80
 both_transports = pytest.mark.parametrize("transport", ["auto", "tcp"])
@@ -205,7 +206,7 @@ def in_own_network(function):
         if CDLL(None).unshare(new_user_and_network):
             return pipe.send(None)
         Path("/proc/self/uid_map").write_text(f"0 {user} 1")
-        subprocess.run(["/usr/sbin/ip", "link", "set", "lo", "up"], check=True)
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
         return pipe.send(function())
 
     ours, theirs = multiprocessing.Pipe()
@@ -221,8 +222,7 @@ def in_own_network(function):
     ("direction", "was_linked"), [("dport", False), ("dport", True), ("sport", True)]
 )
 def test_a_one_way_cut_fails_the_link(direction, was_linked):
-    if not os.access("/usr/sbin/nft", os.X_OK):
-        pytest.skip("needs nftables")
+    require_programs("ip", "nft")
     ports = []
 
     def note_ports(rank, addresses):
@@ -235,7 +235,7 @@ def test_a_one_way_cut_fails_the_link(direction, was_linked):
         if mesh.rank == 0:
             rule = f"type filter hook input priority 0; tcp {direction} {ports[1]} drop;"
             rules = f"table ip cut {{ chain input {{ {rule} }}; }}"
-            subprocess.run(["/usr/sbin/nft", rules], check=True)
+            subprocess.run(["nft", rules], check=True)
         start = time.monotonic()
         with pytest.raises(AttemptError, match="failed") as caught:
             remap(mesh, 20)

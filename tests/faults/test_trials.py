@@ -9,13 +9,11 @@ from faultlab.checker import check
 from faultlab.mutants import MUTANTS
 from faultlab.record import Concluded, Fired, Observed, only
 from faultlab.trials.soak import soak
-from tests.support.etcd import require_etcd
 
 pytestmark = pytest.mark.timeout(7200)  # The harness has deadlines of its own, and says more.
 
 
 def kept_promises(trial, folder):
-    require_etcd()
     record = run_trial(trial, folder)
     violations = check(record)
     assert not violations, "\n".join([f"in {folder}:", *map(str, violations[:10])])

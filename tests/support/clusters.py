@@ -24,7 +24,8 @@ from qshard.wire.cluster_file import (
     Timeouts,
     write_cluster_file,
 )
-from tests.support.etcd import eventually, free_ports, require_etcd
+from tests.support.etcd import eventually, free_ports
+from tests.support.programs import require_programs
 from tests.support.random_problems import random_circuit, random_params, random_pauli_sum
 
 QUICK = Timeouts(
@@ -134,7 +135,7 @@ class StandingCluster:
 
     def __init__(self, folder, coordinators=1, ledger="directory", timeouts=QUICK, **settings):
         if ledger == "etcd":
-            require_etcd()
+            require_programs("etcd")
         ports = free_ports(4 * coordinators)
         self.folder, self.path, self.nodes = folder, folder / "cluster.toml", {}
         self.file = ClusterFile(

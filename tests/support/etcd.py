@@ -1,56 +1,18 @@
 """Real etcd members on loopback. Tests never skip them: a missing etcd is fetched."""
 
 import os
-import shutil
 import socket
-import subprocess
-import tempfile
 import time
 from contextlib import ExitStack, suppress
-from pathlib import Path
-
-from filelock import FileLock
 
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.access import own_client
 from qshard.storage.etcd.member import EtcdMember
 from qshard.storage.etcd.upkeep import up_to_date_members
 from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd, Timeouts
-
-TOOLS = Path(__file__).parents[2] / ".tools"
+from tests.support.programs import require_programs
 
 _claims = ExitStack()
-
-
-def require_etcd():
-    """Put etcd on the PATH, unpacking Debian's package if need be. That needs no root."""
-    if shutil.which("etcd"):
-        return
-    TOOLS.mkdir(exist_ok=True)
-    with FileLock(TOOLS / "etcd.lock", timeout=600):
-        if not (TOOLS / "etcd").exists():
-            with tempfile.TemporaryDirectory(dir=TOOLS) as scratch:
-                _fetch(Path(scratch))
-    os.environ["PATH"] += os.pathsep + str(TOOLS / "etcd/usr/bin")
-
-
-def _fetch(scratch):
-    """With package lists of its own, since a fresh machine may have none."""
-    (scratch / "lists/partial").mkdir(parents=True)
-    apt = [
-        "apt-get",
-        "-q",
-        "-o",
-        f"Dir::State::Lists={scratch}/lists",
-        "-o",
-        f"Dir::Cache={scratch}",
-    ]
-    for command in (["update"], ["download", "etcd-server"]):
-        subprocess.run([*apt, *command], cwd=scratch, check=True, timeout=300)
-    subprocess.run(
-        ["dpkg", "-x", *scratch.glob("*.deb"), scratch / "files"], check=True, timeout=60
-    )
-    (scratch / "files").rename(TOOLS / "etcd")
 
 
 def free_ports(count):
@@ -80,7 +42,7 @@ class EtcdCluster:
     """Supervised members in this process. Stopping one kills its etcd."""
 
     def __init__(self, folder, size=3, **timeouts):
-        require_etcd()
+        require_programs("etcd")
         ports = free_ports(4 * size)
         self.file = ClusterFile(
             data_folder=str(folder),
