@@ -68,3 +68,11 @@ With real integrals a move and its reverse have the same weight, so `W(x_a + x_a
 directions with half the multiplications. But each product then has one source, which the loads bound at
 1.1 to 1.5 cycles, and forming and spreading the sums adds about 0.75. That is the 2.2 that both directions
 cost now.
+
+## Against the prototype
+
+On 32 threads of a machine that was never quite idle, 24 qubits took 93 to 136 ms within one minute, and the
+prototype 107 ms just after. Three variants of the prefetching lay within that noise. Passes within one spin are
+the weak part, 21 ms against the prototype's 15: they have few sources, where targets in registers do better, and
+their short lines pay for copying weights that the prototype stores ready-made. Shuffles take 19 ms, and cannot be
+fewer than three, since some excitation touches any three sets of lanes.

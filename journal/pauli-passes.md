@@ -34,3 +34,6 @@ not built.
 **Density matrices.** The molecular kernel run backwards would be quicker, but covers neither tiny shards
 nor streams, and its packed lanes would need an exact sum for each lane and element. Each element is instead
 a signed sum over the indices that show one pattern, on the tiles of the general path.
+On 16 busy threads that takes 4 to 5 ms at 16 qubits, 1.2 s for `excite-24` (1.5 training steps) and 3.6 s for
+`ladder-26` (0.6 steps), and the matrices give the energy to 7e-15. Its time hardly depends on the state, so the
+ratio is worse for short circuits that keep their electrons.
