@@ -89,6 +89,15 @@ def test_stops_at_the_first_point_below_the_gradient_tolerance(name):
     assert last < 1e-4 <= min(earlier)
 
 
+@pytest.mark.parametrize(("given", "momentum"), [({}, 0), ({"momentum": 0.5}, 0.5)])
+def test_sgd_has_momentum_only_if_asked(given, momentum):
+    point, velocity = np.array([0.3, -1.0, 2.0]), 0
+    for _, _, move in descend(OptimizerSettings("sgd", **given), bowl, point, 20):
+        velocity = momentum * velocity + bowl(point)[1]
+        point = point - 0.01 * velocity
+        np.testing.assert_allclose(move.state.point, point, atol=1e-14, rtol=0)
+
+
 def test_adam_follows_the_published_update():
     point, mean, square = np.array([0.3, -1.0, 2.0]), 0, 0
     for step, (_, _, move) in enumerate(descend(OptimizerSettings(), bowl, point, 20), 1):

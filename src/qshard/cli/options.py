@@ -89,7 +89,7 @@ class TuningOptions:
     schedule: Annotated[Schedule, _tuning("How the learning rate falls.")] = _DEFAULTS.schedule
     decay_steps: Annotated[int, _tuning("The schedule's time scale.")] = _DEFAULTS.decay_steps
     warmup_steps: Annotated[int, _tuning("Steps of linear rise first.")] = _DEFAULTS.warmup_steps
-    momentum: Annotated[float, _tuning("SGD's, and Adam's beta 1.")] = _DEFAULTS.momentum
+    momentum: Annotated[float | None, _tuning("SGD's (0), and Adam's beta 1 (0.9).")] = None
     beta2: Annotated[float, _tuning("Adam's beta 2.")] = _DEFAULTS.beta2
     epsilon: Annotated[float, _tuning("Adam's epsilon.")] = _DEFAULTS.epsilon
     history: Annotated[int, _tuning("Pairs of vectors that L-BFGS keeps.")] = _DEFAULTS.history

@@ -4,8 +4,12 @@ from typing import Literal
 
 from msgspec import Struct
 
+from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
+
+_LARGEST_WEIGHT = 1e10
+"""Its square bounds the squared length of H psi, which must fit an exact sum."""
 
 
 class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
@@ -17,3 +21,11 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     """The spin order, if the one- and two-particle density matrices are wanted."""
     notes: dict[str, str] = {}
     """Kept with a run for the front ends. The engine ignores them."""
+
+    def __post_init__(self) -> None:
+        for operator in *self.observables, *filter(None, [self.hamiltonian]):
+            if (weight := abs(operator.coefficients).sum()) > _LARGEST_WEIGHT:
+                raise InputError(
+                    f"the sizes of the operator's coefficients add up to {weight:.3g}, and the "
+                    f"limit is {_LARGEST_WEIGHT:.0e}. Give it in a larger unit"
+                )

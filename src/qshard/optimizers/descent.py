@@ -15,6 +15,7 @@ def start_adam(_: OptimizerSettings, params: Floats) -> OptimizerState:
 
 
 def move_adam(settings: OptimizerSettings, state: OptimizerState, seen: Observation) -> Move:
+    assert settings.momentum is not None
     beta1, beta2, gradient = settings.momentum, settings.beta2, seen.gradient
     mean = beta1 * state.vectors[0] + (1 - beta1) * gradient
     square = beta2 * state.vectors[1] + (1 - beta2) * (gradient * gradient)
@@ -31,6 +32,7 @@ def start_sgd(_: OptimizerSettings, params: Floats) -> OptimizerState:
 
 
 def move_sgd(settings: OptimizerSettings, state: OptimizerState, seen: Observation) -> Move:
+    assert settings.momentum is not None
     velocity = settings.momentum * state.vectors + seen.gradient
     point = state.point - learning_rate(settings, seen.step) * velocity[0]
     return Move(OptimizerState(point, velocity, ()), converged=_is_flat(settings, seen))

@@ -4,7 +4,7 @@ import math
 from typing import Literal, TypeAlias, get_args
 
 from msgspec import Struct
-from msgspec.structs import asdict
+from msgspec.structs import asdict, force_setattr
 
 from qshard.errors import InputError
 
@@ -22,8 +22,8 @@ class OptimizerSettings(Struct, frozen=True):
     decay_steps: int = 1000
     """The schedule's time scale. It is not the run's length, which can be extended."""
     warmup_steps: int = 0
-    momentum: float = 0.9
-    """SGD's momentum, and Adam's beta 1."""
+    momentum: float | None = None
+    """None becomes 0 for SGD, and otherwise 0.9, which is Adam's beta 1."""
     beta2: float = 0.999
     epsilon: float = 1e-8
     history: int = 10
@@ -38,6 +38,8 @@ class OptimizerSettings(Struct, frozen=True):
     patience: int = 5
 
     def __post_init__(self) -> None:
+        if self.momentum is None:
+            force_setattr(self, "momentum", 0.0 if self.name == "sgd" else 0.9)
         fields = asdict(self)
         for names, rule, holds in _RULES:
             for name in names.split():
