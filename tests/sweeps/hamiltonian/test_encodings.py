@@ -2,10 +2,16 @@ import numpy as np
 import pytest
 
 from qshard.chemistry import jordan_wigner
+from qshard.model import reference
 from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
 from qshard.planning.hamiltonian.passes import ElectronPass, PauliPass
 from qshard.planning.layout import Shape
+from qshard.planning.planner import make_plan
+from qshard.rank.requests import Evaluate
 from tests.support.operators import check_against_numpy, random_molecule
+from tests.support.random_problems import random_conserving_circuit, random_params
+from tests.support.ranks import outcome_of
 
 
 def parity_rows(modes):
@@ -57,3 +63,17 @@ def test_tapering_leaves_the_remaining_modes_on_the_fast_path(rows, odd_electron
     operator = tapered(tapered(operator, 15, 0), 7, odd_electrons)
     plan = check_against_numpy(operator, Shape(14, False, 0), rng)
     assert fast_doubles(plan) == 21 * 21 + 2 * 35
+
+
+def test_gradients_pass_through_the_change_of_basis():
+    rng = np.random.default_rng(2)
+    operator = encoded(jordan_wigner(random_molecule(rng, 6), "blocked"), parity_rows(12))
+    operator = tapered(tapered(operator, 11, 0), 5, 1)
+    circuit = random_conserving_circuit(rng, 10, 30, 4)
+    params = random_params(rng, circuit)
+    plan = make_plan(Problem(circuit, operator), 3)
+    assert plan.phases["basis"].passes
+    found = outcome_of(plan, 3, Evaluate(params, True))
+    energy, gradient = reference.energy_and_gradient(circuit, operator, params)
+    np.testing.assert_allclose(found.energy, energy, atol=1e-10, rtol=0)
+    np.testing.assert_allclose(found.gradient, gradient, atol=1e-10, rtol=0)
