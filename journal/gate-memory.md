@@ -18,8 +18,8 @@ Our first reading was that streaming stores were the cure. They only hid the fau
 be the hardware prefetcher reading on into lines of the tile that another core is writing. So each
 thread now owns a run of tiles, and steals only when that is done. Streaming stores then gain nothing.
 
-Prefetching the next tile during the arithmetic gains up to 10% on 4 threads, nothing on 32, and loses
-10% when the state fits in cache. It is on from 2^22 doubles. Without the prefetch inside the copy
+Prefetching the next tile during the arithmetic ([code](gate-memory/look_ahead.py)) gained up to 10%
+on 4 threads, but lost as much on 32, and when the state fitted in cache. It went. Without the prefetch inside the copy
 itself, `scramble-24` is 20% slower. Prefetching for ownership changed nothing.
 
 ## Tile size
@@ -49,6 +49,8 @@ One core runs `ladder-16` forward in 2.9 ms and back in 6.9 ms. The FMA peak all
 Copies and recasts are a fifth of that. Straight-line C for a group was about 15% faster than our
 switch over the 120 rotations. LLVM's output has twice the register moves that it needs, and merges
 the cases' tails, but inline assembly that avoided both gained under 4%, so it went.
+
+Alternating with the C prototype on one busy core, `ladder-20` took 55 + 133 ms against its 58 + 165.
 
 | AVX2 on the same core | Forward | Adjoint |
 | --- | --- | --- |

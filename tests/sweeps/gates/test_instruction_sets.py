@@ -30,6 +30,7 @@ def fingerprint():
         ),
     ]:
         stages, angles = plan_stages(operations, shape), rng.uniform(-7, 7, len(operations))
+        angles[::3] = np.pi - 1e-7  # So that tiles get rescaled.
         forward = plan_passes(stages, shape, adjoint=False, initial=15, charges=charges)
         adjoint = plan_passes(backwards(stages), shape, adjoint=True, initial=15, charges=charges)
         start = (np.arange(1 << shape.axes) == basis_state(forward, 15)).astype(float)

@@ -104,6 +104,13 @@ def test_conserved_charges_use_the_sector_kernel(qubits, global_bits, charges, r
     assert all(isinstance(each, SectorPass) for each in passes)
 
 
+def test_excitations_too_wide_for_a_shard_fall_back_to_dense_passes():
+    rng, charges = np.random.default_rng(3), [0x155, 0x2AA]
+    operations = [conserving_operation(rng, charges, 10, True, place) for place in range(80)]
+    passes = check(rng, Shape(10, True, 4), operations, rng.uniform(-7, 7, 80), 15, charges)
+    assert any(each.partner for each in passes)
+
+
 @pytest.mark.parametrize("count", [0, 1, 2, 5])
 @pytest.mark.parametrize("seed", range(6))
 def test_very_short_circuits(count, seed):

@@ -4,7 +4,7 @@ A copy goes through blocks of 8 vectors, chosen so that each becomes 8 whole vec
 AVX-512 it permutes each vector's lanes, trades lanes between the vectors, and permutes again.
 """
 
-from typing import Any, TypeAlias
+from typing import Any
 
 from llvmlite import ir
 from numba import types
@@ -27,13 +27,9 @@ from qshard.kernels.vector import (
     prefetch,
     vector_pointer,
 )
-from qshard.numerics.jit import inlined, kernel
+from qshard.numerics.jit import kernel
 
 _BLOCKS_AHEAD = 8
-_BURST = 4
-
-Cursor: TypeAlias = tuple[int, int, int]
-"""How far the next tile has been asked for: an address, a count of vectors, and a credit."""
 
 
 @instruction(types.void, ARRAY, ARRAY, types.int64, ARRAY, types.int64, types.float64)
@@ -108,19 +104,3 @@ def copy_tile(
             _copy_block(table, source, read, target, write, scale)
             read ^= table[t.FROM + t.STRIDES + trailing_zeros(done)]
             write ^= table[t.TO + t.STRIDES + trailing_zeros(done)]
-
-
-@inlined
-def look_ahead(row: Ints, psi: Floats, lam: Floats, vectors: int, cursor: Cursor) -> Cursor:
-    """Called for each block of registers, this fetches the next tile at an even pace."""
-    address, done, credit = cursor
-    count = 1 << (row[t.TILE_BITS] - LANE_BITS & 63)
-    credit += count
-    while credit > 0 and done < count:
-        for line in range(0, _BURST * LANES, LANES):
-            prefetch(psi, address + line)
-            if vectors == 2:
-                prefetch(lam, address + line)
-        done, credit = done + _BURST, credit - _BURST * row[t.BLOCKS]
-        address ^= row[t.MEMORY_STRIDES + trailing_zeros(done)] ^ row[t.MEMORY_STRIDES + 1]
-    return address, done, credit

@@ -9,7 +9,6 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import parity, trailing_zeros
 from qshard.kernels.gates import tables as t
 from qshard.kernels.gates.block import SLICE, SLICE_TYPE, slice_fma, slice_pointer
-from qshard.kernels.gates.copies import Cursor, look_ahead
 from qshard.kernels.vector import ARRAY, LANES, instruction
 from qshard.numerics.jit import kernel
 
@@ -64,11 +63,7 @@ def run_mix(
     label: int,
     scratch: Floats,
     vectors: int,
-    row: Ints,
-    psi: Floats,
-    lam: Floats,
-    ahead: Cursor,
-) -> Cursor:
+) -> None:
     """The step's conditions pick the first vector of each block, and fix it by the flips."""
     first, bits = step[t.FIRST_CONDITION], step[t.END_CONDITION] - step[t.FIRST_CONDITION]
     base = 0
@@ -83,7 +78,6 @@ def run_mix(
     )
     z = step[t.SIGN_MASKS], step[t.SIGN_MASKS + 1], step[t.SIGN_MASKS + 2]
     for count in range(1, (1 << step[t.INNER_BITS]) + 1):
-        ahead = look_ahead(row, psi, lam, vectors, ahead)
         index = label | base
         signs = parity(z[0] & index) << 63, parity(z[1] & index) << 63, parity(z[2] & index) << 63
         for part in range(0, vectors * LANES, SLICE):
@@ -93,4 +87,3 @@ def run_mix(
             else:
                 _multiply_8(scratch, place, flips, signs, entries, entry)
         base ^= step[t.VECTORS + trailing_zeros(count)]
-    return ahead

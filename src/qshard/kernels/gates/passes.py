@@ -6,7 +6,7 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import deposit, parity, trailing_zeros
 from qshard.kernels.gates import tables as t
 from qshard.kernels.gates.claims import claim, is_late
-from qshard.kernels.gates.copies import Cursor, copy_tile
+from qshard.kernels.gates.copies import copy_tile
 from qshard.kernels.gates.mixing import run_mix
 from qshard.kernels.gates.steps import odd_lanes, run_group, run_pairs, undo_group
 from qshard.kernels.team import fetch_add, finish, wait_until
@@ -62,9 +62,6 @@ def _run_steps(
     scratch: Floats,
     slots: int,
     vectors: int,
-    psi: Floats,
-    lam: Floats,
-    ahead: Cursor,
 ) -> None:
     for number in range(row[t.FIRST_STEP], row[t.END_STEP]):
         step = steps[number]
@@ -73,9 +70,7 @@ def _run_steps(
                 copy_tile(copies[step[t.COPY]], scratch, first, scratch, first, 1.0, 0)
             continue
         if step[t.KIND] == t.MIX:
-            ahead = run_mix(
-                step, conditions, entries, label, scratch, vectors, row, psi, lam, ahead
-            )
+            run_mix(step, conditions, entries, label, scratch, vectors)
             continue
         slot = slots + t.SLOT * (step[t.STEP_TURN] - row[t.FIRST_TURN])
         if scratch[slot + t.RESCALE]:
@@ -85,9 +80,9 @@ def _run_steps(
         if step[t.KIND] == t.PAIRS:
             run_pairs(step, turns, conditions, label, scratch, slot, vectors)
         elif vectors == 1:
-            ahead = run_group(step, turns, label, scratch, slot, row, psi, ahead)
+            run_group(step, turns, label, scratch, slot)
         else:
-            ahead = undo_group(step, turns, label, scratch, slot, row, psi, lam, ahead)
+            undo_group(step, turns, label, scratch, slot)
 
 
 @kernel
@@ -137,7 +132,7 @@ def _locate(row: Ints, bits: int) -> tuple[int, int, int]:
 @entry(
     "void(i8[::1], i8, i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
     " f8[::1], f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, f8[:, ::1], i8[:, ::1], i8,"
-    " i8[:, ::1], b1)"
+    " i8[:, ::1])"
 )
 def run_passes(
     tickets: Ints,
@@ -159,7 +154,6 @@ def run_passes(
     all_sums: Ints,
     slots: int,
     angle_sums: Ints,
-    looks_ahead: bool,
 ) -> None:
     """`factors` has each turn's cosine, sine and gradient weight. `all_sums` is the scratch."""
     scratch, sums = all_scratch[thread], all_sums[thread]
@@ -179,10 +173,8 @@ def run_passes(
                     for each in range(vectors):
                         state = lam if each else psi
                         copy_tile(gather, state, origin, scratch, read ^ each * LANES, 1.0, t.FROM)
-                    following = tile_origin(tile + 1, *shape, shard_bits)
-                    ahead = following, 0 if looks_ahead else len(psi), 0
                     tables = row, steps, turns, conditions, copies, entries
-                    _run_steps(*tables, label, scratch, slots, vectors, psi, lam, ahead)
+                    _run_steps(*tables, label, scratch, slots, vectors)
                     for each in range(vectors):
                         state = lam if each else psi
                         copy_tile(

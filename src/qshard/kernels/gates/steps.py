@@ -11,7 +11,6 @@ from qshard.kernels.gates.block import (
     rotate_adjoint,
     store_block,
 )
-from qshard.kernels.gates.copies import Cursor, look_ahead
 from qshard.kernels.gates.elements import word
 from qshard.kernels.gates.tables import (
     BY_LANE,
@@ -81,45 +80,24 @@ def _turn_block(
 
 
 @kernel
-def run_group(
-    step: Ints,
-    turns: Ints,
-    label: int,
-    scratch: Floats,
-    slot: int,
-    row: Ints,
-    psi: Floats,
-    ahead: Cursor,
-) -> Cursor:
+def run_group(step: Ints, turns: Ints, label: int, scratch: Floats, slot: int) -> None:
     offsets = step[VECTORS], step[VECTORS + 1], step[VECTORS + 2], step[VECTORS + 3]
     base = 0
     while True:
-        ahead = look_ahead(row, psi, psi, 1, ahead)
         for lane in range(0, LANES, SLICE):
             _turn_block(
                 step, turns, label | base, scratch, base + lane, offsets, slot + lane, _PLAIN
             )
         base = next_within(base, step[FREE_MASK])
         if not base:
-            return ahead
+            return
 
 
 @kernel
-def undo_group(
-    step: Ints,
-    turns: Ints,
-    label: int,
-    scratch: Floats,
-    slot: int,
-    row: Ints,
-    psi: Floats,
-    lam: Floats,
-    ahead: Cursor,
-) -> Cursor:
+def undo_group(step: Ints, turns: Ints, label: int, scratch: Floats, slot: int) -> None:
     offsets = 2 * step[VECTORS], 2 * step[VECTORS + 1], 2 * step[VECTORS + 2], LANES
     base = 0
     while True:
-        ahead = look_ahead(row, psi, lam, 2, ahead)
         for lane in range(0, LANES, SLICE):
             index, place = label | base, 2 * base + lane
             if not WIDE:
@@ -128,7 +106,7 @@ def undo_group(
             _turn_block(step, turns, index, scratch, place, offsets, slot + lane, _WITH_GRADIENT)
         base = next_within(base, step[FREE_MASK])
         if not base:
-            return ahead
+            return
 
 
 @kernel

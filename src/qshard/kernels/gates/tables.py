@@ -9,13 +9,9 @@ MOST_TILE_BITS = 20
 # A pass. Its steps, turns and live conditions are ranges of rows in other tables.
 TILE_BITS, OUTER_MASK, SIGN = range(3)
 FIRST_STEP, END_STEP, FIRST_TURN, END_TURN, FIRST_LIVE, END_LIVE = range(3, 9)
-BLOCKS = 9
-"""How many blocks of registers all the groups go through in one tile."""
-LABELS = 10
+LABELS = 9
 """For each physical bit that names tiles, what it adds to the label."""
-MEMORY_STRIDES = LABELS + 64
-"""What changes in a vector's address when a count of vectors reaches so many trailing zeros."""
-READ_SHIFTS = MEMORY_STRIDES + MOST_TILE_BITS
+READ_SHIFTS = LABELS + 64
 WRITE_SHIFTS = READ_SHIFTS + 64
 """For each physical bit that names tiles, how it moves the tile's origin in scratch."""
 GATHER, SCATTER = WRITE_SHIFTS + 64, WRITE_SHIFTS + 65

@@ -24,11 +24,10 @@ from qshard.planning.circuit.subspace import (
 )
 from qshard.planning.circuit.turns import image
 from qshard.planning.layout import Layout
-from qshard.sweeps.gates.copies import copy_table, put, strides
+from qshard.sweeps.gates.copies import copy_table, strides
 from qshard.sweeps.gates.factors import Factors
 from qshard.sweeps.workspace import Workspace
 
-_UNCACHED_DOUBLES = 1 << 22
 _LANE_MASK = LANES - 1
 
 
@@ -71,7 +70,6 @@ class TiledSweep:
             scratch.view(np.int64),
             self._slots,
             work.angle_sums,
-            len(work.psi) >= _UNCACHED_DOUBLES,
             threads=threads,
         )
 
@@ -101,10 +99,8 @@ class _Builder:
             if isinstance(step, Group):
                 for group in _fitted(step):
                     self._add_group(group, each.tile_bits)
-                    row[t.BLOCKS] += 1 << max(0, each.tile_bits - LANE_BITS - len(group.registers))
             elif isinstance(step, Mix):
                 self._add_mix(step, each.tile_bits)
-                row[t.BLOCKS] += 1 << each.tile_bits - LANE_BITS - len(step.strings)
             elif isinstance(step, Recast):
                 self._add_recast(step)
             else:
@@ -120,7 +116,6 @@ class _Builder:
         tile = reduced(combine(bits, axes) for axes in each.source[: each.tile_bits])
         outer = (1 << len(bits)) - 1 & ~Basis(tile).pivots
         row[t.OUTER_MASK] = outer & (1 << self._shard_bits) - 1
-        put(row, t.MEMORY_STRIDES, strides(tile[LANE_BITS:]))
         inside = []
         for shifts, places in (t.READ_SHIFTS, each.source), (t.WRITE_SHIFTS, each.target):
             index_of = Basis(combine(bits, axes) for axes in places).coordinates
