@@ -40,7 +40,10 @@ def claim(run: str, cluster: ClusterFile, held: ExitStack) -> None:
             f"{live.coordinator.pid}). Wait for it, or end it with: qshard stop {run}"
         )
     _remove(path)
-    write_cluster_file(path, cluster)
+    try:
+        write_cluster_file(path, cluster)
+    except InputError as error:
+        raise InputError(f"cannot use {run} for a run: {error.__cause__}") from error
     with suppress(OSError):  # Some shared file systems have no locks.
         fcntl.flock(held.enter_context(path.open("r+")), fcntl.LOCK_EX)
     held.callback(_give_up, path, cluster)
