@@ -8,7 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
-from qshard.kernels.gates.block import WIDE
+from qshard.kernels.registers import WIDE
 from qshard.planning.circuit.passes import basis_state
 from qshard.planning.circuit.stages import plan_stages
 from qshard.planning.circuit.tiles import plan_passes

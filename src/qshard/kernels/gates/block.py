@@ -8,15 +8,13 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 from llvmlite import ir
-from numba import config, types
+from numba import types
 from numba.core import cgutils
-from numba.core.codegen import get_host_cpu_features
 from numba.extending import models, register_model
 
+from qshard.kernels.registers import WIDE
 from qshard.kernels.vector import ARRAY, LANES, call_llvm, instruction
 
-_FEATURES = get_host_cpu_features() if config.CPU_FEATURES is None else config.CPU_FEATURES
-WIDE = "+avx512f" in _FEATURES
 SLICE, BLOCK_BITS = (LANES, 4) if WIDE else (LANES // 2, 3)
 SLICE_TYPE = ir.VectorType(ir.DoubleType(), SLICE)
 

@@ -12,8 +12,8 @@ from numba import types
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import trailing_zeros
 from qshard.kernels.gates import tables as t
-from qshard.kernels.gates.block import WIDE
 from qshard.kernels.gates.elements import word
+from qshard.kernels.registers import WIDE
 from qshard.kernels.vector import (
     ARRAY,
     DOUBLES,

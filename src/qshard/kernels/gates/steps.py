@@ -4,7 +4,6 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import next_within, parity, trailing_zeros
 from qshard.kernels.gates.block import (
     SLICE,
-    WIDE,
     keep_block,
     load_block,
     rotate,
@@ -36,6 +35,7 @@ from qshard.kernels.gates.tables import (
     X,
     Z,
 )
+from qshard.kernels.registers import WIDE
 from qshard.kernels.vector import LANES, fma, load, negate_lanes, select, splat, store
 from qshard.numerics.jit import inlined, kernel
 

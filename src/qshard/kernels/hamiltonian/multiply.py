@@ -7,10 +7,11 @@ registers differs between processors, but the order in which a target gets its t
 
 from typing import Any
 
-from llvmlite import binding, ir
-from numba import config, types
+from llvmlite import ir
+from numba import types
 from numba.core import cgutils
 
+from qshard.kernels.registers import WIDE
 from qshard.kernels.vector import (
     ARRAY,
     DOUBLES,
@@ -28,10 +29,6 @@ PANEL_STRIDE = 1592
 
 _MOST_SOURCES_FOR_TWO = 12
 _I32, _I64 = ir.IntType(32), ir.IntType(64)
-_FEATURES = config.CPU_FEATURES
-_HAS_32_WIDE_REGISTERS = "+avx512f" in (
-    binding.get_host_cpu_features().flatten() if _FEATURES is None else _FEATURES
-)
 
 
 def prefetch_address(builder: Any, address: Any, locality: int) -> None:
@@ -55,7 +52,7 @@ class _Emitter:
         builder = self._builder
         row = builder.gep(self._x, [builder.mul(number, _I64(ROW))])
         rows = [builder.gep(row, [self.read(starts, _I64(source))]) for source in range(count)]
-        if _HAS_32_WIDE_REGISTERS:
+        if WIDE:
             self._send(dict(enumerate(rows)), (0, LANES), first, end)
             return
         parts = -(-count // 5)
