@@ -1,0 +1,104 @@
+"""Compiled functions on disk, for many processes and machines at once.
+
+Numba's own cache keeps an index of numbered files and takes no lock. Two processes that compile
+one function, for other types or other CPUs, can leave the index pointing at each other's code, and
+a file cut short by a power loss makes every later start fail. Here each result is one file, named
+by all that it depends on and checked when it is read.
+"""
+
+import hashlib
+import inspect
+import os
+import pickle
+import secrets
+import stat
+import sys
+import tempfile
+from collections.abc import Callable
+from contextlib import suppress
+from functools import cache
+from pathlib import Path
+from typing import Any
+
+import numba
+from numba.core import caching, compiler, serialize
+
+from qshard.errors import InputError
+
+PACKAGE = Path(__file__).parent.parent
+_DIGEST_BYTES = 16
+
+
+class CodeCache(caching.Cache):  # type: ignore[misc]
+    """Stands in for a dispatcher's `_cache`. What cannot be read or written is compiled again."""
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        self._py_func = function
+        self._name = f"{function.__module__}.{function.__name__}"
+        self._sources = _sources_digest(Path(inspect.getfile(function)).parent)
+        self._cache_path = ""
+
+    def load_overload(self, signature: Any, context: Any) -> Any:
+        context.refresh()
+        stored = self.read(signature, context.codegen())
+        return compiler.CompileResult._rebuild(context, *pickle.loads(stored)) if stored else None
+
+    def save_overload(self, signature: Any, result: Any) -> None:
+        if result.library.has_dynamic_globals:  # It holds addresses of this process.
+            return
+        path, data = self._path(signature, result.codegen), serialize.dumps(result._reduce())
+        draft = path.with_suffix(f".{secrets.token_hex(8)}")
+        with suppress(OSError):
+            path.parent.mkdir(parents=True, exist_ok=True)
+            try:
+                draft.write_bytes(digest(data) + data)
+                draft.replace(path)
+            finally:
+                draft.unlink(missing_ok=True)
+
+    def read(self, signature: Any, codegen: Any) -> bytes | None:
+        try:
+            stored = self._path(signature, codegen).read_bytes()
+        except OSError:
+            return None
+        data = stored[_DIGEST_BYTES:]
+        return data if stored[:_DIGEST_BYTES] == digest(data) else None
+
+    def _path(self, signature: Any, codegen: Any) -> Path:
+        """Numba's key holds the signature, the CPU, and the function's bytecode and closure."""
+        versions = numba.__version__, sys.implementation.cache_tag
+        line = self._py_func.__code__.co_firstlineno
+        key = digest(repr((versions, line, self._index_key(signature, codegen))).encode())
+        return cache_root() / self._sources / f"{self._name}-{key.hex()}.code"
+
+
+@cache
+def cache_root() -> Path:
+    """Compute nodes often have no home folder, or a read-only one."""
+    with suppress(OSError, RuntimeError):
+        caches = numba.config.CACHE_DIR or os.environ.get("XDG_CACHE_HOME")
+        root = Path(caches or Path.home() / ".cache", "qshard")
+        root.mkdir(parents=True, exist_ok=True)
+        if os.access(root, os.W_OK):
+            return root
+    root = Path(tempfile.gettempdir(), f"qshard-cache-{os.getuid()}")
+    root.mkdir(0o700, exist_ok=True)
+    found = root.lstat()
+    if found.st_uid != os.getuid() or not stat.S_ISDIR(found.st_mode) or found.st_mode & 0o022:
+        raise InputError(
+            f"compiled code cannot be kept in the home folder, and others can write to {root}. "
+            "Set XDG_CACHE_HOME to a folder of your own"
+        )
+    return root
+
+
+def digest(data: bytes) -> bytes:
+    return hashlib.sha256(data).digest()[:_DIGEST_BYTES]
+
+
+@cache
+def _sources_digest(folder: Path) -> str:
+    """Compiled code holds the functions and constants that it takes from these folders."""
+    folders = sorted({folder, PACKAGE / "numerics", PACKAGE / "kernels"})
+    sources = (path.read_bytes() for each in folders for path in sorted(each.glob("*.py")))
+    return digest(b"".join(sources)).hex()

@@ -1,0 +1,62 @@
+import os
+import subprocess
+import sys
+
+import pytest
+
+MODULE = """
+from constants import FACTOR
+from qshard.numerics.jit import compiled
+
+@compiled
+def scale(x):
+    return FACTOR * x
+
+print(scale(2), scale(0.25), sum(scale.stats.cache_hits.values()))
+"""
+
+
+@pytest.fixture
+def run(tmp_path):
+    """Runs a program that prints two results, and how many of them came from the cache."""
+    (tmp_path / "constants.py").write_text("FACTOR = 3")
+    (tmp_path / "program.py").write_text(MODULE)
+
+    def run(**variables):
+        usual = {"NUMBA_CACHE_DIR": "", "XDG_CACHE_HOME": str(tmp_path / "cache")}
+        environment = os.environ | usual | {"TMPDIR": str(tmp_path)} | variables
+        command = [sys.executable, "-B", tmp_path / "program.py"]
+        done = subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120)
+        return done.stdout.strip() or done.stderr
+
+    return run
+
+
+def test_each_signature_and_cpu_has_a_file_of_its_own(run, tmp_path):
+    assert run() == "6 0.75 0"
+    assert run(NUMBA_CPU_NAME="generic") == "6 0.75 0"
+    assert run() == "6 0.75 2"
+    assert len([path for path in (tmp_path / "cache").rglob("*") if path.is_file()]) == 4
+
+
+def test_files_spoilt_by_a_power_cut_are_replaced(run, tmp_path):
+    run()
+    first, second = (tmp_path / "cache").rglob("*.code")
+    first.write_bytes(b"")
+    second.write_bytes(second.read_bytes()[:-100] + bytes(100))
+    assert run() == "6 0.75 0"
+    assert run() == "6 0.75 2"
+
+
+def test_a_changed_constant_in_a_neighbouring_file_is_noticed(run, tmp_path):
+    run()
+    (tmp_path / "constants.py").write_text("FACTOR = 4")
+    assert run() == "8 1.0 0"
+
+
+def test_without_a_home_folder_a_private_temporary_one_serves(run, tmp_path):
+    homeless = {"XDG_CACHE_HOME": "", "HOME": os.devnull}
+    assert run(**homeless) == "6 0.75 0"
+    assert run(**homeless) == "6 0.75 2"
+    (tmp_path / f"qshard-cache-{os.getuid()}").chmod(0o777)
+    assert "Set XDG_CACHE_HOME" in run(**homeless)
