@@ -9,14 +9,11 @@ import math
 import mmap
 import os
 import socket
-import time
 from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from qshard.cluster.node.lifeline import adopt_orphans, die_with
-
-_ADOPTION_POLL_S = 0.005
 
 
 def fork_all(
@@ -31,21 +28,23 @@ def fork_all(
     host_pid = os.getpid()
     pids = np.frombuffer(mmap.mmap(-1, 8 * len(lines)), np.int64)
     groups = min(math.isqrt(len(lines)), len(os.sched_getaffinity(0)))
+    adopted, adopting = os.pipe()  # Children sleep until the host closes it.
 
-    def be_child(index: int, forker_pid: int) -> None:
+    def be_child(index: int) -> None:
         for other in range(index + groups, len(lines), groups):
             lines[other].close()
-        while os.getppid() == forker_pid:
-            time.sleep(_ADOPTION_POLL_S)
+        os.read(adopted, 1)
+        os.close(adopted)
         die_with(host_pid)
         main(index)
 
     def be_forker(group: int) -> None:
         die_with(host_pid)
+        os.close(adopting)
         for each in (*withheld, *(line for i, line in enumerate(lines) if i % groups != group)):
             each.close()
         for index in range(group, len(lines), groups):
-            pids[index] = _fork(be_child, index, os.getpid())
+            pids[index] = _fork(be_child, index)
             lines[index].close()
 
     adopt_orphans()
@@ -54,17 +53,19 @@ def fork_all(
     gc.unfreeze()
     for forker in filter(None, forkers):
         os.waitpid(forker, 0)
+    os.close(adopting)
+    os.close(adopted)
     return [int(pid) for pid in pids]
 
 
-def _fork(main: Callable[..., None], *arguments: int) -> int:
+def _fork(main: Callable[[int], None], argument: int) -> int:
     try:
         pid = os.fork()
     except OSError:
         return 0
     if pid == 0:
         try:
-            main(*arguments)
+            main(argument)
         finally:
             os._exit(1)
     return pid
