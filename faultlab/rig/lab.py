@@ -173,7 +173,8 @@ class Command:
                 self.output.append(line)
                 if self.started.role == "train" and line.startswith("{"):
                     self._lab.commits.append(json.loads(line))
-        code = self.process.wait() or 0
+        code = self.process.wait()
+        assert code is not None, "an unknown exit code is no success"
         # Orphans may hold the pipe open, and are looked for after the command has ended.
         errors.join(1 if self.is_signalled else DEADLINE_S)
         recorder.add(Exited(number, code, self.is_signalled))

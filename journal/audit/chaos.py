@@ -94,7 +94,7 @@ class Trial:
                     self.note("step", run=run, client=client.pid, row=json.loads(line))
                 code, _ = client.wait(), errors.seek(0)
                 self.note("exit", run=run, code=code, said=errors.read())
-            goal += 150 * (code == 0)
+            goal += 100 * (code == 0)
         return goal
 
     def poll(self):
@@ -196,7 +196,8 @@ class Trial:
         for run, goal in goals.items():
             self.judge(run, goal.result())
         errors = [e["error"] for e in self.entries("answer")]
-        claim(max(errors, default=0) < 1e-10, f"1, 9: {len(errors)} evaluations are right")
+        if self.where:
+            claim(errors and max(errors) < 1e-10, f"1, 9: {len(errors)} evaluations are right")
         claim(not self.entries("unanswered"), f"7: unanswered {self.entries('unanswered')}")
         logs = [path.read_text() for path in Path().rglob("node.log")]
         said = [e.get("said", "") for e in self.record]

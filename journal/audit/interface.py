@@ -156,13 +156,14 @@ CODES = {
         train c.qasm h.txt --run o --steps 1 --save-state 0
         train c.qasm h.txt --run p --steps 1 --optimizer newton
         train c.qasm h.txt --run done --steps 9 --optimizer sgd
+        train steep.qasm h.txt --params one.txt --run v --steps 3 --ranks 3 --optimizer lbfgs
         train c.qasm zero.txt --run done --steps 9
         train c.qasm h.txt --run done --steps 9 --params p.txt
         resume missing | status missing | verify missing | status h.txt | resume documents
         cluster status missing | node --cluster missing | frobnicate""",
     3: """simulate wide.qasm | evaluate wide.qasm h.txt --ranks 4
         train wide.qasm h.txt --run q --steps 1 | plan wide.qasm --ranks 2 --memory-gib 8""",
-    None: """train steep.qasm h.txt --params one.txt --run v --steps 3 | simulate wider.qasm
+    None: """simulate wider.qasm
         train fixed.qasm h.txt --run r --steps 2 | train c.qasm h.txt --run s --steps 0
         train c.qasm h.txt --params p.txt --run t --steps 4 --optimizer sgd --learning-rate 1e308
         train log.qasm h.txt --params one.txt --run u --steps 40 --optimizer sgd --learning-rate 9

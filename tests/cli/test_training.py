@@ -104,3 +104,13 @@ def test_a_standing_cluster(problem, trained, tmp_path):
         assert "remote" in qshard("cluster", "status", *cluster).stdout
     finally:
         qshard("cluster", "down", *cluster)
+
+
+@pytest.mark.parametrize(("closing", "lines"), [("<&- >&-", 0), ("2>&-", 2)])
+def test_closed_streams_are_no_failure_and_do_not_mix(problem, tmp_path, closing, lines):
+    command = *QSHARD, "train", *problem.arguments, "--run", tmp_path, "--steps", "2", "--json"
+    done = subprocess.run(
+        ["sh", "-c", f'"$@" {closing}', "sh", *command], capture_output=True, timeout=800
+    )
+    assert done.returncode == 0, done.stderr
+    assert len([json.loads(line) for line in done.stdout.splitlines()]) == lines

@@ -54,6 +54,12 @@ def drop_failures(copy):
     copy.found["notices"] = [each for each in copy.found["notices"] if each["kind"] != "failed"]
 
 
+def fail_instead_of_stopping(copy):
+    """Both end with exit code 1, so only the message tells them apart."""
+    for line in copy.said("train", "Warned"):
+        line["text"] = line["text"].replace("the run is stopped", "gave up")
+
+
 def hide_fewer_ranks(copy):
     for started in copy.of("Started", role="train"):
         started["arguments"][started["arguments"].index("--min-ranks") + 1] = "1"
@@ -71,6 +77,7 @@ DOCTORINGS = {
         lambda c: c.rewrite("status", lambda s: nudge(s, "energy")),
     ),
     "a client that failed": (7, lambda c: c.said("train", "Exited")[0].update(code=2)),
+    "a client that gave up": (7, fail_instead_of_stopping),
     "an unfinished run": (7, lambda c: c.entries.remove(c.end)),
     "a run that ends early": (7, lambda c: c.end.update(steps=c.end["steps"] + 1)),
     "one bit of a parameter": (8, lambda c: nudge(c.twin["status"]["params"], 0)),

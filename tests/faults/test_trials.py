@@ -23,7 +23,7 @@ def kept_promises(trial, folder):
 @pytest.mark.parametrize("name", SHORT)
 def test_promises_hold(name, tmp_path):
     record = kept_promises(SHORT[name], tmp_path)
-    assert only(Concluded, record) or only(Observed, record)
+    assert only(Observed, record) if name == "restart/simulation" else only(Concluded, record)
     if name.startswith("script"):
         planned = [fault.name for fault in SHORT[name].keywords["faults"]]
         assert [fault.name for fault in only(Fired, record)] == planned

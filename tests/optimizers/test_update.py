@@ -98,6 +98,12 @@ def test_sgd_has_momentum_only_if_asked(given, momentum):
         np.testing.assert_allclose(move.state.point, point, atol=1e-14, rtol=0)
 
 
+def test_a_gradient_too_steep_for_exact_sums_is_refused_and_not_called_converged():
+    steps = descend(OptimizerSettings("lbfgs"), lambda x: (0.0, x), np.array([1.0, -1e12]), 1)
+    with pytest.raises(InputError, match=r"parameter 1 is -1e\+12"):
+        next(steps)
+
+
 def test_adam_follows_the_published_update():
     point, mean, square = np.array([0.3, -1.0, 2.0]), 0, 0
     for step, (_, _, move) in enumerate(descend(OptimizerSettings(), bowl, point, 20), 1):

@@ -1,8 +1,10 @@
 """The list of commands, and how failures and signals become one line and an exit code."""
 
 import logging
+import os
 import signal
 import sys
+from pathlib import Path
 from typing import Annotated, NoReturn
 
 import typer
@@ -24,6 +26,7 @@ _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 
 
 def main() -> NoReturn:
+    _fill_closed_streams()
     for number in _STOP_SIGNALS:
         signal.signal(number, _interrupt)
     messages = logging.getLogger("qshard.api")
@@ -56,6 +59,14 @@ def build_app() -> typer.Typer:
         standing.command()(subcommand)
     app.add_typer(standing, name="cluster", rich_help_panel="Clusters")
     return app
+
+
+def _fill_closed_streams() -> None:
+    """Otherwise messages go to standard output, and a socket or file takes the free descriptor."""
+    for name, mode in ("stdin", "r"), ("stdout", "w"), ("stderr", "w"):
+        if getattr(sys, name) is None:
+            setattr(sys, name, stream := Path(os.devnull).open(mode))  # noqa: SIM115
+            os.set_inheritable(stream.fileno(), True)
 
 
 def _show_version(asked: bool) -> None:

@@ -4,6 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arrays import Floats
+from qshard.errors import InputError
 from qshard.optimizers.descent import move_adam, move_sgd, start_adam, start_sgd
 from qshard.optimizers.lbfgs import move_lbfgs, start_lbfgs
 from qshard.optimizers.method import Move, Observation, Total
@@ -13,6 +14,8 @@ from qshard.optimizers.state import OptimizerState
 
 _START = {"adam": start_adam, "sgd": start_sgd, "lbfgs": start_lbfgs, "spsa": start_spsa}
 _MOVE = {"adam": move_adam, "sgd": move_sgd, "lbfgs": move_lbfgs, "spsa": move_spsa}
+_STEEPEST = 5e9
+"""Products of derivatives, and of their differences, must fit an exact sum."""
 
 
 def initial_state(settings: OptimizerSettings, params: Floats) -> OptimizerState:
@@ -37,6 +40,12 @@ def update(
     """
     last_energy, streak, *own = state.scalars
     gradient = np.empty(0) if gradient is None else gradient
+    if (too_steep := np.abs(gradient) > _STEEPEST).any():
+        index = int(too_steep.argmax())
+        raise InputError(
+            f"the derivative by parameter {first_parameter + index} is {gradient[index]:.3g}, and "
+            f"training takes at most {_STEEPEST:.0e}. Give that parameter in a smaller unit"
+        )
     seen = Observation(step, float(energy), gradient, first_parameter, total)
     moved, accepted, converged = _MOVE[settings.name](
         settings, replace(state, scalars=tuple(own)), seen
