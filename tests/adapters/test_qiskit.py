@@ -52,6 +52,25 @@ def test_composite_gates_expressions_and_phases():
     assert_same_matrix(source)
 
 
+@pytest.mark.parametrize("control_state", [0, 1])
+@pytest.mark.parametrize("assign", [lambda t: 2 * t[0], lambda t: t[1], lambda t: 0.4])
+def test_a_controlled_circuit_follows_assigned_parameters(assign, control_state):
+    t = ParameterVector("t", 2)
+    inner = QuantumCircuit(2, global_phase=t[0] / 3)
+    inner.rx(t[0], 0)
+    inner.cx(0, 1)
+    source = QuantumCircuit(3)
+    source.append(inner.to_gate().control(1, ctrl_state=control_state, annotated=False), [2, 0, 1])
+    assert_same_matrix(source.assign_parameters({t[0]: assign(t)}))
+
+
+def test_gates_that_qiskit_describes_in_its_own_way():
+    source = QuantumCircuit(4)
+    source.append(library.CUGate(0.1, 0.2, 0.3, 0.4).control(1, annotated=False), [2, 0, 1])
+    source.append(library.PermutationGate([2, 0, 1]), [3, 0, 1])
+    assert_same_matrix(source)
+
+
 @pytest.mark.parametrize("spoil", [lambda c: c.reset(0), lambda c: (c.measure(0, 0), c.x(0))])
 def test_circuits_that_are_not_unitary_are_refused(spoil):
     source = QuantumCircuit(1, 1)

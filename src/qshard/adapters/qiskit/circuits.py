@@ -6,6 +6,7 @@ from typing import Any
 
 import numpy as np
 from qiskit import circuit as qk
+from qiskit.synthesis import synth_permutation_basic
 
 from qshard.errors import InputError
 from qshard.model.builder import validate
@@ -14,6 +15,7 @@ from qshard.model.expression import FUNCTIONS, Angle, call, parameter, power
 from qshard.model.gates import GATES, MAX_UNITARY_QUBITS, modified
 
 _RENAMED = {"c3sx": "c3sqrtx", "rcccx": "rc3x", "global_phase": "gphase"}
+_STANDARD: Any = qk.library.get_standard_gate_name_mapping()
 
 
 def to_circuit(circuit: Any) -> Circuit:
@@ -63,6 +65,8 @@ class Conversion:
         if isinstance(op, qk.library.UnitaryGate) and len(qubits) <= MAX_UNITARY_QUBITS:
             self._act_on(qubits, op.name)
             return [Gate("unitary", qubits, matrix=np.array(op.params[0], complex))]
+        if isinstance(op, qk.library.PermutationGate):
+            return self._body(synth_permutation_basic(op.pattern), qubits, [])
         if isinstance(op, qk.AnnotatedOperation):
             return self._annotated(op.base_op, op.modifiers, qubits)
         if _is_plainly_controlled(op, qubits):
@@ -130,9 +134,17 @@ class Conversion:
 
 
 def _is_plainly_controlled(op: Any, qubits: tuple[int, ...]) -> bool:
-    """Some controlled gates also have ancillas, or like `cu` an angle that their base lacks."""
-    return (
-        isinstance(op, qk.ControlledGate)
-        and op.num_ctrl_qubits + op.base_gate.num_qubits == len(qubits)
-        and len(op.params) == len(op.base_gate.params)
-    )
+    """Whether `base_gate` tells the whole story.
+
+    Some controlled gates have ancillas, or like `cu` an angle that their base lacks. And
+    `assign_parameters` does not reach the definition of a base, which so keeps its old angles.
+    """
+    if not isinstance(op, qk.ControlledGate):
+        return False
+    base = op.base_gate
+    if op.num_ctrl_qubits + base.num_qubits != len(qubits):
+        return False
+    if not op.params or isinstance(base, qk.library.UnitaryGate):
+        return True
+    standard = _STANDARD.get(base.name)
+    return type(base) is type(standard) and len(op.params) == len(standard.params)

@@ -30,7 +30,6 @@ _SETTINGS = {
     "peer-client-cert-auth": "true",
     # A peer is known by its certificate. It may call from any of its machine's addresses.
     "experimental-peer-skip-client-san-verification": "true",
-    "enable-v2": "false",
     "logger": "zap",
     "log-level": "error",
 }
