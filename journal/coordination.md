@@ -76,7 +76,8 @@ The cost is linear, and 0.3% of a 60 s step at 1,000 machines, so there is no tr
   saved every 7 quick steps outran it for minutes. It now reads the ledger once, and the files at
   most ten times.
 - Forked ranks polled every 5 ms until the host had adopted them. With 1,000 ranks on two busy cores
-  they starved the forkers, and the launch was not over after four minutes. They now sleep on a pipe.
+  they starved the forkers, and the launch was not over after four minutes. They now sleep on a pipe,
+  and it takes about 20 s.
 - The wait before a refusal was counted from the job's arrival. If loading the kernels had used it
   up, an agent that then restarted got the job refused. It now counts from the last change.
 - After a power cut the first machines to come back started the step alone, and the run grew only

@@ -76,6 +76,11 @@ def test_changed_inputs_are_refused(client, run):
     assert client.status(run).step == 2
 
 
+def test_a_path_that_is_not_text_is_refused(client, run):
+    with pytest.raises(InputError, match="is not text"):
+        client.status(run + "\udce9")
+
+
 def test_the_result_and_the_stored_state_are_never_a_rejected_trial(client, run):
     steps = steps_in(train(client, run, 2, OptimizerSettings("lbfgs", learning_rate=50.0)))
     assert [step.accepted for step in steps] == [True, False]

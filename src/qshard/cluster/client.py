@@ -195,7 +195,16 @@ class Client:
         return partial(submission.plan_for, self._standing, problem, options)
 
     def _name(self, run: str) -> str:
-        return checked_name(run) if self._standing else os.path.realpath(run)
+        if self._standing:
+            return checked_name(run)
+        path = os.path.realpath(run)
+        try:
+            path.encode()
+        except UnicodeEncodeError:
+            raise InputError(
+                f"the path {path!a} is not text in this locale. Choose another, or set PYTHONUTF8=1"
+            ) from None
+        return path
 
     def _read(self, call: calls.Reading, kind: type[R]) -> R:
         if self._standing:
