@@ -13,6 +13,7 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.gates import GATES
 from qshard.planning.circuit.lowering import lower
 from qshard.planning.circuit.operations import LoweredCircuit, Rotation
+from qshard.planning.circuit.rewriting.alignment import align_blocks
 from qshard.planning.circuit.rewriting.folding import fold_constants
 from qshard.planning.circuit.rewriting.stream import primitive_gates
 from qshard.planning.circuit.rewriting.turns import Angles
@@ -23,6 +24,7 @@ from tests.support.random_problems import (
     random_gate,
     random_params,
     random_pauli_sum,
+    random_state,
 )
 
 MIXTURES = {
@@ -172,3 +174,17 @@ def test_folding_constants_keeps_the_state(names):
         actual = reference.state(replace(circuit, gates=folded), params)
         assert_allclose(actual, reference.state(circuit, params), rtol=0, atol=1e-13)
     assert changed > 10
+
+
+def test_aligning_blocks_keeps_the_state_even_where_it_gives_up():
+    names = ["givens", "xx_plus_yy", "cp", "rzz", "x", "rz", "iswap", "cz"] * 3 + ["cx", "ccx", "h"]
+    rng, changed = np.random.default_rng(7), 0
+    for trial in range(300):
+        circuit = random_circuit(rng, 5, 25, int(trial % 5 == 0), names=names, dense=False)
+        gates, params = primitive_gates(circuit), random_params(rng, circuit)
+        aligned = align_blocks(gates, circuit.qubits, Angles())
+        changed += aligned is not gates
+        start = random_state(rng, 5)
+        actual = reference.state(replace(circuit, gates=aligned), params, start)
+        assert_allclose(actual, reference.state(circuit, params, start), rtol=0, atol=1e-13)
+    assert changed > 100
