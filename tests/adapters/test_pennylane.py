@@ -94,6 +94,19 @@ def test_gradient_of_a_function_of_several_observables(device_vjp):
     close(qml.grad(loss(ours))(point()), qml.grad(loss(theirs))(point()))
 
 
+@pytest.mark.parametrize("device_vjp", [False, True])
+def test_gradient_of_the_variance_of_a_sum(device_vjp):
+    def moments(x):
+        ansatz(x)
+        return qml.var(hamiltonian()), qml.expval(qml.X(0))
+
+    def loss(node):
+        return lambda x: (lambda a, b: a * a + b)(*node(x))
+
+    ours, theirs = both(moments, device_vjp=device_vjp)
+    close(qml.grad(loss(ours))(point()), qml.grad(loss(theirs))(point()))
+
+
 def test_a_fixed_hamiltonian_on_other_wires():
     def energy(x, observable):
         ansatz(x)

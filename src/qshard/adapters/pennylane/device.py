@@ -17,6 +17,7 @@ from qshard.adapters.pennylane.gates import GATE_NAMES, is_differentiated, is_na
 from qshard.api.connection import Resources
 
 _ADJOINT_METHODS = ("adjoint", "device", "best")
+_DIFFERENTIABLE = (kinds.ExpectationMP, kinds.VarianceMP)
 
 
 @simulator_tracking
@@ -67,13 +68,16 @@ class QshardDevice(Device):  # type: ignore[misc]
         return tuple(self._execution(tape).results(self._rng) for tape in circuits)
 
     def supports_derivatives(self, execution_config: Any = None, circuit: Any = None) -> bool:
-        """First derivatives of exact expectation values. PennyLane shifts parameters otherwise."""
+        """First derivatives of exact means and variances. PennyLane shifts parameters otherwise.
+
+        Its shifts take the square of a sum to be constant, so they get that variance wrong.
+        """
         config = execution_config or ExecutionConfig(gradient_method="adjoint")
         if config.gradient_method not in _ADJOINT_METHODS or config.derivative_order > 1:
             return False
         return circuit is None or (
             not circuit.shots
-            and all(isinstance(each, kinds.ExpectationMP) for each in circuit.measurements)
+            and all(isinstance(each, _DIFFERENTIABLE) for each in circuit.measurements)
             and not _trains_an_observable(circuit)
         )
 

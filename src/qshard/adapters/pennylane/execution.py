@@ -11,9 +11,12 @@ from qshard.adapters.backend import Backend
 from qshard.adapters.pennylane.gates import Translation, is_native
 from qshard.adapters.pennylane.observables import to_pauli_sum
 from qshard.arrays import Floats, Ints
+from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.rank.requests import Evaluate
+
+_MOST_SQUARED_TERMS = 4096
 
 
 class Execution:
@@ -39,21 +42,34 @@ class Execution:
         return tuple(by_shot_bin) if self._tape.shots.has_partitioned_shots else by_shot_bin[0]
 
     def results_and_jacobian(self) -> tuple[Any, Any]:
-        pairs = [self._differentiate(self._operator(each)) for each in self._tape.measurements]
+        pairs = [self._value_and_gradient(each) for each in self._tape.measurements]
         rows = [_unwrapped([np.asarray(slope) for slope in gradient]) for _, gradient in pairs]
         return _unwrapped([np.float64(value) for value, _ in pairs]), _unwrapped(rows)
 
     def vector_jacobian_product(self, cotangents: Any) -> tuple[Any, ...]:
         """One adjoint sweep. A lone observable is scaled afterwards, so that its plan is kept."""
-        operators = [self._operator(each) for each in self._tape.measurements]
-        weights = np.array(cotangents, float)
-        if len(operators) == 1 or weights.size > len(operators):
-            jacobian = np.array([self._differentiate(each)[1] for each in operators])
-            if weights.size > len(operators):  # A batch of cotangents for each measurement.
-                return tuple(jacobian.T @ weights.reshape(len(operators), -1))
-            return tuple(jacobian[0] * weights.item())
+        wanted, weights = self._tape.measurements, np.array(cotangents, float)
+        is_batch = weights.size > len(wanted)
+        if is_batch or len(wanted) == 1 or any(isinstance(m, kinds.VarianceMP) for m in wanted):
+            jacobian = np.array([self._value_and_gradient(each)[1] for each in wanted])
+            return tuple(jacobian.T @ weights.reshape((len(wanted), -1) if is_batch else -1))
+        operators = map(self._operator, wanted)
         first, *rest = (each * weight for each, weight in zip(operators, weights, strict=True))
         return tuple(self._differentiate(sum(rest, first))[1])
+
+    def _value_and_gradient(self, measurement: Any) -> tuple[float, Floats]:
+        operator = self._operator(measurement)
+        if not isinstance(measurement, kinds.VarianceMP):
+            return self._differentiate(operator)
+        if (terms := len(operator.coefficients)) > _MOST_SQUARED_TERMS:
+            raise InputError(
+                "a variance's gradient needs the observable's square, which is formed for up to "
+                f"{_MOST_SQUARED_TERMS:,} terms, not {terms:,}"
+            )
+        varying = PauliSum.from_masks(operator.x, operator.z, operator.coefficients)
+        mean, slopes = self._differentiate(varying)
+        square, square_slopes = self._differentiate(varying.squared())
+        return square - mean * mean, square_slopes - 2 * mean * slopes
 
     def _differentiate(self, operator: PauliSum) -> tuple[float, Floats]:
         """Matrices and coefficients that are marked trainable, but not traced, get NaN."""
