@@ -113,6 +113,7 @@ def role(root, module):
             with suppress(psutil.Error):
                 if module in process.cmdline():
                     return process
+        return None
 
     return eventually(find)
 

@@ -8,6 +8,7 @@ until n tickets are finished. No thread is ever waited for unless it holds a tic
 import mmap
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from queue import SimpleQueue
 from typing import Any
 
@@ -71,7 +72,8 @@ def allocate(doubles: int) -> Floats:
     """Zeroed private memory, aligned to huge pages and backed by them where that pays."""
     memory = mmap.mmap(-1, 8 * doubles + _HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
     if 8 * doubles >= _HUGE_PAGE_BYTES // 2:
-        memory.madvise(mmap.MADV_HUGEPAGE)
+        with suppress(OSError):  # a kernel built without huge pages
+            memory.madvise(mmap.MADV_HUGEPAGE)
     whole = np.frombuffer(memory, np.float64)
     start = -whole.ctypes.data % _HUGE_PAGE_BYTES // 8
     return whole[start : start + doubles]

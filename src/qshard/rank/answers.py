@@ -112,7 +112,7 @@ def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
 
 
 def _scan(state: LocalState, kernel: Any, places: list[int], *rest: Any, threads: int) -> None:
-    """Run a kernel of `kernels.state.probabilities`. Bit b stands for bit `places[b]` of a label."""
+    """Run a kernel of `kernels.state.probabilities`. Bit b is bit `places[b]` of a label."""
     shape = state.program.plan.shape
     imaginary = -1 if shape.real else state.layout.index(shape.qubits)
     bits = [bit for bit in range(state.ownership.shard_bits) if bit != imaginary][:_BLOCK_BITS]
