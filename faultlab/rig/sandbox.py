@@ -22,21 +22,19 @@ from faultlab.rig.warden import namespace_of
 
 HUB = "hub"
 
-_SYSTEM_PATH = os.pathsep.join([os.environ["PATH"], "/usr/sbin", "/sbin"])
 _TOOL_DEADLINE_S = 300
 
 
 class Sandbox:
     def __init__(self) -> None:
-        if missing := [
-            t for t in ("unshare", "ip", "nft") if not shutil.which(t, path=_SYSTEM_PATH)
-        ]:
+        path = os.pathsep.join([os.environ["PATH"], "/usr/sbin", "/sbin"])
+        if missing := [t for t in ("unshare", "ip", "nft") if not shutil.which(t, path=path)]:
             raise RuntimeError(
                 f"{', '.join(missing)} not found. Install util-linux, iproute2 and nftables"
             )
         roots = (str(Path(str(each.__file__)).parents[1]) for each in (qshard, faultlab))
         self.environment = os.environ | {
-            "PATH": os.pathsep.join([os.environ["PATH"], _SYSTEM_PATH]),
+            "PATH": path,
             "PYTHONPATH": os.pathsep.join(roots),
             "OPENBLAS_NUM_THREADS": "1",
         }

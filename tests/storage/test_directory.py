@@ -1,5 +1,6 @@
 import os
 import random
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from qshard.storage.directory import DirectoryLedger, DirectoryLog
+from qshard.storage.ledger import FencedError
 from qshard.storage.view import RunView
 from tests.support.runs import begun_run, commit_step, make_state
 
@@ -35,6 +37,18 @@ def test_a_killed_writer_loses_no_reported_step(tmp_path):
         assert view.step - int(reported[-1]) in (0, 1)
         assert [record.step for record in view.history()] == list(range(1, view.step + 1))
         assert view.verify() == []
+
+
+@pytest.mark.parametrize("retrying", [False, True])
+def test_a_writer_whose_folder_was_removed_leaves_a_new_run_there_alone(tmp_path, retrying):
+    """The new run has as many entries and epochs, so only their content tells them apart."""
+    old = begun_run(DirectoryLog(tmp_path / "run"))
+    shutil.rmtree(tmp_path / "run")
+    new = begun_run(DirectoryLog(tmp_path / "run"), problem=b"corrected")
+    with pytest.raises(FencedError):
+        old.begin_epoch() if retrying else commit_step(old)
+    commit_step(new)
+    assert RunView(DirectoryLog(tmp_path / "run")).verify() == []
 
 
 def test_all_that_a_commit_needs_is_synced_before_it_returns(tmp_path, monkeypatch):

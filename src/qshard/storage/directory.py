@@ -14,6 +14,8 @@ from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError, checked_name
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(\.[0-9a-f]+\.draft)?")
 _READ_TRIES = 1000
 """A writer may drop an entry between its being listed and read."""
+_HEAD_BYTES = 40
+"""An entry's checksum lies within these."""
 
 
 class DirectoryLog:
@@ -22,6 +24,8 @@ class DirectoryLog:
     def __init__(self, folder: Path) -> None:
         self._entries = folder.absolute() / "log"
         self._objects = folder.absolute() / "objects"
+        self._last_head: dict[int, bytes] = {}
+        """Of the entry that this object wrote last, unless it has read the log since."""
 
     def append(self, number: int, data: bytes) -> bool:
         """Write a draft, see that the number is next, then link the draft to it.
@@ -39,7 +43,7 @@ class DirectoryLog:
                 write_new_file(draft, data)
                 entries, drafts = self._listing()
                 fault_point("ledger.placing", number=number)
-                if max(entries, default=-1) == number - 1:
+                if max(entries, default=-1) == number - 1 and self._is_unreplaced(number - 1):
                     with suppress(FileExistsError, FileNotFoundError):
                         os.link(draft, path)
             finally:
@@ -47,6 +51,7 @@ class DirectoryLog:
             # Reading back also covers NFS, where a link that worked can report an error.
             if _read(path) != data:
                 return False
+            self._last_head = {number: data[:_HEAD_BYTES]}
             fault_point("ledger.written", number=number)
             sync_folder(self._entries)
             for name, wanted in drafts.items():
@@ -58,6 +63,7 @@ class DirectoryLog:
         return True
 
     def entries(self) -> dict[int, bytes]:
+        self._last_head = {}
         with disk_access("read", self._entries):
             if not self._entries.is_dir():
                 return {}
@@ -94,6 +100,11 @@ class DirectoryLog:
 
     def _path(self, number: int) -> Path:
         return self._entries / f"{number:012d}"
+
+    def _is_unreplaced(self, number: int) -> bool:
+        """Somebody may have removed the folder, and begun another log with as many entries."""
+        head = self._last_head.get(number)
+        return head is None or (_read(self._path(number)) or b"").startswith(head)
 
     def _listing(self) -> tuple[list[int], dict[str, int]]:
         """The entries' numbers, and the number that each draft is for."""

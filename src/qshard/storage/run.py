@@ -33,6 +33,7 @@ class Run(RunView):
 
     def __init__(self, log: Log) -> None:
         super().__init__(log)
+        self._opened_spec = self.spec
         self._held_epoch: int | None = None
         self._in_doubt = True
         self._saves = 0
@@ -59,6 +60,13 @@ class Run(RunView):
 
     def require_same(self, spec: RunSpec) -> None:
         """Refuse another problem, start or optimizer. The plan may differ."""
+        if changes := self._differences(spec):
+            raise InputError(
+                f"this run was started with other inputs: {'; '.join(changes)}. "
+                "Give the same inputs to go on with it, or choose another --run"
+            )
+
+    def _differences(self, spec: RunSpec) -> list[str]:
         changes = []
         if spec.problem != self.spec.problem:
             changes.append("the circuit or the Hamiltonian differs")
@@ -73,11 +81,7 @@ class Run(RunView):
             ]
         elif old or new:
             changes.append("one of them trains and the other only simulates")
-        if changes:
-            raise InputError(
-                f"this run was started with other inputs: {'; '.join(changes)}. "
-                "Give the same inputs to go on with it, or choose another --run"
-            )
+        return changes
 
     def begin_epoch(
         self, activity: Activity | None = None, events: Sequence[Event] = (), term: int = 0
@@ -89,6 +93,8 @@ class Run(RunView):
         """
         for _ in range(_TAKEOVER_TRIES):
             self.refresh()
+            if self._differences(self._opened_spec):
+                raise FencedError("this run was removed, and another has been started in its place")
             entry, register = self.entry, self._register
             taken = self._held_epoch is not None and entry.epoch > self._held_epoch
             if (taken and not register.is_ours) or 0 < term < entry.term:
