@@ -51,6 +51,14 @@ def test_a_writer_whose_folder_was_removed_leaves_a_new_run_there_alone(tmp_path
     assert RunView(DirectoryLog(tmp_path / "run")).verify() == []
 
 
+def test_folders_that_others_made_for_a_run_are_synced(tmp_path, monkeypatch):
+    (run := tmp_path / "runs" / "first").mkdir(parents=True)
+    synced = set()
+    monkeypatch.setattr(os, "fsync", lambda descriptor: synced.add(os.fstat(descriptor).st_ino))
+    DirectoryLog(run).append(0, b"entry")
+    assert synced >= {folder.stat().st_ino for folder in (tmp_path, run.parent, run)}
+
+
 def test_all_that_a_commit_needs_is_synced_before_it_returns(tmp_path, monkeypatch):
     """A power cut leaves of each file and folder only what it held when it was last synced."""
     synced, fsync = {}, os.fsync

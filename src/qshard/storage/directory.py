@@ -8,7 +8,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from qshard.faults import fault_point
-from qshard.storage.disk import disk_access, make_folder, sync_folder, write_new_file
+from qshard.storage.disk import (
+    disk_access,
+    make_folder,
+    sync_ancestors,
+    sync_folder,
+    write_new_file,
+)
 from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError, checked_name
 
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(\.[0-9a-f]+\.draft)?")
@@ -38,6 +44,7 @@ class DirectoryLog:
         with disk_access("write", path):
             if number == 0:
                 make_folder(self._entries)
+                sync_ancestors(self._entries)
             try:
                 fault_point("ledger.writing", number=number)
                 write_new_file(draft, data)

@@ -25,6 +25,15 @@ def make_folder(folder: Path, mode: int = 0o777) -> None:
     sync_folder(folder.parent)
 
 
+def sync_ancestors(folder: Path) -> None:
+    """A command, or its user, may have made any of them a moment ago, with a plain mkdir."""
+    for ancestor in folder.resolve().parents:
+        if os.access(ancestor, os.R_OK | os.W_OK) and ancestor.stat().st_uid == os.geteuid():
+            sync_folder(ancestor)
+        if ancestor.is_mount():
+            return
+
+
 def write_new_file(path: Path, data: bytes) -> None:
     with path.open("xb") as file:
         file.write(data)
