@@ -124,6 +124,7 @@ class Links:
         self._secret, self._label = secret, label
         self._links: dict[int, Link] = {}
         self._arrival = threading.Condition()
+        self._is_closed = False
         threading.Thread(target=self._answer, daemon=True).start()
 
     def to(self, peer: int) -> Link:
@@ -141,8 +142,10 @@ class Links:
     def close(self) -> None:
         with contextlib.suppress(OSError):
             self._listener.shutdown(socket.SHUT_RDWR)
-        for link in list(self._links.values()):
-            link.socket.close()
+        with self._arrival:
+            self._is_closed = True
+            for link in list(self._links.values()):
+                link.socket.close()
 
     def _call(self, peer: int) -> Link:
         address = self._addresses[peer]
@@ -195,9 +198,9 @@ class Links:
         return _Greeting(connection, handshake, time.monotonic() + _HANDSHAKE_S)
 
     def _admit(self, connection: socket.socket, caller: int) -> None:
-        if caller >= self._watch.rank or caller in self._links:
-            connection.close()
-            return
         with self._arrival:
+            if self._is_closed or caller >= self._watch.rank or caller in self._links:
+                connection.close()
+                return
             self._links[caller] = Link(connection, caller, self._watch)
             self._arrival.notify_all()
