@@ -5,7 +5,7 @@ from functools import partial
 from pathlib import Path
 from typing import Literal, TypeAlias
 
-from faultlab.faults import lasting, machines, network
+from faultlab.faults import lasting, machines, network, processes
 from faultlab.faults.scene import Fault
 from faultlab.record import Entry
 from faultlab.rig.cluster import Setup
@@ -46,6 +46,12 @@ def _scripts() -> dict[str, Trial]:
             found[f"script/{group}/local/{transport}"] = partial(
                 scripts.on_one_machine, faults=faults, transport=transport
             )
+        found[f"script/streams/local/{transport}"] = partial(
+            scripts.on_one_machine,
+            faults=processes.IN_STREAMS,
+            transport=transport,
+            workload="conserving",
+        )
     for ledger in _LEDGERS:
         add("disks", machines.DISKS, Setup(ledger, small_disk=None))
     add("etcd", (machines.KILL_ETCD, *machines.ETCD_FILES), Setup("etcd", small_disk=None))

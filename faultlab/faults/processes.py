@@ -25,9 +25,9 @@ def _in_a_rank(point: str, action: Action, scene: Scene, **where: str) -> None:
 
 
 def _in_a_swap(phase: str, action: Action, scene: Scene) -> None:
-    """The planner decides whether a phase remaps or streams."""
-    rank = scene.rng.randrange(scene.job().min_ranks)
-    scene.trip_either(("remap.halfway", "stream.halfway"), action, rank=rank, phase=phase)
+    """A script's plan must remap in every phase. Some of a soak's stream instead."""
+    points = ["remap.halfway", *["stream.halfway"] * scene.is_shared]
+    scene.trip_either(points, action, rank=scene.rng.randrange(scene.job().min_ranks), phase=phase)
 
 
 def _anywhere(point: str, action: Action, times: int, scene: Scene) -> None:
