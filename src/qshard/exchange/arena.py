@@ -5,7 +5,6 @@ Shared memory gets no huge pages by default, and passes over the state need them
 """
 
 import ctypes
-import io
 import mmap
 import os
 import resource
@@ -15,13 +14,13 @@ from functools import cache
 import numpy as np
 
 from qshard.arrays import Floats, Ints
+from qshard.memory_file import open_memory_file
 from qshard.planning.ownership import Ownership
 
 HUGE_PAGE_BYTES = 2 << 20
 
 _PIECE_DOUBLES = 1 << 24
 _MAP_FIXED = 0x10
-_MFD_CLOEXEC = 1
 _MADV_COLLAPSE = 25
 _TRIES = 3  # it fails while the kernel holds one of the small pages
 _libc = ctypes.CDLL(None, use_errno=True)
@@ -65,19 +64,11 @@ class Arena:
         return self._addresses[:, numbers] if is_ours else None
 
 
-def open_file() -> io.FileIO:
-    """Some builds of Python lack `os.memfd_create`."""
-    descriptor = _libc.memfd_create(b"qshard", _MFD_CLOEXEC)
-    if descriptor < 0:
-        raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()))
-    return io.FileIO(descriptor)
-
-
 @cache
 def is_supported() -> bool:
     if resource.getrlimit(resource.RLIMIT_FSIZE)[0] != resource.RLIM_INFINITY:
         return False
-    with open_file() as file:
+    with open_memory_file() as file:
         return mmap.PAGESIZE == 4096 and _make_resident(_map(file.fileno(), HUGE_PAGE_BYTES))
 
 

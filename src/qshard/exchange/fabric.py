@@ -12,6 +12,7 @@ from msgspec import Struct
 
 from qshard.errors import RefusedError
 from qshard.exchange import arena
+from qshard.memory_file import open_memory_file
 
 _MOST_CHANNELS = 8
 _OUTBOX_BYTES_PER_PEER = 17 << 10
@@ -52,7 +53,7 @@ class Fabric:
         self.mail = mmap.mmap(-1, self.channels * (1 + count) * count * _LINE_BYTES)
         self.outboxes = mmap.mmap(-1, self.channels * count * self.outbox_bytes)
         can_share = count > 1 and arena.is_supported()
-        self.arena_file = arena.open_file() if can_share else None
+        self.arena_file = open_memory_file() if can_share else None
         self._listeners: list[socket.socket] = []
         candidates = iter(ports if ports is not None else [0] * count)
         try:

@@ -1,9 +1,9 @@
 """The addresses and credentials by which an etcd is reached."""
 
-import os
 import ssl
 
 from qshard.errors import InputError
+from qshard.memory_file import open_memory_file
 from qshard.storage.etcd.client import EtcdClient
 from qshard.wire.certificates import authority_pem, holder_pem
 from qshard.wire.cluster_file import ClusterFile, SiteEtcd
@@ -21,9 +21,8 @@ def own_client(cluster: ClusterFile) -> EtcdClient:
     """Its member i is coordinator i's."""
     tls = ssl.create_default_context(cadata=authority_pem(cluster.key).decode())
     # `ssl` loads keys only from files. This one touches no disk, which may be full.
-    with os.fdopen(os.memfd_create("credentials"), "wb") as file:
+    with open_memory_file() as file:
         file.write(credentials(cluster))
-        file.flush()
         tls.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
     endpoints = [url(one.host, one.etcd_client_port) for one in cluster.coordinators]
     return EtcdClient(endpoints, tls, cluster.timeouts.ledger_s)
