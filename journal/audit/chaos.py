@@ -168,7 +168,8 @@ class Trial:
             for e, row in seen
             if any(t["at"] < e["asked"] and t["row"]["step"] > row["step"] for t in told)
         ]
-        claim(not stale, f"5: {len(stale)} of {len(seen)} statuses are behind a reported step")
+        if seen:
+            claim(not stale, f"5: {len(stale)} of {len(seen)} statuses are behind a reported step")
         errors = [
             abs(row["energy"] - oracle.solve(ops, QUBITS, np.array(row["params"]), terms)[1])
             for row in [ours, *(row for _, row in seen[:: len(seen) // 6 + 1])]

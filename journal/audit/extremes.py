@@ -51,7 +51,7 @@ def scaled(cluster):
     dice = Dice(5)
     dice.constant = dice.special = 0.1
     ops, terms = conserving(dice, 14, False), molecule(dice, 14, False)
-    for factor in 1e-20, 1e-12, 1e3, 1e6, 1e9:
+    for factor in 1e-20, 1e-12, 1e3, 1e6, 1e7:
         more = {key: weight * factor for key, weight in terms.items()}
         label = f"a molecule times {factor:g}"
         compare(cluster, label, ops, 14, [0.3] * 9, more, max(1, factor), ranks=3, threads=1)

@@ -133,7 +133,7 @@ CODES = {
         evaluate windows.qasm windows.txt | train c.qasm constant.txt --run k --steps 3
         train c.qasm zero.txt --run l --steps 3 --optimizer lbfgs | evaluate root.qasm h.txt
         evaluate c.qasm h.txt --params giant.txt --gradient | simulate c.qasm | status done
-        train c.qasm h.txt --run a/b/c --steps 1 | resume done | history done | stop done""",
+        train c.qasm h.txt --run a/b/c --steps 1 | history done""",
     2: """evaluate missing h.txt | evaluate c.qasm missing | evaluate h.txt c.qasm
         evaluate . h.txt | evaluate empty h.txt | evaluate c.qasm empty | evaluate binary h.txt
         evaluate c.qasm page.html | evaluate c.qasm pointer | evaluate c.qasm cut.gz
@@ -167,7 +167,7 @@ CODES = {
         train fixed.qasm h.txt --run r --steps 2 | train c.qasm h.txt --run s --steps 0
         train c.qasm h.txt --params p.txt --run t --steps 4 --optimizer sgd --learning-rate 1e308
         train log.qasm h.txt --params one.txt --run u --steps 40 --optimizer sgd --learning-rate 9
-        evaluate c.qasm h.txt --ranks 2 --min-ranks 3 | resume done --steps 1
+        evaluate c.qasm h.txt --ranks 2 --min-ranks 3
         simulate c.qasm --shots 5 --seed -1 | simulate c.qasm --shots 5 --seed 99999999999999999999
         train c.qasm h.txt --run documents --steps 1 --save-state 1
         evaluate c.qasm h.txt --ranks 17 --min-ranks 17 --threads 1""",
@@ -209,6 +209,8 @@ def main(folder):
         for job in jobs + [pool.submit(exit_code, case) for case in cases]:
             if job.exception():
                 claim(False, repr(job.exception()))
+    for line in "stop done", "resume done", "resume done --steps 1":
+        exit_code((0, line))
     claim(all(path.exists() for path in own), "a user's files in a run's folder are kept")
 
 

@@ -21,7 +21,7 @@ check chaos-local chaos local $((seed + 1)) "$seconds"
 check chaos-directory chaos directory $((seed + 2)) "$seconds"
 check chaos-etcd chaos etcd $((seed + 3)) "$seconds"
 check exported exported 40
-for script in interface extremes folders memory; do check $script $script; done
+for script in interface extremes folders losses memory; do check $script $script; done
 wait
 grep -c '^ok' "$out"/*.log || true
 ! grep '^FAIL' "$out"/*.log
