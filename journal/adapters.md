@@ -31,6 +31,12 @@ shared parameters, so its 52,586 gates lower to the same 315 unaided, after 0.15
 - We sorted the wires of a device that declares none. `default.qubit` orders them by first use unless they
   are 0 to n-1, so `qml.state()` came out permuted. PennyLane's device suite passed regardless; a comparison
   with `default.qubit` found it.
+- We took a controlled Qiskit gate for its base gate under controls. But `assign_parameters` rebinds only the
+  controlled gate's own definition, so after replacing `a` by `2*a` the state was 0.04 off, with no error.
+  The base is now used only if it is a standard gate, a matrix, or has no parameters.
+- We left gradients of `var` to PennyLane's parameter shifts. They treat every observable but `Hermitian` and
+  `Projector` as squaring to a constant, so a sum's gradient was 0.06 off. `default.qubit` hides that by
+  using backpropagation. The adjoint method now takes them, with a second sweep for the square.
 
 ## Measurements
 

@@ -29,7 +29,7 @@ as a failed attempt. That rule found the first real fault below.
 | A relay to which new connections are redirected for a moment | Chosen for flipped bits |
 
 Broken copies of the product are single files mounted over the real ones. A copied tree would
-compile every kernel again, since Numba's cache is keyed by path.
+have compiled every kernel again, since Numba's own cache, which we then used, is keyed by path.
 
 Starting a cluster costs more than most faults do (about 10 s against 0.7 s), so a test plays a
 whole script on one endless run, stops it, and only then runs a twin of that length.
@@ -46,8 +46,10 @@ whole script on one endless run, stops it, and only then runs a twin of that len
 ## Mistakes of the harness
 
 - The soak waited for a remap in the Hamiltonian phase. Some plans have none: they stream instead.
-  It called that a hang. Faults in a swap now arm both points, and a soak draws another fault if 30
-  steps pass without the point being reached.
+  It called that a hang. A soak's faults in a swap now arm both points, and it draws another fault
+  if 30 steps pass without the point being reached. For a while the scripts armed both too, and so
+  could have passed without a fault in any remap. They again demand the remap, and streams have a
+  script of their own.
 - The process that cleans a sandbox never ended while a zombie was in it. Zombies keep their user
   namespace.
 - When `train` began to exit with 1 after `qshard stop`, the trials still wanted 0, and one doctored

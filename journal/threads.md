@@ -19,11 +19,3 @@ A step has one or two hundred passes, and a 16-qubit step should take about 10 m
 Tickets (`kernels/team.py`). Only a thread that holds work is ever waited for, so late threads just
 join in. The count of finished tickets is also the progress signal that tells a busy rank from a
 stuck one.
-
-## Numba's cache
-
-Numba notices a change in a function's own file only. A kernel that inlines an intrinsic from another
-file would be loaded stale after an update. The cache folder is therefore named by a hash of the
-neighbouring sources. Entry points declare one signature, so they can all be loaded before the ranks
-are forked and, on a cold cache, compiled side by side in subprocesses under one file lock; without
-that, 64 ranks would each compile the same kernels.
