@@ -5,4 +5,41 @@ numbers, what failed, and why we chose. A folder of the same name holds the code
 lost. Figures here are those of the day, often taken on a busy machine; current ones are in
 [docs/performance.md](../docs/performance.md) and [docs/scaling.md](../docs/scaling.md).
 
-Start with [starting-design.md](starting-design.md) and [two-plans.md](two-plans.md).
+Start with the first two.
+
+| Topic | File | About |
+| --- | --- | --- |
+| Foundations | [starting-design.md](starting-design.md) | What the prototypes measured, and the design that followed |
+| | [two-plans.md](two-plans.md) | How a run keeps its bits on another number of ranks |
+| | [exact-sums.md](exact-sums.md) | Sums whose order does not matter |
+| | [threads.md](threads.md) | Sharing a rank's work among threads |
+| | [compiled-code.md](compiled-code.md) | Caching kernels for many machines |
+| | [first-working-commit.md](first-working-commit.md) | The baseline for later speed figures |
+| Inputs | [gate-table.md](gate-table.md) | One table that the engine and the reference check against each other |
+| | [reading-files.md](reading-files.md) | Why OpenQASM and FCIDUMP have readers of their own |
+| | [ansatz-order.md](ansatz-order.md) | The order of excitations, and starting points |
+| Circuits | [recognising-gates.md](recognising-gates.md) | Finding rotations in exported and transpiled circuits |
+| | [stage-search.md](stage-search.md) | The search for few remaps |
+| | [gate-tiles.md](gate-tiles.md) | The search for few trips through memory |
+| | [gate-memory.md](gate-memory.md) | Tile sizes, copies and registers |
+| | [sector-kernel.md](sector-kernel.md) | Circuits that conserve electrons |
+| Hamiltonians | [hamiltonian-kernel.md](hamiltonian-kernel.md) | The kernel for molecules |
+| | [hamiltonian-layouts.md](hamiltonian-layouts.md) | Few layouts that make every term local |
+| | [packed-lanes.md](packed-lanes.md) | Electron sectors and small states |
+| | [pauli-passes.md](pauli-passes.md) | Other operators and encodings, and density matrices |
+| Moving data | [shuffles.md](shuffles.md) | Permuting a shard's bits in place |
+| | [same-machine-remaps.md](same-machine-remaps.md) | Swaps in shared memory |
+| | [peer-links.md](peer-links.md) | Chunks, checksums and peers in flight over TCP |
+| | [wire.md](wire.md) | Authentication |
+| Surviving faults | [ledger.md](ledger.md) | A log that can be trimmed and still fence |
+| | [etcd-membership.md](etcd-membership.md) | Members that return with the wrong disk |
+| | [coordination.md](coordination.md) | The processes, and their cost for each step |
+| | [leadership.md](leadership.md) | Choosing the leader |
+| | [failure-detection.md](failure-detection.md) | Dead, stuck or busy, and whom to blame |
+| | [damage-checks.md](damage-checks.md) | Damage in memory |
+| Front ends | [optimizers.md](optimizers.md) | Optimizers that resume inside a line search |
+| | [adapters.md](adapters.md) | PennyLane and Qiskit |
+| | [slurm.md](slurm.md) | The batch script |
+| Checking | [fault-harness.md](fault-harness.md) | Judging the promises from outside |
+| | [separate-machines.md](separate-machines.md) | Faults on machines that share nothing |
+| | [benchmarking.md](benchmarking.md) | How the comparisons are made |
