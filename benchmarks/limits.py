@@ -81,7 +81,7 @@ def _elements_per_row(operator: PauliSum, qubits: int) -> float:
     odd = np.bitwise_count(rows & operator.z) + np.bitwise_count(operator.x & operator.z) // 2 & 1
     starts = np.flatnonzero(np.diff(operator.x, prepend=-1))
     sums = np.add.reduceat(np.where(odd, -1, 1) * operator.coefficients, starts, axis=1)
-    return np.count_nonzero(abs(sums) > 1e-14) / _SAMPLES
+    return int(np.count_nonzero(abs(sums) > 1e-14)) / _SAMPLES
 
 
 @numba.njit(nogil=True)

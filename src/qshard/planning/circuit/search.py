@@ -61,13 +61,6 @@ def split(table: Ints, pending: Ints, inside: int) -> tuple[Ints, Ints]:
     return pending[ran != 0], pending[ran == 0]
 
 
-def best_sets(table: Ints, pending: Ints, rules: Rules, attempts: int = _ATTEMPTS) -> list[int]:
-    """Different sets under which much weight can run, the best first."""
-    found = np.empty((attempts, 4), np.int64)
-    climb(table, pending, (*rules,), np.zeros(SCRATCH_LENGTH, np.int64), found)
-    return list(dict.fromkeys(row[0] for row in sorted(found.tolist(), key=lambda row: -row[1])))
-
-
 def cover(table: Ints, rules: Rules, effort: int = 0, pending: Ints | None = None) -> list[Visit]:
     """Few visits that together run every row (of `pending`), by a beam search.
 
