@@ -4,24 +4,23 @@ import math
 from collections.abc import Iterable, Iterator
 
 from qshard.planning.circuit.passes import Group, Mix, SectorPass, TilePass, Turn
-from qshard.planning.hamiltonian.passes import ElectronPass, PauliPass
+from qshard.planning.hamiltonian.passes import ClearPass, ElectronPass, PauliPass
 from qshard.planning.layout import Pass
 from qshard.planning.moves import Remap, Shuffle
 from qshard.planning.placement import Placement
 from qshard.planning.plan import Plan
 
 NANOSECONDS = {
-    "plain trips": 2.0,
-    "remaps": 2.0,
-    "shuffles": 2.0,
-    "gate trips": 2.0,
-    "turns": 0.05,
-    "adjoint turns": 0.15,
-    "sector trips": 1.0,
-    "sector turns": 1.0,
-    "operator trips": 4.0,
-    "excitations": 0.02,
-    "pauli masks": 0.1,
+    "plain trips": 2.34,
+    "moves": 2.21,
+    "gate trips": 1.59,
+    "turns": 0.0419,
+    "adjoint turns": 0.103,
+    "sector trips": 0.318,
+    "sector turns": 0.11,
+    "operator trips": 0.0758,
+    "excitations": 0.0194,
+    "pauli masks": 0.403,
 }
 """For one double on one core, with all cores busy. `benchmarks/calibrate.py` fits them."""
 
@@ -52,9 +51,9 @@ def work_of(plan: Plan, placement: Placement) -> Iterator[tuple[str, str, float]
         phase, part = plan.phases[name], "hamiltonian" if name == "basis" else name
         for action in placement.phases[name].actions:
             if isinstance(action, Remap):
-                yield "exchange", "remaps", action.vectors
+                yield "exchange", "moves", action.vectors
             elif isinstance(action, Shuffle):
-                yield part, "shuffles", action.vectors
+                yield part, "moves", action.vectors
         for each in phase.passes:
             for kind, count in _work_in(each, phase.vectors, occupied):
                 yield part, kind, count
@@ -82,8 +81,10 @@ def _work_in(each: Pass, vectors: int, occupied: float) -> Iterator[tuple[str, f
         case PauliPass():
             yield "operator trips", 1
             yield "pauli masks", len(set(each.terms.x.tolist()))
+        case ClearPass():
+            yield "plain trips", 1
         case _:
-            yield "remaps", 2 * vectors
+            yield "moves", 2 * vectors
 
 
 def _turns(step: object) -> float:
