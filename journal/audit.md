@@ -42,7 +42,7 @@ bit. The faults were all at the edges.
 | `1e30 [Z0]` gave exit code 0 and a null energy. With a gradient, `1e12` was retried 21 times as damage | Exact sums end at 2^68, and the checks square H psi | Operators above a total of 1e10 are refused |
 | With `ry(1e12 * a)`, L-BFGS said "converged" after one step | The same limit made a product NaN | Derivatives above 5e9 are refused in training |
 | After `rm -rf RUN` and a new start there, a forgotten command could commit into the new run | An entry's number was checked, but not whose log it was | A writer checks its previous entry, and a new epoch checks the inputs |
-| That command could also adopt the new run, and report its energy | It submitted again by name alone | AGAIN |
+| That command could also adopt the new run, and report its energy | It submitted again by name alone | It sends the inputs' hashes too |
 | `--optimizer sgd` had momentum 0.9 | It shared Adam's default | The default is 0 |
 | Closed standard output gave a traceback, and closed standard error mixed messages into `--json` | | They become `/dev/null` |
 | A run's path that is not UTF-8, or a read-only cache, gave a traceback | | Both are handled |
@@ -68,11 +68,8 @@ Each was read against what it replaced.
 | Any trial passed with an observation in place of a conclusion | No. Now only the simulation trial does |
 | An unknown exit code counted as 0 | No. It is an error again |
 | Swap faults armed both remaps and streams | No: a script could pass with no fault in a remap. The audit missed this, and a code review restored it |
+| The overwriting mutant also removes the new check of the previous entry | Yes. It must still be caught by promise 4 |
 | Soaks pass over a point that a job never reaches | Yes. Those are not counted, and scripts still demand each point |
-
-## Results
-
-RESULTS
 
 ## What is left
 
