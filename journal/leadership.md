@@ -36,3 +36,8 @@ it went on with 1 of 8 ranks. Both now write to the ledger first, and so learn t
 Reading the code showed a third case: a paused command without a cluster would wake, lose its
 coordinator, submit its run again, and take it back from the command that had replaced it. It now
 asks first whether another has it.
+
+On separate machines a woken leader ousted its successor. Its first write was fenced, it read the log
+to see by whom, and a second write that was already waiting then took the next number with the old
+term and queue. No result was touched, since runs have their own fence, but a run queued meanwhile
+would have been dropped. A leader now writes only after an entry of its own.

@@ -1,5 +1,6 @@
 """Every process of a private cluster fails, at chosen points, and the bits stay the same."""
 
+import shutil
 import signal
 import subprocess
 import sys
@@ -13,7 +14,8 @@ from msgspec.structs import replace
 from qshard.cluster.client import Client
 from qshard.cluster.coordinator.foreman import MAX_RETRIES
 from qshard.cluster.options import Options
-from qshard.errors import QshardError
+from qshard.errors import InputError, QshardError
+from qshard.optimizers.settings import OptimizerSettings
 from qshard.rank.queries import Amplitudes
 from qshard.rank.requests import Prepare
 from qshard.wire.cluster_file import Timeouts
@@ -95,6 +97,19 @@ def test_each_service_is_replaced(client, run, number):
         seen += until_step(events, step=client.status(run).step + 2)
     client.stop(run)
     assert_like_twin(client, run, [*seen, *events])
+
+
+def test_a_forgotten_command_does_not_adopt_another_run_in_its_folder(client, run):
+    events = train(client, run, ENDLESS)
+    until_step(events)
+    coordinator = descendant(client.status(run).coordinator.pid)
+    coordinator.kill()
+    eventually(lambda: are_gone([coordinator]))
+    shutil.rmtree(run)
+    with Client() as other:
+        list(train(other, run, 2, OptimizerSettings("sgd")))
+    with pytest.raises(InputError, match="other inputs"):
+        list(events)
 
 
 def test_an_agent_that_dies_after_a_long_start_is_waited_for(run, arm):

@@ -114,6 +114,7 @@ def role(root, module):
                 if module in process.cmdline():
                     return process
         return None
+        return None
 
     return eventually(find)
 

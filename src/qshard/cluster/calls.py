@@ -49,7 +49,7 @@ class FetchHistory(_Message, frozen=True):
 class Submit(_Message, frozen=True):
     run: str
     goal: Goal
-    creation: Creation | None = None
+    creation: Creation
     new_plan: tuple[int, bytes] | None = None
     """Its arithmetic version, and the plan."""
     is_repeat: bool = False

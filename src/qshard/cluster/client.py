@@ -87,7 +87,7 @@ class Client:
         goal = submission.goal_for(entry, steps, save_state, options, self._is_private)
         plan = self._planner(problem, goal.options)
         creation = submission.creation_for(entry, problem, params, optimizer, plan)
-        return self._submit(calls.Submit(run, goal, creation))
+        return self._submit(run, goal, creation)
 
     def resume(
         self,
@@ -105,9 +105,9 @@ class Client:
         self.warm_up()
         if not replan:
             submission.require_arithmetic(entry)
-            return self._submit(calls.Submit(run, goal))
+            return self._submit(run, goal, calls.Creation(entry.spec))
         plan = self._planner(self.problem(run), goal.options)(needs_gradient(optimizer))
-        return self._submit(calls.Submit(run, goal, new_plan=(submission.arithmetic(), plan)))
+        return self._submit(run, goal, calls.Creation(entry.spec), (submission.arithmetic(), plan))
 
     def watch(self, run: str, after_step: int | None = None) -> Iterator[Event]:
         """Follow a run to its end, from now or from the step after `after_step`."""
@@ -148,7 +148,7 @@ class Client:
         records.require_training(run, entry)
         submission.require_arithmetic(entry)
         goal = submission.goal_for(entry, None, None, _DEFAULTS, self._is_private)
-        for _ in self._submit(calls.Submit(run, replace(goal, repair_only=True))):
+        for _ in self._submit(run, replace(goal, repair_only=True), calls.Creation(entry.spec)):
             pass
         return replace(verdict, repaired=not self._check(run).problems)
 
@@ -228,17 +228,23 @@ class Client:
         if self._private:
             self._private.claim(run)
 
-    def _submit(self, call: calls.Submit) -> Iterator[Event]:
+    def _submit(
+        self,
+        run: str,
+        goal: calls.Goal,
+        creation: calls.Creation,
+        new_plan: tuple[int, bytes] | None = None,
+    ) -> Iterator[Event]:
         def again() -> calls.Submit:
             """Holding the client, it also keeps the private cluster alive for the events."""
             if self._private:
-                self._private.claim(call.run)
-            return calls.Submit(call.run, call.goal, is_repeat=True)
+                self._private.claim(run)
+            return calls.Submit(run, goal, calls.Creation(creation.spec), is_repeat=True)
 
-        self._claim(call.run)
+        self._claim(run)
         leader = self._leader()
-        accepted = leader.ask(call, calls.Accepted)
-        start = leader, call.run, accepted.step, accepted.time
+        accepted = leader.ask(calls.Submit(run, goal, creation, new_plan), calls.Accepted)
+        start = leader, run, accepted.step, accepted.time
         if self._standing:
             return follow(*start, patience_s=leader.timeouts.patience_s)
         return follow(*start, again=again)

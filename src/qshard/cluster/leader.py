@@ -154,5 +154,5 @@ def _reply_of(
 def _is_large(call: calls.Call) -> bool:
     """A plan may need longer on a slow line than a silent leader is given."""
     if isinstance(call, calls.Submit):
-        return bool(call.new_plan or (call.creation and call.creation.plan))
+        return bool(call.new_plan or call.creation.plan)
     return isinstance(call, calls.Simulate) or (isinstance(call, calls.Compute) and bool(call.plan))

@@ -95,13 +95,12 @@ class Desk:
     def _log(self, run: str) -> Log:
         return self._ledger.run_log(run) if self._ledger else DirectoryLog(Path(run))
 
-    async def _open(self, name: str, creation: calls.Creation | None) -> Run:
-        if creation and creation.plan:
+    async def _open(self, name: str, creation: calls.Creation) -> Run:
+        if creation.plan:
             parts = creation.spec, creation.problem, creation.plan
             return await asyncio.to_thread(Run.create, self._log(name), *parts)
         run = await asyncio.to_thread(Run, self._log(name))
-        if creation:
-            run.require_same(creation.spec)
+        run.require_same(creation.spec)
         return run
 
     async def _describe(self, call: calls.Describe) -> calls.Description:

@@ -101,14 +101,16 @@ class ElectedOffice(Office):
         await self._in_thread(lambda: self._store(tenure))
 
     def _store(self, tenure: Tenure) -> None:
-        """A write whose outcome was unknown may take the number, so ask whose the entry is."""
-        try:
-            self._register.store(tenure)
-        except FencedError:
-            self._register.load()
-            if not self._register.is_ours:
-                raise
-            self._register.store(tenure)
+        """Only ever follows this coordinator's own entry, so one that has lost stays out.
+
+        A write of its own whose outcome was unknown may have taken the number, so it looks again.
+        """
+        for _ in range(2):
+            if self._register.is_ours:
+                with suppress(FencedError):
+                    return self._register.store(tenure)
+                self._register.load()
+        raise FencedError(f"another coordinator has ended term {tenure.term}")
 
     def _in_thread(self, call: Callable[[], T]) -> "asyncio.Future[T]":
         return asyncio.get_running_loop().run_in_executor(self._thread, call)
