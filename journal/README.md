@@ -42,4 +42,5 @@ Start with the first two.
 | | [slurm.md](slurm.md) | The batch script |
 | Checking | [fault-harness.md](fault-harness.md) | Judging the promises from outside |
 | | [separate-machines.md](separate-machines.md) | Faults on machines that share nothing |
+| | [audit.md](audit.md) | The independent audit, and what it found |
 | | [benchmarking.md](benchmarking.md) | How the comparisons are made |
