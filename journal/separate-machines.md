@@ -55,3 +55,47 @@ What broke, none of it in a result:
 - The one-way cut took three attempts before an end was set aside. Two tell as much.
 - A leader that had lost its quorum saw its agents leave for the new one, and told the client that it
   was going on with 1 of 8 ranks. It could commit nothing, but the message was false.
+
+All three were mended. The next run shows the first two gone; the third's cut was not repeated.
+
+## Eight machines again, at 2faba05
+
+`ladder-22`, 110 steps, with the twin on a ninth machine. Every check held.
+
+| Fault | Running again, s | Next commit, s |
+| --- | --- | --- |
+| Power loss on a worker | 2.6 | 4.0 |
+| Power loss on the leader, which came back with an empty disk | 9.6 | 11.2 |
+| A standby cut off | 7.7 | 8.9 |
+| The leader paused for 13 s | 9.1 | 10.9 |
+| A one-way cut between two workers | 16.2 | 17.7 |
+| Power loss on all, from their start | 5.7 | 7.0 |
+| 20 ms of delay and 3% loss on one | no failure | |
+
+The record of who led showed a fault that the checks did not look for: two leaders of term 3. The
+paused leader woke, failed to renew its tenure, and read the log to see whose entry was in the way.
+That reading moved its position to the log's end, so a second write, already queued, succeeded. It
+ousted the new leader and brought back an old queue. No step was harmed, since runs have their own
+fence, but a run submitted in between would have left the queue. Since aa71fa8 a coordinator only
+ever writes after an entry of its own.
+
+## Exchange, at 8baf578 and 1f540f1
+
+The probe is an all-to-all of plain Python sockets, run just before the remaps on the same machines.
+
+| Machines | Commit | Probe's best, MiB/s | Remap, MiB/s | Clock |
+| --- | --- | --- | --- | --- |
+| 8 | 8baf578 | 241, 252 | 198, 188 | the slowest machine's for remaps, one machine's for the probe |
+| 8 | 1f540f1 | 211, 212 | 172, 164 | each machine's own, median |
+| 64 | 1f540f1 | 164 | 145 | the same; a 34-qubit step was starting on those machines meanwhile |
+
+What we had not expected:
+
+- **One connection is slow here.** With a single peer a machine sends about 50 MiB/s, a quarter of
+  what it sends to seven. So `ladder-28` takes 50 s on one machine, 80 s on four, and was stopped
+  after 115 s on two. We did not try several connections to one peer, and do not know whether the
+  limit is per connection or per tunnel.
+- **A plan that is placed on fewer ranks pays for it twice.** `ladder-34` planned for 64 ranks, on 51
+  machines of 8 GiB, needs 512 shards to fit. It then takes 54 remaps instead of 13 and sends 4.6 TB
+  instead of 2.7. A machine was often seen sending to one peer only, at 35 MiB/s, and half of them
+  sent 40% more than the others. A spare machine is worth far more than its 1/64.
