@@ -1,4 +1,4 @@
-"""Draw results as ratios on one axis: python -m benchmarks.plot RESULTS.json PICTURE.svg."""
+"""Draw results as ratios on one axis: python -m benchmarks.plot RESULTS.json... PICTURE."""
 
 import sys
 from pathlib import Path
@@ -16,8 +16,11 @@ _PANELS = {
 }
 
 
-def draw(report: Report) -> Figure:
-    groups = [[each for each in report.results if each.kind == kind] for kind in _PANELS]
+def draw(reports: list[Report]) -> Figure:
+    groups = [
+        [each for report in reports for each in report.results if each.kind == kind]
+        for kind in _PANELS
+    ]
     figure = Figure((8, 1.6 + 0.22 * sum(map(len, groups))), layout="constrained")
     panels = figure.subplots(len(groups), height_ratios=[len(group) + 1 for group in groups])
     for axes, results, label in zip(panels, groups, _PANELS.values(), strict=True):
@@ -36,6 +39,7 @@ def draw(report: Report) -> Figure:
 
 
 if __name__ == "__main__":
+    *sources, picture = map(Path, sys.argv[1:])
     with matplotlib.rc_context({"svg.fonttype": "none", "svg.hashsalt": "", "font.size": 9}):
-        figure = draw(msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=Report))
-        figure.savefig(sys.argv[2], metadata={"Date": None} if sys.argv[2].endswith("svg") else {})
+        figure = draw([msgspec.json.decode(path.read_bytes(), type=Report) for path in sources])
+        figure.savefig(picture, metadata={"Date": None})
