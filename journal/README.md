@@ -43,4 +43,5 @@ Start with the first two.
 | Checking | [fault-harness.md](fault-harness.md) | Judging the promises from outside |
 | | [separate-machines.md](separate-machines.md) | Faults on machines that share nothing |
 | | [audit.md](audit.md) | The independent audit, and what it found |
+| | [forecast.md](forecast.md) | Predicting the time and memory of a step |
 | | [benchmarking.md](benchmarking.md) | How the comparisons are made |
