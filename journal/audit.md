@@ -71,6 +71,28 @@ Each was read against what it replaced.
 | The overwriting mutant also removes the new check of the previous entry | Yes. It must still be caught by promise 4 |
 | Soaks pass over a point that a job never reaches | Yes. Those are not counted, and scripts still demand each point |
 
+## Results
+
+The first pass ran on commits 5de1200 to 8531324. The repeat ran on aa71fa8, after the last fix, with new
+seeds. Both shared a 32-core machine with other work, at load averages of several hundred.
+
+| | First pass | Repeat |
+| --- | --- | --- |
+| Problems compared with the oracle, all within 1e-10 | 3,620 | 671, worst 1.7e-11 |
+| Molecules of 22 and 24 qubits | 149 | 12 |
+| Moved runs with their twin's bits | 327 | 108 |
+| Random signals, on a local run and on directory and etcd clusters | 173 | 96 |
+| Reported steps that were lost or changed | 0 | 0 of 3,879 |
+| Wrong evaluations among those asked during the signals | 0 | 0 of 27 |
+| Checks of the interface and of bad input | the faults above | 138 passed |
+| Other scripted checks, public files included | the faults above | 208 passed |
+| Largest process at 26 qubits on 8 ranks (vectors 256 MiB, forecast 636) | 395 MiB | 393 MiB |
+| On two cores: installing, the first `./run demo`, the second | 57, 80 and 4 s | 149, 82 and 3 s |
+| Wheel and git URL | trained | trained |
+
+One script of the repeat was ended by hand, and logged as failed. Qiskit's transpiler had spent minutes on
+seed 73013, before qshard was called. The seeds after it were then run, and passed.
+
 ## What is left
 
 - All nodes shared one machine and one kernel. Partitions and power cuts were not audited here.
