@@ -6,7 +6,7 @@ shares nothing with qshard's reference simulator or with `faultlab`. The scripts
 [audit/](audit):
 
 ```sh
-journal/audit/repeat.sh /tmp/audit 70000 150          # all checks: a new folder, a seed, seconds
+journal/audit/repeat.sh FOLDER 70000 150          # all checks: a new folder, a seed, seconds
 journal/audit/newcomer.sh . /tmp/new 0,1 demo         # or wheel, or git
 ```
 
