@@ -6,6 +6,7 @@ from pathlib import Path
 import matplotlib
 import msgspec
 from matplotlib.figure import Figure
+from matplotlib.ticker import LogLocator
 
 from benchmarks.results import Report
 
@@ -33,6 +34,9 @@ def draw(reports: list[Report]) -> Figure:
             )
         axes.set_yticks(range(len(results)), [each.name.partition("/")[2] for each in results])
         axes.set(xscale="log", xlabel=f"{label} (black: the target)", ylim=(len(results), -1))
+        axes.xaxis.set_major_formatter("{x:g}")
+        axes.xaxis.set_minor_formatter("")
+        axes.xaxis.set_major_locator(LogLocator(subs=(1, 2, 5)))
         axes.axvline(1, color="grey", linewidth=0.8)
         axes.spines[["top", "right"]].set_visible(False)
     return figure
