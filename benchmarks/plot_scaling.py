@@ -9,7 +9,7 @@ import matplotlib.pyplot as plt
 
 HERE = Path(__file__).parent
 STRONG_QUBITS = 28
-WEAK_SHARD_BITS = 26, 28
+WEAK_SHARD_BITS = 26
 
 
 def draw(axes: plt.Axes, label: str, steps: list[dict]) -> None:
@@ -34,14 +34,13 @@ def main() -> None:
     plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "scaling"})
     figure, (left, right) = plt.subplots(1, 2, figsize=(9, 3.6), sharey=True, layout="constrained")
     draw(left, f"ladder-{STRONG_QUBITS}", [s for s in steps if s["qubits"] == STRONG_QUBITS])
-    for bits in WEAK_SHARD_BITS:
-        alike = [s for s in steps if 1 << s["qubits"] == s["machines"] << bits]
-        draw(right, f"2^{bits} amplitudes a machine", alike)
-    counts = [1 << k for k in range(7)]
+    alike = [s for s in steps if 1 << s["qubits"] == s["machines"] << WEAK_SHARD_BITS]
+    draw(right, f"2^{WEAK_SHARD_BITS} amplitudes a machine", alike)
+    counts = [1 << k for k in range(6)]
     for axes, title in (left, "Strong scaling"), (right, "Weak scaling"):
         axes.set_xticks(counts, map(str, counts))
         axes.set_xticks([], minor=True)
-        axes.set(title=title, xlabel="virtual machines with 2 cores", ylim=(1, 1000))
+        axes.set(title=title, xlabel="virtual machines with 2 cores", ylim=(1, 200))
         axes.yaxis.set_major_formatter("{x:g}")
         axes.grid(alpha=0.3)
         axes.legend(fontsize="small")

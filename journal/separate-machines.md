@@ -79,6 +79,34 @@ ousted the new leader and brought back an old queue. No step was harmed, since r
 fence, but a run submitted in between would have left the queue. Since aa71fa8 a coordinator only
 ever writes after an entry of its own.
 
+## After that fix, at 568b2c6
+
+`ladder-22`, 45 steps on 8 machines that were also busy with a 34-qubit job. So the faults were signals
+alone, with no power loss or partition: the leader paused three times, then killed and brought back
+with an empty disk, then everything killed. Terms rose from 1 to 5 without a repeat, and both leaders that
+woke stood down. Each step was told once, with the twin's energy and gradient norm; the twin was longer,
+so manifests were not compared. The first pause cost 9.3 s and the restart 3.2 s. By a slip of the test, the third
+pause was never lifted, so the kill left one etcd member of three, and the run rightly waited.
+
+## 34 qubits, at 1f540f1
+
+We meant to train `ladder-34` for two steps on 64 machines, lose one, and compare with a twin. Machines
+were short, and **that comparison was not completed**. Nor was a run on 256 machines made.
+
+| Run | Machines | What happened |
+| --- | --- | --- |
+| The twin, planned for 64 | 51 | Step 1 committed after 1,355 s with no retry. Energy -0.7062996741869034 |
+| The same with a fault, `--min-ranks 64` | 64 | Power loss on one machine 42 s into step 1. It was named at once, the run was refused with the numbers, and it went on when the machine was back and the cluster free |
+| Its second and third attempts | 64 | Each ended with no fault injected, after 151 and 259 s: on one link, "nothing was acknowledged for 7 s" |
+| Its fourth attempt | 64 | Stopped by us after 248 s, of about 420 needed |
+| Both problems of `benchmarks/wide_checks.py` | 64 | Energies and gradients agree with the independent answers to 1e-13 |
+
+The two unprovoked failures are the main finding. They were on different links of the 2,016, and no
+machine was lost. We could not tell whether a congested tunnel really passed nothing for 7 s. Either way,
+at that commit one such link threw away minutes of work, and the limit did not grow with repeated
+failures as `stall_s` does, so a long step on a congested network might never end. No change to that
+limit has been tested on separate machines.
+
 ## Exchange, at 8baf578 and 1f540f1
 
 The probe is an all-to-all of plain Python sockets, run just before the remaps on the same machines.
