@@ -31,6 +31,12 @@ gives up only after three unanswered retransmissions or probes. Keep-alive is on
 left on, 512 ranks would probe 130,000 idle links. One-way cuts made with nftables failed after 7.1
 to 8.0 s.
 
+That rule ended two 34-qubit attempts on 64 machines with no fault injected. It had two flaws. The 7 s
+ran from the start of the wait, so after a long wait for a slow peer, three quick retransmissions
+were enough. And the limit was the same for a step of a second and one of ten minutes. Now silence
+counts from the last answer, and may last as long as the step had run, from 7 to 120 s. We do not know
+which flaw struck, and the change is tested on one machine only.
+
 ## Peers in flight
 
 Plain sockets on test machines were 6 times faster with 7 peers in flight than with one among 8 nodes,

@@ -104,8 +104,8 @@ were short, and **that comparison was not completed**. Nor was a run on 256 mach
 The two unprovoked failures are the main finding. They were on different links of the 2,016, and no
 machine was lost. We could not tell whether a congested tunnel really passed nothing for 7 s. Either way,
 at that commit one such link threw away minutes of work, and the limit did not grow with repeated
-failures as `stall_s` does, so a long step on a congested network might never end. No change to that
-limit has been tested on separate machines.
+failures as `stall_s` does, so a long step on a congested network might never end. The change to that
+limit ([peer-links.md](peer-links.md)) has not been tested on separate machines.
 
 ## Exchange, at 8baf578 and 1f540f1
 

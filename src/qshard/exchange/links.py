@@ -15,10 +15,16 @@ from qshard.wire.handshake import Handshake, WireError, as_caller, as_listener
 
 _SILENCE_S = 7
 """How long the other machine's kernel may fail to answer. Its process may take far longer."""
+_LONGEST_SILENCE_S = 120
 _NAP_S = 0.2
 _LOW_WATER_BYTES = 256 << 10
 _HANDSHAKE_S = 60
 _MOST_STRANGERS = 256
+
+
+def bearable_silence_s(work_s: float) -> float:
+    """Giving a link up costs the step's work so far, so it is worth waiting about as long."""
+    return min(max(_SILENCE_S, work_s), _LONGEST_SILENCE_S)
 
 
 class Link:
@@ -30,7 +36,7 @@ class Link:
             (socket.TCP_NODELAY, 1),
             (socket.TCP_KEEPIDLE, 2),
             (socket.TCP_KEEPINTVL, 1),
-            (socket.TCP_KEEPCNT, _SILENCE_S - 1),
+            (socket.TCP_KEEPCNT, _LONGEST_SILENCE_S),
         ):
             connection.setsockopt(socket.IPPROTO_TCP, option, value)
         self.socket, self.peer, self._watch = connection, peer, watch
@@ -65,15 +71,18 @@ class Link:
         return bool(ready & select.POLLOUT), bool(ready & select.POLLIN)
 
     def _wait_long(self) -> list[tuple[int, int]]:
-        since = time.monotonic()
+        since = answered = time.monotonic()
         # Probing all idle links all the time would cost ranks squared.
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         while not (ready := self._poller.poll(1000 * _NAP_S)):
             self._watch.still_waiting(self, [self.peer], since)
             # TCP_USER_TIMEOUT would also end a link whose reader is merely slow.
             retransmits, probes = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)[2:]
-            if max(retransmits, probes) >= 3 and time.monotonic() - since > _SILENCE_S:
-                raise TimeoutError(f"nothing was acknowledged for {_SILENCE_S} s")
+            now, unanswered = time.monotonic(), max(retransmits, probes)
+            answered = answered if unanswered else now
+            limit_s = bearable_silence_s(answered - (self._watch.step_began or answered))
+            if unanswered >= 3 and now - answered > limit_s:
+                raise TimeoutError(f"nothing was acknowledged for {limit_s:.0f} s")
         self._watch.waiting.pop(self, None)
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 0)
         return ready

@@ -1,5 +1,6 @@
 """One rank's way to all the others."""
 
+import time
 from collections.abc import Iterable, Sequence
 from typing import Literal
 
@@ -66,6 +67,7 @@ class Mesh:
     @step.setter
     def step(self, step: int) -> None:
         self.trader.route[[STEP, REMAP]] = step, 0
+        self._watch.step_began = time.monotonic()
 
     @property
     def bytes_sent(self) -> int:

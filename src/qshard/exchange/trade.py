@@ -54,6 +54,7 @@ class Watch:
         self.failure: BaseException | None = None
         self.waiting: dict[object, tuple[int, ...]] = {}
         """By thread, the peers that have kept it waiting for more than a moment."""
+        self.step_began: float | None = None
         self._patience_s = patience_s
 
     def still_waiting(self, waiter: object, peers: Iterable[int], since: float) -> None:

@@ -1,0 +1,41 @@
+"""When a link is given up, on a made-up clock and a made-up kernel."""
+
+import socket
+from types import SimpleNamespace
+
+import pytest
+
+from qshard.exchange import links
+from qshard.exchange.trade import Watch
+
+
+def wait_through(monkeypatch, work_s, silence):
+    """Wait 200 s for a slow peer whose machine answers nothing during `silence`."""
+    clock = SimpleNamespace(now=1000)
+
+    def poll(_):
+        clock.now += 1
+        return [(0, 1)] if clock.now >= 1200 else []
+
+    def tcp_info(*_):
+        return bytes([0, 0, 0, 3 * (clock.now - 1000 in silence)])
+
+    monkeypatch.setattr(links, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    watch = Watch(0, float("inf"))
+    watch.step_began = None if work_s is None else clock.now - work_s
+    with socket.socket() as connection:
+        link = links.Link(connection, 1, watch)
+    link.socket = SimpleNamespace(setsockopt=lambda *_: None, getsockopt=tcp_info)
+    link._poller = SimpleNamespace(poll=poll)
+    return link._wait_long()
+
+
+@pytest.mark.parametrize(("work_s", "silence"), [(None, range(60, 64)), (150, range(1, 100))])
+def test_a_passing_silence_does_not_end_the_step(monkeypatch, work_s, silence):
+    assert wait_through(monkeypatch, work_s, silence)
+
+
+@pytest.mark.parametrize(("work_s", "limit_s"), [(None, 7), (1, 7), (30, 30), (900, 120)])
+def test_a_lasting_silence_does(monkeypatch, work_s, limit_s):
+    with pytest.raises(TimeoutError, match=f"for {limit_s} s"):
+        wait_through(monkeypatch, work_s, range(1, limit_s + 2))
