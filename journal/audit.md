@@ -93,6 +93,13 @@ seeds. Both shared a 32-core machine with other work, at load averages of severa
 One script of the repeat was ended by hand, and logged as failed. Qiskit's transpiler had spent minutes on
 seed 73013, before qshard was called. The seeds after it were then run, and passed.
 
+One more fix followed, 216e2a5, and all of `repeat.sh` (seed 80000, 60 s) ran to its end on it with no failure:
+203 problems, 7 wide molecules, 41 moved runs, 138 interface checks, and 40 random signals that lost or changed
+none of 1,680 reported steps and 9 evaluations. `newcomer.sh`, the public files and `tests/faults` were not part of
+this pass, and it cut no link, so it did not exercise the longer silence that the fix allows. By reading, the fix
+changes only when a link is given up and loosens no test, but `stall_s` still ends an attempt sooner once every
+rank is idle.
+
 ## What is left
 
 - All nodes shared one machine and one kernel. Partitions and power cuts were not audited here.
