@@ -1,4 +1,7 @@
-"""Authenticated TCP links between ranks, opened on first use. The lower rank calls."""
+"""Authenticated TCP links between ranks, opened on first use. The lower rank calls.
+
+Two ranks can have several links, told apart by their *strand*.
+"""
 
 import contextlib
 import select
@@ -99,7 +102,7 @@ class _Greeting:
     heard: bytes = b""
 
     def advance(self) -> int | None:
-        """Go on as far as possible without waiting. At the end, return the caller's rank."""
+        """Go on as far as possible without waiting. At the end, return the caller's number."""
         try:
             while True:
                 if len(self.heard) == self.wanted:
@@ -131,22 +134,24 @@ class Links:
     ) -> None:
         self._listener, self._addresses, self._watch = listener, addresses, watch
         self._secret, self._label = secret, label
-        self._links: dict[int, Link] = {}
+        self._links: dict[tuple[int, int], Link] = {}
+        """By peer and strand."""
         self._arrival = threading.Condition()
         self._is_closed = False
         threading.Thread(target=self._answer, daemon=True).start()
 
-    def to(self, peer: int) -> Link:
-        if peer in self._links:
-            return self._links[peer]
+    def to(self, peer: int, strand: int = 0) -> Link:
+        key = peer, strand
+        if key in self._links:
+            return self._links[key]
         if peer > self._watch.rank:
-            return self._links.setdefault(peer, self._call(peer))
+            return self._links.setdefault(key, self._call(peer, strand))
         since = time.monotonic()
         with self._arrival:
-            while not self._arrival.wait_for(lambda: peer in self._links, _NAP_S):
-                self._watch.still_waiting((self, peer), [peer], since)
-        self._watch.waiting.pop((self, peer), None)
-        return self._links[peer]
+            while not self._arrival.wait_for(lambda: key in self._links, _NAP_S):
+                self._watch.still_waiting(key, [peer], since)
+        self._watch.waiting.pop(key, None)
+        return self._links[key]
 
     def close(self) -> None:
         with contextlib.suppress(OSError):
@@ -156,11 +161,12 @@ class Links:
             for link in list(self._links.values()):
                 link.socket.close()
 
-    def _call(self, peer: int) -> Link:
+    def _call(self, peer: int, strand: int) -> Link:
         address = self._addresses[peer]
         connection = socket.create_connection((address.host, address.port), _SILENCE_S + 1)
         link = Link(connection, peer, self._watch)
-        handshake = as_caller(self._secret, f"{self._label} rank {peer}", self._watch.rank)
+        caller = strand * len(self._addresses) + self._watch.rank
+        handshake = as_caller(self._secret, f"{self._label} rank {peer}", caller)
         greeting = _Greeting(connection, handshake)
         while greeting.advance() is None:
             link.wait(False, 1)
@@ -207,9 +213,10 @@ class Links:
         return _Greeting(connection, handshake, time.monotonic() + _HANDSHAKE_S)
 
     def _admit(self, connection: socket.socket, caller: int) -> None:
+        strand, peer = divmod(caller, len(self._addresses))
         with self._arrival:
-            if self._is_closed or caller >= self._watch.rank or caller in self._links:
+            if self._is_closed or peer >= self._watch.rank or (peer, strand) in self._links:
                 connection.close()
                 return
-            self._links[caller] = Link(connection, caller, self._watch)
+            self._links[peer, strand] = Link(connection, peer, self._watch)
             self._arrival.notify_all()

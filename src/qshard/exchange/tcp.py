@@ -1,20 +1,40 @@
-"""Trades over TCP: a few peers at a time, each served in both directions by one thread."""
+"""Trades over TCP: a few links at a time, each served in both directions by one thread."""
 
 from collections import deque
+from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import cached_property
+from itertools import pairwise
+from typing import NamedTuple
 
 from qshard.arrays import Floats, Ints
 from qshard.errors import AttemptError
 from qshard.exchange.links import Link, Links
 from qshard.exchange.trade import Trade, Watch, addresses_of
-from qshard.exchange.window import MOST_PEERS_IN_FLIGHT
+from qshard.exchange.window import MOST_LINKS_IN_FLIGHT
 from qshard.kernels.movement import chunks
 from qshard.kernels.team import allocate
+from qshard.planning.ownership import even_bounds
 
 CHUNK_ROWS = 8192
 
 _HEADER_BYTES = 8 * chunks.HEADER_WORDS
+_FEWEST_STRAND_ROWS = 2 * CHUNK_ROWS
+
+
+class _Job(NamedTuple):
+    peer: int
+    strand: int
+    rows: range
+
+
+def _jobs_of(trade: Trade) -> Iterator[_Job]:
+    """A peer that takes a large share of the trade gets as large a share of the links."""
+    most_rows = max(trade.volume_rows // trade.links_in_flight, _FEWEST_STRAND_ROWS)
+    for peer, first, stop in trade.jobs.tolist():
+        strands = min(max((stop - first) // most_rows, 1), trade.links_in_flight)
+        for strand, (start, end) in enumerate(pairwise(even_bounds(stop - first, strands))):
+            yield _Job(peer, strand, range(first + start, first + end))
 
 
 class _Courier:
@@ -68,16 +88,15 @@ class _Courier:
 
 
 class TcpTransport:
-    """Jobs are started in the order of `rank ^ peer`, which both ends agree on.
+    """Jobs are started in the order of `rank ^ peer` and strand, which both ends agree on.
 
-    So the earliest unfinished job anywhere is running at both its ends, and no choice of
-    `peers_in_flight`, on any rank, can deadlock.
+    So the earliest unfinished job anywhere is running at both its ends, and none can deadlock.
     """
 
     def __init__(self, links: Links, watch: Watch, chunk_rows: int) -> None:
         self._links, self._watch = links, watch
-        self._couriers = [_Courier(watch, chunk_rows) for _ in range(MOST_PEERS_IN_FLIGHT)]
-        self._pool = ThreadPoolExecutor(MOST_PEERS_IN_FLIGHT)
+        self._couriers = [_Courier(watch, chunk_rows) for _ in range(MOST_LINKS_IN_FLIGHT)]
+        self._pool = ThreadPoolExecutor(MOST_LINKS_IN_FLIGHT)
 
     @property
     def bytes_sent(self) -> int:
@@ -89,11 +108,11 @@ class TcpTransport:
 
     def start(self, trade: Trade, route: Ints, *, may_block: bool) -> list[Future[None]]:
         """Failures go to the watch. If it `may_block`, this thread is one of the couriers."""
-        jobs = trade.jobs.tolist()
-        _, first, stop = jobs[len(jobs) // 2]
-        halfway_row = (first + stop) // 2 if len(jobs) % 2 else first
+        jobs = list(_jobs_of(trade))
+        middle = jobs[len(jobs) // 2].rows
+        halfway_row = middle[len(middle) // 2 * (len(jobs) % 2)]
         arguments = deque(jobs), trade, route, halfway_row
-        couriers = self._couriers[: min(trade.peers_in_flight, len(jobs))]
+        couriers = self._couriers[: min(trade.links_in_flight, len(jobs))]
         guard = self._watch.guard
         others = [self._pool.submit(guard, self._work, c, *arguments) for c in couriers[may_block:]]
         if may_block:
@@ -105,15 +124,15 @@ class TcpTransport:
         self._links.close()
 
     def _work(
-        self, courier: _Courier, jobs: deque[list[int]], trade: Trade, route: Ints, halfway_row: int
+        self, courier: _Courier, jobs: deque[_Job], trade: Trade, route: Ints, halfway_row: int
     ) -> None:
         while not self._watch.failure:
             try:
-                peer, first, stop = jobs.popleft()
+                peer, strand, rows = jobs.popleft()
             except IndexError:
                 return
             try:
-                courier.serve(self._links.to(peer), trade, route, range(first, stop), halfway_row)
+                courier.serve(self._links.to(peer, strand), trade, route, rows, halfway_row)
             except OSError as error:
                 raise AttemptError(
                     f"the link from rank {self._watch.rank} to rank {peer} failed: {error}", (peer,)

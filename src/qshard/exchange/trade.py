@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from qshard.arrays import Ints
 from qshard.errors import AttemptError, CorruptionError
-from qshard.exchange.window import MOST_PEERS_IN_FLIGHT
+from qshard.exchange.window import MOST_LINKS_IN_FLIGHT
 from qshard.kernels.movement import chunks
 from qshard.kernels.movement.blocks import ALL_BUT_SIGN
 
@@ -36,8 +36,8 @@ class Trade(NamedTuple):
     """A word with none of these bits may be sent as zero. By default that includes -0.0."""
     halfway: Callable[[], None] = lambda: None
     """Each thread calls it when it has sent half of its chunks."""
-    peers_in_flight: int = MOST_PEERS_IN_FLIGHT
-    """Over TCP."""
+    links_in_flight: int = MOST_LINKS_IN_FLIGHT
+    """Over TCP. The same on every rank."""
     partners: Ints | None = None
     """If the vectors are in the arena: the blocks that peers on this machine give in return."""
 

@@ -58,7 +58,7 @@ class Trader:
             return
         peers = min(trade.most_peers, len(self.shared.slots) - 1)
         window = self.windows.setdefault(peers, Window(peers))
-        trade = trade._replace(peers_in_flight=window.size)
+        trade = trade._replace(links_in_flight=window.size)
         if not window.wants_rate:
             self.run(trade, team)
             window.skip()

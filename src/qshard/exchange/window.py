@@ -1,10 +1,10 @@
-"""How many peers to serve at once over TCP.
+"""How many links to serve at once over TCP.
 
 Too few leave a link idle, and too many make the network drop packets. The best number depends on
 the network and on what all other ranks do, so ranks measure together and choose alike.
 """
 
-MOST_PEERS_IN_FLIGHT = 16
+MOST_LINKS_IN_FLIGHT = 16
 
 _FIRST_GUESS = 4
 _REMAPS_BETWEEN_TRIALS = 50
@@ -19,15 +19,14 @@ class Window:
     """
 
     def __init__(self, peers: int) -> None:
-        self._widest = min(1 << (peers - 1).bit_length(), MOST_PEERS_IN_FLIGHT)
-        self._best = self._widest if peers < 2 * _FIRST_GUESS else _FIRST_GUESS
+        self._best = 2 * _FIRST_GUESS if peers < 2 * _FIRST_GUESS else _FIRST_GUESS
         self._rates: dict[int, list[float]] = {}
         self._until_trial = 1  # the first remap also opens the links
         self.size = self._best
 
     @property
     def wants_rate(self) -> bool:
-        return self._until_trial <= 0 and self._widest > 1
+        return self._until_trial <= 0
 
     def skip(self) -> None:
         """Note a remap that was not timed."""
@@ -44,7 +43,7 @@ class Window:
                 self.size = self._best
                 return
             self._best = leader
-        neighbours = min(2 * self._best, self._widest), max(self._best // 2, 1)
+        neighbours = min(2 * self._best, MOST_LINKS_IN_FLIGHT), max(self._best // 2, 1)
         self.size = next((size for size in neighbours if size not in self._rates), self._best)
         if self.size == self._best:
             self._rates, self._until_trial = {}, _REMAPS_BETWEEN_TRIALS
