@@ -162,3 +162,15 @@ def test_one_transfer_above_4_gib(transport):
         return mesh.bytes_sent
 
     assert min(run_ranks(work, [2], transport=transport, threads=4)) > 1 << 32
+
+
+@pytest.mark.parametrize(
+    ("bounds", "swaps", "links"),
+    [((0, 1, 2), [(4, 21)], 4), ((0, 1, 2, 4), [(20, 21), (7, 22)], 3)],
+)
+def test_a_peer_with_a_large_share_gets_several_links(bounds, swaps, links):
+    def work(mesh):
+        remap_and_check(mesh, Ownership(21, bounds), swaps, density=0.8)
+        return sum(link.chunks > 0 for link in mesh.trader.tcp._links._links.values())
+
+    assert min(run_ranks(work, [1] * (len(bounds) - 1))) >= links
