@@ -14,6 +14,7 @@ from pennylane.exceptions import DeviceError
 from qshard.adapters.backend import Backend
 from qshard.adapters.pennylane.execution import Execution
 from qshard.adapters.pennylane.gates import GATE_NAMES, is_differentiated, is_native
+from qshard.adapters.pennylane.variances import param_shift, wrap_variances
 from qshard.api.connection import Resources
 
 _ADJOINT_METHODS = ("adjoint", "device", "best")
@@ -36,6 +37,8 @@ class QshardDevice(Device):  # type: ignore[misc]
 
     def setup_execution_config(self, config: Any = None, circuit: Any = None) -> Any:
         config = super().setup_execution_config(config or ExecutionConfig(), circuit)
+        if config.gradient_method is qml.gradients.param_shift:
+            return replace(config, gradient_method=param_shift)
         if config.gradient_method not in _ADJOINT_METHODS:
             return config
         eager = config.grad_on_execution
@@ -59,7 +62,7 @@ class QshardDevice(Device):  # type: ignore[misc]
         )
         program.add_transform(preprocess.validate_measurements, name=self.name)
         if execution_config and execution_config.gradient_method == "adjoint":
-            program.add_transform(_refuse_trained_observables)
+            program.add_transform(_refuse_unsuited)
         program.add_transform(_split_sampled_sums)
         program.add_transform(qml.transforms.broadcast_expand)
         return program
@@ -68,18 +71,11 @@ class QshardDevice(Device):  # type: ignore[misc]
         return tuple(self._execution(tape).results(self._rng) for tape in circuits)
 
     def supports_derivatives(self, execution_config: Any = None, circuit: Any = None) -> bool:
-        """First derivatives of exact means and variances. PennyLane shifts parameters otherwise.
-
-        Its shifts take the square of a sum to be constant, so they get that variance wrong.
-        """
+        """First derivatives of exact means and variances. PennyLane shifts parameters otherwise."""
         config = execution_config or ExecutionConfig(gradient_method="adjoint")
         if config.gradient_method not in _ADJOINT_METHODS or config.derivative_order > 1:
             return False
-        return circuit is None or (
-            not circuit.shots
-            and all(isinstance(each, _DIFFERENTIABLE) for each in circuit.measurements)
-            and not _trains_an_observable(circuit)
-        )
+        return circuit is None or _suits_adjoint(circuit)
 
     def supports_vjp(self, execution_config: Any = None, circuit: Any = None) -> bool:
         return self.supports_derivatives(execution_config, circuit)
@@ -109,6 +105,14 @@ def _wants_gradient(tape: Any) -> bool:
     return any(is_differentiated(number) for op in operations for number in op.data)
 
 
+def _suits_adjoint(tape: Any) -> bool:
+    return (
+        not tape.shots
+        and all(isinstance(each, _DIFFERENTIABLE) for each in tape.measurements)
+        and not _trains_an_observable(tape)
+    )
+
+
 def _trains_an_observable(tape: Any) -> bool:
     in_gates = sum(len(op.data) for op in tape.operations)
     if max(tape.trainable_params, default=-1) < in_gates:
@@ -117,11 +121,11 @@ def _trains_an_observable(tape: Any) -> bool:
 
 
 @qml.transform  # type: ignore[untyped-decorator]
-def _refuse_trained_observables(tape: Any) -> Any:
+def _refuse_unsuited(tape: Any) -> Any:
     """PennyLane chooses the method by a batch's first tape alone."""
-    if _trains_an_observable(tape):
+    if _trains_an_observable(tape) or (not _suits_adjoint(tape) and _wants_gradient(tape)):
         raise DeviceError(
-            "the adjoint method cannot differentiate an observable's coefficients; "
+            "the adjoint method takes only exact means and variances of fixed observables; "
             'use diff_method="parameter-shift"'
         )
     return (tape,), preprocess.null_postprocessing
@@ -130,5 +134,5 @@ def _refuse_trained_observables(tape: Any) -> Any:
 @qml.transform  # type: ignore[untyped-decorator]
 def _split_sampled_sums(tape: Any) -> Any:
     if tape.shots and any(isinstance(each, kinds.ExpectationMP) for each in tape.measurements):
-        return qml.transforms.split_to_single_terms(tape)
+        return qml.transforms.split_to_single_terms(wrap_variances(tape)[0][0])
     return (tape,), preprocess.null_postprocessing

@@ -9,7 +9,7 @@ from pennylane import measurements as kinds
 
 from qshard.adapters.backend import Backend
 from qshard.adapters.pennylane.gates import Translation, is_native
-from qshard.adapters.pennylane.observables import to_pauli_sum
+from qshard.adapters.pennylane.observables import Moment, to_pauli_sum
 from qshard.arrays import Floats, Ints
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
@@ -84,19 +84,18 @@ class Execution:
 
     def _exact(self) -> list[Any]:
         wanted = self._tape.measurements
-        means = [self._operator(each) for each in wanted if isinstance(each, kinds.ExpectationMP)]
+        means = [self._operator(each) for each in wanted if _is_plain_mean(each)]
         values = iter(self._backend.expectations(*self._prepared(), means) if means else ())
-        return [
-            next(values) if isinstance(each, kinds.ExpectationMP) else self._measure(each)
-            for each in wanted
-        ]
+        return [next(values) if _is_plain_mean(each) else self._measure(each) for each in wanted]
 
     def _measure(self, measurement: Any) -> Any:
-        if isinstance(measurement, kinds.VarianceMP):
+        if isinstance(measurement, kinds.VarianceMP | kinds.ExpectationMP):
             circuit, params = self._prepared()
             request = Evaluate(params, variance=True)
             outcome = self._backend.evaluate(circuit, self._operator(measurement), request)
-            return np.float64(outcome.variance)
+            assert outcome.energy is not None
+            is_square = isinstance(measurement, kinds.ExpectationMP)
+            return np.float64(outcome.variance) + is_square * outcome.energy * outcome.energy
         if isinstance(measurement, kinds.ProbabilityMP):
             qubits = [self._qubit_of[wire] for wire in measurement.wires or self._wires]
             prepared = self._prepared(measurement.diagonalizing_gates())
@@ -132,6 +131,13 @@ class Execution:
         translated.extend(self._tape.operations)
         translated.extend(_decomposed(basis_change))
         return translated
+
+
+def _is_plain_mean(measurement: Any) -> bool:
+    """The mean of a square comes from the variance instead."""
+    observable = measurement.obs
+    is_square = isinstance(observable, Moment) and observable.hyperparameters["power"] == 2
+    return isinstance(measurement, kinds.ExpectationMP) and not is_square
 
 
 def _decomposed(operations: Iterable[Any]) -> Iterable[Any]:

@@ -32,6 +32,38 @@ class FixedHamiltonian(qml.operation.Operator):  # type: ignore[misc]
         self.hyperparameters["operator"] = operator
 
 
+class Moment(qml.operation.Operator):  # type: ignore[misc]
+    """(base - centre)^power, for the powers 1 and 2. The square is never multiplied out."""
+
+    num_params = 0
+    is_verified_hermitian = True
+
+    def __init__(self, base: Any, centre: float, power: int) -> None:
+        super().__init__(wires=base.wires)
+        self.hyperparameters.update(base=base, centre=centre, power=power)
+
+    def squared(self) -> "Moment":
+        return Moment(self.hyperparameters["base"], self.hyperparameters["centre"], 2)
+
+    def map_wires(self, wire_map: Any) -> "Moment":
+        base, centre, power = self.hyperparameters.values()
+        return Moment(base.map_wires(wire_map), centre, power)
+
+    def diagonalizing_gates(self) -> Any:
+        return self.hyperparameters["base"].diagonalizing_gates()
+
+    def eigvals(self) -> Any:
+        base, centre, power = self.hyperparameters.values()
+        return (np.real(qml.math.unwrap(base.eigvals())) - centre) ** power
+
+
+def constant_of(observable: Any) -> float:
+    """The multiple of the identity in a Pauli sum, and 0 for other observables."""
+    if isinstance(observable, FixedHamiltonian):
+        return float(observable.hyperparameters["operator"].constant)
+    return complex((observable.pauli_rep or {}).get(qml.pauli.PauliWord({}), 0.0)).real
+
+
 def to_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int] | None = None) -> PauliSum:
     """Wire k is qubit k, unless `qubit_of` maps each wire to one."""
     if qubit_of is None:
@@ -45,6 +77,9 @@ def to_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int] | None = None
             return fixed
         x, z = (moved_bits(masks, qubits) for masks in (fixed.x, fixed.z))
         return PauliSum.from_masks(x, z, fixed.coefficients, fixed.constant)
+    if isinstance(observable, Moment):
+        base, centre, _ = observable.hyperparameters.values()
+        return to_pauli_sum(base, qubit_of) - float(centre)
     if (sentence := observable.pauli_rep) is not None:
         return _from_sentence(sentence, qubit_of)
     if isinstance(observable, qml.ops.Sum):
