@@ -29,10 +29,11 @@ from qshard.planning.circuit.rewriting.turns import (
 def lower(circuit: Circuit) -> LoweredCircuit:
     """Composite gates are recognised by what they do, however they are named and spelled.
 
-    Constant angles within rounding of a multiple of pi/2, or of each other, are taken as exact.
+    Constant angles within rounding of a multiple of pi/2, or of each other, are taken as exact,
+    until the differences exhaust the budgets in `Angles`.
     """
     stream, initial, steps = _best_reading(circuit)
-    steps = merge_diagonals(fuse(steps), stream.angles)
+    steps = merge_diagonals(fuse(steps, stream.angles), stream.angles)
     operations: list[Operation] = []
     angles: list[Angle] = []
     for step in steps:

@@ -77,11 +77,12 @@ class _Aligner:
         family = self._families[high]
         for inverted in (False,) if family >> low & 1 else (False, True):
             run = [Flip(high, 0)] * inverted + steps
-            bases = _bases(product_of(run, pair)[0], low, high)
+            bases = _bases(product_of(run, pair).unitary, low, high)
             undone = [Turn(*string_of(gate), (), -angle) for gate, angle in reversed(bases)]
-            unitary, turn = product_of([*run, *undone], pair)
+            unitary, turn, residue = product_of([*run, *undone], pair)
             matrix = unitary.matrix
-            if self._angles.is_residue(max(map(modulus, matrix[CHANGES_COUNT])), len(run)):
+            leak = max(map(modulus, matrix[CHANGES_COUNT]))
+            if self._angles.is_residue(leak, len(run)) and self._angles.may_round(residue):
                 break
         else:
             return False

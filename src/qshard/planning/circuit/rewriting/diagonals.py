@@ -1,11 +1,10 @@
 """Collects diagonal rotations until a qubit of theirs is flipped, and then shortens their sum."""
 
-import math
 from collections import defaultdict
 from typing import TypeAlias
 
 from qshard.planning.circuit.operations import Condition, Flip, Sign, Unitary
-from qshard.planning.circuit.rewriting.turns import CONSTANT, Angles, Step, Turn, support
+from qshard.planning.circuit.rewriting.turns import CONSTANT, Angles, Step, Turn, support, total_of
 from qshard.planning.layout import mask_of, members_of
 
 _Key: TypeAlias = tuple[int, tuple[Condition, ...], int]
@@ -63,7 +62,7 @@ class _Pool:
         low, high = ((z, (), CONSTANT) for z in (pair & -pair, pair & pair - 1))
         if not (self._scales.get(low) and self._scales.get(high)):
             return []
-        common = math.fsum(self._scales.pop(high))
+        common = total_of(self._scales.pop(high))
         self._scales[low].append(-common)
         return [Turn(0, z, (), common) for z, _, _ in (low, high)]
 
@@ -80,8 +79,8 @@ class _Pool:
             z, conditions, base = key
             if len(scales) == 1 and z.bit_count() == 2 and not conditions:
                 self._emit_pair(z, scales[0], base)
-            elif scales and not self._angles.cancels(math.fsum(scales), scales, base):
-                self._emit(Turn(0, z, conditions, math.fsum(scales), base))
+            elif scales and not self._angles.cancels(total := total_of(scales, base), scales, base):
+                self._emit(Turn(0, z, conditions, total, base))
 
     def _emit_pair(self, z: int, scale: float, base: int) -> None:
         """ZZ with equal terms on both qubits is a controlled phase; with one, a controlled RZ."""

@@ -15,7 +15,7 @@ from qshard.planning.circuit.operations import Unitary
 from qshard.planning.circuit.rewriting.euler import as_rotations
 from qshard.planning.circuit.rewriting.quaternions import Spin, simplified
 from qshard.planning.circuit.rewriting.stream import string_of
-from qshard.planning.circuit.rewriting.turns import QUARTER, Angles, Turn, exact_quarters
+from qshard.planning.circuit.rewriting.turns import QUARTER, Angles, Turn, exact_quarters, total_of
 from qshard.planning.layout import mask_of
 
 _MOST_DRIFTING = 64
@@ -41,7 +41,7 @@ def fold_constants(gates: list[Gate], angles: Angles) -> list[Gate]:
     folder.end_runs(list(folder.runs))
     if not folder.changed:
         return gates
-    phase = math.fsum(folder.phases)
+    phase = total_of(folder.phases)
     return [*filter(None, folder.gates), Gate("gphase", (), (phase,))]
 
 
@@ -77,7 +77,7 @@ class _Folder:
         for qubit in qubits:
             for axis, angle in self._folded(qubit, self.runs.pop(qubit, [])):
                 x, z = (axis != "Z") << qubit, (axis != "X") << qubit
-                quarters = exact_quarters(angle)
+                quarters = self._angles.rounded_quarters(angle)
                 if quarters is None:
                     self._drifters.append(_Drifter(x, z, angle, len(self.gates)))
                     del self._drifters[:-_MOST_DRIFTING]

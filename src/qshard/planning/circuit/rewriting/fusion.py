@@ -5,7 +5,7 @@ import math
 from qshard.planning.circuit.operations import Unitary
 from qshard.planning.circuit.rewriting.euler import as_rotations
 from qshard.planning.circuit.rewriting.products import product_of
-from qshard.planning.circuit.rewriting.turns import CONSTANT, Step, Turn, is_real, support
+from qshard.planning.circuit.rewriting.turns import CONSTANT, Angles, Step, Turn, is_real, support
 
 _CONDITIONAL_COST = 2
 _REAL_MATRIX_COST = 5
@@ -13,7 +13,7 @@ _MATRIX_COST = 9
 """In plain rotations, as the gate kernels run them. Flips and signs are free."""
 
 
-def fuse(steps: list[Step]) -> list[Step]:
+def fuse(steps: list[Step], angles: Angles) -> list[Step]:
     fused: list[Step] = []
     runs: dict[int, list[Step]] = {}  # By disjoint masks of one or two qubits.
     for step in steps:
@@ -26,27 +26,28 @@ def fuse(steps: list[Step]) -> list[Step]:
                 earlier += run
                 run, qubits = earlier, qubits | mask
             else:
-                fused += _cheapest(runs.pop(mask), mask)
+                fused += _cheapest(runs.pop(mask), mask, angles)
         if joins:
             run.append(step)
             runs[qubits] = run
         else:
             fused += _unpacked([step])
     for mask, run in runs.items():
-        fused += _cheapest(run, mask)
+        fused += _cheapest(run, mask, angles)
     return fused
 
 
-def _cheapest(run: list[Step], mask: int) -> list[Step]:
+def _cheapest(run: list[Step], mask: int, angles: Angles) -> list[Step]:
     flipped = [step.x for step in run if isinstance(step, Turn) and step.x]
     if flipped in ([], [mask]) and not any(isinstance(step, Unitary) for step in run):
         return run
-    matrix, phase = product_of(run, mask)
-    apart = _between_pairs(run, mask) if mask & mask - 1 else _unpacked(run)
-    return min(apart, [*_unpacked([matrix]), phase], key=_expense)
+    matrix, phase, residue = product_of(run, mask)
+    apart = _between_pairs(run, mask, angles) if mask & mask - 1 else _unpacked(run)
+    fused = [*_unpacked([matrix]), phase]
+    return fused if _expense(fused) < _expense(apart) and angles.may_round(residue) else apart
 
 
-def _between_pairs(run: list[Step], mask: int) -> list[Step]:
+def _between_pairs(run: list[Step], mask: int, angles: Angles) -> list[Step]:
     """Fuse only what lies between the two-qubit steps."""
     steps: list[Step] = []
     singles: dict[int, list[Step]] = {}
@@ -55,7 +56,7 @@ def _between_pairs(run: list[Step], mask: int) -> list[Step]:
             singles.setdefault(support(step), []).append(step)
             continue
         for qubit, single in singles.items():
-            steps += _cheapest(single, qubit)
+            steps += _cheapest(single, qubit, angles)
         steps += [] if step is None else _unpacked([step])
         singles = {}
     return steps

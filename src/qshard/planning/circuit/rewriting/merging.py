@@ -12,7 +12,7 @@ from msgspec import Struct
 
 from qshard.planning.circuit.operations import Flip, Sign, Unitary
 from qshard.planning.circuit.rewriting.parities import echelon
-from qshard.planning.circuit.rewriting.turns import Angles, Step, Turn
+from qshard.planning.circuit.rewriting.turns import Angles, Step, Turn, total_of
 from qshard.planning.layout import mask_of
 
 _LOOK_BACK = 256
@@ -84,9 +84,10 @@ def _merged(turns: list[Turn], angles: Angles) -> Iterator[Turn]:
     first = min(turns, key=lambda turn: (turn.z.bit_count(), turn.z))
     x, z, conditions, base = first.x, first.z, first.conditions, first.base
     scales = [turn.scale for turn in turns]
-    totals: dict[int, float] = {}
+    addends: dict[int, list[float]] = {}
     for turn in turns:
-        totals[turn.z] = totals.get(turn.z, 0.0) + turn.scale
+        addends.setdefault(turn.z, []).append(turn.scale)
+    totals = {other: total_of(each, base) for other, each in addends.items()}
     basis = [mask for mask, _ in echelon((other ^ z, 0) for other in totals)]
     dependent = len(echelon([*((mask, 0) for mask in basis), *conditions])) < len(
         basis + list(conditions)

@@ -1,5 +1,7 @@
 """The matrix of a run of constant steps on one or two qubits."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from qshard.arrays import Complexes
@@ -13,11 +15,18 @@ _POWERS_OF_I = (1, 1j, -1, -1j)
 _RESIDUE = 2e-15
 
 
-def product_of(run: list[Step], mask: int) -> tuple[Unitary, Turn]:
+class Product(NamedTuple):
+    unitary: Unitary
+    phase: Turn
+    residue: float
+    """The norm of what was removed from the matrix."""
+
+
+def product_of(run: list[Step], mask: int) -> Product:
     """A matrix on the qubits in `mask`, real if it can be, and a global phase."""
     qubits = members_of(mask)
-    matrix, phase = _product(np.array([_matrix(step, qubits) for step in run], complex))
-    return Unitary(qubits, matrix), phase_turn(phase)
+    matrix, phase, residue = _product(np.array([_matrix(step, qubits) for step in run], complex))
+    return Product(Unitary(qubits, matrix), phase_turn(phase), residue)
 
 
 def _matrix(step: Step, qubits: tuple[int, ...]) -> list[list[complex]]:
@@ -52,8 +61,8 @@ def _image(step: Step, state: int) -> list[tuple[int, complex]]:
 
 
 @compiled
-def _product(factors: Complexes) -> tuple[Complexes, float]:
-    """Without rounding residue, and without its phase if that leaves it real. Also that phase."""
+def _product(factors: Complexes) -> tuple[Complexes, float, float]:
+    """Without rounding residue, and without its phase if that leaves it real. Also those two."""
     size = factors.shape[1]
     product = factors[0].copy()
     for factor in range(1, len(factors)):
@@ -68,9 +77,11 @@ def _product(factors: Complexes) -> tuple[Complexes, float]:
     real = True
     for entry in product.flat:
         real = real and abs((entry * unit.conjugate()).imag) <= _RESIDUE
+    squares = 0.0
     for row, column in np.ndindex(size, size):
-        entry = product[row, column]
-        if real:
-            entry = complex((entry * unit.conjugate()).real, 0.0)
+        whole = product[row, column] * unit.conjugate() if real else product[row, column]
+        entry = complex(whole.real, 0.0) if real else whole
         product[row, column] = 0 if abs(entry.real) + abs(entry.imag) <= _RESIDUE else entry
-    return product, softmath.atan2(unit.imag, unit.real) if real else 0.0
+        removed = whole - product[row, column]
+        squares += removed.real * removed.real + removed.imag * removed.imag
+    return product, softmath.atan2(unit.imag, unit.real) if real else 0.0, np.sqrt(squares)

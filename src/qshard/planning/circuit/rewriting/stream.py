@@ -11,6 +11,7 @@ from typing import TypeAlias
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from qshard.arrays import Complexes, Ints
 from qshard.model.circuit import Circuit, Gate
@@ -31,7 +32,14 @@ from qshard.planning.circuit.rewriting.rows import (
     ROOT_Y,
     ROOT_Z,
 )
-from qshard.planning.circuit.rewriting.turns import CONSTANT, QUARTER, Angles, Turn
+from qshard.planning.circuit.rewriting.turns import (
+    CONSTANT,
+    QUARTER,
+    Angles,
+    Turn,
+    is_large,
+    wrapped,
+)
 
 HADAMARD_MATRIX = np.array([[1, 1], [1, -1]], complex) * math.sqrt(0.5)
 _SWAP_MATRIX = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
@@ -76,8 +84,14 @@ def primitive_gates(circuit: Circuit) -> list[Gate]:
         elif (expansion := known.get(gate)) is not None:
             parts += expansion
         else:
-            parts += known.setdefault(gate, list(primitives(gate)))
+            parts += known.setdefault(gate, list(primitives(_with_small_angles(gate))))
     return parts
+
+
+def _with_small_angles(gate: Gate) -> Gate:
+    if not any(map(is_large, gate.angles)):
+        return gate
+    return replace(gate, angles=tuple(wrapped(a) if is_large(a) else a for a in gate.angles))
 
 
 def qubits_of(gate: Gate) -> set[int]:

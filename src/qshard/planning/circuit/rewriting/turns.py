@@ -1,11 +1,12 @@
 """Rotations whose angles can be compared and added: each is a number times a shared base."""
 
 import math
-from typing import TypeAlias
+from typing import TypeAlias, TypeGuard
 
 from msgspec import Struct
 
 from qshard.model.expression import Angle, Expression, from_linear_form, linear_form
+from qshard.numerics import softmath
 from qshard.planning.circuit.operations import Condition, Flip, Sign, Unitary
 from qshard.planning.layout import mask_of
 
@@ -13,11 +14,14 @@ CONSTANT = 0
 """The base whose value is 1."""
 QUARTER = math.pi / 2
 
+_QUARTER_SHORTFALL = 6.123233995736766e-17
 _ROUNDING = 1e-15
+_ROUNDING_BUDGET = 1e-11
 _LARGEST_RESIDUE = 1e-13
 _RESIDUE_BUDGET = 1e-12
 _LARGEST_SPLIT = 32.0
 """Beyond this, multiples of the double nearest to pi drift too far from those of pi."""
+_LARGEST_SUM = 1024.0
 
 
 class Turn(Struct, frozen=True, gc=False):
@@ -63,6 +67,30 @@ def exact_quarters(angle: float) -> int | None:
     return quarters if abs(angle - quarters * QUARTER) <= _ROUNDING else None
 
 
+def is_large(angle: Angle) -> TypeGuard[float]:
+    """Is it a constant that would swallow digits of those added to it?"""
+    return isinstance(angle, float) and abs(angle) > _LARGEST_SPLIT
+
+
+def wrapped(angle: float) -> float:
+    """Modulo 4 pi, which is a period of every gate, and right to the last digits at any size."""
+    return 2 * softmath.atan2(softmath.sin(angle / 2), softmath.cos(angle / 2))
+
+
+def total_of(scales: list[float], base: int = CONSTANT) -> float:
+    """A large sum of constants is wrapped before it is rounded."""
+    total = math.fsum(scales)
+    if base != CONSTANT or abs(total) <= _LARGEST_SUM:
+        return total
+    return wrapped(total) + math.fsum([*scales, -total])
+
+
+def _distance(value: float, quarters: int) -> float:
+    """From so many quarter turns. Up to 4 pi, multiples of `QUARTER` stand for them."""
+    drift = quarters * _QUARTER_SHORTFALL if abs(quarters) > 8 else 0.0
+    return abs(math.remainder(value, QUARTER) - drift)
+
+
 class Angles:
     """The bases met so far, the global phase, and the rounding residue that may still go."""
 
@@ -71,7 +99,7 @@ class Angles:
         self._numbers: dict[object, int] = {}
         self._phases: dict[int, list[float]] = {}
         self._eighths = 0
-        self._budget = _RESIDUE_BUDGET
+        self._rounding_left, self._residue_left = _ROUNDING_BUDGET, _RESIDUE_BUDGET
 
     def split(self, angle: Angle) -> tuple[int, float, int]:
         """Whole quarter turns, and the scale and base of the rest."""
@@ -90,26 +118,42 @@ class Angles:
         if not abs(value) <= _LARGEST_SPLIT:
             return None
         quarters = round(value / QUARTER)
-        return quarters if self.is_residue(value - quarters * QUARTER) else None
+        residue = abs(value - quarters * QUARTER)
+        if residue <= _ROUNDING:
+            return quarters if self.may_round(_distance(value, quarters)) else None
+        return quarters if self.is_residue(residue) else None
+
+    def rounded_quarters(self, value: float) -> int | None:
+        """As `exact_quarters`, while the budget lasts."""
+        return None if exact_quarters(value) is None else self.whole_quarters(value)
 
     def half_turns(self, value: float) -> int:
-        return round(value / math.pi) if abs(value) <= _LARGEST_SPLIT else 0
+        """So many may be taken out of `value`, as multiples of `QUARTER`."""
+        halves = round(value / math.pi) if abs(value) <= _LARGEST_SPLIT else 0
+        return halves if self.may_round(_distance(halves * math.pi, 2 * halves)) else 0
+
+    def may_round(self, error: float) -> bool:
+        """Charge an error of the size of rounding to the circuit's budget, if that can bear it."""
+        if error > self._rounding_left:
+            return False
+        self._rounding_left -= error
+        return True
 
     def is_residue(self, value: float, roundings: int = 1) -> bool:
-        """May `value` be taken for zero? What rounding does not explain is charged to a budget."""
+        """May `value` be taken for zero? What rounding does not explain has a smaller budget."""
         size = abs(value)
         if size <= roundings * _ROUNDING:
-            return True
-        if size > min(_LARGEST_RESIDUE, self._budget):
+            return self.may_round(size)
+        if size > min(_LARGEST_RESIDUE, self._residue_left):
             return False
-        self._budget -= size
+        self._residue_left -= size
         return True
 
     def cancels(self, total: float, addends: list[float], base: int) -> bool:
         """Is `total`, a signed sum of these scales, zero?"""
         if base == CONSTANT:
             return self.is_residue(total, (len(addends) + 1) // 2)
-        return abs(total) <= _ROUNDING / 2 * max(map(abs, addends))
+        return abs(total) <= _ROUNDING / 2 * max(map(abs, addends)) and self.may_round(abs(total))
 
     def add_phase(self, scale: float, base: int = CONSTANT) -> None:
         self._phases.setdefault(base, []).append(scale)
@@ -123,7 +167,7 @@ class Angles:
     def phase(self) -> Angle:
         self.add_phase(self._eighths % 8 * QUARTER / 2)
         self._eighths = 0
-        totals = [(math.fsum(scales), base) for base, scales in self._phases.items()]
+        totals = [(total_of(scales, base), base) for base, scales in self._phases.items()]
         terms = [self.angle(total, base) for total, base in totals if total] or [0.0]
         return terms[0] if len(terms) == 1 else Expression("add", tuple(terms))
 
