@@ -68,7 +68,8 @@ def run_rank(rank: int, options: argparse.Namespace, plan_bytes: bytes, pipe: Co
         return
     for name in plan.chains[0]:
         started = perf_counter()
-        state.execute(each for each in program.phases[name] if not isinstance(each, Remap))
+        actions = program.placement.phases[name].actions
+        state.execute((each for each in actions if not isinstance(each, Remap)), name)
         seconds[name] = perf_counter() - started
 
     psi = state.work.psi

@@ -15,6 +15,8 @@ from typing import Literal, TypeAlias
 import msgspec
 
 FOLDER_VARIABLE = "QSHARD_FAULTS"
+INJECTED_DAMAGE = 1e-3
+"""What a point that is asked for damage adds to an amplitude."""
 
 Action: TypeAlias = Literal["kill", "pause", "hang", "disk_full", "io_error", "damage"]
 """SIGKILL; SIGSTOP; block the calling thread for ever; ENOSPC; EIO; make the point return True."""

@@ -14,18 +14,23 @@ from qshard.rank.worker import Worker
 DEADLINE_S = 600
 
 
-def run_ranks(plan, ranks, requests, *, threads=1, transport="auto", folder=Path()):
-    """For each request, every active rank's report. Raises what the first failing rank raised."""
+def run_ranks(plan, ranks, requests, *, threads=1, transport="auto", folder=Path(), machines=None):
+    """For each request, every active rank's report. Raises what the first failing rank raised.
+
+    `machines` lists how many ranks each fabric has.
+    """
     load_entries()
     program = Program(plan, place(plan, ranks))
     count = program.placement.ownership.ranks
-    fabric = Fabric(count, threads=threads)
+    fabrics = [Fabric(size, threads=threads) for size in machines or [count]]
+    homes = [fabric for fabric in fabrics for _ in fabric.addresses]
+    addresses = [address for fabric in fabrics for address in fabric.addresses]
     context = multiprocessing.get_context("fork")
     results, release = context.Queue(), context.Event()
 
     def serve(rank):
         try:
-            mesh = Mesh(fabric, rank, fabric.addresses, 1, b"test" * 8, transport=transport)
+            mesh = Mesh(homes[rank], rank, addresses, 1, b"test" * 8, transport=transport)
             worker = Worker(program, mesh, threads, folder)
             results.put((rank, [worker.handle(request) for request in requests]))
         except Exception as error:
@@ -37,7 +42,8 @@ def run_ranks(plan, ranks, requests, *, threads=1, transport="auto", folder=Path
     try:
         for process in processes:
             process.start()
-        fabric.close()
+        for fabric in fabrics:
+            fabric.close()
         by_rank = {}
         while len(by_rank) < count:
             rank, by_rank[rank] = results.get(timeout=DEADLINE_S)

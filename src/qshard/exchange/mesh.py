@@ -19,6 +19,7 @@ from qshard.exchange.trader import Trader
 from qshard.kernels.movement.chunks import REMAP, STEP
 from qshard.kernels.team import Team, allocate
 from qshard.planning.ownership import Ownership
+from qshard.planning.slices import EVERYTHING, Piece
 
 
 class Mesh:
@@ -47,6 +48,10 @@ class Mesh:
         own = addresses[rank]
         near = own.fabric if transport == "auto" else None
         slots = np.array([each.slot if each.fabric == near else -1 for each in addresses])
+        homes = [each.fabric if near else rank for rank, each in enumerate(addresses)]
+        numbers = {home: number for number, home in enumerate(homes)}
+        self.machines = [numbers[home] for home in homes]
+        """A number for each rank. Those with different ones reach each other by TCP."""
         listener, tcp = fabric.claim(own.slot), None
         if min(slots) < 0:
             links = Links(listener, addresses, secret, f"mesh {run!r} epoch {epoch}", watch)
@@ -102,9 +107,11 @@ class Mesh:
         swaps: Iterable[tuple[int, int]],
         ownership: Ownership,
         team: Team,
+        piece: Piece = EVERYTHING,
+        is_middle: bool = True,
     ) -> None:
         """Exchange pairs of a local and a global bit of the physical index, in place."""
-        remap(self.trader, self._arena, vectors, tuple(swaps), ownership, team)
+        remap(self.trader, self._arena, vectors, tuple(swaps), ownership, team, piece, is_middle)
 
     def reduce_scatter(self, rows: Ints, bounds: Sequence[int]) -> Ints:
         """Rank r gets the wrapping sums of everyone's `rows[bounds[r] : bounds[r + 1]]`."""

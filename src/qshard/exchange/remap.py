@@ -8,14 +8,14 @@ from qshard.exchange.schedule import Swaps, schedule_remap
 from qshard.exchange.shuffle import RUN_BITS, shuffle
 from qshard.exchange.trade import Trade, addresses_of
 from qshard.exchange.trader import Trader
+from qshard.faults import INJECTED_DAMAGE
 from qshard.kernels.movement import chunks
 from qshard.kernels.movement.blocks import ROWS_PER_TICKET, swap_blocks
 from qshard.kernels.team import Team
 from qshard.kernels.vector import LANE_BITS
-from qshard.planning.layout import Layout
+from qshard.planning.layout import Layout, members_of
 from qshard.planning.ownership import Ownership
-
-_INJECTED_DAMAGE = 1e-3
+from qshard.planning.slices import Piece, Slice
 
 
 def remap(
@@ -25,12 +25,19 @@ def remap(
     swaps: Swaps,
     ownership: Ownership,
     team: Team,
+    piece: Piece,
+    is_middle: bool,
 ) -> None:
+    """It touches nothing outside the piece. Of a remap's pieces, one has the fault point."""
     bits = ownership.shard_bits
     assert all(len(vector) == ownership.doubles_of(trader.rank) for vector in vectors)
-    usual, lifted = tuple(range(bits)), _lift_low_bits(swaps, bits)
-    shuffle(vectors, usual, lifted, bits, team)
+    usual, lifted = tuple(range(bits)), _lift_low_bits(swaps, bits, piece.fixed)
+    parts = [Slice(piece.fixed, value) for value in piece.values]
+    for part in parts:
+        shuffle(vectors, usual, lifted, bits, team, part)
     plan = schedule_remap(tuple((lifted[low], high) for low, high in swaps), ownership, trader.rank)
+    plan = plan.cut(piece) if piece.fixed else plan
+    doubles = len(vectors) * len(parts) * ownership.bounds[-1] << bits - parts[0].bits
     starts, rows = addresses_of(vectors), plan.block_rows * len(vectors)
     blocks = (plan.blocks[:, None] + starts).ravel()
     homes = arena.addresses_of(vectors, ownership) if arena else None
@@ -40,8 +47,8 @@ def remap(
         targets=blocks,
         mask=plan.mask,
         most_peers=plan.most_peers,
-        volume_rows=(len(vectors) * ownership.bounds[-1] << bits - LANE_BITS) // ownership.ranks,
-        halfway=trader.point("remap.halfway"),
+        volume_rows=(doubles >> LANE_BITS) // ownership.ranks,
+        halfway=trader.point("remap.halfway") if is_middle else lambda: None,
         partners=None if homes is None else (homes[plan.peers] + plan.partners[:, None]).ravel(),
     )
     trader.route[chunks.REMAP] += 1
@@ -51,13 +58,14 @@ def remap(
         these, those = (plan.own_pairs[:, :, None] + starts).reshape(2, -1)
         threads = 1 + len(these) * plan.block_rows // ROWS_PER_TICKET
         team.run(swap_blocks, these, those, plan.mask, threads=threads)
-    shuffle(vectors, lifted, usual, bits, team)
+    for part in parts:
+        shuffle(vectors, lifted, usual, bits, team, part)
     if trader.route[chunks.DAMAGE]:  # the fault point asked for it, and no chunk was sent since
         trader.route[chunks.DAMAGE] = 0
-        vectors[0][len(vectors[0]) // 3] += _INJECTED_DAMAGE
+        vectors[0][len(vectors[0]) // 3 & ~piece.fixed | piece.values[0]] += INJECTED_DAMAGE
 
 
-def _lift_low_bits(swaps: Swaps, shard_bits: int) -> Layout:
+def _lift_low_bits(swaps: Swaps, shard_bits: int, fixed: int) -> Layout:
     """Exchanges of local bits to make before and after a remap, if they make it cheaper.
 
     With k swapped bits inside a cache line, 2^k peers each fetch every line for a part of it.
@@ -65,7 +73,8 @@ def _lift_low_bits(swaps: Swaps, shard_bits: int) -> Layout:
     lows = {low for low, _ in swaps}
     layout = list(range(shard_bits))
     if len(lows & set(range(LANE_BITS))) >= 2:
-        free = [bit for bit in reversed(range(RUN_BITS, shard_bits)) if bit not in lows]
+        taken = lows.union(members_of(fixed))
+        free = [bit for bit in reversed(range(RUN_BITS, shard_bits)) if bit not in taken]
         for low, high in zip(sorted(low for low in lows if low < RUN_BITS), free, strict=False):
             layout[low], layout[high] = high, low
     return tuple(layout)

@@ -8,6 +8,7 @@ import numpy as np
 
 from qshard.arrays import Ints
 from qshard.planning.ownership import Ownership
+from qshard.planning.slices import Piece
 
 Swaps = tuple[tuple[int, int], ...]
 """Pairs of a local and a global bit of the physical index."""
@@ -28,6 +29,25 @@ class RemapSchedule(NamedTuple):
     own_pairs: Ints
     """Two rows of blocks that change places within this rank."""
     most_peers: int
+
+    def cut(self, piece: Piece) -> "RemapSchedule":
+        """With each block replaced by its parts in the piece."""
+        values, mask = np.array(piece.values), self.mask & ~piece.fixed
+        assert mask | piece.fixed == self.mask, "a piece cannot fix a bit that is swapped"
+
+        def parts(blocks: Ints) -> Ints:
+            offsets: Ints = (blocks[..., None] + values).reshape(*blocks.shape[:-1], -1)
+            return offsets
+
+        return self._replace(
+            mask=mask,
+            block_rows=1 << max(0, mask.bit_count() - 3),
+            blocks=parts(self.blocks),
+            peers=np.repeat(self.peers, len(values)),
+            partners=parts(self.partners),
+            jobs=self.jobs * (1, len(values), len(values)),
+            own_pairs=parts(self.own_pairs),
+        )
 
 
 @lru_cache(128)

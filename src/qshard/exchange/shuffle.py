@@ -10,7 +10,8 @@ from qshard.arrays import Floats, Ints
 from qshard.exchange.trade import addresses_of
 from qshard.kernels.movement.tiles import permute_tiles
 from qshard.kernels.team import Team
-from qshard.planning.layout import Layout
+from qshard.planning.layout import Layout, members_of
+from qshard.planning.slices import WHOLE, Slice
 
 _FEWEST_TILE_BITS = 9  # the old lanes, the new lanes, and three bits to stand in for them
 _USUAL_TILE_BITS = 15
@@ -29,11 +30,17 @@ class _Trip(NamedTuple):
 
 
 def shuffle(
-    vectors: Sequence[Floats], before: Layout, after: Layout, shard_bits: int, team: Team
+    vectors: Sequence[Floats],
+    before: Layout,
+    after: Layout,
+    shard_bits: int,
+    team: Team,
+    part: Slice = WHOLE,
 ) -> None:
     """Bring whole shards from one layout to another that has the same global axes.
 
     This takes one trip through memory, or two if the lowest bits are on very long cycles.
+    The bits that a `part` fixes must stay in place, lie above `RUN_BITS`, and leave 9 others.
     """
     if before == after:
         return
@@ -45,31 +52,31 @@ def shuffle(
             rows = vector.reshape(-1, len(targets))
             rows[:, targets] = rows.copy()
         return
-    starts = np.arange(0, len(vectors[0]), 1 << shard_bits)
+    starts = np.arange(part.value, len(vectors[0]), 1 << shard_bits)
     shards = (addresses_of(vectors)[:, None] + starts).ravel()
-    doubles = len(vectors) * len(vectors[0])
+    doubles = len(vectors) * len(vectors[0]) >> part.bits
     threads, cold = max(1, doubles >> 16), doubles >= _COLD_DOUBLES and not (shards % 8).any()
-    for trip in _plan(moves):
-        scratch = addresses_of(list(team.scratch(2 << shard_bits - len(trip.outer))))
+    for trip in _plan(moves, part.fixed):
+        scratch = addresses_of(list(team.scratch(2 << shard_bits - part.bits - len(trip.outer))))
         team.run(permute_tiles, shards, *trip, scratch, cold, threads=threads)
 
 
 @lru_cache(256)
-def _plan(moves: Moves) -> list[_Trip]:
-    if _FEWEST_TILE_BITS <= len(_tile(moves)) <= _MOST_TILE_BITS:
-        return [_trip(moves)]
+def _plan(moves: Moves, fixed: int) -> list[_Trip]:
+    if _FEWEST_TILE_BITS <= len(_tile(moves, fixed)) <= _MOST_TILE_BITS:
+        return [_trip(moves, fixed)]
     # Any permutation is two rounds of exchanges: reflect each cycle twice.
     first = list(moves)
     for cycle in {tuple(_cycle(moves, min(_cycle(moves, bit)))) for bit in moves}:
         for place, bit in enumerate(cycle):
             first[bit] = cycle[-place]
-    return [_trip(tuple(first)), _trip(tuple(moves[bit] for bit in first))]
+    return [_trip(tuple(first), fixed), _trip(tuple(moves[bit] for bit in first), fixed)]
 
 
-def _tile(moves: Moves) -> set[int]:
+def _tile(moves: Moves, fixed: int) -> set[int]:
     """Whole cycles: those through the lowest bits, and then as many others as fit."""
     tile: set[int] = set()
-    for bit in range(len(moves)):
+    for bit in members_of((1 << len(moves)) - 1 & ~fixed):
         wider = tile.union(_cycle(moves, bit))
         needed = len(tile) < _FEWEST_TILE_BITS and len(wider) <= _MOST_TILE_BITS
         if bit < RUN_BITS or needed or len(wider) <= _USUAL_TILE_BITS:
@@ -85,14 +92,15 @@ def _cycle(moves: Moves, start: int) -> Iterator[int]:
         bit = moves[bit]
 
 
-def _trip(moves: Moves) -> _Trip:
-    tile = _tile(moves)
+def _trip(moves: Moves, fixed: int) -> _Trip:
+    tile = _tile(moves, fixed)
     new_lanes = [moves.index(lane) for lane in range(3)]
     stand_ins = sorted(tile - {0, 1, 2, *new_lanes})[:3]
     rest = sorted(tile - {0, 1, 2, *stand_ins})
     in_scratch = {bit: place for place, bit in enumerate([*stand_ins, 0, 1, 2, *rest])}
     remaining = sorted(tile - {*new_lanes, *stand_ins}, key=moves.__getitem__)
-    outer = [(1 << bit, 1 << moved) for bit, moved in enumerate(moves) if bit not in tile]
+    others = members_of((1 << len(moves)) - 1 & ~fixed)
+    outer = [(1 << bit, 1 << moves[bit]) for bit in others if bit not in tile]
     return _Trip(
         _walk([*stand_ins, *rest], list(range(3, len(tile)))),
         _walk(

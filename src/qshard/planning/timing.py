@@ -66,6 +66,11 @@ def occupied_share(plan: Plan) -> float:
     return math.prod(math.comb(axes.bit_count(), n) / 2 ** axes.bit_count() for axes, n in charges)
 
 
+def pass_nanoseconds(each: Pass, vectors: int, occupied: float) -> float:
+    """For one double of a vector on one core."""
+    return sum(NANOSECONDS[kind] * count for kind, count in _work_in(each, vectors, occupied))
+
+
 def _work_in(each: Pass, vectors: int, occupied: float) -> Iterator[tuple[str, float]]:
     match each:
         case TilePass():

@@ -28,11 +28,11 @@ def total(state: LocalState, rows: Ints) -> Ints:
     return state.mesh.all_reduce(rows)
 
 
-def evaluate_energy(state: LocalState, norm: float) -> Evaluation:
-    """With one vector. No adjoint sweep vouches for psi, so it is digested again."""
+def evaluate_energy(state: LocalState, norm: float, digests: list[int]) -> Evaluation:
+    """With one vector, whose shards have `digests`. No adjoint sweep vouches for it: they do."""
     plan = state.program.plan
     state.run("basis", "hamiltonian")
-    digest = state.whole_digest()
+    digest = state.whole_digest([] if plan.phases["basis"].passes else digests)
     state.run("hamiltonian")
     if state.whole_digest() != digest:
         raise CorruptionError("the state is damaged: its digest changed while it was measured")

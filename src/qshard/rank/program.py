@@ -1,28 +1,19 @@
 """A placed plan with its tables. It is built once on a machine and shared by forked ranks."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
-from functools import reduce
-from typing import Any, TypeAlias
+from itertools import accumulate
+from typing import Any
 
 from qshard.model.tape import AngleTape
 from qshard.planning.layout import Layout
-from qshard.planning.moves import Action, Remap, Run, Shuffle
+from qshard.planning.moves import Run
 from qshard.planning.placement import Placement
 from qshard.planning.plan import Phase, Plan
+from qshard.sweeps.chain import Chain
 from qshard.sweeps.gates.sweep import bind_gates
 from qshard.sweeps.hamiltonian.density import DensitySweep
 from qshard.sweeps.hamiltonian.sweep import bind_hamiltonian
 from qshard.sweeps.workspace import Sweep
-
-
-@dataclass(frozen=True)
-class BoundRun:
-    sweep: Sweep
-    layout_after: Layout
-
-
-Instruction: TypeAlias = Remap | Shuffle | BoundRun
 
 
 class Program:
@@ -31,26 +22,30 @@ class Program:
         self.placement = placement
         self.tape = AngleTape(plan.angles, plan.parameter_count)
         self.global_phase = AngleTape([plan.global_phase], plan.parameter_count)
-        self.phases = {
-            name: [self._bind(plan.phases[name], action) for action in placed.actions]
-            for name, placed in placement.phases.items()
-        }
+        self.sweeps: dict[str, Sweep] = {}
+        """All the passes of each phase."""
+        self.layouts_after: dict[str, list[Layout]] = {}
+        """For each pass of each phase."""
+        for name, placed in placement.phases.items():
+            phase = plan.phases[name]
+            runs = [action for action in placed.actions if isinstance(action, Run)]
+            self.sweeps[name] = Chain(self._bind(phase, run) for run in runs)
+            self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
 
     @property
     def scratch_doubles(self) -> int:
-        runs = (each for phase in self.phases.values() for each in phase)
-        return max(
-            (run.sweep.scratch_doubles for run in runs if isinstance(run, BoundRun)), default=0
-        )
+        return max(sweep.scratch_doubles for sweep in self.sweeps.values())
 
-    def _bind(self, phase: Phase, action: Action) -> Instruction:
-        if not isinstance(action, Run):
-            return action
-        passes: Sequence[Any] = phase.passes[action.start : action.stop]
-        after = reduce(lambda layout, each: each.layout_after(layout), passes, action.layout)
-        where = action.layout, self.plan.shape, self.placement.ownership.shard_bits
+    def _bind(self, phase: Phase, run: Run) -> Sweep:
+        passes: Sequence[Any] = phase.passes[run.start : run.stop]
+        where = run.layout, self.plan.shape, self.placement.ownership.shard_bits
         if phase.kind == "operator":
-            return BoundRun(bind_hamiltonian(passes, *where), after)
+            return bind_hamiltonian(passes, *where)
         if phase.kind == "density":
-            return BoundRun(DensitySweep(passes, where[0], where[2]), after)
-        return BoundRun(bind_gates(passes, *where, phase.kind == "adjoint"), after)
+            return DensitySweep(passes, where[0], where[2])
+        return bind_gates(passes, *where, phase.kind == "adjoint")
+
+
+def _layouts_after(phase: Phase, run: Run) -> list[Layout]:
+    passes = phase.passes[run.start : run.stop]
+    return [*accumulate(passes, lambda now, each: each.layout_after(now), initial=run.layout)][1:]

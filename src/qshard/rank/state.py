@@ -1,30 +1,33 @@
 """A rank's part of the state, and the phases that move it forward."""
 
-from collections.abc import Iterable
-from functools import partial
+from collections.abc import Iterable, Sequence
+from functools import cache, partial
 from typing import Any
 
 import numpy as np
 
 from qshard.arrays import Floats, Ints
+from qshard.exchange.background import Background
 from qshard.exchange.mesh import Mesh
 from qshard.exchange.shuffle import shuffle
-from qshard.faults import fault_context, fault_point
+from qshard.faults import INJECTED_DAMAGE, fault_context, fault_point
 from qshard.kernels.state.digest import COARSE_BITS, FINE_BITS, KEY_MULTIPLIER, digest_shards
 from qshard.kernels.state.indices import spread
 from qshard.kernels.state.sums import TICKET_DOUBLES, add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.exact import zero_sums
 from qshard.planning.layout import bits_of
-from qshard.planning.moves import Remap, Shuffle
-from qshard.rank.program import BoundRun, Instruction, Program
+from qshard.planning.moves import Action, Remap, Run, Shuffle
+from qshard.planning.overlap import Instruction, overlapped
+from qshard.planning.pipeline import Compute, Overlap, Wait
+from qshard.planning.slices import EVERYTHING, WHOLE, Piece, Slice
+from qshard.rank.program import Program
 from qshard.rank.stopwatch import Stopwatch
 from qshard.sweeps.workspace import Workspace
 
 _BLOCK_BITS = 10
 _DOUBLES_PER_THREAD = 1 << 17
 """A plain trip through fewer than this is over before another thread could start."""
-_INJECTED_DAMAGE = 1e-3
 
 
 class LocalState:
@@ -38,6 +41,8 @@ class LocalState:
         self.stopwatch = Stopwatch()
         self.team = Team(threads)
         self.team.scratch(program.scratch_doubles)
+        self._background: Background | None = None
+        self._instructions = cache(self._arrange)
         self._vectors = mesh.allocate(self.ownership, program.plan.vectors, self.team)
         self.work = Workspace(
             team=self.team,
@@ -49,6 +54,12 @@ class LocalState:
             energy_sum=zero_sums(),
             stream=partial(mesh.stream, self.ownership, self.team),
         )
+
+    @property
+    def progress(self) -> int:
+        """A number that changes for as long as this rank gets work done. For any thread."""
+        behind = self._background.team.progress if self._background else 0
+        return self.team.progress + behind + self.file_progress + self.mesh.progress
 
     def begin(self, params: Floats, with_lam: bool = False) -> None:
         """Take a new point. The amplitudes stay as they are."""
@@ -75,28 +86,73 @@ class LocalState:
         return [offset] if 0 <= offset < len(self.work.psi) else []
 
     def run(self, phase: str, label: str | None = None, part: slice = slice(None)) -> None:
-        """Run a phase, or `part` of its instructions, and charge the time to `label`."""
+        """Run a phase, or `part` of its actions, and charge the time to `label`."""
         fault_context(phase=label or phase)
         with self.stopwatch.timing(label or phase):
-            self.execute(self.program.phases[phase][part])
+            self.execute(self._instructions(phase, part.start, part.stop), phase)
 
-    def execute(self, instructions: Iterable[Instruction]) -> None:
-        live = self._vectors[: 1 if self.work.lam is None else 2]
+    def execute(self, instructions: Iterable[Instruction], phase: str = "forward") -> None:
         for each in instructions:
-            match each:
-                case Remap(swaps, vectors):
+            if isinstance(each, Overlap):
+                self._overlap(each, phase)
+            elif isinstance(each, Remap):
+                with self.stopwatch.timing("exchange"):
+                    self._remap([each], EVERYTHING, True, self.team)
+            else:
+                self._compute(each, phase, WHOLE)
+            for action in each.actions if isinstance(each, Overlap) else [each]:
+                self._note(action, phase)
+
+    def _arrange(self, phase: str, start: int | None, stop: int | None) -> Sequence[Instruction]:
+        actions = self.program.placement.phases[phase].actions[start:stop]
+        if not self.mesh.trader.tcp:
+            return actions
+        return overlapped(self.program.plan, phase, actions, self.ownership, self.mesh.machines)
+
+    def _overlap(self, overlap: Overlap, phase: str) -> None:
+        background = self._background = self._background or Background(self.team.size)
+        middle = overlap.pieces[len(overlap.pieces) // 2]
+        for event in overlap.events:
+            match event:
+                case Compute(task, part):
+                    background.check()
+                    self._compute(task.action, phase, part)
+                case Piece():
+                    background.start(partial(self._remap, overlap.remaps, event, event is middle))
+                case Wait(pieces):
                     with self.stopwatch.timing("exchange"):
-                        self.mesh.remap(live[:vectors], swaps, self.ownership, self.team)
-                    self.layout = each.layout_after(self.layout)
-                case Shuffle(before, after, vectors):
-                    shuffle(live[:vectors], before, after, self.ownership.shard_bits, self.team)
-                    self.layout = after
-                case BoundRun(sweep, after):
-                    sweep.run(self.work)
-                    self.layout = after
-                    for name, vector in zip(("psi", "lam"), live, strict=False):
-                        if fault_point("memory.amplitude", vector=name):
-                            vector[len(vector) // 3] += _INJECTED_DAMAGE
+                        background.wait(pieces)
+        background.finish()
+
+    @property
+    def _live(self) -> list[Floats]:
+        return self._vectors[: 1 if self.work.lam is None else 2]
+
+    def _remap(self, remaps: Iterable[Remap], piece: Piece, is_middle: bool, team: Team) -> None:
+        for each in remaps:
+            vectors = self._live[: each.vectors]
+            self.mesh.remap(vectors, each.swaps, self.ownership, team, piece, is_middle)
+
+    def _compute(self, action: Action, phase: str, part: Slice) -> None:
+        match action:
+            case Shuffle(before, after, vectors):
+                bits = self.ownership.shard_bits
+                shuffle(self._live[:vectors], before, after, bits, self.team, part)
+            case Run(start, stop):
+                self.program.sweeps[phase].run(self.work, slice(start, stop), part)
+
+    def _note(self, action: Action, phase: str) -> None:
+        """The action is done on all slices, and nothing is on the wire."""
+        match action:
+            case Remap():
+                self.layout = action.layout_after(self.layout)
+            case Shuffle():
+                self.layout = action.after
+            case Run():
+                self.layout = self.program.layouts_after[phase][action.stop - 1]
+                for name, vector in zip(("psi", "lam"), self._live, strict=False):
+                    if fault_point("memory.amplitude", vector=name):
+                        vector[len(vector) // 3] += INJECTED_DAMAGE
 
     def scan(
         self, kernel: Any, values: Floats, *arguments: Any, threads: int | None = None
@@ -112,8 +168,9 @@ class LocalState:
         both: Ints = totals.sum(axis=0)
         return both
 
-    def whole_digest(self) -> int:
-        own = np.array([sum(self.digest()[0]) % (1 << 64)], np.uint64)
+    def whole_digest(self, digests: Sequence[int] = ()) -> int:
+        """From the `digests` of this rank's shards, if they are known."""
+        own = np.array([sum(digests or self.digest()[0]) % (1 << 64)], np.uint64)
         return int(self.mesh.all_reduce(own.view(np.int64)).view(np.uint64)[0])
 
     def digest(self) -> tuple[list[int], float]:

@@ -39,8 +39,7 @@ class Worker:
 
     @property
     def progress(self) -> int:
-        """A number that changes for as long as this rank gets work done. For any thread."""
-        return self._state.team.progress + self._state.file_progress + self._mesh.progress
+        return self._state.progress
 
     def handle(self, request: Request) -> Report:
         self._state.stopwatch.lap()
@@ -110,7 +109,7 @@ class Worker:
         if gradient:
             found = evaluate_gradient(state, outcome.norm, params)
         else:
-            found = evaluate_energy(state, outcome.norm)
+            found = evaluate_energy(state, outcome.norm, [each.digest for each in self._shards])
         length = None if found.gradient is None else self._length(found.gradient)
         return replace(outcome, energy=found.energy, gradient_norm=length), found
 

@@ -7,6 +7,9 @@ from typing import Protocol
 from qshard.arrays import Floats, Ints
 from qshard.kernels.team import Team
 from qshard.numerics.exact import zero_sums
+from qshard.planning.slices import WHOLE, Slice
+
+ALL_PASSES = slice(None)
 
 
 class Stream(Protocol):
@@ -61,5 +64,11 @@ class Sweep(Protocol):
 
     scratch_doubles: int
     """What it asks of `Team.scratch`."""
+    length: int
+    """In passes."""
 
-    def run(self, work: Workspace) -> None: ...
+    def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
+        """Run some passes on a slice whose bits they leave alone; see `planning.overlap`.
+
+        A slice must get every pass in order. Only after the last is it sure to be in the layout.
+        """

@@ -3,7 +3,7 @@
 import math
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.bits import deposit, parity, trailing_zeros
+from qshard.kernels.bits import bit_count, deposit, parity, trailing_zeros
 from qshard.kernels.gates import tables as t
 from qshard.kernels.gates.claims import claim, is_late
 from qshard.kernels.gates.copies import copy_tile
@@ -112,8 +112,10 @@ def publish(sums: Ints, first: int, angle: int, angle_sums: Ints) -> None:
 
 
 @inlined
-def tile_origin(tile: int, tile_bits: int, outer_mask: int, shard_bits: int) -> int:
-    return tile >> shard_bits - tile_bits << shard_bits | deposit(tile, outer_mask)
+def tile_origin(tile: int, outer_mask: int, shard_bits: int) -> int:
+    """`outer_mask` has the bits that tell the tiles of one shard apart."""
+    origin: int = tile >> bit_count(outer_mask) << shard_bits | deposit(tile, outer_mask)
+    return origin
 
 
 @inlined
@@ -131,7 +133,7 @@ def _locate(row: Ints, bits: int) -> tuple[int, int, int]:
 
 @entry(
     "void(i8[::1], i8, i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
-    " f8[::1], f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, f8[:, ::1], i8[:, ::1], i8,"
+    " f8[::1], f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, i8, i8, f8[:, ::1], i8[:, ::1], i8,"
     " i8[:, ::1])"
 )
 def run_passes(
@@ -150,23 +152,28 @@ def run_passes(
     vectors: int,
     first_index: int,
     shard_bits: int,
+    fixed: int,
+    value: int,
     all_scratch: Floats,
     all_sums: Ints,
     slots: int,
     angle_sums: Ints,
 ) -> None:
-    """`factors` has each turn's cosine, sine and gradient weight. `all_sums` is the scratch."""
+    """`factors` has each turn's cosine, sine and gradient weight. `all_sums` is the scratch.
+
+    Only the tiles are done that have `value` in the bits `fixed`.
+    """
     scratch, sums = all_scratch[thread], all_sums[thread]
     tiles_before = 0
     for number in range(len(passes)):
         row = passes[number]
-        tiles, shape = len(psi) >> row[t.TILE_BITS], (row[t.TILE_BITS], row[t.OUTER_MASK])
+        tiles = len(psi) >> row[t.TILE_BITS] + bit_count(fixed)
         if not is_late(claims, thread, number):
             scale = _prepare(row, steps, turns, factors, scratch, slots)
             wait_until(tickets, tiles_before)
             tile, emptied = claim(claims, thread, number, tiles, 0)
             while tile >= 0:
-                origin = tile_origin(tile, *shape, shard_bits)
+                origin = tile_origin(tile, row[t.OUTER_MASK] & ~fixed, shard_bits) | value
                 label, read, write = _locate(row, first_index + origin)
                 if _is_live(row, conditions, label):
                     gather, scatter = copies[row[t.GATHER]], copies[row[t.SCATTER]]

@@ -1,13 +1,13 @@
 """Runs sector passes: only the amplitudes with the right charge are copied and turned.
 
-Between the passes of one call the state is *packed*: each run of the lowest bits keeps its
+Between the passes of one sweep the state is *packed*: each run of the lowest bits keeps its
 amplitudes side by side, so that few cache lines move. Whatever is read is set to zero.
 """
 
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.bits import parity, trailing_zeros
+from qshard.kernels.bits import bit_count, parity, trailing_zeros
 from qshard.kernels.gates import sector_tables as t
 from qshard.kernels.gates.claims import claim, is_late
 from qshard.kernels.gates.elements import turn_pairs, word
@@ -186,8 +186,8 @@ def _run_turn(
 @entry(
     "void(i8[::1], i8, i8[:, ::1], i8[:, ::1],"
     " i8[:, ::1], i8[::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
-    " u2[::1], f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, f8[:, ::1], i8[:, ::1], i8, i8[:, ::1],"
-    " i8[::1])"
+    " u2[::1], f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, i8, i8, f8[:, ::1], i8[:, ::1], i8,"
+    " i8[:, ::1], i8[::1])"
 )
 def run_sector_passes(
     tickets: Ints,
@@ -206,6 +206,8 @@ def run_sector_passes(
     vectors: int,
     first_index: int,
     shard_bits: int,
+    fixed: int,
+    value: int,
     all_scratch: Floats,
     all_words: Ints,
     tile_doubles: int,
@@ -219,7 +221,7 @@ def run_sector_passes(
     for number in range(len(passes)):
         row = passes[number]
         first_turn, end_turn = row[t.FIRST_TURN], row[t.END_TURN]
-        tiles = len(psi) >> row[t.TILE_BITS]
+        tiles = len(psi) >> row[t.TILE_BITS] + bit_count(fixed)
         tiles_before += tiles
         if is_late(claims, thread, number):
             continue
@@ -228,7 +230,7 @@ def run_sector_passes(
         wait_until(tickets, tiles_before - tiles)
         tile, emptied = claim(claims, thread, number, tiles, 0)
         while tile >= 0:
-            origin = tile_origin(tile, row[t.TILE_BITS], row[t.OUTER_MASK], shard_bits)
+            origin = tile_origin(tile, row[t.OUTER_MASK] & ~fixed, shard_bits) | value
             label, charge, bits = 0, row[t.CHARGE], first_index + origin
             while bits:
                 label |= row[t.AXES + trailing_zeros(bits)]

@@ -30,15 +30,17 @@ def parts_of(job: Ints, part_rows: int) -> int:
 
 
 @inlined
-def locate(tables: Tables, step: Ints, number: int, part: int, part_rows: int) -> Block:
-    """A part that the job does not have gets no targets."""
+def locate(
+    tables: Tables, step: Ints, fixed: int, value: int, number: int, part: int, part_rows: int
+) -> Block:
+    """In the slice with `value` in the bits `fixed`. A part that the job lacks gets no targets."""
     tile, job_number = divmod(number, step[at.END_JOB] - step[at.FIRST_JOB])
     job = tables.jobs[step[at.FIRST_JOB] + job_number]
     lanes = tables.lanes[job[at.FIRST_LANE] : job[at.END_LANE]]
     lines, parts = job[at.END_LINE] - job[at.FIRST_LINE], parts_of(job, part_rows)
     first = job[at.FIRST_LINE] + lines * min(part, parts) // parts
     end = job[at.FIRST_LINE] + lines * min(part + 1, parts) // parts
-    return Block(step, job, deposit(tile, ~step[at.TILE]), lanes, first, end)
+    return Block(step, job, deposit(tile, ~(step[at.TILE] | fixed)) | value, lanes, first, end)
 
 
 @inlined

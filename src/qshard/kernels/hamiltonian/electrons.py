@@ -52,7 +52,10 @@ def scratch_for(block_rows: int) -> int:
     return _X + ROW * block_rows
 
 
-@entry(f"void(i8[::1], i8, f8[:, ::1], {TABLES_TYPE}, i8, f8[::1], f8[::1], i8, i8[::1], i8[::1])")
+@entry(
+    f"void(i8[::1], i8, f8[:, ::1], {TABLES_TYPE}, i8, f8[::1], f8[::1], i8, i8, i8, i8[::1],"
+    " i8[::1])"
+)
 def apply_excitations(
     tickets: Ints,
     thread: int,
@@ -62,6 +65,8 @@ def apply_excitations(
     psi: Floats,
     lam: Floats,
     first_index: int,
+    fixed: int,
+    value: int,
     energy_sum: Ints,
     lam_sum: Ints,
 ) -> None:
@@ -88,10 +93,11 @@ def apply_excitations(
         jobs, parts = tables.jobs[step[at.FIRST_JOB] : step[at.END_JOB]], 1
         for job in jobs:
             parts = max(parts, parts_of(job, part_rows))
-        end_ticket = first_ticket + (len(psi) >> bit_count(step[at.TILE])) * len(jobs) * parts
+        tiles = len(psi) >> bit_count(step[at.TILE] | fixed)
+        end_ticket = first_ticket + tiles * len(jobs) * parts
         while ticket < end_ticket:
             number, part = divmod(ticket - first_ticket, parts)
-            block = locate(tables, step, number, part, part_rows)
+            block = locate(tables, step, fixed, value, number, part, part_rows)
             present = block.first_target < block.end_target and is_in_sector(block, first_index)
             if present:
                 find_signs(tables, scratch, block, first_index)

@@ -9,7 +9,7 @@ A *batch* is a run of factors that flip the same lanes and whose tables fit the 
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.bits import deposit, parity, trailing_zeros
+from qshard.kernels.bits import bit_count, deposit, parity, trailing_zeros
 from qshard.kernels.hamiltonian.lanes import flip_lanes, nonzero_lanes
 from qshard.kernels.hamiltonian.rows import (
     END,
@@ -50,7 +50,7 @@ def scratch_for(tile_bits: int) -> int:
 
 @entry(
     "void(i8[::1], i8, f8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], f8[::1], "
-    "f8[::1], f8[::1], f8[::1], i8, i8[::1], i8[::1])"
+    "f8[::1], f8[::1], f8[::1], i8, i8, i8, i8[::1], i8[::1])"
 )
 def apply_paulis(
     tickets: Ints,
@@ -65,6 +65,8 @@ def apply_paulis(
     psi: Floats,
     lam: Floats,
     first_index: int,
+    fixed: int,
+    value: int,
     energy_sum: Ints,
     lam_sum: Ints,
 ) -> None:
@@ -78,12 +80,12 @@ def apply_paulis(
     ticket, first_ticket = take(tickets), 0
     for step in passes:
         rows = 1 << step[ROW_BITS]
-        end_ticket = first_ticket + len(psi) // (8 * rows)
+        end_ticket = first_ticket + (len(psi) >> bit_count(fixed)) // (8 * rows)
         x, y = scratch[_ROWS : _ROWS + 8 * rows], scratch[_ROWS + 8 * rows : _ROWS + 16 * rows]
         if ticket < end_ticket:
             list_offsets(step, offsets)
         while ticket < end_ticket:
-            base = deposit(ticket - first_ticket, ~step[TILE])
+            base = deposit(ticket - first_ticket, ~(step[TILE] | fixed)) | value
             present = gather(source, base ^ step[PARTNER], offsets, x)
             if present or step[OVERWRITES]:
                 y[:] = 0.0

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from qshard.arrays import Ints
 from qshard.kernels.gates import sector_tables as t
 from qshard.kernels.gates.buckets import RANK, fill_buckets
-from qshard.kernels.gates.claims import no_claims
 from qshard.kernels.gates.elements import COMPLEX, CROSSED, PHASE, REAL
 from qshard.kernels.gates.sectors import run_sector_passes
 from qshard.numerics.exact import LIMBS
@@ -21,10 +20,11 @@ from qshard.planning.circuit.passes import SectorPass, Turn
 from qshard.planning.circuit.subspace import dot, eliminate, restrict, units
 from qshard.planning.layout import Layout, bits_of, members_of
 from qshard.sweeps.gates.factors import Factors
+from qshard.sweeps.gates.launch import GateSweep
 from qshard.sweeps.workspace import Workspace
 
 
-class SectorSweep:
+class SectorSweep(GateSweep):
     def __init__(
         self,
         passes: Sequence[SectorPass],
@@ -33,41 +33,21 @@ class SectorSweep:
         shard_bits: int,
         adjoint: bool,
     ) -> None:
-        self._shard_bits = shard_bits
-        self._vectors = 1 + adjoint
         builder, rows = _Builder(imaginary), []
         for each in passes:
             rows.append(builder.add_pass(each, layout, shard_bits))
             layout = each.layout_after(layout)
         table = np.array(rows)
         table[1:, t.READS_PACKED] = table[:-1, t.WRITES_PACKED] = 1
-        self._tables = table, *builder.tables()
-        self._factors = Factors([turn for each in passes for turn in each.turns], adjoint)
-        self._tile_bits = int(table[:, t.TILE_BITS].max())
+        tables, tile_bits = (table, *builder.tables()), int(table[:, t.TILE_BITS].max())
+        factors = Factors([turn for each in passes for turn in each.turns], adjoint)
+        super().__init__(run_sector_passes, tables, factors, tile_bits, shard_bits, 1 + adjoint)
         self._tile_doubles = self._vectors * builder.most_amplitudes
         sums = LIMBS * max(1 + len(each.turns) for each in passes)
         self.scratch_doubles = self._tile_doubles + t.SUMS + sums
 
-    def run(self, work: Workspace) -> None:
-        scratch = work.team.scratch(self.scratch_doubles)
-        threads = min(work.team.size, len(work.psi) >> self._tile_bits)
-        work.team.run(
-            run_sector_passes,
-            no_claims(threads, len(self._tables[0])),
-            *self._tables,
-            self._factors.at(work.angles),
-            work.psi,
-            work.psi if work.lam is None else work.lam,
-            self._vectors,
-            work.first_index,
-            self._shard_bits,
-            scratch,
-            scratch.view(np.int64),
-            self._tile_doubles,
-            work.angle_sums,
-            work.lam_dropped,
-            threads=threads,
-        )
+    def _last_arguments(self, work: Workspace) -> tuple[int, Ints, Ints]:
+        return self._tile_doubles, work.angle_sums, work.lam_dropped
 
 
 class _Half(NamedTuple):

@@ -9,12 +9,14 @@ from qshard.kernels.gates.streaming import stream_turn
 from qshard.numerics.exact import LIMBS
 from qshard.planning.circuit.passes import StreamPass
 from qshard.planning.layout import Layout, bits_of
+from qshard.planning.slices import WHOLE, Slice
 from qshard.sweeps.gates.factors import Factors
-from qshard.sweeps.workspace import Workspace
+from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
 
 class StreamedSweep:
     scratch_doubles = LIMBS
+    length = 1
 
     def __init__(self, each: StreamPass, layout: Layout, adjoint: bool) -> None:
         turn = each.turn
@@ -27,7 +29,8 @@ class StreamedSweep:
         self._tile_bits = len(each.lowest)
         self._adjoint = adjoint
 
-    def run(self, work: Workspace) -> None:
+    def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
+        assert part == WHOLE
         vectors = [work.psi, work.lam] if self._adjoint and work.lam is not None else [work.psi]
         factors = self._factors.at(work.angles)[0]
 

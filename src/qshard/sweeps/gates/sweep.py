@@ -7,20 +7,11 @@ from typing import Any
 
 from qshard.planning.circuit.passes import GatePass, SectorPass, StreamPass
 from qshard.planning.layout import Layout, Shape
+from qshard.sweeps.chain import Chain
 from qshard.sweeps.gates.sectors import SectorSweep
 from qshard.sweeps.gates.streamed import StreamedSweep
 from qshard.sweeps.gates.tiled import TiledSweep
-from qshard.sweeps.workspace import Sweep, Workspace
-
-
-class _Chain:
-    def __init__(self, parts: list[Sweep]) -> None:
-        self._parts = parts
-        self.scratch_doubles = max((part.scratch_doubles for part in parts), default=0)
-
-    def run(self, work: Workspace) -> None:
-        for part in self._parts:
-            part.run(work)
+from qshard.sweeps.workspace import Sweep
 
 
 def bind_gates(
@@ -37,4 +28,4 @@ def bind_gates(
         else:
             parts.append(TiledSweep(run, layout, shard_bits, adjoint))
         layout = reduce(lambda before, each: each.layout_after(before), run, layout)
-    return _Chain(parts)
+    return Chain(parts)

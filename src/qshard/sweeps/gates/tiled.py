@@ -7,7 +7,6 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.kernels.gates import tables as t
 from qshard.kernels.gates.block import BLOCK_BITS, rotation_code
-from qshard.kernels.gates.claims import no_claims
 from qshard.kernels.gates.passes import run_passes
 from qshard.kernels.vector import LANE_BITS, LANES
 from qshard.planning.circuit.passes import Group, Mix, Recast, TilePass, Turn
@@ -26,20 +25,20 @@ from qshard.planning.circuit.turns import image
 from qshard.planning.layout import Layout
 from qshard.sweeps.gates.copies import copy_table, strides
 from qshard.sweeps.gates.factors import Factors
+from qshard.sweeps.gates.launch import GateSweep
 from qshard.sweeps.workspace import Workspace
 
 _LANE_MASK = LANES - 1
 
 
-class TiledSweep:
+class TiledSweep(GateSweep):
     def __init__(
         self, passes: Sequence[TilePass], layout: Layout, shard_bits: int, adjoint: bool
     ) -> None:
-        self._shard_bits = shard_bits
-        self._vectors = 1 + adjoint
-        builder = _Builder(layout, shard_bits, self._vectors)
+        vectors = 1 + adjoint
+        builder = _Builder(layout, shard_bits, vectors)
         rows = np.array([builder.add_pass(each) for each in passes])
-        self._tables = (
+        tables = (
             rows,
             _table(builder.steps, t.STEP_COLUMNS),
             _table(builder.turn_rows, t.TURN_COLUMNS),
@@ -47,31 +46,14 @@ class TiledSweep:
             _aligned(np.array(builder.copies)),
             _aligned(np.array(builder.entries)),
         )
-        self._factors = Factors(builder.turns, adjoint)
-        self._tile_bits = int(rows[:, t.TILE_BITS].max())
-        self._slots = self._vectors << max(self._tile_bits, LANE_BITS + BLOCK_BITS)
+        factors, tile_bits = Factors(builder.turns, adjoint), int(rows[:, t.TILE_BITS].max())
+        super().__init__(run_passes, tables, factors, tile_bits, shard_bits, vectors)
+        self._slots = vectors << max(tile_bits, LANE_BITS + BLOCK_BITS)
         most_turns = int((rows[:, t.END_TURN] - rows[:, t.FIRST_TURN]).max())
         self.scratch_doubles = self._slots + t.SLOT * most_turns
 
-    def run(self, work: Workspace) -> None:
-        scratch = work.team.scratch(self.scratch_doubles)
-        threads = min(work.team.size, len(work.psi) >> self._tile_bits)
-        work.team.run(
-            run_passes,
-            no_claims(threads, len(self._tables[0])),
-            *self._tables,
-            self._factors.at(work.angles),
-            work.psi,
-            work.psi if work.lam is None else work.lam,
-            self._vectors,
-            work.first_index,
-            self._shard_bits,
-            scratch,
-            scratch.view(np.int64),
-            self._slots,
-            work.angle_sums,
-            threads=threads,
-        )
+    def _last_arguments(self, work: Workspace) -> tuple[int, Ints]:
+        return self._slots, work.angle_sums
 
 
 class _Builder:

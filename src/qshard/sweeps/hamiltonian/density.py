@@ -11,6 +11,7 @@ from qshard.kernels.vector import LANES
 from qshard.planning.hamiltonian.passes import DensityPass
 from qshard.planning.hamiltonian.terms import extract
 from qshard.planning.layout import Layout
+from qshard.planning.slices import WHOLE, Slice
 from qshard.sweeps.hamiltonian.rows import ODD_LANES, RowSweep, describe, lanes_and_rows
 from qshard.sweeps.workspace import Workspace
 
@@ -25,7 +26,10 @@ class DensitySweep(RowSweep):
         tile_bits = max(each.tile.bit_count() for each in passes)
         self.scratch_doubles = kernel.scratch_for(tile_bits, max(sizes))
 
-    def _apply(self, work: Workspace, passes: Ints, source: Floats, block: slice) -> None:
+    def _apply(
+        self, work: Workspace, passes: Ints, part: Slice, source: Floats, block: slice
+    ) -> None:
+        assert part == WHOLE
         work.team.run(
             kernel.measure_correlators,
             work.team.scratch(self.scratch_doubles),

@@ -7,8 +7,9 @@ from qshard.kernels.hamiltonian.multiply import ROW
 from qshard.planning.hamiltonian.electron_costs import share_filled
 from qshard.planning.hamiltonian.passes import ElectronPass
 from qshard.planning.layout import Layout
+from qshard.planning.slices import WHOLE, Slice
 from qshard.sweeps.hamiltonian.electron_tables import TableBuilder
-from qshard.sweeps.workspace import Workspace
+from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
 _PRODUCTS_FOR_A_THREAD = 1 << 20
 _SMALLEST_PART_ROWS = 256
@@ -21,20 +22,23 @@ class ElectronSweep:
             tables.add(each)
         self._tables = tables.arrays()
         self._filled = share_filled(passes[0].charges)
-        self._excitations = sum(len(each.doubles) + len(each.hops) + 100 for each in passes)
+        self._excitations = [len(each.doubles) + len(each.hops) + 100 for each in passes]
+        self.length = len(passes)
         self.scratch_doubles = kernel.scratch_for(tables.block_rows)
 
-    def run(self, work: Workspace) -> None:
-        rows = int(self._filled * len(work.psi)) // ROW
-        threads = min(1 + rows * self._excitations // _PRODUCTS_FOR_A_THREAD, work.team.size)
+    def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
+        rows = int(self._filled * (len(work.psi) >> part.bits)) // ROW
+        products = rows * sum(self._excitations[passes])
+        threads = min(1 + products // _PRODUCTS_FOR_A_THREAD, work.team.size)
         work.team.run(
             kernel.apply_excitations,
             work.team.scratch(self.scratch_doubles),
-            self._tables,
+            (self._tables[0][passes], *self._tables[1:]),
             max(rows // (2 * threads), _SMALLEST_PART_ROWS) if threads > 1 else 1 << 62,
             work.psi,
             work.psi[:0] if work.lam is None else work.lam,
             work.first_index,
+            *part,
             work.energy_sum,
             work.lam_sum,
             threads=threads,

@@ -7,11 +7,10 @@ import numpy as np
 from qshard.arrays import Ints
 from qshard.kernels.hamiltonian.electron_tables import MOST_CHARGES
 from qshard.kernels.hamiltonian.multiply import ROW
-from qshard.planning.hamiltonian.electron_costs import MAX_COLUMN_BITS
 from qshard.planning.hamiltonian.passes import ElectronPass
-from qshard.planning.hamiltonian.routes import ROW_BITS
 from qshard.planning.hamiltonian.terms import counts, spread
-from qshard.planning.layout import Layout, bits_of, mask_of, members_of
+from qshard.planning.layout import Layout, bits_of, members_of
+from qshard.planning.slices import touched_bits
 from qshard.sweeps.hamiltonian.strings import Strings
 
 
@@ -28,9 +27,8 @@ class Jobs(NamedTuple):
 
 def plan_jobs(each: ElectronPass, a: Strings, b: Strings, layout: Layout, shard_bits: int) -> Jobs:
     sides = bits_of(each.side_a | each.side_b, layout)
-    free = members_of((1 << shard_bits) - 1 & ~sides)
-    columns = free[: MAX_COLUMN_BITS if each.charges else ROW_BITS]
-    tile = sides | mask_of(columns)
+    tile = touched_bits(each, layout, shard_bits)
+    columns = members_of(tile & ~sides)
     charges = [*each.charges, *[(0, 0)] * (MOST_CHARGES - len(each.charges))]
     masks = np.array([bits_of(mask, layout) for mask, _ in charges])
     lanes, lane_bounds, in_lanes = _lane_groups(columns, masks)

@@ -12,6 +12,7 @@ from qshard.kernels.vector import LANES
 from qshard.planning.hamiltonian.passes import PauliPass
 from qshard.planning.hamiltonian.terms import extract, parities
 from qshard.planning.layout import Layout, mask_of, members_of
+from qshard.planning.slices import Slice
 from qshard.sweeps.hamiltonian.rows import ODD_LANES, RowSweep, describe, lanes_and_rows
 from qshard.sweeps.workspace import Workspace
 
@@ -24,7 +25,9 @@ class PauliSweep(RowSweep):
         self._tables = tables.arrays()
         self.scratch_doubles = kernel.scratch_for(max(each.tile.bit_count() for each in passes))
 
-    def _apply(self, work: Workspace, passes: Ints, source: Floats, block: slice) -> None:
+    def _apply(
+        self, work: Workspace, passes: Ints, part: Slice, source: Floats, block: slice
+    ) -> None:
         work.team.run(
             kernel.apply_paulis,
             work.team.scratch(self.scratch_doubles),
@@ -34,9 +37,10 @@ class PauliSweep(RowSweep):
             work.psi[block],
             work.psi[:0] if work.lam is None else work.lam[block],
             work.first_index + block.start,
+            *part,
             work.energy_sum,
             work.lam_sum,
-            threads=1 + (len(passes) * len(source) >> 15),
+            threads=1 + (len(passes) * len(source) >> 15 + part.bits),
         )
 
 

@@ -11,7 +11,8 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.hamiltonian.rows import MAX_ROW_BITS, PARTNER, TILE
 from qshard.kernels.vector import LANE_BITS, LANES
 from qshard.planning.layout import Layout, Pass, bits_of, mask_of, members_of
-from qshard.sweeps.workspace import Workspace
+from qshard.planning.slices import WHOLE, Slice
+from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
 ODD_LANES = [
     sum(((lane & z).bit_count() & 1) << lane for lane in range(LANES)) for z in range(LANES)
@@ -23,27 +24,32 @@ class RowSweep(ABC):
     """One kernel call takes all consecutive passes that have their partners in the same place."""
 
     def __init__(self, passes: list[list[int]], shard_bits: int) -> None:
-        self._calls: list[tuple[Ints, int]] = []
-        for remote, group in groupby(
-            passes, lambda row: row[PARTNER] >> shard_bits and row[PARTNER]
-        ):
-            table = np.array(list(group), np.int64)
-            table[:, PARTNER] ^= remote
-            self._calls.append((table, remote))
+        self._passes = np.array(passes, np.int64)
+        self._remotes = [row[PARTNER] >> shard_bits and row[PARTNER] for row in passes]
+        self._passes[:, PARTNER] ^= self._remotes
+        self.length = len(passes)
 
-    def run(self, work: Workspace) -> None:
-        for passes, remote in self._calls:
-            consume = partial(self._consume, work, passes)
+    def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
+        rest = self._passes[passes]
+        for remote, group in groupby(self._remotes[passes]):
+            count = len(list(group))
+            table, rest = rest[:count], rest[count:]
+            consume = partial(self._consume, work, table, part)
             if remote:
-                work.stream([work.psi], remote, int(passes[:, TILE].max()).bit_length(), consume)
+                assert part == WHOLE
+                work.stream([work.psi], remote, int(table[:, TILE].max()).bit_length(), consume)
             else:
                 consume(0, [work.psi])
 
-    def _consume(self, work: Workspace, passes: Ints, offset: int, copy: Sequence[Floats]) -> None:
-        self._apply(work, passes, copy[0], slice(offset, offset + len(copy[0])))
+    def _consume(
+        self, work: Workspace, passes: Ints, part: Slice, offset: int, copy: Sequence[Floats]
+    ) -> None:
+        self._apply(work, passes, part, copy[0], slice(offset, offset + len(copy[0])))
 
     @abstractmethod
-    def _apply(self, work: Workspace, passes: Ints, source: Floats, block: slice) -> None:
+    def _apply(
+        self, work: Workspace, passes: Ints, part: Slice, source: Floats, block: slice
+    ) -> None:
         """Run the passes on one block of the rank's vectors, whose partner is in `source`."""
 
 

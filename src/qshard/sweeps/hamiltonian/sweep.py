@@ -7,16 +7,20 @@ from typing import Any
 from qshard.kernels.state.sums import clear
 from qshard.planning.hamiltonian.passes import ClearPass, ElectronPass, HamiltonianPass, PauliPass
 from qshard.planning.layout import Layout, Shape
+from qshard.planning.slices import WHOLE, Slice
+from qshard.sweeps.chain import Chain
 from qshard.sweeps.hamiltonian.electrons import ElectronSweep
 from qshard.sweeps.hamiltonian.paulis import PauliSweep
-from qshard.sweeps.workspace import Sweep, Workspace
+from qshard.sweeps.workspace import ALL_PASSES, Sweep, Workspace
 
 
 class _ClearSweep:
     scratch_doubles = 0
+    length = 1
 
-    def run(self, work: Workspace) -> None:
-        if work.lam is not None:
+    def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
+        """Until now lam was not in use, so the first slice can clear it for all."""
+        if work.lam is not None and part.value == 0:
             work.team.run(clear, work.lam, threads=1 + (len(work.lam) >> 19))
 
 
@@ -27,19 +31,9 @@ _SWEEPS: dict[type, Any] = {
 }
 
 
-class _Chain:
-    def __init__(self, sweeps: list[Sweep]) -> None:
-        self._sweeps = sweeps
-        self.scratch_doubles = max(sweep.scratch_doubles for sweep in sweeps)
-
-    def run(self, work: Workspace) -> None:
-        for sweep in self._sweeps:
-            sweep.run(work)
-
-
 def bind_hamiltonian(
     passes: Sequence[HamiltonianPass], layout: Layout, shape: Shape, shard_bits: int
 ) -> Sweep:
     """The sweep adds to `energy_sum` and, if there is a lam, to it and `lam_sum`."""
     runs = groupby(passes, type)
-    return _Chain([_SWEEPS[kind](list(run), layout, shard_bits) for kind, run in runs])
+    return Chain([_SWEEPS[kind](list(run), layout, shard_bits) for kind, run in runs])
