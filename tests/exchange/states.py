@@ -6,7 +6,8 @@ from qshard.kernels.team import allocate
 
 
 def own_indices(ownership, rank):
-    return ownership.first_index(rank) + np.arange(ownership.doubles_of(rank))
+    doubles = 1 << ownership.shard_bits
+    return np.add.outer(doubles * np.array(ownership.shards_of(rank)), np.arange(doubles)).ravel()
 
 
 def value_at(index, vector, density=1.0):

@@ -24,7 +24,8 @@ CLUSTERS = [
 def random_ownership(rng, ranks, shard_bits):
     global_bits = max(1, (ranks - 1).bit_length() + int(rng.integers(3)))
     if rng.random() < 0.5:
-        return Ownership(shard_bits, even_bounds(1 << global_bits, ranks))
+        home = int(rng.integers(1 + (1 << global_bits) // ranks))
+        return Ownership(shard_bits, even_bounds(1 << global_bits, ranks), home)
     cuts = 1 + np.sort(rng.permutation((1 << global_bits) - 1)[: ranks - 1])
     return Ownership(shard_bits, (0, *cuts.tolist(), 1 << global_bits))
 

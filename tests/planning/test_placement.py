@@ -84,9 +84,26 @@ def test_offsets_at_38_qubits_do_not_wrap():
     assert ownership.first_index(511) + ownership.doubles_of(511) == 2**38
 
 
-@pytest.mark.parametrize("ranks", [3, 4, 7])
-def test_traffic_agrees_with_following_every_amplitude(ranks):
-    ownership = Ownership(4, even_bounds(16, ranks))
+@pytest.mark.parametrize(("ranks", "home"), [(1, 0), (7, 0), (7, 8), (5, 8), (3, 16), (31, 2)])
+def test_every_shard_has_one_owner_and_place(ranks, home):
+    ownership = Ownership(5, even_bounds(64, ranks), home)
+    listed = sorted(
+        (shard, rank, place)
+        for rank in range(ranks)
+        for place, shard in enumerate(ownership.shards_of(rank))
+    )
+    shards, owners, places = map(list, zip(*listed, strict=True))
+    assert shards == list(range(64))
+    assert [ownership.owner_of(shard) for shard in shards] == owners
+    assert [each.tolist() for each in ownership.locate(np.arange(64))] == [owners, places]
+    assert Ownership.of(5, owners) == ownership
+    offsets = ownership.offsets_in(ranks - 1, np.arange(64 << 5))
+    assert offsets[offsets >= 0].tolist() == list(range(ownership.doubles_of(ranks - 1)))
+
+
+@pytest.mark.parametrize(("ranks", "home"), [(3, 0), (4, 0), (7, 0), (3, 4), (7, 2)])
+def test_traffic_agrees_with_following_every_amplitude(ranks, home):
+    ownership = Ownership(4, even_bounds(16, ranks), home)
     remap = Remap(((1, 4), (3, 6)), 1)
     sent = np.zeros(ranks)
     for index in range(1 << 8):

@@ -14,13 +14,23 @@ from qshard.rank.worker import Worker
 DEADLINE_S = 600
 
 
-def run_ranks(plan, ranks, requests, *, threads=1, transport="auto", folder=Path(), machines=None):
+def run_ranks(
+    plan,
+    ranks,
+    requests,
+    *,
+    threads=1,
+    transport="auto",
+    folder=Path(),
+    machines=None,
+    placement=None,
+):
     """For each request, every active rank's report. Raises what the first failing rank raised.
 
     `machines` lists how many ranks each fabric has.
     """
     load_entries()
-    program = Program(plan, place(plan, ranks))
+    program = Program(plan, placement or place(plan, ranks))
     count = program.placement.ownership.ranks
     fabrics = [Fabric(size, threads=threads) for size in machines or [count]]
     homes = [fabric for fabric in fabrics for _ in fabric.addresses]

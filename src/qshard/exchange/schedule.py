@@ -62,17 +62,13 @@ def schedule_remap(swaps: Swaps, ownership: Ownership, rank: int) -> RemapSchedu
     shards = np.repeat(np.array(own), len(distances) - 1)
     partners = shards ^ np.tile(distances[1:], len(own))
 
-    bounds = np.array(ownership.bounds)
-
     def block_of(holders: Ints, receivers: Ints) -> Ints:
-        offsets: Ints = (
-            holders - bounds[np.searchsorted(bounds, holders, "right") - 1] << shard_bits
-        )
+        offsets: Ints = ownership.locate(holders)[1] << shard_bits
         for local_bit, global_bit in swaps:
             offsets |= (receivers >> global_bit - shard_bits & 1) << local_bit
         return offsets
 
-    peers = np.searchsorted(bounds, partners, "right") - 1
+    peers = ownership.locate(partners)[0]
     order = np.lexsort((np.maximum(shards, partners), np.minimum(shards, partners), peers ^ rank))
     shards, partners, peers = shards[order], partners[order], peers[order]
     away, once = peers != rank, (peers == rank) & (shards < partners)
@@ -91,6 +87,14 @@ def schedule_remap(swaps: Swaps, ownership: Ownership, rank: int) -> RemapSchedu
     )
 
 
+def block_offsets(ownership: Ownership, rank: int, block_bits: int) -> dict[int, int]:
+    """Where each of the rank's blocks lies in its vectors, by physical index."""
+    bits = ownership.shard_bits
+    within = range(0, 1 << bits, 1 << block_bits)
+    shards = enumerate(ownership.shards_of(rank))
+    return {shard << bits | at: place << bits | at for place, shard in shards for at in within}
+
+
 def stream_pairs(
     ownership: Ownership, rank: int, block_bits: int, flip: int
 ) -> Iterator[tuple[int, int]]:
@@ -100,8 +104,7 @@ def stream_pairs(
     place in a stretch as long as a rank's vector, so that all ranks are busy at once.
     """
     flip = flip >> block_bits << block_bits
-    start = ownership.first_index(rank)
-    own = range(start, start + ownership.doubles_of(rank), 1 << block_bits)
+    own = block_offsets(ownership, rank, block_bits)
     stretch = 1 << (_most_shards(ownership) - 1).bit_length() + ownership.shard_bits
     lower = {min(block, block ^ flip) for block in own}
     for block in sorted(lower, key=lambda block: (block % stretch, block)):

@@ -5,7 +5,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from qshard.arrays import Floats
-from qshard.exchange.schedule import stream_pairs
+from qshard.exchange.schedule import block_offsets, stream_pairs
 from qshard.exchange.trade import Trade, addresses_of
 from qshard.exchange.trader import Trader
 from qshard.kernels.movement.blocks import ROWS_PER_TICKET, copy_flipped
@@ -31,12 +31,12 @@ class Streamer:
     ) -> None:
         """With its first two arguments bound, this is a `sweeps.workspace.Stream`."""
         trader, block_bits = self._trader, max(tile_bits, min(ownership.shard_bits, _BLOCK_BITS))
-        doubles, first = 1 << block_bits, ownership.first_index(trader.rank)
+        doubles, offsets = 1 << block_bits, block_offsets(ownership, trader.rank, block_bits)
         rows, inner_flip = len(vectors) * doubles // 8, flip % doubles
         if len(self._copies) < 2 * 8 * rows:
             self._copies = allocate(2 * 8 * rows)
         copies = self._copies[: 2 * 8 * rows].reshape(2, len(vectors), doubles)
-        starts, targets = addresses_of(vectors) - first, addresses_of([*copies[0], *copies[1]])
+        starts, targets = addresses_of(vectors), addresses_of([*copies[0], *copies[1]])
         pairs = list(stream_pairs(ownership, trader.rank, block_bits, flip))
         for turn, (block, partner) in enumerate(pairs):
             if turn == len(pairs) // 2:
@@ -44,12 +44,13 @@ class Streamer:
             peer = ownership.owner_of(partner >> ownership.shard_bits)
             if peer == trader.rank:
                 blocks = sorted({block, partner})  # both are copied before either changes
-                sources = np.concatenate([starts + each for each in reversed(blocks)])
+                sources = np.concatenate([starts + offsets[each] for each in reversed(blocks)])
                 threads = 1 + rows // ROWS_PER_TICKET
                 team.run(copy_flipped, sources, targets, doubles, inner_flip, threads=threads)
             else:
                 blocks, jobs = [block], np.array([[peer, 0, rows]])
-                trade = Trade(jobs, starts + block, targets, doubles - 1, 1, rows, inner_flip)
+                sources = starts + offsets[block]
+                trade = Trade(jobs, sources, targets, doubles - 1, 1, rows, inner_flip)
                 trader.run(trade, team)
             for each, copy in zip(blocks, copies, strict=False):
-                consume(each - first, list(copy))
+                consume(offsets[each], list(copy))

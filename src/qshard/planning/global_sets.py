@@ -1,11 +1,21 @@
 """Which axes to make global, given what each pass needs local."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
+from typing import NamedTuple
 
 from qshard.planning.layout import mask_of, members_of
 
 Top = tuple[int, ...]
 """The axes at the global bits, lowest bit first."""
+
+
+class _Event(NamedTuple):
+    """A pass, or one side of an outer remap, as the inner bits see it."""
+
+    next_pass: int
+    blocked: int
+    outer: Top
+    is_free: bool = False
 
 
 def choose_global_sets(
@@ -18,32 +28,35 @@ def choose_global_sets(
     """
     outer = _keep_longest(needs, axes, global_bits - inner_bits, start and start[inner_bits:])
     assert outer is not None
-    # An outer remap is an event of its own for the inner bits, which must hold neither side of it.
-    events: list[tuple[int, int, Top, Top]] = []
+    events = []
     before = start[inner_bits:] if start else outer[0]
     for index, (need, after) in enumerate(zip(needs, outer, strict=True)):
         if after != before:
-            events.append((index, mask_of(before + after), before, after))
-        events.append((index, need | mask_of(after), after, after))
+            # No remap takes an axis from one global bit to another, so the inner bits must hold
+            # neither side of an outer remap. During it they change for nothing.
+            sides = mask_of(before + after)
+            events += [_Event(index, sides, before), _Event(index, sides, after, is_free=True)]
+        events.append(_Event(index, need | mask_of(after), after))
         before = after
-    blocked = [event[1] for event in events]
-    inner = _keep_longest(blocked, axes, inner_bits, start and start[:inner_bits])
+    blocked = [event.blocked for event in events]
+    free = {number for number, event in enumerate(events) if event.is_free}
+    inner = _keep_longest(blocked, axes, inner_bits, start and start[:inner_bits], free)
     if inner is None:
         return None
     tops: list[list[Top]] = [[] for _ in needs]
-    for (index, _, before, after), low in zip(events, inner, strict=True):
-        tops[index] += [low + before, low + after]
+    for event, low in zip(events, inner, strict=True):
+        tops[event.next_pass].append(low + event.outer)
     return tops
 
 
 def _keep_longest(
-    blocked: Sequence[int], axes: int, count: int, start: Top | None
+    blocked: Sequence[int], axes: int, count: int, start: Top | None, free: Container[int] = ()
 ) -> list[Top] | None:
-    """`count` axes for each event, none of them blocked, with the fewest changes."""
+    """`count` axes for each event, none blocked, with the fewest changes outside `free` events."""
     tops = []
     top = start
     for index, mask in enumerate(blocked):
-        if top is None or mask & mask_of(top):
+        if top is None or mask & mask_of(top) or index in free:
             if mask.bit_count() > axes - count:
                 return None
             top = _replace(top, blocked[index:], axes, count)

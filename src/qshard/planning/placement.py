@@ -7,6 +7,7 @@ from collections.abc import Iterator, Sequence
 from itertools import pairwise
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from qshard.planning.global_sets import choose_global_sets
 from qshard.planning.layout import MIN_SHARD_QUBITS, Layout, Pass, mask_of, members_of
@@ -50,13 +51,12 @@ def place(plan: Plan, ranks: int, *, max_doubles: int | None = None) -> Placemen
     candidates = [
         placement
         for ownership in _ownerships(plan, ranks, limit)
-        for inner_bits in sorted({0, (ownership.bounds[-1] // ranks).bit_length() - 1})
-        if (placement := _place(plan, ownership, inner_bits))
+        for placement in _placements(plan, ownership)
     ]
 
     def badness(placement: Placement) -> tuple[int, float]:
         doubles = placement.ownership.most_doubles
-        return max(0, doubles - (max_doubles or doubles)), _cost(plan, placement)
+        return max(0, doubles - (max_doubles or doubles)), cost(plan, placement)
 
     return candidates[0] if len(candidates) == 1 else min(candidates, key=badness)
 
@@ -73,7 +73,16 @@ def _ownerships(plan: Plan, ranks: int, limit: int) -> Iterator[Ownership]:
             yield ownership
 
 
-def _cost(plan: Plan, placement: Placement) -> float:
+def _placements(plan: Plan, ownership: Ownership) -> Iterator[Placement]:
+    """With runs of shards, and with a home group for each rank, whose bits change cheaply."""
+    inner_bits = (ownership.bounds[-1] // ownership.ranks).bit_length() - 1
+    options = [(ownership, 0)]
+    if inner_bits:
+        options.append((replace(ownership, home=1 << inner_bits), inner_bits))
+    return filter(None, (_place(plan, *option) for option in options))
+
+
+def cost(plan: Plan, placement: Placement) -> float:
     """Doubles times trips. The busiest rank holds all up, but all share the network."""
     traffic = Traffic(placement.ownership)
     trips = 0.0
@@ -88,7 +97,7 @@ def _cost(plan: Plan, placement: Placement) -> float:
 
 
 def _place(plan: Plan, ownership: Ownership, inner_bits: int) -> Placement | None:
-    """The lowest `inner_bits` global bits lie inside most ranks, so they are cheap to change."""
+    """The lowest `inner_bits` global bits lie inside ranks, so they are cheap to change."""
     start_layout = plan.start_layout
     phases: dict[str, PlacedPhase] = {}
     for chain in plan.chains:

@@ -17,7 +17,7 @@ class Traffic:
         self._shard_bits = ownership.shard_bits
         self._sizes = np.diff(ownership.bounds)
         self._shards = np.arange(ownership.bounds[-1])
-        self._owners = np.repeat(np.arange(ownership.ranks), self._sizes)
+        self._owners = ownership.locate(self._shards)[0]
         self._machines = self._owners // ranks_per_machine
         self._remaps: dict[int, Floats] = {}
 

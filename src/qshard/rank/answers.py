@@ -98,10 +98,11 @@ def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
     parts = np.zeros((len(indices), 2))
     for part in range(1 if shape.real else 2):
         logical = indices | part << shape.qubits
-        offsets = np.full(len(indices), -state.work.first_index)
+        physical = np.zeros(len(indices), np.int64)
         for bit, axis in enumerate(state.layout):
-            offsets += (logical >> axis & 1) << bit
-        mine = (offsets >= 0) & (offsets < len(psi))
+            physical |= (logical >> axis & 1) << bit
+        offsets = state.ownership.offsets_in(state.mesh.rank, physical)
+        mine = offsets >= 0
         parts[mine, part] = psi[offsets[mine]]
     # One rank holds each value and the others add zero, so adding the bits is exact.
     real, imaginary = state.mesh.all_reduce(parts.view(np.int64)).view(np.float64).T
@@ -118,8 +119,8 @@ def _scan(state: LocalState, kernel: Any, places: list[int], *rest: Any, threads
     bits = [bit for bit in range(state.ownership.shard_bits) if bit != imaginary][:_BLOCK_BITS]
     tables = np.array(places, np.int64), spread(bits), spread([places[bit] for bit in bits])
     distance = 0 if shape.real else 1 << imaginary
-    first = state.work.first_index
-    state.scan(kernel, state.work.psi, first, *tables, distance, *rest, threads=threads)
+    for part in state.work.stretches():
+        state.scan(kernel, part.psi, part.first_index, *tables, distance, *rest, threads=threads)
 
 
 def _marginals(state: LocalState, qubits: tuple[int, ...]) -> Floats:

@@ -29,8 +29,8 @@ def shard_records(
 def load_state(state: LocalState, folder: Path, stored: StoredState) -> None:
     """From files written by any number of ranks."""
     fault_context(phase="load")
-    work = state.work
-    read_range(folder, stored, work.first_index, work.psi, state.note_file_progress)
+    for part in state.work.stretches():
+        read_range(folder, stored, part.first_index, part.psi, state.note_file_progress)
     state.layout = stored.layout
     if state.whole_digest() != stored.digest:
         raise CorruptionError("the state that was loaded does not have its manifest's digest")

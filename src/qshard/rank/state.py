@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Sequence
 from functools import cache, partial
+from itertools import groupby
 from typing import Any
 
 import numpy as np
@@ -53,6 +54,7 @@ class LocalState:
             angle_sums=zero_sums(len(program.plan.angles)),
             energy_sum=zero_sums(),
             stream=partial(mesh.stream, self.ownership, self.team),
+            guests=self.ownership.guests_in(mesh.rank),
         )
 
     @property
@@ -82,8 +84,8 @@ class LocalState:
     def offsets_of_basis_state(self, phase: str) -> list[int]:
         """Where the phase's basis state lies in this rank's vectors: one place, or none."""
         axes = self.program.plan.phases[phase].basis_state
-        offset = bits_of(axes, self.layout) - self.work.first_index
-        return [offset] if 0 <= offset < len(self.work.psi) else []
+        offset = self.ownership.offsets_in(self.mesh.rank, np.array([bits_of(axes, self.layout)]))
+        return [int(each) for each in offset if each >= 0]
 
     def run(self, phase: str, label: str | None = None, part: slice = slice(None)) -> None:
         """Run a phase, or `part` of its actions, and charge the time to `label`."""
@@ -138,8 +140,15 @@ class LocalState:
             case Shuffle(before, after, vectors):
                 bits = self.ownership.shard_bits
                 shuffle(self._live[:vectors], before, after, bits, self.team, part)
-            case Run(start, stop):
+            case Run(start, stop) if not self.work.guests:
                 self.program.sweeps[phase].run(self.work, slice(start, stop), part)
+            case Run(start, stop):
+                passes = self.program.plan.phases[phase].passes[start:stop]
+                for has_partner, group in groupby(each.partner > 0 for each in passes):
+                    stop = start + len(list(group))
+                    for work in [self.work] if has_partner else self.work.stretches():
+                        self.program.sweeps[phase].run(work, slice(start, stop), part)
+                    start = stop
 
     def _note(self, action: Action, phase: str) -> None:
         """The action is done on all slices, and nothing is on the wire."""
@@ -178,11 +187,14 @@ class LocalState:
         layout = self.layout
         shard_bits = self.ownership.shard_bits
         keys = (spread(layout[: min(_BLOCK_BITS, shard_bits)]) + 1) * KEY_MULTIPLIER
-        digests = np.zeros(len(self.work.psi) >> shard_bits, np.int64)
+        digests: list[int] = []
         norm = np.zeros(3, np.int64)
         ticket_doubles = min(TICKET_DOUBLES, 1 << shard_bits)
-        where = self.work.first_index, np.array(layout, np.int64)
-        self.scan(digest_shards, self.work.psi, *where, keys, ticket_doubles, digests, norm)
+        for stretch in self.work.stretches():
+            own = np.zeros(len(stretch.psi) >> shard_bits, np.int64)
+            where = stretch.first_index, np.array(layout, np.int64)
+            self.scan(digest_shards, stretch.psi, *where, keys, ticket_doubles, own, norm)
+            digests += own.view(np.uint64).tolist()
         coarse, upper, lower = self.mesh.all_reduce(norm).tolist()
         fine = (coarse << FINE_BITS - COARSE_BITS) + (upper << 32) + lower
-        return digests.view(np.uint64).tolist(), fine / (1 << FINE_BITS)
+        return digests, fine / (1 << FINE_BITS)

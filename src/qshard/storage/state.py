@@ -1,7 +1,6 @@
 """How a manifest describes a state: its layout, and each shard's owner, digest and file."""
 
 from collections.abc import Iterable
-from itertools import accumulate, groupby
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -56,11 +55,10 @@ class StoredState(Struct, frozen=True):
         if not ordered:
             raise CorruptionError("the ranks reported no shards")
         first = ordered[0]
-        counts = [len(list(run)) for _, run in groupby(record.owner for record in ordered)]
         state = cls(
             shape,
             layout,
-            Ownership((first.stop - first.start).bit_length() - 1, (0, *accumulate(counts))),
+            Ownership.of((first.stop - first.start).bit_length() - 1, [r.owner for r in ordered]),
             b"".join((r.digest % 2**64).to_bytes(_DIGEST_BYTES, "little") for r in ordered),
             first.file and first.file.partition("/")[0],
             b"".join(bytes.fromhex(record.file_hash or "") for record in ordered),

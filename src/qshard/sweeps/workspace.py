@@ -1,7 +1,7 @@
 """What a sweep works on, and what a sweep is."""
 
-from collections.abc import Callable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass, field, replace
 from typing import Protocol
 
 from qshard.arrays import Floats, Ints
@@ -24,14 +24,14 @@ class Stream(Protocol):
 
         `flip` is a mask of physical bits, all at or above `tile_bits`. `consume(offset, copies)`
         is called once for each block, a run of whole tiles: `copies[v][i]` is the value that
-        vector v had at physical index `(first_index + offset + i) ^ flip` before the stream began.
+        vector v had at physical index `(index_at(offset) + i) ^ flip` before the stream began.
         `consume` may change that block only, and may use the team.
         """
 
 
 @dataclass
 class Workspace:
-    """A rank's run of whole shards. Vectors are aligned to cache lines."""
+    """A rank's shards. Vectors are aligned to cache lines."""
 
     team: Team
     psi: Floats
@@ -54,6 +54,24 @@ class Workspace:
     lam_dropped: Ints = field(default_factory=zero_sums)
     """An exact sum. An adjoint sweep that keeps to one charge sector adds the squares of the
     entries of `lam` that it overwrites outside it."""
+    guests: tuple[int, int] | None = None
+    """The offset and the physical index at which a second stretch of shards starts, if any.
+    Passes with a partner allow for it. Others must be given each of `stretches`."""
+
+    def index_at(self, offset: int) -> int:
+        if self.guests and offset >= self.guests[0]:
+            return self.guests[1] + offset - self.guests[0]
+        return self.first_index + offset
+
+    def stretches(self) -> Iterator["Workspace"]:
+        """Views in which physical indices are consecutive. They share this one's sums."""
+        if not self.guests:
+            yield self
+            return
+        for part in slice(0, self.guests[0]), slice(self.guests[0], None):
+            lam = None if self.lam is None else self.lam[part]
+            first_index = self.index_at(part.start)
+            yield replace(self, psi=self.psi[part], lam=lam, first_index=first_index, guests=None)
 
 
 class Sweep(Protocol):

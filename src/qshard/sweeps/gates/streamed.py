@@ -46,7 +46,7 @@ class StreamedSweep:
                 vectors[-1][block],
                 copies[-1],
                 len(vectors),
-                work.first_index + offset,
+                work.index_at(offset),
                 1 << self._tile_bits,
                 work.team.scratch(LIMBS).view(np.int64),
                 work.angle_sums,

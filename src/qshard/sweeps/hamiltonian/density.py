@@ -37,7 +37,7 @@ class DensitySweep(RowSweep):
             self._table,
             source,
             work.psi[block],
-            work.first_index + block.start,
+            work.index_at(block.start),
             work.density_sums,
             threads=1 + (len(passes) * len(source) >> 15),
         )

@@ -36,7 +36,7 @@ class PauliSweep(RowSweep):
             source,
             work.psi[block],
             work.psi[:0] if work.lam is None else work.lam[block],
-            work.first_index + block.start,
+            work.index_at(block.start),
             *part,
             work.energy_sum,
             work.lam_sum,

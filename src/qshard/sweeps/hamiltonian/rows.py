@@ -34,12 +34,13 @@ class RowSweep(ABC):
         for remote, group in groupby(self._remotes[passes]):
             count = len(list(group))
             table, rest = rest[:count], rest[count:]
-            consume = partial(self._consume, work, table, part)
             if remote:
                 assert part == WHOLE
+                consume = partial(self._consume, work, table, part)
                 work.stream([work.psi], remote, int(table[:, TILE].max()).bit_length(), consume)
             else:
-                consume(0, [work.psi])
+                for stretch in work.stretches():
+                    self._consume(stretch, table, part, 0, [stretch.psi])
 
     def _consume(
         self, work: Workspace, passes: Ints, part: Slice, offset: int, copy: Sequence[Floats]

@@ -1,0 +1,62 @@
+"""What a step costs on the ranks that it was planned for, and after some are lost."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from qshard.chemistry import jordan_wigner
+from qshard.model.circuit import Circuit, Gate
+from qshard.model.expression import parameter
+from qshard.model.problem import Problem
+from qshard.planning.forecast import Hardware, forecast
+from qshard.planning.placement import place
+from qshard.planning.planner import make_plan
+from tests.support.molecules import random_molecule
+
+families = pytest.importorskip("benchmarks.workloads.families", reason="needs the benchmarks extra")
+
+
+@cache
+def plan_of(family, qubits, ranks):
+    rng = np.random.default_rng([qubits, *family.encode()])
+    ops = list(getattr(families, family)(qubits, rng))
+    gates = [
+        Gate(op.name, op.qubits, op.angles if op.parameter is None else (parameter(op.parameter),))
+        for op in ops
+    ]
+    names = [f"t{op.parameter}" for op in ops if op.parameter is not None]
+    hamiltonian = jordan_wigner(random_molecule(rng, qubits // 2, (qubits // 4,) * 2))
+    return make_plan(Problem(Circuit(qubits, names, gates), hamiltonian), ranks)
+
+
+def step_on(plan, ranks):
+    return forecast(plan, place(plan, ranks), Hardware())
+
+
+@pytest.mark.parametrize(("family", "remaps"), [("ladder", 4), ("scramble", 21), ("excite", 65)])
+def test_38_qubits_on_512_ranks(family, remaps):
+    step = step_on(plan_of(family, 38, 512), 512)
+    assert step.remaps["forward"] <= remaps
+    assert step.exchanged_shards["hamiltonian"] <= 15
+    assert family != "ladder" or step.busiest_exchanged_shards <= 27
+
+
+@pytest.mark.parametrize(
+    ("family", "qubits", "planned", "left"),
+    [
+        ("ladder", 38, 512, 511),
+        ("scramble", 38, 512, 511),
+        ("excite", 38, 512, 511),
+        ("ladder", 38, 512, 500),
+        ("ladder", 34, 64, 63),
+        ("ladder", 34, 64, 60),
+    ],
+)
+def test_the_busiest_survivor_holds_and_sends_little_more(family, qubits, planned, left):
+    plan = plan_of(family, qubits, planned)
+    before, after = step_on(plan, planned), step_on(plan, left)
+    assert after.active_ranks == left
+    assert after.memory_per_rank_bytes <= 1.15 * before.memory_per_rank_bytes
+    sent_before = before.busiest_exchanged_shards / planned
+    assert after.busiest_exchanged_shards / left <= 1.5 * sent_before
