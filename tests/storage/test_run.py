@@ -110,6 +110,16 @@ def test_an_unknown_outcome_is_settled_by_the_next_epoch(log, at_point, point, s
     assert steps_of(log) == list(range(1, step + 2))
 
 
+@pytest.mark.parametrize("point", ["ledger.writing", "ledger.written"])
+def test_a_patient_commit_outlasts_a_failed_write_and_lands_once(log, at_point, point):
+    run = begun_run(log)
+    at_point(point, fill_disk)
+    assert commit_step(run, patience_s=60, events=[Event("note", "once")]).step == 1
+    commit_step(run)
+    assert steps_of(log) == [1, 2] and run.epoch == 1
+    assert [event.message for event in run.events()] == ["once"]
+
+
 def test_history_has_each_step_and_event_once_across_takeovers(log):
     rng, run, total = np.random.default_rng(1), begun_run(log), 3 * PAGE_ROWS + 1
     for step in range(1, total + 1):

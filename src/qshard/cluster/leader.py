@@ -11,6 +11,7 @@ from qshard.errors import InputError, QshardError, RefusedError
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.cluster_file import ClusterFile, Coordinator
 from qshard.wire.handshake import AuthenticationError
+from qshard.wire.patience import bearable_s
 
 R = TypeVar("R")
 
@@ -93,8 +94,14 @@ class Leader:
             channel.send(
                 call, self.timeouts.setup_s if _is_large(call) else self.timeouts.silence_s
             )
+            # These jobs end when their client hangs up.
+            is_at_stake, sent_at = (
+                isinstance(call, calls.Compute | calls.Simulate),
+                time.monotonic(),
+            )
             while True:
-                message = channel.receive(self.timeouts.silence_s)
+                work_s = time.monotonic() - sent_at if is_at_stake else 0.0
+                message = channel.receive(bearable_s(self.timeouts.silence_s, work_s))
                 if isinstance(message, calls.Standby):
                     raise ConnectionError(message.reason)
                 if isinstance(message, calls.Reply | calls.Error):

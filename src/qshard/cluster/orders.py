@@ -31,6 +31,9 @@ class _Message(Struct, frozen=True, eq=False, tag=True):
 class Beat(_Message, frozen=True):
     """The sender is alive."""
 
+    work_s: float = 0.0
+    """From an agent to a standby: the work that a change of leader would throw away."""
+
 
 class Welcome(_Message, frozen=True):
     """The sender leads."""

@@ -22,6 +22,7 @@ from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
 
 _TAKEOVER_TRIES = 100
+_COMMIT_TRIES = 100
 
 
 class Run(RunView):
@@ -131,8 +132,12 @@ class Run(RunView):
         converged: bool = False,
         activity: Activity | None = None,
         events: Sequence[Event] = (),
+        patience_s: float = 0.0,
     ) -> Manifest:
-        """Make the next step take effect. Call this only once every rank has reported it done."""
+        """Make the next step take effect. Call this only once every rank has reported it done.
+
+        For `patience_s`, a write that fails is repeated with the same bytes.
+        """
         self._require_epoch()
         if record.step != self.step + 1:
             raise ValueError(f"step {record.step} cannot follow step {self.step}")
@@ -158,11 +163,17 @@ class Run(RunView):
         )
         saved = self._checked(SavedState(record.step, params, state)) if state.attempt else None
         record = replace(record, commit_seconds=self._commit_seconds)
-        steps = extended(self._log, "steps", self.entry.steps, [record])
-        fault_point("commit.before", step=record.step, epoch=self.epoch)
-        self._write(
-            "commit", activity, events, manifest=manifest, steps=steps, saved=saved or self.saved
-        )
+        fields = {"manifest": manifest, "saved": saved or self.saved}
+        while True:
+            try:
+                steps = extended(self._log, "steps", self.entry.steps, [record])
+                fault_point("commit.before", step=record.step, epoch=self.epoch)
+                self._write("commit", activity, events, steps=steps, **fields)
+                break
+            except UnavailableError:
+                if time.perf_counter() - started >= patience_s:
+                    raise
+                time.sleep(patience_s / _COMMIT_TRIES)
         self._commit_seconds = time.perf_counter() - started
         fault_point("commit.after", step=record.step, epoch=self.epoch)
         return manifest

@@ -6,9 +6,11 @@ from typing import Any, Generic
 
 from qshard.wire.frames import Frames, Incoming
 from qshard.wire.handshake import Handshake, Session, WireError, as_caller, as_listener
+from qshard.wire.patience import bearable_s
 
 _READ_BYTES = 1 << 20
 _MAX_UNSENT_BYTES = 1 << 30
+_LOOKS_PER_SILENCE = 8
 
 
 class Channel(Generic[Incoming]):
@@ -48,6 +50,17 @@ class Channel(Generic[Incoming]):
                 raise WireError("the other end closed the connection")
             self._frames.feed(data)
         return self._frames.received.popleft()
+
+    async def outwait(self, least_s: float, work_s: Callable[[], float]) -> Incoming:
+        """`receive`, bearing a silence for as long as the work that it puts at stake is worth."""
+        silent_s, wait_s = 0.0, least_s
+        while True:
+            try:
+                return await self.receive(wait_s)
+            except TimeoutError:
+                silent_s, wait_s = silent_s + wait_s, least_s / _LOOKS_PER_SILENCE
+                if silent_s >= bearable_s(least_s, work_s()):
+                    raise TimeoutError(f"silent for {silent_s:g} s") from None
 
     def close(self) -> None:
         """Close after sending what is queued."""

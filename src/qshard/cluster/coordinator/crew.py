@@ -1,6 +1,7 @@
 """The ranks of one epoch, as the leader drives them."""
 
 import asyncio
+import time
 from bisect import bisect_right
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -18,6 +19,7 @@ from qshard.cluster.options import Options
 from qshard.rank.requests import Outcome, Report, Request
 from qshard.storage.state import StoredState
 from qshard.wire.cluster_file import Timeouts
+from qshard.wire.patience import bearable_s
 
 _ECHOES_S = 0.05
 """How long other machines get to report on a failure, so that its cause can be told."""
@@ -81,6 +83,11 @@ class Crew:
     def processes(self) -> tuple[Process, ...]:
         return tuple(Process(each.name, pid) for each, pids in self.pids.items() for pid in pids)
 
+    @property
+    def work_s(self) -> float:
+        """Since the request that was last waited for began."""
+        return self._roster.work_before(time.monotonic())
+
     def name_of(self, rank: int) -> str:
         return self._machine_of(rank).name
 
@@ -106,14 +113,16 @@ class Crew:
     async def finish(self, round_: Round) -> Reports:
         """There is no limit on a request's time, only on the time in which nothing happens."""
         tick_s, limit_s = self._timeouts.heartbeat_s, self._timeouts.stall_s * self.patience
-        stalled_s, was_busy = 0.0, False
+        self._roster.at_stake = round_
+        stalled_s, was_busy, advanced_at = 0.0, False, round_.began_at
         while not await round_.wait(tick_s):
             stalled_s += tick_s / _BUSY_PATIENCE if round_.busy or was_busy else tick_s
             if round_.advanced:
-                stalled_s = 0.0
+                stalled_s, advanced_at = 0.0, time.monotonic()
             was_busy, round_.advanced, round_.busy = round_.busy, False, False
-            if stalled_s >= limit_s:
-                raise self._stall(round_, limit_s)
+            patience_s = bearable_s(limit_s, self._roster.work_before(advanced_at))
+            if stalled_s >= limit_s and time.monotonic() - advanced_at >= patience_s:
+                raise self._stall(round_, patience_s)
             if self.is_dwarfed():
                 raise DwarfedError
         return Reports([report for each in await self._answers(round_) for report in each.reports])
@@ -128,6 +137,7 @@ class Crew:
         return StoredState.from_records(shape, outcome.layout, records, nodes, outcome.phase)
 
     def dismiss(self) -> None:
+        self._roster.at_stake = None
         self._broadcast(orders.Halt())
 
     def _broadcast(self, order: orders.Order) -> None:
@@ -139,6 +149,7 @@ class Crew:
         return self._machines[bisect_right(self._bounds, rank) - 1]
 
     async def _set_up(self, round_: Round) -> list[Any]:
+        self._roster.at_stake = round_
         await await_setup(round_, self._timeouts)
         return await self._answers(round_)
 
@@ -152,7 +163,7 @@ class Crew:
 
     def _expel_overdue(self, round_: Round) -> None:
         """The neighbours of a silent machine may notice it first."""
-        for machine in list(filter(self._roster.is_overdue, round_.awaited)):
+        for machine in list(filter(self._roster.is_overdue, round_.answers)):
             self._roster.expel(machine, "silent, and its neighbours have lost it too")
 
     def _stall(self, round_: Round, limit_s: float) -> Failure:
@@ -162,7 +173,7 @@ class Crew:
         waits = {rank: peers for each in round_.awaited for rank, peers in each.pulse.waits}
         ranks = sorted(holding_up(waits))
         names = tuple(sorted(set(map(self.name_of, ranks))))
-        message = f"no rank got on for {limit_s:g} s"
+        message = f"no rank got on for {round(limit_s, 1):g} s"
         if ranks:
             message += f"; held up by rank {listing(map(str, ranks))} on {listing(names)}"
         return Failure("stall", message, names)

@@ -48,6 +48,7 @@ class Foreman:
                 assert self.crew
                 self.crew.patience = 1 << min(job.causes.count("stall"), 4)
                 if await job.work(self.crew, partial(self._keeps_crew, job)):
+                    self._roster.at_stake = None
                     return
                 self.dismiss()
             except DwarfedError:

@@ -36,7 +36,8 @@ def main(settings: NodeSettings, supervisor: socket.socket) -> None:
 class Coordinator:
     def __init__(self, settings: NodeSettings) -> None:
         self._settings, self._timeouts = settings, settings.cluster.timeouts
-        self._agents: set[Channel[Any]] = set()
+        self._agents: dict[Channel[Any], float] = {}
+        """For each, the work that it holds for another coordinator."""
         self._callers: set[Channel[Any]] = set()
         self._term = 0
         self._leading: tuple[Roster, Desk] | None = None
@@ -63,10 +64,11 @@ class Coordinator:
             rivals, reach = len(cluster.coordinators) - 1, self._agents.__len__
             tenures = ledger.cluster_log("leader")
             office = ElectedOffice(tenures, index, rivals, reach, self._timeouts)
-        await office.win()
+        await office.win(lambda: max(self._agents.values(), default=0.0))
         roster = Roster(self._timeouts)
         desk = Desk(self._settings, ledger, roster, office)
-        await _exit_after_first(office.hold(), self._govern(office.tenure.term, roster, desk))
+        holding = office.hold(roster.work_before)
+        await _exit_after_first(holding, self._govern(office.tenure.term, roster, desk))
 
     async def _govern(self, term: int, roster: Roster, desk: Desk) -> None:
         log.info("leads in term %d", term)
@@ -91,17 +93,18 @@ class Coordinator:
             await self._serve_client(channel, first)
 
     async def _serve_agent(self, channel: Channel[Any]) -> None:
-        self._agents.add(channel)
+        self._agents[channel] = 0.0
         try:
             if self._leading:
                 channel.post(orders.Welcome(self._term))
             hello = None
             while not isinstance(hello, orders.Hello):
                 hello = await channel.receive(self._timeouts.silence_s)
+                self._agents[channel] = hello.work_s if isinstance(hello, orders.Beat) else 0.0
             if self._leading:
                 await self._leading[0].attend(hello, channel)
         finally:
-            self._agents.remove(channel)
+            del self._agents[channel]
 
     async def _serve_client(self, channel: Channel[Any], call: calls.Call) -> None:
         if isinstance(call, orders.Shutdown):

@@ -15,6 +15,7 @@ from qshard.errors import QshardError
 from qshard.storage.ledger import FencedError, Log, UnavailableError
 from qshard.storage.register import Register
 from qshard.wire.cluster_file import Timeouts
+from qshard.wire.patience import bearable_s
 
 T = TypeVar("T")
 
@@ -38,11 +39,11 @@ class Office:
     def __init__(self) -> None:
         self.tenure = Tenure()
 
-    async def win(self) -> None:
-        """Returns when this coordinator leads."""
+    async def win(self, work_s: Callable[[], float] = float) -> None:
+        """Returns when this coordinator leads. `work_s` is what machines hold for another."""
 
-    async def hold(self) -> None:
-        """Raises when it no longer does."""
+    async def hold(self, work_before: Callable[[float], float]) -> None:
+        """Raises when it no longer does. `work_before` a moment is what that would throw away."""
         await asyncio.Event().wait()
 
     async def set_queue(self, queue: tuple[str, ...]) -> None:
@@ -60,9 +61,10 @@ class ElectedOffice(Office):
         self._index, self._rivals, self._reach, self._timeouts = index, rivals, reach, timeouts
         self._thread = ThreadPoolExecutor(1)
 
-    async def win(self) -> None:
+    async def win(self, work_s: Callable[[], float] = float) -> None:
         tick_s = self._timeouts.heartbeat_s / _LOOKS_PER_HEARTBEAT
         number, unchanged_s, outreached_s, complaint = None, 0.0, 0.0, ""
+        stake_s = 0.0
         while True:
             try:
                 seen = await self._in_thread(self._register.load) or Tenure()
@@ -70,9 +72,15 @@ class ElectedOffice(Office):
                 # A leader that reaches the ledger but few of the nodes is of no use.
                 outreached_s = outreached_s + tick_s if self._reach() > 1.5 * seen.reach else 0.0
                 number = self._register.number
+                # Machines that see their leader die drop their work, and so end the wait.
+                stake_s = min(stake_s, work_s()) if unchanged_s or outreached_s else work_s()
                 vacant = seen.leader in (-1, self._index) or not self._rivals
                 lease_s = self._timeouts.lease_s
-                if vacant or unchanged_s >= lease_s or outreached_s >= lease_s / 2:
+                if (
+                    vacant
+                    or unchanged_s >= bearable_s(lease_s, stake_s)
+                    or outreached_s >= bearable_s(lease_s / 2, stake_s)
+                ):
                     self.tenure = Tenure(seen.term + 1, self._index, self._reach(), seen.queue)
                     with suppress(FencedError):
                         await self._in_thread(lambda: self._register.store(self.tenure))
@@ -83,18 +91,21 @@ class ElectedOffice(Office):
                     log.warning("waiting for the ledger: %s", error)
             await asyncio.sleep(tick_s)
 
-    async def hold(self) -> None:
-        limit_s = _LEASES_WITHOUT_LEDGER * self._timeouts.lease_s
+    async def hold(self, work_before: Callable[[float], float]) -> None:
+        limit_s = least_s = _LEASES_WITHOUT_LEDGER * self._timeouts.lease_s
         renewed_at = time.monotonic()
         while not self._rivals or time.monotonic() - renewed_at < limit_s:
             await asyncio.sleep(self._timeouts.heartbeat_s)
             try:
-                async with asyncio.timeout(limit_s):
+                async with asyncio.timeout(least_s):
                     await self.set_queue(self.tenure.queue)
                 renewed_at = time.monotonic()
             except (UnavailableError, TimeoutError) as error:
                 log.warning("cannot renew the lease: %s", str(error) or "no answer")
-        raise FencedError(f"the ledger was out of reach for {limit_s:g} s, so another may lead")
+            limit_s = bearable_s(least_s, work_before(renewed_at))
+        raise FencedError(
+            f"the ledger was out of reach for {round(limit_s, 1):g} s, so another may lead"
+        )
 
     async def set_queue(self, queue: tuple[str, ...]) -> None:
         tenure = self.tenure = replace(self.tenure, reach=self._reach(), queue=queue)

@@ -42,6 +42,7 @@ class Round:
 
     def __init__(self, machines: Iterable[Machine]) -> None:
         self.ticket = secrets.randbits(62)
+        self.began_at = time.monotonic()
         self.answers: dict[Machine, Any] = dict.fromkeys(machines)
         self.awaited = set(self.answers)
         self.failures: list[tuple[Machine, orders.Failed]] = []
@@ -81,6 +82,8 @@ class Roster:
         self.machines: dict[str, Machine] = {}
         self.changes = 0
         """Counts arrivals, departures and changes of readiness."""
+        self.at_stake: Round | None = None
+        """The oldest round whose work a failure would throw away."""
         self._timeouts = timeouts
         self._stirred_at = self.changed_at = time.monotonic()
         self._changed = asyncio.Event()
@@ -89,6 +92,9 @@ class Roster:
     def quiet_s(self) -> float:
         """For how long nothing has happened that more changes are likely to follow."""
         return time.monotonic() - self._stirred_at
+
+    def work_before(self, moment: float) -> float:
+        return moment - self.at_stake.began_at if self.at_stake else 0.0
 
     def having(self, readiness: orders.Readiness) -> list[Machine]:
         """Machines with slots, in the natural order of their names."""
@@ -119,14 +125,16 @@ class Roster:
         self.machines = dict(sorted(self.machines.items(), key=lambda item: _natural(item[0])))
         self._note_change()
         log.info("%s joined with %d slots", hello.name, hello.slots)
-        silent = False
+
+        def work_s() -> float:
+            takes_part = self.at_stake and machine in self.at_stake.answers
+            return self.work_before(machine.heard_at) if takes_part else 0.0
+
         try:
             while True:
-                self._hear(machine, await channel.receive(self._timeouts.silence_s))
+                self._hear(machine, await channel.outwait(self._timeouts.silence_s, work_s))
         except OSError as error:
-            silent = isinstance(error, TimeoutError)
-            how = f"silent for {self._timeouts.silence_s:g} s" if silent else str(error)
-            self.expel(machine, how, may_return_soon=not silent)
+            self.expel(machine, str(error), may_return_soon=not isinstance(error, TimeoutError))
 
     def is_overdue(self, machine: Machine) -> bool:
         return time.monotonic() - machine.heard_at > self._timeouts.silence_s / 2
@@ -139,7 +147,9 @@ class Roster:
             self._note_change(may_return_soon)
 
     def _hear(self, machine: Machine, message: object) -> None:
-        machine.heard_at = time.monotonic()
+        heard_before, machine.heard_at = machine.heard_at, time.monotonic()
+        if (silent_s := machine.heard_at - heard_before) > self._timeouts.silence_s:
+            log.warning("%s was silent for %.0f s, and was waited for", machine.name, silent_s)
         if isinstance(message, orders.Pulse):
             before, machine.pulse = machine.pulse, message
             for round_ in machine.rounds.values():

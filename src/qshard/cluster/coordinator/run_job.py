@@ -97,10 +97,10 @@ class RunJob(Job):
             await self.enter(state, message)
         await (await self.sweep()).wait(self.site.ledger_s)
 
-    async def read(self, reading: Callable[[Run], T]) -> T:
+    async def read(self, reading: Callable[[Run], T], extra_s: float = 0.0) -> T:
         future = asyncio.get_running_loop().run_in_executor(self._writer, reading, self._run)
         try:
-            async with asyncio.timeout(_OPERATIONS_PER_WRITE * self.site.ledger_s):
+            async with asyncio.timeout(_OPERATIONS_PER_WRITE * self.site.ledger_s + extra_s):
                 return await future
         except TimeoutError:
             # The thread is lost, and only a new coordinator can fence out what it may yet write.
@@ -108,7 +108,9 @@ class RunJob(Job):
         except OSError as error:
             raise UnavailableError(f"the ledger failed: {error}") from error
 
-    async def write(self, change: Callable[[Run, list[history.Event]], object]) -> None:
+    async def write(
+        self, change: Callable[[Run, list[history.Event]], object], extra_s: float = 0.0
+    ) -> None:
         """One change to the run. Then publishes all that is new, whichever write brought it."""
         before, events = self.entry, list(self._unrecorded.values())
 
@@ -117,7 +119,7 @@ class RunJob(Job):
             return run.history(before.steps.length), run.events(before.events.length)
 
         self._holds_run = False  # If this is cancelled or fails, its outcome is unknown.
-        steps, recorded = await self.read(apply)
+        steps, recorded = await self.read(apply, extra_s)
         self._holds_run, self.entry = True, self._run.entry
         ours = {event.unix_time for event in events}
         for time in ours:

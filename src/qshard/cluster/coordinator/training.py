@@ -20,6 +20,7 @@ from qshard.storage.history import StepRecord
 from qshard.storage.manifest import Activity, SavedState
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
+from qshard.wire.patience import bearable_s
 
 _QUICK_STEP_S = 0.25
 
@@ -176,6 +177,8 @@ class Training(RunJob):
             phase_seconds=reports.phase_seconds,
             accepted=outcome.accepted,
         )
+        # The ledger's own patience is enough for a short step.
+        patience_s = bearable_s(0.0, crew.work_s) if crew.work_s > self.site.ledger_s else 0.0
         await self.write(
             lambda run, events: run.commit(
                 record,
@@ -185,7 +188,9 @@ class Training(RunJob):
                 optimizer_owners=even_bounds(len(params), crew.ranks),
                 converged=outcome.converged,
                 events=events,
-            )
+                patience_s=patience_s,
+            ),
+            patience_s,
         )
         self._last_commit_at = now
         if state.attempt:

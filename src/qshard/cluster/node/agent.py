@@ -5,6 +5,7 @@ import ipaddress
 import logging
 import os
 import socket
+import time
 from contextlib import suppress
 from typing import Any
 
@@ -41,6 +42,7 @@ class Agent:
         self._channels: set[Channel[orders.Order]] = set()
         self._leader: Channel[orders.Order] | None = None
         self._term = 0
+        self._heard_leader_at = 0.0
         self._shutdown = asyncio.Event()
         self._chores: set[asyncio.Task[None]] = set()
 
@@ -87,14 +89,19 @@ class Agent:
     async def _converse(self, channel: Channel[orders.Order], address: str) -> None:
         channel.post(orders.Beat())
         self._channels.add(channel)
+
+        def work_s() -> float:
+            return self._host.work_before(self._heard_leader_at) if channel is self._leader else 0.0
+
         with suppress(OSError):
             while True:
-                order = await channel.receive(self._timeouts.silence_s)
+                order = await channel.outwait(self._timeouts.silence_s, work_s)
                 if isinstance(order, orders.Shutdown):
                     self._shutdown.set()
                 elif isinstance(order, orders.Welcome):
                     self._adopt(channel, order.term)
                 elif channel is self._leader:
+                    self._heard_leader_at = time.monotonic()
                     self._obey(order, address)
         channel.abort()
         self._channels.remove(channel)
@@ -147,8 +154,9 @@ class Agent:
     async def _beat(self) -> None:
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
+            beat = orders.Beat(self._host.own_work_before(self._heard_leader_at))
             for channel in self._channels:
-                channel.post(self._host.pulse() if channel is self._leader else orders.Beat())
+                channel.post(self._host.pulse() if channel is self._leader else beat)
 
     def _tell_leader(self, message: orders.Answer | orders.Pulse) -> None:
         if self._leader:

@@ -5,6 +5,7 @@ import logging
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -35,6 +36,7 @@ class HostKeeper:
         self._channel: Channel[orders.Answer | orders.Pulse] | None = None
         self._load: orders.Load | None = None
         self._unanswered: set[int] = set()
+        self._ordered_at = self._answered_at = 0.0
         self._false_starts = 0
         self._ready = False
         self._has_ranks = False
@@ -45,13 +47,22 @@ class HostKeeper:
     def plan_hash(self) -> str:
         return self._load.plan_hash if self._load else ""
 
+    def work_before(self, moment: float) -> float:
+        """Since the last order. Other machines may still be at it when this one has answered."""
+        return max(0.0, moment - self._ordered_at) if self._ordered_at else 0.0
+
+    def own_work_before(self, moment: float) -> float:
+        return self.work_before(moment if self._unanswered else min(moment, self._answered_at))
+
     def order(self, order: orders.HostOrder) -> None:
         if isinstance(order, orders.Load):
             self._load = order
         elif isinstance(order, orders.Halt):
             self._unanswered.clear()
+            self._ordered_at = 0.0
         elif self._ready:
             self._unanswered.add(order.ticket)
+            self._ordered_at = time.monotonic()
         else:
             self._tell(orders.Failed(order.ticket, "crash", "the host process is being replaced"))
             return
@@ -124,6 +135,7 @@ class HostKeeper:
             self._activity = replace(message, advanced=advanced, busy=busy)
         else:
             self._unanswered.discard(message.ticket)
+            self._answered_at = 0.0 if isinstance(message, orders.Failed) else time.monotonic()
             self._has_ranks |= isinstance(message, orders.Opened)
             self._tell(message)
 

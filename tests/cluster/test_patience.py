@@ -1,0 +1,94 @@
+"""A silence is borne for as long as the work at stake is worth, and a death is not."""
+
+import asyncio
+import signal
+import time
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from qshard.cluster import orders
+from qshard.cluster.coordinator.crew import Crew
+from qshard.cluster.coordinator.failure import Failure
+from qshard.cluster.coordinator.office import ElectedOffice
+from qshard.cluster.coordinator.roster import Machine, Roster, Round
+from qshard.storage.directory import DirectoryLog
+from qshard.wire.cluster_file import Timeouts
+from qshard.wire.patience import bearable_s
+from tests.support.clusters import QUICK, assert_like_twin, descendant, said, steps_in, train
+from tests.support.etcd import eventually
+
+INSTANT = Timeouts(heartbeat_s=0.002, lease_s=0.004, stall_s=0.004)
+
+
+def let_pass(seconds):
+    """The length of a fault."""
+    end = time.monotonic() + seconds
+    eventually(lambda: time.monotonic() > end)
+
+
+@pytest.mark.parametrize(
+    ("least_s", "work_s", "limit_s"), [(8, 0, 8), (8, 30, 30), (8, 900, 120), (600, 900, 600)]
+)
+def test_the_rule(least_s, work_s, limit_s):
+    assert bearable_s(least_s, work_s) == limit_s
+
+
+@pytest.mark.parametrize("work_s", [0, 100])
+def test_idle_ranks_end_a_short_step_but_not_a_long_one(work_s):
+    async def idle():
+        hello = orders.Hello("m", "", 0, 1, 1, "", orders.Pulse())
+        machine = Machine(hello, SimpleNamespace(post=id, abort=int))
+        round_ = Round([machine])
+        round_.began_at, round_.advanced = round_.began_at - work_s, True
+        finishing = asyncio.create_task(
+            Crew({machine: 1}, None, Roster(INSTANT), INSTANT).finish(round_)
+        )
+        await asyncio.wait([finishing], timeout=0.5 if work_s else None)
+        round_.hear(machine, orders.Worked(round_.ticket, ()))
+        return await finishing
+
+    if work_s:
+        assert asyncio.run(idle()).by_rank == []
+    else:
+        with pytest.raises(Failure, match="no rank got on"):
+            asyncio.run(idle())
+
+
+def test_a_standby_waits_while_machines_hold_work_for_the_leader(tmp_path):
+    old, new = (ElectedOffice(DirectoryLog(tmp_path), i, 1, lambda: 3, INSTANT) for i in (0, 1))
+    held = SimpleNamespace(work_s=100)
+
+    async def stand_by():
+        await old.win()
+        winning = asyncio.create_task(new.win(lambda: held.work_s))
+        assert not (await asyncio.wait([winning], timeout=0.5))[0]
+        held.work_s = 0
+        await asyncio.wait_for(winning, 50)
+
+    asyncio.run(stand_by())
+
+
+@pytest.mark.parametrize("ledger", ["directory", "etcd"])
+def test_a_long_step_outlasts_a_silent_leader_but_not_its_death(standing, arm, ledger):
+    """The leader's machine has ranks too, so this covers a silent worker."""
+    faults = [arm("rank.report", "pause", rank=0, step=step) for step in (1, 2)]
+    timeouts = replace(QUICK, pause_s=600, stall_s=600)
+    cluster = standing(3, ledger, timeouts)
+    cluster.start(0, 1, 2, slots=2)
+    events = train(cluster.client, "a", 2, ranks=6)
+    slow = descendant(eventually(lambda: faults[0].firings)[0].pid)
+    leader, term = cluster.leader(), cluster.client.cluster_status().term
+    let_pass(5 * timeouts.silence_s)
+    cluster.signal(leader, signal.SIGSTOP)
+    let_pass(2 * timeouts.silence_s)
+    cluster.signal(leader, signal.SIGCONT)
+    slow.resume()
+    eventually(lambda: faults[1].firings and cluster.client.status("a").step)
+    assert cluster.client.cluster_status().term == term
+    cluster.kill(leader)
+    seen = list(events)
+    assert [step.retries for step in steps_in(seen)] == [0, 1]
+    assert ["leader" in message for message in said(seen, "failed")] == [True]
+    assert_like_twin(cluster.client, "a", seen, planned_ranks=6)
