@@ -62,6 +62,9 @@ def _scripts() -> dict[str, Trial]:
     found["script/ranks/local/in-place"] = partial(
         scripts.on_one_machine, faults=scripts.IN_SWAPS, workload="wide"
     )
+    found["script/overlap/local/tcp"] = partial(
+        scripts.in_small_pieces, faults=processes.IN_OVERLAPS
+    )
     return found
 
 

@@ -6,9 +6,8 @@ The broken file is mounted over the real one, inside the trial's sandbox only.
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from pathlib import Path
 
-import qshard
+from faultlab.rig.edits import edit_product
 from faultlab.rig.lab import Lab
 from faultlab.trials import files, restarts, scripts
 
@@ -22,15 +21,7 @@ class Mutant:
     """The checker must find this one broken."""
 
     def run(self, lab: Lab) -> None:
-        original = Path(qshard.__file__).parent / self.file
-        text = original.read_text()
-        for old, new in self.edits.items():
-            if text.count(old) != 1:
-                raise LookupError(f"{self.file} no longer holds {old!r} once. Update {__file__}")
-            text = text.replace(old, new)
-        (broken := lab.folder / original.name).write_text(text)
-        lab.sandbox.environment["PYTHONDONTWRITEBYTECODE"] = "1"
-        lab.sandbox.shell('mount --bind "$1" "$2"', broken, original)
+        edit_product(lab, self.file, self.edits)
         self.trial(lab)
 
 

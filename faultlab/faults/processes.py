@@ -13,6 +13,7 @@ from faultlab.rig.sandbox import send
 from qshard.faults import Action
 
 _PHASES = ("forward", "hamiltonian", "backward")
+_ENDINGS: tuple[Action, ...] = ("kill", "damage")
 _FILLING = bytes(1 << 16)
 
 
@@ -20,7 +21,7 @@ def kill_rank(scene: Scene) -> bool:
     return bool(send(signal.SIGKILL, [scene.any_rank()]))
 
 
-def _in_a_rank(point: str, action: Action, scene: Scene, **where: str) -> None:
+def _in_a_rank(point: str, action: Action, scene: Scene, **where: int | str) -> None:
     scene.trip(point, action, 1, rank=scene.rng.randrange(scene.job().min_ranks), **where)
 
 
@@ -134,6 +135,22 @@ IN_STREAMS = (
     Fault("damage-stream", partial(_in_a_rank, "stream.halfway", "damage")),
 )
 """For plans with terms that are too wide for any layout."""
+
+_in_an_overlap = partial(_in_a_rank, overlapped=1)
+IN_OVERLAPS = (
+    *(
+        Fault(
+            f"{action}-in-{phase}-overlap",
+            partial(_in_an_overlap, "remap.halfway", action, phase=phase),
+        )
+        for action in _ENDINGS
+        for phase in _PHASES
+    ),
+    Fault("damage-psi-in-overlap", partial(_in_an_overlap, "memory.amplitude", "damage")),
+    Fault("hang-in-overlap", partial(_in_an_overlap, "remap.halfway", "hang")),
+    Fault("pause-in-overlap", partial(_wake_once_replaced, "remap.halfway", overlapped=1)),
+)
+"""Each strikes while a remap goes in pieces."""
 
 FAILED_COMMITS = (
     Fault("no-room-for-commit", partial(_fail_a_commit, "ledger.writing", "disk_full")),

@@ -8,6 +8,7 @@ from faultlab.faults import machines, network, processes
 from faultlab.faults.scene import Fault, Scene
 from faultlab.record import Demand
 from faultlab.rig.cluster import Cluster, Setup
+from faultlab.rig.edits import edit_product
 from faultlab.rig.jobs import STOPPED, Job, compile_kernels
 from faultlab.rig.lab import Command, Lab
 from faultlab.rig.load import Load
@@ -45,6 +46,13 @@ def on_one_machine(
         _play(Scene(lab, Random(seed), lambda: job, disk), faults, trainer, load)
     job.finish(lab)
     lab.observe_nothing_left("the run")
+
+
+def in_small_pieces(lab: Lab, faults: Sequence[Fault]) -> None:
+    """A small state overlaps its remaps as a large one does. The twin's are not overlapped."""
+    edits = {"PIECE_BYTES = 16 << 20": "PIECE_BYTES = 1", "BYTES = 512 << 10": "BYTES = 1"}
+    edit_product(lab, "planning/overlap.py", edits)
+    on_one_machine(lab, faults, "tcp", "wide")
 
 
 def on_a_cluster(

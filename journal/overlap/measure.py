@@ -31,6 +31,7 @@ from qshard.planning.planner import make_plan
 from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate
 from qshard.rank.worker import Worker
+from tests.support.programs import require_programs
 
 PORT = 9000
 
@@ -76,6 +77,7 @@ def limit(sandbox, mbit):
 def main(folder, count, cores, threads, repeats, *rates):
     operator = load_operator(folder / "hamiltonian.txt.gz", "interleaved")
     plan = make_plan(Problem(load_circuit(folder / "circuit.qasm"), operator), count)
+    require_programs("ip", "nft")
     sandbox, cpus = Sandbox(), sorted(os.sched_getaffinity(0))
     with tempfile.NamedTemporaryFile() as plan_file:
         Path(plan_file.name).write_bytes(codec.encode(plan))

@@ -95,6 +95,7 @@ class LocalState:
 
     def execute(self, instructions: Iterable[Instruction], phase: str = "forward") -> None:
         for each in instructions:
+            fault_context(overlapped=int(isinstance(each, Overlap)))
             if isinstance(each, Overlap):
                 self._overlap(each, phase)
             elif isinstance(each, Remap):
