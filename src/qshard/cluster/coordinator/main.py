@@ -99,7 +99,9 @@ class Coordinator:
                 channel.post(orders.Welcome(self._term))
             hello = None
             while not isinstance(hello, orders.Hello):
-                hello = await channel.receive(self._timeouts.silence_s)
+                hello = await channel.outwait(
+                    self._timeouts.silence_s, lambda: self._agents[channel]
+                )
                 self._agents[channel] = hello.work_s if isinstance(hello, orders.Beat) else 0.0
             if self._leading:
                 await self._leading[0].attend(hello, channel)
