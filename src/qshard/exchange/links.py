@@ -15,19 +15,18 @@ from dataclasses import dataclass
 from qshard.exchange.fabric import Address
 from qshard.exchange.trade import Watch
 from qshard.wire.handshake import Handshake, WireError, as_caller, as_listener
+from qshard.wire.patience import LONGEST_SILENCE_S, bearable_s
 
 _SILENCE_S = 7
 """How long the other machine's kernel may fail to answer. Its process may take far longer."""
-_LONGEST_SILENCE_S = 120
 _NAP_S = 0.2
 _LOW_WATER_BYTES = 256 << 10
 _HANDSHAKE_S = 60
 _MOST_STRANGERS = 256
 
 
-def bearable_silence_s(work_s: float) -> float:
-    """Giving a link up costs the step's work so far, so it is worth waiting about as long."""
-    return min(max(_SILENCE_S, work_s), _LONGEST_SILENCE_S)
+def _bearable_silence_s(watch: Watch, since: float) -> float:
+    return bearable_s(_SILENCE_S, since - (watch.step_began or since))
 
 
 class Link:
@@ -39,7 +38,7 @@ class Link:
             (socket.TCP_NODELAY, 1),
             (socket.TCP_KEEPIDLE, 2),
             (socket.TCP_KEEPINTVL, 1),
-            (socket.TCP_KEEPCNT, _LONGEST_SILENCE_S),
+            (socket.TCP_KEEPCNT, LONGEST_SILENCE_S),
         ):
             connection.setsockopt(socket.IPPROTO_TCP, option, value)
         self.socket, self.peer, self._watch = connection, peer, watch
@@ -83,7 +82,7 @@ class Link:
             retransmits, probes = self.socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 4)[2:]
             now, unanswered = time.monotonic(), max(retransmits, probes)
             answered = answered if unanswered else now
-            limit_s = bearable_silence_s(answered - (self._watch.step_began or answered))
+            limit_s = _bearable_silence_s(self._watch, answered)
             if unanswered >= 3 and now - answered > limit_s:
                 raise TimeoutError(f"nothing was acknowledged for {limit_s:.0f} s")
         self._watch.waiting.pop(self, None)
@@ -163,7 +162,8 @@ class Links:
 
     def _call(self, peer: int, strand: int) -> Link:
         address = self._addresses[peer]
-        connection = socket.create_connection((address.host, address.port), _SILENCE_S + 1)
+        timeout_s = _bearable_silence_s(self._watch, time.monotonic()) + 1
+        connection = socket.create_connection((address.host, address.port), timeout_s)
         link = Link(connection, peer, self._watch)
         caller = strand * len(self._addresses) + self._watch.rank
         handshake = as_caller(self._secret, f"{self._label} rank {peer}", caller)
