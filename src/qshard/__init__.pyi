@@ -37,7 +37,7 @@ from .model.circuit import Circuit as Circuit
 from .model.pauli import PauliSum as PauliSum
 from .optimizers.settings import OptimizerSettings as OptimizerSettings
 from .planning.forecast import Forecast as Forecast
-from .planning.forecast import Hardware as Hardware
+from .planning.hardware import Hardware as Hardware
 from .report.page import write_report as write_report
 
 __version__: str

@@ -9,7 +9,8 @@ from qshard.chemistry import jordan_wigner
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
 from qshard.model.problem import Problem
-from qshard.planning.forecast import Hardware, forecast
+from qshard.planning.forecast import forecast
+from qshard.planning.hardware import Hardware
 from qshard.planning.placement import place
 from qshard.planning.planner import make_plan
 from tests.support.molecules import random_molecule

@@ -6,7 +6,8 @@ from qshard.api.inputs import CircuitLike, OperatorLike, load_circuit, load_oper
 from qshard.chemistry import SpinOrder
 from qshard.cluster.options import Options, check_schedule
 from qshard.model.problem import Problem
-from qshard.planning.forecast import Forecast, Hardware, forecast
+from qshard.planning.forecast import Forecast, forecast
+from qshard.planning.hardware import Hardware
 from qshard.planning.placement import place
 from qshard.planning.planner import make_plan
 

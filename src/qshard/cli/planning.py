@@ -14,7 +14,8 @@ from qshard.errors import RefusedError
 from qshard.optimizers.settings import Method, OptimizerSettings, needs_gradient
 
 if TYPE_CHECKING:
-    from qshard.planning.forecast import Forecast, Hardware
+    from qshard.planning.forecast import Forecast
+    from qshard.planning.hardware import Hardware
 
 
 def _machines(text: str, *names: str) -> Any:
@@ -25,8 +26,10 @@ def _machines(text: str, *names: str) -> Any:
 class HardwareOptions:
     threads: Annotated[int, _machines("Cores for each rank.", "--threads", "--cores")] = 16
     ranks_per_machine: Annotated[int, _machines("They share memory and the network link.")] = 1
+    cores_per_machine: Annotated[int | None, _machines("If its ranks must share them.")] = None
     memory_gib: Annotated[float | None, _machines("Of one machine.")] = None
     network_gbit: Annotated[float, _machines("Gbit/s that one machine sends.")] = 100.0
+    round_trip_ms: Annotated[float, _machines("Between two idle machines.")] = 0.1
     core_speed: Annotated[float, _machines("Relative to the core in docs/capacity.md.")] = 1.0
     failures_per_day: Annotated[float, _machines("In the whole cluster.")] = 0.0
 
@@ -38,6 +41,8 @@ class HardwareOptions:
             network_bytes_per_s=self.network_gbit * 1e9 / 8,
             core_speed=self.core_speed,
             failures_per_day=self.failures_per_day,
+            cores_per_machine=self.cores_per_machine,
+            round_trip_s=self.round_trip_ms / 1000,
         )
 
 
@@ -93,8 +98,8 @@ def _print_forecast(
         ("sent per step", f"at most {size(found.bytes_sent)} by all ranks"),
         (
             "time per step",
-            f"about {duration(found.step_seconds)}: {duration(found.compute_seconds)} computing on "
-            f"{counted(hardware.threads, 'core')}, {duration(found.exchange_seconds)} exchanging "
+            f"about {duration(found.step_seconds)}: {duration(found.compute_seconds)} computing, "
+            f"{duration(found.exchange_seconds)} exchanging "
             f"at {hardware.network_gbit:g} Gbit/s",
         ),
     ]

@@ -5,38 +5,16 @@ import math
 import numpy as np
 from msgspec import Struct
 
-from qshard.errors import InputError
+from qshard.planning.hardware import Hardware
 from qshard.planning.memory import machine_bytes
 from qshard.planning.moves import Remap, Run
 from qshard.planning.placement import Placement
 from qshard.planning.plan import STEP_PHASES, Plan
-from qshard.planning.timing import compute_seconds, exchange_seconds
+from qshard.planning.step_time import step_time
 from qshard.planning.traffic import Traffic
 
 _RECOVERY_S = 15.0
 _DAY_S = 86400
-
-
-class Hardware(Struct, frozen=True):
-    """A cluster of like machines."""
-
-    cores_per_rank: int = 16
-    ranks_per_machine: int = 1
-    memory_bytes: int | None = None
-    """Of one machine."""
-    network_bytes_per_s: float = 12.5e9
-    """What one machine sends in an all-to-all with plain sockets."""
-    core_speed: float = 1.0
-    """Relative to the core that the model was fitted on; see docs/capacity.md."""
-    failures_per_day: float = 0.0
-    """In the whole cluster."""
-
-    def __post_init__(self) -> None:
-        for name in "cores_per_rank", "ranks_per_machine", "network_bytes_per_s", "core_speed":
-            if not getattr(self, name) > 0:
-                raise InputError(f"{name} must be above 0, not {getattr(self, name)}")
-        if not self.failures_per_day >= 0:
-            raise InputError(f"failures_per_day must be at least 0, not {self.failures_per_day}")
 
 
 class Forecast(Struct, frozen=True):
@@ -62,7 +40,9 @@ class Forecast(Struct, frozen=True):
     disk_per_save_bytes: int
     compute_seconds: float
     exchange_seconds: float
+    """Between machines, without what is hidden behind computing."""
     step_seconds: float
+    """Those two, and coordination."""
     days: float | None
     """For the steps asked about, with the work that failures cost."""
 
@@ -73,13 +53,11 @@ def forecast(
     ownership = placement.ownership
     rank_bytes = 8 * ownership.most_doubles
     between_ranks = Traffic(ownership)
-    between_machines = Traffic(ownership, hardware.ranks_per_machine)
     labels = "forward", "hamiltonian", "backward"
     passes, remaps = dict.fromkeys(labels, 0), dict.fromkeys(labels, 0)
     exchanged = dict.fromkeys(labels, 0.0)
     layouts = set()
     sent = np.zeros(ownership.ranks)
-    transfers = []
     unevenness = ownership.most_doubles * ownership.ranks / (1 << plan.shape.axes)
     for name in (name for name in STEP_PHASES if name in plan.phases):
         phase = plan.phases[name]
@@ -95,14 +73,12 @@ def forecast(
             remaps[label] += isinstance(action, Remap) and bool(volumes.any())
             exchanged[label] += float(volumes.mean()) * unevenness
             sent += volumes
-            transfers.append(float(between_machines.sent(action, phase).max()) * rank_bytes)
 
     together = min(hardware.ranks_per_machine, ownership.ranks)
     largest = range(ownership.ranks - together, ownership.ranks)
     memory = machine_bytes(plan, placement, largest, hardware.cores_per_rank)
-    compute_s = compute_seconds(plan, placement, hardware.cores_per_rank) / hardware.core_speed
-    exchange_s = exchange_seconds(plan, transfers, hardware.network_bytes_per_s / together)
-    step_s = compute_s + exchange_s
+    seconds = step_time(plan, placement, hardware)
+    step_s = sum(seconds)
     return Forecast(
         qubits=plan.qubits,
         real=plan.shape.real,
@@ -119,8 +95,8 @@ def forecast(
         memory_per_machine_bytes=memory,
         fits=None if hardware.memory_bytes is None else memory <= hardware.memory_bytes,
         disk_per_save_bytes=8 << plan.shape.axes,
-        compute_seconds=compute_s,
-        exchange_seconds=exchange_s,
+        compute_seconds=seconds.compute_s,
+        exchange_seconds=seconds.exchange_s,
         step_seconds=step_s,
         days=None if steps is None else steps * _with_failures(step_s, hardware) / _DAY_S,
     )

@@ -1,7 +1,7 @@
-"""The seconds of one step: counts of work, times measured rates."""
+"""The time that a rank computes: counts of work, times measured rates."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from qshard.planning.circuit.passes import Group, Mix, SectorPass, TilePass, Turn
 from qshard.planning.hamiltonian.passes import ClearPass, ElectronPass, PauliPass
@@ -24,23 +24,13 @@ NANOSECONDS = {
 }
 """For one double on one core, with all cores busy. `benchmarks/calibrate.py` fits them."""
 
-_NETWORK_EFFICIENCY, _TRANSFER_S = 0.72, 0.027
-"""The share of the plain sockets' rate that a step gets, and each remap's fixed cost."""
-
 _PLAIN_TRIPS = {1: 4, 2: 5}
 """To clear, digest and check one or two vectors."""
 
 
-def compute_seconds(plan: Plan, placement: Placement, cores: int) -> float:
+def compute_seconds(plan: Plan, placement: Placement, cores: float) -> float:
     nanoseconds = sum(NANOSECONDS[kind] * count for _, kind, count in work_of(plan, placement))
     return 1e-9 * nanoseconds * placement.ownership.most_doubles / cores
-
-
-def exchange_seconds(plan: Plan, transfers: Iterable[float], bytes_per_s: float) -> float:
-    """For transfers of so many bytes each, zeros included. A zero costs one bit to send."""
-    share = min(1.0, occupied_share(plan) + 1 / 64)
-    rate = _NETWORK_EFFICIENCY * bytes_per_s
-    return sum(_TRANSFER_S + share * size / rate for size in transfers if size)
 
 
 def work_of(plan: Plan, placement: Placement) -> Iterator[tuple[str, str, float]]:

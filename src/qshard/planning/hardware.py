@@ -1,0 +1,37 @@
+"""The description of a cluster that a forecast is made for."""
+
+from msgspec import Struct
+
+from qshard.errors import InputError
+
+
+class Hardware(Struct, frozen=True):
+    """A cluster of like machines."""
+
+    cores_per_rank: int = 16
+    ranks_per_machine: int = 1
+    memory_bytes: int | None = None
+    """Of one machine."""
+    network_bytes_per_s: float = 12.5e9
+    """What one machine sends in an all-to-all with plain sockets."""
+    core_speed: float = 1.0
+    """Relative to the core that the model was fitted on; see docs/capacity.md."""
+    failures_per_day: float = 0.0
+    """In the whole cluster."""
+    cores_per_machine: int | None = None
+    """If it has fewer than its ranks ask for, they share them."""
+    round_trip_s: float = 1e-4
+    """Between two idle machines."""
+
+    def __post_init__(self) -> None:
+        positive = "cores_per_rank", "ranks_per_machine", "cores_per_machine"
+        for name in *positive, "network_bytes_per_s", "core_speed":
+            if (value := getattr(self, name)) is not None and not value > 0:
+                raise InputError(f"{name} must be above 0, not {value}")
+        for name in "failures_per_day", "round_trip_s":
+            if not getattr(self, name) >= 0:
+                raise InputError(f"{name} must be at least 0, not {getattr(self, name)}")
+
+    def cores_for_each(self, ranks: int) -> float:
+        """Of so many ranks on one machine."""
+        return min(self.cores_per_rank, (self.cores_per_machine or float("inf")) / ranks)
