@@ -31,7 +31,7 @@ def moved(layout, move, shard_bits):
     return move.layout_after(layout)
 
 
-@pytest.mark.parametrize("seed", range(60))
+@pytest.mark.parametrize("seed", range(120))
 def test_every_pass_runs_once_in_a_layout_that_it_accepts(seed):
     rng = np.random.default_rng(seed)
     shape = Shape(int(rng.choice([8, 12, 20, 38])), bool(seed % 2), 0)
@@ -41,7 +41,7 @@ def test_every_pass_runs_once_in_a_layout_that_it_accepts(seed):
         start = (*range(shape.qubits, shape.axes), *rng.permutation(shape.qubits).tolist())
     plan = plan_of(shape, passes, start)
     ranks = int(rng.choice([1, 2, 3, 6, 12, 63, 511, 512, 1000]))
-    placement = place(plan, ranks)
+    placement = place(plan, ranks, ranks_per_machine=int(rng.choice([1, 1, 2, 3, 8, 32])))
     assert placement.ownership.ranks == min(ranks, most_ranks(plan))
     assert start in (None, placement.start_layout)
 

@@ -1,6 +1,7 @@
 """Will it fit, and how long will it take? Answered with no state and no ranks."""
 
 from collections.abc import Sequence
+from functools import partial
 
 from qshard.api.inputs import CircuitLike, OperatorLike, load_circuit, load_operator
 from qshard.chemistry import SpinOrder
@@ -34,7 +35,8 @@ def plan(
     problem = Problem(load_circuit(circuit), operator)
     arithmetic = make_plan(problem, planned_ranks or ranks, layout, gradient=gradient)
     hardware = hardware or Hardware()
-    found = forecast(arithmetic, place(arithmetic, ranks), hardware, steps)
+    placed = partial(place, arithmetic, ranks, ranks_per_machine=hardware.ranks_per_machine)
+    found = forecast(arithmetic, placed(), hardware, steps)
     if found.fits is False:  # A cluster would then give up speed for more even shares.
-        found = forecast(arithmetic, place(arithmetic, ranks, max_doubles=1), hardware, steps)
+        found = forecast(arithmetic, placed(max_doubles=1), hardware, steps)
     return found

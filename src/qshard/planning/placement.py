@@ -17,6 +17,8 @@ from qshard.planning.plan import Phase, Plan
 from qshard.planning.traffic import Traffic
 
 _MAX_EXTRA_GLOBAL_BITS = 3
+_PASS_TRIPS = 2.0
+"""A pass with its arithmetic takes about as long as this many moves."""
 _NETWORK_TRIPS = 8.0
 """Sending a vector costs about as much as this many trips through it in memory."""
 
@@ -41,22 +43,26 @@ def most_ranks(plan: Plan) -> int:
     return 1 << shape.qubits - max(widest, MIN_SHARD_QUBITS)
 
 
-def place(plan: Plan, ranks: int, *, max_doubles: int | None = None) -> Placement:
+def place(
+    plan: Plan, ranks: int, *, max_doubles: int | None = None, ranks_per_machine: int = 1
+) -> Placement:
     """The quickest placement on `ranks` ranks, or on as many of them as the plan can use.
 
-    If it can, it gives no rank more than `max_doubles` of one vector.
+    If it can, it gives no rank more than `max_doubles` of one vector. Ranks are taken to fill
+    the machines in order, `ranks_per_machine` on each.
     """
     limit = most_ranks(plan)
     ranks = min(ranks, limit)
     candidates = [
         placement
         for ownership in _ownerships(plan, ranks, limit)
-        for placement in _placements(plan, ownership)
+        for placement in _placements(plan, ownership, ranks_per_machine)
     ]
 
     def badness(placement: Placement) -> tuple[int, float]:
         doubles = placement.ownership.most_doubles
-        return max(0, doubles - (max_doubles or doubles)), cost(plan, placement)
+        excess = max(0, doubles - (max_doubles or doubles))
+        return excess, cost(plan, placement, ranks_per_machine)
 
     return candidates[0] if len(candidates) == 1 else min(candidates, key=badness)
 
@@ -73,22 +79,23 @@ def _ownerships(plan: Plan, ranks: int, limit: int) -> Iterator[Ownership]:
             yield ownership
 
 
-def _placements(plan: Plan, ownership: Ownership) -> Iterator[Placement]:
-    """With runs of shards, and with a home group for each rank, whose bits change cheaply."""
-    inner_bits = (ownership.bounds[-1] // ownership.ranks).bit_length() - 1
-    options = [(ownership, 0)]
-    if inner_bits:
-        options.append((replace(ownership, home=1 << inner_bits), inner_bits))
-    return filter(None, (_place(plan, *option) for option in options))
+def _placements(plan: Plan, ownership: Ownership, ranks_per_machine: int) -> Iterator[Placement]:
+    """With no inner bits, with those of a rank's home group, and with a machine's as well."""
+    rank_bits = (ownership.bounds[-1] // ownership.ranks).bit_length() - 1
+    machine_bits = ranks_per_machine.bit_length() - 1 if ranks_per_machine < ownership.ranks else 0
+    grouped = replace(ownership, home=1 << rank_bits) if rank_bits else ownership
+    for inner_bits in sorted({0, rank_bits, rank_bits + machine_bits}):
+        if placement := _place(plan, grouped if inner_bits else ownership, inner_bits):
+            yield placement
 
 
-def cost(plan: Plan, placement: Placement) -> float:
+def cost(plan: Plan, placement: Placement, ranks_per_machine: int = 1) -> float:
     """Doubles times trips. The busiest rank holds all up, but all share the network."""
-    traffic = Traffic(placement.ownership)
+    traffic = Traffic(placement.ownership, ranks_per_machine)
     trips = 0.0
     for name, placed in placement.phases.items():
         phase = plan.phases[name]
-        trips += phase.trips
+        trips += _PASS_TRIPS * phase.trips
         for action in placed.actions:
             moved = 0 if isinstance(action, Run) else action.vectors
             sent = traffic.sent(action, phase)
@@ -97,7 +104,7 @@ def cost(plan: Plan, placement: Placement) -> float:
 
 
 def _place(plan: Plan, ownership: Ownership, inner_bits: int) -> Placement | None:
-    """The lowest `inner_bits` global bits lie inside ranks, so they are cheap to change."""
+    """The lowest `inner_bits` global bits lie inside a rank or machine, and are cheap to change."""
     start_layout = plan.start_layout
     phases: dict[str, PlacedPhase] = {}
     for chain in plan.chains:

@@ -1,4 +1,4 @@
-"""What a step costs on the ranks that it was planned for, and after some are lost."""
+"""What a step costs on the ranks that it was planned for, on fewer, and on shared machines."""
 
 from functools import cache
 
@@ -13,6 +13,7 @@ from qshard.planning.forecast import forecast
 from qshard.planning.hardware import Hardware
 from qshard.planning.placement import place
 from qshard.planning.planner import make_plan
+from qshard.planning.traffic import Traffic
 from tests.support.molecules import random_molecule
 
 families = pytest.importorskip("benchmarks.workloads.families", reason="needs the benchmarks extra")
@@ -61,3 +62,15 @@ def test_the_busiest_survivor_holds_and_sends_little_more(family, qubits, planne
     assert after.memory_per_rank_bytes <= 1.15 * before.memory_per_rank_bytes
     sent_before = before.busiest_exchanged_shards / planned
     assert after.busiest_exchanged_shards / left <= 1.5 * sent_before
+
+
+@pytest.mark.parametrize(("together", "most"), [(2, 1.0), (8, 1.0), (32, 0.92)])
+def test_knowing_the_machines_never_sends_more_between_them(together, most):
+    plan = plan_of("scramble", 38, 512)
+
+    def leaving(placement):
+        traffic = Traffic(placement.ownership, together)
+        placed = ((plan.phases[name], each.actions) for name, each in placement.phases.items())
+        return sum(traffic.sent(each, phase).max() for phase, actions in placed for each in actions)
+
+    assert leaving(place(plan, 512, ranks_per_machine=together)) <= most * leaving(place(plan, 512))
