@@ -184,3 +184,40 @@ def test_remaps_in_the_arena(machines, shard_bits, global_bits):
         return mesh._arena is not None
 
     assert sum(run_ranks(work, machines, threads=3)) == sum(each for each in machines if each > 1)
+
+
+@pytest.mark.skipif(not arena.is_supported(), reason="needs MADV_COLLAPSE")
+@pytest.mark.parametrize(("ranks", "shard_bits", "threads"), [(4, 21, 1), (4, 21, 3), (40, 18, 1)])
+def test_ranks_that_run_ahead_in_the_arena(ranks, shard_bits, threads):
+    """Remaps, and collectives between them, follow each other with no pause."""
+    ownership = Ownership(shard_bits, even_bounds(1 << (ranks - 1).bit_length(), ranks))
+
+    def work(mesh):
+        rng, team = np.random.default_rng(shard_bits), Team(threads)
+        index, vectors = own_indices(ownership, mesh.rank), mesh.allocate(ownership, 1, team)
+        vectors[0][:] = value_at(index, 0, 1)
+        history = [random_swaps(rng, ownership) for _ in range(40)]
+        for swaps in history:
+            mesh.remap(vectors, swaps, ownership, team)
+            if rng.random() < 0.2:
+                assert mesh.all_reduce(np.array([1]))[0] == ranks
+        sample = rng.integers(1 << shard_bits, size=20_000)
+        origin = index[sample]
+        for swaps in reversed(history):
+            origin = swapped(origin, swaps)
+        np.testing.assert_array_equal(vectors[0][sample], value_at(origin, 0, 1))
+
+    run_ranks(work, [ranks], threads=threads)
+
+
+@pytest.mark.skipif(not arena.is_supported(), reason="needs MADV_COLLAPSE")
+def test_bytes_count_for_their_owner_whoever_swaps_them():
+    ownership = Ownership(20, (0, 1, 2, 3, 4))
+
+    def work(mesh):
+        vectors = mesh.allocate(ownership, 1, Team(1))
+        vectors[0].reshape(-1, 4)[:, : mesh.rank] = 1.0
+        mesh.remap(vectors, [(7, 20), (19, 21)], ownership, Team(1))
+        return mesh.bytes_sent / (0.75 * vectors[0].nbytes)
+
+    assert run_ranks(work, [4]) == [0, 0.25, 0.5, 0.75]

@@ -72,25 +72,25 @@ def write_row(address: int, strides: Strides, row: Vector) -> None:
 
 
 @kernel
-def swap_rows(this: int, that: int, mask: int, first: int, count: int) -> int:
-    """Swap some rows of two blocks, and count the doubles in them that are not zero.
+def swap_rows(this: int, that: int, mask: int, first: int, count: int) -> tuple[int, int]:
+    """Swap some rows of two blocks, and count the doubles that each gave and that are not zero.
 
     Two rows of zeros are left alone, which saves writing them back to memory.
     """
     strides, rows = split_mask(mask, 0)
     index, ahead = deposit(first, rows), deposit(first + PREFETCH_ROWS, rows)
-    values = 0
+    given = taken = 0
     for _ in range(count):
         prefetch_row(this + ahead, strides)
         prefetch_row(that + ahead, strides)
         ours, theirs = read_row(this + index, strides), read_row(that + index, strides)
-        lanes = lanes_with(ours, ALL_BUT_SIGN) << 8 | lanes_with(theirs, ALL_BUT_SIGN)
-        if lanes:
+        our_lanes, their_lanes = lanes_with(ours, ALL_BUT_SIGN), lanes_with(theirs, ALL_BUT_SIGN)
+        if our_lanes | their_lanes:
             write_row(this + index, strides, theirs)
             write_row(that + index, strides, ours)
-            values += bit_count(lanes)
+            given, taken = given + bit_count(our_lanes), taken + bit_count(their_lanes)
         index, ahead = next_within(index, rows), next_within(ahead, rows)
-    return values
+    return given, taken
 
 
 @entry("void(i8[::1], i8, i8[::1], i8[::1], i8)")

@@ -206,6 +206,19 @@ def publish(builder: Any, address: Any, value: Any) -> Any:
     return builder.atomic_rmw("xchg", _pointer(builder, address, _I64), value, "seq_cst")
 
 
+@instruction(_int, _int, _int)
+def add_to_word(builder: Any, address: Any, amount: Any) -> Any:
+    """Like `publish`, but it adds."""
+    return builder.atomic_rmw("add", _pointer(builder, address, _I64), amount, "seq_cst")
+
+
+@instruction(types.boolean, _int, _int, _int)
+def replace_if(builder: Any, address: Any, expected: Any, value: Any) -> Any:
+    """Like `publish`, but only if the word is as expected. Returns whether it was."""
+    outcome = builder.cmpxchg(_pointer(builder, address, _I64), expected, value, "seq_cst")
+    return builder.extract_value(outcome, 1)
+
+
 @instruction(types.void, _int, _int)
 def unmap(builder: Any, address: Any, words: Any) -> None:
     """Take whole pages of *shared* memory out of the resident set. They keep their content."""
