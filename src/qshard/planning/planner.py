@@ -9,6 +9,7 @@ from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.planning.circuit.lowering import lower
 from qshard.planning.circuit.operations import LoweredCircuit
+from qshard.planning.circuit.ordering import ordered_for_remaps
 from qshard.planning.circuit.passes import GatePass, basis_state
 from qshard.planning.circuit.stages import Stage, plan_stages
 from qshard.planning.circuit.tiles import plan_passes
@@ -53,7 +54,7 @@ def make_plan(
     )
     stops, first = _stage_starts(passes, shape), basis_state(passes, circuit.initial)
     forward = Phase("gates", passes, stops=stops, basis_state=first)
-    return Plan(
+    plan = Plan(
         arithmetic_version=ARITHMETIC_VERSION,
         shape=shape,
         qubits=problem.circuit.qubits,
@@ -66,6 +67,7 @@ def make_plan(
         analysis=tuple(analysis),
         cleanup=cleanup,
     )
+    return ordered_for_remaps(plan)
 
 
 def _check(problem: Problem, ranks: int, layout: Sequence[int] | None) -> None:

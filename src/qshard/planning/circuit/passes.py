@@ -92,6 +92,12 @@ class TilePass(Pass, frozen=True, kw_only=True):
     sign: int = 1
     start: int | None = None
     """See `basis_state`."""
+    order_after: tuple[int, ...] = ()
+    """Axes that lie wholly in the tile, and are written back to their bits in this order."""
+
+    def layout_after(self, layout: Layout) -> Layout:
+        ordered = iter(self.order_after)
+        return tuple(next(ordered) if axis in self.order_after else axis for axis in layout)
 
 
 class StreamPass(Pass, frozen=True, kw_only=True):

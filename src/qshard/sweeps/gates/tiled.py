@@ -58,7 +58,7 @@ class TiledSweep(GateSweep):
 
 class _Builder:
     def __init__(self, layout: Layout, shard_bits: int, vectors: int) -> None:
-        self._bits = [1 << layout.index(axis) for axis in range(len(layout))]
+        self._layout = layout
         self._shard_bits = shard_bits
         self._vectors = vectors
         self.steps: list[list[int]] = []
@@ -94,13 +94,17 @@ class _Builder:
 
     def _place(self, each: TilePass, row: Ints) -> None:
         """Where each tile lies. It is copied in the order of memory."""
-        bits, tile_mask = self._bits, (1 << each.tile_bits) - 1
+        bits, tile_mask = _bits_by_axis(self._layout), (1 << each.tile_bits) - 1
+        self._layout = each.layout_after(self._layout)
         tile = reduced(combine(bits, axes) for axes in each.source[: each.tile_bits])
         outer = (1 << len(bits)) - 1 & ~Basis(tile).pivots
         row[t.OUTER_MASK] = outer & (1 << self._shard_bits) - 1
         inside = []
-        for shifts, places in (t.READ_SHIFTS, each.source), (t.WRITE_SHIFTS, each.target):
-            index_of = Basis(combine(bits, axes) for axes in places).coordinates
+        for shifts, places, where in (
+            (t.READ_SHIFTS, each.source, bits),
+            (t.WRITE_SHIFTS, each.target, _bits_by_axis(self._layout)),
+        ):
+            index_of = Basis(combine(where, axes) for axes in places).coordinates
             inside.append([self._in_scratch(index_of(vector)) for vector in tile])
             for unit in units(outer):
                 index, bit = index_of(unit), unit.bit_length() - 1
@@ -154,6 +158,10 @@ class _Builder:
         walks = strides(inner) + strides(classes)
         self.steps.append([t.PAIRS, *ranges, len(classes), len(inner), *walks])
         self._add_turn(turn)
+
+
+def _bits_by_axis(layout: Layout) -> list[int]:
+    return [1 << layout.index(axis) for axis in range(len(layout))]
 
 
 def _fitted(group: Group) -> list[Group]:
