@@ -5,17 +5,24 @@ every order at once with reports of the real size.
 """
 
 import asyncio
+import secrets
 import statistics
 import sys
 import tempfile
 import threading
 import time
+from collections import Counter
+from contextlib import closing, suppress
+from dataclasses import dataclass, field
+from functools import cache
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import psutil
 
 from journal.coordination.measure import ANGLES, cpu_s, problem_of
+from qshard import codec
 from qshard.cluster import orders
 from qshard.cluster.options import Options
 from qshard.optimizers.settings import OptimizerSettings
@@ -33,34 +40,75 @@ SHAPE = Shape(38, True, 9)
 PHASES = dict.fromkeys(("forward", "hamiltonian", "backward", "exchange", "other"), 0.0)
 
 
+bounds_of = cache(even_bounds)
+
+
 def report_of(rank, ranks):
     bits = (ranks - 1).bit_length()
-    first, stop = even_bounds(1 << bits, ranks)[rank : rank + 2]
+    first, stop = bounds_of(1 << bits, ranks)[rank : rank + 2]
     size = 1 << SHAPE.axes - bits
     shards = tuple(ShardRecord(s, rank, s * size, (s + 1) * size, s) for s in range(first, stop))
-    width = np.diff(even_bounds(ANGLES, ranks))[rank]
+    width = bounds_of(ANGLES, ranks)[rank + 1] - bounds_of(ANGLES, ranks)[rank]
     block = OptimizerState(np.zeros(width), np.zeros((2, width)), (0.0, 0.0))
     outcome = None if rank else Outcome(layout=tuple(range(SHAPE.axes)), energy=-1.0)
     return Report(rank, 0, PHASES, shards, block, outcome)
 
 
-async def stand_in(cluster, index, ranks):
-    place = cluster.coordinators[0].host, cluster.coordinators[0].port
-    line = await connect(*place, key=cluster.key, label="control", kind=orders.Order, timeout_s=30)
-    pulse, reports = orders.Pulse("ready", 1 << 40), (report_of(index, ranks),)
-    line.post(orders.Beat())
+@dataclass
+class Traffic:
+    bytes: Counter = field(default_factory=Counter)
+    """Sent to all machines, by the kind of order."""
+    doomed: set = field(default_factory=set)
+    """The machines whose rank dies in its next request."""
+
+
+async def stand_in(cluster, index, traffic):
+    machine = SimpleNamespace(plan_hash="", instance=secrets.token_hex(8))
+
+    async def follow(coordinator):
+        while True:
+            with suppress(OSError):
+                line = await connect(
+                    coordinator.host,
+                    coordinator.port,
+                    key=cluster.key,
+                    label=orders.LABEL,
+                    kind=orders.Order,
+                    timeout_s=30,
+                )
+                with closing(line):
+                    await obey(line, index, machine, traffic)
+            await asyncio.sleep(0.5)
+
+    await asyncio.gather(*map(follow, cluster.coordinators))
+
+
+async def obey(line, index, machine, traffic):
+    pulse, beat, reports = orders.Pulse("ready", 1 << 40), orders.Beat(), ()
+    line.post(beat)
     while True:
-        match order := await line.receive(60):
+        order = await line.receive(60)
+        traffic.bytes[type(order).__name__] += len(codec.encode(order))
+        match order:
             case orders.Welcome():
-                line.post(orders.Hello(f"m{index}", str(index), 0, 1, 1, "", pulse))
+                beat = pulse
+                identity = f"m{index}", machine.instance, 0, 1, 1
+                line.post(orders.Hello(*identity, machine.plan_hash, pulse))
             case orders.Beat():
-                line.post(pulse)
+                line.post(beat)
+            case orders.Load():
+                machine.plan_hash = order.plan_hash
             case orders.Place():
-                line.post(orders.Placed(order.ticket, bytes(50_000), ranks, 1, 1, 1, SHAPE, (1,)))
+                sizes = order.ranks, 1, 1, 1, SHAPE, (1,)
+                line.post(orders.Placed(order.ticket, bytes(50_000), *sizes))
             case orders.Open():
-                line.post(orders.Opened(order.ticket, bytes(70)))
+                line.post(orders.Opened(order.ticket, bytes(40)))
             case orders.Launch():
+                reports = (report_of(order.first_rank, len(order.addresses)),)
                 line.post(orders.Launched(order.ticket, (0,)))
+            case orders.Work() if index in traffic.doomed:
+                traffic.doomed.remove(index)
+                line.post(orders.Failed(order.ticket, "crash", "a rank was killed"))
             case orders.Work():
                 line.post(orders.Worked(order.ticket, reports))
             case orders.Sweep():
@@ -73,7 +121,7 @@ def measure(ranks, folder):
     coordinator = psutil.Process(cluster.client.cluster_status().coordinator.pid)
 
     async def everyone():
-        agents = (stand_in(cluster.file, index, ranks) for index in range(ranks))
+        agents = (stand_in(cluster.file, index, Traffic()) for index in range(ranks))
         await asyncio.gather(*agents, return_exceptions=True)
 
     threading.Thread(target=asyncio.run, args=(everyone(),), daemon=True).start()
