@@ -1,4 +1,4 @@
-"""Global bits chosen level by level, dearest first. It lost twice: see ../two-plans.md.
+"""Global bits chosen level by level, dearest first. It lost to guest shards: see ../two-plans.md.
 
 With `patched([9, 1, 1, 1])`, `place` keeps the top nine bits longest, then the next one, and so on.
 """

@@ -60,6 +60,13 @@ def test_every_pass_runs_once_in_a_layout_that_it_accepts(seed):
     assert sorted(layout) == list(range(shape.axes))
 
 
+def test_a_shuffle_that_is_due_takes_the_outgoing_axes_off_the_lowest_bits():
+    first, second = Pass(tile=0x0FF, lowest=(0, 1, 2)), Pass(tile=0x7F8, lowest=(3, 4, 5))
+    actions = place(plan_of(Shape(11, True, 3), [first, second]), 8).phases["forward"].actions
+    assert list(map(type, actions)) == [Run, Shuffle, Remap, Run]
+    assert min(low for low, _ in actions[2].swaps) >= 3
+
+
 @pytest.mark.parametrize("seed", range(30))
 def test_moves_reach_any_layout(seed):
     rng = np.random.default_rng(seed)

@@ -51,6 +51,7 @@ def test_38_qubits_on_512_ranks(family, remaps):
         ("scramble", 38, 512, 511),
         ("excite", 38, 512, 511),
         ("ladder", 38, 512, 500),
+        ("ladder", 38, 256, 255),
         ("ladder", 34, 64, 63),
         ("ladder", 34, 64, 60),
     ],

@@ -157,7 +157,10 @@ class _Walk:
         actions: list[Action] = []
         for index, each in enumerate(phase.passes):
             vectors = phase.vectors_before(index)
-            actions += self._remaps(next(self._targets), vectors)
+            tops = next(self._targets)
+            if self._is_shuffled_first(each, tops):
+                actions += self._shuffles(each, vectors)
+            actions += self._remaps(tops, vectors)
             actions += self._shuffles(each, vectors)
             last = actions[-1] if actions and index not in phase.stops else None
             if isinstance(last, Run):
@@ -166,6 +169,13 @@ class _Walk:
                 actions.append(Run(index, index + 1, self.layout))
             self.layout = each.layout_after(self.layout)
         return PlacedPhase(tuple(actions), self.layout)
+
+    def _is_shuffled_first(self, each: Pass, tops: list[tuple[int, ...]]) -> bool:
+        """A remap of the lowest bits is slow, and a shuffle that is due anyway can clear them."""
+        coming = mask_of(axis for top in tops for axis in top)
+        away = coming | mask_of(self.layout[self._shard_bits :])
+        in_the_way = coming & mask_of(self.layout[: len(each.lowest)])
+        return bool(in_the_way) and not away & mask_of(each.lowest)
 
     def _remaps(self, tops: list[tuple[int, ...]], vectors: int) -> Iterator[Remap]:
         for before, after in pairwise([self.layout[self._shard_bits :], *tops]):
