@@ -63,11 +63,11 @@ class Traffic:
 
 
 async def stand_in(cluster, index, traffic):
-    machine = SimpleNamespace(plan_hash="", instance=secrets.token_hex(8))
+    machine = SimpleNamespace(plan_hash="", instance=secrets.token_hex(8), terms={}, dead_term=0)
 
     async def follow(coordinator):
         while True:
-            with suppress(OSError):
+            try:
                 line = await connect(
                     coordinator.host,
                     coordinator.port,
@@ -76,26 +76,29 @@ async def stand_in(cluster, index, traffic):
                     kind=orders.Order,
                     timeout_s=30,
                 )
-                with closing(line):
-                    await obey(line, index, machine, traffic)
-            await asyncio.sleep(0.5)
+            except OSError:
+                machine.dead_term = machine.terms.get(coordinator, 0)
+                await asyncio.sleep(0.5)
+                continue
+            with closing(line), suppress(OSError):
+                await obey(line, coordinator, index, machine, traffic)
 
     await asyncio.gather(*map(follow, cluster.coordinators))
 
 
-async def obey(line, index, machine, traffic):
-    pulse, beat, reports = orders.Pulse("ready", 1 << 40), orders.Beat(), ()
-    line.post(beat)
+async def obey(line, coordinator, index, machine, traffic):
+    pulse, leads, reports = orders.Pulse("ready", 1 << 40), False, ()
+    line.post(orders.Beat())
     while True:
         order = await line.receive(60)
         traffic.bytes[type(order).__name__] += len(codec.encode(order))
         match order:
             case orders.Welcome():
-                beat = pulse
+                leads, machine.terms[coordinator] = True, order.term
                 identity = f"m{index}", machine.instance, 0, 1, 1
                 line.post(orders.Hello(*identity, machine.plan_hash, pulse))
             case orders.Beat():
-                line.post(beat)
+                line.post(pulse if leads else orders.Beat(0.0, machine.dead_term))
             case orders.Load():
                 machine.plan_hash = order.plan_hash
             case orders.Place():

@@ -7,6 +7,7 @@ import pytest
 from qshard.cluster.coordinator.assignment import Offer, assign, spread
 from qshard.cluster.coordinator.conduct import Conduct
 from qshard.cluster.coordinator.failure import Failure, diagnose, holding_up
+from qshard.cluster.coordinator.growth import Growth
 from qshard.cluster.orders import Failed, Placed
 from qshard.errors import RefusedError
 from qshard.planning.layout import Shape
@@ -17,7 +18,7 @@ GIB = 1 << 30
 def assigned(offers, wanted, least=1, state_bytes=4096 * GIB):
     """A tight placement is even, and a quick one gives some rank twice its share."""
 
-    async def place(ranks, threads, tight):
+    async def place(ranks, threads, tight, _):
         share = state_bytes // (ranks if tight else 1 << ranks.bit_length() - 1)
         return Placed(0, b"", ranks, share, GIB // 2, state_bytes, Shape(38, True, 9), ())
 
@@ -109,6 +110,46 @@ def test_a_machine_whose_links_break_before_it_is_lost_has_failed_once():
     conduct.failed(Failure("link", "reset", ("a", "b")), crew, 0)
     assert not conduct.failed(Failure("crash", "lost", ("b",)), crew, 0)
     assert (conduct.strikes("a"), conduct.strikes("b")) == (0, 1)
+
+
+def test_a_broken_link_is_remembered_once_whichever_end_reports_it():
+    conduct = Conduct(100)
+    for ends in ("b", "a"), ("a", "b"), ("a",):
+        conduct.failed(Failure("link", "cut", ends), {"a", "b", "c"}, 0)
+    assert list(conduct.doubtful_links) == [("a", "b")]
+
+
+def test_a_successor_keeps_a_machine_aside_and_doubles_its_next_time():
+    old, new, crash = Conduct(100), Conduct(100), Failure("crash", "killed", ("b",))
+    for _ in range(3):
+        old.failed(crash, {"a", "b"}, 0)
+    new.inherit(old.sentences(40), 5000)
+    assert new.aside(5059) == old.aside(0) and not new.aside(5060)
+    assert "for 200 s" in [new.failed(crash, {"a", "b"}, 6000) for _ in range(3)][-1][0]
+
+
+def shrunk(step_s, finished=True, ranks=63):
+    growth = Growth("")
+    growth.launched(64, 1.0, -1, 0)
+    growth.worked(step_s, finished)
+    growth.launched(ranks, 1.4, -1, 0)
+    return growth
+
+
+def test_a_step_is_given_up_for_a_returned_machine_only_while_that_is_quicker():
+    assert shrunk(420).is_urgent(64, elapsed_s=160)
+    assert not shrunk(420).is_urgent(64, elapsed_s=170)
+    assert not shrunk(2).is_urgent(64, elapsed_s=0)
+    assert shrunk(100, finished=False).is_urgent(64, elapsed_s=30)
+    assert not shrunk(420, ranks=62).is_urgent(63, elapsed_s=0)
+    assert shrunk(2, ranks=20).is_urgent(40, elapsed_s=1000)
+
+
+def test_machines_that_return_one_by_one_are_gathered_but_never_forgotten():
+    growth = shrunk(1, ranks=60)
+    assert [growth.is_due(ranks, 60, 10) for ranks in range(60, 65)] == [0, 0, 0, 1, 1]
+    assert [growth.is_due(ranks, 60, 60) for ranks in (60, 61)] == [0, 1]
+    assert shrunk(1).is_due(64, 60, 0)
 
 
 def test_a_full_shared_disk_is_no_machines_fault():

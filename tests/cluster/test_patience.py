@@ -58,13 +58,13 @@ def test_idle_ranks_end_a_short_step_but_not_a_long_one(work_s):
 
 def test_a_standby_waits_while_machines_hold_work_for_the_leader(tmp_path):
     old, new = (ElectedOffice(DirectoryLog(tmp_path), i, 1, lambda: 3, INSTANT) for i in (0, 1))
-    held = SimpleNamespace(work_s=100)
+    beats = [orders.Beat(work_s=100)]
 
     async def stand_by():
         await old.win()
-        winning = asyncio.create_task(new.win(lambda: held.work_s))
+        winning = asyncio.create_task(new.win(beats))
         assert not (await asyncio.wait([winning], timeout=0.5))[0]
-        held.work_s = 0
+        beats[0] = orders.Beat()
         await asyncio.wait_for(winning, 50)
 
     asyncio.run(stand_by())

@@ -8,11 +8,15 @@ import pytest
 from msgspec.structs import replace
 
 from qshard.cluster.client import Client
+from qshard.cluster.coordinator.foreman import MAX_RETRIES
+from qshard.cluster.coordinator.office import Tenure
 from qshard.cluster.node.identity import living_nodes
 from qshard.cluster.options import Options
 from qshard.cluster.standing import cluster_down, cluster_up, init_cluster
 from qshard.errors import InputError, RefusedError
 from qshard.rank.requests import Evaluate
+from qshard.storage.backends import open_ledger
+from qshard.storage.register import Register
 from qshard.wire.cluster_file import write_cluster_file
 from tests.support.clusters import (
     ENDLESS,
@@ -206,6 +210,32 @@ def test_a_machine_that_keeps_failing_is_set_aside_by_name(standing, arm, point,
     nodes = cluster.client.cluster_status().nodes
     assert [node.name for node in nodes if node.set_aside] == ["n1"]
     finish(cluster, events, seen)
+
+
+def test_a_dead_leader_is_replaced_within_its_lease_and_its_verdicts_stand(standing, arm):
+    fault = arm("rank.request", "kill", times=1000, node="n2")
+    cluster = standing(2, timeouts=replace(QUICK, lease_s=3600, set_aside_s=3600))
+    cluster.start(0, 1, 2, slots=2)
+    events = train(cluster.client, "a", ENDLESS, ranks=6)
+    seen = until_notice(events, "set_aside")
+    tenures = Register(open_ledger(cluster.file).cluster_log("leader"), Tenure)
+    eventually(lambda: tenures.load().sentences)
+    firings = len(fault.firings)
+    cluster.kill(cluster.leader())
+    seen += until_step(events, active_ranks=2)
+    assert [n.name for n in cluster.client.cluster_status().nodes if n.set_aside] == ["n2"]
+    assert len(fault.firings) == firings
+    cluster.client.stop("a")
+    assert_like_twin(cluster.client, "a", [*seen, *events], planned_ranks=6)
+
+
+def test_the_first_failure_of_each_machine_uses_up_no_retry(standing, arm):
+    arm("rank.request", "kill", times=MAX_RETRIES + 1, step=2, rank=0)
+    cluster = standing()
+    cluster.start(0, 1, slots=2)
+    events = list(train(cluster.client, "a", 2, min_ranks=4))
+    assert steps_in(events)[-1].retries == MAX_RETRIES + 1
+    assert_like_twin(cluster.client, "a", events)
 
 
 @pytest.mark.parametrize("shared", [False, True])

@@ -33,6 +33,8 @@ class Beat(_Message, frozen=True):
 
     work_s: float = 0.0
     """From an agent to a standby: the work that a change of leader would throw away."""
+    dead_term: int = 0
+    """From an agent to a standby: this term's leader hung up, and its port is closed."""
 
 
 class Welcome(_Message, frozen=True):
@@ -54,6 +56,7 @@ class Place(_Message, frozen=True):
     threads: int
     tight: bool
     """Prefer the least memory to the least time."""
+    ranks_per_machine: int = 1
 
 
 class Open(_Message, frozen=True):
@@ -77,6 +80,8 @@ class Launch(_Message, frozen=True):
     addresses: tuple[bytes, ...]
     """One entry for each machine, in rank order."""
     transport: Transport
+    probes: tuple[int, ...] = ()
+    """Ranks to be dialled first, because links from this machine to theirs have failed."""
 
 
 class Work(_Message, frozen=True):
@@ -146,6 +151,8 @@ class Placed(_Message, frozen=True):
     shape: Shape
     stops: tuple[int, ...]
     """The forward passes before which a state can be saved, and last the number of passes."""
+    cost: float = 0.0
+    """In proportion to a step's time."""
 
 
 class Opened(_Message, frozen=True):

@@ -16,7 +16,7 @@ import time
 from collections.abc import Generator
 from typing import NamedTuple, TypeAlias
 
-_GREETING = b"qshard\x00\x01"
+_GREETING = b"qshard\x00\x02"
 _NONCE_BYTES = _PROOF_BYTES = 32
 _OPENING = struct.Struct(f"<{len(_GREETING)}sQ{_NONCE_BYTES}s")
 

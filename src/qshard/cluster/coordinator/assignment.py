@@ -1,6 +1,7 @@
 """How many ranks go on which machines, or the numbers that say why none can."""
 
 import heapq
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NamedTuple
 
@@ -27,9 +28,9 @@ async def assign(
     wanted: int,
     least: int,
     threads: int | None,
-    place: Callable[[int, int, bool], Awaitable[Placed]],
+    place: Callable[[int, int, bool, int], Awaitable[Placed]],
 ) -> Assignment:
-    """The most ranks up to `wanted` that fit. `place` takes ranks, threads and tightness."""
+    """The most ranks up to `wanted` that fit. `place` takes the fields of `orders.Place`."""
     slots = [offer.slots for offer in offers]
     ranks = min(wanted, sum(slots))
     if ranks < least:
@@ -41,11 +42,12 @@ async def assign(
     memory_bytes = sum(offer.memory_bytes for offer in offers)
     refusal = None
     while ranks >= least:
-        shares = zip(offers, spread(slots, ranks), strict=True)
+        counts = spread(slots, ranks)
+        shares = zip(offers, counts, strict=True)
         most_threads = threads or max(max(1, each.cores // n) for each, n in shares if n)
         for tight in (False, True):
-            placed = await place(ranks, most_threads, tight)
-            room = [_room(offer, placed) for offer in offers]
+            placed = await place(ranks, most_threads, tight, math.gcd(*counts))
+            room = [room_on(offer, placed) for offer in offers]
             if sum(room) >= placed.ranks:
                 return Assignment(spread(room, placed.ranks), placed, ranks)
             if placed.state_bytes > memory_bytes:
@@ -68,7 +70,7 @@ def spread(capacities: Sequence[int], ranks: int) -> list[int]:
     return counts
 
 
-def _room(offer: Offer, placed: Placed) -> int:
+def room_on(offer: Offer, placed: Placed) -> int:
     return max(
         0, min(offer.slots, (offer.memory_bytes - placed.machine_bytes) // placed.rank_bytes)
     )

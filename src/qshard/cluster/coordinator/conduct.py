@@ -1,8 +1,10 @@
 """Which machines keep failing, and are set aside. Pure: the clock is passed in."""
 
-from collections import Counter
-from collections.abc import Iterator, Set
+from collections import Counter, deque
+from collections.abc import Iterable, Iterator, Set
 from dataclasses import dataclass
+
+from msgspec import Struct
 
 from qshard.cluster.coordinator.failure import Failure
 
@@ -13,6 +15,16 @@ _CORRUPTIONS_OUT = 3
 _CORRUPTION_MEMORY_S = 3600.0
 """Crashes are forgiven by good steps. Corruption is forgiven only by time."""
 _MOST_DOUBLINGS = 9
+_REMEMBERED_LINKS = 8
+
+
+class Sentence(Struct, frozen=True):
+    """What the next leader must know of a machine that has been set aside."""
+
+    name: str
+    times: int
+    left_s: float
+    reason: str
 
 
 @dataclass
@@ -27,6 +39,8 @@ class _Search:
 
 class Conduct:
     def __init__(self, set_aside_s: float) -> None:
+        self.doubtful_links: deque[tuple[str, ...]] = deque(maxlen=_REMEMBERED_LINKS)
+        """The two ends of each that broke lately."""
         self._set_aside_s = set_aside_s
         self._strikes: dict[str, float] = {}
         self._corruptions: dict[str, list[float]] = {}
@@ -45,6 +59,17 @@ class Conduct:
     def aside(self, now: float) -> dict[str, str]:
         """The reason, by name."""
         return {name: reason for name, (until, reason) in self._aside.items() if now < until}
+
+    def sentences(self, now: float) -> tuple[Sentence, ...]:
+        return tuple(
+            Sentence(name, self._times_aside[name], max(0.0, until - now), reason * (now < until))
+            for name, (until, reason) in self._aside.items()
+        )
+
+    def inherit(self, sentences: Iterable[Sentence], now: float) -> None:
+        for each in sentences:
+            self._aside[each.name] = now + each.left_s, each.reason
+            self._times_aside[each.name], self._last_failed[each.name] = each.times, now
 
     def exclusions(self, now: float) -> Iterator[set[str]]:
         """Machines to leave out, from the most to none. The first that leaves enough applies.
@@ -68,6 +93,8 @@ class Conduct:
                 self._strikes[name] = max(0.0, self._strikes[name] - _STRIKES["link"])
         if failure.cause in ("link", "stall") and len(culprits) <= 2:
             self._just_blamed = culprits
+        if failure.cause == "link" and len(ends := tuple(sorted(culprits))) == 2:
+            self.doubtful_links += {ends}.difference(self.doubtful_links)
         if len(crew) == 1 and failure.cause == "corruption":
             culprits = tuple(crew)
         if failure.cause in ("corruption", "stall") and len(culprits) not in (1, 2):

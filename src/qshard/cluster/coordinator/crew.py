@@ -66,6 +66,8 @@ class Crew:
         self.counts, self.placed = counts, placed
         self.pids: dict[Machine, tuple[int, ...]] = {}
         self.patience = 1
+        self.worked_s = 0.0
+        """From the start of the request that was last waited for to its last progress."""
         self.is_dwarfed: Callable[[], bool] = lambda: False
         self._roster, self._timeouts = roster, timeouts
         self._machines = list(counts)
@@ -91,7 +93,14 @@ class Crew:
     def name_of(self, rank: int) -> str:
         return self._machine_of(rank).name
 
-    async def launch(self, load: orders.Load, run: str, epoch: int, options: Options) -> None:
+    async def launch(
+        self,
+        load: orders.Load,
+        run: str,
+        epoch: int,
+        options: Options,
+        doubtful_links: Iterable[tuple[str, ...]],
+    ) -> None:
         await upload(load, self._machines, self._timeouts)
         opening = Round(self._machines)
         for machine, count in self.counts.items():
@@ -99,9 +108,12 @@ class Crew:
             machine.channel.post(orders.Open(opening.ticket, self.placed.placement, count, threads))
         addresses = tuple(each.addresses for each in await self._set_up(opening))
         forking = Round(self._machines)
-        for machine, first in zip(self._machines, self._bounds, strict=False):
-            launch = orders.Launch(forking.ticket, run, epoch, first, addresses, options.transport)
-            machine.channel.post(launch)
+        firsts = {each.name: rank for each, rank in zip(self.counts, self._bounds, strict=False)}
+        links = [ends for ends in doubtful_links if firsts.keys() >= set(ends)]
+        for machine in self._machines:
+            probes = tuple(firsts[callee] for caller, callee in links if caller == machine.name)
+            where = firsts[machine.name], addresses, options.transport, probes
+            machine.channel.post(orders.Launch(forking.ticket, run, epoch, *where))
         pids = (each.pids for each in await self._set_up(forking))
         self.pids = dict(zip(self._machines, pids, strict=True))
 
@@ -119,12 +131,14 @@ class Crew:
             stalled_s += tick_s / _BUSY_PATIENCE if round_.busy or was_busy else tick_s
             if round_.advanced:
                 stalled_s, advanced_at = 0.0, time.monotonic()
+                self.worked_s = self.work_s
             was_busy, round_.advanced, round_.busy = round_.busy, False, False
             patience_s = bearable_s(limit_s, self._roster.work_before(advanced_at))
             if stalled_s >= limit_s and time.monotonic() - advanced_at >= patience_s:
                 raise self._stall(round_, patience_s)
             if self.is_dwarfed():
                 raise DwarfedError
+        self.worked_s = self.worked_s if round_.failures else self.work_s
         return Reports([report for each in await self._answers(round_) for report in each.reports])
 
     async def ask(self, request: Request) -> Reports:

@@ -5,10 +5,11 @@ import time
 from functools import partial
 
 from qshard.cluster import orders
-from qshard.cluster.coordinator.assignment import Offer, assign
+from qshard.cluster.coordinator.assignment import Offer, assign, room_on
 from qshard.cluster.coordinator.conduct import Conduct
 from qshard.cluster.coordinator.crew import Crew, DwarfedError, await_setup, listing, upload
 from qshard.cluster.coordinator.failure import Failure, diagnose
+from qshard.cluster.coordinator.growth import Growth
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.roster import Machine, Roster, Round
 from qshard.cluster.events import NoticeKind
@@ -17,11 +18,11 @@ from qshard.errors import AttemptError, InputError, QshardError, RefusedError
 from qshard.faults import fault_point
 
 MAX_RETRIES = 20
-"""In a row, with no progress between them."""
+"""In a row, with no progress between them, and beyond the first failure of each machine."""
 _MAX_DEFECTS = 2
 _KEPT_PLACEMENTS = 16
-_DWARFING = 2
-"""A request is given up half done if this many times as many ranks could run it."""
+_GATHERING = 30
+"""A few more ranks are taken on once the crew is this many times `settle_s` old."""
 _FRESH_PATIENCE = 15
 """A job that has not started can wait this many times longer for machines that are joining."""
 
@@ -34,9 +35,11 @@ class Foreman:
         """The `Job.crew_key` that `crew` was launched for."""
         self._private, self._timeouts = settings.private, settings.cluster.timeouts
         self._roster = roster
-        self._placements: dict[tuple[str, int, int, bool], orders.Placed] = {}
-        self._slots_at_launch: int | None = None
-        """Set if more slots would make the crew larger."""
+        self._placements: dict[tuple[str, int, int, bool, int], orders.Placed] = {}
+        self._reserve_at_launch: tuple[int, int] | None = None
+        """Set if more slots or memory would make the crew larger."""
+        self._aside_at_launch: set[str] = set()
+        self._growth = Growth("")
 
     async def carry_out(self, job: Job) -> None:
         while True:
@@ -64,6 +67,7 @@ class Foreman:
     def _keeps_crew(self, job: Job) -> bool:
         """Called after each success."""
         assert self.crew
+        self._growth.worked(self.crew.worked_s, finished=True)
         news = self.conduct.succeeded(self.crew.names, time.monotonic())
         for message in news or ():
             job.announce("set_aside", message)
@@ -71,29 +75,46 @@ class Foreman:
             self.crew_key = None
         return self.crew_key is not None
 
-    def _is_outgrown(self, job: Job, factor: int = 1) -> bool:
-        if self._slots_at_launch is None or self._roster.quiet_s < self._timeouts.settle_s:
-            return False
-        slots = self._usable_slots()
+    def _is_outgrown(self, job: Job) -> bool:
+        possible = self._possible_ranks(job, self._usable())
+        return self._growth.is_due(possible, _GATHERING * self._timeouts.settle_s, time.monotonic())
+
+    def _is_dwarfed(self, job: Job) -> bool:
+        """No work is given up for a machine that has only served its time aside."""
         assert self.crew
-        possible = min(slots, job.wanted(slots))
-        worth_while = max(self.crew.ranks + 1, factor * self.crew.ranks)
-        return slots > self._slots_at_launch and possible >= worth_while
+        machines = [each for each in self._usable() if each.name not in self._aside_at_launch]
+        possible = self._possible_ranks(job, machines)
+        return possible > self.crew.ranks and self._growth.is_urgent(possible, self.crew.work_s)
+
+    def _possible_ranks(self, job: Job, machines: list[Machine]) -> int:
+        """0 unless the machines offer more than at the launch."""
+        before = self._reserve_at_launch
+        if before is None or self._roster.quiet_s < self._timeouts.settle_s:
+            return 0
+        assert self.crew
+        slots, room = _reserve(machines, self.crew)
+        return min(slots, job.wanted(slots)) if slots > before[0] or room > before[1] else 0
+
+    def _usable(self) -> list[Machine]:
+        aside = self.conduct.aside(time.monotonic())
+        return [machine for machine in self._roster.having("ready") if machine.name not in aside]
 
     def _usable_slots(self) -> int:
-        aside = self.conduct.aside(time.monotonic())
-        ready = self._roster.having("ready")
-        return sum(machine.hello.slots for machine in ready if machine.name not in aside)
+        return sum(machine.hello.slots for machine in self._usable())
 
     async def _recover(self, job: Job, error: AttemptError) -> None:
         names = self.crew.names if self.crew else set()
+        if self.crew:
+            self._growth.worked(self.crew.worked_s, finished=False)
         self.dismiss()
         cause = error.cause if isinstance(error, Failure) else "resource"
         if cause == "input":
             raise InputError(str(error))
         job.failed(cause, str(error))
         retries = len(job.causes)
-        if retries > MAX_RETRIES or job.causes.count("defect") > _MAX_DEFECTS:
+        if isinstance(error, Failure) and not self._private and cause in ("crash", "link"):
+            job.blamed.update(error.culprits[:1])
+        if retries - len(job.blamed) > MAX_RETRIES or job.causes.count("defect") > _MAX_DEFECTS:
             raise QshardError(
                 f"gave up after {retries} failed attempts in a row. The last: {error}"
             )
@@ -102,7 +123,7 @@ class Foreman:
                 job.announce("set_aside", message)
         fault_point("recovery", retries=retries)
         # A full disk or a cut needs time to be mended. A dead process does not.
-        slow = retries - job.causes.count("crash")
+        slow = min(retries - job.causes.count("crash"), MAX_RETRIES)
         longest_s = self._timeouts.settle_s * (1 if self._private else 30)
         if cause != "crash" and slow > 1:
             await asyncio.sleep(min(0.05 * 2**slow, longest_s))
@@ -119,11 +140,14 @@ class Foreman:
                 if self._is_final(job, asked_at):
                     raise
                 await self._roster.await_change(self._timeouts.heartbeat_s)
-        epoch = await job.begin_epoch()
+        began_at, epoch = time.monotonic(), await job.begin_epoch()
         if news:
             job.announce(*news)
-        self.crew, crew.is_dwarfed = crew, partial(self._is_outgrown, job, _DWARFING)
-        await crew.launch(job.load, job.run, epoch, job.options)
+        self.crew, crew.is_dwarfed = crew, partial(self._is_dwarfed, job)
+        await crew.launch(job.load, job.run, epoch, job.options, self.conduct.doubtful_links)
+        if self._growth.plan_hash != job.load.plan_hash:
+            self._growth = Growth(job.load.plan_hash)
+        self._growth.launched(crew.ranks, crew.placed.cost, began_at, time.monotonic())
         self.crew_key = job.crew_key
         where = "this machine" if self._private else listing(each.name for each in crew.counts)
         job.launched(f"{crew.ranks} {'rank' if crew.ranks == 1 else 'ranks'} started on {where}")
@@ -164,13 +188,13 @@ class Foreman:
         if not ready and (broken := self._roster.having("broken")):
             names = listing(machine.name for machine in broken)
             raise QshardError(f"the kernels do not load on {names}. The node's log says why")
-        slots = self._usable_slots()
-        wanted = job.most_wanted = job.wanted(slots)
+        usable = self._usable()
+        wanted = job.most_wanted = job.wanted(self._usable_slots())
         # Spare machines stand in for those with a bad record.
         ranked = sorted(ready, key=lambda machine: int(self.conduct.strikes(machine.name)))
         for excluded in self.conduct.exclusions(time.monotonic()):
             machines = [machine for machine in ranked if machine.name not in excluded]
-            offers = [Offer(m.hello.slots, m.hello.cores, m.pulse.memory_bytes) for m in machines]
+            offers = list(map(_offer_of, machines))
             try:
                 place = partial(self._place, job.load, machines)
                 found = await assign(
@@ -182,7 +206,6 @@ class Foreman:
                     raise
         counts = dict(zip(machines, found.counts, strict=True))
         ranks = found.placed.ranks
-        self._slots_at_launch = slots if ranks == found.offered else None
         news: tuple[NoticeKind, str] | None = None
         if ranks < found.offered:
             spares = found.offered - ranks
@@ -192,17 +215,26 @@ class Foreman:
             limit = "are healthy" if is_all else "fit in memory"
             news = "degraded", f"going on with {ranks} of {wanted} ranks: no more {limit}"
         used = {machine: counts[machine] for machine in ready if counts.get(machine)}
-        return Crew(used, found.placed, self._roster, self._timeouts), news
+        crew = Crew(used, found.placed, self._roster, self._timeouts)
+        self._reserve_at_launch = _reserve(usable, crew) if ranks == found.offered else None
+        self._aside_at_launch = set(self.conduct.aside(time.monotonic()))
+        return crew, news
 
     async def _place(
-        self, load: orders.Load, machines: list[Machine], ranks: int, threads: int, tight: bool
+        self,
+        load: orders.Load,
+        machines: list[Machine],
+        ranks: int,
+        threads: int,
+        tight: bool,
+        together: int,
     ) -> orders.Placed:
         """A host does it, so that no search ever blocks the leader."""
-        key = load.plan_hash, ranks, threads, tight
+        key = load.plan_hash, ranks, threads, tight, together
         if key not in self._placements:
             await upload(load, machines[:1], self._timeouts)
             round_ = Round(machines[:1])
-            machines[0].channel.post(orders.Place(round_.ticket, ranks, threads, tight))
+            machines[0].channel.post(orders.Place(round_.ticket, ranks, threads, tight, together))
             await await_setup(round_, self._timeouts)
             if round_.failures:
                 raise diagnose([(machines[0].name, round_.failures[0][1])], str)
@@ -210,3 +242,14 @@ class Foreman:
                 del self._placements[next(iter(self._placements))]
             self._placements[key] = round_.answers[machines[0]]
         return self._placements[key]
+
+
+def _offer_of(machine: Machine) -> Offer:
+    return Offer(machine.hello.slots, machine.hello.cores, machine.pulse.memory_bytes)
+
+
+def _reserve(machines: list[Machine], crew: Crew) -> tuple[int, int]:
+    """All slots, and the ranks that idle machines have memory for. That may come free late."""
+    idle = (_offer_of(machine) for machine in machines if machine not in crew.counts)
+    slots = sum(machine.hello.slots for machine in machines)
+    return slots, sum(room_on(offer, crew.placed) for offer in idle)

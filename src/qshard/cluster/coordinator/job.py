@@ -29,6 +29,8 @@ class Job:
         self.most_wanted = 0
         self.causes: list[orders.Cause] = []
         """Of the attempts that failed since the last progress."""
+        self.blamed: set[str] = set()
+        """The machines that were the first suspect of one of those."""
         self.listeners: list[Callable[[Event], None]] = []
         self.notices: deque[Notice] = deque(maxlen=_KEPT_NOTICES)
         self.ended = asyncio.Event()
@@ -77,6 +79,8 @@ class Job:
         self.announce("started", message)
 
     def failed(self, cause: orders.Cause, message: str) -> None:
+        if not self.causes:
+            self.blamed = set()
         self.causes.append(cause)
         self.announce("failed", message)
 

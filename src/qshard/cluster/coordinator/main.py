@@ -7,6 +7,7 @@ import asyncio
 import logging
 import os
 import socket
+import time
 from collections.abc import Coroutine
 from typing import Any, NoReturn
 
@@ -36,8 +37,8 @@ def main(settings: NodeSettings, supervisor: socket.socket) -> None:
 class Coordinator:
     def __init__(self, settings: NodeSettings) -> None:
         self._settings, self._timeouts = settings, settings.cluster.timeouts
-        self._agents: dict[Channel[Any], float] = {}
-        """For each, the work that it holds for another coordinator."""
+        self._agents: dict[Channel[Any], orders.Beat] = {}
+        """For each, what it last said of another coordinator's lead."""
         self._callers: set[Channel[Any]] = set()
         self._term = 0
         self._leading: tuple[Roster, Desk] | None = None
@@ -64,10 +65,11 @@ class Coordinator:
             rivals, reach = len(cluster.coordinators) - 1, self._agents.__len__
             tenures = ledger.cluster_log("leader")
             office = ElectedOffice(tenures, index, rivals, reach, self._timeouts)
-        await office.win(lambda: max(self._agents.values(), default=0.0))
+        await office.win(self._agents.values())
         roster = Roster(self._timeouts)
         desk = Desk(self._settings, ledger, roster, office)
-        holding = office.hold(roster.work_before)
+        conduct = desk.scheduler.foreman.conduct
+        holding = office.hold(roster.work_before, lambda: conduct.sentences(time.monotonic()))
         await _exit_after_first(holding, self._govern(office.tenure.term, roster, desk))
 
     async def _govern(self, term: int, roster: Roster, desk: Desk) -> None:
@@ -88,23 +90,21 @@ class Coordinator:
     async def _serve(self, channel: Channel[Any]) -> None:
         first = await channel.receive(self._timeouts.silence_s)
         if isinstance(first, orders.Beat):
-            await self._serve_agent(channel)
+            await self._serve_agent(channel, first)
         else:
             await self._serve_client(channel, first)
 
-    async def _serve_agent(self, channel: Channel[Any]) -> None:
-        self._agents[channel] = 0.0
+    async def _serve_agent(self, channel: Channel[Any], message: object) -> None:
         try:
             if self._leading:
                 channel.post(orders.Welcome(self._term))
-            hello = None
-            while not isinstance(hello, orders.Hello):
-                hello = await channel.outwait(
-                    self._timeouts.silence_s, lambda: self._agents[channel]
+            while isinstance(message, orders.Beat):
+                self._agents[channel] = message
+                message = await channel.outwait(
+                    self._timeouts.silence_s, lambda: self._agents[channel].work_s
                 )
-                self._agents[channel] = hello.work_s if isinstance(hello, orders.Beat) else 0.0
-            if self._leading:
-                await self._leading[0].attend(hello, channel)
+            if self._leading and isinstance(message, orders.Hello):
+                await self._leading[0].attend(message, channel)
         finally:
             del self._agents[channel]
 

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import TypeVar
@@ -11,6 +11,8 @@ from typing import TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
+from qshard.cluster.coordinator.conduct import Sentence
+from qshard.cluster.orders import Beat
 from qshard.errors import QshardError
 from qshard.storage.ledger import FencedError, Log, UnavailableError
 from qshard.storage.register import Register
@@ -31,6 +33,7 @@ class Tenure(Struct, frozen=True):
     reach: int = 0
     """How many nodes the leader is connected to."""
     queue: tuple[str, ...] = ()
+    sentences: tuple[Sentence, ...] = ()
 
 
 class Office:
@@ -39,10 +42,12 @@ class Office:
     def __init__(self) -> None:
         self.tenure = Tenure()
 
-    async def win(self, work_s: Callable[[], float] = float) -> None:
-        """Returns when this coordinator leads. `work_s` is what machines hold for another."""
+    async def win(self, beats: Collection[Beat] = ()) -> None:
+        """Returns when this coordinator leads. `beats` is a live view of each agent's last."""
 
-    async def hold(self, work_before: Callable[[float], float]) -> None:
+    async def hold(
+        self, work_before: Callable[[float], float], sentences: Callable[[], tuple[Sentence, ...]]
+    ) -> None:
         """Raises when it no longer does. `work_before` a moment is what that would throw away."""
         await asyncio.Event().wait()
 
@@ -61,7 +66,7 @@ class ElectedOffice(Office):
         self._index, self._rivals, self._reach, self._timeouts = index, rivals, reach, timeouts
         self._thread = ThreadPoolExecutor(1)
 
-    async def win(self, work_s: Callable[[], float] = float) -> None:
+    async def win(self, beats: Collection[Beat] = ()) -> None:
         tick_s = self._timeouts.heartbeat_s / _LOOKS_PER_HEARTBEAT
         number, unchanged_s, outreached_s, complaint = None, 0.0, 0.0, ""
         stake_s = 0.0
@@ -73,15 +78,20 @@ class ElectedOffice(Office):
                 outreached_s = outreached_s + tick_s if self._reach() > 1.5 * seen.reach else 0.0
                 number = self._register.number
                 # Machines that see their leader die drop their work, and so end the wait.
-                stake_s = min(stake_s, work_s()) if unchanged_s or outreached_s else work_s()
+                work_s = max((beat.work_s for beat in beats), default=0.0)
+                stake_s = min(stake_s, work_s) if unchanged_s or outreached_s else work_s
+                mourners = sum(beat.dead_term == seen.term for beat in beats)
                 vacant = seen.leader in (-1, self._index) or not self._rivals
                 lease_s = self._timeouts.lease_s
                 if (
                     vacant
+                    or 2 * mourners >= max(1, seen.reach)
                     or unchanged_s >= bearable_s(lease_s, stake_s)
                     or outreached_s >= bearable_s(lease_s / 2, stake_s)
                 ):
-                    self.tenure = Tenure(seen.term + 1, self._index, self._reach(), seen.queue)
+                    self.tenure = replace(
+                        seen, term=seen.term + 1, leader=self._index, reach=self._reach()
+                    )
                     with suppress(FencedError):
                         await self._in_thread(lambda: self._register.store(self.tenure))
                         return
@@ -91,11 +101,14 @@ class ElectedOffice(Office):
                     log.warning("waiting for the ledger: %s", error)
             await asyncio.sleep(tick_s)
 
-    async def hold(self, work_before: Callable[[float], float]) -> None:
+    async def hold(
+        self, work_before: Callable[[float], float], sentences: Callable[[], tuple[Sentence, ...]]
+    ) -> None:
         limit_s = least_s = _LEASES_WITHOUT_LEDGER * self._timeouts.lease_s
         renewed_at = time.monotonic()
         while not self._rivals or time.monotonic() - renewed_at < limit_s:
             await asyncio.sleep(self._timeouts.heartbeat_s)
+            self.tenure = replace(self.tenure, sentences=sentences())
             try:
                 async with asyncio.timeout(least_s):
                     await self.set_queue(self.tenure.queue)

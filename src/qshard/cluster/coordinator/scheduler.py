@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from contextlib import suppress
 
 from qshard.cluster.coordinator.foreman import Foreman
@@ -22,6 +23,7 @@ log = logging.getLogger(__name__)
 class Scheduler:
     def __init__(self, settings: NodeSettings, roster: Roster, office: Office) -> None:
         self.foreman = Foreman(settings, roster)
+        self.foreman.conduct.inherit(office.tenure.sentences, time.monotonic())
         self.jobs: list[Job] = []
         self.current: Job | None = None
         self.changing = asyncio.Lock()

@@ -41,7 +41,7 @@ class Agent:
         self._host = HostKeeper(settings, self._tell_leader)
         self._channels: set[Channel[orders.Order]] = set()
         self._leader: Channel[orders.Order] | None = None
-        self._term = 0
+        self._term = self._dead_term = 0
         self._heard_leader_at = 0.0
         self._shutdown = asyncio.Event()
         self._chores: set[asyncio.Task[None]] = set()
@@ -65,7 +65,7 @@ class Agent:
         return 0
 
     async def _follow(self, coordinator: Coordinator) -> None:
-        redial_s, complaint = _FIRST_REDIAL_S, ""
+        redial_s, complaint, led_term = _FIRST_REDIAL_S, "", 0
         while True:
             try:
                 channel = await connect(
@@ -80,13 +80,17 @@ class Agent:
                 if isinstance(error, AuthenticationError) and str(error) != complaint:
                     complaint = str(error)
                     log.error("cannot join %s:%d: %s", coordinator.host, coordinator.port, error)
+                if isinstance(error, ConnectionRefusedError) and led_term:
+                    self._dead_term, led_term = led_term, 0
+                    self._tell_standbys()
                 redial_s = min(1.2 * redial_s, _LONGEST_REDIAL_S)
             else:
                 redial_s = _FIRST_REDIAL_S
-                await self._converse(channel, self._own_address(channel, coordinator))
+                led_term = await self._converse(channel, self._own_address(channel, coordinator))
             await asyncio.sleep(redial_s)
 
-    async def _converse(self, channel: Channel[orders.Order], address: str) -> None:
+    async def _converse(self, channel: Channel[orders.Order], address: str) -> int:
+        """Returns the term of the coordinator if it led to the end, or else 0."""
         channel.post(orders.Beat())
         self._channels.add(channel)
 
@@ -105,10 +109,12 @@ class Agent:
                     self._obey(order, address)
         channel.abort()
         self._channels.remove(channel)
-        if channel is self._leader:
-            log.warning("lost the leader")
-            self._leader = None
-            self._host.order(orders.Halt())
+        if channel is not self._leader:
+            return 0
+        log.warning("lost the leader")
+        self._leader = None
+        self._host.order(orders.Halt())
+        return self._term
 
     def _own_address(self, channel: Channel[orders.Order], coordinator: Coordinator) -> str:
         """Many machines resolve their own name to loopback, which is of no use to the others."""
@@ -124,7 +130,7 @@ class Agent:
             raise ConnectionError("this leader has been replaced")
         if self._leader:
             self._leader.abort()
-        self._leader, self._term = channel, term
+        self._leader, self._term, self._dead_term = channel, term, 0
         self._host.order(orders.Halt())
         node = self._settings
         cores = node.cores or usable_cores()
@@ -154,9 +160,14 @@ class Agent:
     async def _beat(self) -> None:
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
-            beat = orders.Beat(self._host.own_work_before(self._heard_leader_at))
-            for channel in self._channels:
-                channel.post(self._host.pulse() if channel is self._leader else beat)
+            if self._leader:
+                self._leader.post(self._host.pulse())
+            self._tell_standbys()
+
+    def _tell_standbys(self) -> None:
+        beat = orders.Beat(self._host.own_work_before(self._heard_leader_at), self._dead_term)
+        for channel in self._channels - {self._leader}:
+            channel.post(beat)
 
     def _tell_leader(self, message: orders.Answer | orders.Pulse) -> None:
         if self._leader:

@@ -17,12 +17,12 @@ from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.rank_loop import RankSetup, failure_of
 from qshard.cluster.node.ranks import Ranks
 from qshard.cluster.node.settings import NodeSettings
-from qshard.errors import InputError
+from qshard.errors import AttemptError, InputError
 from qshard.exchange.fabric import Address, Fabric
 from qshard.faults import fault_point
 from qshard.numerics.jit import load_entries
 from qshard.planning.memory import machine_bytes, rank_bytes
-from qshard.planning.placement import Placement, place
+from qshard.planning.placement import Placement, cost, place
 from qshard.planning.plan import ARITHMETIC_VERSION, Plan
 from qshard.rank.program import Program
 
@@ -99,7 +99,8 @@ class Host:
 
     def _place(self, order: orders.Place) -> orders.Placed:
         plan = _decode_plan(self._plan)
-        placement = place(plan, order.ranks, max_doubles=1 if order.tight else None)
+        together, most = order.ranks_per_machine, 1 if order.tight else None
+        placement = place(plan, order.ranks, max_doubles=most, ranks_per_machine=together)
         forward = plan.phases["forward"]
         return orders.Placed(
             order.ticket,
@@ -110,6 +111,7 @@ class Host:
             8 * plan.vectors << plan.shape.axes,
             plan.shape,
             (*forward.stops, len(forward.passes)),
+            cost(plan, placement, ranks_per_machine=together),
         )
 
     def _open(self, order: orders.Open) -> orders.Opened:
@@ -127,6 +129,8 @@ class Host:
         self, order: orders.Launch, program: Program, fabric: Fabric, opened: orders.Open
     ) -> orders.Launched:
         addresses = [one for each in order.addresses for one in codec.decode(each, list[Address])]
+        for rank in order.probes:
+            _probe(rank, addresses[rank], self._settings.cluster.timeouts.silence_s / 3)
         setup = RankSetup(self._settings, order, program, fabric, addresses, opened.threads)
         self._ranks = Ranks(setup, opened.count, self._selector)
         self._ranks.fork(inherited=self._agent.socket)
@@ -143,6 +147,14 @@ class Host:
             self._opened[1].close()
         self._ranks = self._opened = None
         self._agent.send(orders.Halt())
+
+
+def _probe(rank: int, address: Address, timeout_s: float) -> None:
+    """Between epochs the network is idle, so a cut shows much sooner than during a step."""
+    try:
+        socket.create_connection((address.host, address.port), timeout_s).close()
+    except OSError as error:
+        raise AttemptError(f"the link to rank {rank} is still cut: {error}", (rank,)) from error
 
 
 @lru_cache(maxsize=1)
