@@ -60,7 +60,7 @@ def check_every_cell(overlap):
             case Piece(fixed, values):
                 sent.append(set(cells[np.isin(cells & fixed, values)]))
                 for cell in sent[-1]:
-                    histories[cell] += overlap.remaps
+                    histories[cell].append(overlap.remap)
             case Wait(pieces):
                 assert 0 < pieces <= len(sent)
                 arrived = max(arrived, pieces)
@@ -78,7 +78,7 @@ def test_all_work_is_done_once_and_in_order(qubits, planned, ranks):
     assert overlaps
     for each in overlaps:
         check_every_cell(each)
-        swapped = mask_of(low for remap in each.remaps for low, _ in remap.swaps)
+        swapped = mask_of(low for low, _ in each.remap.swaps)
         assert not any(piece.fixed & swapped for piece in each.pieces)
 
 
@@ -89,7 +89,7 @@ def test_pieces_and_transfers_stay_large():
     assert len({len(each.pieces) for each in overlaps}) > 1
     for each in overlaps:
         for fixed, values in each.pieces:
-            (remap,) = each.remaps
+            remap = each.remap
             size = 8 * remap.vectors * len(values) << placement.ownership.shard_bits
             assert size >> fixed.bit_count() >= LEAST_PIECE_BYTES
             assert size >> fixed.bit_count() + len(remap.swaps) >= LEAST_TRANSFER_BYTES
@@ -103,7 +103,7 @@ def test_small_remaps_and_those_inside_a_machine_go_whole():
     on_two = overlaps_of(large, placement, [0] * 4 + [1] * 4)
     top = large.shape.axes - 1
     assert on_two
-    assert all(top in dict(each.remaps[0].swaps).values() for each in on_two)
+    assert all(top in dict(each.remap.swaps).values() for each in on_two)
 
 
 def side_of(rng, bits, nearest_first):
@@ -117,7 +117,7 @@ def test_any_two_sides_make_a_pipeline(seed):
     rng = np.random.default_rng(seed)
     before, after = (tuple(rng.permutation(6)[: rng.integers(5)].tolist()) for _ in range(2))
     sides = side_of(rng, before, False), side_of(rng, after, True)
-    overlap = pipeline((Remap(((7, 9),), 1),), int(rng.integers(1, 5)), *sides)
+    overlap = pipeline(Remap(((7, 9),), 1), int(rng.integers(1, 5)), *sides)
     check_every_cell(overlap)
     for wire in 0.1, 1, 10:
         most = min(wire, sum(side.nanoseconds for side in sides))
@@ -127,5 +127,5 @@ def test_any_two_sides_make_a_pipeline(seed):
 def test_a_slow_wire_hides_all_but_the_first_and_the_last_slice():
     before = Side((9, 8), (Task(Run(0, 1, ()), 1, 10.0), Task(Run(1, 2, ()), 2, 4.0)))
     after = Side((7, 6), (Task(Run(2, 3, ()), 2, 8.0),))
-    overlap = pipeline((Remap(((5, 10),), 1),), 4, before, after)
+    overlap = pipeline(Remap(((5, 10),), 1), 4, before, after)
     assert overlap.saved_nanoseconds(1000) == pytest.approx(10 / 2 + 4 * 3 / 4 + 8 * 3 / 4)

@@ -1,6 +1,7 @@
 """Remaps that go in pieces, while passes run on slices, change no bit."""
 
 import multiprocessing
+import os
 import threading
 from functools import cache
 
@@ -9,13 +10,12 @@ import pytest
 
 from qshard.chemistry import build_ansatz, jordan_wigner
 from qshard.errors import AttemptError
-from qshard.exchange.background import Background
+from qshard.exchange import tcp
+from qshard.exchange.mesh import Mesh
 from qshard.model.problem import Problem
 from qshard.planning import overlap, slices
 from qshard.planning.hamiltonian import planner
 from qshard.planning.moves import Run
-from qshard.planning.pipeline import Overlap
-from qshard.planning.placement import place
 from qshard.planning.planner import make_plan
 from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.state import LocalState
@@ -79,7 +79,7 @@ def tiny_pieces(monkeypatch):
 @pytest.fixture
 def sliced(monkeypatch):
     """Gives the kinds of work that some rank has done on a slice."""
-    names = sorted({"ClearPass", "Shuffle"}.union(*KINDS.values()))
+    names = sorted({"ClearPass", "Shuffle", "Remap"}.union(*KINDS.values()))
     seen, compute = multiprocessing.RawArray("b", len(names)), LocalState._compute
 
     def noting(self, action, phase, part):
@@ -117,66 +117,72 @@ def test_one_machine_has_nothing_to_hide(sliced):
 @pytest.mark.parametrize("wire", ["instant", "late"])
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_piece_may_move_at_any_time_until_it_is_awaited(kind, wire, monkeypatch, sliced):
-    jobs = []
+    start = Mesh.start_remap
 
-    def wait(self, count):
-        for number, job in enumerate(jobs[:count]):
-            jobs[number] = job and job(self.team)
+    def extreme(*arguments, **options):
+        if wire == "late":
+            return lambda: start(*arguments, **options)()
+        start(*arguments, **options)()
+        return lambda: None
 
-    def start(self, job):
-        jobs.append(job)
-        wait(self, len(jobs) * (wire == "instant"))
-
-    monkeypatch.setattr(Background, "start", start)
-    monkeypatch.setattr(Background, "wait", wait)
-    monkeypatch.setattr(Background, "finish", lambda self: jobs.clear())
+    monkeypatch.setattr(Mesh, "start_remap", extreme)
     assert fingerprint(kind, 0, 4, transport="tcp") == plain(kind)
     assert sliced()
 
 
 def test_passes_run_while_a_piece_is_on_the_wire(monkeypatch):
-    """The first piece stays on the wire until a pass has been run from start to end."""
-    on_the_wire, computed = threading.Event(), threading.Event()
-    remap, compute, start = LocalState._remap, LocalState._compute, Background.start
-    started = []
+    """A courier stops in the first piece until a whole slice has been computed beside it."""
+    started, on_the_wire, computed = (threading.Event() for _ in range(3))
+    start, serve, compute = Mesh.start_remap, tcp._Courier.serve, LocalState._compute
+    proofs = multiprocessing.RawArray("b", 4)
 
-    def slow_remap(self, remaps, piece, is_middle, team):
+    def noting_start(self, vectors, swaps, ownership, team, piece, is_middle):
         if piece.fixed:
+            started.set()
+        return start(self, vectors, swaps, ownership, team, piece, is_middle=is_middle)
+
+    def held_serve(*arguments):
+        if started.is_set():
             on_the_wire.set()
             assert computed.wait(DEADLINE_S / 10)
-        remap(self, remaps, piece, is_middle, team)
+        serve(*arguments)
 
-    def waiting_compute(self, action, phase, part):
-        is_behind = bool(started) and on_the_wire.wait(DEADLINE_S / 10)
+    def noting_compute(self, action, phase, part):
+        is_beside = started.is_set() and on_the_wire.wait(DEADLINE_S / 10)
         compute(self, action, phase, part)
-        if is_behind:
+        if is_beside:
+            proofs[self.mesh.rank] = 1
             computed.set()
 
-    monkeypatch.setattr(LocalState, "_remap", slow_remap)
-    monkeypatch.setattr(LocalState, "_compute", waiting_compute)
-    monkeypatch.setattr(Background, "start", lambda *both: (started.append(1), start(*both)))
-    plan, _ = planned("real")
-    placed = place(plan, 4)
-    forward = overlap.overlapped(
-        plan, "forward", placed.phases["forward"].actions, placed.ownership
-    )
-    assert any(isinstance(each, Overlap) for each in forward)
+    monkeypatch.setattr(Mesh, "start_remap", noting_start)
+    monkeypatch.setattr(tcp._Courier, "serve", held_serve)
+    monkeypatch.setattr(LocalState, "_compute", noting_compute)
     assert fingerprint("real", 0, 4, transport="tcp") == plain("real")
+    assert list(proofs) == [1] * 4
 
 
-def test_a_failure_in_the_background_is_raised_and_ends_the_sending(monkeypatch):
-    calls, remap = multiprocessing.RawValue("i"), LocalState._remap
+def test_a_courier_s_failure_is_raised_before_more_is_computed(monkeypatch):
+    start, compute = Mesh.start_remap, LocalState._compute
+    broken, late = threading.Event(), multiprocessing.RawValue("i")
 
-    def failing(self, remaps, piece, is_middle, team):
-        if piece.fixed and self.mesh.rank == 1:
-            calls.value += 1
-            raise AttemptError("the link broke")
-        remap(self, remaps, piece, is_middle, team)
+    def failing_start(self, vectors, swaps, ownership, team, piece, is_middle):
+        if piece.fixed and self.rank == 1:
+            self.trader.tcp._links.to = lambda *_: os.close(-1)
+        finish = start(self, vectors, swaps, ownership, team, piece, is_middle=is_middle)
+        if piece.fixed and self.rank == 1:
+            self.trader.tcp.drain()
+            broken.set()
+        return finish
 
-    monkeypatch.setattr(LocalState, "_remap", failing)
-    with pytest.raises(AttemptError, match="the link broke"):
+    def noting_compute(*arguments):
+        late.value += broken.is_set()
+        compute(*arguments)
+
+    monkeypatch.setattr(Mesh, "start_remap", failing_start)
+    monkeypatch.setattr(LocalState, "_compute", noting_compute)
+    with pytest.raises(AttemptError, match="the link from rank 1"):
         fingerprint("real", 0, 4, transport="tcp")
-    assert calls.value == 1
+    assert late.value == 0
 
 
 @pytest.mark.parametrize("kind", ["real", "uccsd"])

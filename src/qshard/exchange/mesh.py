@@ -1,7 +1,7 @@
 """One rank's way to all the others."""
 
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from typing import Literal
 
 import numpy as np
@@ -10,7 +10,7 @@ from qshard.arrays import Floats, Ints
 from qshard.exchange.arena import HUGE_PAGE_BYTES, Arena
 from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.links import Links
-from qshard.exchange.remap import remap
+from qshard.exchange.remap import start_remap
 from qshard.exchange.shared import SharedTransport
 from qshard.exchange.stream import Streamer
 from qshard.exchange.tcp import CHUNK_ROWS, TcpTransport
@@ -107,11 +107,27 @@ class Mesh:
         swaps: Iterable[tuple[int, int]],
         ownership: Ownership,
         team: Team,
-        piece: Piece = EVERYTHING,
-        is_middle: bool = True,
     ) -> None:
         """Exchange pairs of a local and a global bit of the physical index, in place."""
-        remap(self.trader, self._arena, vectors, tuple(swaps), ownership, team, piece, is_middle)
+        self.start_remap(vectors, swaps, ownership, team, EVERYTHING, is_middle=True)()
+
+    def start_remap(
+        self,
+        vectors: Sequence[Floats],
+        swaps: Iterable[tuple[int, int]],
+        ownership: Ownership,
+        team: Team,
+        piece: Piece,
+        *,
+        is_middle: bool,
+    ) -> Callable[[], None]:
+        """Remap one piece. The team is free again on return, and TCP goes on in the background.
+
+        Until the function that is returned has been called, leave the piece alone, and make no
+        call on the mesh but this one.
+        """
+        where = ownership, team, piece, is_middle
+        return start_remap(self.trader, self._arena, vectors, tuple(swaps), *where)
 
     def reduce_scatter(self, rows: Ints, bounds: Sequence[int]) -> Ints:
         """Rank r gets the wrapping sums of everyone's `rows[bounds[r] : bounds[r + 1]]`."""

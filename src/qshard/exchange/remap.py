@@ -1,6 +1,6 @@
 """Exchanging local with global bits of the index, in place."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from qshard.arrays import Floats
 from qshard.exchange.arena import Arena
@@ -18,7 +18,7 @@ from qshard.planning.ownership import Ownership
 from qshard.planning.slices import Piece, Slice
 
 
-def remap(
+def start_remap(
     trader: Trader,
     arena: Arena | None,
     vectors: Sequence[Floats],
@@ -27,8 +27,11 @@ def remap(
     team: Team,
     piece: Piece,
     is_middle: bool,
-) -> None:
-    """It touches nothing outside the piece. Of a remap's pieces, one has the fault point."""
+) -> Callable[[], None]:
+    """The function that is returned finishes it. Neither touches anything outside the piece.
+
+    Of a remap's pieces only the middle one has the fault point, and may be timed.
+    """
     bits = ownership.shard_bits
     assert all(len(vector) == ownership.doubles_of(trader.rank) for vector in vectors)
     usual, lifted = tuple(range(bits)), _lift_low_bits(swaps, bits, piece.fixed)
@@ -41,6 +44,7 @@ def remap(
     starts, rows = addresses_of(vectors), plan.block_rows * len(vectors)
     blocks = (plan.blocks[:, None] + starts).ravel()
     homes = arena.addresses_of(vectors, ownership) if arena else None
+    route = trader.new_remap()
     trade = Trade(
         plan.jobs * (1, rows, rows),
         sources=blocks,
@@ -51,18 +55,25 @@ def remap(
         halfway=trader.point("remap.halfway") if is_middle else lambda: None,
         partners=None if homes is None else (homes[plan.peers] + plan.partners[:, None]).ravel(),
     )
-    trader.route[chunks.REMAP] += 1
-    trader.run_together(trade, team)
-    trade.halfway()
+    wait = trader.start_together(trade, team, may_time=is_middle) if piece.fixed else None
+    if not wait:
+        trader.run_together(trade, team)
     if plan.own_pairs.size:
         these, those = (plan.own_pairs[:, :, None] + starts).reshape(2, -1)
         threads = 1 + len(these) * plan.block_rows // ROWS_PER_TICKET
         team.run(swap_blocks, these, those, plan.mask, threads=threads)
-    for part in parts:
-        shuffle(vectors, lifted, usual, bits, team, part)
-    if trader.route[chunks.DAMAGE]:  # the fault point asked for it, and no chunk was sent since
-        trader.route[chunks.DAMAGE] = 0
-        vectors[0][len(vectors[0]) // 3 & ~piece.fixed | piece.values[0]] += INJECTED_DAMAGE
+
+    def finish() -> None:
+        if wait:
+            wait()
+        trade.halfway()
+        for part in parts:
+            shuffle(vectors, lifted, usual, bits, team, part)
+        if route[chunks.DAMAGE]:  # the fault point asked for it, and no chunk was sent since
+            route[chunks.DAMAGE] = 0
+            vectors[0][len(vectors[0]) // 3 & ~piece.fixed | piece.values[0]] += INJECTED_DAMAGE
+
+    return finish
 
 
 def _lift_low_bits(swaps: Swaps, shard_bits: int, fixed: int) -> Layout:

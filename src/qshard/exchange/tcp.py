@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
 from functools import cached_property
 from itertools import pairwise
-from typing import NamedTuple
+from threading import Event
+from typing import Any, NamedTuple
 
 from qshard.arrays import Floats, Ints
 from qshard.errors import AttemptError
@@ -26,6 +27,7 @@ class _Job(NamedTuple):
     peer: int
     strand: int
     rows: range
+    done: Event
 
 
 def _jobs_of(trade: Trade) -> Iterator[_Job]:
@@ -34,7 +36,7 @@ def _jobs_of(trade: Trade) -> Iterator[_Job]:
     for peer, first, stop in trade.jobs.tolist():
         strands = min(max((stop - first) // most_rows, 1), trade.links_in_flight)
         for strand, (start, end) in enumerate(pairwise(even_bounds(stop - first, strands))):
-            yield _Job(peer, strand, range(first + start, first + end))
+            yield _Job(peer, strand, range(first + start, first + end), Event())
 
 
 class _Courier:
@@ -88,15 +90,19 @@ class _Courier:
 
 
 class TcpTransport:
-    """Jobs are started in the order of `rank ^ peer` and strand, which both ends agree on.
+    """Jobs are started in the order of trade, `rank ^ peer` and strand, which both ends agree on.
 
     So the earliest unfinished job anywhere is running at both its ends, and none can deadlock.
+    A courier that finds no job left in one trade goes on to the next, if that has been started.
     """
 
     def __init__(self, links: Links, watch: Watch, chunk_rows: int) -> None:
         self._links, self._watch = links, watch
         self._couriers = [_Courier(watch, chunk_rows) for _ in range(MOST_LINKS_IN_FLIGHT)]
-        self._pool = ThreadPoolExecutor(MOST_LINKS_IN_FLIGHT)
+        self._threads = [ThreadPoolExecutor(1) for _ in self._couriers]
+        self._shifts: list[Future[None]] = []
+        self._latest: dict[tuple[int, int], _Job] = {}
+        """On each link, since the last `drain`."""
 
     @property
     def bytes_sent(self) -> int:
@@ -108,32 +114,54 @@ class TcpTransport:
 
     def start(self, trade: Trade, route: Ints, *, may_block: bool) -> list[Future[None]]:
         """Failures go to the watch. If it `may_block`, this thread is one of the couriers."""
+        if may_block:
+            self.drain()
         jobs = list(_jobs_of(trade))
         middle = jobs[len(jobs) // 2].rows
         halfway_row = middle[len(middle) // 2 * (len(jobs) % 2)]
-        arguments = deque(jobs), trade, route, halfway_row
-        couriers = self._couriers[: min(trade.links_in_flight, len(jobs))]
-        guard = self._watch.guard
-        others = [self._pool.submit(guard, self._work, c, *arguments) for c in couriers[may_block:]]
+        turns = deque((self._latest.get(job[:2]), job) for job in jobs)
+        self._latest |= {job[:2]: job for job in jobs}
+        arguments = turns, trade, route, halfway_row
+        shifts = [
+            self._threads[number].submit(self._work, self._couriers[number], *arguments)
+            for number in range(may_block, min(trade.links_in_flight, len(jobs)))
+        ]
+        self._shifts = [shift for shift in self._shifts if not shift.done()] + shifts
         if may_block:
-            guard(self._work, couriers[0], *arguments)
-        return others
+            self._work(self._couriers[0], *arguments)
+        return shifts
+
+    def drain(self) -> None:
+        """Wait for all trades that were started."""
+        while self._shifts:
+            self._shifts.pop().result()
+        self._latest.clear()
 
     def close(self) -> None:
-        self._pool.shutdown()
+        for thread in self._threads:
+            thread.shutdown()
         self._links.close()
 
-    def _work(
-        self, courier: _Courier, jobs: deque[_Job], trade: Trade, route: Ints, halfway_row: int
-    ) -> None:
-        while not self._watch.failure:
+    def _work(self, courier: _Courier, turns: deque[tuple[_Job | None, _Job]], *rest: Any) -> None:
+        """After a failure it only crosses jobs off, so that none waits for its link for ever."""
+        while True:
             try:
-                peer, strand, rows = jobs.popleft()
+                earlier, job = turns.popleft()
             except IndexError:
                 return
-            try:
-                courier.serve(self._links.to(peer, strand), trade, route, rows, halfway_row)
-            except OSError as error:
-                raise AttemptError(
-                    f"the link from rank {self._watch.rank} to rank {peer} failed: {error}", (peer,)
-                ) from error
+            if earlier:
+                earlier.done.wait()
+            if not self._watch.failure:
+                self._watch.guard(self._serve, courier, job, *rest)
+            job.done.set()
+
+    def _serve(
+        self, courier: _Courier, job: _Job, trade: Trade, route: Ints, halfway_row: int
+    ) -> None:
+        try:
+            courier.serve(self._links.to(job.peer, job.strand), trade, route, job.rows, halfway_row)
+        except OSError as error:
+            raise AttemptError(
+                f"the link from rank {self._watch.rank} to rank {job.peer} failed: {error}",
+                (job.peer,),
+            ) from error

@@ -37,32 +37,68 @@ class Trader:
 
     def run(self, trade: Trade, team: Team | None = None) -> None:
         """Peers on this machine and on others are served at the same time."""
+        self._start(trade, team, may_block=True)()
+
+    def new_remap(self) -> Ints:
+        """Its route. Trades that are still under way keep theirs."""
+        self.route = self.route.copy()
+        self.route[chunks.REMAP] += 1
+        return self.route
+
+    def raise_failure(self) -> None:
+        if self._watch.failure:
+            raise self._watch.failure
+
+    def _start(self, trade: Trade, team: Team | None, *, may_block: bool) -> Callable[[], None]:
         self.route[chunks.MASK : chunks.DAMAGE] = trade.mask, trade.flip, trade.significant
         couriers = []
         if self.tcp:
             is_near = self.shared.slots[trade.jobs[:, 0]] >= 0
             far, trade = (trade._replace(jobs=trade.jobs[part]) for part in (~is_near, is_near))
             if len(far.jobs):
-                couriers = self.tcp.start(far, self.route, may_block=not len(trade.jobs))
+                may_block &= not len(trade.jobs)
+                couriers = self.tcp.start(far, self.route, may_block=may_block)
         if len(trade.jobs):
             self._watch.guard(self.shared.run, trade, self.route, team)
-        for courier in couriers:
-            courier.result()
-        if self._watch.failure:
-            raise self._watch.failure
+
+        def wait() -> None:
+            for courier in couriers:
+                courier.result()
+            self.raise_failure()
+
+        return wait
+
+    def start_together(self, trade: Trade, team: Team, *, may_time: bool) -> Callable[[], None]:
+        """As `run_together`, but TCP goes on until the function that is returned has been called.
+
+        Till then only other trades of a `new_remap` may be started.
+        """
+        if window := self._window_for(trade):
+            if may_time and window.wants_rate:
+                self.run_together(trade, team)
+                return lambda: None
+            if may_time:
+                window.skip()
+            trade = trade._replace(links_in_flight=window.size)
+        return self._start(trade, team, may_block=False)
+
+    def _window_for(self, trade: Trade) -> Window | None:
+        if not self.tcp or trade.volume_rows < _MEASURED_ROWS:
+            return None
+        peers = min(trade.most_peers, len(self.shared.slots) - 1)
+        return self.windows.setdefault(peers, Window(peers))
 
     def run_together(self, trade: Trade, team: Team) -> None:
         """For a trade that all ranks make at once. They time some, to choose their `Window`."""
-        if not self.tcp or trade.volume_rows < _MEASURED_ROWS:
+        if not (self.tcp and (window := self._window_for(trade))):
             self.run(trade, team)
             return
-        peers = min(trade.most_peers, len(self.shared.slots) - 1)
-        window = self.windows.setdefault(peers, Window(peers))
         trade = trade._replace(links_in_flight=window.size)
         if not window.wants_rate:
             self.run(trade, team)
             window.skip()
             return
+        self.tcp.drain()
         self.cube.all_gather(b"")  # so that a late rank does not count as a slow network
         before = np.array([self.tcp.bytes_sent, time.monotonic_ns()])
         self.run(trade, team)
@@ -72,11 +108,11 @@ class Trader:
 
     def point(self, name: str) -> Callable[[], None]:
         """A fault point that only its first caller reaches. Its damage hits the next chunk."""
-        first = threading.Lock()
+        first, route = threading.Lock(), self.route
 
         def reach() -> None:
             if first.acquire(blocking=False) and fault_point(name, rank=self.rank):
-                self.route[chunks.DAMAGE] = 1
+                route[chunks.DAMAGE] = 1
 
         return reach
 

@@ -10,11 +10,12 @@ This only orders work, so no bit of a result depends on it. All ranks must come 
 """
 
 from collections.abc import Iterator, Sequence
-from itertools import accumulate, groupby
+from itertools import accumulate
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
+from qshard.arrays import Ints
 from qshard.planning.circuit.passes import StreamPass
 from qshard.planning.hamiltonian.passes import ClearPass, DensityPass
 from qshard.planning.layout import Layout, Pass, mask_of, members_of
@@ -47,9 +48,9 @@ class _Step(NamedTuple):
 
 
 class _Exchange(NamedTuple):
-    """Remaps with nothing between them, of which at least one leaves a machine."""
+    """A remap that leaves a machine. Any other is just work, as a shuffle is."""
 
-    remaps: tuple[Remap, ...]
+    remap: Remap
     piece_bits: int
     """It may go in as many as 2^piece_bits pieces."""
     usable: int
@@ -72,16 +73,13 @@ def overlapped(
     homes = np.array(owners if machines is None else [machines[owner] for owner in owners])
     gaps: list[list[_Step]] = [[]]
     exchanges: list[_Exchange] = []
-    for is_remap, group in groupby(actions, lambda action: isinstance(action, Remap)):
-        members = list(group)
-        remaps = tuple(each for each in members if isinstance(each, Remap))
-        if is_remap and (exchange := _exchange(remaps, ownership, homes, occupied)):
-            exchanges.append(exchange)
+    for action in actions:
+        if isinstance(action, Remap) and _leaves_a_machine(action, homes, ownership.shard_bits):
+            exchanges.append(_exchange(action, ownership, occupied))
             gaps.append([])
         else:
-            for action in members:
-                gaps[-1] += _steps(action, plan, phase, ownership.shard_bits, occupied)
-    if not exchanges:
+            gaps[-1] += _steps(action, plan, phase, ownership.shard_bits, occupied)
+    if not any(exchange.piece_bits for exchange in exchanges):
         return list(actions)
 
     instructions: list[Instruction] = []
@@ -89,33 +87,31 @@ def overlapped(
     for last, gap, coming in zip([None, *exchanges], gaps, [*exchanges, None], strict=True):
         after, between, next_before = _share_out(gap, last, coming)
         if last and (before.tasks or after.tasks):
-            instructions.append(pipeline(last.remaps, last.piece_bits, before, after))
+            instructions.append(pipeline(last.remap, last.piece_bits, before, after))
         elif last:
-            instructions += last.remaps
+            instructions.append(last.remap)
         instructions += [task.action for task in _joined([(step, 0) for step in between])]
         before = next_before
     return instructions
 
 
-def _exchange(
-    remaps: tuple[Remap, ...], ownership: Ownership, homes: np.ndarray, occupied: float
-) -> _Exchange | None:
-    shard_bits, shards = ownership.shard_bits, np.arange(len(homes))
+def _leaves_a_machine(remap: Remap, homes: Ints, shard_bits: int) -> bool:
+    shards = np.arange(len(homes))
+    return any((homes[shards ^ 1 << bit - shard_bits] != homes).any() for _, bit in remap.swaps)
 
-    def leaves_a_machine(remap: Remap) -> bool:
-        return any((homes[shards ^ 1 << bit - shard_bits] != homes).any() for _, bit in remap.swaps)
 
-    widths = [len(remap.swaps) for remap in remaps if leaves_a_machine(remap)]
-    if not widths:
-        return None
-    rank_bytes = 8 * remaps[0].vectors * ownership.most_doubles
-    transfer_bytes = int(rank_bytes * min(1.0, occupied + 1 / 64)) >> max(widths)
+def _exchange(remap: Remap, ownership: Ownership, occupied: float) -> _Exchange:
+    rank_bytes, shard_bits = 8 * remap.vectors * ownership.most_doubles, ownership.shard_bits
+    transfer_bytes = int(rank_bytes * min(1.0, occupied + 1 / 64)) >> len(remap.swaps)
     pieces = min(rank_bytes // LEAST_PIECE_BYTES, transfer_bytes // LEAST_TRANSFER_BYTES)
     room = (shard_bits - _FEWEST_UNSLICED_BITS) // 2
-    piece_bits = min(pieces.bit_length() - 1, _MOST_PIECE_BITS, room)
-    swapped = mask_of(low for remap in remaps for low, _ in remap.swaps)
-    usable = (1 << shard_bits) - (1 << _LOWEST_SLICE_BIT) & ~swapped
-    return _Exchange(remaps, piece_bits, usable) if piece_bits > 0 else None
+    piece_bits = max(0, min(pieces.bit_length() - 1, _MOST_PIECE_BITS, room))
+    usable = (1 << shard_bits) - 1 & -1 << _LOWEST_SLICE_BIT & ~_swapped(remap)
+    return _Exchange(remap, piece_bits, usable)
+
+
+def _swapped(remap: Remap) -> int:
+    return mask_of(low for low, _ in remap.swaps)
 
 
 def _steps(
@@ -123,7 +119,7 @@ def _steps(
 ) -> Iterator[_Step]:
     match action:
         case Remap():
-            yield _Step(action, _ALL, 0.0)
+            yield _Step(action, _swapped(action), action.vectors * NANOSECONDS["moves"])
         case Shuffle(before, after, vectors):
             moved = mask_of(bit for bit, axis in enumerate(before) if after[bit] != axis)
             yield _Step(action, moved, vectors * NANOSECONDS["moves"])

@@ -50,24 +50,24 @@ Event: TypeAlias = Compute | Piece | Wait
 
 
 class Overlap(NamedTuple):
-    """Stands for the tasks `before`, the `remaps`, and the tasks `after`."""
+    """Stands for the tasks `before`, the `remap`, and the tasks `after`."""
 
     before: Side
-    remaps: tuple[Remap, ...]
+    remap: Remap
     after: Side
     events: tuple[Event, ...]
 
     @property
     def actions(self) -> list[Action]:
         before, after = ([task.action for task in side.tasks] for side in (self.before, self.after))
-        return [*before, *self.remaps, *after]
+        return [*before, self.remap, *after]
 
     @property
     def pieces(self) -> list[Piece]:
         return [event for event in self.events if isinstance(event, Piece)]
 
     def saved_nanoseconds(self, wire_nanoseconds: float) -> float:
-        """How much sooner it ends than its parts in turn, if the remaps alone take so long."""
+        """How much sooner it ends than its parts in turn, if the remap alone takes so long."""
         now, arrivals = 0.0, [0.0]
         for event in self.events:
             match event:
@@ -81,14 +81,14 @@ class Overlap(NamedTuple):
         return self.before.nanoseconds + wire_nanoseconds + self.after.nanoseconds - now
 
 
-def pipeline(remaps: tuple[Remap, ...], piece_bits: int, before: Side, after: Side) -> Overlap:
+def pipeline(remap: Remap, piece_bits: int, before: Side, after: Side) -> Overlap:
     """The wire first follows the slices before the remap, and then leads the slices after it.
 
     The network's speed is not known here. The best moment to change over depends little on it.
     """
     work = before.nanoseconds + after.nanoseconds
     candidates = (
-        Overlap(before, remaps, after, tuple(_events(before, after, early, piece_bits)))
+        Overlap(before, remap, after, tuple(_events(before, after, early, piece_bits)))
         for early in range(len(before.slices) + 1)
     )
     return max(candidates, key=lambda each: sum(each.saved_nanoseconds(n * work) for n in (1, 2)))

@@ -76,8 +76,8 @@ class _Wire:
 
     def exposed_s(self, overlap: Overlap, phase: Phase) -> float:
         """Passes get on only while the cores are not busy sending."""
-        wire_s = self.seconds(overlap.remaps, phase, len(overlap.pieces))
-        sent = sum(self._bytes(remap, phase) for remap in overlap.remaps)
+        wire_s = self.seconds([overlap.remap], phase, len(overlap.pieces))
+        sent = self._bytes(overlap.remap, phase)
         idle_s = wire_s - sent / (self.cores * _SENT_BYTES_PER_CORE_S)
         nanosecond_s = 1e-9 * self._doubles / self.cores
         return wire_s - overlap.saved_nanoseconds(idle_s / nanosecond_s) * nanosecond_s

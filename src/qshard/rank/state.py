@@ -1,6 +1,6 @@
 """A rank's part of the state, and the phases that move it forward."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import cache, partial
 from itertools import groupby
 from typing import Any
@@ -8,7 +8,6 @@ from typing import Any
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.exchange.background import Background
 from qshard.exchange.mesh import Mesh
 from qshard.exchange.shuffle import shuffle
 from qshard.faults import INJECTED_DAMAGE, fault_context, fault_point
@@ -21,7 +20,7 @@ from qshard.planning.layout import bits_of
 from qshard.planning.moves import Action, Remap, Run, Shuffle
 from qshard.planning.overlap import Instruction, overlapped
 from qshard.planning.pipeline import Compute, Overlap, Wait
-from qshard.planning.slices import EVERYTHING, WHOLE, Piece, Slice
+from qshard.planning.slices import WHOLE, Piece, Slice
 from qshard.rank.program import Program
 from qshard.rank.stopwatch import Stopwatch
 from qshard.sweeps.workspace import Workspace
@@ -42,7 +41,6 @@ class LocalState:
         self.stopwatch = Stopwatch()
         self.team = Team(threads)
         self.team.scratch(program.scratch_doubles)
-        self._background: Background | None = None
         self._instructions = cache(self._arrange)
         self._vectors = mesh.allocate(self.ownership, program.plan.vectors, self.team)
         self.work = Workspace(
@@ -60,8 +58,7 @@ class LocalState:
     @property
     def progress(self) -> int:
         """A number that changes for as long as this rank gets work done. For any thread."""
-        behind = self._background.team.progress if self._background else 0
-        return self.team.progress + behind + self.file_progress + self.mesh.progress
+        return self.team.progress + self.file_progress + self.mesh.progress
 
     def begin(self, params: Floats, with_lam: bool = False) -> None:
         """Take a new point. The amplitudes stay as they are."""
@@ -98,9 +95,6 @@ class LocalState:
             fault_context(overlapped=int(isinstance(each, Overlap)))
             if isinstance(each, Overlap):
                 self._overlap(each, phase)
-            elif isinstance(each, Remap):
-                with self.stopwatch.timing("exchange"):
-                    self._remap([each], EVERYTHING, True, self.team)
             else:
                 self._compute(each, phase, WHOLE)
             for action in each.actions if isinstance(each, Overlap) else [each]:
@@ -113,31 +107,34 @@ class LocalState:
         return overlapped(self.program.plan, phase, actions, self.ownership, self.mesh.machines)
 
     def _overlap(self, overlap: Overlap, phase: str) -> None:
-        background = self._background = self._background or Background(self.team.size)
-        middle = overlap.pieces[len(overlap.pieces) // 2]
+        middle, finishers, finished = overlap.pieces[len(overlap.pieces) // 2], [], 0
         for event in overlap.events:
+            self.mesh.trader.raise_failure()
             match event:
                 case Compute(task, part):
-                    background.check()
                     self._compute(task.action, phase, part)
                 case Piece():
-                    background.start(partial(self._remap, overlap.remaps, event, event is middle))
+                    with self.stopwatch.timing("exchange"):
+                        finishers.append(self._start(overlap.remap, event, event is middle))
                 case Wait(pieces):
                     with self.stopwatch.timing("exchange"):
-                        background.wait(pieces)
-        background.finish()
+                        for finish in finishers[finished:pieces]:
+                            finish()
+                    finished = max(finished, pieces)
 
     @property
     def _live(self) -> list[Floats]:
         return self._vectors[: 1 if self.work.lam is None else 2]
 
-    def _remap(self, remaps: Iterable[Remap], piece: Piece, is_middle: bool, team: Team) -> None:
-        for each in remaps:
-            vectors = self._live[: each.vectors]
-            self.mesh.remap(vectors, each.swaps, self.ownership, team, piece, is_middle)
+    def _start(self, remap: Remap, piece: Piece, is_middle: bool) -> Callable[[], None]:
+        where = self._live[: remap.vectors], remap.swaps, self.ownership, self.team, piece
+        return self.mesh.start_remap(*where, is_middle=is_middle)
 
     def _compute(self, action: Action, phase: str, part: Slice) -> None:
         match action:
+            case Remap():
+                with self.stopwatch.timing("exchange"):
+                    self._start(action, Piece(part.fixed, (part.value,)), part == WHOLE)()
             case Shuffle(before, after, vectors):
                 bits = self.ownership.shard_bits
                 shuffle(self._live[:vectors], before, after, bits, self.team, part)
