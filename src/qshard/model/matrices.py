@@ -42,9 +42,8 @@ def phase(angle: float) -> Complexes:
 
 def euler(theta: float, phi: float, lam: float) -> Complexes:
     cos, sin = np.cos(theta / 2), np.sin(theta / 2)
-    return np.array(
-        [[cos, -np.exp(1j * lam) * sin], [np.exp(1j * phi) * sin, np.exp(1j * (phi + lam)) * cos]]
-    )
+    before, after = np.exp(1j * lam), np.exp(1j * phi)
+    return np.array([[cos, -before * sin], [after * sin, after * before * cos]])
 
 
 def selected(controls: int, blocks: dict[int, Complexes]) -> Complexes:
