@@ -58,7 +58,7 @@ def example(name, rng):
     return kind(*rng.uniform(-3, 3, kind.num_params), *word, wires=wires[: kind.num_wires or 3])
 
 
-@pytest.mark.parametrize("name", sorted(GATE_NAMES - {"Barrier"} | {"QubitUnitary"}))
+@pytest.mark.parametrize("name", sorted(GATE_NAMES | {"QubitUnitary"}))
 def test_native_gates_have_pennylanes_matrices(name):
     op = example(name, np.random.default_rng(3))
     for variant in op, qml.ops.Adjoint(op), qml.ops.Controlled(op, [4], [False]):
@@ -206,6 +206,7 @@ def test_constants_that_autograd_marks_as_trainable(device_vjp):
 
 def test_a_device_without_wires_orders_them_as_default_qubit_does():
     def state():
+        qml.Barrier([1, 5])
         qml.X(3)
         qml.RY(0.3, 1)
         return qml.state()

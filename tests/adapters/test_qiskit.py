@@ -131,6 +131,14 @@ def test_sampler_fills_each_register():
     assert set(result.data.second.get_counts()) == {"00", "11"}
 
 
+def test_samples_of_a_register_of_several_bytes():
+    source = QuantumCircuit(14, 19)
+    source.x([0, 5, 13])
+    source.measure([13, 1, 0, 5, 13], [18, 17, 8, 7, 0])
+    [result] = Sampler().run([source], shots=3).result()
+    assert result.data.c.get_int_counts() == {1 << 18 | 1 << 8 | 1 << 7 | 1: 3}
+
+
 def test_a_dense_operator_becomes_its_pauli_sum():
     matrix = random_hermitian(8, seed=3)
     operator = to_pauli_sum(matrix)

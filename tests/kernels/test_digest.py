@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from qshard.kernels.state.digest import COARSE_BITS, FINE_BITS, KEY_MULTIPLIER, digest_shards
-from qshard.kernels.state.indices import spread
 from qshard.kernels.team import Team
+from qshard.numerics.bit_tables import spread
 
 WORD = 2**64
 

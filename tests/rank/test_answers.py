@@ -6,7 +6,15 @@ from qshard.model import reference
 from qshard.model.builder import CircuitBuilder
 from qshard.model.problem import Problem
 from qshard.planning.planner import make_plan
-from qshard.rank.queries import Amplitudes, Expectations, Largest, Marginals, Samples, check_query
+from qshard.rank.queries import (
+    Amplitudes,
+    Counts,
+    Expectations,
+    Largest,
+    Marginals,
+    Samples,
+    check_query,
+)
 from qshard.rank.requests import Prepare
 from tests.support import random_problems as random
 from tests.support.ranks import outcome_of
@@ -51,6 +59,27 @@ def test_queries_match_the_reference_and_do_not_depend_on_ranks(qubits, real):
     assert marginals.values.tobytes() == again[2].values.tobytes()
 
 
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_counts_are_those_of_the_samples_and_fewer_shots_give_the_first(ranks):
+    circuit = random.random_circuit(np.random.default_rng(0), 14, 20)
+    sizes = 1, 150, 300, 5000, 1_500_000
+    queries = tuple(kind(shots, 7) for shots in sizes for kind in (Samples, Counts))
+    request = Prepare(np.zeros(0), queries=queries)
+    answers = outcome_of(make_plan(Problem(circuit), 4), ranks, request, threads=2).answers
+    for shots, samples, tally in zip(sizes, answers[::2], answers[1::2], strict=True):
+        assert np.array_equal(samples.indices, answers[-2].indices[:shots])
+        seen, counts = np.unique(samples.indices, return_counts=True)
+        assert np.array_equal(tally.indices, seen)
+        assert np.array_equal(tally.counts, counts)
+
+
+def test_equal_probabilities_put_the_lower_index_first():
+    plan = make_plan(Problem(CircuitBuilder(9).h(8).h(0).h(4).build()), 4)
+    (largest,) = outcome_of(plan, 3, Prepare(np.zeros(0), queries=(Largest(11),))).answers
+    assert sorted(largest.indices[:8].tolist()) == [0, 1, 16, 17, 256, 257, 272, 273]
+    assert largest.indices[8:].tolist() == [2, 3, 4]
+
+
 def test_only_states_that_occur_are_sampled():
     builder = CircuitBuilder(10).h(0)
     for qubit in range(9):
@@ -68,6 +97,7 @@ def test_only_states_that_occur_are_sampled():
         Largest(0),
         Samples(0, 0),
         Samples(1, -1),
+        Counts(0, 0),
         Marginals((1, 1)),
         Marginals((4,)),
     ],

@@ -46,10 +46,15 @@ class Backend:
         return answer.values
 
     def samples(self, circuit: Circuit, params: Floats, shots: int, seed: int) -> Ints:
-        """A row for each shot, with a bit for each qubit."""
+        """A basis state for each shot."""
         answer = self._ask(Problem(circuit), params, queries.Samples(shots, seed))
         assert isinstance(answer, queries.Shots)
-        return answer.indices[:, None] >> np.arange(circuit.qubits) & 1
+        return answer.indices
+
+    def tally(self, circuit: Circuit, params: Floats, shots: int, seed: int) -> queries.Tally:
+        answer = self._ask(Problem(circuit), params, queries.Counts(shots, seed))
+        assert isinstance(answer, queries.Tally)
+        return answer
 
     def state(self, circuit: Circuit, params: Floats) -> Complexes:
         if 1 << circuit.qubits > queries.MAX_STATES:

@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike
 from qshard.arrays import Complexes, Ints
 from qshard.errors import InputError
 from qshard.model.pauli import PauliSum, string_masks
+from qshard.numerics.bit_tables import moved_bits
 
 _IMAGINARY_RESIDUE = 1e-12
 _MOST_MATRIX_TERMS = 1 << 24
@@ -27,12 +28,16 @@ def from_openfermion(operator: QubitOperator) -> PauliSum:
     return hermitian_sum(x, z, [*operator.terms.values()])
 
 
-def hermitian_sum(x: ArrayLike, z: ArrayLike, coefficients: ArrayLike) -> PauliSum:
-    """Imaginary parts must cancel, to within rounding."""
+def as_numbers(coefficients: ArrayLike) -> Complexes:
     try:
-        values = np.asarray(coefficients, complex)
+        return np.asarray(coefficients, complex)
     except (TypeError, ValueError):
         raise InputError("an operator's coefficients must be numbers") from None
+
+
+def hermitian_sum(x: ArrayLike, z: ArrayLike, coefficients: ArrayLike) -> PauliSum:
+    """Imaginary parts must cancel, to within rounding."""
+    values = as_numbers(coefficients)
     if values.imag.any():
         left = PauliSum.from_masks(x, z, values.imag)
         largest = np.abs(left.coefficients).max(initial=abs(left.constant))
@@ -55,11 +60,3 @@ def from_entries(rows: Ints, columns: Ints, entries: Complexes, qubits: list[int
     x, z = np.repeat(flips, size), np.tile(np.arange(size), len(flips))
     values = table.ravel() * np.array([1, -1j, -1, 1j])[np.bitwise_count(x & z) % 4]
     return hermitian_sum(moved_bits(x, qubits), moved_bits(z, qubits), values)
-
-
-def moved_bits(masks: Ints, qubits: list[int]) -> Ints:
-    """Bit k goes to bit `qubits[k]`."""
-    moved = np.zeros(len(masks), np.int64)
-    for bit, qubit in enumerate(qubits):
-        moved |= (masks.astype(np.int64) >> bit & 1) << qubit
-    return moved

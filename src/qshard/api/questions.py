@@ -12,12 +12,12 @@ from qshard.errors import InputError
 from qshard.rank.queries import (
     Amplitudes,
     Answer,
+    Counts,
     Largest,
     Marginals,
     Query,
-    Samples,
-    Shots,
     States,
+    Tally,
     Values,
     check_query,
 )
@@ -41,7 +41,7 @@ class Questions:
         seed: int | None,
     ) -> None:
         indices, chosen = [*map(operator.index, amplitudes)], (*map(operator.index, marginals),)
-        for index in indices:
+        for index in min(indices, default=0), max(indices, default=0):
             if not 0 <= index < 1 << qubits:
                 last = (1 << qubits) - 1
                 raise InputError(f"{qubits} qubits have amplitudes 0 to {last}, and no {index}")
@@ -50,7 +50,7 @@ class Questions:
             (indices, Amplitudes(np.array(indices, np.int64))),
             (largest, Largest(operator.index(largest))),
             (chosen, Marginals(chosen)),
-            (shots, Samples(operator.index(shots), self._seed or 0)),
+            (shots, Counts(operator.index(shots), self._seed or 0)),
         ]
         self.queries = tuple(query for wanted, query in asked if wanted)
         for query in self.queries:
@@ -65,8 +65,7 @@ class Questions:
             match answer:
                 case States(indices, values):
                     amplitudes.update(zip(indices.tolist(), values.tolist(), strict=True))
-                case Shots(indices):
-                    seen, times = np.unique(indices, return_counts=True)
+                case Tally(seen, times):
                     counts.update(zip(seen.tolist(), times.tolist(), strict=True))
                 case Values(probabilities):
                     marginals = probabilities

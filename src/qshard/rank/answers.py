@@ -1,19 +1,21 @@
 """Answering queries on the sharded state. All ranks take part, and all get the answer."""
 
 import math
+from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Complexes, Floats, Ints
 from qshard.codec import decode, encode
-from qshard.kernels.state.indices import spread
 from qshard.kernels.state.probabilities import (
     MARGINAL_BITS,
     add_marginals,
     keep_largest,
     list_arrivals,
 )
+from qshard.numerics.bit_tables import moved_bits, spread
 from qshard.numerics.exact import to_float, to_floats, zero_sums
 from qshard.numerics.softmath import cos, sin
 from qshard.planning.hamiltonian.density import DensityElements
@@ -21,6 +23,7 @@ from qshard.rank.evaluation import total
 from qshard.rank.queries import (
     Amplitudes,
     Answer,
+    Counts,
     DensityMatrices,
     Expectations,
     Largest,
@@ -30,6 +33,7 @@ from qshard.rank.queries import (
     Samples,
     Shots,
     States,
+    Tally,
     Values,
 )
 from qshard.rank.state import LocalState
@@ -38,6 +42,7 @@ _BLOCK_BITS = 12
 _MARGINAL_ENTRIES = 1 << 20
 """For all threads together."""
 _NOWHERE = 62
+_ARRIVALS_AT_ONCE = 512
 
 
 def answer_all(state: LocalState, norm: float, queries: tuple[Query, ...]) -> tuple[Answer, ...]:
@@ -64,7 +69,9 @@ def _read(state: LocalState, norm: float, query: Query) -> Answer:
             indices = _largest(state, min(count, 1 << state.program.plan.qubits))
             return States(indices, _amplitudes(state, indices))
         case Samples(shots, seed):
-            return Shots(_samples(state, shots, seed))
+            return Shots(_first_of_all(state, *_arrivals(state, shots, seed), shots))
+        case Counts(shots, seed):
+            return _tally(state, shots, seed)
         case Marginals(qubits):
             return Values(_marginals(state, qubits) / norm)
     raise TypeError(f"{query} is not read from amplitudes")
@@ -97,10 +104,7 @@ def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
     psi, shape = state.work.psi, state.program.plan.shape
     parts = np.zeros((len(indices), 2))
     for part in range(1 if shape.real else 2):
-        logical = indices | part << shape.qubits
-        physical = np.zeros(len(indices), np.int64)
-        for bit, axis in enumerate(state.layout):
-            physical |= (logical >> axis & 1) << bit
+        physical = moved_bits(indices | part << shape.qubits, np.argsort(state.layout).tolist())
         offsets = state.ownership.offsets_in(state.mesh.rank, physical)
         mine = offsets >= 0
         parts[mine, part] = psi[offsets[mine]]
@@ -141,21 +145,61 @@ def _largest(state: LocalState, count: int) -> Ints:
     return _first_of_all(state, -weights.ravel(), indices.ravel(), count)
 
 
-def _samples(state: LocalState, shots: int, seed: int) -> Ints:
+def _arrivals(state: LocalState, shots: int, seed: int) -> tuple[Floats, Ints]:
     """Fewer than `shots` or more than `room` arrivals are each less likely than 1e-20."""
     horizon = shots + 10 * math.sqrt(shots) + 50
     room = int(horizon + 10 * math.sqrt(horizon) + 50)
     count, times, indices = np.zeros(1, np.int64), np.empty(room), np.empty(room, np.int64)
-    lists = seed, horizon, count, times, indices
+    rows = state.team.size, _ARRIVALS_AT_ONCE
+    lists = seed, horizon, count, times, indices, np.empty(rows), np.empty(rows, np.int64)
     _scan(state, list_arrivals, list(state.layout), *lists, threads=state.team.size)
-    return _first_of_all(state, times[: count[0]], indices[: count[0]], shots)
+    return times[: count[0]], indices[: count[0]]
+
+
+def _tally(state: LocalState, shots: int, seed: int) -> Tally:
+    """Early arrivals are among the first `shots`, but for a chance of 1e-20, and need no order."""
+    times, indices = _arrivals(state, shots, seed)
+    late = times >= shots - 10 * math.sqrt(shots) - 50
+    seen, counts = _gathered(state, *np.unique(indices[~late], return_counts=True))
+    last = _first_of_all(state, times[late], indices[late], shots - counts.sum())
+    seen, counts = np.append(seen, last), np.append(counts, np.ones_like(last))
+    order = np.argsort(seen, kind="stable")  # It is quick on runs that are sorted already.
+    starts = np.flatnonzero(np.diff(seen[order], prepend=-1))
+    return Tally(seen[order[starts]], np.add.reduceat(counts[order], starts))
+
+
+def _gathered(state: LocalState, *columns: NDArray[Any]) -> Sequence[NDArray[Any]]:
+    """Each with those of all other ranks."""
+    if state.mesh.ranks == 1:
+        return columns
+    parts = [decode(data, list[NDArray[Any]]) for data in state.mesh.all_gather(encode(columns))]
+    return [np.concatenate(column) for column in zip(*parts, strict=True)]
 
 
 def _first_of_all(state: LocalState, keys: Floats, indices: Ints, count: int) -> Ints:
     """The `count` indices with the least keys on any rank, the lower index first among equals."""
-    own = np.lexsort((indices, keys))[:count]
-    lists = state.mesh.all_gather(encode((keys[own], indices[own])))
-    parts = [decode(data, tuple[Floats, Ints]) for data in lists]
-    keys, indices = (np.concatenate(column) for column in zip(*parts, strict=True))
-    first: Ints = indices[np.lexsort((indices, keys))[:count]]
+    own = _order(keys, indices)[:count] if len(keys) > 2 * count else slice(None)
+    keys, indices = _gathered(state, keys[own], indices[own])
+    first: Ints = indices[_order(keys, indices)[:count]]
     return first
+
+
+def _order(keys: Floats, indices: Ints) -> Ints:
+    """As `np.lexsort((indices, keys))`, which takes ten times as long as sorting integers.
+
+    Each integer holds a rounded key above its position. Those that round alike are sorted again.
+    """
+    position_bits = len(keys).bit_length()
+    rounded = keys / (np.abs(keys).max(initial=0.0) or 1.0)
+    rounded *= 1 << 61 - position_bits
+    packed = rounded.astype(np.int64)
+    packed <<= position_bits
+    packed |= np.arange(len(keys))
+    packed.sort()
+    order: Ints = packed & (1 << position_bits) - 1
+    packed >>= position_bits
+    equal = packed[1:] == packed[:-1]
+    places = np.flatnonzero(np.append(equal, False) | np.append(False, equal))
+    tied = order[places]
+    order[places] = tied[np.lexsort((indices[tied], keys[tied]))]
+    return order

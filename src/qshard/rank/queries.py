@@ -36,6 +36,13 @@ class Samples(Struct, frozen=True, tag=True):
     seed: int
 
 
+class Counts(Struct, frozen=True, tag=True):
+    """How often each state is among the `Samples` of that seed. Answered by `Tally`."""
+
+    shots: int
+    seed: int
+
+
 class Marginals(Struct, frozen=True, tag=True):
     """Probabilities, with `qubits[k]` as bit k of the outcome. Answered by `Values`."""
 
@@ -50,7 +57,9 @@ class DensityMatrices(Struct, frozen=True, tag=True):
     """Needs `Problem.density_matrices`. Answered by `Matrices`."""
 
 
-Query: TypeAlias = Amplitudes | Largest | Samples | Marginals | Expectations | DensityMatrices
+Query: TypeAlias = (
+    Amplitudes | Largest | Samples | Counts | Marginals | Expectations | DensityMatrices
+)
 
 
 class States(Struct, frozen=True, tag=True, eq=False):
@@ -60,6 +69,13 @@ class States(Struct, frozen=True, tag=True, eq=False):
 
 class Shots(Struct, frozen=True, tag=True, eq=False):
     indices: Ints
+
+
+class Tally(Struct, frozen=True, tag=True, eq=False):
+    """The states that occurred, in rising order."""
+
+    indices: Ints
+    counts: Ints
 
 
 class Values(Struct, frozen=True, tag=True, eq=False):
@@ -73,7 +89,7 @@ class Matrices(Struct, frozen=True, tag=True, eq=False):
     two: NDArray[Any]
 
 
-Answer: TypeAlias = States | Shots | Values | Matrices
+Answer: TypeAlias = States | Shots | Tally | Values | Matrices
 
 
 def check_query(query: Query, qubits: int) -> None:
@@ -85,7 +101,7 @@ def check_query(query: Query, qubits: int) -> None:
                 _check_range(f"an index into {qubits} qubits", int(index), 0, (1 << qubits) - 1)
         case Largest(count):
             _check_range("the number of largest amplitudes", count, 1, MAX_LARGEST)
-        case Samples(shots, seed):
+        case Samples(shots, seed) | Counts(shots, seed):
             _check_range("the number of shots", shots, 1, MAX_STATES)
             _check_range("the seed", seed, 0, (1 << 63) - 1)
         case Marginals(chosen):

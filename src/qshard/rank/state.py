@@ -12,9 +12,9 @@ from qshard.exchange.mesh import Mesh
 from qshard.exchange.shuffle import shuffle
 from qshard.faults import INJECTED_DAMAGE, fault_context, fault_point
 from qshard.kernels.state.digest import COARSE_BITS, FINE_BITS, KEY_MULTIPLIER, digest_shards
-from qshard.kernels.state.indices import spread
 from qshard.kernels.state.sums import TICKET_DOUBLES, add_moments, clear
 from qshard.kernels.team import Team
+from qshard.numerics.bit_tables import spread
 from qshard.numerics.exact import zero_sums
 from qshard.planning.layout import bits_of
 from qshard.planning.moves import Action, Remap, Run, Shuffle

@@ -14,10 +14,14 @@ from pennylane.exceptions import DeviceError
 from qshard.adapters.backend import Backend
 from qshard.adapters.pennylane.execution import Execution
 from qshard.adapters.pennylane.gates import GATE_NAMES, is_differentiated, is_native
+from qshard.adapters.pennylane.packing import hide_terms, pack_gates
 from qshard.adapters.pennylane.variances import param_shift, wrap_variances
 from qshard.api.connection import Resources
 
 _ADJOINT_METHODS = ("adjoint", "device", "best")
+_BACKWARDS_ONLY = ("autograd", "torch")
+"""JAX may ask for forward derivatives, which a device's own products rule out."""
+_MOST_SEPARATE_SWEEPS = 4
 _DIFFERENTIABLE = (kinds.ExpectationMP, kinds.VarianceMP)
 
 
@@ -42,6 +46,8 @@ class QshardDevice(Device):  # type: ignore[misc]
         if config.gradient_method not in _ADJOINT_METHODS:
             return config
         eager = config.grad_on_execution
+        if eager is None and _has_many_means(circuit) and config.interface.value in _BACKWARDS_ONLY:
+            config = replace(config, use_device_jacobian_product=True)
         if eager is None:
             eager = not config.use_device_jacobian_product and _wants_gradient(circuit)
         return replace(
@@ -49,8 +55,14 @@ class QshardDevice(Device):  # type: ignore[misc]
         )
 
     def preprocess_transforms(self, execution_config: Any = None) -> Any:
+        method = execution_config and execution_config.gradient_method
+        # Without a method the tape may yet be shifted, and a tracker counts the user's gates.
+        packs = method is not None and not self.tracker.active
         program = qml.CompilePipeline()
         program.add_transform(qml.defer_measurements, allow_postselect=False)
+        if packs:
+            program.add_transform(pack_gates)
+            program.add_transform(hide_terms)
         program.add_transform(preprocess.validate_device_wires, self.wires, name=self.name)
         program.add_transform(
             preprocess.decompose,
@@ -61,7 +73,9 @@ class QshardDevice(Device):  # type: ignore[misc]
             name=self.name,
         )
         program.add_transform(preprocess.validate_measurements, name=self.name)
-        if execution_config and execution_config.gradient_method == "adjoint":
+        if packs:
+            program.add_transform(pack_gates)
+        if method == "adjoint":
             program.add_transform(_refuse_unsuited)
         program.add_transform(_split_sampled_sums)
         program.add_transform(qml.transforms.broadcast_expand)
@@ -105,6 +119,13 @@ def _wants_gradient(tape: Any) -> bool:
     return any(is_differentiated(number) for op in operations for number in op.data)
 
 
+def _has_many_means(tape: Any) -> bool:
+    """Then one sweep for their weighted sum is cheaper than one for each, despite its planning."""
+    wanted = () if tape is None else tape.measurements
+    means = all(isinstance(each, kinds.ExpectationMP) for each in wanted)
+    return means and len(wanted) > _MOST_SEPARATE_SWEEPS and _suits_adjoint(tape)
+
+
 def _suits_adjoint(tape: Any) -> bool:
     return (
         not tape.shots
@@ -114,10 +135,11 @@ def _suits_adjoint(tape: Any) -> bool:
 
 
 def _trains_an_observable(tape: Any) -> bool:
-    in_gates = sum(len(op.data) for op in tape.operations)
-    if max(tape.trainable_params, default=-1) < in_gates:
+    trainable = tape.trainable_params
+    if not trainable or tape.par_info[max(trainable)]["op_idx"] < len(tape.operations):
         return False
-    return any(map(is_differentiated, tape.get_parameters(trainable_only=False)[in_gates:]))
+    observables = (each.obs for each in tape.measurements if each.obs is not None)
+    return any(is_differentiated(number) for each in observables for number in each.data)
 
 
 @qml.transform  # type: ignore[untyped-decorator]

@@ -1,7 +1,7 @@
 """One preprocessed tape on the ranks: its measurements, and their derivatives."""
 
-from collections.abc import Hashable, Iterable, Sequence
-from typing import Any
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, cast
 
 import numpy as np
 import pennylane as qml
@@ -9,8 +9,16 @@ from pennylane import measurements as kinds
 
 from qshard.adapters.backend import Backend
 from qshard.adapters.pennylane.gates import Translation, is_native
-from qshard.adapters.pennylane.observables import Moment, to_pauli_sum
-from qshard.arrays import Floats, Ints
+from qshard.adapters.pennylane.observables import Moment, sorted_if_numbers, to_pauli_sum
+from qshard.adapters.pennylane.sampling import (
+    Group,
+    Turn,
+    as_rows,
+    follows_from_tally,
+    from_tally,
+    group_by_basis,
+)
+from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
@@ -27,10 +35,10 @@ class Execution:
             tape = tape.map_to_standard_wires()  # This decides the order of "all wires".
         self._backend, self._tape = backend, tape
         used = tape.wires.labels
-        if device_wires is not None:
+        if device_wires is None:
+            used = sorted_if_numbers(used)
+        else:
             used = sorted(used, key=device_wires.index)
-        elif all(isinstance(wire, int | np.integer) for wire in used):
-            used = sorted(used)
         self._wires = qml.wires.Wires(used)
         self._qubit_of = {wire: qubit for qubit, wire in enumerate(used)}
 
@@ -53,9 +61,10 @@ class Execution:
         if is_batch or len(wanted) == 1 or any(isinstance(m, kinds.VarianceMP) for m in wanted):
             jacobian = np.array([self._value_and_gradient(each)[1] for each in wanted])
             return tuple(jacobian.T @ weights.reshape((len(wanted), -1) if is_batch else -1))
-        operators = map(self._operator, wanted)
-        first, *rest = (each * weight for each, weight in zip(operators, weights, strict=True))
-        return tuple(self._differentiate(sum(rest, first))[1])
+        scale = np.abs(weights).max() or 1.0
+        pairs = zip(map(self._operator, wanted), weights / scale, strict=True)
+        first, *rest = (each * weight for each, weight in pairs)
+        return tuple(scale * self._differentiate(sum(rest, first))[1])
 
     def _value_and_gradient(self, measurement: Any) -> tuple[float, Floats]:
         operator = self._operator(measurement)
@@ -108,13 +117,42 @@ class Execution:
         """For each measurement, its result in each shot bin. Those in one basis share samples."""
         shots, wanted = self._tape.shots, self._tape.measurements
         results: list[list[Any]] = [[] for _ in wanted]
-        for gates, members in _group_by_basis(wanted):
-            seed = int(rng.integers(1 << 63))
-            samples: Ints = self._backend.samples(*self._prepared(gates), shots.total_shots, seed)
-            for member in members:
-                process = wanted[member].process_samples
-                results[member] = [process(samples[a:b], self._wires) for a, b in shots.bins()]
+        groups = group_by_basis(wanted)
+        for group, prepared in zip(groups, self._in_bases(groups), strict=True):
+            asked = *prepared, shots.total_shots, int(rng.integers(1 << 63))
+            members = [wanted[number] for number in group.members]
+            if shots.num_copies == 1 and all(map(follows_from_tally, members)):
+                tally = self._backend.tally(*asked)
+                for number in group.members:
+                    results[number] = [from_tally(wanted[number], tally, self._wires)]
+                continue
+            rows = as_rows(self._backend.samples(*asked), len(self._wires))
+            for number in group.members:
+                process = wanted[number].process_samples
+                results[number] = [process(rows[a:b], self._wires) for a, b in shots.bins()]
         return results
+
+    def _in_bases(self, groups: list[Group]) -> Iterator[tuple[Circuit, Floats]]:
+        """Changes among X, Y and Z become parameters, so that one plan serves all groups."""
+        angles = [group.angles() for group in groups]
+        if len(groups) == 1 or None in angles:
+            yield from (self._prepared(group.gates) for group in groups)
+            return
+        turns = cast("list[dict[Turn, float]]", angles)
+        # RZ comes before RY, and only where some group needs it, so real circuits can stay real.
+        needed = [
+            turn
+            for name in ("rz", "ry")
+            for wire in self._wires
+            for turn in [(name, wire)]
+            if any(turn in each for each in turns)
+        ]
+        translated = self._translate()
+        for name, wire in needed:
+            translated.add_rotation(name, wire)
+        for each in turns:
+            own = [each.get(turn, 0.0) for turn in needed]
+            yield translated.circuit, np.array(translated.values + own, float)
 
     def _operator(self, measurement: Any) -> PauliSum:
         observable = measurement.obs
@@ -143,25 +181,6 @@ def _is_plain_mean(measurement: Any) -> bool:
 def _decomposed(operations: Iterable[Any]) -> Iterable[Any]:
     for op in operations:
         yield from [op] if is_native(op) else _decomposed(op.decomposition())
-
-
-def _group_by_basis(wanted: Sequence[Any]) -> list[tuple[list[Any], list[int]]]:
-    """Measurements that need the same gates on the wires they share, with those gates."""
-    groups: list[tuple[dict[Hashable, tuple[int, ...]], list[Any], list[int]]] = []
-    everywhere = {wire for each in wanted for wire in each.wires}
-    for number, measurement in enumerate(wanted):
-        gates = measurement.diagonalizing_gates()
-        basis = {
-            wire: tuple(hash(gate) for gate in gates if wire in gate.wires)
-            for wire in measurement.wires or everywhere
-        }
-        fitting = (g for g in groups if all(g[0].get(w, b) == b for w, b in basis.items()))
-        if (group := next(fitting, None)) is None:
-            groups.append(group := ({}, [], []))
-        group[1].extend(gate for gate in gates if gate.wires[0] not in group[0])
-        group[0].update(basis)
-        group[2].append(number)
-    return [(gates, members) for _, gates, members in groups]
 
 
 def _unwrapped(values: Sequence[Any]) -> Any:

@@ -57,7 +57,6 @@ def _fermionic_double(op: Any, qubits: _Qubits, angles: tuple[Angle, ...]) -> li
 
 _RULES: dict[str, _Rule] = {
     "Identity": lambda *_: [],
-    "Barrier": lambda *_: [],
     "GlobalPhase": lambda _, __, a: [Gate("gphase", (), (-a[0],))],
     "Rot": lambda _, q, a: [Gate("rz", q, a[:1]), Gate("ry", q, a[1:2]), Gate("rz", q, a[2:])],
     "IsingXY": lambda _, q, a: [Gate("xx_plus_yy", q, (-a[0], 0.0))],
@@ -75,13 +74,33 @@ _RULES: dict[str, _Rule] = {
     "DoubleExcitationMinus": lambda _, q, a: _phased_excitation(q, a[0], -0.5),
 }
 GATE_NAMES = {*_SAME_CONVENTION, *_RULES}
+PACKABLE_NAMES = GATE_NAMES - {"GlobalPhase", "PauliRot", "FermionicDoubleExcitation"}
+"""Those that their wires and numbers describe fully."""
+
+
+class Gates(qml.operation.Operation):  # type: ignore[misc]
+    """Each of `gates` is a name, places among the wires, and how many of the numbers it takes."""
+
+    batch_size = None
+
+    def __init__(
+        self, *numbers: Any, wires: Any, gates: tuple[tuple[str, _Qubits, int], ...]
+    ) -> None:
+        super().__init__(*numbers, wires=wires)
+        self.hyperparameters["gates"] = gates
+
+
+@qml.ops.functions.bind_new_parameters.register(Gates)  # type: ignore[untyped-decorator]
+def _rebound(op: Gates, numbers: Any) -> Gates:
+    """PennyLane would otherwise make a deep copy of the list."""
+    return Gates(*numbers, wires=op.wires, gates=op.hyperparameters["gates"])
 
 
 def is_native(op: Any) -> bool:
     """PennyLane decomposes the others. A fixed matrix is taken as it is only as a last resort."""
     if op.name == "FermionicDoubleExcitation":
         return set(op.hyperparameters["wires1"]).isdisjoint(op.hyperparameters["wires2"])
-    if op.name in GATE_NAMES:
+    if op.name in GATE_NAMES or isinstance(op, Gates):
         return True
     if isinstance(op, qml.ops.Controlled | qml.ops.Adjoint):
         return is_native(op.base)
@@ -113,14 +132,19 @@ class Translation:
         for op in operations:
             self.circuit.gates += self._gates(op)
 
+    def add_rotation(self, name: str, wire: Hashable) -> None:
+        """By a further parameter, whose value the caller puts after `values`."""
+        names = self.circuit.parameters
+        self.circuit.gates.append(Gate(name, (self._qubit_of[wire],), (parameter(len(names)),)))
+        names.append(f"basis_{len(names)}")
+
     def _gates(self, op: Any) -> list[Gate]:
         name, qubit_of = op.name, self._qubit_of
         if name in GATE_NAMES:
             qubits = () if name == "GlobalPhase" else tuple([qubit_of[w] for w in op.wires.labels])
-            angles = tuple([self._angle(number) for number in op.data])
-            if name in _SAME_CONVENTION:
-                return [Gate(_SAME_CONVENTION[name], qubits, angles)]
-            return _RULES[name](op, qubits, angles)
+            return _named(name, op, qubits, tuple(map(self._angle, op.data)))
+        if isinstance(op, Gates):
+            return self._unpacked(op)
         if not isinstance(op, qml.ops.Controlled | qml.ops.Adjoint):
             self.numbers_seen += len(op.data)
             lowest_first = tuple(qubit_of[wire] for wire in reversed(op.wires.labels))
@@ -132,6 +156,16 @@ class Translation:
         controls = tuple((qubit_of[wire], int(value)) for wire, value in pairs)
         return [modified(gate, controls, invert=False) for gate in gates]
 
+    def _unpacked(self, op: Gates) -> list[Gate]:
+        own = [self._qubit_of[wire] for wire in op.wires.labels]
+        rows, angles = op.hyperparameters["gates"], tuple(map(self._angle, op.data))
+        qubits = {places: tuple([own[k] for k in places]) for places in {row[1] for row in rows}}
+        gates, first = [], 0
+        for name, places, count in rows:
+            gates += _named(name, None, qubits[places], angles[first : first + count])
+            first += count
+        return gates
+
     def _angle(self, number: Any) -> Angle:
         """Fixed quarter turns stay constants, which the planner folds into their neighbours."""
         slot, self.numbers_seen = self.numbers_seen, self.numbers_seen + 1
@@ -142,3 +176,9 @@ class Translation:
         self.slots.append(slot)
         self.circuit.parameters.append(f"number_{slot}")
         return parameter(len(self.values) - 1)
+
+
+def _named(name: str, op: Any, qubits: _Qubits, angles: tuple[Angle, ...]) -> list[Gate]:
+    if name in _SAME_CONVENTION:
+        return [Gate(_SAME_CONVENTION[name], qubits, angles)]
+    return _RULES[name](op, qubits, angles)

@@ -1,6 +1,6 @@
 """PennyLane's observables as Pauli sums."""
 
-from collections.abc import Hashable, Mapping
+from collections.abc import Hashable, Mapping, Sequence
 from functools import lru_cache
 from typing import Any
 
@@ -8,22 +8,27 @@ import numpy as np
 import pennylane as qml
 from scipy.sparse import coo_array
 
-from qshard.adapters.operators import from_entries, hermitian_sum, moved_bits
+from qshard.adapters.operators import as_numbers, from_entries, hermitian_sum
 from qshard.arrays import Ints
 from qshard.errors import InputError
 from qshard.model.pauli import MAX_QUBITS, PauliSum
+from qshard.numerics.bit_tables import moved_bits
 
 
 class FixedHamiltonian(qml.operation.Operator):  # type: ignore[misc]
     """A Pauli sum as one observable, whose terms PennyLane does not walk at every call.
 
-    Qubit k is wire k, or `wires[k]`. It is for exact `expval` and `var` on this device.
+    It takes PennyLane's observable, or a `PauliSum` whose qubit k is wire k or `wires[k]`. It is
+    for exact `expval` and `var` on this device.
     """
 
     num_params = 0
     is_verified_hermitian = True
 
-    def __init__(self, operator: PauliSum, wires: Any = None) -> None:
+    def __init__(self, operator: Any, wires: Any = None) -> None:
+        if not isinstance(operator, PauliSum):
+            wires = sorted_if_numbers(operator.wires.labels) if wires is None else wires
+            operator = to_pauli_sum(operator, {wire: k for k, wire in enumerate(wires)})
         super().__init__(wires=range(max(operator.qubits, 1)) if wires is None else wires)
         if len(self.wires) < operator.qubits:
             raise InputError(
@@ -55,6 +60,10 @@ class Moment(qml.operation.Operator):  # type: ignore[misc]
     def eigvals(self) -> Any:
         base, centre, power = self.hyperparameters.values()
         return (np.real(qml.math.unwrap(base.eigvals())) - centre) ** power
+
+
+def sorted_if_numbers(wires: Sequence[Any]) -> Sequence[Any]:
+    return sorted(wires) if all(isinstance(wire, int | np.integer) for wire in wires) else wires
 
 
 def constant_of(observable: Any) -> float:
@@ -94,8 +103,8 @@ def to_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int] | None = None
 
 
 def _from_sentence(sentence: Any, qubit_of: Mapping[Hashable, int]) -> PauliSum:
-    x, z = _masks(_Words(sentence), tuple(qubit_of.items()))
-    return hermitian_sum(x, z, [*sentence.values()])
+    coefficients = as_numbers([*sentence.values()]).tobytes()
+    return _sum_of(_Words(sentence), tuple(qubit_of.items()), coefficients)
 
 
 class _Words(list[Any]):
@@ -103,6 +112,12 @@ class _Words(list[Any]):
 
     def __hash__(self) -> int:  # type: ignore[override]
         return len(self)
+
+
+@lru_cache(maxsize=8)
+def _sum_of(words: _Words, qubits: tuple[tuple[Hashable, int], ...], numbers: bytes) -> PauliSum:
+    x, z = _masks(words, qubits)
+    return hermitian_sum(x, z, np.frombuffer(numbers, complex))
 
 
 @lru_cache(maxsize=8)

@@ -17,6 +17,8 @@ from qiskit.primitives.containers.sampler_pub import SamplerPub
 from qshard.adapters.backend import Backend
 from qshard.adapters.qiskit.circuits import Conversion
 from qshard.api.connection import Resources
+from qshard.arrays import Ints
+from qshard.numerics.bit_tables import selected_bits
 
 
 class Sampler(BaseSamplerV2):  # type: ignore[misc]
@@ -42,16 +44,21 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
     def _run_pub(self, pub: Any, rng: np.random.Generator) -> Any:
         converted = Conversion(pub.circuit)
         circuit, points = converted.circuit, pub.parameter_values.as_array(pub.circuit.parameters)
-        bits = np.zeros((*pub.shape, pub.shots, circuit.qubits + 1), bool)
+        states = np.zeros((*pub.shape, pub.shots), np.int64)
         for index in np.ndindex(pub.shape):
             seed = int(rng.integers(1 << 63))
-            bits[index][:, :-1] = self._backend.samples(circuit, points[index], pub.shots, seed)
+            states[index] = self._backend.samples(circuit, points[index], pub.shots, seed)
         registers = {
-            # A classical bit that is never written reads the last column, which stays 0.
-            register.name: BitArray.from_bool_array(
-                bits[..., [converted.measured.get(bit, -1) for bit in register]], order="little"
-            )
+            register.name: _bit_array(states, [converted.measured.get(bit, -1) for bit in register])
             for register in pub.circuit.cregs
         }
         metadata = {"shots": pub.shots, "circuit_metadata": pub.circuit.metadata}
         return SamplerPubResult(DataBin(**registers, shape=pub.shape), metadata=metadata)
+
+
+def _bit_array(states: Ints, qubits: list[int]) -> Any:
+    """Bit k reads `qubits[k]`, or stays 0 if that is -1. Qiskit puts the highest byte first."""
+    packed = np.empty((states.size, (len(qubits) + 7) // 8), np.uint8)
+    for byte in range(packed.shape[1]):
+        packed[:, -1 - byte] = selected_bits(states.ravel(), qubits[8 * byte : 8 * byte + 8])
+    return BitArray(packed.reshape(*states.shape, packed.shape[1]), len(qubits))

@@ -1,20 +1,10 @@
 """From physical to logical indices, and hashing them."""
 
-from collections.abc import Sequence
-
 import numpy as np
 
 from qshard.arrays import Ints
 from qshard.kernels.bits import trailing_zeros
 from qshard.numerics.jit import inlined
-
-
-def spread(places: Sequence[int]) -> Ints:
-    """Entry i has bit `places[k]` set for each bit k of i."""
-    table = np.zeros(1, np.int64)
-    for place in places:
-        table = np.concatenate([table, table | 1 << place])
-    return table
 
 
 @inlined

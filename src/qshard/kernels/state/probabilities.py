@@ -122,7 +122,16 @@ def _exponential(uniform: float) -> float:
     return -log(max(1 - uniform, _UNIT))
 
 
-@entry(f"void({_SCAN}, i8, f8, i8[::1], f8[::1], i8[::1])")
+@inlined
+def _append(
+    count: Ints, times: Floats, states: Ints, new_times: Floats, new_states: Ints, held: int
+) -> None:
+    first = fetch_add(count, 0, held) if held else 0
+    for place in range(min(held, len(times) - first)):
+        times[first + place], states[first + place] = new_times[place], new_states[place]
+
+
+@entry(f"void({_SCAN}, i8, f8, i8[::1], f8[::1], i8[::1], f8[:, ::1], i8[:, ::1])")
 def list_arrivals(
     tickets: Ints,
     thread: int,
@@ -137,18 +146,21 @@ def list_arrivals(
     count: Ints,
     times: Floats,
     states: Ints,
+    all_new_times: Floats,
+    all_new_states: Ints,
 ) -> None:
     """Let each state arrive as a Poisson process whose rate is its probability, until `horizon`.
 
     In order of time, arrivals are independent samples. They depend on the seed and the logical
     index only. `count[0]` ends as their number, even if that is more than the lists hold.
+    Each thread collects arrivals in rows of its own first, so that threads seldom meet.
     """
-    key = mix(seed + 1)
+    key, new_times, new_states = mix(seed + 1), all_new_times[thread], all_new_states[thread]
     while True:
         start = _block_start(take(tickets), offsets, imaginary)
         if start >= len(psi):
             return
-        label = logical_index(first_index + start, layout)
+        label, held = logical_index(first_index + start, layout), 0
         for i in range(len(offsets)):
             rate = _probability(psi, start + offsets[i], imaginary)
             stream = mix((label | labels[i]) ^ key)
@@ -156,9 +168,12 @@ def list_arrivals(
                 continue
             draw, elapsed = 1, _exponential(_uniform(stream, 1))
             while elapsed < rate * horizon:
-                slot = fetch_add(count, 0, 1)
-                if slot < len(times):
-                    times[slot], states[slot] = elapsed / rate, label | labels[i]
+                new_times[held], new_states[held] = elapsed / rate, label | labels[i]
+                held += 1
+                if held == len(new_times):
+                    _append(count, times, states, new_times, new_states, held)
+                    held = 0
                 draw += 1
                 elapsed += _exponential(_uniform(stream, draw))
+        _append(count, times, states, new_times, new_states, held)
         finish(tickets)

@@ -1,0 +1,104 @@
+"""Measurements with shots: which can share samples, and their results."""
+
+import math
+from collections.abc import Hashable, Sequence
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from pennylane import measurements as kinds
+from pennylane.ops import Prod, X, Y, Z
+
+from qshard.arrays import Ints
+from qshard.rank.queries import Tally
+
+Turn: TypeAlias = tuple[str, Hashable]
+"""The name of a rotation, and its wire."""
+
+_PAULI_BASES: dict[tuple[object, ...], dict[str, float]] = {
+    (): {},
+    ("Hadamard",): {"ry": -math.pi / 2},
+    ("PauliZ", "S", "Hadamard"): {"rz": -math.pi / 2, "ry": -math.pi / 2},
+}
+_FIXED_NAMES = {name for names in _PAULI_BASES for name in names}
+
+
+class Group(NamedTuple):
+    """Measurements that need the same gates on the wires they share."""
+
+    basis: dict[Hashable, tuple[object, ...]]
+    gates: list[Any]
+    members: list[int]
+
+    def angles(self) -> dict[Turn, float] | None:
+        """Rotations that give the same probabilities as the gates, if each basis is X, Y or Z."""
+        if not all(names in _PAULI_BASES for names in self.basis.values()):
+            return None
+        return {
+            (name, wire): angle
+            for wire, names in self.basis.items()
+            for name, angle in _PAULI_BASES[names].items()
+        }
+
+
+def group_by_basis(wanted: Sequence[Any]) -> list[Group]:
+    groups: list[Group] = []
+    everywhere = {wire for each in wanted for wire in each.wires}
+    for number, measurement in enumerate(wanted):
+        gates = measurement.diagonalizing_gates()
+        basis: dict[Hashable, tuple[object, ...]] = dict.fromkeys(
+            measurement.wires or everywhere, ()
+        )
+        for gate in gates:
+            for wire in gate.wires:
+                basis[wire] += (gate.name if gate.name in _FIXED_NAMES else hash(gate),)
+        fitting = (g for g in groups if all(g.basis.get(w, b) == b for w, b in basis.items()))
+        if (group := next(fitting, None)) is None:
+            groups.append(group := Group({}, [], []))
+        group.gates.extend(gate for gate in gates if gate.wires[0] not in group.basis)
+        group.basis.update(basis)
+        group.members.append(number)
+    return groups
+
+
+def as_rows(states: Ints, qubits: int) -> Ints:
+    """A bit for each qubit."""
+    octets = states.astype("<i8", copy=False).view(np.uint8).reshape(-1, 8)
+    return np.unpackbits(octets, axis=1, count=max(qubits, 1), bitorder="little").astype(np.int64)
+
+
+def follows_from_tally(measurement: Any) -> bool:
+    """Whether the order of the samples does not matter, and PennyLane need not see each."""
+    if measurement.mv is not None or not measurement.wires:
+        return False
+    if type(measurement) is kinds.CountsMP:
+        return measurement.obs is None and measurement.eigvals() is None
+    return type(measurement) in (kinds.ExpectationMP, kinds.VarianceMP, kinds.ProbabilityMP)
+
+
+def from_tally(measurement: Any, tally: Tally, wires: Any) -> Any:
+    outcomes, width = np.zeros_like(tally.indices), len(measurement.wires)
+    for qubit in wires.indices(measurement.wires):
+        outcomes = outcomes << 1 | tally.indices >> qubit & 1
+    shots = tally.counts.sum()
+    if isinstance(measurement, kinds.ProbabilityMP):
+        return np.bincount(outcomes, tally.counts, 1 << width) / shots
+    if isinstance(measurement, kinds.CountsMP):
+        seen, places = np.unique(outcomes, return_inverse=True)
+        if measurement.all_outcomes:
+            seen, places = np.arange(1 << width), outcomes
+        counts = np.bincount(places, tally.counts, len(seen)).astype(np.int64)
+        return dict(zip(map(f"{{:0{width}b}}".format, seen.tolist()), counts, strict=True))
+    values = _eigenvalues(measurement, outcomes)
+    mean = (values * tally.counts).sum() / shots
+    if isinstance(measurement, kinds.ExpectationMP):
+        return mean
+    return (np.abs(values - mean) ** 2 * tally.counts).sum() / shots
+
+
+def _eigenvalues(measurement: Any, outcomes: Ints) -> Any:
+    """PennyLane lists all of them, which no memory holds for a wide Pauli string."""
+    observable = measurement.obs
+    factors = observable.operands if isinstance(observable, Prod) else [observable]
+    if len(factors) == len(measurement.wires) and all(isinstance(f, X | Y | Z) for f in factors):
+        return 1.0 - 2 * (np.bitwise_count(outcomes) & 1)
+    return np.asarray(measurement.eigvals())[outcomes]
