@@ -3,6 +3,10 @@
 import shutil
 import signal
 import socket
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
@@ -16,6 +20,8 @@ from qshard.cluster.standing import cluster_down, cluster_up, init_cluster
 from qshard.errors import InputError, RefusedError
 from qshard.rank.requests import Evaluate
 from qshard.storage.backends import open_ledger
+from qshard.storage.etcd.member_disk import MemberDisk
+from qshard.storage.etcd.witness import recall
 from qshard.storage.register import Register
 from qshard.wire.cluster_file import write_cluster_file
 from tests.support.clusters import (
@@ -39,6 +45,11 @@ from tests.support.etcd import eventually, free_ports
 def finish(cluster, events, seen, run="a"):
     cluster.client.stop(run)
     assert_like_twin(cluster.client, run, [*seen, *events])
+
+
+def times_of(events):
+    """A step that was lost and computed again has another."""
+    return [step.time for step in steps_in(events)]
 
 
 def until_notice(events, kind):
@@ -149,6 +160,43 @@ def test_the_queue_outlives_the_leaders_machine_and_then_all_machines(standing, 
     assert_like_twin(cluster.client, "b", list(waiting))
 
 
+@pytest.mark.parametrize("witness", ["node", "client"])
+def test_a_rolled_back_disk_and_a_lagging_one_wait_for_the_member_that_knows(
+    standing, capfd, witness
+):
+    cluster = standing(3, "etcd", replace(QUICK, regroup_s=6))
+    workers = [3] if witness == "node" else []
+    cluster.start(0, 1, 2, *workers, slots=2)
+    events = train(cluster.client, "a", ENDLESS)
+    seen = until_step(events)
+    cluster.kill(2)
+    folder, copy = cluster.folder / "nodes/n1", cluster.folder / "copy"
+    cluster.kill(1)
+    shutil.copytree(folder / "etcd/data", copy)
+    old = max(MemberDisk(cluster.folder / f"nodes/n{i}/etcd").position() for i in (1, 2))
+    cluster.start(1, slots=2)
+    memory = cluster.folder / f"nodes/n{3 if workers else 0}/ledger.position"
+    seen += until(events, lambda _: recall(memory) > old)
+    seen += until_step(events, step=cluster.client.status("a").step + 2)
+    cluster.kill(0, 1, *workers)
+    shutil.rmtree(folder / "etcd/data")
+    copy.rename(folder / "etcd/data")
+    for name in "ledger.position", "etcd/witnessed":
+        (folder / name).unlink(missing_ok=True)
+    cut_at, _ = time.time(), capfd.readouterr()
+    with ThreadPoolExecutor() as pool:
+        cluster.start(*workers, 1, 2, slots=2)
+        back = (
+            pool.submit(until, events, lambda event: event.time > cut_at) if not workers else None
+        )
+        eventually(lambda: "have seen later entries" in capfd.readouterr().err)
+        cluster.start(0, slots=2)
+        seen += back.result() if back else []
+    seen += until_step(events, step=cluster.client.status("a").step + 2)
+    assert set(times_of(seen)) <= set(times_of(cluster.client.history("a")))
+    finish(cluster, events, seen)
+
+
 def test_a_run_outlasts_a_ledger_that_is_full_for_longer_than_its_retries(standing, arm):
     cluster = standing(timeouts=replace(QUICK, settle_s=0.001))
     cluster.start(0, slots=4)
@@ -252,6 +300,22 @@ def test_stored_files_are_checked_where_they_lie(standing, tmp_path, shared):
     cluster.kill(1)
     eventually(lambda: len(cluster.client.cluster_status().nodes) == 1)
     assert len(cluster.client.verify("a").problems) == (0 if shared else 2)
+
+
+def test_a_stopped_run_is_deleted_with_its_files_and_its_name_is_free(standing, tmp_path):
+    cluster = standing()
+    cluster.start(0, 1, slots=2)
+    until_step(train(cluster.client, "a", ENDLESS, save_state=1, min_ranks=4))
+    with pytest.raises(InputError, match="a is running"):
+        cluster.client.delete("a")
+    cluster.client.stop("a")
+    assert list(tmp_path.glob("nodes/n1/shards/a/*/*"))
+    command = [sys.executable, "-m", "qshard", "delete", "a", "--cluster", cluster.path]
+    assert [subprocess.run(command, check=False).returncode for _ in range(2)] == [0, 2]
+    assert not cluster.client.cluster_status().runs
+    assert not list(tmp_path.glob("nodes/*/shards/a/*"))
+    events = list(train(cluster.client, "a", 2))
+    assert [step.step for step in steps_in(events)] == [1, 2]
 
 
 def test_a_session_survives_its_coordinator(standing):

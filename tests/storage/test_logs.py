@@ -26,6 +26,20 @@ def test_only_the_next_number_can_be_taken(log):
     assert log.entries() == {0: b"first"}
 
 
+def test_a_deleted_log_frees_its_name_and_shuts_out_its_old_writer(ledger):
+    old, neighbour = ledger.run_log("gone"), ledger.run_log("gone.not")
+    for log in old, neighbour:
+        append_all(log, range(2))
+        log.put("large", bytes(600_000))
+    for _ in range(2):
+        ledger.delete_run("gone")
+    new = ledger.run_log("gone")
+    assert "gone" not in ledger.run_names() and (new.entries(), new.get("large")) == ({}, None)
+    assert new.append(0, b"new") and new.append(1, b"newer")
+    assert not old.append(2, b"stale")
+    assert len(neighbour.entries()) == 2 and neighbour.get("large") == bytes(600_000)
+
+
 def test_trimming_frees_no_number(log):
     append_all(log, range(10))
     assert not any(log.append(number, b"stale") for number in range(10))

@@ -20,7 +20,7 @@ _PANELS = {
     "Train": (training.train, training.resume),
     "Compute": (computing.evaluate, computing.simulate, analysis.analyze, planning.plan),
     "Look at a run": (runs.status, runs.history, runs.report, runs.verify, runs.stop),
-    "Clusters": (clusters.node,),
+    "Clusters": (clusters.node, runs.delete),
 }
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 

@@ -1,4 +1,4 @@
-"""Commands that look at a run, or stop it."""
+"""Commands that look at a run, stop it or delete it."""
 
 import csv
 import sys
@@ -110,6 +110,15 @@ def stop(run: RunName, json: Json = False, cluster: ClusterOption = None) -> Non
     """Stop a run at its last saved step."""
     qshard.stop(run, cluster=cluster)
     status(run, json=json, cluster=cluster)
+
+
+def delete(run: RunName, cluster: ClusterOption = None) -> None:
+    """Remove a run from a standing cluster for good, with its history and amplitudes."""
+    from qshard.api.connection import connected, run_name
+
+    with connected(cluster) as connection:
+        connection.client.delete(run_name(run))
+    say(f"Deleted {run}.")
 
 
 def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:

@@ -11,6 +11,7 @@ from qshard.cluster.events import ClusterStatus, Event, Process, Result, RunStat
 from qshard.cluster.options import Options, SaveState
 from qshard.cluster.orders import Beat, Shutdown
 from qshard.rank.requests import Evaluate, Prepare
+from qshard.storage.ledger import Position
 from qshard.storage.manifest import RunEntry, RunSpec
 
 
@@ -67,6 +68,10 @@ class Stop(_Message, frozen=True):
     run: str
 
 
+class Delete(_Message, frozen=True):
+    run: str
+
+
 class Verify(_Message, frozen=True):
     run: str
 
@@ -89,6 +94,12 @@ class Simulate(_Message, frozen=True):
 class Survey(_Message, frozen=True):
     settled: bool = False
     """First wait for machines that are still joining."""
+
+
+class Testimony(_Message, frozen=True):
+    """May come before a connection's first call: how far a leader said that the ledger had got."""
+
+    position: Position
 
 
 class Description(_Message, frozen=True):
@@ -132,7 +143,9 @@ class Error(_Message, frozen=True):
 
 
 Reading: TypeAlias = Describe | FetchProblem | FetchHistory
-Call: TypeAlias = Reading | Submit | Watch | Stop | Verify | Compute | Simulate | Survey | Shutdown
+Call: TypeAlias = (
+    Reading | Submit | Watch | Stop | Delete | Verify | Compute | Simulate | Survey | Shutdown
+)
 Reply: TypeAlias = (
     Description | Blob | History | Accepted | Done | PlanWanted | Verdict | Result | ClusterStatus
 )

@@ -125,6 +125,14 @@ class Client:
         else:
             live.stop(run)
 
+    def delete(self, run: str) -> None:
+        """Remove a run that is not queued from a standing cluster, with its shard files."""
+        if not self._standing:
+            raise InputError(f"without --cluster a run is only its directory. Remove {run} itself")
+        if self._name(run) not in self.cluster_status().runs:
+            raise NoSuchRunError(f"the cluster has no run {run}. See: qshard cluster status")
+        self._standing.ask(calls.Delete(run), calls.Done)
+
     def status(self, run: str) -> RunStatus:
         run = self._name(run)
         found = None if self._standing else live.describe(run)

@@ -8,6 +8,7 @@ from typing import TypeVar
 from qshard.cluster import calls, orders
 from qshard.cluster.events import Committed, Event, Notice
 from qshard.errors import InputError, QshardError, RefusedError
+from qshard.storage.ledger import NOWHERE
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.cluster_file import ClusterFile, Coordinator
 from qshard.wire.handshake import AuthenticationError
@@ -36,6 +37,7 @@ class Leader:
         self._exists = is_starting
         """Until the cluster has been heard from, its absence is not waited out."""
         self._closed = False
+        self._position = NOWHERE
 
     def close(self) -> None:
         self._closed = True
@@ -90,6 +92,8 @@ class Leader:
                 coordinator, channel = self._idle.pop()
             except IndexError:
                 channel = dial(self._cluster, coordinator)
+                if self._position != NOWHERE:
+                    channel.send(calls.Testimony(self._position), self.timeouts.silence_s)
             self._exists = True
             channel.send(
                 call, self.timeouts.setup_s if _is_large(call) else self.timeouts.silence_s
@@ -106,6 +110,8 @@ class Leader:
                     raise ConnectionError(message.reason)
                 if isinstance(message, calls.Reply | calls.Error):
                     break
+                if isinstance(message, orders.Beat) and message.position != NOWHERE:
+                    self._position = message.position
                 yield None if isinstance(message, orders.Beat) else message
         except BaseException:
             self._coordinators = sorted(self._coordinators, key=coordinator.__eq__)

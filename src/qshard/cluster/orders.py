@@ -12,6 +12,7 @@ from qshard.arrays import Floats
 from qshard.cluster.options import Transport
 from qshard.planning.layout import Shape
 from qshard.rank.requests import Report, Request
+from qshard.storage.ledger import NOWHERE, Position
 from qshard.storage.retention import Retention
 from qshard.storage.state import StoredState
 
@@ -35,6 +36,8 @@ class Beat(_Message, frozen=True):
     """From an agent to a standby: the work that a change of leader would throw away."""
     dead_term: int = 0
     """From an agent to a standby: this term's leader hung up, and its port is closed."""
+    position: Position = NOWHERE
+    """How far the ledger has got, as the leader says, or as an agent last heard from one."""
 
 
 class Welcome(_Message, frozen=True):

@@ -4,6 +4,7 @@ import errno
 import os
 import re
 import secrets
+import shutil
 from contextlib import suppress
 from pathlib import Path
 
@@ -15,7 +16,7 @@ from qshard.storage.disk import (
     sync_folder,
     write_new_file,
 )
-from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError, checked_name
+from qshard.storage.ledger import KEPT_ENTRIES, NOWHERE, Position, UnavailableError, checked_name
 
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(\.[0-9a-f]+\.draft)?")
 _READ_TRIES = 1000
@@ -146,6 +147,18 @@ class DirectoryLedger:
     def run_names(self) -> list[str]:
         with disk_access("list", self._folder):
             return sorted({path.parts[-3] for path in self._folder.glob("runs/*/log/*[0-9]")})
+
+    def delete_run(self, name: str) -> None:
+        """By rename, so that a crash cannot leave half of a run."""
+        folder, deleted = self._folder / "runs" / checked_name(name), self._folder / "deleted"
+        with disk_access("remove", folder), suppress(FileNotFoundError):
+            make_folder(deleted)
+            folder.rename(deleted / secrets.token_hex(8))
+            sync_folder(folder.parent)
+        shutil.rmtree(deleted, ignore_errors=True)
+
+    def position(self) -> Position:
+        return NOWHERE
 
     def close(self) -> None:
         """Nothing is held open."""

@@ -1,12 +1,16 @@
 """What a ledger back end provides, and how it can fail."""
 
 import re
-from typing import Protocol
+from typing import Protocol, TypeAlias
 
 from qshard.errors import AttemptError, InputError, QshardError
 
 KEPT_ENTRIES = 3
 """Each entry is complete in itself. The older ones are kept in case the newest is damaged."""
+
+Position: TypeAlias = tuple[int, int]
+"""The term and index of an entry in etcd's Raft log. Raft compares logs in this order."""
+NOWHERE: Position = (0, 0)
 
 
 class UnavailableError(AttemptError):
@@ -58,6 +62,12 @@ class Ledger(Protocol):
         """For the cluster's own affairs, such as who leads and which jobs wait."""
 
     def run_names(self) -> list[str]: ...
+
+    def delete_run(self, name: str) -> None:
+        """All at once, if it is there. Its name is then free."""
+
+    def position(self) -> Position:
+        """Of a committed entry, in a ledger that is replicated."""
 
     def close(self) -> None: ...
 

@@ -8,7 +8,7 @@ import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from threading import Event
 
 import psutil
@@ -185,6 +185,32 @@ def test_losing_most_disks_needs_an_operators_word(cluster):
     (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
     cluster.await_serving(0, 1, 2)
     assert saved_steps(cluster) == 5
+
+
+def test_a_first_start_without_a_member_needs_an_operators_word(tmp_path):
+    cluster = EtcdCluster(tmp_path, ledger_s=90)
+    with ExitStack() as stack:
+        stack.push(cluster)
+        cluster.start(0, 1)
+        await_news(cluster, "Start coordinator 2 on 127.0.0.1")
+        eventually(cluster.folders[0].exists)
+        (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
+        commit_steps(cluster, 3)
+        cluster.start(2)
+        cluster.await_serving(2)
+        cluster.stop(0)
+        assert saved_steps(cluster) == 3
+
+
+@pytest.mark.parametrize("absent", [(), (0,)])
+def test_a_hung_member_is_started_again(tmp_path, absent):
+    with EtcdCluster(tmp_path, regroup_s=0.5, ledger_s=10) as cluster:
+        commit_steps(cluster, 3)
+        old = cluster.identity(1)
+        cluster.stop(*absent)
+        os.kill(cluster.members[1].pid, signal.SIGSTOP)
+        await_news(cluster, "1 has served nothing")
+        assert cluster.identity(1) == old and saved_steps(cluster) == 3
 
 
 def test_five_members_replace_two_at_once(tmp_path):

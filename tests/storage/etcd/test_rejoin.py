@@ -1,6 +1,7 @@
 from itertools import product
 
 import pytest
+from msgspec.structs import replace
 
 from qshard.storage.etcd.rejoin import Action, Quorum, Standing, decide
 
@@ -18,7 +19,7 @@ def actions(*standings, size=3, quorum=None, patient=True):
 def test_a_cluster_is_founded_only_when_all_members_are_known_to_be_empty():
     assert actions(EMPTY, EMPTY, FOUNDER)[:2] == [Action.FOUND] * 2
     for patient in (True, False):
-        assert set(actions(EMPTY, EMPTY, patient=patient)) == {Action.AWAIT_MEMBERS}
+        assert set(actions(EMPTY, EMPTY, patient=patient)) == {Action.AWAIT_FOUNDERS}
         assert set(actions(EMPTY, EMPTY, OWN, patient=patient)) == {Action.AWAIT_MEMBERS}
 
 
@@ -31,6 +32,28 @@ def test_a_bare_majority_waits_first_and_never_counts_a_copy():
     assert set(actions(OWN, OWN)) == {Action.AWAIT_STRAGGLERS}
     assert set(actions(OWN, OWN, patient=False)) == {Action.RESTART}
     assert set(actions(OWN, COPY, patient=False)) == {Action.AWAIT_MEMBERS}
+
+
+def test_an_operators_word_founds_a_cluster_without_a_member_but_empties_no_disk():
+    told = replace(EMPTY, sole_survivor=True)
+    assert actions(told, EMPTY) == [Action.FOUND] * 2
+    assert set(actions(told, OWN)) == {Action.AWAIT_MEMBERS}
+
+
+@pytest.mark.parametrize("patient", [True, False])
+def test_no_quorum_starts_behind_what_was_witnessed(patient):
+    for ahead in (5, 101), (6, 90):
+        witness = replace(OWN, witnessed=ahead)
+        for others in [OWN], [OWN, EMPTY], [OWN, OWN]:
+            assert set(actions(witness, *others, patient=patient)) == {Action.AWAIT_NEWEST}
+        assert actions(witness, OWN, Standing("own", ahead, False))[2] is Action.RESTART
+        assert set(actions(replace(witness, sole_survivor=True), OWN)) == {Action.RESTART}
+    assert set(actions(replace(OWN, witnessed=(5, 100)), OWN, patient=False)) == {Action.RESTART}
+
+
+def test_three_old_logs_of_five_do_not_outvote_a_fourth():
+    decided = actions(OWN, OWN, OWN, Standing("own", (5, 101), False), size=5, patient=False)
+    assert decided.count(Action.RESTART) == 3 and decided[3] is Action.RESTART
 
 
 def test_a_whole_cluster_restored_from_copies_starts():

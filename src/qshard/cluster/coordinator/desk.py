@@ -23,7 +23,8 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.rank.requests import Prepare
 from qshard.storage.directory import DirectoryLog
-from qshard.storage.ledger import DamagedError, Ledger, Log, UnavailableError
+from qshard.storage.ledger import DamagedError, Ledger, Log, UnavailableError, checked_name
+from qshard.storage.retention import NOTHING_KEPT
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
@@ -76,6 +77,8 @@ class Desk:
                 return await self._watch(call, tell)
             case calls.Stop():
                 return await asyncio.shield(self._stop(call.run))
+            case calls.Delete():
+                return await asyncio.shield(self._delete(call.run))
             case calls.Verify():
                 return await self._verify(call.run)
             case calls.Compute():
@@ -158,6 +161,19 @@ class Desk:
             else:
                 await asyncio.to_thread(RunView, self._log(name))
             return calls.Done()
+
+    async def _delete(self, name: str) -> calls.Done:
+        """The files go first, so that a deletion which is interrupted can be repeated."""
+        if self._ledger is None:
+            raise InputError("a private cluster has no ledger to delete from")
+        checked_name(name)
+        async with self.scheduler.changing:
+            if job := self.scheduler.job_of(name):
+                raise InputError(f"{name} is {job.state}. Stop it before deleting it")
+            await self.scheduler.store_queue()  # Only the leader may.
+            await self._site.store.sweep(name, NOTHING_KEPT).wait(self._site.ledger_s)
+            await asyncio.to_thread(self._ledger.delete_run, name)
+        return calls.Done()
 
     async def _watch(self, call: calls.Watch, tell: Tell) -> calls.Done:
         """Replays what the client has missed, then follows the run. The client drops repeats."""

@@ -9,6 +9,7 @@ import os
 import socket
 import time
 from collections.abc import Coroutine
+from contextlib import suppress
 from typing import Any, NoReturn
 
 from qshard import codec
@@ -20,11 +21,13 @@ from qshard.cluster.node.children import beat_until_dismissed
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
-from qshard.storage.ledger import FencedError, UnavailableError
+from qshard.storage.etcd import witness
+from qshard.storage.ledger import NOWHERE, FencedError, Ledger, UnavailableError
 from qshard.wire.channel import Channel, listen
+from qshard.wire.cluster_file import OwnEtcd
 
 _TERM_IS_OVER = 75
-_INCOMING = calls.Call | orders.Beat | orders.Hello | orders.Pulse | orders.Answer
+_INCOMING = calls.Call | calls.Testimony | orders.Beat | orders.Hello | orders.Pulse | orders.Answer
 _FOR_EVER_S = 1e6
 
 log = logging.getLogger(__name__)
@@ -41,6 +44,8 @@ class Coordinator:
         """For each, what it last said of another coordinator's lead."""
         self._callers: set[Channel[Any]] = set()
         self._term = 0
+        self._position = self._testimony = NOWHERE
+        """What this coordinator has seen of the ledger as its leader, and heard of it lately."""
         self._leading: tuple[Roster, Desk] | None = None
 
     async def run(self, supervisor: socket.socket) -> None:
@@ -65,6 +70,13 @@ class Coordinator:
             rivals, reach = len(cluster.coordinators) - 1, self._agents.__len__
             tenures = ledger.cluster_log("leader")
             office = ElectedOffice(tenures, index, rivals, reach, self._timeouts)
+        if ledger and isinstance(cluster.ledger, OwnEtcd):
+            await _exit_after_first(
+                self._pass_testimony_on(), self._take_note(ledger), self._hold(office, ledger)
+            )
+        await self._hold(office, ledger)
+
+    async def _hold(self, office: Office, ledger: Ledger | None) -> None:
         await office.win(self._agents.values())
         roster = Roster(self._timeouts)
         desk = Desk(self._settings, ledger, roster, office)
@@ -80,15 +92,34 @@ class Coordinator:
             agent.post(orders.Welcome(term))
         await desk.scheduler.run()
 
-    async def _beat(self) -> None:
-        beat = codec.encode(orders.Beat())
+    async def _take_note(self, ledger: Ledger) -> None:
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
+            if self._leading:
+                with suppress(UnavailableError):
+                    self._position = max(self._position, await asyncio.to_thread(ledger.position))
+
+    async def _pass_testimony_on(self) -> None:
+        """The member's supervisor removes the file whenever there is a quorum."""
+        path = self._settings.etcd_folder / witness.TESTIMONY_FILE
+        while True:
+            await asyncio.sleep(self._timeouts.heartbeat_s)
+            heard, self._testimony = max(self._testimony, self._position), NOWHERE
+            if heard > await asyncio.to_thread(witness.recall, path):
+                await asyncio.to_thread(witness.remember, path, heard)
+
+    async def _beat(self) -> None:
+        while True:
+            await asyncio.sleep(self._timeouts.heartbeat_s)
+            beat = codec.encode(orders.Beat(position=self._position))
             for channel in (*self._agents, *self._callers):
                 channel.post(beat)
 
     async def _serve(self, channel: Channel[Any]) -> None:
         first = await channel.receive(self._timeouts.silence_s)
+        if isinstance(first, calls.Testimony):
+            self._testimony = max(self._testimony, first.position)
+            first = await channel.receive(self._timeouts.silence_s)
         if isinstance(first, orders.Beat):
             await self._serve_agent(channel, first)
         else:
@@ -100,6 +131,7 @@ class Coordinator:
                 channel.post(orders.Welcome(self._term))
             while isinstance(message, orders.Beat):
                 self._agents[channel] = message
+                self._testimony = max(self._testimony, message.position)
                 message = await channel.outwait(
                     self._timeouts.silence_s, lambda: self._agents[channel].work_s
                 )

@@ -7,6 +7,7 @@ import os
 import socket
 import time
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 from msgspec.structs import replace
@@ -16,10 +17,12 @@ from qshard.cluster.node.children import beat_until_dismissed
 from qshard.cluster.node.keeper import HostKeeper
 from qshard.cluster.node.resources import usable_cores
 from qshard.cluster.node.settings import NodeSettings
+from qshard.storage.etcd import witness
+from qshard.storage.ledger import NOWHERE
 from qshard.storage.retention import collect_garbage
 from qshard.storage.shard_files import verify_shards
 from qshard.wire.channel import Channel, connect
-from qshard.wire.cluster_file import Coordinator
+from qshard.wire.cluster_file import Coordinator, OwnEtcd
 from qshard.wire.handshake import AuthenticationError
 
 _FIRST_REDIAL_S = 0.02
@@ -43,6 +46,7 @@ class Agent:
         self._leader: Channel[orders.Order] | None = None
         self._term = self._dead_term = 0
         self._heard_leader_at = 0.0
+        self._position = NOWHERE
         self._shutdown = asyncio.Event()
         self._chores: set[asyncio.Task[None]] = set()
 
@@ -51,6 +55,7 @@ class Agent:
         jobs = [
             *([self._host.keep_running()] if self._settings.slots else []),
             *map(self._follow, self._settings.cluster.coordinators),
+            *([self._bear_witness()] if isinstance(self._settings.cluster.ledger, OwnEtcd) else []),
             self._beat(),
             self._shutdown.wait(),
             beat_until_dismissed(supervisor, self._timeouts.heartbeat_s),
@@ -143,6 +148,8 @@ class Agent:
             order = replace(order, address=address)
         if isinstance(order, orders.HostOrder):
             self._host.order(order)
+        elif isinstance(order, orders.Beat) and order.position != NOWHERE:
+            self._position = order.position
         elif isinstance(order, orders.Check | orders.Sweep):
             chore = asyncio.create_task(self._tend_files(order))
             self._chores.add(chore)
@@ -157,6 +164,15 @@ class Agent:
             await asyncio.to_thread(collect_garbage, folder, order.retention)
             self._tell_leader(orders.Checked(order.ticket))
 
+    async def _bear_witness(self) -> None:
+        """Keeps the ledger's position through a power cut."""
+        path = Path(self._settings.folder, "ledger.position")
+        stored = self._position = witness.recall(path)
+        while True:
+            await asyncio.sleep(self._timeouts.lease_s)
+            if self._position != stored:
+                await asyncio.to_thread(witness.remember, path, stored := self._position)
+
     async def _beat(self) -> None:
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
@@ -165,7 +181,8 @@ class Agent:
             self._tell_standbys()
 
     def _tell_standbys(self) -> None:
-        beat = orders.Beat(self._host.own_work_before(self._heard_leader_at), self._dead_term)
+        work_s = self._host.own_work_before(self._heard_leader_at)
+        beat = orders.Beat(work_s, self._dead_term, self._position)
         for channel in self._channels - {self._leader}:
             channel.post(beat)
 

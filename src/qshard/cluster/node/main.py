@@ -65,7 +65,7 @@ def run_node(
             if index is not None and isinstance(cluster.ledger, OwnEtcd):
                 from qshard.storage.etcd.member import EtcdMember
 
-                member = EtcdMember(cluster, index, folder / "etcd", announce=log.warning)
+                member = EtcdMember(cluster, index, settings.etcd_folder, announce=log.warning)
                 member.start()
                 stack.callback(member.stop)
             supervisor = Supervisor(settings)

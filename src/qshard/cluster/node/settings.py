@@ -23,6 +23,10 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
     cores: int | None = None
     memory_bytes: int | None = None
 
+    @property
+    def etcd_folder(self) -> Path:
+        return Path(self.folder, "etcd")
+
     def shard_folder(self, run: str) -> Path:
         if self.private:
             return local_shard_folder(run)

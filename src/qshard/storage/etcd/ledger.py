@@ -9,7 +9,7 @@ import xxhash
 from qshard.faults import fault_point
 from qshard.storage.disk import disk_access
 from qshard.storage.etcd.client import EtcdClient
-from qshard.storage.ledger import KEPT_ENTRIES, checked_name
+from qshard.storage.ledger import KEPT_ENTRIES, NOWHERE, Position, checked_name
 
 PART_BYTES = 512 << 10
 """Well under etcd's default limit of 1.5 MiB a request."""
@@ -24,6 +24,8 @@ class EtcdLog:
         self._client = client
         self._next_key = f"{prefix}/next/{name}".encode()
         self._root = f"{prefix}/{name}"
+        self._last_revision: dict[int, str] = {}
+        """Of the entry that this object wrote last, unless it has read the log since."""
 
     def append(self, number: int, data: bytes) -> bool:
         key = self.locate(number)
@@ -34,6 +36,9 @@ class EtcdLog:
             is_next: dict[str, Any] = {"target": "VALUE", "value": b"%d" % number}
             if number == 0:
                 is_next = {"target": "VERSION", "version": 0}
+            elif revision := self._last_revision.get(number - 1):
+                # The log may have been deleted, and another begun with as many entries.
+                is_next = {"target": "MOD", "mod_revision": revision}
             changes = [
                 {"request_put": {"key": self._next_key, "value": b"%d" % (number + 1)}},
                 {"request_put": {"key": key.encode(), "value": head}},
@@ -54,10 +59,12 @@ class EtcdLog:
             )
             fault_point("ledger.written", number=number)
         if answer.get("succeeded"):
+            self._last_revision = {number: answer["header"]["revision"]}
             return True
         return _values(answer["responses"][0]["response_range"]).get(key) == head
 
     def entries(self) -> dict[int, bytes]:
+        self._last_revision = {}
         found = self._read(_under(f"{self._root}/log"))
         return {int(key.rpartition("/")[2]): data for key, data in found.items()}
 
@@ -71,13 +78,18 @@ class EtcdLog:
 
     def discard(self, name: str) -> None:
         key = self.locate(name)
-        spans = ({"key": key.encode()}, _under(self._parts_of(key)))
-        self._client.call("kv/txn", {"success": [{"request_delete_range": s} for s in spans]})
+        self._remove({"key": key.encode()}, _under(self._parts_of(key)))
+
+    def delete(self) -> None:
+        self._remove({"key": self._next_key}, _under(self._root))
 
     def locate(self, item: int | str) -> str:
         if isinstance(item, int):
             return f"{self._root}/log/{item:012d}"
         return f"{self._root}/objects/{checked_name(item)}"
+
+    def _remove(self, *spans: dict[str, bytes]) -> None:
+        self._client.call("kv/txn", {"success": [{"request_delete_range": s} for s in spans]})
 
     def _parts_of(self, key: str) -> str:
         return f"{self._root}/parts{key.removeprefix(self._root)}"
@@ -136,6 +148,15 @@ class EtcdLedger:
     def run_names(self) -> list[str]:
         answer = self._client.call("kv/range", _under(f"{self._prefix}/next/runs"))
         return [key.rpartition("/")[2] for key in _values(answer)]
+
+    def delete_run(self, name: str) -> None:
+        self.run_log(name).delete()
+
+    def position(self) -> Position:
+        # A linearizable read shows that an entry of its term is committed.
+        term = self._client.call("kv/range", {"key": b"health"})["header"]["raft_term"]
+        status = self._client.call("maintenance/status", {})
+        return (int(term), int(status["raftIndex"])) if status["raftTerm"] == term else NOWHERE
 
     def close(self) -> None:
         self._client.close()

@@ -12,16 +12,17 @@ from pathlib import Path
 from typing import Literal
 
 from qshard.errors import InputError, QshardError
-from qshard.storage.etcd import launch, upkeep
+from qshard.storage.disk import make_folder
+from qshard.storage.etcd import launch, upkeep, witness
 from qshard.storage.etcd.access import own_client
 from qshard.storage.etcd.member_disk import MemberDisk
-from qshard.storage.etcd.rejoin import Action, Quorum, Standing, decide
-from qshard.storage.ledger import UnavailableError
+from qshard.storage.etcd.rejoin import DEADLOCKS, Action, Quorum, Standing, decide
+from qshard.storage.ledger import NOWHERE, UnavailableError
 from qshard.wire.channel import Channel, connect, listen
 from qshard.wire.cluster_file import ClusterFile
 
 SOLE_SURVIVOR_FILE = "sole-survivor"
-"""An operator who has lost most members' disks creates this file in a survivor's folder."""
+"""An operator creates this file in a member's folder to go on without what the missing hold."""
 
 _POLL_S = 0.1
 _TIDY_S = 1.0
@@ -54,6 +55,8 @@ class EtcdMember:
         """How often in a row etcd has given up without serving."""
         self._join_s = 2.0 + index
         """Two members that join at once wait for each other for ever, until one gives way."""
+        self._hang_s = cluster.timeouts.ledger_s
+        """It doubles with each restart, so a member that is only slow gets there in the end."""
         self._last_news = ""
         self._listening: Future[Callable[[], object]] = Future()
         self._thread = threading.Thread(target=lambda: asyncio.run(self._main()), daemon=True)
@@ -99,6 +102,7 @@ class EtcdMember:
     async def _supervise(self) -> None:
         while True:
             try:
+                make_folder(self._disk.folder, mode=0o700)
                 launch.require_free_ports(self._cluster, self._index)
                 extra = await self._await_turn()
                 self._process = launch.launch(self._cluster, self._index, self._disk, extra)
@@ -125,9 +129,9 @@ class EtcdMember:
             action = decide(
                 self._index, standings, self._size, quorum, now < waiting_since + regroup_s
             )
-            if action is Action.AWAIT_MEMBERS or quorum:
+            if action in DEADLOCKS or quorum:
                 waiting_since = now
-            self._say(action.value)
+            self._say(action.value + self._way_out(standings) * (action in DEADLOCKS))
             if action is Action.RESTART:
                 return {}
             if action in (Action.FOUND, Action.REVIVE):
@@ -140,6 +144,18 @@ class EtcdMember:
                 began, self._exits = now, min(self._exits, _USELESS_AFTER_EXITS - 1)
             await asyncio.sleep(_POLL_S)
 
+    def _way_out(self, standings: dict[int, Standing]) -> str:
+        missing = [
+            f"coordinator {index} on {one.host}"
+            for index, one in enumerate(self._cluster.coordinators)
+            if index not in standings
+        ]
+        return (
+            (f". Start {', '.join(missing)}" if missing else "")
+            + ". To go on without what others may hold, "
+            + f"create {self._disk.folder / SOLE_SURVIVOR_FILE}"
+        )
+
     async def _replace(self, via: int) -> dict[str, str]:
         name, url = launch.member_name(self._index), launch.peer_url(self._cluster, self._index)
         members = await asyncio.to_thread(upkeep.replace_member, self._client, via, name, url)
@@ -147,17 +163,23 @@ class EtcdMember:
         return {"initial-cluster": members, "initial-cluster-state": "existing"}
 
     async def _watch(self, process: subprocess.Popen[bytes]) -> None:
-        """Returns when etcd has exited."""
+        """Returns when etcd has exited, or hangs."""
         tidying = asyncio.create_task(self._keep_tidy())
+        hanging = asyncio.create_task(self._await_hang())
         try:
             deadline = time.monotonic() + self._join_s
             while process.poll() is None:
                 if time.monotonic() > deadline and not self._disk.has_log():
                     self._join_s = min(2 * self._join_s, _LONGEST_JOIN_S + self._index)
                     raise UnavailableError("etcd got stuck while it asked its peers who they are")
+                if hanging.done():
+                    hung_s, self._hang_s = self._hang_s, 2 * self._hang_s
+                    self._say(f"has served nothing for {hung_s:g} s, and is started again")
+                    return
                 await asyncio.sleep(_POLL_S)
         finally:
             tidying.cancel()
+            hanging.cancel()
         self._process = None
         self._exits += process.returncode >= 0
         lines = launch.log_path(self._disk).read_text(errors="replace").splitlines()
@@ -171,7 +193,31 @@ class EtcdMember:
             with suppress(UnavailableError, OSError):
                 await asyncio.to_thread(housekeeper.tidy)
                 self._exits = 0
-                (self._disk.folder / SOLE_SURVIVOR_FILE).unlink(missing_ok=True)
+
+    async def _await_hang(self) -> None:
+        """Returns when this member serves nothing, though it has a majority to do it with."""
+        hung_s = 0.0
+        while hung_s < self._hang_s:
+            await asyncio.sleep(_TIDY_S)
+            began = time.monotonic()
+            if await asyncio.to_thread(upkeep.up_to_date_members, self._client, self._index):
+                hung_s, self._hang_s = 0.0, self._cluster.timeouts.ledger_s
+                for name in SOLE_SURVIVOR_FILE, witness.TESTIMONY_FILE:
+                    with suppress(OSError):
+                        (self._disk.folder / name).unlink()
+            elif await self._is_at_fault():
+                hung_s += _TIDY_S + min(time.monotonic() - began, _ASK_S)
+            else:
+                hung_s = 0.0
+
+    async def _is_at_fault(self) -> bool:
+        """A member that answers for itself, but has no quorum anywhere, waits for another."""
+        running = [member for member, one in (await self._standings()).items() if one.running]
+        if 2 * len(running) <= self._size:
+            return False
+        if (await self._quorum(running))[1]:
+            return True
+        return not await asyncio.to_thread(upkeep.answers, self._client, self._index)
 
     async def _standings(self) -> dict[int, Standing]:
         answers = await asyncio.gather(*map(self._ask, range(self._size)))
@@ -199,10 +245,12 @@ class EtcdMember:
 
     def _standing(self) -> Standing:
         running, position = self._process is not None, self._disk.position()
-        if position == (0, 0) or self._exits >= _USELESS_AFTER_EXITS:
-            return Standing("useless", position, running)
-        disk: Literal["own", "restored"] = "own" if self._disk.is_original() else "restored"
-        return Standing(disk, position, running, (self._disk.folder / SOLE_SURVIVOR_FILE).exists())
+        disk: Literal["own", "restored", "useless"] = "useless"
+        if position != NOWHERE and self._exits < _USELESS_AFTER_EXITS:
+            disk = "own" if self._disk.is_original() else "restored"
+        has_word = (self._disk.folder / SOLE_SURVIVOR_FILE).exists()
+        witnessed = witness.recall(self._disk.folder / witness.TESTIMONY_FILE)
+        return Standing(disk, position, running, has_word, witnessed)
 
     async def _quorum(self, running: list[int]) -> tuple[int, Quorum | None]:
         """A member through which the quorum can be reached, if there is one."""

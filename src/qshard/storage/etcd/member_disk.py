@@ -5,7 +5,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from qshard.storage.disk import make_folder, sync_folder, write_new_file
-from qshard.storage.etcd.rejoin import Position
+from qshard.storage.ledger import Position
 
 _TERM_AND_INDEX_FIELDS = {2: (2, 3), 5: (2, 1)}
 """By the type of the record: an entry, or a snapshot."""

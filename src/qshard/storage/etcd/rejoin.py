@@ -7,12 +7,11 @@ every majority that it completes has somebody in it who holds them all.
 
 from collections.abc import Mapping
 from enum import Enum
-from typing import Literal, TypeAlias
+from typing import Literal
 
 from msgspec import Struct
 
-Position: TypeAlias = tuple[int, int]
-"""The term and index of a member's last Raft entry. Raft compares logs in this order."""
+from qshard.storage.ledger import NOWHERE, Position
 
 _FOUNDING_TERM = 1
 """The term of the entries that a new member writes before any election."""
@@ -27,6 +26,8 @@ class Standing(Struct, frozen=True):
     running: bool
     sole_survivor: bool = False
     """An operator has said to go on from this disk, whatever only the lost ones held."""
+    witnessed: Position = NOWHERE
+    """Some node or client has seen the ledger committed this far."""
 
 
 class Quorum(Struct, frozen=True):
@@ -43,8 +44,14 @@ class Action(Enum):
     REPLACE = "drops its old identity and joins as a new member"
     REVIVE = "takes its old identity with an empty disk, to make a quorum with the survivor"
     AWAIT_QUORUM = "waits for the other members to form an up-to-date quorum"
-    AWAIT_MEMBERS = "waits: too few members with data answer. A first start needs all of them"
+    AWAIT_MEMBERS = "waits: too few members with data answer"
+    AWAIT_FOUNDERS = "waits: this looks like a first start, but a missing member may hold a ledger"
+    AWAIT_NEWEST = "waits: nodes or clients have seen later entries than any member here holds"
     AWAIT_STRAGGLERS = "waits a little for the missing members, whose data may be newer"
+
+
+DEADLOCKS = Action.AWAIT_MEMBERS, Action.AWAIT_FOUNDERS, Action.AWAIT_NEWEST
+"""These end only with another member, or with an operator's word."""
 
 
 def decide(
@@ -58,35 +65,36 @@ def decide(
             return Action.REPLACE
         is_spare = quorum.up_to_date >= _majority(quorum.members)
         return Action.RESTART if is_spare else Action.AWAIT_QUORUM
-    if survivors := [one for one in standings.values() if one.sole_survivor]:
+    survivors = [one for one in standings.values() if one.sole_survivor]
+    if all(one.position[0] <= _FOUNDING_TERM for one in standings.values()):
+        if len(standings) < size and not survivors:
+            return Action.AWAIT_FOUNDERS
+        return Action.RESTART if standings[me].disk == "own" else Action.FOUND
+    if survivors := [one for one in survivors if one.disk != "useless"]:
         if standings[me].disk != "useless":
             return Action.RESTART
         return Action.REVIVE if survivors[0].running else Action.AWAIT_QUORUM
-    if len(standings) == size:
-        if all(one.position[0] <= _FOUNDING_TERM for one in standings.values()):
-            return Action.RESTART if standings[me].disk == "own" else Action.FOUND
-        first = _first_majority(standings)
-        if me in first:
-            return Action.RESTART
-        if patient and first:
-            return Action.AWAIT_QUORUM
-    own = [member for member, one in standings.items() if one.disk == "own"]
-    if len(own) < _majority(size):
+    all_answer = len(standings) == size
+    own = {member: one for member, one in standings.items() if one.disk == "own"}
+    if not (first := _first_majority(standings if all_answer else own, size)):
         return Action.AWAIT_MEMBERS
-    if me not in own:
-        return Action.AWAIT_QUORUM
-    return Action.AWAIT_STRAGGLERS if patient else Action.RESTART
+    if standings[first[0]].position < max(one.witnessed for one in standings.values()):
+        return Action.AWAIT_NEWEST
+    if patient and not all_answer:
+        return Action.AWAIT_STRAGGLERS
+    is_needed = all_answer and not patient and me in own and len(own) >= _majority(size)
+    return Action.RESTART if me in first or is_needed else Action.AWAIT_QUORUM
 
 
-def _first_majority(standings: Mapping[int, Standing]) -> list[int]:
-    """The fewest members that make a quorum with the newest log in it, or none."""
+def _first_majority(standings: Mapping[int, Standing], size: int) -> list[int]:
+    """The fewest members that make a quorum with the newest log at its head, or none."""
     with_data = [member for member, one in standings.items() if one.disk != "useless"]
-    if len(with_data) < _majority(len(standings)):
+    if len(with_data) < _majority(size):
         return []
     with_data.sort(key=lambda m: (standings[m].position, standings[m].disk == "own", -m))
     newest = with_data.pop()
     with_data.sort(key=lambda m: (standings[m].running, standings[m].disk == "own"))
-    return [newest, *reversed(with_data)][: _majority(len(standings))]
+    return [newest, *reversed(with_data)][: _majority(size)]
 
 
 def _majority(members: int) -> int:

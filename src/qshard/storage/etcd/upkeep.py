@@ -20,6 +20,14 @@ def up_to_date_members(client: EtcdClient, member: int) -> list[Any] | None:
         return None
 
 
+def answers(client: EtcdClient, member: int) -> bool:
+    """It needs no quorum for this, once it has had one."""
+    try:
+        return bool(client.call_member(member, "maintenance/status", {}, _PROBE_S))
+    except UnavailableError:
+        return False
+
+
 def replace_member(client: EtcdClient, via: int, name: str, peer_url: str) -> str:
     """Give the member at `peer_url` a new identity. Returns its --initial-cluster.
 
