@@ -104,7 +104,8 @@ class Trader:
         self.run(trade, team)
         used = np.array([self.tcp.bytes_sent, time.monotonic_ns()]) - before
         sent, nanoseconds = self.cube.all_reduce(used, lambda: None).tolist()
-        window.record(sent / nanoseconds)
+        if sent:  # A remap inside the machines says nothing about the network.
+            window.record(sent / nanoseconds)
 
     def point(self, name: str) -> Callable[[], None]:
         """A fault point that only its first caller reaches. Its damage hits the next chunk."""

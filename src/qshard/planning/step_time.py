@@ -69,8 +69,8 @@ class _Wire:
         for action in actions:
             if sent := self._bytes(action, phase):
                 peers = (1 << len(action.swaps)) - 1 if isinstance(action, Remap) else 1
-                trips = _TRADE_ROUND_TRIPS + math.ceil(peers / _PEERS_PER_ROUND_TRIP)
-                total += pieces * trips * self._round_trip_s
+                trips = _TRADE_ROUND_TRIPS + pieces * math.ceil(peers / _PEERS_PER_ROUND_TRIP)
+                total += trips * self._round_trip_s
                 total += sent / min(self._bytes_per_s, self.cores * _SENT_BYTES_PER_CORE_S)
         return total
 
