@@ -1,6 +1,7 @@
 """Typed MessagePack for everything that is stored or sent. Decoding never runs code."""
 
 import hashlib
+from functools import cache
 from typing import Any, TypeVar
 
 import msgspec
@@ -16,11 +17,18 @@ def encode(value: object) -> bytes:
 
 def decode(data: bytes | bytearray | memoryview, kind: type[T]) -> T:
     """Raises `msgspec.DecodeError` unless `data` holds a `kind`."""
-    return msgspec.msgpack.decode(data, type=kind, dec_hook=_decode_array)
+    value: T = _decoder(kind).decode(data)  # type: ignore[arg-type]
+    return value
 
 
 def content_hash(data: bytes) -> str:
     return hashlib.sha256(data).hexdigest()
+
+
+@cache
+def _decoder(kind: Any) -> msgspec.msgpack.Decoder[Any]:
+    """Making one for a union takes far longer than decoding a heartbeat."""
+    return msgspec.msgpack.Decoder(kind, dec_hook=_decode_array)
 
 
 def _encode_array(value: object) -> object:
