@@ -30,6 +30,7 @@ Start with the first two.
 | Moving data | [shuffles.md](shuffles.md) | Permuting a shard's bits in place |
 | | [same-machine-remaps.md](same-machine-remaps.md) | Swaps in shared memory |
 | | [peer-links.md](peer-links.md) | Chunks, checksums and peers in flight over TCP |
+| | [overlap.md](overlap.md) | Computing while a remap is on the wire |
 | | [wire.md](wire.md) | Authentication |
 | Surviving faults | [ledger.md](ledger.md) | A log that can be trimmed and still fence |
 | | [etcd-membership.md](etcd-membership.md) | Members that return with the wrong disk |

@@ -27,6 +27,7 @@ QUBITS = 18
 KINDS = {
     "real": {"TilePass", "PauliPass"},
     "complex": {"TilePass", "PauliPass"},
+    "wide": {"TilePass"},
     "molecule": {"ElectronPass", "Shuffle"},
     "packed": {"ElectronPass"},
     "uccsd": {"SectorPass", "ElectronPass"},
@@ -40,8 +41,9 @@ def planned(kind, seed=0):
     """Plans for many ranks have small tiles, which leave bits for slices on a few ranks."""
     rng = np.random.default_rng([seed, len(kind)])
     molecule = random_molecule(rng, QUBITS // 2, (1, 2))
-    if kind in ("real", "complex", "lucj"):
-        hamiltonian = random.random_pauli_sum(rng, QUBITS, 30, kind == "real", max_weight=5)
+    if kind in ("real", "complex", "lucj", "wide"):
+        weight = QUBITS if kind == "wide" else 5
+        hamiltonian = random.random_pauli_sum(rng, QUBITS, 30, kind == "real", weight)
     else:
         hamiltonian = jordan_wigner(molecule, "interleaved")
     if kind in ("uccsd", "lucj"):
@@ -106,7 +108,8 @@ def test_the_bits_are_those_of_one_rank(kind, seed, sliced):
 @pytest.mark.parametrize("kind", ["complex", "uccsd"])
 def test_machines_with_several_ranks(kind, machines, sliced):
     assert fingerprint(kind, 0, sum(machines), threads=2, machines=machines) == plain(kind)
-    assert sliced()
+    assert sliced() >= KINDS[kind]
+    assert "Remap" in sliced() or (kind, machines) != ("complex", (2, 2))
 
 
 def test_one_machine_has_nothing_to_hide(sliced):

@@ -79,7 +79,7 @@ class Trader:
                 return lambda: None
             if may_time:
                 window.skip()
-            trade = trade._replace(links_in_flight=window.size)
+            trade = trade._replace(links_in_flight=window.best)
         return self._start(trade, team, may_block=False)
 
     def _window_for(self, trade: Trade) -> Window | None:

@@ -19,10 +19,11 @@ class Window:
     """
 
     def __init__(self, peers: int) -> None:
-        self._best = 2 * _FIRST_GUESS if peers < 2 * _FIRST_GUESS else _FIRST_GUESS
+        self.best = 2 * _FIRST_GUESS if peers < 2 * _FIRST_GUESS else _FIRST_GUESS
         self._rates: dict[int, list[float]] = {}
         self._until_trial = 1  # the first remap also opens the links
-        self.size = self._best
+        self.size = self.best
+        """For a timed trade. The other pieces of its remap use the `best`."""
 
     @property
     def wants_rate(self) -> bool:
@@ -38,12 +39,12 @@ class Window:
         # A disturbance only slows a remap. So the fastest counts, and a loser gets a second try.
         best = {size: max(rates) for size, rates in self._rates.items()}
         leader = max(best, key=best.__getitem__)
-        if best[leader] > _WORTHWHILE_GAIN * best[self._best]:
-            if len(self._rates[self._best]) < 2:
-                self.size = self._best
+        if best[leader] > _WORTHWHILE_GAIN * best[self.best]:
+            if len(self._rates[self.best]) < 2:
+                self.size = self.best
                 return
-            self._best = leader
-        neighbours = min(2 * self._best, MOST_LINKS_IN_FLIGHT), max(self._best // 2, 1)
-        self.size = next((size for size in neighbours if size not in self._rates), self._best)
-        if self.size == self._best:
+            self.best = leader
+        neighbours = min(2 * self.best, MOST_LINKS_IN_FLIGHT), max(self.best // 2, 1)
+        self.size = next((size for size in neighbours if size not in self._rates), self.best)
+        if self.size == self.best:
             self._rates, self._until_trial = {}, _REMAPS_BETWEEN_TRIALS

@@ -10,7 +10,7 @@ This only orders work, so no bit of a result depends on it. All ranks must come 
 """
 
 from collections.abc import Iterator, Sequence
-from itertools import accumulate
+from itertools import accumulate, pairwise
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
@@ -22,7 +22,7 @@ from qshard.planning.layout import Layout, Pass, mask_of, members_of
 from qshard.planning.moves import Action, Remap, Run, Shuffle
 from qshard.planning.ownership import Ownership
 from qshard.planning.pipeline import Overlap, Side, Task, pipeline
-from qshard.planning.plan import Plan
+from qshard.planning.plan import Phase, Plan
 from qshard.planning.slices import touched_bits
 from qshard.planning.timing import NANOSECONDS, occupied_share, pass_nanoseconds
 
@@ -71,16 +71,19 @@ def overlapped(
     occupied = occupied_share(plan)
     owners = [ownership.owner_of(shard) for shard in range(ownership.bounds[-1])]
     homes = np.array(owners if machines is None else [machines[owner] for owner in owners])
-    gaps: list[list[_Step]] = [[]]
-    exchanges: list[_Exchange] = []
-    for action in actions:
-        if isinstance(action, Remap) and _leaves_a_machine(action, homes, ownership.shard_bits):
-            exchanges.append(_exchange(action, ownership, occupied))
-            gaps.append([])
-        else:
-            gaps[-1] += _steps(action, plan, phase, ownership.shard_bits, occupied)
+    far = {
+        at: _exchange(action, ownership, occupied)
+        for at, action in enumerate(actions)
+        if isinstance(action, Remap) and _leaves_a_machine(action, homes, ownership.shard_bits)
+    }
+    exchanges = list(far.values())
     if not any(exchange.piece_bits for exchange in exchanges):
         return list(actions)
+    where = plan.phases[phase], ownership.shard_bits, occupied
+    gaps = [
+        [step for action in actions[last + 1 : coming] for step in _steps(action, *where)]
+        for last, coming in pairwise([-1, *far, len(actions)])
+    ]
 
     instructions: list[Instruction] = []
     before = Side((), ())
@@ -114,9 +117,7 @@ def _swapped(remap: Remap) -> int:
     return mask_of(low for low, _ in remap.swaps)
 
 
-def _steps(
-    action: Action, plan: Plan, name: str, shard_bits: int, occupied: float
-) -> Iterator[_Step]:
+def _steps(action: Action, phase: Phase, shard_bits: int, occupied: float) -> Iterator[_Step]:
     match action:
         case Remap():
             yield _Step(action, _swapped(action), action.vectors * NANOSECONDS["moves"])
@@ -124,7 +125,6 @@ def _steps(
             moved = mask_of(bit for bit, axis in enumerate(before) if after[bit] != axis)
             yield _Step(action, moved, vectors * NANOSECONDS["moves"])
         case Run(start, stop, layout):
-            phase = plan.phases[name]
             for index, each in enumerate(phase.passes[start:stop], start):
                 nanoseconds = pass_nanoseconds(each, phase.vectors, occupied)
                 touched = _barred_bits(each, layout, shard_bits)
