@@ -146,3 +146,20 @@ def test_tallies_give_what_pennylane_makes_of_the_samples(measure):
         assert list(tallied.items()) == list(sampled.items())
     else:
         close(tallied, sampled, 1e-13)
+
+
+def test_a_torch_layer_with_many_outputs_and_a_batch():
+    torch = pytest.importorskip("torch")
+
+    def layer(inputs, weights):
+        qml.AngleEmbedding(inputs, WIRES)
+        qml.StronglyEntanglingLayers(weights, WIRES)
+        return [qml.expval(qml.Z(wire) + 0.5 * qml.X(7)) for wire in WIRES]
+
+    rng, gradients = np.random.default_rng(0), []
+    data, start = torch.tensor(rng.normal(size=(2, 8))), rng.normal(size=(5, 8, 3))
+    for node in both(layer):
+        weights = torch.tensor(start, requires_grad=True)
+        (torch.stack(node(data, weights)) ** 2).sum().backward()
+        gradients.append(weights.grad.numpy())
+    close(*gradients)

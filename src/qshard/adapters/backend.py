@@ -49,7 +49,7 @@ class Backend:
         """A basis state for each shot."""
         answer = self._ask(Problem(circuit), params, queries.Samples(shots, seed))
         assert isinstance(answer, queries.Shots)
-        return answer.indices
+        return answer.indices.astype(np.int64)
 
     def tally(self, circuit: Circuit, params: Floats, shots: int, seed: int) -> queries.Tally:
         answer = self._ask(Problem(circuit), params, queries.Counts(shots, seed))
@@ -57,15 +57,9 @@ class Backend:
         return answer
 
     def state(self, circuit: Circuit, params: Floats) -> Complexes:
-        if 1 << circuit.qubits > queries.MAX_STATES:
-            raise InputError(
-                f"the whole state is returned up to {queries.MAX_STATES.bit_length() - 1} qubits, "
-                f"not {circuit.qubits}; measure expectation values, probabilities or samples"
-            )
-        everything = queries.Amplitudes(np.arange(1 << circuit.qubits))
-        answer = self._ask(Problem(circuit), params, everything)
-        assert isinstance(answer, queries.States)
-        return answer.amplitudes
+        answer = self._ask(Problem(circuit), params, queries.AllAmplitudes())
+        assert isinstance(answer, queries.Values)
+        return answer.values
 
     def _ask(self, problem: Problem, params: Floats, query: queries.Query) -> queries.Answer:
         queries.check_query(query, problem.circuit.qubits)

@@ -9,18 +9,20 @@ from numpy.typing import NDArray
 
 from qshard.arrays import Complexes, Floats, Ints
 from qshard.codec import decode, encode
+from qshard.kernels.state.amplitudes import read_amplitudes
 from qshard.kernels.state.probabilities import (
     MARGINAL_BITS,
     add_marginals,
     keep_largest,
     list_arrivals,
 )
-from qshard.numerics.bit_tables import moved_bits, spread
+from qshard.numerics.bit_tables import spread
 from qshard.numerics.exact import to_float, to_floats, zero_sums
 from qshard.numerics.softmath import cos, sin
 from qshard.planning.hamiltonian.density import DensityElements
 from qshard.rank.evaluation import total
 from qshard.rank.queries import (
+    AllAmplitudes,
     Amplitudes,
     Answer,
     Counts,
@@ -65,11 +67,15 @@ def _read(state: LocalState, norm: float, query: Query) -> Answer:
     match query:
         case Amplitudes(indices):
             return States(indices, _amplitudes(state, indices))
+        case AllAmplitudes():
+            return Values(_amplitudes(state, np.arange(1 << state.program.plan.qubits)))
         case Largest(count):
             indices = _largest(state, min(count, 1 << state.program.plan.qubits))
             return States(indices, _amplitudes(state, indices))
         case Samples(shots, seed):
-            return Shots(_first_of_all(state, *_arrivals(state, shots, seed), shots))
+            times, indices = _arrivals(state, shots, seed)
+            narrow = np.min_scalar_type((1 << state.program.plan.qubits) - 1)
+            return Shots(_first_of_all(state, times, indices.astype(narrow), shots))
         case Counts(shots, seed):
             return _tally(state, shots, seed)
         case Marginals(qubits):
@@ -101,18 +107,13 @@ def _density_matrices(state: LocalState, phase: str, norm: float) -> Matrices:
 
 
 def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
-    psi, shape = state.work.psi, state.program.plan.shape
-    parts = np.zeros((len(indices), 2))
-    for part in range(1 if shape.real else 2):
-        physical = moved_bits(indices | part << shape.qubits, np.argsort(state.layout).tolist())
-        offsets = state.ownership.offsets_in(state.mesh.rank, physical)
-        mine = offsets >= 0
-        parts[mine, part] = psi[offsets[mine]]
+    parts, bit_of_axis = np.zeros((len(indices), 2)), np.argsort(state.layout)
+    shape, turn = state.program.plan.shape, (cos(state.phase), sin(state.phase))
+    imaginary = 0 if shape.real else 1 << int(bit_of_axis[shape.qubits])
+    for part in state.work.stretches():
+        read_amplitudes(part.psi, part.first_index, bit_of_axis, imaginary, *turn, indices, parts)
     # One rank holds each value and the others add zero, so adding the bits is exact.
-    real, imaginary = state.mesh.all_reduce(parts.view(np.int64)).view(np.float64).T
-    sine, cosine = sin(state.phase), cos(state.phase)
-    turned = np.stack([cosine * real - sine * imaginary, sine * real + cosine * imaginary], axis=1)
-    amplitudes: Complexes = (turned + 0.0).view(np.complex128)[:, 0]
+    amplitudes: Complexes = state.mesh.all_reduce(parts.view(np.int64)).view(np.complex128)[:, 0]
     return amplitudes
 
 

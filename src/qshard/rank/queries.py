@@ -1,4 +1,4 @@
-"""Questions about a prepared state, and their answers. None of them gathers the state.
+"""Questions about a prepared state, and their answers. None gathers a large state.
 
 A basis state is an index whose bit k is the user's qubit k.
 """
@@ -8,7 +8,7 @@ from typing import Any, TypeAlias
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from qshard.arrays import Complexes, Floats, Ints
+from qshard.arrays import Complexes, Ints
 from qshard.errors import InputError
 
 MAX_STATES = 1 << 22
@@ -21,6 +21,10 @@ class Amplitudes(Struct, frozen=True, tag=True, eq=False):
     """Answered by `States`."""
 
     indices: Ints
+
+
+class AllAmplitudes(Struct, frozen=True, tag=True):
+    """Of a small state, without sending their indices there and back. Answered by `Values`."""
 
 
 class Largest(Struct, frozen=True, tag=True):
@@ -58,7 +62,14 @@ class DensityMatrices(Struct, frozen=True, tag=True):
 
 
 Query: TypeAlias = (
-    Amplitudes | Largest | Samples | Counts | Marginals | Expectations | DensityMatrices
+    Amplitudes
+    | AllAmplitudes
+    | Largest
+    | Samples
+    | Counts
+    | Marginals
+    | Expectations
+    | DensityMatrices
 )
 
 
@@ -68,7 +79,8 @@ class States(Struct, frozen=True, tag=True, eq=False):
 
 
 class Shots(Struct, frozen=True, tag=True, eq=False):
-    indices: Ints
+    indices: NDArray[Any]
+    """Of the narrowest unsigned type, since they may be millions."""
 
 
 class Tally(Struct, frozen=True, tag=True, eq=False):
@@ -79,7 +91,7 @@ class Tally(Struct, frozen=True, tag=True, eq=False):
 
 
 class Values(Struct, frozen=True, tag=True, eq=False):
-    values: Floats
+    values: NDArray[Any]
 
 
 class Matrices(Struct, frozen=True, tag=True, eq=False):
@@ -99,6 +111,11 @@ def check_query(query: Query, qubits: int) -> None:
             _check_range("the number of amplitudes", len(indices), 0, MAX_STATES)
             for index in indices.min(initial=0), indices.max(initial=0):
                 _check_range(f"an index into {qubits} qubits", int(index), 0, (1 << qubits) - 1)
+        case AllAmplitudes() if 1 << qubits > MAX_STATES:
+            raise InputError(
+                f"the whole state is returned up to {MAX_STATES.bit_length() - 1} qubits, "
+                f"not {qubits}; measure expectation values, probabilities or samples"
+            )
         case Largest(count):
             _check_range("the number of largest amplitudes", count, 1, MAX_LARGEST)
         case Samples(shots, seed) | Counts(shots, seed):

@@ -1,6 +1,6 @@
 """Samples of a circuit's final measurements."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from typing import Any, Unpack
 
 import numpy as np
@@ -56,9 +56,23 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
         return SamplerPubResult(DataBin(**registers, shape=pub.shape), metadata=metadata)
 
 
+class _QuicklyCounted(BitArray):  # type: ignore[misc]
+    """Qiskit counts shot by shot in Python, which takes far longer than drawing them."""
+
+    def _get_counts(self, *, loc: Any, converter: Callable[[bytes], Any]) -> Any:
+        rows = self.array.reshape(-1, self.array.shape[-1]) if loc is None else self.array[loc]
+        if rows.ndim != 2 or rows.shape[1] > 8:
+            return super()._get_counts(loc=loc, converter=converter)
+        padded = np.zeros((len(rows), 8), np.uint8)
+        padded[:, 8 - rows.shape[1] :] = rows
+        seen, counts = np.unique(padded.view(">u8").astype(np.uint64), return_counts=True)
+        keys = (converter(value.to_bytes(8)) for value in seen.tolist())
+        return dict(zip(keys, counts.tolist(), strict=True))
+
+
 def _bit_array(states: Ints, qubits: list[int]) -> Any:
     """Bit k reads `qubits[k]`, or stays 0 if that is -1. Qiskit puts the highest byte first."""
     packed = np.empty((states.size, (len(qubits) + 7) // 8), np.uint8)
     for byte in range(packed.shape[1]):
         packed[:, -1 - byte] = selected_bits(states.ravel(), qubits[8 * byte : 8 * byte + 8])
-    return BitArray(packed.reshape(*states.shape, packed.shape[1]), len(qubits))
+    return _QuicklyCounted(packed.reshape(*states.shape, packed.shape[1]), len(qubits))
