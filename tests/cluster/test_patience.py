@@ -70,6 +70,23 @@ def test_a_standby_waits_while_machines_hold_work_for_the_leader(tmp_path):
     asyncio.run(stand_by())
 
 
+def test_a_leader_whose_step_ends_after_a_silence_gets_a_lease_to_write_in(tmp_path):
+    old, new = (ElectedOffice(DirectoryLog(tmp_path), i, 1, lambda: 3, INSTANT) for i in (0, 1))
+    looks = []
+
+    class Beats:
+        def __iter__(self):
+            looks.append(None)
+            yield orders.Beat(work_s=100 * (len(looks) < 100))
+
+    async def change_leaders():
+        await old.win()
+        await new.win(Beats())
+
+    asyncio.run(change_leaders())
+    assert len(looks) >= 100 + 2 * 4  # Two looks a turn, and four turns a lease.
+
+
 @pytest.mark.parametrize("ledger", ["directory", "etcd"])
 def test_a_long_step_outlasts_a_silent_leader_but_not_its_death(standing, arm, ledger):
     """The leader's machine has ranks too, so this covers a silent worker."""

@@ -77,12 +77,12 @@ class ElectedOffice(Office):
                 # A leader that reaches the ledger but few of the nodes is of no use.
                 outreached_s = outreached_s + tick_s if self._reach() > 1.5 * seen.reach else 0.0
                 number = self._register.number
-                # Machines that see their leader die drop their work, and so end the wait.
+                lease_s, waited_s = self._timeouts.lease_s, max(unchanged_s, outreached_s)
                 work_s = max((beat.work_s for beat in beats), default=0.0)
-                stake_s = min(stake_s, work_s) if unchanged_s or outreached_s else work_s
+                # Work that ends during the wait may have been finished by a leader that is back.
+                stake_s = min(stake_s, max(work_s, waited_s + lease_s)) if waited_s else work_s
                 mourners = sum(beat.dead_term == seen.term for beat in beats)
                 vacant = seen.leader in (-1, self._index) or not self._rivals
-                lease_s = self._timeouts.lease_s
                 if (
                     vacant
                     or 2 * mourners >= max(1, seen.reach)

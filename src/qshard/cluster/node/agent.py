@@ -96,7 +96,7 @@ class Agent:
 
     async def _converse(self, channel: Channel[orders.Order], address: str) -> int:
         """Returns the term of the coordinator if it led to the end, or else 0."""
-        channel.post(orders.Beat())
+        channel.post(self._beat_for_standbys())
         self._channels.add(channel)
 
         def work_s() -> float:
@@ -181,10 +181,13 @@ class Agent:
             self._tell_standbys()
 
     def _tell_standbys(self) -> None:
-        work_s = self._host.own_work_before(self._heard_leader_at)
-        beat = orders.Beat(work_s, self._dead_term, self._position)
+        beat = self._beat_for_standbys()
         for channel in self._channels - {self._leader}:
             channel.post(beat)
+
+    def _beat_for_standbys(self) -> orders.Beat:
+        work_s = self._host.own_work_before(self._heard_leader_at)
+        return orders.Beat(work_s, self._dead_term, self._position)
 
     def _tell_leader(self, message: orders.Answer | orders.Pulse) -> None:
         if self._leader:
