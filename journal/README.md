@@ -29,6 +29,8 @@ Start with the first two.
 | | [pauli-passes.md](pauli-passes.md) | Other operators and encodings, and density matrices |
 | Moving data | [shuffles.md](shuffles.md) | Permuting a shard's bits in place |
 | | [same-machine-remaps.md](same-machine-remaps.md) | Swaps in shared memory |
+| | [crowded-machine.md](crowded-machine.md) | Where 256 ranks on 32 cores lose time |
+| | [first-touch.md](first-touch.md) | Why a forward run waited for its memory |
 | | [peer-links.md](peer-links.md) | Chunks, checksums and peers in flight over TCP |
 | | [overlap.md](overlap.md) | Computing while a remap is on the wire |
 | | [wire.md](wire.md) | Authentication |

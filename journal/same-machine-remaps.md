@@ -67,6 +67,8 @@ registers and memory, which no pass over the state covers either.
 
 ## In a whole step
 
+[crowded-machine.md](crowded-machine.md) continues from here.
+
 Others used the machine during all of these.
 
 | Work | One rank | Many | Of which exchange | Ratio |

@@ -74,6 +74,7 @@ def creation_for(
 
 
 def plan_for(standing: Leader | None, problem: Problem, options: Options, gradient: bool) -> bytes:
+    from qshard.cluster.warming import warming
     from qshard.planning.planner import make_plan
 
     ranks = options.ranks or options.min_ranks
@@ -82,7 +83,9 @@ def plan_for(standing: Leader | None, problem: Problem, options: Options, gradie
     elif options.ranks is None:
         nodes = standing.ask(calls.Survey(settled=True), ClusterStatus).nodes
         ranks = max(ranks, sum(node.slots for node in nodes) - options.spares)
-    return codec.encode(make_plan(problem, ranks, options.layout, gradient=gradient))
+    is_alone = standing is None and ranks == 1
+    with warming(is_alone * 16 * (1 + gradient) << problem.circuit.qubits, options.threads):
+        return codec.encode(make_plan(problem, ranks, options.layout, gradient=gradient))
 
 
 def arithmetic() -> int:
