@@ -52,6 +52,24 @@ def through_pennylane(circuit, observable, connection):
     return lambda x: qml.grad(energy)(qml.numpy.array(x))
 
 
+def only_building(circuit, observable):
+    """What PennyLane does before it asks any device."""
+
+    @qml.qnode(qml.device("null.qubit"))
+    def energy(x):
+        for gate in circuit.gates:
+            PENNYLANE[gate.name](*(x[angle.index] for angle in gate.angles), gate.qubits)
+        return qml.expval(observable)
+
+    def build(x):
+        energy.construct((x,), {})
+        return x[0]
+
+    began = time.perf_counter()
+    qml.grad(build)(qml.numpy.zeros(len(circuit.parameters)))
+    return time.perf_counter() - began
+
+
 def pennylane_hamiltonian(hamiltonian):
     weights, strings = zip(*words(hamiltonian), strict=True)
     return qml.Hamiltonian(weights, [qml.pauli.PauliWord(w).operation([0]) for w in strings])
@@ -60,15 +78,14 @@ def pennylane_hamiltonian(hamiltonian):
 def main(folder, rounds="5"):
     circuit = qshard.read_circuit(Path(folder, "circuit.qasm"))
     hamiltonian = qshard.read_hamiltonian(Path(folder, "hamiltonian.txt.gz"))
+    plain, fixed = pennylane_hamiltonian(hamiltonian), FixedHamiltonian(hamiltonian)
     rng = np.random.default_rng(0)
     with qshard.Connection() as connection:
         ways = {
             "native": native(circuit, hamiltonian, connection),
             "Qiskit": through_qiskit(circuit, hamiltonian, connection),
-            "PennyLane": through_pennylane(circuit, pennylane_hamiltonian(hamiltonian), connection),
-            "PennyLane, fixed": through_pennylane(
-                circuit, FixedHamiltonian(hamiltonian), connection
-            ),
+            "PennyLane": through_pennylane(circuit, plain, connection),
+            "PennyLane, fixed": through_pennylane(circuit, fixed, connection),
         }
         seconds = {name: [] for name in ways}
         for _ in range(int(rounds)):
@@ -85,6 +102,8 @@ def main(folder, rounds="5"):
         print(
             f"{name:28} {median(times):7.3f} s  {min(times):.3f} to {max(times):.3f}  {ratio:.2f}x"
         )
+    for name, observable in ("building alone", plain), ("building alone, fixed", fixed):
+        print(f"{name:28} {median(only_building(circuit, observable) for _ in range(5)):7.3f} s")
 
 
 if __name__ == "__main__":

@@ -10,15 +10,14 @@ from qshard.adapters.pennylane import FixedHamiltonian, QshardDevice, to_pauli_s
 
 POINT = pnp.array([0.4, -1.1, 0.7])
 SUM = 0.6 * qml.Z(0) @ qml.Z(1) - 0.8 * qml.X(1) + 0.5 * qml.Z(1) + 0.3 * qml.Y(2) + 0.2 * qml.I(0)
-SUMS = {
+OBSERVABLES = {
     "sum": SUM,
     "hamiltonian": qml.Hamiltonian([0.5, -1.0, 0.7], [qml.X(0), qml.Z(1), qml.Z(0) @ qml.Y(2)]),
     "multiple": qml.s_prod(0.5, SUM),
     "product": (qml.Z(0) + qml.I(0)) @ qml.s_prod(0.5, qml.X(1)),
     "with a matrix": qml.Hermitian(np.diag([0.0, 1.5]), 0) + qml.X(1),
     "word": qml.Z(0) @ qml.Y(2),
-}
-OBSERVABLES = SUMS | {
+    "scaled matrix": qml.prod(qml.s_prod(0.5, qml.X(1)), qml.Hermitian(np.diag([0.0, 1.5]), 0)),
     "marked": qml.Hamiltonian(pnp.array([0.5, -1.0]), [qml.X(0), qml.Z(1)]),
     "power": qml.pow(0.7 * qml.Z(0) + 0.4 * qml.Z(1), 3),
     "sandwich": qml.prod(qml.H(1), SUM, qml.H(1)),
@@ -91,9 +90,9 @@ def test_with_a_shot_vector():
     check(qml.grad(lambda x: sampled(x)[1][0])(POINT), SUM, 0.02)
 
 
-@pytest.mark.parametrize("name", SUMS)
+@pytest.mark.parametrize("name", sorted(set(OBSERVABLES) - {"marked"}))
 def test_the_transform_called_by_hand(name):
-    check(np.ravel(qml.gradients.param_shift(node(SUMS[name]))(POINT)), SUMS[name])
+    check(np.ravel(qml.gradients.param_shift(node(OBSERVABLES[name]))(POINT)), OBSERVABLES[name])
 
 
 def test_a_fixed_hamiltonian():

@@ -73,7 +73,8 @@ class Execution:
         if (terms := len(operator.coefficients)) > _MOST_SQUARED_TERMS:
             raise InputError(
                 "a variance's gradient needs the observable's square, which is formed for up to "
-                f"{_MOST_SQUARED_TERMS:,} terms, not {terms:,}"
+                f"{_MOST_SQUARED_TERMS:,} terms, not {terms:,}; "
+                'use diff_method="parameter-shift"'
             )
         varying = PauliSum.from_masks(operator.x, operator.z, operator.coefficients)
         mean, slopes = self._differentiate(varying)

@@ -4,16 +4,20 @@ PennyLane's rule is d var(A) = d<A^2> - 2 <A> d<A>. But it leaves out the first 
 of A is in its table of observables whose square is not constant, which lacks all sums.
 """
 
+from collections.abc import Iterable
 from typing import Any
 
 import pennylane as qml
 from pennylane.devices.preprocess import null_postprocessing
 from pennylane.exceptions import DeviceError
-from pennylane.gradients.parameter_shift import NONINVOLUTORY_OBS
+from pennylane.gradients import parameter_shift as rule
 from pennylane.measurements import VarianceMP
+from pennylane.ops import Prod
 
 from qshard.adapters.pennylane.gates import is_differentiated
-from qshard.adapters.pennylane.observables import Moment, constant_of
+from qshard.adapters.pennylane.observables import FixedHamiltonian, Moment, constant_of
+
+_INVOLUTIONS = ("PauliX", "PauliY", "PauliZ", "Hadamard", "Identity")
 
 
 @qml.transform  # type: ignore[untyped-decorator]
@@ -51,8 +55,33 @@ def _expand(tape: Any, *args: Any, **options: Any) -> Any:
 
 param_shift = qml.transform(qml.gradients.param_shift.tape_transform, expand_transform=_expand)
 
-NONINVOLUTORY_OBS["Moment"] = Moment.squared
-# `qml.gradients.param_shift(qnode)` shifts before any device is asked, so only the table can help.
-NONINVOLUTORY_OBS["FixedHamiltonian"] = lambda fixed: Moment(fixed, 0.0, 2)
-for _name in ("Sum", "LinearCombination", "SProd"):
-    NONINVOLUTORY_OBS.setdefault(_name, lambda observable: qml.prod(observable, observable))
+
+def _rule_is_right(observable: Any) -> bool:
+    """Whether PennyLane knows the square, or is right that it is constant."""
+    if observable.pauli_rep is not None and len(observable.pauli_rep) == 1:
+        return True
+    if isinstance(observable, Prod) and observable.has_overlapping_wires:
+        return False
+    factors = observable.operands if isinstance(observable, Prod) else [observable]
+    return all(each.name in (*_INVOLUTIONS, *rule.NONINVOLUTORY_OBS) for each in factors)
+
+
+def _with_varying_square(tape: Any, variances: Iterable[int]) -> list[int]:
+    known = _known_to_vary(tape, variances)
+    return [k for k in variances if k in known or not _rule_is_right(tape.measurements[k].obs)]
+
+
+def _square(observable: Any) -> Any:
+    if isinstance(observable, Moment):
+        return observable.squared()
+    if isinstance(observable, FixedHamiltonian):
+        return Moment(observable, 0.0, 2)
+    if _rule_is_right(observable):
+        return _known_square(observable)
+    return qml.prod(observable, observable)
+
+
+# `qml.gradients.param_shift(qnode)` shifts before any device is asked, so the rule itself has to be
+# mended. It is left as it was wherever it was right.
+_known_to_vary, _known_square = rule._get_non_involuntory_indices, rule._square_observable
+rule._get_non_involuntory_indices, rule._square_observable = _with_varying_square, _square
