@@ -36,6 +36,12 @@ def inside(node):
     return ["nsenter", f"--net=/run/netns/m{node}"]
 
 
+def send(pids, number):
+    for pid in pids:
+        with suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
 class Machines:
     def __init__(self, folder, count):
         self.folder, self.count, self.file = folder, count, folder / "cluster.toml"
@@ -95,14 +101,9 @@ class Machines:
                 found += [pid] * (ours == theirs and b"host" in ours)
         return found
 
-    def signal(self, pids, number):
-        for pid in pids:
-            with suppress(ProcessLookupError):
-                os.kill(pid, number)
-
     def kill(self, *nodes):
         while pids := self.processes(*nodes):
-            self.signal(pids, signal.SIGKILL)
+            send(pids, signal.SIGKILL)
             time.sleep(0.02)
 
     def wipe(self, node):

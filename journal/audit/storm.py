@@ -17,7 +17,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from commands import claim
-from machines import CLIENT, Machines, inside, isolate
+from machines import CLIENT, Machines, inside, isolate, send
 
 from qshard import faults
 
@@ -73,9 +73,9 @@ class Storm:
 
     @contextmanager
     def paused(self, pids):
-        self.machines.signal(pids, signal.SIGSTOP)
+        send(pids, signal.SIGSTOP)
         yield
-        self.machines.signal(pids, signal.SIGCONT)
+        send(pids, signal.SIGCONT)
 
     @contextmanager
     def dropped(self, *paths):
@@ -122,7 +122,7 @@ class Storm:
         if who == "rank":
             pids = machines.ranks(node)
             self.note(kind, node)
-            machines.signal(pids, signal.SIGKILL if how == "killed" else signal.SIGSTOP)
+            send(pids, signal.SIGKILL if how == "killed" else signal.SIGSTOP)
             return time.sleep(2)
         nodes = [{"leader": leader, "standby": (leader + 1) % 3}.get(who, node)]
         if who == "link":
@@ -160,7 +160,8 @@ def used_gib():
     return (int(lines["MemTotal:"]) - int(lines["MemAvailable:"])) / 2**20
 
 
-def main(folder, workload, count, seed, seconds, extra):
+@contextmanager
+def recording(folder, workload, count):
     (folder / "points").mkdir(parents=True)
     os.environ["QSHARD_FAULTS"] = str(folder / "points")
     began, idle_gib = time.time(), used_gib()
@@ -172,7 +173,15 @@ def main(folder, workload, count, seed, seconds, extra):
     while not (run / "BEGUN").exists() and recorder.poll() is None:
         time.sleep(0.2)
     print(f"first commit after {time.time() - began:.0f} s, {used_gib() - idle_gib:.1f} GiB used")
-    storm, draw, deadline = Storm(machines, run), random.Random(seed), time.time() + seconds
+    storm = Storm(machines, run)
+    yield storm
+    (run / "END").touch()
+    claim(recorder.wait() == 0, "the recorder came to its end")
+    print(f"up to {storm.most_links} links to one peer; {time.time() - began:.0f} s in all")
+
+
+def rage(storm, seed, seconds, extra):
+    machines, draw, deadline = storm.machines, random.Random(seed), time.time() + seconds
     deck = [*FIRST, *extra, *draw.sample(KINDS, len(KINDS))]
     while time.time() < deadline and storm.await_commit():
         # A second empty coordinator could follow the first too soon, which needs an operator.
@@ -181,16 +190,14 @@ def main(folder, workload, count, seed, seconds, extra):
         time.sleep(draw.uniform(1, 5))
         storm.strike(deck.pop(0), draw)
     storm.await_commit()
-    storm.note("node-killed", count // 2)
-    machines.kill(count // 2)
+    storm.note("node-killed", machines.count // 2)
+    machines.kill(machines.count // 2)
     time.sleep(2)
     storm.await_commit()
-    (run / "END").touch()
-    claim(recorder.wait() == 0, "the recorder came to its end")
-    print(f"up to {storm.most_links} links to one peer; {time.time() - began:.0f} s in all")
 
 
 if __name__ == "__main__":
     isolate()
-    paths = (Path(each).resolve() for each in sys.argv[1:3])
-    main(*paths, *map(int, sys.argv[3:6]), sys.argv[6:])
+    count, seed, seconds = map(int, sys.argv[3:6])
+    with recording(*(Path(each).resolve() for each in sys.argv[1:3]), count) as storm:
+        rage(storm, seed, seconds, sys.argv[6:])
