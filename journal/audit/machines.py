@@ -22,6 +22,7 @@ def isolate():
         flags = "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child"
         os.execvp("unshare", ["unshare", *flags, sys.executable, *sys.argv])
     subprocess.run(["mount", "-t", "tmpfs", "none", "/run"], check=True)
+    ip("link set lo up\n")
 
 
 def address(node):

@@ -17,7 +17,7 @@ import workload
 from checker import BITS, MANIFEST_BITS, exact
 from commands import ask, claim, qshard
 from guests import answers, interrupted, simulation
-from machines import ip, isolate, send
+from machines import isolate, send
 from recorder import training
 
 STEPS = 80
@@ -125,7 +125,6 @@ def half_simulated(folder, old, problem):
 
 
 def main(folder, seed, old):
-    ip("link set lo up\n")
     small, large, deep, molecule = (folder / name for name in ("small", "large", "deep", "chain"))
     workload.write(small, 21, 5, "real", seed)
     workload.write(large, 23, 3, "complex", seed)
