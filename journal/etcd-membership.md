@@ -34,10 +34,35 @@ Only the first and last were built.
 etcd serves no client until it has a quorum, so the supervisors have a port of their own, and read
 positions from the write-ahead log. A test compares those with what etcd reports.
 
-One case has no answer. If B's disk is rolled back below the file system and A stays away, B and C
-see exactly what they would see after a power cut that destroyed A. One of the two must be handled
-wrongly. We wait 20 s for A and then assume the power cut, because it is far more common, and because
-lost steps are computed again to the same bits.
+## Witnesses
+
+If B's disk is rolled back below the file system and A stays away, B and C see exactly what they would
+see after a power cut that destroyed A. At first we waited 20 s and assumed the power cut, and so lost
+steps. But B and C are not the only ones who saw those steps.
+
+| Option | Why not |
+| --- | --- |
+| Never start without every member | A power cut that destroys one machine needs an operator |
+| Start only if B's and C's logs ended at about the same time | It rests on clocks, fails for a snapshot taken when C stopped, and blocks after a slow shutdown |
+| A new leader checks the ledger against its agents | Too late: B and C have a quorum by then, and will overwrite A |
+| **Nodes and clients remember a Raft position, and supervisors start nothing behind it** | Chosen |
+
+Only the last was built. A sample a heartbeat is enough, since any position beyond the two old logs
+holds them back. It is taken after a linearizable read in the same term: a bare status can show a term
+in which nothing was ever committed, and a power cut then would block all three members for good.
+A witness takes each leader's word rather than the highest, so a ledger that was founded anew is not
+haunted by the old one. With no witness left the two cases are the same again, and we still assume the
+power cut.
+
+The same change closed a gap with five members. When one stayed away the other four all started, and
+three of them could outvote the newest log. Now the first majority is chosen as when all answer.
+
+A first start without one member cannot be told from two emptied disks beside a good one that is away.
+Founding anyway would hide that ledger, so it takes the operator's word, and the log says how to give it.
+
+A member hangs if it serves no read for 30 s while a majority runs, and either the others have a quorum
+or it does not even report its status. A member that only lacks a quorum is left alone, because one
+that restarts must wait for the stragglers again.
 
 ## What failed
 

@@ -27,6 +27,19 @@ reaches. A standby that reaches over one and a half times as many takes over. Re
 that rule, so it cannot go back and forth. The same connections give a new leader all its machines
 within 15 ms, with no storm of reconnections.
 
+## A dead leader, and a slow one
+
+The lease was both too long and too short. A leader whose process had died was waited for for 5 s, and
+one that was congested for 5 s lost a step of minutes. Agents know which it is, and already talk to the
+standbys. Each now says how much work it holds, which lengthens the lease, and whether the leader's port
+refuses it, which ends the lease when half of them say so. From a killed leader to the next commit,
+with 256 stand-in machines: 5.6 s before, 1.5 s after.
+
+A change of leader still ends the running step. Handing it over is safe in principle, since a step
+changes nothing that lasts, but agents would have to keep answers for replay and the successor rebuild
+a crew from their word. It would gain little: a leader's machine that really dies usually takes ranks
+with it, and is one machine in 512. We removed the false changes instead.
+
 ## What went wrong
 
 A replaced leader can commit nothing, but it could still talk. One that woke from a pause found no

@@ -112,12 +112,16 @@ class Trial:
         return lambda: ip(f"link set port{index} master switch")
 
 
-def main(ledger, repeats):
+def make_switch():
     assert [name for name in psutil.net_if_addrs() if name != "lo"] == [], "use unshare --net"
     for command in "link add switch type bridge", "addr add 10.9.0.99/24 dev switch":
         ip(command)
     for name in "switch", "lo":
         ip(f"link set {name} up")
+
+
+def main(ledger, repeats):
+    make_switch()
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder, "cluster.toml")
         init_cluster(path, [address(index) for index in range(3)], ledger)

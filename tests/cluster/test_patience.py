@@ -1,6 +1,7 @@
 """A silence is borne for as long as the work at stake is worth, and a death is not."""
 
 import asyncio
+import shutil
 import signal
 import time
 from types import SimpleNamespace
@@ -9,17 +10,24 @@ import pytest
 from msgspec.structs import replace
 
 from qshard.cluster import orders
+from qshard.cluster.coordinator.conduct import Conduct
 from qshard.cluster.coordinator.crew import Crew
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.office import ElectedOffice
 from qshard.cluster.coordinator.roster import Machine, Roster, Round
 from qshard.storage.directory import DirectoryLog
+from qshard.storage.ledger import FencedError
 from qshard.wire.cluster_file import Timeouts
 from qshard.wire.patience import bearable_s
 from tests.support.clusters import QUICK, assert_like_twin, descendant, said, steps_in, train
 from tests.support.etcd import eventually
 
 INSTANT = Timeouts(heartbeat_s=0.002, lease_s=0.004, stall_s=0.004)
+
+
+def stand_in():
+    hello = orders.Hello("m", "", 0, 1, 1, "", orders.Pulse())
+    return Machine(hello, SimpleNamespace(post=id, abort=int))
 
 
 def let_pass(seconds):
@@ -38,8 +46,7 @@ def test_the_rule(least_s, work_s, limit_s):
 @pytest.mark.parametrize("work_s", [0, 100])
 def test_idle_ranks_end_a_short_step_but_not_a_long_one(work_s):
     async def idle():
-        hello = orders.Hello("m", "", 0, 1, 1, "", orders.Pulse())
-        machine = Machine(hello, SimpleNamespace(post=id, abort=int))
+        machine = stand_in()
         round_ = Round([machine])
         round_.began_at, round_.advanced = round_.began_at - work_s, True
         finishing = asyncio.create_task(
@@ -87,6 +94,23 @@ def test_a_leader_whose_step_ends_after_a_silence_gets_a_lease_to_write_in(tmp_p
     assert len(looks) >= 100 + 2 * 4  # Two looks a turn, and four turns a lease.
 
 
+def test_a_leader_without_its_ledger_stays_for_as_long_as_its_ranks_work(tmp_path):
+    office = ElectedOffice(DirectoryLog(tmp_path), 0, 1, lambda: 3, INSTANT)
+
+    async def lose_ledger():
+        await office.win()
+        shutil.rmtree(tmp_path / "log")
+        roster = Roster(INSTANT)
+        roster.at_stake = Round([stand_in()])
+        holding = asyncio.create_task(office.hold(roster, Conduct(1)))
+        assert not (await asyncio.wait([holding], timeout=0.5))[0]
+        roster.at_stake = None
+        await holding
+
+    with pytest.raises(FencedError, match="out of reach"):
+        asyncio.run(lose_ledger())
+
+
 @pytest.mark.parametrize("ledger", ["directory", "etcd"])
 def test_a_long_step_outlasts_a_silent_leader_but_not_its_death(standing, arm, ledger):
     """The leader's machine has ranks too, so this covers a silent worker."""
@@ -104,6 +128,7 @@ def test_a_long_step_outlasts_a_silent_leader_but_not_its_death(standing, arm, l
     slow.resume()
     eventually(lambda: faults[1].firings and cluster.client.status("a").step)
     assert cluster.client.cluster_status().term == term
+    cluster.signal(leader, signal.SIGSTOP)  # Or its agent might outlive it, and fail once more.
     cluster.kill(leader)
     seen = list(events)
     assert [step.retries for step in steps_in(seen)] == [0, 1]

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
@@ -20,7 +21,9 @@ from qshard.cluster.standing import cluster_down, cluster_up, init_cluster
 from qshard.errors import InputError, RefusedError
 from qshard.rank.requests import Evaluate
 from qshard.storage.backends import open_ledger
+from qshard.storage.etcd.access import own_client
 from qshard.storage.etcd.member_disk import MemberDisk
+from qshard.storage.etcd.upkeep import up_to_date_members
 from qshard.storage.etcd.witness import recall
 from qshard.storage.register import Register
 from qshard.wire.cluster_file import write_cluster_file
@@ -169,6 +172,8 @@ def test_a_rolled_back_disk_and_a_lagging_one_wait_for_the_member_that_knows(
     cluster.start(0, 1, 2, *workers, slots=2)
     events = train(cluster.client, "a", ENDLESS)
     seen = until_step(events)
+    with closing(own_client(cluster.file)) as etcd:
+        eventually(lambda: all(up_to_date_members(etcd, member) for member in range(3)))
     cluster.kill(2)
     folder, copy = cluster.folder / "nodes/n1", cluster.folder / "copy"
     cluster.kill(1)
@@ -185,10 +190,8 @@ def test_a_rolled_back_disk_and_a_lagging_one_wait_for_the_member_that_knows(
         (folder / name).unlink(missing_ok=True)
     cut_at, _ = time.time(), capfd.readouterr()
     with ThreadPoolExecutor() as pool:
+        back = None if workers else pool.submit(until, events, lambda event: event.time > cut_at)
         cluster.start(*workers, 1, 2, slots=2)
-        back = (
-            pool.submit(until, events, lambda event: event.time > cut_at) if not workers else None
-        )
         eventually(lambda: "have seen later entries" in capfd.readouterr().err)
         cluster.start(0, slots=2)
         seen += back.result() if back else []
@@ -297,6 +300,8 @@ def test_stored_files_are_checked_where_they_lie(standing, tmp_path, shared):
     (problem,) = cluster.client.verify("a").problems
     assert "000003.shard is short" in problem
     assert cluster.client.verify("a", repair=True).repaired
+    shards = cluster.client.status("a").manifest["shards"]
+    assert all(list(tmp_path.glob(f"**/a/{shard['file']}")) for shard in shards)
     cluster.kill(1)
     eventually(lambda: len(cluster.client.cluster_status().nodes) == 1)
     assert len(cluster.client.verify("a").problems) == (0 if shared else 2)

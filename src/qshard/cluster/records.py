@@ -12,7 +12,7 @@ from qshard.errors import InputError, QshardError
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.storage import history
 from qshard.storage.ledger import Log
-from qshard.storage.manifest import Manifest, RunEntry
+from qshard.storage.manifest import Manifest, RunEntry, SavedState
 from qshard.storage.state import StoredState
 from qshard.storage.view import NoSuchRunError, RunView
 
@@ -109,17 +109,19 @@ def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
         params=manifest.result.params if manifest else entry.spec.initial_params,
         converged=bool(manifest and manifest.converged),
         optimizer=entry.spec.optimizer,
-        manifest=_spelled_out(manifest) if manifest else None,
+        manifest=_spelled_out(manifest, entry.saved) if manifest else None,
         coordinator=live.coordinator,
         ranks=live.ranks,
         message=entry.activity.message,
     )
 
 
-def _spelled_out(manifest: Manifest) -> dict[str, object]:
+def _spelled_out(manifest: Manifest, saved: SavedState | None) -> dict[str, object]:
     """Every shard gets a record of its own. Digests are text, as JSON's readers round them."""
     fields = msgspec.to_builtins(manifest, enc_hook=lambda array: array.tolist())
     state = manifest.state
+    if saved and (saved.step, saved.state.digest) == (manifest.step, state.digest):
+        state = saved.state  # A repair, or a save after the step, has other files.
     for point in fields["result"], fields["best"]:
         point["digest"] = f"{point['digest']:016x}"
     fields["state"] = {"shape": fields["state"]["shape"], "digest": f"{state.digest:016x}"}

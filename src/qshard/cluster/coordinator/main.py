@@ -7,7 +7,6 @@ import asyncio
 import logging
 import os
 import socket
-import time
 from collections.abc import Coroutine
 from contextlib import suppress
 from typing import Any, NoReturn
@@ -80,8 +79,7 @@ class Coordinator:
         await office.win(self._agents.values())
         roster = Roster(self._timeouts)
         desk = Desk(self._settings, ledger, roster, office)
-        conduct = desk.scheduler.foreman.conduct
-        holding = office.hold(roster.work_before, lambda: conduct.sentences(time.monotonic()))
+        holding = office.hold(roster, desk.scheduler.foreman.conduct)
         await _exit_after_first(holding, self._govern(office.tenure.term, roster, desk))
 
     async def _govern(self, term: int, roster: Roster, desk: Desk) -> None:

@@ -11,7 +11,8 @@ from typing import TypeVar
 from msgspec import Struct
 from msgspec.structs import replace
 
-from qshard.cluster.coordinator.conduct import Sentence
+from qshard.cluster.coordinator.conduct import Conduct, Sentence
+from qshard.cluster.coordinator.roster import Roster
 from qshard.cluster.orders import Beat
 from qshard.errors import QshardError
 from qshard.storage.ledger import FencedError, Log, UnavailableError
@@ -45,10 +46,8 @@ class Office:
     async def win(self, beats: Collection[Beat] = ()) -> None:
         """Returns when this coordinator leads. `beats` is a live view of each agent's last."""
 
-    async def hold(
-        self, work_before: Callable[[float], float], sentences: Callable[[], tuple[Sentence, ...]]
-    ) -> None:
-        """Raises when it no longer does. `work_before` a moment is what that would throw away."""
+    async def hold(self, roster: Roster, conduct: Conduct) -> None:
+        """Raises when it no longer does."""
         await asyncio.Event().wait()
 
     async def set_queue(self, queue: tuple[str, ...]) -> None:
@@ -101,21 +100,22 @@ class ElectedOffice(Office):
                     log.warning("waiting for the ledger: %s", error)
             await asyncio.sleep(tick_s)
 
-    async def hold(
-        self, work_before: Callable[[float], float], sentences: Callable[[], tuple[Sentence, ...]]
-    ) -> None:
+    async def hold(self, roster: Roster, conduct: Conduct) -> None:
         limit_s = least_s = _LEASES_WITHOUT_LEDGER * self._timeouts.lease_s
         renewed_at = time.monotonic()
         while not self._rivals or time.monotonic() - renewed_at < limit_s:
             await asyncio.sleep(self._timeouts.heartbeat_s)
-            self.tenure = replace(self.tenure, sentences=sentences())
+            self.tenure = replace(self.tenure, sentences=conduct.sentences(time.monotonic()))
             try:
                 async with asyncio.timeout(least_s):
                     await self.set_queue(self.tenure.queue)
                 renewed_at = time.monotonic()
             except (UnavailableError, TimeoutError) as error:
                 log.warning("cannot renew the lease: %s", str(error) or "no answer")
-            limit_s = bearable_s(least_s, work_before(renewed_at))
+            if roster.at_stake and not roster.at_stake.settled.is_set():
+                # Ranks need no ledger, and may be what congests it. A successor would take them.
+                renewed_at = time.monotonic()
+            limit_s = bearable_s(least_s, roster.work_before(renewed_at))
         raise FencedError(
             f"the ledger was out of reach for {round(limit_s, 1):g} s, so another may lead"
         )

@@ -23,6 +23,8 @@ from qshard.storage.state import StoredState
 from qshard.wire.patience import bearable_s
 
 _QUICK_STEP_S = 0.25
+_LONG_STEP_S = 10.0
+"""Such a step is committed before the next one loads the network that the ledger needs."""
 
 
 class Training(RunJob):
@@ -142,13 +144,15 @@ class Training(RunJob):
             reports = await crew.finish(begun.popleft())
             step = self.step + 1
             last = step >= self.goal.steps or reports.outcome.converged
-            if keeps_crew() and not last:
+            if goes_on := keeps_crew() and not last:
                 ahead = min(_steps_ahead(crew, reports), self.goal.steps - step)
                 while len(begun) < ahead:
                     begun.append(crew.begin(self._request(step + 1 + len(begun))))
             else:
                 begun.clear()
             params = (await self._commit(crew, reports, params, last)).point
+            if goes_on and not begun:
+                begun.append(crew.begin(self._request(step + 1)))
 
     def _request(self, step: int) -> Step:
         every = self.goal.save_state
@@ -200,4 +204,6 @@ class Training(RunJob):
 
 def _steps_ahead(crew: Crew, reports: Reports) -> int:
     """A lone rank with quick steps would spend much of its time waiting for the next request."""
+    if crew.worked_s > _LONG_STEP_S:
+        return 0
     return 2 if crew.ranks == 1 and sum(reports.phase_seconds.values()) < _QUICK_STEP_S else 1
