@@ -67,6 +67,45 @@ load average of 100 to 200, so the times are upper bounds.
 
 The cost is linear, and 0.3% of a 60 s step at 1,000 machines, so there is no tree of relays.
 
+## Recovery with many machines
+
+We expected an epoch's start to hide something quadratic, or to send the plan again. It does neither to
+any effect. The plan (1.5 MB at 38 qubits) goes to a machine once. One host places it, in 3 to 40 ms for
+`ladder-38` and 0.3 s for `excite-38`, and the leader keeps the result. Each machine then gets the
+placement (7 to 35 KB), the optimizer's state (30 KB) and 42 bytes for each machine, and builds its
+tables (0.25 to 0.6 s) only if the placement is new. Fixed waits and needless epochs cost more.
+
+`coordination/recovery.py`, from the fault to the next commit, in up to three runs under a load average of 40
+to 150. One process plays all machines, and at 1,000 its share of a core sets the time; the leader's CPU for
+an epoch is 0.2 s at 256 and 0.8 to 2 s at 1,000.
+
+| Fault | 256 machines, before | 256, after | 1,000, after |
+| --- | --- | --- | --- |
+| All join at once, to the first commit | 0.6 s | 1.0 s | 3.0 to 9.3 s |
+| A rank dies | 0.2 s | 0.15 to 0.5 s | 1.0 to 9.4 s |
+| A machine is lost, with `settle_s` of 2 s for it to return | 2.2 s | 2.4 s | 3.3 to 9.3 s |
+| The leader dies | 5.6 s | 0.8 to 1.5 s | 2.9 to 6.4 s |
+| Eight return, 2.5 s apart | 8 epochs | 1 epoch | 1 epoch |
+
+A profile showed a fifth of the coordinators' time in building a decoder for each message: 23 µs to
+decode a heartbeat, and 1.3 µs with the decoder kept. What is left is the event loop and sending.
+
+With many ranks on one machine the cost is the kernel's. A rank's fork, 2,400 page faults and exit take
+about 45 ms of CPU, spread evenly, so 256 need 0.7 s of 16 cores. We found nothing to remove short of
+letting ranks outlive a failure.
+
+### Taking machines back
+
+A run goes on without a lost machine after `settle_s`, however poor the placement, because waiting
+earns nothing. The question is what to do when it returns. `ladder-34` on 63 ranks is put at 1.4 times
+the cost on 64, so finishing a 7-minute step that has just begun wastes nearly 3 minutes. The leader
+knows both placements' costs and the last step's time, and starts the step again if that is quicker.
+Before any step has finished it has only a lower bound on that time, and errs towards finishing.
+A machine whose time aside has run out gets no such favour, since it may well fail again.
+
+Between steps, a gain of under 5% in ranks that leaves the run short waits until the crew is a minute
+old. We did not compare costs there: that needs a placement from a host that is busy.
+
 ## What went wrong
 
 - Heartbeats carried a dictionary with integer keys, which the codec then refused. It was filled

@@ -33,7 +33,7 @@ The lease was both too long and too short. A leader whose process had died was w
 one that was congested for 5 s lost a step of minutes. Agents know which it is, and already talk to the
 standbys. Each now says how much work it holds, which lengthens the lease, and whether the leader's port
 refuses it, which ends the lease when half of them say so. From a killed leader to the next commit,
-with 256 stand-in machines: 5.6 s before, 1.5 s after.
+with 256 stand-in machines: 5.6 s before, 0.8 to 1.5 s after.
 
 A change of leader still ends the running step. Handing it over is safe in principle, since a step
 changes nothing that lasts, but agents would have to keep answers for replay and the successor rebuild
