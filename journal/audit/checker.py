@@ -275,7 +275,10 @@ DOCTORS = {
 
 
 def recoveries(case):
-    """A fault's outage is the longest wait between commits that spans it or begins just after."""
+    """A fault's outage is the longest wait between commits that spans it or begins just after.
+
+    Waits in which ranks were started again come first.
+    """
     rows, told = case["train"]["rows"], case["train"]["told"]
     starts = [n["time"] for n in case["notices"]["rows"] if n["kind"] == "started"]
     for at, kind, nodes in case["faults"]:
@@ -285,7 +288,8 @@ def recoveries(case):
             if other["time"] > at and one["time"] < at + IN_FLIGHT_S
         ]
         if waits and not kind.startswith("undo"):
-            begin, end, step, ranks = max(waits, key=lambda wait: wait[1] - wait[0])
+            restarted = [w for w in waits if any(max(at, w[0]) < t < w[1] for t in starts)]
+            begin, end, step, ranks = max(restarted or waits, key=lambda wait: wait[1] - wait[0])
             again = [start - at for start in starts if max(at, begin) < start < end]
             yield kind, nodes, again[-1] if again else None, end - at, told[step - 1] - at, ranks
 

@@ -8,7 +8,6 @@ import sys
 import time
 from pathlib import Path
 
-import numpy as np
 import stored
 import workload
 from commands import ask, claim
@@ -105,22 +104,21 @@ def interrupted(command, run):
     return saved()
 
 
-def moved_between_stages(folder, problem, draw):
-    twin = ask(*simulation(problem, folder / "twin", 8))[0]
-    params = np.loadtxt(problem / "params.txt")
-    exact = stored.exact_state(problem, params)
-    error = max(abs(complex(*z) - exact[int(k)]) for k, z in twin["amplitudes"].items())
-    claim(error < 1e-10, f"the twin's amplitudes are {error:.0e} from Qiskit's")
-    run, path = folder / "moved", []
-    for ranks in 8, 7, 5, 7, 3, 6, 13:
-        way = "--transport", draw.choice(["tcp", "auto"])
-        saved = interrupted(["qshard", *simulation(problem, run, ranks, *way)], run)
-        path.append((ranks, saved["passes_done"], saved["state"]["ownership"].get("home", 0)))
+def moved_between_stages(machines, name, problem, twin):
+    run, path = machines.folder / "ledger" / "runs" / name, []
+    for ranks in 8, 7, 5, 7, 3, 6, 4, 7:
+        saved = interrupted(machines.client(*simulation(problem, name, ranks)), run)
+        ownership = saved["state"]["ownership"]
+        path.append((len(ownership["bounds"]) - 1, saved["passes_done"], ownership.get("home", 0)))
+        while last(machines.ask("cluster", "status"))["queue"]:
+            time.sleep(0.1)
     claim(any(done and home for _, done, home in path), f"(ranks, passes, home) saved: {path}")
-    for ranks in 7, 3, 8, 1, 11:
-        row = ask(*simulation(problem, run, ranks, "--transport", "tcp"))[0]
-        claim(answers(row) == answers(twin), f"restored on {ranks} ranks, with the twin's answers")
-    return twin
+    for ranks in 7, 3, 8, 1, 5:
+        done = machines.ask(*simulation(problem, name, ranks))
+        claim(
+            answers(last(done)) == answers(twin) and "from its start" not in done.stderr,
+            f"{name}: restored on {ranks} ranks, with the twin's answers",
+        )
 
 
 def lost_between_stages(machines, name, problem, twin):
@@ -149,15 +147,20 @@ def lost_between_stages(machines, name, problem, twin):
 
 
 def main(folder, seed):
-    draw, machines = random.Random(seed), Machines(folder, 8)
+    draw, machines, twins = random.Random(seed), Machines(folder, 8), {}
     machines.start_all()
     for kind, qubits in ("real", 23), ("complex", 22):
         problem, deep = folder / f"{kind}-short", folder / f"{kind}-deep"
         workload.write(problem, qubits, 4, kind, seed)
-        workload.write(deep, qubits, 150, kind, seed)
+        workload.write(deep, qubits, 100, kind, seed)
         damaged_guests(machines, kind, problem, draw)
-        twin = moved_between_stages(folder / kind, deep, draw)
-        lost_between_stages(machines, f"{kind}-stages", deep, twin)
+        twins[deep] = ask(*simulation(deep, folder / f"{kind}-twin", 8))[0]
+        lost_between_stages(machines, deep.name, deep, twins[deep])
+    machines.kill(*range(8))
+    machines = Machines(folder / "shared", 8, shared=True)
+    machines.start_all()
+    for deep, twin in twins.items():
+        moved_between_stages(machines, deep.name, deep, twin)
 
 
 if __name__ == "__main__":

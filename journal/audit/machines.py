@@ -44,12 +44,15 @@ def send(pids, number):
 
 
 class Machines:
-    def __init__(self, folder, count):
+    def __init__(self, folder, count, shared=False):
+        """With `shared`, the ledger and the shard files are in folders that all machines see."""
         self.folder, self.count, self.file = folder, count, folder / "cluster.toml"
         self.nodes = {}
         (folder / "logs").mkdir(parents=True)
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
         for node in *range(count), CLIENT:
+            if Path(f"/run/netns/m{node}").exists():
+                continue
             ip(
                 f"netns add m{node}\nlink add v{node} type veth peer name eth0 netns m{node}\n"
                 f"addr add 10.200.255.1 peer {address(node)} dev v{node}\n"
@@ -61,7 +64,9 @@ class Machines:
                 *("-netns", f"m{node}"),
             )
         hosts = ",".join(map(address, range(3)))
-        options = "--ledger", "etcd", "--listen", "0.0.0.0", "--port", "7000", "--hosts", hosts
+        options = "--listen", "0.0.0.0", "--port", "7000", "--hosts", hosts
+        folders = "--ledger-folder", folder / "ledger", "--shard-folder", folder / "shards"
+        options += folders if shared else ("--ledger", "etcd")
         init = "qshard", "cluster", "init", self.file, "--data-folder", folder / "data"
         subprocess.run([*init, *options], check=True)
 
