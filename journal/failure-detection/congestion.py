@@ -34,10 +34,10 @@ def main(workload, mbit_s):
                 shape = f"dev port{index} root tbf rate {mbit_s}mbit burst 64kb latency 1500ms"
                 subprocess.run(["tc", "qdisc", "add", *shape.split()], check=True)
             inputs = workload / "circuit.qasm", workload / "hamiltonian.txt.gz"
-            options = "--run a --steps 1 --ranks 8 --threads 1 --save-state never --json".split()
+            options = "--run a --steps 1 --ranks 8 --threads 1 --save-state never --json"
             command = [sys.executable, "-m", "qshard", "train", *inputs, "--cluster", path]
             command += ["--params", workload / "params.txt"]
-            with subprocess.Popen([*command, *options]), Client(path) as client:
+            with subprocess.Popen([*command, *options.split()]), Client(path) as client:
                 eventually(lambda: client.cluster_status().runs and client.status("a").ranks)
                 before = client.cluster_status()
                 victims = rig.NODES - 1, int(before.coordinator.host[1:])
