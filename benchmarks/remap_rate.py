@@ -54,7 +54,7 @@ def main() -> None:
         mesh.all_gather(b"")
         for _ in range(options.remaps + options.remaps % 2):
             if in_flight or not rates:
-                window = mesh.trader.windows[peers] = Window(peers)
+                window = mesh.trader.windows[peers] = Window()
                 window.size = in_flight or window.size
             windows.append(window.size)
             rates.append(timed_remap())

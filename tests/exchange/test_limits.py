@@ -66,7 +66,7 @@ def test_schedules_agree_at_38_qubits_on_511_ranks():
 
 @pytest.mark.parametrize("best", [1, 2, 4, 8, 16])
 def test_the_window_finds_and_follows_the_best_size(best):
-    window = Window(63)
+    window = Window()
     for peak, remaps in (best, 20), (4, 70):
         sizes = []
         for _ in range(remaps):
@@ -77,11 +77,11 @@ def test_the_window_finds_and_follows_the_best_size(best):
 
 
 def test_one_disturbed_remap_does_not_move_the_window():
-    window, rates = Window(63), {2: [7], 4: [5, 10], 8: [8]}
+    window, rates = Window(), {4: [7], 8: [5, 10], 16: [8]}
     window.skip()
     while window.wants_rate:
         window.record(rates[window.size].pop(0))
-    assert window.size == 4
+    assert window.size == 8
 
 
 def test_ranks_choose_their_window_alike():

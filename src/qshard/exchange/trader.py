@@ -86,7 +86,7 @@ class Trader:
         if not self.tcp or trade.volume_rows < _MEASURED_ROWS:
             return None
         peers = min(trade.most_peers, len(self.shared.slots) - 1)
-        return self.windows.setdefault(peers, Window(peers))
+        return self.windows.setdefault(peers, Window())
 
     def run_together(self, trade: Trade, team: Team) -> None:
         """For a trade that all ranks make at once. They time some, to choose their `Window`."""

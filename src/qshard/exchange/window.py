@@ -6,7 +6,7 @@ the network and on what all other ranks do, so ranks measure together and choose
 
 MOST_LINKS_IN_FLIGHT = 16
 
-_FIRST_GUESS = 4
+_FIRST_GUESS = 8
 _REMAPS_BETWEEN_TRIALS = 50
 _WORTHWHILE_GAIN = 1.05
 
@@ -18,8 +18,8 @@ class Window:
     Timing makes early ranks wait for late ones, so most remaps are not timed.
     """
 
-    def __init__(self, peers: int) -> None:
-        self.best = 2 * _FIRST_GUESS if peers < 2 * _FIRST_GUESS else _FIRST_GUESS
+    def __init__(self) -> None:
+        self.best = _FIRST_GUESS
         self._rates: dict[int, list[float]] = {}
         self._until_trial = 1  # the first remap also opens the links
         self.size = self.best
