@@ -114,7 +114,6 @@ def role(root, module):
                 if module in process.cmdline():
                     return process
         return None
-        return None
 
     return eventually(find)
 
@@ -130,6 +129,12 @@ def are_gone(processes):
 def _listens(coordinator):
     with socket.socket() as probe:
         return probe.connect_ex((coordinator.host, coordinator.port)) == 0
+
+
+def _has_dialled(node):
+    with suppress(psutil.Error):
+        return role(node, "node.agent").net_connections("tcp")
+    return False
 
 
 class StandingCluster:
@@ -166,6 +171,9 @@ class StandingCluster:
         # A client that has never heard of the cluster soon gives up, so let Python start first.
         for coordinator in (each for i, each in enumerate(self.file.coordinators) if i in indices):
             eventually(functools.partial(_listens, coordinator))
+        # On a busy machine one node may start so much later than another that a job is refused.
+        for index in indices if min(self.nodes) < len(self.file.coordinators) else ():
+            eventually(functools.partial(_has_dialled, self.nodes[index]))
 
     def processes(self, index):
         return [self.nodes[index], *self.nodes[index].children(recursive=True)]
