@@ -42,9 +42,11 @@ Start with the first two.
 | | [damage-checks.md](damage-checks.md) | Damage in memory |
 | Front ends | [optimizers.md](optimizers.md) | Optimizers that resume inside a line search |
 | | [adapters.md](adapters.md) | PennyLane and Qiskit |
+| | [sampling.md](sampling.md) | A million shots without sorting them |
 | | [slurm.md](slurm.md) | The batch script |
 | Checking | [fault-harness.md](fault-harness.md) | Judging the promises from outside |
 | | [separate-machines.md](separate-machines.md) | Faults on machines that share nothing |
 | | [audit.md](audit.md) | The independent audit, and what it found |
+| | [odd-circuits.md](odd-circuits.md) | A budget for rounding, and fuzzing the circuit planners |
 | | [forecast.md](forecast.md) | Predicting the time and memory of a step |
 | | [benchmarking.md](benchmarking.md) | How the comparisons are made |

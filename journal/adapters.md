@@ -38,7 +38,53 @@ shared parameters, so its 52,586 gates lower to the same 315 unaided, after 0.15
   `Projector` as squaring to a constant, so a sum's gradient was 0.06 off. `default.qubit` hides that by
   using backpropagation. The adjoint method now takes them, with a second sweep for the square.
 
-## Measurements
+## Variances under parameter shifts
+
+The adjoint method cannot take shots or `probs`, so the wrong rule still ran there.
+
+| Option | Why not |
+| --- | --- |
+| Measure H and H squared in place of the variance | The square has terms by the square of their number. With shots the value changes too: it can be negative, and is noisy on an eigenstate |
+| Derivatives by the device, with shifts of its own | It would repeat PennyLane's recipes for every gate, and second derivatives |
+| Add sums to PennyLane's table of observables with a varying square | Landed first. The table goes by name, so powers of sums and products whose factors overlap stayed wrong in `qml.gradients.param_shift(qnode)`, which asks no device |
+| **Replace the two functions that read that table** | Chosen. It reaches into PennyLane, but nothing else can mend that call, and they behave as before where they were right |
+
+The device also wraps each variance's observable in a `Moment`. Its square is never multiplied out, since the
+mean of a square is the variance plus the squared mean, and its constant is taken off first: with a constant of
+1e6 the shifts would otherwise subtract numbers near 1e12.
+
+## Sparing PennyLane its walks
+
+A profile of `ladder-24` showed six walks over the Hamiltonian's 29,737 terms a call, and `Controlled.wires`
+merging two lists at every reading. The device's first transforms now pack runs of gates into one operation and
+hide the terms. CPU seconds in the caller, with the ranks stubbed (least of 9):
+
+| | Before | After | Creating the operations alone |
+| --- | --- | --- | --- |
+| `qml.Hamiltonian` | 0.53 | 0.36 | 0.08 to 0.11 |
+| `FixedHamiltonian` | 0.29 | 0.13 | |
+
+Four walks remain, all made by the QNode on the user's own tape. The garbage collector adds 0.14 to 0.25 s a
+call on average, in full collections over the Hamiltonian's objects. We did not swap the class of the user's
+Hamiltonian for one that caches its numbers, nor call `gc.freeze()`: a device should change neither. So the
+goal of 1.2 is out of a device's reach for a step of 0.3 s, where creating the operations alone is a quarter of that.
+
+## Each feature through each interface
+
+`adapters/feature_cost.py` times a spin glass of 16 qubits on 2 ranks. The machine was busy, and for the first
+column up to twice as slow.
+
+| Seconds | Before | After | Cause |
+| --- | --- | --- | --- |
+| PennyLane, counts of a million shots | 5.9 | 0.10 | It makes a string of each shot. Results that need no order now come from a tally |
+| PennyLane, gradient of a loss on 16 means | 2.2 | 0.18 | Sixteen plans overran the eight that are kept. Now one sweep takes their weighted sum |
+| Qiskit, counts of a million shots | 1.9 | 0.26 | A Boolean for each bit, and then Qiskit's loop over the shots |
+| PennyLane, an energy from 10,000 shots | 0.33 | 0.05 | Each basis was a new circuit, which restarts the ranks. Bases are now parameters |
+
+The worst gaps left are a whole state of 22 qubits (3.3 s for a forward pass of 0.04 s, spent in copying 64 MB
+from process to process), and the 1.4 to 3 s in which the command line starts.
+
+## First measurements
 
 CPU seconds in the calling process for one `ladder-24` gradient, with the ranks replaced by a stub (median of 7):
 

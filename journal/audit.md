@@ -104,7 +104,6 @@ rank is idle.
 
 - All nodes shared one machine and one kernel. Partitions and power cuts were not audited here.
 - The oracle's widest entangled state has 20 qubits.
-- A constant angle below 1e-15 is dropped without a budget. 20,000 of them in a row, all of one sign,
-  cost 2e-11, so over 100,000 would break 1e-10.
+- A constant angle below 1e-15 was dropped without a budget. [odd-circuits.md](odd-circuits.md) gave it one.
 - A command whose folder was replaced can still leave shard files or a history page there before it is fenced.
 - Files in UTF-16 or Latin-1 are refused with a clear message, not read.

@@ -1,8 +1,9 @@
 """Times one energy and gradient natively, through Qiskit and through PennyLane, in turns.
 
-python step_cost.py WORKLOAD_FOLDER [ROUNDS]
+python step_cost.py WORKLOAD_FOLDER [ROUNDS [freeze]]
 """
 
+import gc
 import sys
 import time
 from pathlib import Path
@@ -75,7 +76,7 @@ def pennylane_hamiltonian(hamiltonian):
     return qml.Hamiltonian(weights, [qml.pauli.PauliWord(w).operation([0]) for w in strings])
 
 
-def main(folder, rounds="5"):
+def main(folder, rounds="5", freeze=""):
     circuit = qshard.read_circuit(Path(folder, "circuit.qasm"))
     hamiltonian = qshard.read_hamiltonian(Path(folder, "hamiltonian.txt.gz"))
     plain, fixed = pennylane_hamiltonian(hamiltonian), FixedHamiltonian(hamiltonian)
@@ -87,6 +88,8 @@ def main(folder, rounds="5"):
             "PennyLane": through_pennylane(circuit, plain, connection),
             "PennyLane, fixed": through_pennylane(circuit, fixed, connection),
         }
+        if freeze:
+            gc.freeze()
         seconds = {name: [] for name in ways}
         for _ in range(int(rounds)):
             point = rng.uniform(-3, 3, len(circuit.parameters))
