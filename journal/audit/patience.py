@@ -45,13 +45,17 @@ def main(storm):
         storm.await_commit()
         said, step = complaints(storm, since), rows(storm.folder / "record.jsonl", "train")[-1]
         claim(not said and not step["retries"], f"{kind} for {SILENCE_S} s is borne: {said}")
-    for how, node, longest_s in ("killed", 6, 3), ("cut", 7, INTO_STEP_S + 10):
+    # Neither comes back: a machine that returns may make the step start again.
+    for how, node, least_s, most_s in ("killed", 6, 0, 3), ("cut", 7, SILENCE_S, INTO_STEP_S + 10):
         since = late_in_a_step(storm)
         storm.note(f"node-{how}", node)
-        with storm.fault(how, node, ()):
-            storm.await_commit()
+        if how == "killed":
+            storm.machines.kill(node)
+        else:
+            storm.machines.drop("add", (node, None), (None, node))
+        storm.await_commit()
         said = complaints(storm, since)
-        claim(said and said[0][0] < longest_s, f"{how} for good ends the attempt: {said}")
+        claim(said and least_s <= said[0][0] < most_s, f"{how} for good ends the attempt: {said}")
 
 
 if __name__ == "__main__":
