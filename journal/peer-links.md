@@ -76,8 +76,7 @@ the core is the limit, and a remap must also fetch its data from memory and writ
 between chunks, unpacking past the cache, and packing at most two or three chunks ahead each changed the
 CPU time by less than the noise of about 7%, or made it worse. None was kept.
 
-## Not built
+## Overlap
 
-Overlapping a remap with arithmetic needs passes that run on part of a shard. Where the network uses
-the node's own cores it gains nothing. At 38 qubits on 100 Gbit/s it could hide at most about a fifth of
-a step. A peer is served by one thread, so a remap of one bit cannot fill such a link.
+We first left out overlapping a remap with arithmetic, expecting it to hide at most a fifth of a step.
+[overlap.md](overlap.md) has what it gave, and why trades now queue behind each other.
