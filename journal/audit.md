@@ -107,3 +107,113 @@ rank is idle.
 - A constant angle below 1e-15 was dropped without a budget. [odd-circuits.md](odd-circuits.md) gave it one.
 - A command whose folder was replaced can still leave shard files or a history page there before it is fenced.
 - Files in UTF-16 or Latin-1 are refused with a clear message, not read.
+
+## Second audit: many machines
+
+After 0.1.0 came remaps in pieces, several links a peer, guest shards, patience that grows with the step,
+and changes to recovery. One command, run as root, tests a checkout's last commit. All its parts together
+should take about 45 minutes, and any can be named alone:
+
+```sh
+journal/audit/storms.sh CHECKOUT FOLDER SEED [upgrade guests 16 molecule patience 64 256]
+```
+
+**Every figure here is from network namespaces on one 32-core machine, not from separate machines.** Each
+namespace has its own node, data folder and rank. Three are coordinators with etcd, and timeouts are the
+defaults. A hub routes all traffic, and cuts by dropping packets silently.
+
+`recorder.py` keeps what four clients send and get back: one trains, one watches, and two ask for the run's
+and the cluster's status every second. `checker.py` judges that record against a twin, which ran undisturbed
+in shared memory. Both use only the standard library and the command line, so they work on real machines too.
+
+| Promise | Checked by | How |
+| --- | --- | --- |
+| 4, 5, 7, 9: each step once, and never lost | `checker.py` | Steps are told in order, and equal the ledger's in every field. No status is behind a step told before it was asked for |
+| 4, 6: whole manifests | `checker.py` | Each one read has every shard, of one attempt, with digests that add up and its own step's energy |
+| 2, 8: the twin's bits | `checker.py` | Every energy and gradient norm. The last parameters, optimizer state and digest. Samples on fewer ranks |
+| 7, 10: it goes on by itself | `checker.py` | A commit within 180 s of each fault, and a recorded failure for each retried step |
+| 11: never quietly degraded | `checker.py` | Each change to fewer ranks is told and recorded, with its number |
+| One leader a term, and exit codes | `checker.py` | From clients' answers and nodes' logs |
+| 1, 6, 8 with guests | `guests.py` | Files are read by [formats.md](../docs/formats.md) alone and compared with Qiskit. Guests' files are altered, cut, removed and swapped. Half-done simulations move between 1 and 8 ranks |
+| Silences are borne as long as the step has run | `patience.py` | 11 s of silence 17 s into a step must cost no attempt. A lasting silence must, and a death at once |
+| Stored runs survive an upgrade | `upgrade.py` | 0.1.0 is killed after 66 steps with stored amplitudes, in a run directory and with both ledgers, and computes the twins |
+| Not checked again | | 12 to 14, full disks, lost unsynced writes, and etcd's witnesses of a rolled-back disk |
+
+The checker can fail. Each time, it must also reject 24 doctored copies of the record. Two broken copies of
+the product were run as well, and each failed just the checks that it should: one changed the last bit of
+Adam's moments in a recovery, and one told a step again after reconnecting.
+
+### Results
+
+No step was lost, repeated or changed by a bit, and every storm passed all 13 checks.
+
+| Storm | Commit | Seed of faults | Qubits | Steps | Median step | Faults | Terms | Fewest ranks | Manifests read, with guests | Most links to a peer |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 16 nodes | 0225cc7 | 1601 | 25, complex | 350 | 0.67 s | 39 | 14 | 11 | 222, 155 | 4 |
+| 64 nodes | 91cb778 | 6464 | 24 | 112 | 1.43 s | 15 | 8 | 59 | 39, 35 | 1 |
+| 256 nodes | b017d38 | 25856 | 22 | 150 | 1.24 s | 19 | 8 | 251 | 111, 77 | 1 |
+| 8 nodes, H12 with LUCJ | b017d38 | 808 | 24 | 51 | 1.16 s | 6 | 4 | 3 | 45, 26 | 6 |
+
+The `overlap` faults fire at a fault point that is reached only while a remap goes in pieces. All six fired:
+five on 16 nodes, in all three phases, and one in the molecule. The 256 nodes made their first commit 27 s
+after the rig began, and used 39 GiB. They had the machine to themselves, with their folders in memory, so
+`fsync` cost nothing. The 16 and 64 shared 16 cores with other work, at load averages of 60 to 260.
+
+Seconds from the fault until ranks ran again, and until the next commit, as median / worst. A fault lasts
+3 to 22 s. One that was borne ended no attempt, and counts only towards the commit. `mute` and `deaf` are
+one-way cuts, `silent` is a death behind a cut, and `emptied` comes back without its disk. `several` kills
+the leader and two nodes, cuts a third and pauses a fourth. `all-killed` includes the time switched off.
+
+| Fault | 16: count | running | commit | 64: count | running | commit | 256: count | running | commit |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `all-killed` | 2 | 13.5 / 14.0 | 15.4 / 16.9 | 1 | 58.9 | 61.4 | | |  |
+| `leader-cut` | 2 | 7.3 / 7.5 | 9.0 / 9.5 | 1 | 19.9 | 23.2 | 1 | 7.4 | 9.9 |
+| `leader-deaf` | 2 | 8.9 / 9.4 | 9.8 / 10.7 | 1 | 24.9 | 27.4 | 1 | 7.9 | 10.5 |
+| `leader-emptied` | 1 | 3.6 | 4.2 | | | | 1 | 3.8 | 7.4 |
+| `leader-killed` | 2 | 2.4 / 2.5 | 3.8 / 4.2 | 1 | 3.9 | 6.5 | 1 | 2.9 | 5.8 |
+| `leader-mute` | 2 | 8.1 | 8.0 / 8.9 | 1 | 7.7 | 10.5 | 1 | 8.4 | 11.0 |
+| `leader-paused` | 2 | 7.5 / 8.0 | 8.9 / 9.1 | 1 | 8.6 | 11.7 | 1 | 8.8 | 11.2 |
+| `link-cut` | 1 | borne | 7.1 | 1 | 11.5 | 13.6 | 1 | 11.4 | 14.6 |
+| `link-one-way` | 2 | 11.0 / 11.1 | 12.4 / 13.1 | | | | | |  |
+| `node-cut` | 1 | 7.5 | 9.1 | 1 | 7.9 | 10.5 | 1 | 8.1 | 11.3 |
+| `node-deaf` | 1 | borne | 6.9 | 1 | borne | 4.0 | 1 | borne | 8.0 |
+| `node-emptied` | 2 | 2.2 | 3.2 / 3.6 | | | | 1 | 2.8 | 6.4 |
+| `node-killed` | 3 | 2.2 / 2.4 | 3.4 / 5.1 | 2 | 2.8 / 3.0 | 5.2 / 5.3 | 2 | 2.8 / 3.2 | 5.8 / 6.8 |
+| `node-mute` | 1 | borne | 6.9 | 1 | 8.2 | 11.7 | 1 | 8.0 | 11.1 |
+| `node-paused` | 2 | 7.9 / 8.2 | 9.0 / 9.2 | 1 | 8.3 | 11.3 | 1 | 8.0 | 11.1 |
+| `node-silent` | 2 | 7.2 / 7.4 | 8.2 / 8.6 | | | | 1 | 7.9 | 11.4 |
+| `overlap-damage` | 1 | 0.2 | 0.8 | | | | | |  |
+| `overlap-kill` | 2 | 0.2 | 1.4 / 1.7 | | | | | |  |
+| `overlap-pause` | 2 | 3.5 / 3.7 | 4.6 / 5.2 | | | | | |  |
+| `rank-killed` | 1 | 0.4 | 1.7 | | | | 1 | 0.8 | 4.2 |
+| `rank-paused` | 2 | 3.4 / 3.5 | 4.4 / 4.5 | | | | 1 | 4.0 | 6.4 |
+| `several` | 1 | 2.3 | 3.7 | 1 | 4.2 | 6.8 | 1 | 8.8 | 13.0 |
+| `standby-killed` | 2 | 2.3 | 3.8 / 3.9 | 1 | 2.5 | 4.5 | 1 | 2.4 | 5.6 |
+| **All** | 39 | 3.6 / 14.0 | 6.9 / 16.9 | 15 | 8.1 / 58.9 | 10.5 / 61.4 | 19 | 7.7 / 11.4 | 9.9 / 14.6 |
+
+On 64 nodes, `leader-cut` and `leader-deaf` struck before the coordinator of the previous fault was back, so
+etcd had no majority until the cut ended.
+
+| Other part | Commit, seed | Outcome |
+| --- | --- | --- |
+| `upgrade.py` | 0225cc7, 12 | All 21 checks passed |
+| `guests.py` | 91cb778, 11 | All 50 passed. Stored states were within 1e-16 of Qiskit's, up to a global phase |
+| `patience.py` | 91cb778, 5000 | All five silences were borne, the leader's too, and the 11 steps had the twin's bits |
+| Its last two faults alone, with no twin | b017d38, 5000 | A death was acted on in 0.1 s, and a lasting cut after 16.6 s |
+
+One fault was found. After `verify --repair`, `status --json` named shard files that had been removed.
+90fd02e fixed it, and `guests.py` checks it.
+
+The audit had faults of its own. On one machine a forward pass was placed without guests, so the first test
+of restoring them restored none; its own check for guests showed that. A returning machine restarted the
+step in `patience.py`, which then gave up a cut after 7 s and passed; the machine now stays away, and the
+time has a lower bound. Its steps were twice too short for an idle machine, so its circuit was made deeper.
+
+### Changes to fault tests since 0.1.0
+
+| Change | As strict? |
+| --- | --- |
+| In the rolled-back disk test, the client listens before the nodes start (90fd02e) | Yes. It gives the client more time, but the promise is about a client that is waiting all along. Assertions and `regroup_s` are the same |
+| `StandingCluster.start` waits until every agent has dialled (355f35c) | Yes. No limit or assertion changed. Tests no longer meet a late first start by accident |
+| Mutants are mounted by `edit_product` | Yes. The code only moved |
+| A first start without a member expects `AWAIT_FOUNDERS` | Yes. It must still wait |

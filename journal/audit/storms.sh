@@ -38,7 +38,7 @@ part() {
         qshard ansatz "$chain" --ansatz lucj --output "$out/molecule.problem" &&
             storm molecule 8 overlap-kill overlap-damage ;;
     patience)
-        problem patience 26 100 complex &&
+        problem patience 26 170 complex &&
             python patience.py "$out/patience" "$out/patience.problem" && judge patience ;;
     guests) python guests.py "$out/guests" "$seed" ;;
     upgrade) unpack old 92d058d && python upgrade.py "$out/upgrade" "$seed" "$out/old" ;;
