@@ -1,6 +1,5 @@
 """The seconds of one step on described machines: computing, exchanging and coordinating."""
 
-import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -13,11 +12,10 @@ from qshard.planning.plan import Phase, Plan
 from qshard.planning.timing import compute_seconds, occupied_share
 from qshard.planning.traffic import Traffic
 
-_NETWORK_EFFICIENCY = 0.72
+_NETWORK_EFFICIENCY = 0.9
 """The share of the plain sockets' rate that a step gets."""
 _SENT_BYTES_PER_CORE_S = 1.5e9
 """What one core can send and receive over TCP."""
-_TRADE_ROUND_TRIPS, _PEERS_PER_ROUND_TRIP = 8, 4
 _COLLECTIVES = 5
 _COORDINATION_S, _COORDINATION_PER_RANK_S = 0.003, 0.00024
 
@@ -69,8 +67,7 @@ class _Wire:
         for action in actions:
             if sent := self._bytes(action, phase):
                 peers = (1 << len(action.swaps)) - 1 if isinstance(action, Remap) else 1
-                trips = _TRADE_ROUND_TRIPS + pieces * math.ceil(peers / _PEERS_PER_ROUND_TRIP)
-                total += trips * self._round_trip_s
+                total += pieces * peers * self._round_trip_s
                 total += sent / min(self._bytes_per_s, self.cores * _SENT_BYTES_PER_CORE_S)
         return total
 
