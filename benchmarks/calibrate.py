@@ -2,8 +2,10 @@
 
 It times steps on all of this machine's cores, and prints new values for
 `qshard.planning.timing.NANOSECONDS` and the `--core-speed` that fits the present ones.
+With `--speed-only` it times two problems, and prints just that.
 """
 
+import argparse
 import json
 import os
 import tempfile
@@ -28,12 +30,16 @@ RUNS = {
     "heisenberg-26": (1, 8),
     "hubs-26": (1,),
 }
+SPEED_RUNS = {"ladder-26": (1,), "scramble-26": (1,)}
 
 
 def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--speed-only", action="store_true")
+    speed_only = parser.parse_args().speed_only
     cores = len(os.sched_getaffinity(0))
     rows, targets, speeds = [], [], []
-    for name, rank_counts in RUNS.items():
+    for name, rank_counts in (SPEED_RUNS if speed_only else RUNS).items():
         with tempfile.TemporaryDirectory() as scratch:
             write_workload(folder := Path(scratch, name))
             circuit = qshard.read_circuit(folder / "circuit.qasm")
@@ -54,8 +60,9 @@ def main() -> None:
             for part, seconds in median.phase_seconds.items():
                 rows.append([counts[part, kind] / median.seconds for kind in NANOSECONDS])
                 targets.append(seconds / median.seconds)
-    rates = nnls(np.array(rows), np.array(targets))[0]
-    print(json.dumps(dict(zip(NANOSECONDS, rates.round(4).tolist(), strict=True))))
+    if not speed_only:
+        rates = nnls(np.array(rows), np.array(targets))[0]
+        print(json.dumps(dict(zip(NANOSECONDS, rates.round(4).tolist(), strict=True))))
     print(f"--core-speed {geometric_mean(speeds):.2f}")
 
 
