@@ -72,11 +72,44 @@ work alone. One `madvise` unmaps 16 pages, of any peers.
 A peer can now finish a pair, and label its next remap, before this rank has looked. So a foreign label
 counts as damage only while the pair has unswapped batches. Bytes are credited to the rank that owned them.
 
+## In a whole step
+
+Seconds of the three steps after the first, at `b5a5744` on Zen 5, in the order in which they ran. Less
+than one core was busy with anything else, except as marked.
+
+| Workload | Ranks | Seconds |
+| --- | --- | --- |
+| `scramble-30` | 1 | 75.7 (12 cores busy), 49.6 (4 busy), 43.4 |
+| | 256 | 56.3, 43.8, 44.2 |
+| | 1 | 28.6, 28.4, 28.6 |
+| `ladder-30` | 1 | 11.0, 10.9, 11.1 |
+| | 256 | 13.7, 13.8, 14.7 |
+| `scramble-30` | 256 | 59.9, 62.9, 58.0 |
+| | 1 | 29.2, 39.5, 41.2 |
+
+`ladder-30` is at 1.26. For `scramble-30` the machine changed its speed by 40% from one minute to the
+next, presumably with the other guests of its host. The fast steps give 44.0 against 28.6, or **1.54,
+which still misses the target**. The slow ones give 59 against 41, or 1.43. The figure of 1.62 before
+came from one pair of steps, so the gain on this machine is no better known than that.
+
+On a machine with AVX2 only, the first step on 256 ranks, alternately:
+
+| | Seconds, without allocation |
+| --- | --- |
+| `92d058d` | 176.2, 164.8, 165.4 |
+| `a3164dc` | 162.9, 155.3, 159.4 |
+
+That is 3.6% in the median. One rank took 122.4 s there, once, which makes the ratio 1.31.
+
+What remains is mostly the plan: a stage has 17 bits above the lowest six and a tile has 9, so each of
+the 29 stages takes two passes.
+
 ## Not kept
 
 - **Longer time slices** (`sched_setattr`, 30 ms). Side by side on separate cores they first seemed to
   save 15%, and nothing in the next two trials. Switching at every remap within one run showed 2.3% of
-  the CPU time. That is too little for a raw system call that could also delay heartbeats.
+  the CPU time. That is too little for a raw system call that could also delay heartbeats. It would
+  just about close the remaining gap, and is the first thing to time on a machine of steady speed.
 - **Raising outgoing axes in the Hamiltonian's shuffles.** Its remaps still swap bits 7 to 9, but they
   are 2% of a step, and a wider shuffle would take back some of the gain. Not built.
 - **Passes that read their tiles from the peers**, with no remap at all. A tile spans up to 256 ranks'

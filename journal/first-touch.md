@@ -39,5 +39,8 @@ machine, in seconds:
 
 With every core touching, the planner lost what the rank gained. So at most a quarter of the threads do.
 
+On 32 idle cores, five alternating runs each: `seconds` was 0.19, 0.20, 0.22, 0.42 and 0.52 before, and
+0.20, 0.23, 0.21, 0.26 and 0.21 after. So it removes the slow runs, and does nothing for the others.
+
 Only a private cluster of one rank gets this, since with more ranks no process may grow to the size of
 the state. Where memory is never handed back it gains nothing, and costs 0.06 core-seconds a GiB.
