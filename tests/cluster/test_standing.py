@@ -323,6 +323,48 @@ def test_a_stopped_run_is_deleted_with_its_files_and_its_name_is_free(standing, 
     assert [step.step for step in steps_in(events)] == [1, 2]
 
 
+@pytest.mark.parametrize("ledger", ["directory", "etcd"])
+def test_a_leader_that_wakes_in_a_deletion_spares_the_next_run_of_that_name(standing, arm, ledger):
+    fault = arm("run.deleting", "pause")
+    cluster = standing(3, ledger, timeouts=replace(QUICK, pause_s=600))
+    cluster.start(0, 1, 2, slots=2)
+    list(train(cluster.client, "a", 1))
+    cluster.client.delete("a")
+    events = list(train(cluster.client, "a", 3))
+    old = descendant(fault.firings[0].pid)
+    old.resume()
+    eventually(lambda: are_gone([old]))
+    assert_like_twin(cluster.client, "a", events)
+
+
+def delete_while_the_tending_node_sleeps(standing, folder, timeouts):
+    """The first node by name tends a shared folder."""
+    cluster = standing(2, timeouts=timeouts, shard_folder=str(folder))
+    cluster.start(1, slots=4)
+    list(train(cluster.client, "a", 1))
+    cluster.start(0, slots=0)
+    eventually(lambda: len(cluster.client.cluster_status().nodes) == 2)
+    assert list(folder.glob("a/*"))
+    cluster.signal(0, signal.SIGSTOP)
+    cluster.client.delete("a")
+    return cluster
+
+
+def test_another_node_removes_the_files_if_the_first_is_lost(standing, tmp_path):
+    delete_while_the_tending_node_sleeps(standing, tmp_path / "shards", QUICK)
+    assert not list(tmp_path.glob("shards/a/*"))
+
+
+def test_a_node_that_wakes_after_a_deletion_spares_the_next_run_of_that_name(standing, tmp_path):
+    timeouts = replace(QUICK, silence_s=600, pause_s=600, ledger_s=3)
+    cluster = delete_while_the_tending_node_sleeps(standing, tmp_path / "shards", timeouts)
+    [old] = tmp_path.glob("shards/a/*")
+    list(train(cluster.client, "a", 2))
+    cluster.signal(0, signal.SIGCONT)
+    eventually(lambda: not old.exists())
+    assert not cluster.client.verify("a").problems
+
+
 def test_a_session_survives_its_coordinator(standing):
     cluster = standing()
     cluster.start(0, slots=4)

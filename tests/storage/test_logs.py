@@ -31,12 +31,15 @@ def test_a_deleted_log_frees_its_name_and_shuts_out_its_old_writer(ledger):
     for log in old, neighbour:
         append_all(log, range(2))
         log.put("large", bytes(600_000))
+    late = ledger.deleter_of("gone")
     for _ in range(2):
-        ledger.delete_run("gone")
+        ledger.deleter_of("gone")()
     new = ledger.run_log("gone")
     assert "gone" not in ledger.run_names() and (new.entries(), new.get("large")) == ({}, None)
     assert new.append(0, b"new") and new.append(1, b"newer")
     assert not old.append(2, b"stale")
+    late()
+    assert new.entries() == {0: b"new", 1: b"newer"}
     assert len(neighbour.entries()) == 2 and neighbour.get("large") == bytes(600_000)
 
 

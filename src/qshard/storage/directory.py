@@ -5,6 +5,7 @@ import os
 import re
 import secrets
 import shutil
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -148,14 +149,24 @@ class DirectoryLedger:
         with disk_access("list", self._folder):
             return sorted({path.parts[-3] for path in self._folder.glob("runs/*/log/*[0-9]")})
 
-    def delete_run(self, name: str) -> None:
-        """By rename, so that a crash cannot leave half of a run."""
+    def deleter_of(self, name: str) -> Callable[[], None]:
+        """One rename, so that a crash cannot leave half of a run.
+
+        Its path leads through a mark in this run's folder, which a later run's does not have.
+        """
         folder, deleted = self._folder / "runs" / checked_name(name), self._folder / "deleted"
-        with disk_access("remove", folder), suppress(FileNotFoundError):
-            make_folder(deleted)
-            folder.rename(deleted / secrets.token_hex(8))
-            sync_folder(folder.parent)
-        shutil.rmtree(deleted, ignore_errors=True)
+        mark = folder / secrets.token_hex(8)
+        with disk_access("write", mark), suppress(FileNotFoundError):
+            mark.mkdir()
+
+        def delete() -> None:
+            with disk_access("remove", folder), suppress(FileNotFoundError):
+                make_folder(deleted)
+                (mark / "../.." / name).rename(deleted / mark.name)
+                sync_folder(folder.parent)
+            shutil.rmtree(deleted, ignore_errors=True)
+
+        return delete
 
     def position(self) -> Position:
         return NOWHERE

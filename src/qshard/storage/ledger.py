@@ -1,6 +1,7 @@
 """What a ledger back end provides, and how it can fail."""
 
 import re
+from collections.abc import Callable
 from typing import Protocol, TypeAlias
 
 from qshard.errors import AttemptError, InputError, QshardError
@@ -63,8 +64,11 @@ class Ledger(Protocol):
 
     def run_names(self) -> list[str]: ...
 
-    def delete_run(self, name: str) -> None:
-        """All at once, if it is there. Its name is then free."""
+    def deleter_of(self, name: str) -> Callable[[], None]:
+        """A function that deletes, all at once, the run that has this name now, if any.
+
+        However late it is called, it spares a run that has taken the name since.
+        """
 
     def position(self) -> Position:
         """Of a committed entry, in a ledger that is replicated."""

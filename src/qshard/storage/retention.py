@@ -19,9 +19,6 @@ class Retention(Struct, frozen=True):
     """No attempt before this (epoch, save) can be committed any more."""
 
 
-NOTHING_KEPT = Retention((), (1 << 62, 0))
-
-
 def attempt_name(epoch: int, save: int) -> str:
     return f"epoch{epoch}-save{save}-{secrets.token_hex(4)}"
 

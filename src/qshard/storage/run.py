@@ -41,8 +41,11 @@ class Run(RunView):
         self._commit_seconds = 0.0
 
     @classmethod
-    def create(cls, log: Log, spec: RunSpec, problem: bytes, plan: bytes) -> "Run":
-        """Create the run, or open it if it is the same one. An existing run keeps its plan."""
+    def create(cls, log: Log, spec: RunSpec, problem: bytes, plan: bytes, epoch: int = 0) -> "Run":
+        """Create the run, or open it if it is the same one. An existing run keeps its plan.
+
+        A new run's epochs come after `epoch`.
+        """
         if (spec.problem, spec.plan) != (codec.content_hash(problem), codec.content_hash(plan)):
             raise ValueError("the spec does not name this problem and plan")
         register = Register(log, RunEntry)
@@ -51,7 +54,7 @@ class Run(RunView):
             put_blob(log, plan)
             fault_point("run.creating")
             with suppress(FencedError):
-                register.store(RunEntry(change="create", spec=spec))
+                register.store(RunEntry(change="create", spec=spec, epoch=epoch))
         run = cls(log)
         run.require_same(spec)
         put_blob(log, problem)

@@ -21,10 +21,11 @@ from qshard.cluster.coordinator.training import Training
 from qshard.cluster.events import ClusterStatus, Event, NodeStatus, Process, Result, Verdict
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import InputError, QshardError, RefusedError
+from qshard.faults import fault_point
 from qshard.rank.requests import Prepare
 from qshard.storage.directory import DirectoryLog
-from qshard.storage.ledger import DamagedError, Ledger, Log, UnavailableError, checked_name
-from qshard.storage.retention import NOTHING_KEPT
+from qshard.storage.ledger import DamagedError, Ledger, Log, UnavailableError
+from qshard.storage.retention import Retention
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
@@ -100,7 +101,7 @@ class Desk:
 
     async def _open(self, name: str, creation: calls.Creation) -> Run:
         if creation.plan:
-            parts = creation.spec, creation.problem, creation.plan
+            parts = creation.spec, creation.problem, creation.plan, self._office.tenure.spent_epochs
             return await asyncio.to_thread(Run.create, self._log(name), *parts)
         run = await asyncio.to_thread(Run, self._log(name))
         run.require_same(creation.spec)
@@ -163,16 +164,28 @@ class Desk:
             return calls.Done()
 
     async def _delete(self, name: str) -> calls.Done:
-        """The files go first, so that a deletion which is interrupted can be repeated."""
+        """The files go first, so that a deletion which is interrupted can be repeated.
+
+        This leader or a node may wake up with its part when a new run has the name. So what is
+        to go is fixed first, and then the queue's write shows that the lead had not passed on.
+        """
         if self._ledger is None:
             raise InputError("a private cluster has no ledger to delete from")
-        checked_name(name)
         async with self.scheduler.changing:
             if job := self.scheduler.job_of(name):
                 raise InputError(f"{name} is {job.state}. Stop it before deleting it")
-            await self.scheduler.store_queue()  # Only the leader may.
-            await self._site.store.sweep(name, NOTHING_KEPT).wait(self._site.ledger_s)
-            await asyncio.to_thread(self._ledger.delete_run, name)
+            delete = await asyncio.to_thread(self._ledger.deleter_of, name)
+            # Each epoch takes an entry, so this bounds the epochs even of a run that is damaged.
+            entries = max(await asyncio.to_thread(self._log(name).entries), default=0)
+            spent = self._office.tenure.spent_epochs + entries
+            self._office.tenure = replace(self._office.tenure, spent_epochs=spent)
+            await self.scheduler.store_queue()
+            sweep = self._site.store.sweep(name, Retention((), (spent + 1, 0)))
+            await sweep.wait(self._site.ledger_s)
+            if sweep.failures:
+                raise NotYetError("a node was lost while it removed the run's files")
+            fault_point("run.deleting")
+            await asyncio.to_thread(delete)
         return calls.Done()
 
     async def _watch(self, call: calls.Watch, tell: Tell) -> calls.Done:
@@ -224,7 +237,8 @@ class Desk:
         while other := self.scheduler.job_of(call.run):
             await self._open(call.run, call.creation)
             await other.ended.wait()
-        run = await self._open(call.run, call.creation)
+        async with self.scheduler.changing:  # The run may be being deleted.
+            run = await self._open(call.run, call.creation)
         job = Simulation(call, run, self._site)
         return await self._see_through(job, tell)
 

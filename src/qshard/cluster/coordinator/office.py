@@ -35,6 +35,8 @@ class Tenure(Struct, frozen=True):
     """How many nodes the leader is connected to."""
     queue: tuple[str, ...] = ()
     sentences: tuple[Sentence, ...] = ()
+    spent_epochs: int = 0
+    """No deleted run got further. New runs begin here, so that a late sweep spares their files."""
 
 
 class Office:

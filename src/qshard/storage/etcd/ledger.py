@@ -2,6 +2,8 @@
 
 import struct
 from base64 import b64decode
+from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 import xxhash
@@ -78,18 +80,24 @@ class EtcdLog:
 
     def discard(self, name: str) -> None:
         key = self.locate(name)
-        self._remove({"key": key.encode()}, _under(self._parts_of(key)))
+        self._remove([{"key": key.encode()}, _under(self._parts_of(key))])
 
-    def delete(self) -> None:
-        self._remove({"key": self._next_key}, _under(self._root))
+    def deleter(self) -> Callable[[], None]:
+        """For the log that is there now, and no later one."""
+        counter = {"key": self._next_key}
+        if not (found := self._client.call("kv/range", counter).get("kvs")):
+            return lambda: None
+        is_same = {"target": "CREATE", "create_revision": found[0]["create_revision"]}
+        return partial(self._remove, [counter, _under(self._root)], counter | is_same)
 
     def locate(self, item: int | str) -> str:
         if isinstance(item, int):
             return f"{self._root}/log/{item:012d}"
         return f"{self._root}/objects/{checked_name(item)}"
 
-    def _remove(self, *spans: dict[str, bytes]) -> None:
-        self._client.call("kv/txn", {"success": [{"request_delete_range": s} for s in spans]})
+    def _remove(self, spans: list[dict[str, bytes]], *conditions: dict[str, Any]) -> None:
+        removals = [{"request_delete_range": span} for span in spans]
+        self._client.call("kv/txn", {"compare": conditions, "success": removals})
 
     def _parts_of(self, key: str) -> str:
         return f"{self._root}/parts{key.removeprefix(self._root)}"
@@ -149,8 +157,8 @@ class EtcdLedger:
         answer = self._client.call("kv/range", _under(f"{self._prefix}/next/runs"))
         return [key.rpartition("/")[2] for key in _values(answer)]
 
-    def delete_run(self, name: str) -> None:
-        self.run_log(name).delete()
+    def deleter_of(self, name: str) -> Callable[[], None]:
+        return self.run_log(name).deleter()
 
     def position(self) -> Position:
         # A linearizable read shows that an entry of its term is committed.
