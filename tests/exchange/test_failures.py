@@ -19,9 +19,9 @@ from qshard.exchange import links
 from qshard.exchange.fabric import Fabric
 from qshard.kernels.team import Team
 from qshard.planning.ownership import Ownership
-from tests.exchange.states import filled, own_indices, swapped, value_at
-from tests.support.meshes import run_ranks
+from tests.support.meshes import run_on_mesh
 from tests.support.programs import require_programs
+from tests.support.states import filled, own_indices, swapped, value_at
 
 HANDSHAKE_BYTES = 80
 both_transports = pytest.mark.parametrize("transport", ["auto", "tcp"])
@@ -65,7 +65,7 @@ def through_proxy(work, flipped_bit=None, most_bytes=65536, **options):
         return work(mesh)
 
     with server:
-        return run_ranks(start, [1, 1], reroute=reroute, **options)
+        return run_on_mesh(start, [1, 1], reroute=reroute, **options)
 
 
 @pytest.mark.parametrize("density", [1, 0.1])
@@ -109,7 +109,7 @@ def stream(mesh):
 )
 def test_damage_at_fault_points(fault_folder, transport, point, work):
     fault = faults.arm(fault_folder, point, "damage", rank=0)
-    _, error = run_ranks(work, [2], transport=transport, threads=2, until=[1])
+    _, error = run_on_mesh(work, [2], transport=transport, threads=2, until=[1])
     assert isinstance(error, CorruptionError)
     assert len(fault.firings) == 1
 
@@ -121,18 +121,18 @@ def test_a_peer_in_another_step(transport, shard_bits):
         mesh.step, ownership = mesh.rank, Ownership(shard_bits, (0, 1, 2))
         mesh.remap(mesh.allocate(ownership, 1, Team(1)), [(7, shard_bits)], ownership, Team(1))
 
-    for error in run_ranks(work, [2], transport=transport, until=[0, 1]):
+    for error in run_on_mesh(work, [2], transport=transport, until=[0, 1]):
         assert isinstance(error, CorruptionError)
 
 
 def test_a_chunk_of_another_epoch():
-    errors = run_ranks(remap, [2], options_of=lambda rank: {"epoch": rank}, until=[0, 1])
+    errors = run_on_mesh(remap, [2], options_of=lambda rank: {"epoch": rank}, until=[0, 1])
     assert all(isinstance(error, CorruptionError) for error in errors)
 
 
 @pytest.mark.parametrize("other", [{"secret": b"other"}, {"epoch": 8}, {"run": "other"}])
 def test_strangers_cannot_link(other):
-    error, _ = run_ranks(remap, [1, 1], options_of=lambda rank: other if rank else {}, until=[0])
+    error, _ = run_on_mesh(remap, [1, 1], options_of=lambda rank: other if rank else {}, until=[0])
     assert isinstance(error, AttemptError)
     assert error.suspects == (1,)
     assert "another secret" in str(error)
@@ -154,7 +154,7 @@ def test_junk_on_the_port_does_no_harm():
         outcome = remap(mesh)
         return outcome, mesh.all_gather(b"")
 
-    assert [each[0] for each in run_ranks(work, [1, 1], reroute=note_ports)] == ["right", "right"]
+    assert [each[0] for each in run_on_mesh(work, [1, 1], reroute=note_ports)] == ["right", "right"]
 
 
 @pytest.mark.parametrize("was_linked", [False, True])
@@ -164,7 +164,7 @@ def test_a_closed_peer_is_named(was_linked):
             remap(mesh)
         return mesh.close() if mesh.rank else remap(mesh)
 
-    error, _ = run_ranks(work, [1, 1], until=[0])
+    error, _ = run_on_mesh(work, [1, 1], until=[0])
     assert isinstance(error, AttemptError)
     assert error.suspects == (1,)
 
@@ -179,7 +179,7 @@ def test_a_wait_is_visible_and_has_a_deadline(transport, absent):
             return caught.value.suspects, mesh.waiting_on
         return None
 
-    outcomes = run_ranks(work, [2], transport=transport, patience_s=0.3)
+    outcomes = run_on_mesh(work, [2], transport=transport, patience_s=0.3)
     assert outcomes[1 - absent] == ((absent,), (absent,))
 
 
@@ -194,7 +194,7 @@ def test_a_paused_reader_is_not_a_cut(monkeypatch):
             threading.Timer(6, os.kill, (int(pids[1]), signal.SIGCONT)).start()
         return remap(mesh, 22)
 
-    assert run_ranks(work, [1, 1]) == ["right", "right"]
+    assert run_on_mesh(work, [1, 1]) == ["right", "right"]
 
 
 def in_own_network(function):
@@ -242,7 +242,7 @@ def test_a_one_way_cut_fails_the_link(direction, was_linked):
         return caught.value.suspects, time.monotonic() - start
 
     outcomes = in_own_network(
-        lambda: run_ranks(work, [1, 1], reroute=note_ports, until=[0], patience_s=20)
+        lambda: run_on_mesh(work, [1, 1], reroute=note_ports, until=[0], patience_s=20)
     )
     assert outcomes[0][0] == (1,)
     print(f"failed after {outcomes[0][1]:.1f} s")

@@ -12,8 +12,8 @@ from qshard.exchange.window import Window
 from qshard.kernels.movement import mail
 from qshard.kernels.team import Team, allocate
 from qshard.planning.ownership import Ownership, even_bounds
-from tests.exchange.states import filled, own_indices, swapped, value_at
-from tests.support.meshes import run_ranks
+from tests.support.meshes import run_on_mesh
+from tests.support.states import filled, own_indices, swapped, value_at
 
 
 def remap_and_check(mesh, ownership, swaps, density=1.0):
@@ -44,7 +44,7 @@ def test_large_numbers_and_poisoned_buffers(transport, start):
             remap_and_check(mesh, Ownership(10, (0, 1, 2)), [(1, 10)], density)
 
     first_come = multiprocessing.Lock()
-    run_ranks(work, [2], transport=transport, epoch=start, chunk_rows=5)
+    run_on_mesh(work, [2], transport=transport, epoch=start, chunk_rows=5)
 
 
 def test_schedules_agree_at_38_qubits_on_511_ranks():
@@ -92,7 +92,7 @@ def test_ranks_choose_their_window_alike():
             sizes.append(mesh.trader.windows[3].size)
         return sizes
 
-    first, *others = run_ranks(work, [2, 1, 1])
+    first, *others = run_on_mesh(work, [2, 1, 1])
     assert len(set(first)) > 1
     assert others == [first] * 3
 
@@ -110,7 +110,7 @@ def test_resident_memory_stays_bounded_over_many_kinds_of_remap():
             most = max(most, psutil.Process().memory_info().shared)
         return most - before
 
-    assert max(run_ranks(work, [64])) < 34 << 20
+    assert max(run_on_mesh(work, [64])) < 34 << 20
 
 
 @pytest.mark.skipif(not arena.is_supported(), reason="needs MADV_COLLAPSE")
@@ -131,7 +131,7 @@ def test_peak_memory_stays_bounded_in_the_arena(threads):
             mesh.remap(vectors, swaps, ownership, team)
         return peak_bytes() - before
 
-    assert max(run_ranks(work, [4], threads=threads)) < 48 << 20
+    assert max(run_on_mesh(work, [4], threads=threads)) < 48 << 20
 
 
 @pytest.mark.slow
@@ -143,7 +143,7 @@ def test_1000_ranks_under_a_low_descriptor_limit():
 
     limits = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (1024, limits[1]))
-    assert set(run_ranks(work, [1000])) == {499500}
+    assert set(run_on_mesh(work, [1000])) == {499500}
 
 
 @pytest.mark.slow
@@ -161,7 +161,7 @@ def test_one_transfer_above_4_gib(transport):
             assert np.array_equal(vector[start : start + piece], expected)
         return mesh.bytes_sent
 
-    assert min(run_ranks(work, [2], transport=transport, threads=4)) > 1 << 32
+    assert min(run_on_mesh(work, [2], transport=transport, threads=4)) > 1 << 32
 
 
 @pytest.mark.parametrize(
@@ -173,4 +173,4 @@ def test_a_peer_with_a_large_share_gets_several_links(bounds, swaps, links):
         remap_and_check(mesh, Ownership(21, bounds), swaps, density=0.8)
         return sum(link.chunks > 0 for link in mesh.trader.tcp._links._links.values())
 
-    assert min(run_ranks(work, [1] * (len(bounds) - 1))) >= links
+    assert min(run_on_mesh(work, [1] * (len(bounds) - 1))) >= links

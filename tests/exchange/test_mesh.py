@@ -6,8 +6,8 @@ import pytest
 from qshard.exchange import arena
 from qshard.kernels.team import Team
 from qshard.planning.ownership import Ownership, even_bounds
-from tests.exchange.states import filled, own_indices, swapped, value_at
-from tests.support.meshes import run_ranks
+from tests.support.meshes import run_on_mesh
+from tests.support.states import filled, own_indices, swapped, value_at
 
 CLUSTERS = [
     pytest.param([1], "auto", id="1"),
@@ -57,7 +57,7 @@ def random_remaps(mesh, shard_bits, rounds, slow_rank=None):
 
 @pytest.mark.parametrize(("machines", "transport"), CLUSTERS)
 def test_random_remaps(machines, transport):
-    sent = run_ranks(
+    sent = run_on_mesh(
         lambda mesh: random_remaps(mesh, [6, 7, 11, 16], 16),
         machines,
         transport=transport,
@@ -69,7 +69,7 @@ def test_random_remaps(machines, transport):
 @pytest.mark.parametrize(("machines", "transport"), CLUSTERS[3:7])
 @pytest.mark.parametrize("chunk_rows", [1, 3])
 def test_tiny_chunks(machines, transport, chunk_rows):
-    run_ranks(
+    run_on_mesh(
         lambda mesh: random_remaps(mesh, [6, 9], 8),
         machines,
         transport=transport,
@@ -79,11 +79,11 @@ def test_tiny_chunks(machines, transport, chunk_rows):
 
 @pytest.mark.parametrize("machines", [[63], [21, 21, 21]])
 def test_many_uneven_ranks(machines):
-    run_ranks(lambda mesh: random_remaps(mesh, [6, 10], 3), machines)
+    run_on_mesh(lambda mesh: random_remaps(mesh, [6, 10], 3), machines)
 
 
 def test_a_slow_rank_only_delays():
-    run_ranks(lambda mesh: random_remaps(mesh, [17], 1, slow_rank=1), [2, 2], threads=2)
+    run_on_mesh(lambda mesh: random_remaps(mesh, [17], 1, slow_rank=1), [2, 2], threads=2)
 
 
 @pytest.mark.parametrize("transport", ["auto", "tcp"])
@@ -96,7 +96,7 @@ def test_bytes_sent(transport, density, least, most):
         mesh.remap(vectors, [(4, 18), (11, 19)], ownership, Team(1))
         return mesh.bytes_sent / (0.75 * vectors[0].nbytes)
 
-    assert all(least <= share <= most for share in run_ranks(work, [4], transport=transport))
+    assert all(least <= share <= most for share in run_on_mesh(work, [4], transport=transport))
 
 
 def check_stream(mesh, ownership, team, flip, tile_bits, count):
@@ -128,7 +128,7 @@ def test_random_streams(machines, transport):
                 mesh, ownership, team, flip >> tile_bits << tile_bits, tile_bits, 1 + turn % 2
             )
 
-    run_ranks(work, machines, transport=transport, threads=2)
+    run_on_mesh(work, machines, transport=transport, threads=2)
 
 
 def test_streams_of_many_blocks():
@@ -136,7 +136,7 @@ def test_streams_of_many_blocks():
         for flip in 1 << 19, 0b1011 << 18, 0b111 << 19 | 64:
             check_stream(mesh, Ownership(20, (0, 1, 2, 4)), Team(2), flip, 6, 1)
 
-    run_ranks(work, [2, 1], threads=2)
+    run_on_mesh(work, [2, 1], threads=2)
 
 
 @pytest.mark.parametrize(("machines", "transport"), [*CLUSTERS, ([5, 6], "auto"), ([37], "auto")])
@@ -155,7 +155,7 @@ def test_collectives(machines, transport):
             messages = [rng.bytes(rng.integers(3 * length + 1)) for _ in range(mesh.ranks)]
             assert mesh.all_gather(messages[mesh.rank]) == messages
 
-    run_ranks(work, machines, transport=transport)
+    run_on_mesh(work, machines, transport=transport)
 
 
 @pytest.mark.skipif(not arena.is_supported(), reason="needs MADV_COLLAPSE")
@@ -183,7 +183,7 @@ def test_remaps_in_the_arena(machines, shard_bits, global_bits):
                 np.testing.assert_array_equal(vector, value_at(origin, number, density))
         return mesh._arena is not None
 
-    assert sum(run_ranks(work, machines, threads=3)) == sum(each for each in machines if each > 1)
+    assert sum(run_on_mesh(work, machines, threads=3)) == sum(each for each in machines if each > 1)
 
 
 @pytest.mark.skipif(not arena.is_supported(), reason="needs MADV_COLLAPSE")
@@ -207,7 +207,7 @@ def test_ranks_that_run_ahead_in_the_arena(ranks, shard_bits, threads):
             origin = swapped(origin, swaps)
         np.testing.assert_array_equal(vectors[0][sample], value_at(origin, 0, 1))
 
-    run_ranks(work, [ranks], threads=threads)
+    run_on_mesh(work, [ranks], threads=threads)
 
 
 @pytest.mark.skipif(not arena.is_supported(), reason="needs MADV_COLLAPSE")
@@ -220,4 +220,4 @@ def test_bytes_count_for_their_owner_whoever_swaps_them():
         mesh.remap(vectors, [(7, 20), (19, 21)], ownership, Team(1))
         return mesh.bytes_sent / (0.75 * vectors[0].nbytes)
 
-    assert run_ranks(work, [4]) == [0, 0.25, 0.5, 0.75]
+    assert run_on_mesh(work, [4]) == [0, 0.25, 0.5, 0.75]

@@ -9,8 +9,8 @@ from qshard.kernels.team import Team
 from qshard.planning.layout import mask_of
 from qshard.planning.ownership import Ownership, even_bounds
 from qshard.planning.slices import Piece
-from tests.exchange.states import filled, own_indices, swapped, value_at
-from tests.support.meshes import run_ranks
+from tests.support.meshes import run_on_mesh
+from tests.support.states import filled, own_indices, swapped, value_at
 
 
 def random_pieces(rng, free):
@@ -47,8 +47,8 @@ def remap_in_pieces(mesh, shard_bits, rounds):
 @pytest.mark.parametrize("machines", [[1, 1], [1] * 8, [2, 2], [3, 1, 3], [4]], ids=str)
 @pytest.mark.parametrize("shard_bits", [13, 18])
 def test_random_pieces(machines, shard_bits):
-    run_ranks(lambda mesh: remap_in_pieces(mesh, shard_bits, 12), machines, chunk_rows=64)
+    run_on_mesh(lambda mesh: remap_in_pieces(mesh, shard_bits, 12), machines, chunk_rows=64)
 
 
 def test_pieces_large_enough_to_be_timed_and_to_get_several_links():
-    run_ranks(lambda mesh: remap_in_pieces(mesh, 20, 6), [1, 1])
+    run_on_mesh(lambda mesh: remap_in_pieces(mesh, 20, 6), [1, 1])

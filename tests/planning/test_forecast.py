@@ -9,7 +9,7 @@ from qshard.errors import InputError
 from qshard.planning.forecast import forecast
 from qshard.planning.hardware import Hardware
 from qshard.planning.placement import place
-from tests.planning.test_lost_ranks import plan_of
+from tests.support.families import plan_of
 
 RANKS = 8
 SLOW = Hardware(cores_per_rank=4, network_bytes_per_s=1e7, round_trip_s=0)

@@ -9,10 +9,19 @@ from qshard.exchange.mesh import Mesh
 from qshard.numerics.jit import load_entries
 
 SECRET = bytes(range(32))
-DEADLINE_S = 300
 
 
-def run_ranks(work, machines, *, threads=1, reroute=None, until=None, options_of=None, **options):
+def run_on_mesh(
+    work,
+    machines,
+    *,
+    threads=1,
+    reroute=None,
+    until=None,
+    options_of=None,
+    deadline_s=300,
+    **options,
+):
     """Return what `work(mesh)` returned or raised on each rank.
 
     `machines` lists how many ranks each fabric has. `reroute(rank, addresses)` gives the addresses
@@ -37,7 +46,7 @@ def run_ranks(work, machines, *, threads=1, reroute=None, until=None, options_of
             error.add_note(traceback.format_exc())
             outcome = error
         pipe.send(outcome)
-        pipe.poll(DEADLINE_S)
+        pipe.poll(deadline_s)
 
     pipes, processes, outcomes = {}, [], {}
     try:
@@ -50,7 +59,7 @@ def run_ranks(work, machines, *, threads=1, reroute=None, until=None, options_of
         for fabric in fabrics:
             fabric.close()
         while not outcomes.keys() >= set(until or pipes.values()):
-            ready = wait([pipe for pipe, rank in pipes.items() if rank not in outcomes], DEADLINE_S)
+            ready = wait([pipe for pipe, rank in pipes.items() if rank not in outcomes], deadline_s)
             assert ready, f"only ranks {sorted(outcomes)} finished"
             for pipe in ready:
                 outcome = outcomes[pipes[pipe]] = pipe.recv()
