@@ -8,7 +8,8 @@ from pennylane import numpy as pnp
 from qshard.adapters.pennylane import FixedHamiltonian, QshardDevice
 from qshard.adapters.pennylane.gates import PACKABLE_NAMES, Gates
 from qshard.cluster.client import Client
-from tests.adapters.test_pennylane import WIRES, ansatz, both, close, hamiltonian, point
+from qshard.model.pauli import PauliSum
+from tests.support.qnodes import WIRES, ansatz, both, close, hamiltonian, point
 
 
 @pytest.fixture
@@ -88,6 +89,15 @@ def test_a_fixed_hamiltonian_from_an_observable():
 
     ours, theirs = both(energy)
     close(ours(FixedHamiltonian(hamiltonian())), theirs(hamiltonian()))
+
+
+def test_pennylanes_cache_sees_every_term_of_a_long_fixed_hamiltonian():
+    masks, cache = np.arange(1, 2048), {}
+    node = qml.QNode(lambda fixed: qml.expval(fixed), QshardDevice(ranks=1), cache=cache)
+    for chosen in 1000, 1001:
+        weights = 1.0 + chosen * (masks == chosen)
+        fixed = FixedHamiltonian(PauliSum.from_masks(0 * masks, masks, weights))
+        close(node(fixed), weights.sum())
 
 
 def test_many_means_take_one_sweep(sessions):

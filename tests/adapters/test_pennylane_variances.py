@@ -101,6 +101,13 @@ def test_a_fixed_hamiltonian():
     check(np.ravel(qml.gradients.param_shift(shifted)(POINT)), SUM)
 
 
+def test_pennylanes_cache_tells_fixed_hamiltonians_apart():
+    cache = {}
+    for observable in SUM, SUM + qml.X(0):
+        shifted = node(FixedHamiltonian(observable), diff_method="parameter-shift", cache=cache)
+        check(gradient(shifted), observable)
+
+
 def test_a_large_constant_costs_no_digits():
     check(gradient(node(SUM + 1e6 * qml.I(0), diff_method="parameter-shift")), SUM)
 
@@ -131,6 +138,15 @@ def test_trained_coefficients_are_refused():
     found = qml.grad(qml.QNode(measured, QshardDevice(3), diff_method="finite-diff"))(POINT)
     expected = differences(lambda x: variance(x, x[0] * qml.Z(0) + qml.X(1)))
     np.testing.assert_allclose(found, expected, atol=1e-5, rtol=0)
+
+
+def test_the_mended_rule_leaves_qutrits_alone():
+    def measured(x):
+        qml.TRX(x, 0)
+        return qml.var(qml.GellMann(0, 3))
+
+    shifted = qml.QNode(measured, qml.device("default.qutrit", 1), diff_method="parameter-shift")
+    np.testing.assert_allclose(qml.grad(shifted)(POINT[0]), np.sin(0.8), atol=1e-12, rtol=0)
 
 
 def test_a_batch_whose_later_tape_does_not_suit_the_adjoint_method():

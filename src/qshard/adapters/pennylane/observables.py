@@ -10,6 +10,7 @@ from scipy.sparse import coo_array
 
 from qshard.adapters.operators import as_numbers, from_entries, hermitian_sum
 from qshard.arrays import Ints
+from qshard.codec import encode
 from qshard.errors import InputError
 from qshard.model.pauli import MAX_QUBITS, PauliSum
 from qshard.numerics.bit_tables import moved_bits
@@ -36,6 +37,11 @@ class FixedHamiltonian(qml.operation.Operator):  # type: ignore[misc]
             )
         self.hyperparameters["operator"] = operator
 
+    @property
+    def hash(self) -> int:
+        """PennyLane's cache goes by it. Its own hash is of the terms as printed, so not of all."""
+        return hash((self.name, self.wires, encode(self.hyperparameters["operator"])))
+
 
 class Moment(qml.operation.Operator):  # type: ignore[misc]
     """(base - centre)^power, for the powers 1 and 2. The square is never multiplied out."""
@@ -46,6 +52,10 @@ class Moment(qml.operation.Operator):  # type: ignore[misc]
     def __init__(self, base: Any, centre: float, power: int) -> None:
         super().__init__(wires=base.wires)
         self.hyperparameters.update(base=base, centre=centre, power=power)
+
+    @property
+    def hash(self) -> int:
+        return hash((self.name, *self.hyperparameters.values()))
 
     def squared(self) -> "Moment":
         return Moment(self.hyperparameters["base"], self.hyperparameters["centre"], 2)

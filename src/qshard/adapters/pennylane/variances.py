@@ -12,12 +12,13 @@ from pennylane.devices.preprocess import null_postprocessing
 from pennylane.exceptions import DeviceError
 from pennylane.gradients import parameter_shift as rule
 from pennylane.measurements import VarianceMP
-from pennylane.ops import Prod
+from pennylane.ops import CompositeOp, Prod, SymbolicOp
 
 from qshard.adapters.pennylane.gates import is_differentiated
 from qshard.adapters.pennylane.observables import FixedHamiltonian, Moment, constant_of
 
 _INVOLUTIONS = ("PauliX", "PauliY", "PauliZ", "Hadamard", "Identity")
+_QUTRIT_OBSERVABLES = ("GellMann", "THermitian")
 
 
 @qml.transform  # type: ignore[untyped-decorator]
@@ -56,8 +57,18 @@ def _expand(tape: Any, *args: Any, **options: Any) -> Any:
 param_shift = qml.transform(qml.gradients.param_shift.tape_transform, expand_transform=_expand)
 
 
-def _rule_is_right(observable: Any) -> bool:
-    """Whether PennyLane knows the square, or is right that it is constant."""
+def _is_on_qutrits(observable: Any) -> bool:
+    if isinstance(observable, CompositeOp):
+        return any(map(_is_on_qutrits, observable.operands))
+    if isinstance(observable, SymbolicOp):
+        return _is_on_qutrits(observable.base)
+    return observable.name in _QUTRIT_OBSERVABLES
+
+
+def _keeps_its_rule(observable: Any) -> bool:
+    """PennyLane knows the square, is right that it is constant, or cannot measure a product."""
+    if _is_on_qutrits(observable):
+        return True
     if observable.pauli_rep is not None and len(observable.pauli_rep) == 1:
         return True
     if isinstance(observable, Prod) and observable.has_overlapping_wires:
@@ -68,7 +79,7 @@ def _rule_is_right(observable: Any) -> bool:
 
 def _with_varying_square(tape: Any, variances: Iterable[int]) -> list[int]:
     known = _known_to_vary(tape, variances)
-    return [k for k in variances if k in known or not _rule_is_right(tape.measurements[k].obs)]
+    return [k for k in variances if k in known or not _keeps_its_rule(tape.measurements[k].obs)]
 
 
 def _square(observable: Any) -> Any:
@@ -76,7 +87,7 @@ def _square(observable: Any) -> Any:
         return observable.squared()
     if isinstance(observable, FixedHamiltonian):
         return Moment(observable, 0.0, 2)
-    if _rule_is_right(observable):
+    if _keeps_its_rule(observable):
         return _known_square(observable)
     return qml.prod(observable, observable)
 
