@@ -54,3 +54,14 @@ On separate machines a woken leader ousted its successor. Its first write was fe
 to see by whom, and a second write that was already waiting then took the next number with the old
 term and queue. No result was touched, since runs have their own fence, but a run queued meanwhile
 would have been dropped. A leader now writes only after an entry of its own.
+
+## Deleting a run frees its name
+
+Everything else that a stale process does late is harmless, because numbers never come again. A
+deletion broke that: the next run of the name started from entry 0 and epoch 1. Tests showed a leader
+that woke in a deletion removing the new run's log, on both ledgers, and a node that woke with its
+sweep removing the new run's files from a shared folder.
+
+Now the log to be deleted is fixed before the leader proves its lead, and epochs go on from those of
+deleted runs. A sweep that lists the doomed attempts was considered instead. It would not cover an
+ordinary sweep of the old run that arrives late, which rising epochs do.
