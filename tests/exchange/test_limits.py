@@ -1,12 +1,15 @@
 import multiprocessing
 import resource
+import socket
+import threading
 from pathlib import Path
 
 import numpy as np
 import psutil
 import pytest
 
-from qshard.exchange import arena
+from qshard.exchange import arena, tcp
+from qshard.exchange.links import Link
 from qshard.exchange.schedule import schedule_remap, stream_pairs
 from qshard.exchange.window import Window
 from qshard.kernels.movement import mail
@@ -174,3 +177,35 @@ def test_a_peer_with_a_large_share_gets_several_links(bounds, swaps, links):
         return sum(link.chunks > 0 for link in mesh.trader.tcp._links._links.values())
 
     assert min(run_on_mesh(work, [1] * (len(bounds) - 1))) >= links
+
+
+def test_a_late_rank_is_not_flooded(monkeypatch):
+    monkeypatch.setattr(tcp, "_UNASKED_BYTES", 200_000)
+    ownership, swaps = Ownership(21, (0, 1, 2, 3, 4)), [(9, 21), (3, 22)]
+    arrived = multiprocessing.Barrier(4)
+
+    def work(mesh):
+        if mesh.rank == 3:
+            arrived.wait(60)
+            remap_and_check(mesh, ownership, swaps)
+            return 0
+        sent, wait = {}, Link._wait_long
+
+        def note(link):
+            if link.peer == 3 and link not in sent:
+                sent[link] = bytes_taken(link.socket)
+                if once.acquire(blocking=False):
+                    arrived.wait(60)
+            return wait(link)
+
+        once = threading.Lock()
+        Link._wait_long = note  # in this forked rank only
+        remap_and_check(mesh, ownership, swaps)
+        return next(iter(sent.values()))
+
+    def bytes_taken(connection):
+        """Linux's `tcpi_bytes_acked`."""
+        info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 128)
+        return int.from_bytes(info[120:], "little")
+
+    assert 5000 < max(run_on_mesh(work, [1] * 4)) < 20_000

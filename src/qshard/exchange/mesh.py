@@ -55,7 +55,7 @@ class Mesh:
         listener, tcp = fabric.claim(own.slot), None
         if min(slots) < 0:
             links = Links(listener, addresses, secret, f"mesh {run!r} epoch {epoch}", watch)
-            tcp = TcpTransport(links, watch, chunk_rows)
+            tcp = TcpTransport(links, watch, chunk_rows, self.ranks)
         else:
             listener.close()
         self.trader = Trader(watch, SharedTransport(fabric, slots, watch, chunk_rows), tcp, epoch)

@@ -21,6 +21,11 @@ CHUNK_ROWS = 8192
 
 _HEADER_BYTES = 8 * chunks.HEADER_WORDS
 _FEWEST_STRAND_ROWS = 2 * CHUNK_ROWS
+_UNASKED_BYTES = 32 << 20
+"""What all peers together may send a late rank. More would exhaust its kernel's socket memory,
+which then drops the packets of every link."""
+_LEAD_BYTES = 8 << 20
+"""How far one end of a link may pack ahead of what the other has sent in return."""
 
 
 class _Job(NamedTuple):
@@ -42,9 +47,10 @@ def _jobs_of(trade: Trade) -> Iterator[_Job]:
 class _Courier:
     """One thread's two buffers and its counts."""
 
-    def __init__(self, watch: Watch, chunk_rows: int) -> None:
+    def __init__(self, watch: Watch, chunk_rows: int, opening_bytes: int) -> None:
+        """It sends `opening_bytes` of a job before it knows that the peer has begun it too."""
         self.bytes_sent = self.progress = 0
-        self._watch, self._chunk_rows = watch, chunk_rows
+        self._watch, self._chunk_rows, self._opening_bytes = watch, chunk_rows, opening_bytes
 
     @cached_property
     def _buffers(self) -> list[Floats]:
@@ -58,21 +64,23 @@ class _Courier:
             (row, min(self._chunk_rows, rows.stop - row)) for row in rows[:: self._chunk_rows]
         ]
         packed = unpacked = filled = length = 0
-        unsent = outbox[:0]
+        unsent, ends, credit = outbox[:0], [0], self._opening_bytes
         while unsent or unpacked < len(pieces):
-            if not unsent and packed < len(pieces):
+            if not unsent and packed < len(pieces) and ends[-1] - ends[unpacked] < _LEAD_BYTES:
                 first, count = pieces[packed]
                 if first <= halfway_row < first + count:
                     trade.halfway()
                 number = link.chunks + packed
                 words = chunks.pack(route, trade.sources, first, count, out_address, number, False)
                 unsent, packed = outbox[: 8 * words], packed + 1
+                ends.append(ends[-1] + len(unsent))
+            allowed = unsent if unpacked or filled else unsent[:credit]
             # Rows may be overwritten only after they were packed.
             room = inbox[filled : length or _HEADER_BYTES] if unpacked < packed else inbox[:0]
-            can_send, can_receive = link.wait(bool(unsent), len(room))
-            sent = link.send(unsent) if can_send else 0
+            can_send, can_receive = link.wait(bool(allowed), len(room))
+            sent = link.send(allowed) if can_send else 0
             received = link.receive(room) if can_receive else 0
-            unsent = unsent[sent:]
+            unsent, credit = unsent[sent:], credit - sent
             self.bytes_sent += sent
             self.progress += sent + received
             filled += received
@@ -96,9 +104,10 @@ class TcpTransport:
     A courier that finds no job left in one trade goes on to the next, if that has been started.
     """
 
-    def __init__(self, links: Links, watch: Watch, chunk_rows: int) -> None:
+    def __init__(self, links: Links, watch: Watch, chunk_rows: int, ranks: int) -> None:
         self._links, self._watch = links, watch
-        self._couriers = [_Courier(watch, chunk_rows) for _ in range(MOST_LINKS_IN_FLIGHT)]
+        opening = max(_UNASKED_BYTES // (ranks + MOST_LINKS_IN_FLIGHT), _HEADER_BYTES)
+        self._couriers = [_Courier(watch, chunk_rows, opening) for _ in range(MOST_LINKS_IN_FLIGHT)]
         self._threads = [ThreadPoolExecutor(1) for _ in self._couriers]
         self._shifts: list[Future[None]] = []
         self._latest: dict[tuple[int, int], _Job] = {}
