@@ -34,8 +34,45 @@ to 8.0 s.
 That rule ended two 34-qubit attempts on 64 machines with no fault injected. It had two flaws. The 7 s
 ran from the start of the wait, so after a long wait for a slow peer, three quick retransmissions
 were enough. And the limit was the same for a step of a second and one of ten minutes. Now silence
-counts from the last answer, and may last as long as the step had run, from 7 to 120 s. We do not know
-which flaw struck, and the change is tested on one machine only.
+counts from the last answer, and may last as long as the step had run, from 7 to 120 s. Both were real
+flaws, but the next section shows that neither need have been the cause.
+
+## A late rank drowns
+
+With that rule a 34-qubit step on 61 healthy machines still failed: "nothing was acknowledged for
+120 s". We had blamed congested tunnels, but two minutes is no congestion. The kernels' counters told
+more. Of ten machines that we looked at, two had entered TCP memory pressure 4 and 6 times, and had dropped
+1,810 and 2,517 packets from their receive queues. The other eight had dropped at most 2. We did not
+read the counters at the far end of the failed link.
+
+A rank that is early sends as much as the socket takes, and a receive buffer grows to 32 MiB there.
+Sixty early peers can so park far more in a late rank's kernel than the 740 MiB that it allows all
+sockets together. The kernel then drops packets on every link, also on the eight that the rank is
+reading. The memory is held by links that it will read only after those, so this is close to a
+deadlock. Each sender backs off, and sees no acknowledgement. It could only get worse with 511 peers.
+
+| Option | Why not |
+| --- | --- |
+| A small fixed `SO_RCVBUF` | It ends autotuning, and 511 links times what one fast link needs is still too much |
+| A barrier before each remap | Early ranks could no longer trade with each other |
+| Each end waits for the other's go | A round trip for every peer, also where the whole trade is a few bytes |
+| **Send an opening, and the rest once the peer's first bytes are in** | Chosen. A trade is symmetric, so those bytes are the go |
+
+The opening is 32 MiB divided among the ranks, so small trades and small clusters wait for nothing.
+
+## Several links to one peer
+
+One connection moved 46 MiB/s between two of the test machines, and a remap of one bit has one peer.
+A peer now gets links in proportion to its share of the trade. MiB/s that one machine sends:
+
+| Links in flight | 1 | 2 | 4 | 8 | 16 |
+| --- | --- | --- | --- | --- | --- |
+| 2 machines (1, 2, 4 and 8 links to the peer) | | 46 | 93 | 83 | 83 |
+| 8 machines | 45 | | 150 | 207 | 228 |
+
+We guessed that BBR was holding one connection back, since its round trip is 1 ms when idle and 40 ms
+under load. CUBIC gave the same rates (47, 226 and 211 MiB/s with 1, 8 and 16 links, against 45, 218
+and 205), so the system's choice is left alone.
 
 ## Peers in flight
 
