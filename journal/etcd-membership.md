@@ -83,3 +83,11 @@ seeds, with 3 and 5 members. None of 58,585 acknowledged steps was lost or chang
 
 In one timing with a small ledger, a cluster of three was founded in 1.3 s, an emptied member served
 again after 0.3 s, and all three were back 2.7 s after being killed.
+
+## A killed etcd under a living supervisor
+
+The test that kills one leader and pauses the next failed in 4 of about 100 runs under load. The pause
+came before the killed member had seen a quorum, so it waited out `regroup_s`, with one member left.
+Quicker polling cannot close that gap. But its supervisor has watched the disk all along: if a signal
+ended etcd, and a fresh reading of the log goes as far as any before, the voter has forgotten nothing,
+and now starts at once. After that 112 runs of 112 passed under the same kind of load.

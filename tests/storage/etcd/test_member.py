@@ -102,6 +102,36 @@ def test_commits_go_on_while_leaders_are_killed_paused_and_wiped(cluster):
     assert saved_steps(cluster) == run.step
 
 
+def test_a_killed_member_comes_back_at_once_while_another_is_paused(tmp_path):
+    with EtcdCluster(tmp_path, regroup_s=600, ledger_s=600) as cluster:
+        commit_steps(cluster, 5)
+        leader = leader_of(cluster)
+        os.kill(cluster.members[leader].pid, signal.SIGSTOP)
+        # Of two equal logs, a regrouping would have the lower member start.
+        killed = max(set(cluster.everyone) - {leader})
+        os.kill(cluster.members[killed].pid, signal.SIGKILL)
+        cluster.await_serving(killed)
+        assert saved_steps(cluster) == 5
+
+
+def test_a_killed_member_whose_files_go_back_meanwhile_waits(cluster):
+    restore = back_up(cluster, 1)
+    commit_steps(cluster, 2)
+    cluster.stop(2)
+    commit_steps(cluster, 5)
+    cluster.stop(0)
+    cluster.start(2)
+    await_news(cluster, "2 waits a little")  # So member 1 has been asked how far its log goes.
+    since, pid = len(cluster.news), cluster.members[1].pid
+    os.kill(pid, signal.SIGSTOP)
+    restore(unnoticeably=True)
+    os.kill(pid, signal.SIGKILL)
+    await_news(cluster, "1 waits a little", since)
+    cluster.start(0)
+    cluster.await_serving(0, 1, 2)
+    assert saved_steps(cluster) == 7
+
+
 @pytest.mark.parametrize("lost_disk", [False, True])
 def test_a_power_cut_of_all_heals_by_itself(cluster, lost_disk):
     commit_steps(cluster, 5)

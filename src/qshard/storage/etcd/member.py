@@ -57,6 +57,8 @@ class EtcdMember:
         """Two members that join at once wait for each other for ever, until one gives way."""
         self._hang_s = cluster.timeouts.ledger_s
         """It doubles with each restart, so a member that is only slow gets there in the end."""
+        self._killed_at = NOWHERE
+        """How far etcd's log went when a signal ended it, until it is started again."""
         self._last_news = ""
         self._listening: Future[Callable[[], object]] = Future()
         self._thread = threading.Thread(target=lambda: asyncio.run(self._main()), daemon=True)
@@ -120,6 +122,9 @@ class EtcdMember:
 
     async def _await_turn(self) -> dict[str, str]:
         """Wait until the member may start. Returns the flags to start it with."""
+        if await asyncio.to_thread(self._was_only_killed):
+            self._say(Action.RESTART.value)
+            return {}
         regroup_s = self._cluster.timeouts.regroup_s
         began = waiting_since = time.monotonic()
         while True:
@@ -143,6 +148,12 @@ class EtcdMember:
                 # What stopped etcd may have passed, as a full disk does.
                 began, self._exits = now, min(self._exits, _USELESS_AFTER_EXITS - 1)
             await asyncio.sleep(_POLL_S)
+
+    def _was_only_killed(self) -> bool:
+        """A voter that is seen to have forgotten nothing is as safe as one that never stopped."""
+        killed_at, self._killed_at = self._killed_at, NOWHERE
+        disk = MemberDisk(self._disk.folder)  # One that reads the files afresh.
+        return killed_at != NOWHERE and disk.is_original() and disk.position() >= killed_at
 
     def _way_out(self, standings: dict[int, Standing]) -> str:
         missing = [
@@ -182,6 +193,8 @@ class EtcdMember:
             hanging.cancel()
         self._process = None
         self._exits += process.returncode >= 0
+        if process.returncode < 0:
+            self._killed_at = await asyncio.to_thread(self._disk.position)
         lines = launch.log_path(self._disk).read_text(errors="replace").splitlines()
         cause = next((line for line in lines if "panic" in line or "fatal" in line), "")
         self._say(f"exited with code {process.returncode}. {cause[:400]}")
@@ -191,6 +204,7 @@ class EtcdMember:
         while True:
             await asyncio.sleep(_TIDY_S)
             with suppress(UnavailableError, OSError):
+                await asyncio.to_thread(self._disk.position)  # It remembers the highest.
                 await asyncio.to_thread(housekeeper.tidy)
                 self._exits = 0
 
