@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from qshard.chemistry import build_ansatz, jordan_wigner
-from qshard.errors import AttemptError
+from qshard.errors import AttemptError, InputError
 from qshard.exchange import tcp
 from qshard.exchange.mesh import Mesh
 from qshard.model.problem import Problem
@@ -195,3 +195,16 @@ def test_a_simulation_can_stop_between_overlapped_remaps(kind, sliced):
     found, wanted = (run_ranks(plan, 4, requests, transport=each) for each in ("tcp", "auto"))
     assert [*map(state_digest, found)] == [*map(state_digest, wanted)]
     assert sliced()
+
+
+def test_ranks_that_would_cut_differently_refuse_to_trade(monkeypatch):
+    arrange = LocalState._arrange
+
+    def odd_one_out(self, *arguments):
+        if self.mesh.rank == 2:
+            overlap._MOST_PIECE_BITS = 1
+        return arrange(self, *arguments)
+
+    monkeypatch.setattr(LocalState, "_arrange", odd_one_out)
+    with pytest.raises(InputError, match="same release"):
+        fingerprint("real", 0, 4, transport="tcp")

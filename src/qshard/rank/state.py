@@ -2,12 +2,14 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from functools import cache, partial
+from hashlib import sha256
 from itertools import groupby
 from typing import Any
 
 import numpy as np
 
 from qshard.arrays import Floats, Ints
+from qshard.errors import InputError
 from qshard.exchange.mesh import Mesh
 from qshard.exchange.shuffle import shuffle
 from qshard.faults import INJECTED_DAMAGE, fault_context, fault_point
@@ -104,7 +106,12 @@ class LocalState:
         actions = self.program.placement.phases[phase].actions[start:stop]
         if not self.mesh.trader.tcp:
             return actions
-        return overlapped(self.program.plan, phase, actions, self.ownership, self.mesh.machines)
+        order = overlapped(self.program.plan, phase, actions, self.ownership, self.mesh.machines)
+        # Pieces follow from fitted rates, and a chunk's label does not say which piece it is in.
+        pieces = [each.pieces if isinstance(each, Overlap) else None for each in order]
+        if len(set(self.mesh.all_gather(sha256(repr(pieces).encode()).digest()))) > 1:
+            raise InputError("the machines cut remaps differently. Install the same release on all")
+        return order
 
     def _overlap(self, overlap: Overlap, phase: str) -> None:
         middle, finishers, finished = overlap.pieces[len(overlap.pieces) // 2], [], 0
