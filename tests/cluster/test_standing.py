@@ -12,6 +12,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+from qshard.cluster import calls
 from qshard.cluster.client import Client
 from qshard.cluster.coordinator.foreman import MAX_RETRIES
 from qshard.cluster.coordinator.office import Tenure
@@ -335,6 +336,25 @@ def test_a_leader_that_wakes_in_a_deletion_spares_the_next_run_of_that_name(stan
     old.resume()
     eventually(lambda: are_gone([old]))
     assert_like_twin(cluster.client, "a", events)
+
+
+def test_calls_that_are_repeated_late_spare_the_next_run_of_that_name(standing, monkeypatch):
+    cluster = standing()
+    cluster.start(0, 1, slots=2)
+    until_step(train(cluster.client, "a", ENDLESS))
+    leader, asked = cluster.client._standing, []
+    ask = leader.ask
+    with monkeypatch.context() as patch:
+        patch.setattr(leader, "ask", lambda call, *rest: asked.append(call) or ask(call, *rest))
+        cluster.client.stop("a")
+        cluster.client.delete("a")
+    stop, delete = (call for call in asked if isinstance(call, calls.Stop | calls.Delete))
+    until_step(train(cluster.client, "a", ENDLESS))
+    ask(stop, calls.Done)
+    assert cluster.client.status("a").state == "running"
+    cluster.client.stop("a")
+    ask(delete, calls.Done)
+    assert cluster.client.status("a").step > 0
 
 
 def delete_while_the_tending_node_sleeps(standing, folder, timeouts):

@@ -64,12 +64,27 @@ class Watch(_Message, frozen=True):
     """Older notices are left out."""
 
 
+class Identify(_Message, frozen=True):
+    run: str
+
+
+class Identity(_Message, frozen=True):
+    """It keeps a call that is repeated late from reaching a newer run of the same name."""
+
+    created_unix_time: float | None
+    """None if there is no run that can be read."""
+
+
 class Stop(_Message, frozen=True):
     run: str
+    created_unix_time: float | None = None
+    """If given, any other run of the name is left alone."""
 
 
 class Delete(_Message, frozen=True):
     run: str
+    created_unix_time: float | None
+    """From its `Identity`. Any other run of the name is left alone."""
 
 
 class Verify(_Message, frozen=True):
@@ -143,10 +158,8 @@ class Error(_Message, frozen=True):
 
 
 Reading: TypeAlias = Describe | FetchProblem | FetchHistory
-Call: TypeAlias = (
-    Reading | Submit | Watch | Stop | Delete | Verify | Compute | Simulate | Survey | Shutdown
-)
-Reply: TypeAlias = (
-    Description | Blob | History | Accepted | Done | PlanWanted | Verdict | Result | ClusterStatus
-)
+_Change: TypeAlias = Submit | Stop | Delete | Shutdown
+Call: TypeAlias = Reading | _Change | Identify | Watch | Verify | Compute | Simulate | Survey
+_Stored: TypeAlias = Description | Identity | Blob | History
+Reply: TypeAlias = _Stored | Accepted | Done | PlanWanted | Verdict | Result | ClusterStatus
 FromLeader: TypeAlias = Reply | Error | Standby | Beat | Event

@@ -119,9 +119,9 @@ class Client:
 
     def stop(self, run: str) -> None:
         run = self._name(run)
-        self._entry(run)
+        entry = self._entry(run)
         if self._standing:
-            self._standing.ask(calls.Stop(run), calls.Done)
+            self._standing.ask(calls.Stop(run, entry.spec.created_unix_time), calls.Done)
         else:
             live.stop(run)
 
@@ -131,7 +131,8 @@ class Client:
             raise InputError(f"without --cluster a run is only its directory. Remove {run} itself")
         if self._name(run) not in self.cluster_status().runs:
             raise NoSuchRunError(f"the cluster has no run {run}. See: qshard cluster status")
-        self._standing.ask(calls.Delete(run), calls.Done)
+        identity = self._standing.ask(calls.Identify(run), calls.Identity)
+        self._standing.ask(calls.Delete(run, identity.created_unix_time), calls.Done)
 
     def status(self, run: str) -> RunStatus:
         run = self._name(run)

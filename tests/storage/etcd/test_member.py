@@ -126,7 +126,7 @@ def test_a_killed_member_whose_files_go_back_meanwhile_waits(cluster):
     os.kill(pid, signal.SIGSTOP)
     restore(unnoticeably=True)
     os.kill(pid, signal.SIGKILL)
-    await_news(cluster, "1 waits a little", since)
+    await_news(cluster, "1 waits: too few members with data answer", since)
     cluster.start(0)
     cluster.await_serving(0, 1, 2)
     assert saved_steps(cluster) == 7

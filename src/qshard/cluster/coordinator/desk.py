@@ -76,10 +76,12 @@ class Desk:
                 return await asyncio.shield(self._submit(call))
             case calls.Watch():
                 return await self._watch(call, tell)
+            case calls.Identify():
+                return calls.Identity(await self._created(call.run))
             case calls.Stop():
-                return await asyncio.shield(self._stop(call.run))
+                return await asyncio.shield(self._stop(call.run, call.created_unix_time))
             case calls.Delete():
-                return await asyncio.shield(self._delete(call.run))
+                return await asyncio.shield(self._delete(call.run, call.created_unix_time))
             case calls.Verify():
                 return await self._verify(call.run)
             case calls.Compute():
@@ -149,8 +151,17 @@ class Desk:
                     await self.scheduler.add(job, place)
             return calls.Accepted(step, submitted_at)
 
-    async def _stop(self, name: str) -> calls.Done:
+    async def _created(self, name: str) -> float | None:
+        try:
+            view = await asyncio.to_thread(RunView, self._log(name))
+        except (InputError, DamagedError):
+            return None
+        return view.spec.created_unix_time
+
+    async def _stop(self, name: str, created: float | None) -> calls.Done:
         async with self.scheduler.changing:
+            if created is not None and await self._created(name) not in (None, created):
+                return calls.Done()
             if job := self.scheduler.job_of(name):
                 place = self.scheduler.jobs.index(job)
                 await self.scheduler.withdraw(job)
@@ -163,7 +174,7 @@ class Desk:
                 await asyncio.to_thread(RunView, self._log(name))
             return calls.Done()
 
-    async def _delete(self, name: str) -> calls.Done:
+    async def _delete(self, name: str, created: float | None) -> calls.Done:
         """The files go first, so that a deletion which is interrupted can be repeated.
 
         This leader or a node may wake up with its part when a new run has the name. So what is
@@ -172,6 +183,8 @@ class Desk:
         if self._ledger is None:
             raise InputError("a private cluster has no ledger to delete from")
         async with self.scheduler.changing:
+            if await self._created(name) not in (None, created):
+                return calls.Done()  # The run that was meant has gone.
             if job := self.scheduler.job_of(name):
                 raise InputError(f"{name} is {job.state}. Stop it before deleting it")
             delete = await asyncio.to_thread(self._ledger.deleter_of, name)

@@ -152,8 +152,11 @@ class EtcdMember:
     def _was_only_killed(self) -> bool:
         """A voter that is seen to have forgotten nothing is as safe as one that never stopped."""
         killed_at, self._killed_at = self._killed_at, NOWHERE
-        disk = MemberDisk(self._disk.folder)  # One that reads the files afresh.
-        return killed_at != NOWHERE and disk.is_original() and disk.position() >= killed_at
+        seen = max(killed_at, self._disk.position())
+        self._disk = MemberDisk(self._disk.folder)  # It reads the files afresh.
+        if self._disk.position() < seen:
+            self._disk.disown()
+        return killed_at != NOWHERE and self._disk.is_original()
 
     def _way_out(self, standings: dict[int, Standing]) -> str:
         missing = [

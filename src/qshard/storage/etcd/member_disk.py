@@ -39,6 +39,11 @@ class MemberDisk:
             write_new_file(self._anchor_stamp, self._stamp())
         make_folder(self.data, mode=0o700)
 
+    def disown(self) -> None:
+        """The files were seen to go back, so they count as put back from a copy."""
+        self._anchor_stamp.unlink(missing_ok=True)
+        sync_folder(self.folder)
+
     def wipe(self) -> None:
         """By rename, so that a crash cannot leave half of the files."""
         discarded = self.folder / "discarded"
