@@ -119,6 +119,12 @@ class Storm:
         self.most_links = max([self.most_links, *links.values()])
         if who == "overlap":
             return self.in_pieces(how, node)
+        if who == "short":  # For a problem whose remaps go in pieces only with a rank missing.
+            self.note("node-killed", working[-1])
+            with self.killed(working[-1]):
+                time.sleep(2)
+                self.await_commit()
+                return self.in_pieces(how, node)
         if who == "rank":
             pids = machines.ranks(node)
             self.note(kind, node)

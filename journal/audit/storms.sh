@@ -36,10 +36,14 @@ part() {
     molecule)
         chain=$(python -c 'print(";".join(f"H 0 {k % 3 / 10} {1.1 * k}" for k in range(12)))')
         qshard ansatz "$chain" --ansatz lucj --output "$out/molecule.problem" &&
-            storm molecule 8 overlap-kill overlap-damage ;;
+            storm molecule 8 short-kill short-damage ;;
     patience)
         problem patience 26 170 complex &&
             python patience.py "$out/patience" "$out/patience.problem" && judge patience ;;
+    members | late)
+        problem "$1" "$([ "$1" = late ] && echo 24 || echo 21)" 3 complex &&
+            python "$1.py" "$out/$1" "$out/$1.problem" "$seed" && judge "$1" ;;
+    deletion-*) python deletion.py "$out/$1" "$seed" "${1#*-}" ;;
     guests) python guests.py "$out/guests" "$seed" ;;
     upgrade) unpack old 92d058d && python upgrade.py "$out/upgrade" "$seed" "$out/old" ;;
     *) false ;;
@@ -48,7 +52,7 @@ part() {
 
 unpack new HEAD
 export PYTHONPATH="$out/new/src"
-for each in ${*:-upgrade guests 16 molecule patience 64 256}; do
+for each in ${*:-upgrade guests 16 molecule patience members late deletion-etcd deletion-directory 64 256}; do
     part "$each" > "$out/$each.log" 2>&1 || echo "FAIL the part" >> "$out/$each.log"
     find "$out" -name '*.shard' -delete
 done
