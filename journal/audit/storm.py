@@ -120,8 +120,9 @@ class Storm:
         if who == "overlap":
             return self.in_pieces(how, node)
         if who == "short":  # For a problem whose remaps go in pieces only with a rank missing.
-            self.note("node-killed", working[-1])
-            with self.killed(working[-1]):
+            other = next(each for each in order if each != node)
+            self.note("node-killed", other)
+            with self.killed(other):
                 time.sleep(2)
                 self.await_commit()
                 return self.in_pieces(how, node)
