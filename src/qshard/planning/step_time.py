@@ -16,6 +16,8 @@ _NETWORK_EFFICIENCY = 0.9
 """The share of the plain sockets' rate that a step gets."""
 _SENT_BYTES_PER_CORE_S = 1.5e9
 """What one core can send and receive over TCP."""
+_ONE_WAY_BYTES = 64 << 10
+"""A smaller transfer to a peer waits for no acknowledgement."""
 _COLLECTIVES = 5
 _COORDINATION_S, _COORDINATION_PER_RANK_S = 0.003, 0.00024
 
@@ -67,7 +69,8 @@ class _Wire:
         for action in actions:
             if sent := self._bytes(action, phase):
                 peers = (1 << len(action.swaps)) - 1 if isinstance(action, Remap) else 1
-                total += pieces * peers * self._round_trip_s
+                trips = 0.5 if sent < peers * _ONE_WAY_BYTES else 1
+                total += pieces * peers * trips * self._round_trip_s
                 total += sent / min(self._bytes_per_s, self.cores * _SENT_BYTES_PER_CORE_S)
         return total
 
