@@ -132,6 +132,26 @@ def test_a_killed_member_whose_files_go_back_meanwhile_waits(cluster):
     assert saved_steps(cluster) == 7
 
 
+def test_files_that_go_back_by_whole_log_segments_are_not_trusted(cluster):
+    commit_steps(cluster, 2)
+    restore, filler = back_up(cluster, 1), cluster.ledger.run_log("filler")
+    for number in range(300):
+        filler.put(f"b{number}", bytes([number % 256]) * 500_000)
+    cluster.stop(1)
+    cluster.start(1)
+    cluster.await_serving(1)
+    cluster.stop(0, 2)
+    since = len(cluster.news)
+    cluster.start(2)
+    await_news(cluster, "2 waits a little", since)  # So member 1 has read its log.
+    since, pid = len(cluster.news), cluster.members[1].pid
+    os.kill(pid, signal.SIGSTOP)
+    restore(unnoticeably=True)
+    os.kill(pid, signal.SIGKILL)
+    await_news(cluster, "1 waits: too few members with data answer", since)
+    assert not any("1 restarts" in line for line in cluster.news[since:])
+
+
 @pytest.mark.parametrize("lost_disk", [False, True])
 def test_a_power_cut_of_all_heals_by_itself(cluster, lost_disk):
     commit_steps(cluster, 5)

@@ -57,8 +57,8 @@ class EtcdMember:
         """Two members that join at once wait for each other for ever, until one gives way."""
         self._hang_s = cluster.timeouts.ledger_s
         """It doubles with each restart, so a member that is only slow gets there in the end."""
-        self._killed_at = NOWHERE
-        """How far etcd's log went when a signal ended it, until it is started again."""
+        self._was_killed = False
+        """Whether a signal ended etcd, until it is started again."""
         self._last_news = ""
         self._listening: Future[Callable[[], object]] = Future()
         self._thread = threading.Thread(target=lambda: asyncio.run(self._main()), daemon=True)
@@ -122,7 +122,10 @@ class EtcdMember:
 
     async def _await_turn(self) -> dict[str, str]:
         """Wait until the member may start. Returns the flags to start it with."""
-        if await asyncio.to_thread(self._was_only_killed):
+        was_killed, self._was_killed = self._was_killed, False
+        is_whole = await asyncio.to_thread(self._reread_disk)
+        # A voter that is seen to have forgotten nothing is as safe as one that never stopped.
+        if was_killed and is_whole and self._disk.highest != NOWHERE and self._disk.is_original():
             self._say(Action.RESTART.value)
             return {}
         regroup_s = self._cluster.timeouts.regroup_s
@@ -137,7 +140,7 @@ class EtcdMember:
             if action in DEADLOCKS or quorum:
                 waiting_since = now
             self._say(action.value + self._way_out(standings) * (action in DEADLOCKS))
-            if action is Action.RESTART:
+            if action is Action.RESTART and await asyncio.to_thread(self._reread_disk):
                 return {}
             if action in (Action.FOUND, Action.REVIVE):
                 self._disk.wipe()
@@ -149,14 +152,13 @@ class EtcdMember:
                 began, self._exits = now, min(self._exits, _USELESS_AFTER_EXITS - 1)
             await asyncio.sleep(_POLL_S)
 
-    def _was_only_killed(self) -> bool:
-        """A voter that is seen to have forgotten nothing is as safe as one that never stopped."""
-        killed_at, self._killed_at = self._killed_at, NOWHERE
-        seen = max(killed_at, self._disk.position())
-        self._disk = MemberDisk(self._disk.folder)  # It reads the files afresh.
-        if self._disk.position() < seen:
-            self._disk.disown()
-        return killed_at != NOWHERE and self._disk.is_original()
+    def _reread_disk(self) -> bool:
+        """Whether the files still hold all that was seen in them."""
+        seen, fresh = self._disk.highest, MemberDisk(self._disk.folder)
+        if not (is_whole := fresh.position() >= seen):
+            fresh.disown()
+        self._disk = fresh
+        return is_whole
 
     def _way_out(self, standings: dict[int, Standing]) -> str:
         missing = [
@@ -196,8 +198,8 @@ class EtcdMember:
             hanging.cancel()
         self._process = None
         self._exits += process.returncode >= 0
-        if process.returncode < 0:
-            self._killed_at = await asyncio.to_thread(self._disk.position)
+        self._was_killed = process.returncode < 0
+        await asyncio.to_thread(self._disk.position)  # It remembers the highest.
         lines = launch.log_path(self._disk).read_text(errors="replace").splitlines()
         cause = next((line for line in lines if "panic" in line or "fatal" in line), "")
         self._say(f"exited with code {process.returncode}. {cause[:400]}")

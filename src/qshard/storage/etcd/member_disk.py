@@ -20,6 +20,8 @@ class MemberDisk:
         self._anchor = self.folder / "anchor"
         self._anchor_stamp = self.folder / "anchor.stamp"
         self._progress: dict[Path, tuple[int, Position]] = {}
+        self.highest: Position = (0, 0)
+        """That `position` has found since etcd was last started on these files."""
 
     def is_original(self) -> bool:
         """False for files put back from a copy: no tool can restore an inode's change time."""
@@ -30,7 +32,7 @@ class MemberDisk:
 
     def adopt(self) -> None:
         """Call before etcd runs on these files."""
-        self._progress = {}
+        self._progress, self.highest = {}, (0, 0)
         make_folder(self.folder, mode=0o700)
         if not self.is_original():
             self._anchor_stamp.unlink(missing_ok=True)
@@ -51,7 +53,7 @@ class MemberDisk:
         with suppress(FileNotFoundError):
             self.data.rename(discarded)
             sync_folder(self.folder)
-        self._progress = {}
+        self._progress, self.highest = {}, (0, 0)
         shutil.rmtree(discarded, ignore_errors=True)
 
     def has_log(self) -> bool:
@@ -64,6 +66,7 @@ class MemberDisk:
             offset, position = progress.get(path, (0, (0, 0)))
             progress[path] = _scan(path, offset, position)
             newest = max(newest, progress[path][1])
+        self.highest = max(self.highest, newest)
         return newest
 
     def _stamp(self) -> bytes:
