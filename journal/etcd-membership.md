@@ -91,3 +91,9 @@ came before the killed member had seen a quorum, so it waited out `regroup_s`, w
 Quicker polling cannot close that gap. But its supervisor has watched the disk all along: if a signal
 ended etcd, and a fresh reading of the log goes as far as any before, the voter has forgotten nothing,
 and now starts at once. After that 112 runs of 112 passed under the same kind of load.
+
+The independent check then lost 42 steps through the same reading. The supervisor keeps its place in
+the log so as not to scan it again, and so went on reporting a position that the rolled-back files no
+longer held. The witnesses were satisfied by a claim. A second form hid in the scan itself, which looks
+at the last two segments only. Now the files are read afresh before every start, and compared with the
+highest position ever seen in them. If they fall short they count as a restored copy, which has no vote.
