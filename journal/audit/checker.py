@@ -133,8 +133,12 @@ def twins_samples(case):
     if ours["counts"] != theirs["counts"] or not ours["counts"]:
         yield "counts"
     pairs = [*zip(ours["marginals"], theirs["marginals"], strict=True)]
-    for index, value in theirs["amplitudes"].items():
-        pairs += zip(ours["amplitudes"].get(index, [9, 9]), value, strict=True)
+    # Rounding decides a tie for the last of the largest, so the twin is asked for ours by index.
+    named = case["twin"].get("named", {"rows": [theirs]})["rows"][0]["amplitudes"]
+    for index, value in ours["amplitudes"].items():
+        pairs += zip(value, named.get(index, [9, 9]), strict=True)
+    sizes = ([abs(complex(*z)) for z in each["amplitudes"].values()] for each in (ours, theirs))
+    pairs += zip(*sizes, strict=True)
     if not all(abs(one - other) < 1e-10 for one, other in pairs):
         yield "amplitudes or marginals"
 
@@ -225,6 +229,11 @@ def one_bit(value):
     return value * (1 + 2**-52)
 
 
+def negated_last(amplitudes):
+    index = [*amplitudes][-1]
+    return amplitudes | {index: [-part for part in amplitudes[index]]}
+
+
 def last_answer(who):
     return lambda case: answers(case, who)[-1]["answer"]
 
@@ -260,6 +269,7 @@ DOCTORS = {
     twins_samples: [
         change("analyze", "rows", 0, "counts", to=lambda counts: dict([*counts.items()][1:])),
         change("analyze", "rows", 0, "marginals", 0, to=lambda share: share + 2e-10),
+        change("analyze", "rows", 0, "amplitudes", to=negated_last),
     ],
     fewer_ranks_announced: [change("history", "rows", 0, "active_ranks", to=lambda n: n - 1)],
     retries_recorded: [change("history", "rows", 0, "retries", to=lambda _: 1)],

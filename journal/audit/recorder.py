@@ -141,6 +141,8 @@ def twin(folder, workload, cluster):
     record.follow("train", *training(workload, ranks, name, steps, "never"), *on)
     record.follow("status", "status", name, *on)
     record.follow("analyze", "analyze", name, *QUERIES, *on)
+    indices = ",".join(rows(path, "analyze")[0]["amplitudes"])
+    record.follow("named", "analyze", name, "--amplitudes", indices, *on)
 
 
 if __name__ == "__main__":
