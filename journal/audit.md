@@ -217,3 +217,75 @@ time has a lower bound. Its steps were twice too short for an idle machine, so i
 | `StandingCluster.start` waits until every agent has dialled (355f35c) | Yes. No limit or assertion changed. Tests no longer meet a late first start by accident |
 | Mutants are mounted by `edit_product` | Yes. The code only moved |
 | A first start without a member expects `AWAIT_FOUNDERS` | Yes. It must still wait |
+
+## The repeat after the last fixes
+
+It ran on b1a77ef, found faults, and ran again with the same seeds after their fix, 37c7514. The seeds
+were fixed beforehand: 90000 for `repeat.sh` (60 s), 91000 for the parts above, and 92000 for three new
+scripts. The parts ran side by side in namespaces on one machine, at load averages of 50 to 220.
+
+| New part of `storms.sh` | What it does |
+| --- | --- |
+| `deletion-etcd`, `deletion-directory` | `qshard delete` meets a leader that sleeps or dies, a node that sleeps, or a lost answer. A new run then takes the name, and must keep its files and its twin's bits |
+| `members` | One to three etcd members are killed or paused under a recorded run. Then a disk is rolled back while the newest member is away and the third lags: under its running node, with only nodes as witnesses, and with only clients. Nothing may be committed until the newest returns |
+| `late` | Up to three ranks at a time are held for up to 1.5 s, 60 times: plainly, with guests, and with 64 KiB socket buffers. No attempt may end |
+
+| Fault found | Cause | Fix |
+| --- | --- | --- |
+| One `delete` removed two runs, on both ledgers. Its answer was lost, another client trained a new run of the name, and the call was repeated | The call carried only the name | 37c7514: it carries the run's creation time, as `stop` does |
+| A run went back from step 213 to 171 in spite of five witnesses. The member that returned then made no quorum | A member whose files were rolled back under its running node still claimed the entries that it had seen there | 37c7514: such files count as restored from a copy |
+| Files that went back by two segments of etcd's log were still trusted. Only the restart was shown, not a loss | Only files that were still there counted towards the highest position | dced989 |
+
+| On 37c7514 | Outcome |
+| --- | --- |
+| `repeat.sh` | 63 problems, 1 wide molecule, 12 moved runs and 290 other checks passed. 15 random signals lost or changed none of 980 reported steps and 9 evaluations. On b1a77ef it had passed with 138 problems, 4 molecules, 27 moved runs and 26 signals |
+| `upgrade`, `guests` | All 21 and all 50 passed |
+| `deletion-etcd`, `deletion-directory` | All 19 passed on each |
+| `16` | 182 steps, 23 faults, 8 terms. The next commit came after 6.0 s in the median, and 12.3 s at worst |
+| `members` | 391 steps, 14 faults, 4 terms |
+| `late` | 104 steps, 62 faults. At most 20 MiB lay unread at a held rank |
+| `patience` | All five silences were borne. A death was acted on in 0.1 s |
+| `molecule` | 197 steps, 24 faults, 7 terms, on as few as 3 of 8 ranks |
+
+Each recorded run passed all 13 checks against its twin. After the last fix, dced989, these passed again:
+`members` (470 steps, 14 faults), `16` (291 steps, 24 faults), `deletion-etcd`, `upgrade`, and the case of the
+two segments. The other parts were not repeated on it.
+
+Three tests were changed.
+
+- `test_a_killed_member_whose_files_go_back_meanwhile_waits` now expects a wait that no timeout ends. That is
+  stricter: it passed on b1a77ef before, and now fails there.
+- In `molecule`, the two faults in a remap with pieces never fired, which failed the part. On all eight ranks
+  that plan's remaps go whole, at b017d38 too. The part now takes another machine away first, with the same
+  seed and problem. The first form of this change could take the very machine that was to be struck.
+- The checker then failed that record on a tie: two spin mirrors were equal to 2e-17, and only one fitted among the
+  16 largest amplitudes. The twin is now asked for the run's 16 by index, and the sorted sizes must agree too.
+  A 25th doctored record has one sign flipped. The same record was judged again, and passed.
+
+### Records from separate machines
+
+These were made apart from the audit, which only judged them. The first two twins ran on one machine, at dced989.
+
+| Run | Commit | Outcome |
+| --- | --- | --- |
+| `ladder`, 20 qubits, 256 ranks on 255 machines | 37c7514 | All 13 checks passed: 56 steps of 7.1 s, 9 faults, 8 terms |
+| The same on 159 machines | a8e0c5f | 49 steps and 5 faults, with the twin's bits. For lack of time the twin moved to 4 ranks early on, so the check that it was undisturbed failed. All else passed |
+| `ladder`, 34 qubits, 64 ranks, a machine lost in step 2 of 2 | a8e0c5f | Energies, gradient norms, all 1,190 parameters, Adam's moments and the state's digest have the twin's bits. That twin ran at 6039a6d, and was not calm: it began on 61 ranks, and retried step 2 |
+
+| Fault, among 256 ranks | Seconds until ranks ran again | Until the next commit |
+| --- | --- | --- |
+| A rank is killed | 0.8 | 7.2 |
+| A node loses power | 3.5 | 14.3 |
+| The leader is killed | 3.8 | 14.8 |
+| The leader loses power | 5.4 | 16.1 |
+| A node is paused | 8.0 | 16.7 |
+| The leader is paused | 8.7 | 19.6 |
+| A node is cut one way | 10.6 | 19.7 |
+| Two machines are lost for good | 11.1 | 20.4 |
+| A node is cut off | 11.8 | 23.0 |
+
+Cuts count from their beginning, and took 3 to 5 s to reach all machines.
+
+Not checked: the `64` and `256` parts, `newcomer.sh`, promise 13, full disks, lost unsynced writes, five etcd
+members, a site's etcd, a rollback of a machine's memory with its disk, and a repeated `stop`. Eight ranks
+cannot fill a kernel's socket memory, so `late` shows that flow control is safe, but not that it is enough.
