@@ -9,7 +9,7 @@ import matplotlib.pyplot as plt
 
 HERE = Path(__file__).parent
 STRONG_QUBITS = 28
-WEAK_SHARD_BITS = 26
+WEAK_SHARD_BITS = 24
 
 
 def draw(axes: plt.Axes, label: str, steps: list[dict]) -> None:
@@ -20,7 +20,7 @@ def draw(axes: plt.Axes, label: str, steps: list[dict]) -> None:
     whole = [median(step["seconds"] for step in by_machines[n]) for n in counts]
     arithmetic = [median(map(arithmetic_seconds, by_machines[n])) for n in counts]
     (line,) = axes.loglog(counts, whole, "o-", label=label)
-    axes.loglog(counts, arithmetic, "s--", color=line.get_color(), label="its arithmetic alone")
+    axes.loglog(counts, arithmetic, "s--", color=line.get_color(), label="of which in passes")
     for count, seconds in zip(counts, whole, strict=True):
         axes.annotate(f"{seconds:.0f}", (count, seconds), (-5, 7), textcoords="offset points")
 
@@ -31,12 +31,13 @@ def arithmetic_seconds(step: dict) -> float:
 
 def main() -> None:
     steps = list(map(json.loads, (HERE / "scaling.jsonl").read_text().splitlines()))
+    steps = [step for step in steps if step["workload"].startswith("ladder")]
     plt.rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "scaling"})
     figure, (left, right) = plt.subplots(1, 2, figsize=(9, 3.6), sharey=True, layout="constrained")
     draw(left, f"ladder-{STRONG_QUBITS}", [s for s in steps if s["qubits"] == STRONG_QUBITS])
     alike = [s for s in steps if 1 << s["qubits"] == s["machines"] << WEAK_SHARD_BITS]
     draw(right, f"2^{WEAK_SHARD_BITS} amplitudes a machine", alike)
-    counts = [1 << k for k in range(6)]
+    counts = [1 << k for k in range(7)]
     for axes, title in (left, "Strong scaling"), (right, "Weak scaling"):
         axes.set_xticks(counts, map(str, counts))
         axes.set_xticks([], minor=True)

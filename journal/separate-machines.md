@@ -105,7 +105,33 @@ The two unprovoked failures are the main finding. They were on different links o
 machine was lost. We could not tell whether a congested tunnel really passed nothing for 7 s. Either way,
 at that commit one such link threw away minutes of work, and the limit did not grow with repeated
 failures as `stall_s` does, so a long step on a congested network might never end. The change to that
-limit ([peer-links.md](peer-links.md)) has not been tested on separate machines.
+limit ([peer-links.md](peer-links.md)) did not cure it, as the next section tells.
+
+## 34 qubits again, at 6039a6d and a8e0c5f
+
+| Run | Step | Machines | Seconds | What happened |
+| --- | --- | --- | --- | --- |
+| The twin | 1 | 61 | 640 | The same energy as on 51 machines at 1f540f1, to the last bit |
+| | 2 | 61 | 267 | Ended with no fault injected: "nothing was acknowledged for 120 s" |
+| | 2 | 64 | 488 | Three more machines had joined. Energy -0.7085389618486143 |
+| With a loss, after the fix | 1 | 64 | 416 | |
+| | 2 | 64 | 78 | One machine was cut off and lost power after 39 s, and was given up 39 s later |
+| | 2 | 63 | 561 | The twin's energy, parameters, optimizer state and digest (`7dd53ed0818d08bd`) |
+
+The unprovoked failure was ours, not the network's: early ranks filled a late one's socket memory
+([peer-links.md](peer-links.md)). Patience had only hidden it for longer. In the second run no kernel of
+the 64 entered memory pressure or dropped a packet from a receive queue. Two steps are thin evidence
+that it is gone, and those counters are the better one.
+
+A step on 63 machines takes 1.35 times as long as on 64. With guest shards the step on 61 sent 2.95 TB,
+where the one on 51 had sent 4.6.
+
+## 255 machines, at 37c7514
+
+We wanted 256 and could get 255: 191 with one core and 64 with two, one of which ran two ranks. The
+faults, their order, their gaps and their machines were drawn from a seed beforehand. An independent
+checker judged the record ([audit.md](audit.md)); [docs/scaling.md](../docs/scaling.md) has the times.
+A rehearsal on 159 machines, with five faults, had needed no change either.
 
 ## Exchange, at 8baf578 and 1f540f1
 
@@ -121,8 +147,8 @@ What we had not expected:
 
 - **One connection is slow here.** With a single peer a machine sends about 50 MiB/s, a quarter of
   what it sends to seven. So `ladder-28` takes 50 s on one machine, 80 s on four, and was stopped
-  after 115 s on two. We did not try several connections to one peer, and do not know whether the
-  limit is per connection or per tunnel.
+  after 115 s on two. Several connections to one peer later doubled that rate
+  ([peer-links.md](peer-links.md)).
 - **A plan that is placed on fewer ranks pays for it twice.** `ladder-34` planned for 64 ranks, on 51
   machines of 8 GiB, needs 512 shards to fit. It then takes 54 remaps instead of 13 and sends 4.6 TB
   instead of 2.7. A machine was often seen sending to one peer only, at 35 MiB/s, and half of them
