@@ -24,7 +24,7 @@ from qshard.planning.ownership import Ownership
 from qshard.planning.pipeline import Overlap, Side, Task, pipeline
 from qshard.planning.plan import Phase, Plan
 from qshard.planning.slices import touched_bits
-from qshard.planning.timing import NANOSECONDS, occupied_share, pass_nanoseconds
+from qshard.planning.timing import NANOSECONDS, occupied_share, pass_nanoseconds, sent_share
 
 LEAST_PIECE_BYTES = 16 << 20
 """Of a rank's vectors. Each piece ends with a wait for the slowest peer."""
@@ -105,7 +105,7 @@ def _leaves_a_machine(remap: Remap, homes: Ints, shard_bits: int) -> bool:
 
 def _exchange(remap: Remap, ownership: Ownership, occupied: float) -> _Exchange:
     rank_bytes, shard_bits = 8 * remap.vectors * ownership.most_doubles, ownership.shard_bits
-    transfer_bytes = int(rank_bytes * min(1.0, occupied + 1 / 64)) >> len(remap.swaps)
+    transfer_bytes = int(rank_bytes * sent_share(occupied)) >> len(remap.swaps)
     pieces = min(rank_bytes // LEAST_PIECE_BYTES, transfer_bytes // LEAST_TRANSFER_BYTES)
     room = (shard_bits - _FEWEST_UNSLICED_BITS) // 2
     piece_bits = max(0, min(pieces.bit_length() - 1, _MOST_PIECE_BITS, room))

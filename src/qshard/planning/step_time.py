@@ -1,6 +1,5 @@
 """The seconds of one step on described machines: computing, exchanging and coordinating."""
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 from qshard.planning.hardware import Hardware
@@ -9,7 +8,7 @@ from qshard.planning.overlap import overlapped
 from qshard.planning.pipeline import Overlap
 from qshard.planning.placement import Placement
 from qshard.planning.plan import Phase, Plan
-from qshard.planning.timing import compute_seconds, occupied_share
+from qshard.planning.timing import compute_seconds, occupied_share, sent_share
 from qshard.planning.traffic import Traffic
 
 _NETWORK_EFFICIENCY = 0.9
@@ -40,7 +39,7 @@ def step_time(plan: Plan, placement: Placement, hardware: Hardware) -> StepTime:
             if isinstance(each, Overlap):
                 exchange_s += wire.exposed_s(each, phase)
             else:
-                exchange_s += wire.seconds([each], phase, 1)
+                exchange_s += wire.seconds(each, phase, 1)
     rounds = _COLLECTIVES * machines[-1].bit_length()
     return StepTime(
         compute_seconds(plan, placement, wire.cores),
@@ -60,28 +59,25 @@ class _Wire:
         self.cores = hardware.cores_for_each(together) * hardware.core_speed
         self._traffic = Traffic(ownership, hardware.ranks_per_machine)
         self._doubles = ownership.most_doubles
-        self._rank_bytes = 8 * self._doubles * min(1.0, occupied_share(plan) + 1 / 64)
+        self._rank_bytes = 8 * self._doubles * sent_share(occupied_share(plan))
         self._bytes_per_s = _NETWORK_EFFICIENCY * hardware.network_bytes_per_s / together
         self._round_trip_s = hardware.round_trip_s
 
-    def seconds(self, actions: Sequence[Action], phase: Phase, pieces: int) -> float:
-        total = 0.0
-        for action in actions:
-            if sent := self._bytes(action, phase):
-                peers = (1 << len(action.swaps)) - 1 if isinstance(action, Remap) else 1
-                trips = 0.5 if sent < peers * _ONE_WAY_BYTES else 1
-                total += pieces * peers * trips * self._round_trip_s
-                total += sent / min(self._bytes_per_s, self.cores * _SENT_BYTES_PER_CORE_S)
-        return total
+    def seconds(self, action: Action, phase: Phase, pieces: int) -> float:
+        if not (sent := self._bytes(action, phase)):
+            return 0.0
+        peers = (1 << len(action.swaps)) - 1 if isinstance(action, Remap) else 1
+        trips = 0.5 if sent < peers * _ONE_WAY_BYTES else 1
+        bytes_per_s = min(self._bytes_per_s, self.cores * _SENT_BYTES_PER_CORE_S)
+        return pieces * peers * trips * self._round_trip_s + sent / bytes_per_s
 
     def exposed_s(self, overlap: Overlap, phase: Phase) -> float:
         """Passes get on only while the cores are not busy sending."""
-        wire_s = self.seconds([overlap.remap], phase, len(overlap.pieces))
+        wire_s = self.seconds(overlap.remap, phase, len(overlap.pieces))
         sent = self._bytes(overlap.remap, phase)
         idle_s = wire_s - sent / (self.cores * _SENT_BYTES_PER_CORE_S)
         nanosecond_s = 1e-9 * self._doubles / self.cores
         return wire_s - overlap.saved_nanoseconds(idle_s / nanosecond_s) * nanosecond_s
 
     def _bytes(self, action: Action, phase: Phase) -> float:
-        """A zero costs one bit to send."""
         return float(self._traffic.sent(action, phase).max()) * self._rank_bytes

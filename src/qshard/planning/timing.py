@@ -56,6 +56,11 @@ def occupied_share(plan: Plan) -> float:
     return math.prod(math.comb(axes.bit_count(), n) / 2 ** axes.bit_count() for axes, n in charges)
 
 
+def sent_share(occupied: float) -> float:
+    """Of a vector's bytes, if so much of it is not zero. A zero costs one bit to send."""
+    return min(1.0, occupied + 1 / 64)
+
+
 def pass_nanoseconds(each: Pass, vectors: int, occupied: float) -> float:
     """For one double of a vector on one core."""
     return sum(NANOSECONDS[kind] * count for kind, count in _work_in(each, vectors, occupied))
