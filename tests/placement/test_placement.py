@@ -1,11 +1,12 @@
 import numpy as np
 import pytest
 
+from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.placement.moves import PassRange, Remap, Shuffle, moves_between
 from qshard.placement.placement import most_ranks, place
 from qshard.placement.traffic import Traffic
-from qshard.state.layout import Pass, Shape, mask_of
+from qshard.state.layout import Shape, mask_of
 from qshard.state.ownership import Ownership, even_bounds, even_global_bits
 
 
@@ -17,7 +18,7 @@ def plan_of(shape, passes, start_layout=None):
 def random_passes(rng, shape, count, width):
     for _ in range(count):
         axes = rng.permutation(shape.qubits)[: rng.integers(3, width + 1)].tolist()
-        yield Pass(tile=mask_of(axes), lowest=tuple(axes[: rng.integers(4)]))
+        yield ClearPass(tile=mask_of(axes), lowest=tuple(axes[: rng.integers(4)]))
 
 
 def moved(layout, move, shard_bits):
@@ -61,7 +62,7 @@ def test_every_pass_runs_once_in_a_layout_that_it_accepts(seed):
 
 
 def test_a_shuffle_that_is_due_takes_the_outgoing_axes_off_the_lowest_bits():
-    first, second = Pass(tile=0x0FF, lowest=(0, 1, 2)), Pass(tile=0x7F8, lowest=(3, 4, 5))
+    first, second = ClearPass(tile=0x0FF, lowest=(0, 1, 2)), ClearPass(tile=0x7F8, lowest=(3, 4, 5))
     actions = place(plan_of(Shape(11, True, 3), [first, second]), 8).phases["forward"].actions
     assert list(map(type, actions)) == [PassRange, Shuffle, Remap, PassRange]
     assert min(low for low, _ in actions[2].swaps) >= 3

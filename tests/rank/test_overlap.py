@@ -3,10 +3,11 @@
 import multiprocessing
 import os
 import threading
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from qshard.chemistry import build_ansatz, jordan_wigner
 from qshard.compiler.operators import planner
@@ -16,6 +17,7 @@ from qshard.exchange.link_worker import LinkWorker
 from qshard.exchange.mesh import Mesh
 from qshard.model.problem import Problem
 from qshard.placement import hops, overlap
+from qshard.placement.costs import PLANNED
 from qshard.placement.moves import PassRange
 from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.state import LocalState
@@ -124,7 +126,8 @@ def test_remaps_in_hops_change_no_bit(kind, monkeypatch):
         further.value |= len(found) > len(actions)
         return found
 
-    monkeypatch.setattr(hops, "_MESSAGE_NANOSECONDS", 1e12)
+    dear_messages = replace(PLANNED, message_nanoseconds=1e12)
+    monkeypatch.setattr(overlap, "HopChooser", partial(hops.HopChooser, costs=dear_messages))
     monkeypatch.setattr(hops.HopChooser, "split", noting_split)
     assert fingerprint(kind, 0, 8, machines=(2, 2, 2, 2)) == plain(kind)
     assert further.value

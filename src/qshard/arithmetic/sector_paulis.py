@@ -1,6 +1,5 @@
 """The stored pass that applies any Pauli terms to a sector."""
 
-import numpy as np
 from msgspec import field
 
 from qshard.arithmetic.terms import Terms
@@ -15,7 +14,3 @@ class SectorPauliPass(Pass, frozen=True, kw_only=True, tag="SectorPauliPass"):
     """
 
     terms: Terms = field(name="terms")
-
-    @property
-    def coupled_axes(self) -> int:
-        return int(np.bitwise_or.reduce(self.terms.x))

@@ -1,14 +1,11 @@
 """Which bits a pass works on together, so that the others can cut a shard into slices."""
 
 from qshard.arithmetic.operator_passes import ROW_BITS, ElectronPass
-from qshard.arithmetic.sector_molecular import PairPass, SameSpinPass
 from qshard.state.layout import Layout, Pass, bits_of, mask_of, members_of
 
 
 def touched_bits(each: Pass, layout: Layout, shard_bits: int) -> int:
     """The bits in which the indices differ that the pass's kernel works on together."""
-    if isinstance(each, SameSpinPass | PairPass):
-        return (1 << shard_bits) - 1
     bits = bits_of(each.tile | each.partner, layout)
     if isinstance(each, ElectronPass) and each.is_packed:
         others = members_of(((1 << shard_bits) - 1) & ~bits)

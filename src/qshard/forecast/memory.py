@@ -1,17 +1,8 @@
 """How much memory a placed plan needs. docs/reference/capacity.md has the measurements."""
 
-from math import comb
-
-from qshard.arithmetic.pair_cores import CoreClass, core_classes
 from qshard.arithmetic.plan import Plan
-from qshard.arithmetic.sector_gates import SectorGatePass
-from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass, SameSpinPass
-from qshard.kernels.hamiltonian.multiply import ROW
-from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
-from qshard.kernels.vector import LANES
-from qshard.placement.sector_work import streamed_bits
-from qshard.placement.streaming import local_panels, streamed_panels
-from qshard.state.blocks import block_classes
+from qshard.placement.passes.row import Room
+from qshard.placement.passes.table import row_of
 from qshard.state.ownership import Ownership
 
 MIB = 1 << 20
@@ -44,40 +35,10 @@ class Memory:
 
 
 def scratch_bytes(plan: Plan, ownership: Ownership, threads: int) -> int:
-    """The blocks or panels of a sector's largest pass. All sweeps of a rank share that memory."""
-    sector, stored, doubles = plan.shape.sector, ownership.sector, 0
-    if not (sector and stored):
-        return 0
-    lent = ownership.most_doubles * ownership.ranks / ownership.stored_doubles
-    for phase in plan.phases.values():
-        for each in phase.passes:
-            if isinstance(each, SectorGatePass | OppositeSpinPass):
-                tile = (
-                    (each.tile & side).bit_count() for side in (sector.row_axes, sector.column_axes)
-                )
-                lanes = LANES * phase.vectors * stored.planes if phase.kind != "operator" else ROW
-                doubles = max(doubles, threads * lanes * block_classes(sector, *tile)[0].size)
-            elif isinstance(each, SameSpinPass):
-                strings = (comb(each.one_body.shape[1], k[not each.on_rows]) for k in sector.counts)
-                panel = PANEL_ROW * max(strings)
-                if streamed_bits(each, stored) and ownership.ranks > 1:
-                    # Panels, their results, and the pieces that the fullest rank lends.
-                    panels = streamed_panels(ownership, panel)
-                    doubles = max(doubles, round(((2 + lent) * panels + lent) * panel))
-                else:
-                    doubles = max(doubles, 2 * panel * local_panels(threads, panel))
-            elif isinstance(each, PairPass):
-                classes = core_classes(each, plan.shape)
-                doubles = max(doubles, _pair_doubles(classes, ownership, threads, lent))
-    return 8 * doubles
-
-
-def _pair_doubles(classes: list[CoreClass], ownership: Ownership, threads: int, lent: float) -> int:
-    """Each thread holds one job twice. A round's rows are borrowed, and others are lent."""
-    jobs = [cores.transposed_doubles for cores in classes for _ in range(cores.row_cores)[:threads]]
-    rounds = (
-        cores.doubles * min(streamed_panels(ownership, cores.doubles), cores.row_cores)
-        for cores in classes
+    """For the pass that needs most. All sweeps of a rank share that memory."""
+    doubles = (
+        row_of(each).scratch_doubles(each, Room(plan.shape, phase, ownership, threads))
+        for phase in plan.phases.values()
+        for each in phase.passes
     )
-    buffer = (1 + lent) * max(rounds, default=0) if ownership.ranks > 1 else 0
-    return 2 * sum(sorted(jobs)[-threads:]) + round(buffer)
+    return 8 * max(doubles, default=0)

@@ -12,16 +12,11 @@ from typing import NamedTuple
 
 import numpy as np
 
+from qshard.placement.costs import PLANNED, Costs
 from qshard.placement.moves import Action, Remap
 from qshard.placement.rates import NANOSECONDS
 from qshard.state.layout import mask_of
 from qshard.state.ownership import Ownership
-
-NETWORK_NANOSECONDS = 17.0
-"""Sending a double holds up a machine for as long as this much work on one of its cores."""
-_MESSAGE_NANOSECONDS = 40e3
-_HOP_NANOSECONDS = 400e3
-"""To start a remap, and to wait for its last peer."""
 
 
 class _Route(NamedTuple):
@@ -33,7 +28,9 @@ class _Route(NamedTuple):
 class HopChooser:
     """The cheapest hops for each remap, as the rank with the most shards sees them."""
 
-    def __init__(self, ownership: Ownership, machines: Sequence[int] | None = None) -> None:
+    def __init__(
+        self, ownership: Ownership, machines: Sequence[int] | None = None, costs: Costs = PLANNED
+    ) -> None:
         """`machines` has each rank's machine, and by default each has its own."""
         shards = np.arange(ownership.shards)
         self._owners = ownership.locate(shards)[0]
@@ -41,7 +38,7 @@ class HopChooser:
         self._indices = ownership.format.prefixes_of(shards) << ownership.shard_bits
         self._is_own = self._owners == np.bincount(self._owners).argmax()
         self._is_far = self._homes != self._homes[self._is_own][0]
-        self._doubles = ownership.most_doubles
+        self._doubles, self._costs = ownership.most_doubles, costs
         self._cheapest = cache(self._find_cheapest)
 
     def leaves_a_machine(self, remap: Remap) -> bool:
@@ -62,7 +59,7 @@ class HopChooser:
         """Only neighbouring bits are tried together."""
         messages, nanoseconds = self._cost(bits, vectors)
         options = [_Route(nanoseconds, (bits,))]
-        if messages * _MESSAGE_NANOSECONDS > _HOP_NANOSECONDS + self._trip(vectors):
+        if messages * self._costs.message_nanoseconds > self._empty_hop(vectors):
             for cut in range(1, len(bits)):
                 first, rest = (self._cheapest(part, vectors) for part in (bits[:cut], bits[cut:]))
                 options.append(_Route(first.nanoseconds + rest.nanoseconds, first.hops + rest.hops))
@@ -70,13 +67,13 @@ class HopChooser:
 
     def _cost(self, bits: tuple[int, ...], vectors: int) -> tuple[int, float]:
         """The messages and nanoseconds of one hop."""
-        groups = self._indices & ~mask_of(bits)
+        costs, groups = self._costs, self._indices & ~mask_of(bits)
         partners = np.isin(groups, groups[self._is_own])
         far = partners & self._is_far
         messages = len(np.unique(self._owners[far]))
         sent = vectors * self._doubles * int(far.sum()) / int(partners.sum())
-        on_the_wire = messages * _MESSAGE_NANOSECONDS + sent * NETWORK_NANOSECONDS
-        return messages, _HOP_NANOSECONDS + self._trip(vectors) + on_the_wire
+        on_the_wire = messages * costs.message_nanoseconds + sent * costs.sent_nanoseconds
+        return messages, self._empty_hop(vectors) + on_the_wire
 
-    def _trip(self, vectors: int) -> float:
-        return NANOSECONDS["moves"] * vectors * self._doubles
+    def _empty_hop(self, vectors: int) -> float:
+        return self._costs.hop_nanoseconds + NANOSECONDS["moves"] * vectors * self._doubles

@@ -13,15 +13,14 @@ from collections.abc import Iterator, Sequence
 from itertools import accumulate, chain, pairwise
 from typing import NamedTuple, TypeAlias
 
-from qshard.arithmetic.gate_passes import StreamPass
-from qshard.arithmetic.operator_passes import ClearPass, DensityPass
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.arithmetic.slicing import touched_bits
 from qshard.placement.hops import HopChooser
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle
+from qshard.placement.passes.row import ALL_BITS, sites_of
+from qshard.placement.passes.table import row_of
 from qshard.placement.pipeline import PipelinedRemap, SlicedWork, Task, pipeline
 from qshard.placement.timing import Workload
-from qshard.state.layout import Layout, Pass, bits_of, mask_of, members_of
+from qshard.state.layout import mask_of, members_of
 from qshard.state.ownership import Ownership
 
 LEAST_PIECE_BYTES = 16 << 20
@@ -33,7 +32,6 @@ _MOST_PIECE_BITS = 4
 _LOWEST_SLICE_BIT = 6  # shorter runs waste memory bandwidth
 _FEWEST_UNSLICED_BITS = 9  # what a shuffle needs
 _FEWEST_UNSLICED_ROW_BITS = 4
-_ALL = -1
 
 Instruction: TypeAlias = Action | PipelinedRemap
 
@@ -78,7 +76,7 @@ def overlapped(
     if not any(exchange.piece_bits for exchange in exchanges):
         return list(actions)
     workload = Workload(plan, ownership)
-    steps = [list(_steps(action, plan.phases[phase], ownership, workload)) for action in actions]
+    steps = [list(_steps(action, plan.phases[phase], workload)) for action in actions]
     gaps = [
         list(chain.from_iterable(steps[last + 1 : coming]))
         for last, coming in pairwise([-1, *far, len(actions)])
@@ -116,33 +114,20 @@ def _swapped(remap: Remap) -> int:
     return mask_of(low for low, _ in remap.swaps)
 
 
-def _steps(
-    action: Action, phase: Phase, ownership: Ownership, workload: Workload
-) -> Iterator[_Step]:
+def _steps(action: Action, phase: Phase, workload: Workload) -> Iterator[_Step]:
+    holdings = workload.holdings
     match action:
         case Remap():
             yield _Step(action, _swapped(action), workload.nanoseconds(action, phase))
         case Shuffle(before, after):
             moved = mask_of(bit for bit, axis in enumerate(before) if after[bit] != axis)
             yield _Step(action, moved, workload.nanoseconds(action, phase))
-        case PassRange(start, stop, layout):
-            for index, each in enumerate(phase.passes[start:stop], start):
-                one = PassRange(index, index + 1, layout)
-                touched = _barred_bits(each, layout, ownership)
+        case PassRange():
+            for index, (each, site) in enumerate(sites_of(action, phase, holdings), action.start):
+                one = PassRange(index, index + 1, site.layout)
+                bits = row_of(each).coupled_bits(each, site)
+                touched = ALL_BITS if bits >> holdings.ownership.shard_bits else bits
                 yield _Step(one, touched, workload.nanoseconds(one, phase))
-                layout = each.layout_after(layout)
-
-
-def _barred_bits(each: Pass, layout: Layout, ownership: Ownership) -> int:
-    """Those that no slice may fix. A pass that exchanges data cannot be sliced at all."""
-    shard_bits = ownership.shard_bits
-    if ownership.sector:
-        bits = bits_of(each.coupled_axes, layout)
-        return _ALL if bits >> shard_bits else bits
-    bits = touched_bits(each, layout, shard_bits)
-    if isinstance(each, StreamPass | DensityPass) or bits >> shard_bits:
-        return _ALL
-    return 0 if isinstance(each, ClearPass) else bits
 
 
 def _share_out(

@@ -9,8 +9,8 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.arithmetic.plan import BRANCH_POINTS, Plan
+from qshard.placement.costs import PLANNED
 from qshard.placement.dealing import finest_split, most_shards, sector_ownerships
-from qshard.placement.hops import NETWORK_NANOSECONDS
 from qshard.placement.sector_walk import SectorWalk
 from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
@@ -102,7 +102,7 @@ def cost(plan: Plan, placement: Placement, ranks_per_machine: int = 1) -> float:
             volumes = traffic.sent(action, plan.phases[name])
             sent += float(volumes.max() + volumes.mean()) / 2
     computed = Workload(plan, placement.ownership).nanoseconds_of(phases)
-    total = computed + NETWORK_NANOSECONDS * sent * placement.ownership.most_doubles
+    total = computed + PLANNED.sent_nanoseconds * sent * placement.ownership.most_doubles
     return float(f"{total:.6g}")  # Plans are chosen by it, so no last digit may break a tie.
 
 

@@ -92,11 +92,6 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
     """If not zero, the pass streams: it reads each tile beside the one that differs from it in
     these axes, which may be on another rank. Its tile is then exactly `lowest`."""
 
-    @property
-    def coupled_axes(self) -> int:
-        """On a sector: it runs on slices of any other local rows. By default it needs them all."""
-        return -1
-
     def layout_after(self, layout: Layout) -> Layout:
         """A pass may permute the axes of its tile among their bits."""
         return layout

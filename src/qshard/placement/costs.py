@@ -1,0 +1,40 @@
+"""The prices by which the compiler, the placement and the forecast weigh work against bytes.
+
+`rates.py` has the price of each kind of work, and `passes/table.py` says how much of it each kind
+of pass does. Plans are chosen by these prices, so only correctly rounded operations use them.
+"""
+
+from collections.abc import Iterable
+from typing import TypeAlias
+
+import numpy as np
+from msgspec import Struct
+
+from qshard.arrays import Floats
+from qshard.placement.rates import NANOSECONDS
+
+WorkCounts: TypeAlias = Iterable[tuple[str, Floats]]
+"""Kinds of work, each with the number of doubles that it is done for on each rank."""
+
+
+class Costs(Struct, frozen=True):
+    """What using a network costs a machine, in nanoseconds of work on one of its cores."""
+
+    sent_nanoseconds: float
+    """Sending one double holds the machine up for as long as so much work does."""
+    message_nanoseconds: float = 40e3
+    hop_nanoseconds: float = 400e3
+    """To start a remap, and to wait for its last peer."""
+
+    def remap_nanoseconds(self, vectors: int, swapped_bits: int) -> float:
+        """On the wire, for each double of one vector. One part in 2^swapped_bits stays."""
+        return vectors * self.sent_nanoseconds * (1 - 1 / (1 << swapped_bits))
+
+
+PLANNED = Costs(17.0)
+"""What every plan is made for, whatever the real network, so that runs started alike are equal."""
+
+
+def longest_nanoseconds(work: WorkCounts) -> float:
+    """For the rank with the most of this work, on one core."""
+    return float(np.max(sum(NANOSECONDS[kind] * counts for kind, counts in work)))

@@ -1,0 +1,1 @@
+"""What each kind of pass computes, sends and holds. `table.py` has a row for each."""

@@ -1,0 +1,65 @@
+"""The rows of the passes that apply gates to the full vector."""
+
+from collections.abc import Iterator
+
+from qshard.arithmetic.gate_passes import (
+    DenseBlock,
+    RealRotation,
+    RegisterGroup,
+    SubtileGroups,
+    TilePass,
+)
+from qshard.arithmetic.slicing import touched_bits
+from qshard.placement.costs import WorkCounts
+from qshard.placement.passes.row import Row, Site, never_sliced, sends_nothing, usual_scratch
+from qshard.placement.routes import Routes, Transmission
+from qshard.state.layout import Pass, bits_of
+
+
+def tile_bits(each: Pass, site: Site) -> int:
+    return touched_bits(each, site.layout, site.ownership.shard_bits)
+
+
+def paired_trip(each: Pass, site: Site) -> WorkCounts:
+    yield "moves", 2 * site.phase.vectors * site.holdings.doubles
+
+
+def sent_to_partner(each: Pass, site: Site, routes: Routes) -> Iterator[Transmission]:
+    if flip := bits_of(each.partner, site.layout) >> site.ownership.shard_bits:
+        yield Transmission(site.phase.streamed_vectors * routes.to_partners(flip), 1)
+
+
+def _tile_work(each: TilePass, site: Site) -> WorkCounts:
+    vectors, live = site.phase.vectors, site.holdings.doubles / (1 << len(each.live))
+    yield "gate trips", vectors * live
+    yield "adjoint turns" if vectors == 2 else "turns", sum(map(_rotations, each.steps)) * live
+
+
+def _rotations(step: object) -> float:
+    """In units of one rotation that shares its trip through the registers."""
+    match step:
+        case RegisterGroup():
+            return 2 + len(step.rotations)
+        case SubtileGroups():
+            return sum(map(_rotations, step.groups))
+        case RealRotation():
+            return 4 / (1 << len(step.conditions))
+        case DenseBlock():
+            return 2 + len(step.matrix)
+    return 2
+
+
+TILE = Row(
+    work=_tile_work,
+    sent=sends_nothing,
+    scratch_doubles=usual_scratch,
+    coupled_bits=tile_bits,
+    kernels=("qshard.kernels.gates.passes:run_passes",),
+)
+STREAM = Row(
+    work=paired_trip,
+    sent=sent_to_partner,
+    scratch_doubles=usual_scratch,
+    coupled_bits=never_sliced,
+    kernels=(),
+)

@@ -1,0 +1,60 @@
+"""The rows of the passes that apply an operator to the full vector, or measure it."""
+
+from qshard.arithmetic.operator_passes import ClearPass, ElectronPass, PauliPass
+from qshard.placement.costs import WorkCounts
+from qshard.placement.passes.full_gates import paired_trip, sent_to_partner, tile_bits
+from qshard.placement.passes.row import (
+    ALL_BITS,
+    Row,
+    Site,
+    never_sliced,
+    one_trip,
+    sends_nothing,
+    usual_scratch,
+)
+
+
+def _bits_of_clearing(each: ClearPass, site: Site) -> int:
+    """The first slice of a full vector clears lam for all."""
+    return ALL_BITS if site.ownership.sector else 0
+
+
+def _pauli_work(each: PauliPass, site: Site) -> WorkCounts:
+    yield "operator trips", site.holdings.doubles
+    yield "pauli masks", len(set(each.terms.x.tolist())) * site.holdings.doubles
+
+
+def _electron_work(each: ElectronPass, site: Site) -> WorkCounts:
+    excitations = sum(len(part.doubles) + 4 * len(part.hops) for part in each.parts)
+    yield "operator trips", site.holdings.doubles
+    yield "excitations", excitations * site.holdings.doubles
+
+
+CLEAR = Row(
+    work=one_trip,
+    sent=sends_nothing,
+    scratch_doubles=usual_scratch,
+    coupled_bits=_bits_of_clearing,
+    kernels=(),
+)
+PAULI = Row(
+    work=_pauli_work,
+    sent=sent_to_partner,
+    scratch_doubles=usual_scratch,
+    coupled_bits=tile_bits,
+    kernels=("qshard.kernels.hamiltonian.paulis:apply_paulis",),
+)
+ELECTRON = Row(
+    work=_electron_work,
+    sent=sends_nothing,
+    scratch_doubles=usual_scratch,
+    coupled_bits=tile_bits,
+    kernels=("qshard.kernels.hamiltonian.electrons:apply_excitations",),
+)
+DENSITY = Row(
+    work=paired_trip,
+    sent=sent_to_partner,
+    scratch_doubles=usual_scratch,
+    coupled_bits=never_sliced,
+    kernels=("qshard.kernels.hamiltonian.correlators:measure_correlators",),
+)

@@ -1,0 +1,202 @@
+"""The rows of the passes that apply an operator to a sector, or measure it."""
+
+from collections.abc import Iterator
+from math import comb
+
+import numpy as np
+
+from qshard.arithmetic.pair_cores import core_classes
+from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass, SameSpinPass
+from qshard.arithmetic.sector_paulis import SectorPauliPass
+from qshard.arrays import Floats, Ints
+from qshard.kernels.hamiltonian.multiply import ROW
+from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
+from qshard.placement.costs import WorkCounts
+from qshard.placement.passes.row import (
+    Room,
+    Row,
+    Site,
+    never_sliced,
+    one_trip,
+    sends_nothing,
+    usual_scratch,
+)
+from qshard.placement.passes.sector_gates import BINOMIALS, largest_block
+from qshard.placement.routes import Routes, Transmission
+from qshard.placement.streaming import ROUND_DOUBLES, local_panels, streamed_panels
+from qshard.state.layout import bits_of, mask_of
+from qshard.state.ownership import Ownership
+
+_ROUND_DOUBLES = 3 << 20
+"""About what a rank receives at once in a pass that fetches data."""
+
+
+def _opposite_spin_work(each: OppositeSpinPass, site: Site) -> WorkCounts:
+    held = site.holdings
+    sources = _links(each.row_excitations, held.stored.row_bits, held.matrices.row_ones)
+    targets = _links(each.column_excitations, held.stored.column_bits, held.matrices.column_ones)
+    density = int(np.count_nonzero(each.weights)) / each.weights[0].size
+    yield "opposite spin trips", held.doubles
+    yield "opposite spin sources", held.by_rank(sources)
+    yield "opposite spin products", held.by_rank(sources * targets * density)
+
+
+def _links(excitations: Ints, bits: int, ones: Ints) -> Floats:
+    """The mean number that act on a string with so many ones. All diagonal ones count as one."""
+    hops = int(np.count_nonzero(excitations[:, 0] != excitations[:, 1]))
+    links: Floats = hops * ones * (bits - ones) / max(1, bits * (bits - 1))
+    return links + (hops < len(excitations))
+
+
+def _opposite_spin_scratch(each: OppositeSpinPass, room: Room) -> int:
+    return room.threads * ROW * largest_block(each, room)
+
+
+def _streamed_bits(each: SameSpinPass, ownership: Ownership) -> int:
+    """The global bits of its side. A panel has a piece from each value of them."""
+    stored = ownership.sector
+    assert stored
+    bits = stored.global_row_bits if each.on_rows else stored.global_column_bits
+    return bits if ownership.ranks > 1 else 0
+
+
+def _same_spin_work(each: SameSpinPass, site: Site) -> WorkCounts:
+    """If the side has global bits, its panels are dealt out evenly to all ranks."""
+    held, orbitals = site.holdings, each.one_body.shape[1]
+    global_rows, global_columns = divmod(
+        held.matrices.prefixes, 1 << held.stored.global_column_bits
+    )
+    electrons = (
+        held.matrices.row_ones + np.bitwise_count(global_rows)
+        if each.on_rows
+        else held.matrices.column_ones + np.bitwise_count(global_columns)
+    )
+    density = int(np.count_nonzero(each.two_body)) / max(1, each.two_body[0].size)
+    sources = held.by_rank(BINOMIALS[electrons, 2])
+    products = held.by_rank(
+        BINOMIALS[electrons, 2] * (orbitals - electrons + 2) * (orbitals - electrons + 1) / 2
+    )
+    if _streamed_bits(each, site.ownership):
+        sources, products = (held.evenly(sum(k.tolist())) for k in (sources, products))
+        yield "streamed panels", held.doubles
+    yield "same spin trips", held.doubles
+    yield "same spin sources", sources
+    yield "same spin products", density * products
+
+
+def _same_spin_sent(each: SameSpinPass, site: Site, routes: Routes) -> Iterator[Transmission]:
+    if bits := _streamed_bits(each, site.ownership):
+        vectors = site.phase.vectors
+        rounds = vectors * _rounds(site.ownership)
+        yield Transmission(routes.lent(vectors), routes.peers(1 << bits), rounds)
+
+
+def _same_spin_scratch(each: SameSpinPass, room: Room) -> int:
+    assert room.shape.sector
+    orbitals = each.one_body.shape[1]
+    panel = PANEL_ROW * max(comb(orbitals, k[not each.on_rows]) for k in room.shape.sector.counts)
+    if not _streamed_bits(each, room.ownership):
+        return 2 * panel * local_panels(room.threads, panel)
+    # Panels, their results, and the pieces that the fullest rank lends.
+    lent, panels = _fullest_share(room.ownership), streamed_panels(room.ownership, panel)
+    return round(((2 + lent) * panels + lent) * panel)
+
+
+def _pair_work(each: PairPass, site: Site) -> WorkCounts:
+    """Row cores are dealt out evenly to all ranks."""
+    held = site.holdings
+    classes = core_classes(each, held.stored.shape_in(site.layout))
+    rows, pairs, products = (
+        held.evenly(sum(counts))
+        for counts in zip(*(cores.work() for cores in classes), (0, 0, 0), strict=True)
+    )
+    if held.ranks > 1:
+        yield "streamed panels", rows * held.ranks / sum(held.doubles.tolist()) * held.doubles
+    yield "pair rows", rows
+    yield "pair sources", pairs
+    yield "pair products", products * each.density * len(each.weights)
+
+
+def _pair_sent(each: PairPass, site: Site, routes: Routes) -> Iterator[Transmission]:
+    shape, vectors = site.holdings.stored.shape_in(site.layout), site.phase.vectors
+    doubles = sum(cores.row_cores * cores.doubles for cores in core_classes(each, shape))
+    times = doubles / shape.stored_doubles
+    waits = vectors * max(1, round(times * site.ownership.most_doubles / ROUND_DOUBLES))
+    yield Transmission(times * routes.lent(vectors), routes.others, waits)
+
+
+def _pair_scratch(each: PairPass, room: Room) -> int:
+    """Each thread holds one job twice. A round's rows are borrowed, and others are lent."""
+    classes, ownership, threads = core_classes(each, room.shape), room.ownership, room.threads
+    jobs = [cores.transposed_doubles for cores in classes for _ in range(cores.row_cores)[:threads]]
+    rounds = (
+        cores.doubles * min(streamed_panels(ownership, cores.doubles), cores.row_cores)
+        for cores in classes
+    )
+    buffer = (1 + _fullest_share(ownership)) * max(rounds, default=0) if ownership.ranks > 1 else 0
+    return 2 * sum(sorted(jobs)[-threads:]) + round(buffer)
+
+
+def _fullest_share(ownership: Ownership) -> float:
+    """In units of the mean rank's."""
+    return ownership.most_doubles * ownership.ranks / ownership.stored_doubles
+
+
+def _pauli_work(each: SectorPauliPass, site: Site) -> WorkCounts:
+    doubles = site.holdings.doubles
+    yield "sector pauli trips", doubles
+    yield "sector pauli flips", len(np.unique(each.terms.x)) * doubles
+    yield "sector pauli terms", len(each.terms) * doubles
+
+
+def _pauli_sent(each: SectorPauliPass, site: Site, routes: Routes) -> Iterator[Transmission]:
+    layout, shard_bits = site.layout, site.ownership.shard_bits
+    global_flips = np.unique(each.terms.x & mask_of(layout[shard_bits:])).tolist()
+    if flips := sorted(bits_of(x, layout) >> shard_bits for x in global_flips if x):
+        volumes = sum(map(routes.to_partners, flips), np.zeros(site.ownership.ranks))
+        yield Transmission(volumes, routes.peers(len(flips)), _rounds(site.ownership))
+
+
+def _flipped_bits(each: SectorPauliPass, site: Site) -> int:
+    return bits_of(int(np.bitwise_or.reduce(each.terms.x)), site.layout)
+
+
+def _rounds(ownership: Ownership) -> int:
+    return -(-ownership.most_doubles // _ROUND_DOUBLES)
+
+
+OPPOSITE_SPIN = Row(
+    work=_opposite_spin_work,
+    sent=sends_nothing,
+    scratch_doubles=_opposite_spin_scratch,
+    coupled_bits=never_sliced,
+    kernels=("qshard.kernels.sector.molecular.opposite_spins:apply_opposite_spins",),
+)
+SAME_SPIN = Row(
+    work=_same_spin_work,
+    sent=_same_spin_sent,
+    scratch_doubles=_same_spin_scratch,
+    coupled_bits=never_sliced,
+    kernels=("qshard.kernels.sector.molecular.same_spin:apply_same_spin",),
+)
+PAIR = Row(
+    work=_pair_work,
+    sent=_pair_sent,
+    scratch_doubles=_pair_scratch,
+    coupled_bits=never_sliced,
+    kernels=("qshard.kernels.sector.molecular.pairs:apply_pairs",),
+)
+PAULI = Row(
+    work=_pauli_work,
+    sent=_pauli_sent,
+    scratch_doubles=usual_scratch,
+    coupled_bits=_flipped_bits,
+    kernels=("qshard.kernels.sector.paulis:apply_sector_paulis",),
+)
+DENSITY = Row(
+    work=one_trip,
+    sent=sends_nothing,
+    scratch_doubles=usual_scratch,
+    coupled_bits=never_sliced,
+    kernels=("qshard.kernels.sector.density:add_densities",),
+)

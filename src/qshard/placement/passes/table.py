@@ -1,0 +1,32 @@
+"""A row for each kind of pass that a plan can hold."""
+
+from typing import Any
+
+from qshard.arithmetic.gate_passes import StreamPass, TilePass
+from qshard.arithmetic.operator_passes import ClearPass, DensityPass, ElectronPass, PauliPass
+from qshard.arithmetic.sector_density import SectorDensityPass
+from qshard.arithmetic.sector_gates import SectorGatePass
+from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass, SameSpinPass
+from qshard.arithmetic.sector_paulis import SectorPauliPass
+from qshard.placement.passes import full_gates, full_operators, sector_gates, sector_operators
+from qshard.placement.passes.row import Row
+from qshard.state.layout import Pass
+
+TABLE: dict[type[Pass], Row[Any]] = {
+    TilePass: full_gates.TILE,
+    StreamPass: full_gates.STREAM,
+    ClearPass: full_operators.CLEAR,
+    PauliPass: full_operators.PAULI,
+    ElectronPass: full_operators.ELECTRON,
+    DensityPass: full_operators.DENSITY,
+    SectorGatePass: sector_gates.GATES,
+    OppositeSpinPass: sector_operators.OPPOSITE_SPIN,
+    SameSpinPass: sector_operators.SAME_SPIN,
+    PairPass: sector_operators.PAIR,
+    SectorPauliPass: sector_operators.PAULI,
+    SectorDensityPass: sector_operators.DENSITY,
+}
+
+
+def row_of(each: Pass) -> Row[Any]:
+    return TABLE[type(each)]
