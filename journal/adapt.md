@@ -134,3 +134,11 @@ their circuits are short.
 The 38-qubit run was killed six times at random, with all its processes, and went on with 2 to 8 threads. It ended with
 the same history, plan, parameters, optimizer state and digest as the undisturbed run.
 A second run was killed three times in its first ten steps, and made its third round on four ranks, with the same bits.
+
+## Starts with Clifford gates
+
+Storage is chosen from the lowered start and the pool's rotations, side by side. A round then lowered the whole
+circuit, where a start's CX gates can close a block with the CX gates inside an excitation. The result is
+the same state by operations that conserve nothing, and the round was refused, for ever. Now such a round
+appends the generators' rotations to the lowered start, which fits by construction. Doing so in every round would be
+simpler, but would change the roundings of stored runs, so the whole circuit is still tried first.

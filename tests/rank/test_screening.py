@@ -9,6 +9,7 @@ from msgspec.structs import replace
 import qshard
 from faultlab.rig.workloads import molecule_without_symmetry
 from qshard import chemistry
+from qshard.api.inputs import load_operator
 from qshard.api.pools import with_pool
 from qshard.compiler.planner import grown_plan, make_plan
 from qshard.model import reference
@@ -18,9 +19,12 @@ from qshard.placement import placement
 from qshard.placement.dealing import deal
 from qshard.placement.placement import place
 from qshard.rank.program import Program
+from qshard.rank.queries import Amplitudes
+from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.screening import screen
 from qshard.rank.worker import Worker
 from tests.support.meshes import run_on_mesh
+from tests.support.ranks import run_ranks
 
 LBFGS = qshard.OptimizerSettings("lbfgs")
 
@@ -78,7 +82,34 @@ def with_imaginary_gates():
     return with_pool(problem, replace(pool, gates=gates), None, LBFGS)
 
 
+def after(start, pool):
+    """A start of Clifford gates, which the lowering may mix with the generators."""
+    lattice = qshard.heisenberg(8)
+    problem = Problem(
+        start(qshard.CircuitBuilder(8)).build(), load_operator(lattice, "interleaved")
+    )
+    return with_pool(problem, qshard.build_pool(pool, lattice), None, LBFGS)
+
+
+def copied(start):
+    return start.x(0).cx(0, 2).cx(2, 4).swap(4, 5).cx(5, 7)
+
+
+def with_signs(start):
+    return start.h(1).z(1).h(1).cx(1, 3).s(3).cz(1, 3).ccx(1, 3, 4).cy(4, 6)
+
+
+def singlets(start):
+    for qubit in range(0, 8, 2):
+        start.x(qubit).x(qubit + 1).h(qubit).cx(qubit, qubit + 1)
+    return start
+
+
 CASES = {
+    "copied": (lambda: after(copied, "qubit-excitation"), "sector", "adjoint"),
+    "copied, full": (lambda: after(copied, "qubit-excitation"), "full", "adjoint"),
+    "signs": (lambda: after(with_signs, "qubit-excitation"), "auto", "adjoint"),
+    "singlets": (lambda: after(singlets, "qubit-excitation"), "auto", "adjoint"),
     "imaginary": (with_imaginary_gates, "sector", "density"),
     "imaginary, full": (with_imaginary_gates, "full", "adjoint"),
     "complex sector": (lambda: hopping("rz"), "sector", "adjoint"),
@@ -103,7 +134,7 @@ def test_a_plan_for_one_rank_has_room_for_more_and_keeps_its_bits():
     problem = with_pool(problem, qshard.build_pool("fermionic", molecule), None, LBFGS)
     rng = np.random.default_rng(6)
     chosen = rng.integers(len(problem.adaptation.pool.parameters), size=300).tolist()
-    plan = grown_plan(make_plan(problem, 1, storage="sector"), problem.grown(chosen))
+    plan = grown_plan(make_plan(problem, 1, storage="sector"), problem, chosen)
     assert place(plan, 3).ownership.ranks == 3
     params = rng.uniform(-1, 1, len(chosen))
     alone, shared = (slopes_on(plan, ranks, problem, params) for ranks in (1, 3))
@@ -128,7 +159,7 @@ def test_the_pools_gradient_is_right_and_has_the_same_bits_on_any_ranks(case):
     problem, rng = build(), np.random.default_rng(5)
     count = len(problem.adaptation.pool.parameters)
     chosen, params = rng.integers(count, size=25).tolist(), rng.uniform(-1, 1, 25)
-    plan = grown_plan(make_plan(problem, 2, storage=storage), problem.grown(chosen))
+    plan = grown_plan(make_plan(problem, 2, storage=storage), problem, chosen)
     assert plan.phases["pool"].kind == kind
 
     alone, *others = (slopes_on(plan, ranks, problem, params) for ranks in (1, 2, 3))
@@ -140,6 +171,23 @@ def test_the_pools_gradient_is_right_and_has_the_same_bits_on_any_ranks(case):
     owners, factors = map(np.array, zip(*problem.adaptation.terms, strict=True))
     assert np.abs(wanted[25:]).max() > 0.05
     assert np.abs(np.bincount(owners, factors * alone) - wanted[25:]).max() < 1e-10
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_a_circuit_grows_from_any_clifford_start(seed):
+    rng, start = np.random.default_rng(seed), qshard.CircuitBuilder(12).x(0).x(1)
+    for name in rng.choice(["x", "cx", "cx", "swap", "cz", "s", "cy", "h"][: 4 + seed % 5], 14):
+        start.add(name, rng.permutation(12)[: 1 if len(name) == 1 else 2].tolist())
+    problem = with_imaginary_gates() if seed % 3 else molecular("fermionic")
+    problem = replace(problem, circuit=start.build())
+    chosen = rng.integers(len(problem.adaptation.pool.parameters), size=60).tolist()
+    plan = grown_plan(make_plan(problem, 2, storage=["auto", "full"][seed % 2]), problem, chosen)
+    params, circuit = rng.uniform(-1, 1, 60), problem.grown(chosen).circuit
+    requests = Evaluate(params, True), Prepare(params, queries=(Amplitudes(np.arange(4096)),))
+    found, prepared = (each[0].outcome for each in run_ranks(plan, 2, requests))
+    gradient = reference.energy_and_gradient(circuit, problem.hamiltonian, params)[1]
+    assert np.abs(found.gradient - gradient).max() < 1e-10
+    assert np.abs(prepared.answers[0].amplitudes - reference.state(circuit, params)).max() < 1e-10
 
 
 def test_a_sector_that_occupies_one_of_its_shards(monkeypatch):

@@ -13,7 +13,7 @@ from qshard.compiler.full_planner import with_full_phases
 from qshard.compiler.gates.stages import exchanged_shards, plan_stages
 from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower
-from qshard.compiler.pool import plan_pool, pool_rotations, with_pool
+from qshard.compiler.pool import followed_by, plan_pool, pool_rotations, with_pool
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.storage import sector_shapes
 from qshard.errors import InputError
@@ -93,13 +93,19 @@ class Planner:
         )
 
 
-def grown_plan(plan: Plan, problem: Problem) -> Plan:
-    """For `plan`'s problem with a longer circuit. It keeps the shape, whatever ranks there are."""
+def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
+    """For `plan`'s problem after it has grown. It keeps the shape, whatever ranks there are.
+
+    Lowered as a whole, the start's Clifford gates may mix with the generators into operations that
+    the storage cannot hold. It was chosen for the two lowered apart, so those always fit.
+    """
+    problem = start.grown(generators)
     circuit, screening = lower(problem.circuit), plan.screening
     assert screening
     conserving = all(conserves(each, screening.conserved) for each in circuit.operations)
     if not conserving or (plan.shape.real and not circuit.real):
-        raise InputError("the grown circuit does not fit the storage that was chosen for its pool")
+        added = problem.circuit.gates[len(start.circuit.gates) :]
+        circuit = followed_by(lower(start.circuit), added)
     circuit = replace(circuit, conserved=screening.conserved)
     longer = _plan_for(problem, circuit, plan.shape, plan.start_layout, gradient=True)
     return _with_screening(longer, screening, plan.phases["pool"])

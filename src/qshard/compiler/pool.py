@@ -4,6 +4,8 @@ For fermionic excitations in a sector of two spins, those derivatives are elemen
 density matrices between H psi and psi. Any other pool gets an adjoint sweep over its gates.
 """
 
+from collections.abc import Sequence
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -39,6 +41,13 @@ def with_pool(circuit: LoweredCircuit, rotations: list[Rotation]) -> LoweredCirc
     is_real = circuit.real and all((each.x & each.z).bit_count() % 2 for each in rotations)
     conserved = conserved_sets(operations, circuit.qubits)
     return replace(circuit, operations=operations, real=is_real, conserved=conserved)
+
+
+def followed_by(circuit: LoweredCircuit, gates: Sequence[Gate]) -> LoweredCircuit:
+    """With these gates of a pool at its end, each as the rotation that `with_pool` allowed for."""
+    rotations = [_rotation(number, gate) for number, gate in enumerate(gates, len(circuit.angles))]
+    angles = (rotation_sign(gate) * gate.angles[0] for gate in gates)
+    return replace(with_pool(circuit, rotations), angles=(*circuit.angles, *angles))
 
 
 def plan_pool(pool: Circuit, rotations: list[Rotation], shape: Shape) -> Phase:

@@ -5,12 +5,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats, Ints
 from qshard.errors import CorruptionError
 from qshard.faults import fault_context
 from qshard.numerics.exact import accumulate_all, carry, to_float, to_floats, zero_sums
-from qshard.rank.health import expect
+from qshard.rank.health import Discrepancy, expect
 from qshard.rank.outside_sector import square_outside
 from qshard.rank.state import LocalState
 from qshard.state.ownership import even_bounds
@@ -24,6 +23,7 @@ class CheckedEvaluation:
     variance: float | None = None
     gradient: Floats | None = None
     """For this rank's block of parameters."""
+    discrepancies: tuple[Discrepancy, ...] = ()
 
 
 def total(state: LocalState, rows: Ints) -> Ints:
@@ -48,12 +48,13 @@ def evaluate_energy(state: LocalState, norm: float, digests: list[int]) -> Check
 
 
 def evaluate_gradient(
-    state: LocalState, norm: float, params: Floats, variance: bool
+    state: LocalState, norm: float, params: Floats | None, variance: bool
 ) -> CheckedEvaluation:
     """The energy and gradient by the adjoint method, which needs a second vector, lam = H psi.
 
     The adjoint sweep undoes the circuit on both vectors. So psi must end as the initial state, and
     lam must keep its length and its overlap with psi. Anything else means damaged memory.
+    Without `params` no gradient is formed, so the angles need have no derivatives.
     """
     plan, work = state.program.plan, state.work
     assert work.lam is not None
@@ -74,25 +75,20 @@ def evaluate_gradient(
     )
     length = math.sqrt(square)
     expect(plan, "its distance from the initial state after the adjoint", math.sqrt(psi_error), 0.0)
-    expect(plan, "the squared length of H psi after the adjoint", square_after, square, square)
-    expect(plan, "the overlap of psi and H psi after the adjoint", returned, expectation, length)
-    expect_sum_of_lam(plan, held, added, length)
+    checks = state.program.checks
+    discrepancies = (
+        *checks.square("the adjoint", square_after, square),
+        *checks.overlap(returned, expectation, length),
+        *checks.sum(held, added, length),
+    )
 
     mean = expectation / norm
     return CheckedEvaluation(
         energy=plan.phases["hamiltonian"].constant + mean,
         variance=max(0.0, (square + outside) / norm - mean * mean) if variance else None,
-        gradient=_own_gradient(state, params) * (2 / norm),
+        gradient=None if params is None else _own_gradient(state, params) * (2 / norm),
+        discrepancies=discrepancies,
     )
-
-
-def expect_sum_of_lam(plan: Plan, held: float, added: float, length: float) -> None:
-    """Compare the sum of lam's entries in memory (`held`) with what the kernels `added` to it.
-
-    The tolerance grows with size: entries can add up to `length` times the root of their number.
-    """
-    scale = length * max(1, (1 << (plan.shape.axes // 2)) >> 16)
-    expect(plan, "the sum of H psi", held, added, scale)
 
 
 def _own_gradient(state: LocalState, params: Floats) -> Floats:

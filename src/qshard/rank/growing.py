@@ -30,10 +30,10 @@ def grow(request: Grow, plan: Plan, screened: Screened, largest: States) -> Grow
         return answer
     positions = len(request.params) + np.arange(len(added))
     new = NewParameters(positions, slopes[added], curvatures[added])
-    problem = problem.grown([*request.chosen.tolist(), *added.tolist()])
+    generators = [*request.chosen.tolist(), *added.tolist()]
     return replace(
         answer,
         is_last=chosen + len(added) == adaptation.limits.max_angles,
-        plan=codec.encode(grown_plan(plan, problem)),
+        plan=codec.encode(grown_plan(plan, problem, generators)),
         optimizer=grown(request.optimizer, request.state, new),
     )

@@ -1,20 +1,115 @@
 """Invariants that a correct evaluation keeps, and that damage in memory breaks.
 
-Rounding moves a unit vector by about 1e-16 for each operation, at random, so the tolerances
-below are far above it. docs/reference/promises.md states what size of damage they catch.
+Unitary sweeps move a vector by about 1e-16 of its length for each operation, far below the damage
+that docs/reference/promises.md promises to detect. Sums over H psi have no such margin: their
+rounding follows the sizes of H's terms, however short H psi is. So a difference between the
+promised size and the bound on rounding is a `Discrepancy`, and the evaluation is repeated.
+Rounding then gives the same bits again, and damage does not.
 """
 
 import math
+from collections.abc import Callable, Iterator
+from typing import NamedTuple, Protocol, TypeVar
+
+import numpy as np
+from msgspec import Struct
+from msgspec.structs import astuple
 
 from qshard.arithmetic.plan import Plan
+from qshard.arrays import Floats
 from qshard.errors import CorruptionError
 
 _LEAST_TOLERANCE = 1e-10
 _TOLERANCE_PER_OPERATION = 2e-15
+_UNIT_ROUNDOFF = 2.0**-53
+_LONGEST_CHAIN = 1 << 15
+"""Of floating-point additions in one lane, before a kernel hands its sum to an exact one."""
+_EXACT_SUM_RESOLUTION = 2.0**-144
 
 
-def expect(plan: Plan, what: str, found: float, wanted: float, scale: float = 1.0) -> None:
-    """Raise `CorruptionError` unless the two agree to within rounding, relative to `scale`."""
-    tolerance = max(_LEAST_TOLERANCE, _TOLERANCE_PER_OPERATION * plan.operation_count)
-    if not (math.isfinite(scale) and abs(found - wanted) <= tolerance * max(scale, 1.0)):
-        raise CorruptionError(f"the state is damaged: {what} is {found!r}, not {wanted!r}")
+class Discrepancy(NamedTuple):
+    what: str
+    found: float
+    wanted: float
+
+    def as_error(self) -> CorruptionError:
+        return CorruptionError(
+            f"the state is damaged: {self.what} is {self.found!r}, not {self.wanted!r}"
+        )
+
+
+class _Checked(Protocol):
+    @property
+    def discrepancies(self) -> tuple[Discrepancy, ...]: ...
+
+
+Checked = TypeVar("Checked", bound=_Checked)
+
+
+def expect(
+    plan: Plan, what: str, found: float, wanted: float, scale: float = 1.0, rounding: float = 0.0
+) -> tuple[Discrepancy, ...]:
+    """Nothing if the two agree relative to `scale`, and a discrepancy if `rounding` may explain it.
+
+    Anything else raises `CorruptionError`.
+    """
+    tolerance = scale * max(_LEAST_TOLERANCE, _TOLERANCE_PER_OPERATION * plan.operation_count)
+    difference, discrepancy = abs(found - wanted), Discrepancy(what, found, wanted)
+    if not (math.isfinite(scale) and difference <= tolerance + rounding):
+        raise discrepancy.as_error()
+    return () if difference <= tolerance else (discrepancy,)
+
+
+def confirmed(measure: Callable[[], Checked], prepare_again: Callable[[], None]) -> Checked:
+    """What `measure` gives, if it has no discrepancies or gives the same ones a second time."""
+    result = measure()
+    if result.discrepancies:
+        prepare_again()
+        if measure().discrepancies != result.discrepancies:
+            raise result.discrepancies[0].as_error()
+    return result
+
+
+class HamiltonianChecks:
+    """The checks on lam = H psi, with bounds that are read from the plan's own passes."""
+
+    def __init__(self, plan: Plan) -> None:
+        phase = plan.phases.get("hamiltonian")
+        tables = [each[each != 0] for each in _weights_in(phase.passes if phase else ())]
+        self.weight = math.fsum(math.fsum(np.abs(each).tolist()) for each in tables)
+        """The sizes of H's terms together, without its constant. It bounds every partial sum."""
+        shape = plan.shape
+        self._plan = plan
+        self._entries = 2 * shape.sector.size if shape.sector else 1 << shape.axes
+        # Each of n additions is off by at most the roundoff times the sum of all addends' sizes.
+        # Both sides of a check round, and a stored weight may stand for a term and its adjoint.
+        additions = sum(map(len, tables)) + min(self._entries, _LONGEST_CHAIN)
+        self._truncation = _EXACT_SUM_RESOLUTION * self._entries * (1 + len(tables))
+        self._rounding = 4 * _UNIT_ROUNDOFF * additions * self.weight + self._truncation
+
+    def sum(self, held: float, added: float, length: float) -> tuple[Discrepancy, ...]:
+        """Compare the sum of lam's entries in memory with what the kernels added to it.
+
+        The sizes of a vector's entries add up to at most its length times the root of their number.
+        """
+        scale = length * max(1, (1 << (self._plan.shape.axes // 2)) >> 16)
+        rounding = self._rounding * math.sqrt(self._entries)
+        return expect(self._plan, "the sum of H psi", held, added, scale, rounding)
+
+    def overlap(self, after: float, before: float, length: float) -> tuple[Discrepancy, ...]:
+        what = "the overlap of psi and H psi after the adjoint"
+        return expect(self._plan, what, after, before, length, self._rounding)
+
+    def square(self, sweep: str, after: float, before: float) -> tuple[Discrepancy, ...]:
+        """Both are sums over the finished lam, so terms that cancel play no part."""
+        what = f"the squared length of H psi after {sweep}"
+        return expect(self._plan, what, after, before, before, self._truncation)
+
+
+def _weights_in(part: object) -> Iterator[Floats]:
+    """Every real number in an operator's pass is the weight of a term."""
+    if isinstance(part, Struct | tuple):
+        for each in astuple(part) if isinstance(part, Struct) else part:
+            yield from _weights_in(each)
+    elif isinstance(part, float) or (isinstance(part, np.ndarray) and part.dtype.kind == "f"):
+        yield np.ravel(part)

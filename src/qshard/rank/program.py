@@ -10,6 +10,7 @@ from qshard.compiler.sector.density import for_one_shard
 from qshard.model.tape import AngleTape
 from qshard.placement.moves import PassRange
 from qshard.placement.placement import Placement
+from qshard.rank.health import HamiltonianChecks
 from qshard.state.layout import Layout
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.gates.sweep import bind_gates
@@ -27,6 +28,7 @@ class Program:
         self.tape = AngleTape(plan.angles, plan.parameter_count)
         self.combinations = AngleCombinations(plan.combinations, len(plan.angles))
         self.global_phase = AngleTape([plan.global_phase], plan.parameter_count)
+        self.checks = HamiltonianChecks(plan)
         self.sweeps: dict[str, Sweep] = {}
         """All the passes of each phase."""
         self.layouts_after: dict[str, list[Layout]] = {}

@@ -13,8 +13,8 @@ from qshard.errors import CorruptionError
 from qshard.model.circuit import Gate
 from qshard.model.gates import IMAGINARY
 from qshard.numerics.exact import to_float, to_floats, zero_sums
-from qshard.rank.evaluation import expect_sum_of_lam, total
-from qshard.rank.health import expect
+from qshard.rank.evaluation import total
+from qshard.rank.health import Discrepancy, expect
 from qshard.rank.sector_density import SpinDensities, measure_densities
 from qshard.rank.state import LocalState
 from qshard.state.layout import Shape, members_of
@@ -25,6 +25,7 @@ class Screened(NamedTuple):
 
     energy: float
     measured: SpinDensities | Floats
+    discrepancies: tuple[Discrepancy, ...] = ()
 
     def slopes(self, gates: Sequence[Gate], shape: Shape) -> Floats:
         """By each gate's angle."""
@@ -49,11 +50,15 @@ def screen(state: LocalState, norm: float) -> Screened:
     rows = np.stack([work.energy_sum, work.lam_sum, *lam_before, *squares])
     expectation, added, held, square, norm_after, square_after = map(to_float, total(state, rows))
     expect(plan, "its norm after the pool's gradient", norm_after, norm)
-    expect(plan, "the squared length of H psi after the pool", square_after, square, square)
-    expect_sum_of_lam(plan, held, added, math.sqrt(square))
+    checks = state.program.checks
+    discrepancies = (
+        *checks.square("the pool", square_after, square),
+        *checks.sum(held, added, math.sqrt(square)),
+    )
     if digest is not None and state.whole_digest() != digest:
         raise CorruptionError("the state is damaged: its digest changed while it was measured")
-    return Screened(plan.phases["hamiltonian"].constant + expectation / norm, measured)
+    energy = plan.phases["hamiltonian"].constant + expectation / norm
+    return Screened(energy, measured, discrepancies)
 
 
 def _measure(state: LocalState, phase: str) -> SpinDensities | Floats:

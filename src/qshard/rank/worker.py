@@ -17,7 +17,7 @@ from qshard.optimizers.update import update
 from qshard.rank.answers import answer_all
 from qshard.rank.evaluation import CheckedEvaluation, evaluate_energy, evaluate_gradient, total
 from qshard.rank.growing import grow
-from qshard.rank.health import expect
+from qshard.rank.health import confirmed, expect
 from qshard.rank.pool_model import LARGEST_AMPLITUDES
 from qshard.rank.probe import probe
 from qshard.rank.program import Program
@@ -98,9 +98,8 @@ class Worker:
         return replace(outcome, accepted=accepted, converged=converged)
 
     def _evaluate(self, request: Evaluate) -> Outcome:
-        two_vectors = request.gradient or request.variance
-        outcome, found = self._measure(request.params, two_vectors, None, request.variance)
-        if request.gradient and found.gradient is not None:
+        outcome, found = self._measure(request.params, request.gradient, None, request.variance)
+        if found.gradient is not None:
             outcome = replace(outcome, gradient=self._gather(found.gradient))
         return replace(outcome, variance=found.variance)
 
@@ -120,22 +119,32 @@ class Worker:
         outcome = self._forward(request.params, with_lam=True)
         (largest,) = answer_all(state, outcome.norm, (Largest(LARGEST_AMPLITUDES),))
         assert isinstance(largest, States)
-        screened = screen(state, outcome.norm)
+        screened = confirmed(
+            partial(screen, state, outcome.norm), partial(self._run_circuit, request.params, True)
+        )
         grown = grow(request, self._plan, screened, largest) if self._mesh.rank == 0 else None
         return replace(outcome, energy=screened.energy, grown=grown)
 
-    def _forward(self, params: Floats, with_lam: bool, save_as: str | None = None) -> Outcome:
+    def _run_circuit(self, params: Floats, with_lam: bool) -> None:
         self._state.begin(params, with_lam)
         self._state.reset()
         self._state.run("forward")
+
+    def _forward(self, params: Floats, with_lam: bool, save_as: str | None = None) -> Outcome:
+        self._run_circuit(params, with_lam)
         return self._record(save_as)
 
     def _measure(
         self, params: Floats, gradient: bool, save_as: str | None, variance: bool = False
     ) -> tuple[Outcome, CheckedEvaluation]:
-        state, outcome = self._state, self._forward(params, gradient, save_as)
-        if gradient:
-            found = evaluate_gradient(state, outcome.norm, params, variance)
+        state, outcome = self._state, self._forward(params, gradient or variance, save_as)
+        if gradient or variance:
+            found = confirmed(
+                partial(
+                    evaluate_gradient, state, outcome.norm, params if gradient else None, variance
+                ),
+                partial(self._run_circuit, params, True),
+            )
         else:
             found = evaluate_energy(state, outcome.norm, [each.digest for each in self._shards])
         length = None if found.gradient is None else self._length(found.gradient)
