@@ -49,7 +49,7 @@ from tests.support.sectors import (
 def choose_kernel(monkeypatch, name):
     """For the terms between the spins."""
     monkeypatch.setattr(planner, "_PAULI_FLIP_NS", 1e9)
-    monkeypatch.setattr(pair_planner, "_ROW_NS", {"blocks": 1e6, "pairs": -1e6}[name])
+    monkeypatch.setattr(pair_planner, "_CALL_NS", {"blocks": 1e13, "pairs": -1e13}[name])
 
 
 @pytest.fixture(params=["blocks", "pairs"])

@@ -6,11 +6,12 @@ from math import comb
 from qshard.arithmetic.operator_passes import ROW_BITS
 from qshard.compiler.operators.products import product_cycles
 from qshard.compiler.operators.tile_order import SidedTile
+from qshard.placement.costs import PLANNED
 from qshard.state.layout import Shape
 
 SHUFFLE_CYCLES = 100
-REMAP_CYCLES = 1500
 
+_CYCLES_A_NANOSECOND = 3
 _TRIP_CYCLES = 80
 _PACKING_CYCLES = 80
 _LINE_CYCLES = 800
@@ -43,6 +44,11 @@ class CostModel:
         trips = 1 + max(0.0, parts - 1) / 3
         cycles += (_TRIP_CYCLES + self.packed * _PACKING_CYCLES) * trips + _LINE_CYCLES / line
         return cycles
+
+
+def remap_cycles(global_bits: int) -> float:
+    """To send psi and lam to a layout with other global axes."""
+    return (_CYCLES_A_NANOSECOND << ROW_BITS) * PLANNED.remap_nanoseconds(2, global_bits)
 
 
 def _widest_sector(side: int) -> int:

@@ -18,7 +18,7 @@ from qshard.arithmetic.operator_passes import ROW_BITS
 from qshard.arithmetic.terms import Doubles
 from qshard.arrays import Ints
 from qshard.compiler.operators.covering import covering_design
-from qshard.compiler.operators.electron_costs import REMAP_CYCLES, SHUFFLE_CYCLES, CostModel
+from qshard.compiler.operators.electron_costs import SHUFFLE_CYCLES, CostModel, remap_cycles
 from qshard.compiler.operators.excitations import Excitations
 from qshard.compiler.operators.products import products_of
 from qshard.compiler.operators.tile_order import LayoutTiles, PlacedTile, SidedTile, order_tiles
@@ -132,7 +132,7 @@ def _coverings(
             shares = [(outer, _share_out(pairs, split_size)) for outer, pairs in outers]
             for other_size in _sizes(other_pairs, room - split_size):
                 blocks = _share_out(other_pairs, other_size)
-                cycles = REMAP_CYCLES * len(shares) * (1 - 1 / (1 << global_bits))
+                cycles = len(shares) * remap_cycles(global_bits)
                 layouts = []
                 for outer, inner in shares:
                     timed = [_oriented(one, two, costs) for one in inner for two in blocks]

@@ -4,6 +4,8 @@ Each layout takes the terms that flip none of its global axes. Terms that are to
 layout, or too few to pay for a remap, go in a last pass that reads rows from other ranks.
 """
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -11,12 +13,14 @@ from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import bit_counts
+from qshard.placement.costs import PLANNED
+from qshard.placement.rates import NANOSECONDS
 from qshard.state.layout import Shape, members_of
 from qshard.state.sector import Counts, Sector
 from qshard.state.strings import connects
 
 _WIDTHS = 64
-_FLIPS_FOR_A_REMAP = 3
+_FLIPS_FOR_A_REMAP = math.ceil(2 + 2 * NANOSECONDS["sector remaps"] / PLANNED.sent_nanoseconds)
 """Reading the rows for so many flips costs about as much as a remap of psi and lam."""
 _LEAST_SHARE_BITS = 6
 """A layout must take 2^-6 of the flips that are left, so that planning stays linear."""

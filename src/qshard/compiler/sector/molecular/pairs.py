@@ -12,14 +12,10 @@ from qshard.arithmetic.sector_molecular import PairPass
 from qshard.arrays import Floats, Ints
 from qshard.compiler.sector.molecular.integrals import Integrals, spread_over_pairs
 from qshard.numerics.gf2 import Basis, null_space, units
+from qshard.placement.costs import PLANNED
+from qshard.placement.rates import NANOSECONDS
 from qshard.state.layout import Shape, members_of
 
-_MULTIPLY_ADD_NS = 0.028
-_PAIR_NS = 0.85
-"""To bring an amplitude into its lane, and its result back."""
-_ROW_NS = 3.0
-"""To transpose an amplitude of a member, and to add its result to lam."""
-_STREAMED_NS = 8.0
 _CALL_NS = 20_000
 _MOST_PARITIES = 5
 """One for each spin's count, and three for the largest Abelian point group."""
@@ -69,10 +65,12 @@ def pair_nanoseconds(each: PairPass, shape: Shape) -> float:
     is_large = any(cores.doubles > max(_SMALL_JOB_DOUBLES, room) for cores in classes)
     if is_large or 1 << shape.sides[0].global_bits > _MOST_COLUMN_SHARDS:
         return math.inf
-    product_ns = _MULTIPLY_ADD_NS * each.density * len(each.weights)
-    row_ns = _ROW_NS + _STREAMED_NS * (shape.global_bits > 0)
+    product_ns = NANOSECONDS["pair products"] * each.density * len(each.weights)
+    row_ns = NANOSECONDS["pair rows"]
+    if shape.global_bits:  # Rows go to the rank that multiplies them, and results come back.
+        row_ns += NANOSECONDS["streamed panels"] + PLANNED.remap_nanoseconds(2, shape.global_bits)
     total = math.fsum(
-        rows * row_ns + pairs * _PAIR_NS + products * product_ns
+        rows * row_ns + pairs * NANOSECONDS["pair sources"] + products * product_ns
         for rows, pairs, products in map(CoreClass.work, classes)
     )
     return (total + _CALL_NS * len(classes)) / shape.stored_doubles
