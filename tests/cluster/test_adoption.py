@@ -1,6 +1,7 @@
 """A new leader goes on with the ranks of the last one, and no step is computed twice."""
 
 import signal
+import time
 
 import pytest
 from msgspec.structs import replace
@@ -18,6 +19,7 @@ from tests.support.clusters import (
     said,
     steps_in,
     train,
+    until,
     until_step,
 )
 from tests.support.etcd import eventually
@@ -101,6 +103,52 @@ def test_ranks_that_lost_a_neighbour_meanwhile_are_replaced(standing, arm):
     seen = list(events)
     assert len(said(seen, "started")) == 2 and said(seen, "failed")
     assert_matches_reference_run(cluster.client, "a", seen)
+
+
+@pytest.mark.parametrize(("jump_s", "loses_rank"), [(7600, False), (7600, True), (-7600, False)])
+def test_a_jump_of_the_date_changes_no_steps_seconds(
+    standing, arm, tmp_path, monkeypatch, jump_s, loses_rank
+):
+    """Python processes that start after the jump add it to the date that they read."""
+    jump = tmp_path / "jump"
+    jump.write_text("0")
+    (tmp_path / "sitecustomize.py").write_text(
+        f"import time\njump_s, date = float(open({str(jump)!r}).read()), time.time\n"
+        "time.time = lambda: date() + jump_s\n"
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    fault = arm("rank.report", "pause", rank=3, step=2)
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0, 1, slots=2)
+    started = time.monotonic()
+    events = train(cluster.client, "a", 3)
+    slow = descendant(eventually(lambda: fault.firings)[0].pid)
+    until_step(events)
+    stopped = time.monotonic()
+    eventually(lambda: time.monotonic() > stopped + 3)
+    jump.write_text(str(jump_s))
+    descendant(cluster.client.cluster_status().coordinator.pid).kill()
+    slow.kill() if loses_rank else slow.resume()
+    list(events)
+    seconds = [step.seconds for step in steps_in(cluster.client.history("a"))]
+    assert seconds[1] > 3 and sum(seconds) < time.monotonic() - started
+
+
+def test_ranks_are_adopted_from_an_agent_that_is_slow_to_find_the_new_leader(standing):
+    cluster = standing(timeouts=replace(QUICK, silence_s=30))
+    cluster.start(0, 1, slots=2)
+    events = train(cluster.client, "a", ENDLESS)
+    until_step(events, step=2)
+    before = cluster.client.cluster_status()
+    agent = descendant(before.nodes[1].pid)
+    agent.suspend()
+    descendant(before.coordinator.pid).kill()
+    assert cluster.client.cluster_status().term > before.term
+    elected = time.monotonic()
+    eventually(lambda: time.monotonic() > elected + 3 * QUICK.settle_s)
+    agent.resume()
+    seen = until(events, lambda event: said([event], "adopted") or said([event], "failed"))
+    assert seen[-1].kind == "adopted"
 
 
 @pytest.mark.parametrize(

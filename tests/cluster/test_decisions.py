@@ -1,6 +1,7 @@
 """The leader's decisions that need no process: who gets ranks, and who is at fault."""
 
 import asyncio
+import itertools
 
 import pytest
 
@@ -121,6 +122,21 @@ def test_a_machine_whose_links_break_before_it_is_lost_has_failed_once():
     health.failed(Failure("link", "reset", ("a", "b")), group, 0)
     assert not health.failed(Failure("crash", "lost", ("b",)), group, 0)
     assert (health.strikes("a"), health.strikes("b")) == (0, 1)
+
+
+@pytest.mark.parametrize("causes", list(itertools.product(["crash", "link", "stall"], repeat=3)))
+def test_a_fault_that_three_jobs_notice_counts_once(causes):
+    health, culprits = NodeHealth(100), {"crash": ("b",), "link": ("a", "b"), "stall": ("b",)}
+    for now, cause in enumerate(causes, 1):
+        failure = Failure(cause, "lost", culprits[cause])
+        assert not health.failed(failure, {"a", "b"}, now, f"job{now}", worked_at=0)
+    assert 1 <= health.strikes("b") <= 1.5 and health.strikes("a") <= 1.5
+
+
+def test_crashes_of_three_jobs_that_worked_in_between_count_three_times():
+    health, crash = NodeHealth(100), Failure("crash", "killed", ("b",))
+    news = [health.failed(crash, {"a", "b"}, now, f"job{now}", now - 0.5) for now in range(3)]
+    assert list(map(len, news)) == [0, 0, 1]
 
 
 def test_a_broken_link_is_remembered_once_whichever_end_reports_it():

@@ -137,22 +137,25 @@ def test_a_leader_without_its_ledger_stays_for_as_long_as_its_ranks_work(tmp_pat
 def test_a_long_step_outlasts_a_silent_leader_but_not_its_death(
     standing, arm, ledger, is_leader_last
 ):
-    """The leader's machine has ranks too, and is silent for longer than a short step would bear."""
+    """The leader's machine has ranks too, and is silent for 1.5 times `silence_s`.
+
+    The last second is left for the heartbeats on either side of the stop.
+    """
     timeouts = replace(QUICK, silence_s=10, pause_s=600, stall_s=600)
     cluster = standing(3, ledger, timeouts)
     cluster.start(0, 1, 2, slots=2)
-    leader = cluster.leader()
+    leader, term = cluster.leader(), cluster.client.cluster_status().term
     last = 2 * (leader if is_leader_last else (leader + 1) % 3)
     faults = [arm("rank.report", "pause", rank=last, step=step) for step in (1, 2)]
     events = train(cluster.client, "a", 2, ranks=6)
     slow = descendant(eventually(lambda: faults[0].firings)[0].pid)
     let_pass(1.6 * timeouts.silence_s)
     cluster.signal(leader, signal.SIGSTOP)
-    let_pass(1.05 * timeouts.silence_s)
+    let_pass(1.5 * timeouts.silence_s - 1)
     cluster.signal(leader, signal.SIGCONT)
     slow.resume()
     eventually(lambda: faults[1].firings and cluster.client.status("a").step)
-    leader = cluster.leader()
+    assert cluster.client.cluster_status().term == term
     cluster.signal(leader, signal.SIGSTOP)  # Or its agent might outlive it, and fail once more.
     cluster.kill(leader)
     seen = list(events)

@@ -79,6 +79,42 @@ def test_a_death_in_one_job_disturbs_no_other_on_its_machine(cluster):
         stop_and_compare(client, name, 2)
 
 
+@pytest.mark.parametrize(
+    ("victim", "size"), [("machine", 1), ("agent", 1), ("machine", 2), ("ranks", 2)]
+)
+def test_one_crash_under_three_jobs_puts_no_machine_in_quarantine(standing, victim, size):
+    cluster = standing()
+    cluster.start(0, slots=3 * (size - 1))
+    cluster.start(1, slots=3)
+    cluster.start(2, slots=0)
+    client = cluster.client
+    list(train(client, "until-all-are-ready", 1, ranks=3 * size))
+    runs = {name: train(client, name, ENDLESS, ranks=size) for name in "abc"}
+    for events in runs.values():
+        until_step(events)
+    ranks = [client.status(name).ranks[-1] for name in runs]
+    assert [rank.host for rank in ranks] == ["n1"] * 3
+    if victim == "ranks":
+        processes = [descendant(rank.pid) for rank in ranks]
+        for process in processes:
+            process.suspend()
+        for process in processes:
+            process.kill()
+    elif victim == "agent":
+        descendant(client.cluster_status().nodes[1].pid).kill()
+    else:
+        cluster.signal(1, signal.SIGSTOP)
+        cluster.kill(1)
+        cluster.start(1, slots=3)
+    for events in runs.values():
+        until(events, notice("failed"))
+    for name, events in runs.items():
+        until_step(events)
+        assert not said(client.history(name), "set_aside")
+    for events in runs.values():
+        until_step(events, active_ranks=size)
+
+
 def test_a_request_takes_idle_slots_or_runs_between_two_steps(cluster):
     client = cluster.client
     events = train(client, "long", ENDLESS, ranks=3)
@@ -148,7 +184,8 @@ def test_a_drained_machine_stays_free_under_the_next_leader_until_it_is_lifted(c
     qshard.cluster_drain("n1", cluster.path)
     until_step(events, active_ranks=2)
     descendant(client.cluster_status().coordinator.pid).kill()
-    until(events, lambda event: said([event], "adopted") or said([event], "failed"))
+    seen = until(events, lambda event: said([event], "adopted") or said([event], "failed"))
+    assert seen[-1].kind == "adopted"
     until_step(events, step=client.status("run").step + 3)
     found = qshard.cluster_status(cluster.path, wait_for=2)
     assert [node.drained for node in found.nodes] == [False, True] and found.drained == ("n1",)

@@ -45,7 +45,7 @@ def test_the_verdict(changes, is_fatal):
 @pytest.mark.parametrize("witness", ["peer", "standby", None])
 def test_a_silent_machine_stays_in_a_long_step_for_as_long_as_another_hears_it(witness):
     timeouts = Timeouts(heartbeat_s=0.05, silence_s=0.5)
-    membership = Membership(timeouts)
+    membership = None
 
     async def serve(channel):
         await membership.serve_agent(await channel.receive(50), channel)
@@ -65,6 +65,8 @@ def test_a_silent_machine_stays_in_a_long_step_for_as_long_as_another_hears_it(w
             await asyncio.sleep(timeouts.heartbeat_s)
 
     async def fall_silent():
+        nonlocal membership
+        membership = Membership(timeouts)
         kind = orders.Hello | orders.Heartbeat
         async with await listen(serve, "127.0.0.1", 0, kind=kind, **SECRET) as server:
             port = server.sockets[0].getsockname()[1]

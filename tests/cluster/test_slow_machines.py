@@ -24,15 +24,15 @@ PATIENT = replace(QUICK, silence_s=600, pause_s=600, stall_s=600)
 
 
 @contextmanager
-def throttled(process):
+def throttled(process, stop_s=0.01):
     """It runs for a tenth of the time."""
     is_over = threading.Event()
 
     def throttle():
         with suppress(psutil.NoSuchProcess):
-            while not is_over.wait(0.001):
+            while not is_over.wait(stop_s / 10):
                 process.suspend()
-                is_over.wait(0.01)
+                is_over.wait(stop_s)
                 process.resume()
 
     thread = threading.Thread(target=throttle)
@@ -68,6 +68,17 @@ def test_a_slow_machine_is_named_and_a_spare_takes_its_place(standing, has_spare
     assert not said(seen, "failed") and {step.active_ranks for step in steps_in(seen)} == {2}
     energies = [step.energy for step in steps_in(seen)]
     assert [step.energy for step in steps_in(train(client, "b", len(energies)))] == energies
+
+
+def test_short_stops_make_a_rank_slow_and_not_paused(standing):
+    cluster = standing()
+    cluster.start(0, 1)
+    events = train(cluster.client, "a", ENDLESS)
+    until_step(events)
+    slow = cluster.client.status("a").ranks[-1]
+    with throttled(descendant(slow.pid), stop_s=0.08):
+        last = until(events, lambda event: said([event], "slow") or said([event], "failed"))[-1]
+    assert last.message.startswith(f"{slow.host} holds the others up")
 
 
 def test_two_jobs_both_leave_a_slow_machine(standing):

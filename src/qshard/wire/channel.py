@@ -1,11 +1,11 @@
 """Encrypted control connections for asyncio."""
 
 import asyncio
-import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
 from typing import Any, Generic
 
+from qshard.wire import clock
 from qshard.wire.addresses import EVERY_ADDRESS
 from qshard.wire.frames import Frames, Incoming
 from qshard.wire.tcp_info import tcp_info
@@ -27,12 +27,12 @@ class Channel(Generic[Incoming]):
         self.local_host: str = (writer.get_extra_info("sockname") or ("",))[0]
         """This machine's address on the route to the other end."""
         self.peer_host: str = (writer.get_extra_info("peername") or ("",))[0]
-        self._heard_at = time.monotonic()
+        self._heard_at = clock.now()
 
     @property
     def silent_s(self) -> float:
         """Since any bytes were read."""
-        return time.monotonic() - self._heard_at
+        return clock.now() - self._heard_at
 
     @property
     def round_trip_s(self) -> float:
@@ -67,7 +67,7 @@ class Channel(Generic[Incoming]):
         while not self._frames.received:
             async with asyncio.timeout(timeout_s):
                 self._frames.feed(await self._reader.read(_READ_BYTES))
-            self._heard_at = time.monotonic()
+            self._heard_at = clock.now()
         return self._frames.received.popleft()
 
     async def receive_scaled(self, least_s: float, work_s: Callable[[], float]) -> Incoming:

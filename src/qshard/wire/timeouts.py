@@ -1,6 +1,8 @@
 """Timeouts that grow with the work that giving up would throw away, or with congestion."""
 
 LONGEST_TIMEOUT_S = 120
+LONG_STEP_FACTOR = 1.5
+"""With much work at stake, a machine that nobody hears gets this many times `silence_s`."""
 _ROUND_TRIPS = 10
 """Enough for a connection that lost several packets in a row to get one through."""
 

@@ -1,11 +1,11 @@
 """Finding the ranks that a run had under the last leader, so that their step is not lost."""
 
-import time
 from typing import NamedTuple
 
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.silence import Silence
 from qshard.cluster.protocol.orders import BegunStep, KeptRanks
+from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
 from qshard.wire.timeouts import LONGEST_TIMEOUT_S
 
@@ -45,19 +45,24 @@ class Orphans(NamedTuple):
 
 async def find_orphans(job: str, membership: Membership, timeouts: Timeouts) -> Orphans | None:
     """Waits for their machines to join. None as soon as one is lost, or has no such ranks."""
-    began_at = time.monotonic()
+    began_at = clock.now()
+    # An agent dials again only now and then, and a busy machine is slow to connect and to answer.
+    joining_s = max(timeouts.settle_s, min(timeouts.connect_s, timeouts.silence_s))
 
     def may_join(name: str, work_s: float = 0.0, index: int = 0) -> bool:
-        now = time.monotonic()
-        is_early = now - began_at < timeouts.settle_s
+        now = clock.now()
         if name not in membership.heard_at:
-            return is_early and not membership.knew_all_at_once
+            is_expected = name or len(membership.heard_at) < membership.expected
+            listened_s = now - membership.listening_since
+            return listened_s < (joining_s if is_expected else timeouts.settle_s)
         silent_s = now - membership.heard_at[name]
         at_peers_s = membership.silence_at_peers_s(job, index)
         silence = Silence(silent_s, silent_s, at_peers_s, 0.0, False, work_s)
-        return is_early or (work_s > timeouts.settle_s and not silence.is_fatal(timeouts.silence_s))
+        if work_s > timeouts.settle_s and not silence.is_fatal(timeouts.silence_s):
+            return True
+        return max(silent_s, now - began_at) < joining_s
 
-    while time.monotonic() - began_at < LONGEST_TIMEOUT_S:
+    while clock.now() - began_at < LONGEST_TIMEOUT_S:
         machines = membership.machines
         found = {name: m.kept_ranks[job] for name, m in machines.items() if job in m.kept_ranks}
         if found:

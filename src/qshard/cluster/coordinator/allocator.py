@@ -1,7 +1,6 @@
 """The leader's queue of claims. It allocates again whenever a claim or a machine changes."""
 
 import asyncio
-import time
 from collections.abc import Callable
 from typing import NoReturn
 
@@ -9,6 +8,7 @@ from qshard.cluster.coordinator.allocation import Claim, allocate
 from qshard.cluster.coordinator.assignment import Offer
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
+from qshard.wire import clock
 
 
 class Allocator:
@@ -50,11 +50,11 @@ class Allocator:
     async def keep_updating(self, interval_s: float) -> NoReturn:
         """Free memory changes unannounced."""
         while True:
-            began = time.monotonic()
+            began = clock.now()
             await self._membership.await_change(interval_s)
             if self.claims:
                 self.update_soon()
-            await asyncio.sleep(max(0.0, interval_s / 20 - (time.monotonic() - began)))
+            await asyncio.sleep(max(0.0, interval_s / 20 - (clock.now() - began)))
 
 
 def offer_of(machine: Machine) -> Offer:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -17,6 +16,7 @@ from qshard.cluster.protocol.orders import KeepAlive
 from qshard.errors import QshardError
 from qshard.storage.ledger import FencedError, Log, UnavailableError
 from qshard.storage.register import Register
+from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
 from qshard.wire.timeouts import scaled_timeout_s
 
@@ -47,6 +47,8 @@ class Election:
 
     def __init__(self) -> None:
         self.lease = Lease()
+        self.last_reach = 0
+        """How many nodes the leader before this one was connected to."""
         self.complaint = ""
         """What is wrong with the ledger, as this coordinator last found."""
 
@@ -114,6 +116,7 @@ class LedgerElection(Election):
                     or outreached_s >= scaled_timeout_s(lease_s / 2, in_flight_s)
                 ):
                     await self._in_thread(require_ledger)
+                    self.last_reach = seen.reach
                     self.lease = replace(
                         seen, term=seen.term + 1, leader=self._index, reach=self._reach()
                     )
@@ -130,20 +133,20 @@ class LedgerElection(Election):
 
     async def hold(self, membership: Membership, health: NodeHealth) -> None:
         limit_s = least_s = _LEASES_WITHOUT_LEDGER * self._timeouts.lease_s
-        renewed_at = time.monotonic()
-        while not self._rivals or time.monotonic() - renewed_at < limit_s:
+        renewed_at = clock.now()
+        while not self._rivals or clock.now() - renewed_at < limit_s:
             await asyncio.sleep(self._timeouts.heartbeat_s)
-            self.lease = replace(self.lease, quarantines=health.quarantines(time.monotonic()))
+            self.lease = replace(self.lease, quarantines=health.quarantines(clock.now()))
             try:
                 async with asyncio.timeout(least_s):
                     await self.set_queue(self.lease.queue)
-                renewed_at, self.complaint = time.monotonic(), ""
+                renewed_at, self.complaint = clock.now(), ""
             except (UnavailableError, TimeoutError) as error:
                 self.complaint = str(error)
                 log.warning("cannot renew the lease: %s", str(error) or "no answer")
             if any(not each.settled.is_set() for each in membership.in_flight.values()):
                 # Ranks need no ledger, and may be what congests it. A successor would take them.
-                renewed_at = time.monotonic()
+                renewed_at = clock.now()
             limit_s = scaled_timeout_s(least_s, membership.work_before(renewed_at))
         raise FencedError(
             f"the ledger was out of reach for {round(limit_s, 1):g} s, so another may lead"

@@ -13,6 +13,7 @@ from qshard.cluster.protocol.events import Event, Notice, NoticeKind, Result, Ru
 from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError
 from qshard.progress import Progress
+from qshard.wire import clock
 
 _KEPT_NOTICES = 100
 _REPRODUCED_AFTER = 3
@@ -92,6 +93,9 @@ class Job:
         """Go on in the last leader's epoch, on its `machines`. False if it has ended."""
         return False
 
+    def note_begun(self, step: int, moment: float) -> None:
+        """A machine says when the last leader ordered a step. `moment` is on this one's clock."""
+
     async def begin_epoch(self) -> int:
         return 0
 
@@ -152,8 +156,8 @@ class ComputeJob(Job):
         self.load, self._request = load, call.request
 
     async def work(self, group: RankGroup, keeps_group: Callable[[], bool]) -> bool:
-        started = time.perf_counter()
+        started = clock.now()
         reports = await group.ask(self._request)
-        self.result = self.result_of(reports, time.perf_counter() - started)
+        self.result = self.result_of(reports, clock.now() - started)
         keeps_group()
         return True

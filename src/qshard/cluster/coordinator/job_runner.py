@@ -26,6 +26,7 @@ from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import Notice
 from qshard.errors import AttemptError, InputError, QshardError, RefusedError
 from qshard.faults import fault_point
+from qshard.wire import clock
 
 MAX_RETRIES = 20
 """In a row, with no progress between them, and beyond the first failure of each machine."""
@@ -88,7 +89,7 @@ class JobRunner:
         must leave a slow machine, or has a new plan.
         """
         while True:
-            has_ranks = False
+            has_ranks, began_at = False, clock.now()
             try:
                 is_adopted = job.is_inherited and await self._inherit(job)
                 if not await job.prepare():
@@ -113,7 +114,7 @@ class JobRunner:
                 if isinstance(error, Failure) and error.cause == "defect" and not has_ranks:
                     # Placing a plan and building its tables give the same result every time.
                     raise QshardError(f"the job cannot be set up: {error}") from None
-                await self._recover(job, error)
+                await self._recover(job, error, began_at)
 
     def halt(self) -> None:
         """End the ranks. The job keeps its room."""
@@ -136,7 +137,7 @@ class JobRunner:
         claim = self.reservation.claim
         claim.step_s = self.group.worked_s
         self._scale_up.worked(self.group.worked_s, finished=True)
-        news = self._health.succeeded(self.group.names, time.monotonic(), self.key)
+        news = self._health.succeeded(self.group.names, clock.now(), self.key)
         for message in news or ():
             job.announce("set_aside", message)
         is_slowed = self._stragglers.should_move(job, self.group)
@@ -147,7 +148,7 @@ class JobRunner:
 
     def _should_scale_up(self, job: Job) -> bool:
         gather_s = _SCALE_UP_SETTLES * self._timeouts.settle_s
-        return self._scale_up.is_due(self._possible_ranks(job, set()), gather_s, time.monotonic())
+        return self._scale_up.is_due(self._possible_ranks(job, set()), gather_s, clock.now())
 
     def _should_restart(self, job: Job) -> bool:
         """Whether so many more ranks have come that starting this step again would be quicker.
@@ -171,7 +172,7 @@ class JobRunner:
         """The slots that the job could have, and the ranks that other machines have memory for."""
         claim = self.reservation.claim
         assert self.group and claim.room
-        left_out = left_out | self._health.quarantined(time.monotonic()).keys()
+        left_out = left_out | self._health.quarantined(clock.now()).keys()
         offers = {
             name: Offer(slots, 0, memory_bytes)
             for name, (slots, memory_bytes) in claim.room.by_name().items()
@@ -188,7 +189,7 @@ class JobRunner:
         """
         group, room = self.group, self.reservation.claim.room
         assert group and room
-        left_out, placed = names | self._health.quarantined(time.monotonic()).keys(), group.placed
+        left_out, placed = names | self._health.quarantined(clock.now()).keys(), group.placed
         left = [each for name, each in room.by_name().items() if each[0] and name not in left_out]
         ranks = min(group.ranks, sum(slots for slots, _ in left))
         spare_bytes = sum(memory_bytes - placed.machine_bytes for _, memory_bytes in left)
@@ -210,8 +211,11 @@ class JobRunner:
             self._allocator.update_soon()
             adopted = self.group.counts if self.group else ()
             for machine in self._membership.machines.values():
-                if machine.kept_ranks.pop(self.key, None) and machine not in adopted:
-                    machine.channel.post(orders.Halt(job=self.key))
+                if kept := machine.kept_ranks.pop(self.key, None):
+                    for begun in kept.steps:
+                        job.note_begun(begun.step, machine.joined_at - begun.age_s)
+                    if machine not in adopted:
+                        machine.channel.post(orders.Halt(job=self.key))
             if self.group is None:
                 job.failed(
                     "crash", "the leader ended or was lost, and a new one goes on with the run"
@@ -225,7 +229,7 @@ class JobRunner:
             return
         if (begun := orphans.steps_after(job.step)) is None:
             return
-        roster, now = kept.roster, time.monotonic()
+        roster, now = kept.roster, clock.now()
         counts = {machine: roster.counts[machine.name] for machine in machines}
         self.group = RankGroup(self.key, counts, roster.placed, self._membership, self._timeouts)
         self.group.adopt({machine: each.pids for machine, each in machines.items()}, begun)
@@ -252,8 +256,8 @@ class JobRunner:
         may_grow = found.offered < 2 * ranks if found.is_enough else found.offered == ranks
         may_grow &= ranks != options.ranks
         self._room_at_launch = self._free_room(set()) if may_grow else None
-        self._quarantined_at_launch = set(self._health.quarantined(time.monotonic()))
-        began_at, epoch = time.monotonic(), await job.begin_epoch()
+        self._quarantined_at_launch = set(self._health.quarantined(clock.now()))
+        began_at, epoch = clock.now(), await job.begin_epoch()
         if sizing.notice:
             job.announce(*sizing.notice)
         links = self._health.doubtful_links
@@ -262,10 +266,10 @@ class JobRunner:
             by_name, replace(found.placed, placement=b""), goal, may_grow, sizing.notice
         )
         await group.launch(job.load, job.run, epoch, options, found.threads, links, roster)
-        self._stragglers.launched(time.monotonic() - began_at)
+        self._stragglers.launched(clock.now() - began_at)
         if self._scale_up.plan_hash != job.load.plan_hash:
             self._scale_up = ScaleUpPolicy(job.load.plan_hash)
-        self._scale_up.launched(ranks, group.placed.cost, began_at, time.monotonic())
+        self._scale_up.launched(ranks, group.placed.cost, began_at, clock.now())
         self._announce_start(job, group)
 
     async def _announce_compiling(self, job: Job) -> None:
@@ -286,9 +290,10 @@ class JobRunner:
             f"{group.ranks} {'rank' if group.ranks == 1 else 'ranks'} started on {machines}"
         )
 
-    async def _recover(self, job: Job, error: AttemptError) -> None:
+    async def _recover(self, job: Job, error: AttemptError, began_at: float) -> None:
         """End the ranks after a failure. Raise if a retry cannot help, or else back off."""
         names = self.group.names if self.group else set()
+        worked_at = self.group.worked_at if self.group else began_at
         if self.group:
             self._scale_up.worked(self.group.worked_s, finished=False)
         self.halt()
@@ -314,7 +319,7 @@ class JobRunner:
                 f"gave up after {retries} failed attempts in a row. The last: {error}"
             )
         if isinstance(error, Failure) and len(self._membership.machines) > 1:
-            for message in self._health.failed(error, names, time.monotonic(), job.key):
+            for message in self._health.failed(error, names, clock.now(), job.key, worked_at):
                 job.announce("set_aside", message)
         fault_point("recovery", retries=retries)
         # A full disk or a cut needs time to be mended. A dead process does not.

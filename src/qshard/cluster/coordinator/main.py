@@ -7,7 +7,6 @@ import asyncio
 import logging
 import os
 import socket
-import time
 from collections.abc import Callable, Coroutine, Iterable
 from typing import Any, NoReturn
 
@@ -24,8 +23,9 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
 from qshard.storage.ledger import FencedError, Ledger, UnavailableError
+from qshard.wire import clock
 from qshard.wire.channel import Channel, listen
-from qshard.wire.cluster_file import OwnEtcd
+from qshard.wire.cluster_file import ClusterFile, OwnEtcd
 
 _TERM_IS_OVER = 75
 _FROM_AGENTS = (
@@ -43,20 +43,29 @@ log = logging.getLogger(__name__)
 
 
 def main(settings: NodeSettings, supervisor: socket.socket) -> None:
-    asyncio.run(_exit_after_first(CoordinatorProcess(settings).run(supervisor)))
+    asyncio.run(CoordinatorProcess(settings).run(supervisor))
 
 
 class CoordinatorProcess:
-    """Serves agents and clients on one port, and schedules their jobs while it leads."""
+    """Serves agents and clients on one port, and schedules their jobs while it leads.
 
-    def __init__(self, settings: NodeSettings) -> None:
+    Its clock, connections and threads are those of its event loop.
+    """
+
+    def __init__(
+        self,
+        settings: NodeSettings,
+        open_ledger: Callable[[ClusterFile, Callable[[], None]], Ledger] = open_ledger,
+        end_process: Callable[[int], NoReturn] = os._exit,
+    ) -> None:
+        self._open_ledger, self._end_process = open_ledger, end_process
         self._settings, self._timeouts = settings, settings.cluster.timeouts
         self._agents: dict[Channel[Any], orders.KeepAlive] = {}
         """For each, what it last said of another coordinator's lead."""
         self._heard_at: dict[str, float] = {}
         """When each machine was last heard, other than as a follower of this coordinator."""
         self._callers: set[Channel[Any]] = set()
-        self._term, self._started_at = 0, time.monotonic()
+        self._term, self._started_at = 0, 0.0
         self._election = Election()
         self._recorder = PositionRecorder(
             self._timeouts.heartbeat_s, lambda: self._post_keep_alive(self._callers)
@@ -66,6 +75,9 @@ class CoordinatorProcess:
         self._leading: tuple[Membership, CallHandler] | None = None
 
     async def run(self, supervisor: socket.socket) -> None:
+        await self._exit_after_first(self._start(supervisor))
+
+    async def _start(self, supervisor: socket.socket) -> None:
         cluster = self._settings.cluster
         assert self._settings.coordinator is not None
         await listen(
@@ -77,8 +89,9 @@ class CoordinatorProcess:
             kind=_INCOMING,
             timeout_s=self._timeouts.connect_s,
         )
+        self._started_at = clock.now()
         beating = keep_alive_until_hangup(supervisor, self._timeouts.heartbeat_s)
-        await _exit_after_first(
+        await self._exit_after_first(
             beating, self._send_periodically(), self._lead(self._settings.coordinator)
         )
 
@@ -86,15 +99,15 @@ class CoordinatorProcess:
         cluster = self._settings.cluster
         if self._settings.private:
             await self._hold(None)
-        ledger = await asyncio.to_thread(open_ledger, cluster, self._recorder.record_now)
+        ledger = await asyncio.to_thread(self._open_ledger, cluster, self._recorder.record_now)
         rivals, reach = len(cluster.coordinators) - 1, self._agents.__len__
         leases = ledger.cluster_log("leader")
         self._election = LedgerElection(leases, index, rivals, reach, self._timeouts)
         if isinstance(cluster.ledger, OwnEtcd):
-            await _exit_after_first(self._supervisors.run(), self._elect(ledger, lambda: None))
+            await self._exit_after_first(self._supervisors.run(), self._elect(ledger, lambda: None))
         self._proof = SharingProof(cluster, index, ledger)
         await self._proof.challenge_others()
-        await _exit_after_first(
+        await self._exit_after_first(
             self._proof.keep_challenging(), self._elect(ledger, self._proof.require)
         )
 
@@ -104,7 +117,7 @@ class CoordinatorProcess:
 
     async def _hold(self, ledger: Ledger | None) -> NoReturn:
         election, membership = self._election, Membership(self._timeouts, self._heard_at)
-        membership.knew_all_at_once = time.monotonic() - self._started_at > self._timeouts.settle_s
+        membership.listening_since, membership.expected = self._started_at, election.last_reach
         handler = CallHandler(
             self._settings,
             ledger,
@@ -119,14 +132,14 @@ class CoordinatorProcess:
         ]
         if ledger and isinstance(self._settings.cluster.ledger, OwnEtcd):
             duties.append(self._recorder.keep_recording(ledger, membership))
-        await _exit_after_first(*duties)
+        await self._exit_after_first(*duties)
 
     async def _schedule(self, term: int, membership: Membership, handler: CallHandler) -> None:
         log.info("leads in term %d", term)
         await handler.inherit_queue()
         self._term, self._leading = term, (membership, handler)
         for agent in self._agents:
-            agent.post(orders.Welcome(term))
+            agent.post(orders.Welcome(term, self._settings.name))
         await handler.scheduler.run()
 
     @property
@@ -143,7 +156,7 @@ class CoordinatorProcess:
 
     def _tell_own_agent(self) -> None:
         """It passes on to the leader which machines this standby hears."""
-        silences = {name: time.monotonic() - at for name, at in self._heard_at.items()}
+        silences = {name: clock.now() - at for name, at in self._heard_at.items()}
         for channel, said in self._agents.items():
             if said.name == self._settings.name:
                 channel.post(orders.KeepAlive(silences=silences))
@@ -163,7 +176,7 @@ class CoordinatorProcess:
         if isinstance(first, orders.KeepAlive):
             await self._serve_agent(channel, first)
         elif isinstance(first, orders.StillAlive):
-            self._heard_at[first.name] = time.monotonic()
+            self._heard_at[first.name] = clock.now()
         elif isinstance(first, Challenge):
             if self._proof:
                 await self._proof.answer(first, channel)
@@ -173,9 +186,9 @@ class CoordinatorProcess:
     async def _serve_agent(self, channel: Channel[Any], message: object) -> None:
         try:
             if self._leading:
-                channel.post(orders.Welcome(self._term))
+                channel.post(orders.Welcome(self._term, self._settings.name))
             while isinstance(message, orders.KeepAlive):
-                self._agents[channel], self._heard_at[message.name] = message, time.monotonic()
+                self._agents[channel], self._heard_at[message.name] = message, clock.now()
                 message = await channel.receive_scaled(self._timeouts.silence_s, self._work_s)
             if self._leading and isinstance(message, orders.Hello):
                 await self._leading[0].serve_agent(message, channel)
@@ -230,14 +243,13 @@ class CoordinatorProcess:
         finally:
             self._callers.discard(channel)
 
-
-async def _exit_after_first(*coroutines: Coroutine[Any, Any, None]) -> NoReturn:
-    """The others do not get another turn, so they say nothing more in a term that is over."""
-    tasks = [asyncio.create_task(each) for each in coroutines]
-    done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-    error = done.pop().exception()
-    if isinstance(error, QshardError | OSError):
-        log.error("the coordinator ends: %s", error)
-    elif error:
-        log.error("the coordinator failed", exc_info=error)
-    os._exit(_TERM_IS_OVER)
+    async def _exit_after_first(self, *coroutines: Coroutine[Any, Any, None]) -> NoReturn:
+        """The others do not get another turn, so they say nothing more in a term that is over."""
+        tasks = [asyncio.create_task(each) for each in coroutines]
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        error = done.pop().exception()
+        if isinstance(error, QshardError | OSError):
+            log.error("the coordinator ends: %s", error)
+        elif error:
+            log.error("the coordinator failed", exc_info=error)
+        self._end_process(_TERM_IS_OVER)

@@ -5,7 +5,6 @@ import logging
 import math
 import re
 import secrets
-import time
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable
 from contextlib import suppress
@@ -19,6 +18,7 @@ from qshard import codec
 from qshard.cluster.coordinator.silence import Silence
 from qshard.cluster.protocol import orders
 from qshard.storage.ledger import FencedError
+from qshard.wire import clock
 from qshard.wire.channel import Channel
 from qshard.wire.cluster_file import Timeouts
 
@@ -37,7 +37,7 @@ class Machine:
         """The hash of the plan of each job that has a server there."""
         self.kept_ranks = dict(hello.kept_ranks)
         """Until they are adopted or halted."""
-        self.heard_at = self.heartbeat_at = time.monotonic()
+        self.joined_at = self.heard_at = self.heartbeat_at = clock.now()
         self.lost = ""
         """The reason, once it is lost."""
         self.rounds: WeakValueDictionary[int, Round] = WeakValueDictionary()
@@ -56,7 +56,8 @@ class Round:
         self, machines: Iterable[Machine], job: str = "", ticket: int | None = None
     ) -> None:
         self.job, self.ticket = job, ticket or secrets.randbits(62)
-        self.began_at = time.monotonic()
+        self.began_at = clock.now()
+        self.first_answer_at = math.inf
         self.answers: dict[Machine, Any] = dict.fromkeys(machines)
         self.awaited = set(self.answers)
         self.failures: list[tuple[Machine, orders.Failed]] = []
@@ -78,6 +79,7 @@ class Round:
             self.failures.append((machine, answer))
         else:
             self.answers[machine] = answer
+            self.first_answer_at = min(self.first_answer_at, clock.now())
         if self.failures or not self.awaited:
             self.settled.set()
 
@@ -98,8 +100,10 @@ class Membership:
         self.machines: dict[str, Machine] = {}
         self.heard_at = {} if heard_at is None else heard_at
         """When any coordinator last heard each machine, apart from its heartbeats."""
-        self.knew_all_at_once = False
-        """Whether this leader stood by for long enough to have heard every living machine."""
+        self.listening_since = clock.now()
+        """When this coordinator opened its port."""
+        self.expected = 0
+        """How many machines were connected to the last leader."""
         self.adopting: set[str] = set()
         """The jobs whose ranks from the last leader's time are still being looked for."""
         self.changes = 0
@@ -112,13 +116,13 @@ class Membership:
         """A machine that joins is told to release the others."""
         self._servers: defaultdict[str, set[Machine]] = defaultdict(set)
         self._timeouts = timeouts
-        self._unsettled_at = self.changed_at = time.monotonic()
+        self._unsettled_at = self.changed_at = clock.now()
         self._changed, self._has_successor = asyncio.Event(), asyncio.Event()
 
     @property
     def quiet_s(self) -> float:
         """For how long nothing has happened that more changes are likely to follow."""
-        return time.monotonic() - self._unsettled_at
+        return clock.now() - self._unsettled_at
 
     def work_before(self, moment: float, machine: Machine | None = None) -> float:
         """The longest work in flight, of all or on one machine."""
@@ -167,9 +171,9 @@ class Membership:
                 await self._changed.wait()
 
     async def await_quiet(self) -> None:
-        started = time.monotonic()
+        started = clock.now()
         while self.quiet_s < self._timeouts.settle_s or not self.machines:
-            if time.monotonic() - started > self._timeouts.refuse_s:
+            if clock.now() - started > self._timeouts.refuse_s:
                 return
             await self.await_change(self._timeouts.heartbeat_s / 10)
 
@@ -210,7 +214,7 @@ class Membership:
             self.evict(machine, str(error), may_return_soon=not isinstance(error, TimeoutError))
 
     def is_overdue(self, machine: Machine) -> bool:
-        return time.monotonic() - machine.heard_at > self._timeouts.silence_s / 2
+        return clock.now() - machine.heard_at > self._timeouts.silence_s / 2
 
     def evict(self, machine: Machine, reason: str, may_return_soon: bool = False) -> None:
         machine.drop(f"the machine is lost ({reason})")
@@ -227,10 +231,10 @@ class Membership:
             beats = activity.peer_silences[index : index + 1] if activity else b""
             if beats and beats[0] < orders.NEVER_HEARD:
                 heard_at = max(heard_at, peer.heartbeat_at - beats[0] * self._timeouts.heartbeat_s)
-        return time.monotonic() - heard_at
+        return clock.now() - heard_at
 
     def _silence_of(self, machine: Machine, silent_s: float) -> Silence:
-        now = time.monotonic()
+        now = clock.now()
         others = [each for each in self.machines.values() if each is not machine]
         at_peers = (
             self.silence_at_peers_s(job, list(round_.answers).index(machine))
@@ -247,7 +251,7 @@ class Membership:
         )
 
     def _hear(self, machine: Machine, message: object) -> None:
-        heard_before, machine.heard_at = machine.heard_at, time.monotonic()
+        heard_before, machine.heard_at = machine.heard_at, clock.now()
         if (silent_s := machine.heard_at - heard_before) > self._timeouts.silence_s:
             log.warning("%s was silent for %.0f s, and was waited for", machine.name, silent_s)
         if isinstance(message, orders.Heartbeat):
@@ -268,7 +272,7 @@ class Membership:
 
     def note_change(self, unsettling: bool = True) -> None:
         self.changes += 1
-        self.changed_at = time.monotonic()
+        self.changed_at = clock.now()
         if unsettling:
             self._unsettled_at = self.changed_at
         self._changed.set()

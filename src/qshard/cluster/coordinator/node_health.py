@@ -1,5 +1,6 @@
 """Which machines keep failing or are slow, and are set aside. Pure: the clock is passed in."""
 
+import math
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass
@@ -51,6 +52,7 @@ class NodeHealth:
         self._slow: dict[str, Mapping[str, str]] = {}
         self._set_aside_s = set_aside_s
         self._strikes: dict[str, float] = {}
+        self._struck_at: dict[str, float] = {}
         self._struck_by: dict[str, str] = {}
         """While that job lasts, only its successes forgive the machine."""
         self._accused: dict[str, set[str]] = {}
@@ -114,13 +116,30 @@ class NodeHealth:
             for back in range(len(quarantined) + 1):
                 yield {*quarantined[back:], *suspects[len(suspects) - count :]}
 
-    def failed(self, failure: Failure, group: Set[str], now: float, job: str = "") -> list[str]:
-        """Returns what is to be announced."""
-        culprits, blamed, self._just_blamed = failure.culprits, self._just_blamed, ()
+    def failed(
+        self,
+        failure: Failure,
+        group: Set[str],
+        now: float,
+        job: str = "",
+        worked_at: float = math.inf,
+    ) -> list[str]:
+        """Returns what is to be announced. The job's ranks were last known to work at `worked_at`.
+
+        One fault fails every job on the machine, so only the first job to notice it counts.
+        """
+        culprits, blamed = failure.culprits, self._just_blamed
         if failure.cause == "crash" and set(culprits) & set(blamed):
             # It was dying when its links broke. That is one failure, and not its neighbour's.
             for name in self._strikes.keys() & blamed:
                 self._strikes[name] = max(0.0, self._strikes[name] - _STRIKES["link"])
+        elif failure.cause in _STRIKES:
+            counted = {n for n in culprits if self._struck_at.get(n, -math.inf) > worked_at}
+            culprits = tuple(name for name in culprits if name not in counted)
+            # A machine that has failed also explains its broken links, and the wait for it.
+            if counted and (not culprits or failure.cause in ("link", "stall")):
+                return []
+        self._just_blamed = ()
         if failure.cause in ("link", "stall") and len(culprits) <= 2:
             self._just_blamed = culprits
         if failure.cause == "link" and len(ends := tuple(sorted(culprits))) == 2:
@@ -128,7 +147,8 @@ class NodeHealth:
         if len(group) == 1 and failure.cause == "corruption":
             culprits = tuple(group)
         if failure.cause in ("corruption", "stall") and len(culprits) not in (1, 2):
-            return self._bisect(group, now, job)
+            is_counted = any(moment > worked_at for moment, _ in self._unexplained)
+            return [] if is_counted and failure.cause == "stall" else self._bisect(group, now, job)
         if failure.cause == "resource" and len(culprits) > 1 and set(culprits) == group:
             return []
         self._struck_by |= dict.fromkeys(culprits, job)
@@ -185,8 +205,10 @@ class NodeHealth:
             recent = [t for t in self._corruptions.get(name, []) if now - t < _CORRUPTION_MEMORY_S]
             self._corruptions[name] = [*recent, now]
             return len(recent) + 1 >= _CORRUPTIONS_OUT
-        self._strikes[name] = self.strikes(name) + _STRIKES.get(failure.cause, 0.0)
-        return self._strikes[name] >= _STRIKES_OUT
+        if failure.cause in _STRIKES:
+            self._strikes[name] = self.strikes(name) + _STRIKES[failure.cause]
+            self._struck_at[name] = now
+        return self.strikes(name) >= _STRIKES_OUT
 
     def _bisect(self, group: Set[str], now: float, job: str) -> list[str]:
         if self._search and self._search.job not in (job, ""):

@@ -1,7 +1,6 @@
 """The ranks of one epoch, as the leader drives them."""
 
 import asyncio
-import time
 from bisect import bisect_right
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
@@ -20,6 +19,7 @@ from qshard.cluster.protocol.events import Process
 from qshard.cluster.protocol.options import JobOptions
 from qshard.rank.requests import Outcome, Report, Request, Step
 from qshard.storage.state import StoredState
+from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
 from qshard.wire.timeouts import scaled_timeout_s
 
@@ -74,12 +74,14 @@ class RankGroup:
         self.patience = 1
         self.worked_s = 0.0
         """From the start of the request that was last waited for to its last progress."""
+        self.worked_at = clock.now()
+        """No machine of the group had failed by then."""
         self.last_reports: list[Report] = []
         self.should_restart: Callable[[], bool] = lambda: False
         self._membership, self._timeouts = membership, timeouts
         self._machines = list(counts)
         self._adopted: deque[orders.BegunStep] = deque()
-        self._began_at = time.monotonic()
+        self._began_at = clock.now()
         self._bounds = (0, *accumulate(counts.values()))
 
     @property
@@ -97,7 +99,7 @@ class RankGroup:
     @property
     def work_s(self) -> float:
         """Since the request that was last waited for began."""
-        return time.monotonic() - self._began_at
+        return clock.now() - self._began_at
 
     def name_of(self, rank: int) -> str:
         return self._machine_of(rank).name
@@ -175,11 +177,11 @@ class RankGroup:
         while not await round_.wait(tick_s):
             stalled_s += tick_s / _BUSY_PATIENCE if round_.busy or was_busy else tick_s
             if round_.advanced:
-                stalled_s, advanced_at = 0.0, time.monotonic()
+                stalled_s, advanced_at = 0.0, clock.now()
                 self.worked_s = self.work_s
             was_busy, round_.advanced, round_.busy = round_.busy, False, False
             patience_s = scaled_timeout_s(limit_s, advanced_at - round_.began_at)
-            if stalled_s >= limit_s and time.monotonic() - advanced_at >= patience_s:
+            if stalled_s >= limit_s and clock.now() - advanced_at >= patience_s:
                 raise self._stall(round_, patience_s)
             if self.should_restart():
                 raise RestartOnMoreRanks
@@ -224,6 +226,7 @@ class RankGroup:
 
     async def _answers(self, round_: Round) -> list[Any]:
         if not round_.failures:
+            self.worked_at = round_.first_answer_at
             return list(round_.answers.values())
         if round_.awaited:
             await asyncio.sleep(_LATE_REPORTS_S)

@@ -1,7 +1,6 @@
 """One job's dealings with the queue: waiting for room, lending it, and giving it up."""
 
 import asyncio
-import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -11,6 +10,7 @@ from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.sizing import Sizer, Sizing
 from qshard.cluster.protocol.orders import Roster
+from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
 
 
@@ -110,10 +110,10 @@ class Reservation:
         self._allocator.note_machines()
         claim.is_sizing, claim.demand = False, whole.demand
         claim.prefers_fallback = is_elastic and job.is_request
-        asked_at, fewer = time.monotonic(), None
+        asked_at, fewer = clock.now(), None
         await self._await_update(is_changed=True)
         while claim.demand:
-            waited_s = time.monotonic() - asked_at
+            waited_s = clock.now() - asked_at
             if waited_s > timeouts.refuse_s and claim.is_blocked and self._is_queued:
                 return None  # Free memory or a quarantine may have changed.
             if claim.must == "vacate":

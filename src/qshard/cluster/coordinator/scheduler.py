@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import secrets
-import time
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -24,6 +23,7 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.progress import Progress
 from qshard.storage.ledger import FencedError, UnavailableError
+from qshard.wire import clock
 
 _CONCLUDE_TRIES = 3
 
@@ -37,7 +37,7 @@ class Scheduler:
         self._private, self._timeouts = settings.private, settings.cluster.timeouts
         self._membership, self._election = membership, election
         self.health = NodeHealth(self._timeouts.set_aside_s)
-        self.health.inherit(election.lease.quarantines, time.monotonic())
+        self.health.inherit(election.lease.quarantines, clock.now())
         membership.drained = set(election.lease.drained)
         self.on_removal: Callable[[str], None] = lambda _: None
         """Is given the run of each job that leaves the queue."""
@@ -105,13 +105,13 @@ class Scheduler:
             or first.heartbeat_at < round_.began_at + heartbeat_s
         ):
             return None
-        return activity.progress.after(time.monotonic() - first.heartbeat_at + heartbeat_s / 2)
+        return activity.progress.after(clock.now() - first.heartbeat_at + heartbeat_s / 2)
 
     async def set_drained(self, name: str, is_drained: bool) -> None:
         """Jobs leave a drained machine after their step. Lifting also ends a quarantine."""
         if name not in self._membership.machines:
             await self._membership.await_quiet()  # It may not have joined this leader yet.
-        membership, now = self._membership, time.monotonic()
+        membership, now = self._membership, clock.now()
         if name not in {*membership.machines, *membership.drained, *self.health.quarantined(now)}:
             raise InputError(f"the cluster has no node {name}. See: qshard cluster status")
         if is_drained:

@@ -2,10 +2,12 @@
 
 from typing import NamedTuple
 
-from qshard.wire.timeouts import LONGEST_TIMEOUT_S, congested_timeout_s, scaled_timeout_s
-
-_LONG_STEP_FACTOR = 1.5
-"""With much work at stake, a machine that nobody hears gets this many times `silence_s`."""
+from qshard.wire.timeouts import (
+    LONG_STEP_FACTOR,
+    LONGEST_TIMEOUT_S,
+    congested_timeout_s,
+    scaled_timeout_s,
+)
 
 
 class Silence(NamedTuple):
@@ -30,7 +32,7 @@ class Silence(NamedTuple):
         if self.at_peers_s < silence_s:  # The step goes on, so waiting costs nothing.
             return self.at_leader_s >= max(silence_s, LONGEST_TIMEOUT_S)
         unheard_s = min(self.at_leader_s, self.at_coordinators_s, self.at_peers_s)
-        limit_s = congested_timeout_s(_LONG_STEP_FACTOR * silence_s, self.round_trip_s)
+        limit_s = congested_timeout_s(LONG_STEP_FACTOR * silence_s, self.round_trip_s)
         if unheard_s >= limit_s and not self.is_widespread:
             return True
         return min(self.at_leader_s, self.at_peers_s) >= scaled_timeout_s(silence_s, self.work_s)

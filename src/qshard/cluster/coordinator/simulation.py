@@ -1,6 +1,5 @@
 """A forward pass that saves its state between stages, and goes on from there."""
 
-import time
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -13,6 +12,7 @@ from qshard.cluster.protocol.events import RunState
 from qshard.rank.requests import Prepare
 from qshard.storage.manifest import Activity, SavedState
 from qshard.storage.run import Run
+from qshard.wire import clock
 
 _WORK_PER_SAVE = 2.0
 """A stage is not saved until this many times the last save's time has gone into computing."""
@@ -42,16 +42,16 @@ class SimulationJob(RunJob):
         saved = None if self._files_are_damaged else self.entry.saved
         done = 0 if saved is None else end if saved.passes_done is None else saved.passes_done
         stage = Prepare(self._request.params, start_pass=done, start=saved.state if saved else None)
-        started = next_save_at = time.perf_counter()
+        started = next_save_at = clock.now()
         parts = []
         for stop in [*(each for each in stops if each > done), None]:
-            due = stop is None or time.perf_counter() >= next_save_at
+            due = stop is None or clock.now() >= next_save_at
             save_as = self.new_attempt() if due and not (saved and done == end) else None
             queries = self._request.queries if stop is None else ()
             reports = await group.ask(
                 replace(stage, stop_pass=stop, save_as=save_as, queries=queries)
             )
-            parts.append(self.result_of(reports, time.perf_counter() - started))
+            parts.append(self.result_of(reports, clock.now() - started))
             old = self.entry.saved
             digest = old.state.digest if old and old.passes_done == stop else None
             state = matching_state(group, reports, digest, "the saved state")
@@ -60,7 +60,7 @@ class SimulationJob(RunJob):
                 self._files_are_damaged = False
                 self._retries, self.causes = self._retries + len(self.causes), []
                 save_s = reports.phase_seconds.get("save", 0.0)
-                next_save_at = time.perf_counter() + _WORK_PER_SAVE * save_s
+                next_save_at = clock.now() + _WORK_PER_SAVE * save_s
                 if stop is not None and not keeps_group():
                     return False
             stage = Prepare(stage.params, start_pass=stop or 0)

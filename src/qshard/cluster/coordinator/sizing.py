@@ -1,7 +1,6 @@
 """How many ranks a job is to have, and the room that they need, or why it cannot run at all."""
 
 import asyncio
-import time
 from contextlib import nullcontext
 from functools import partial
 from typing import NamedTuple
@@ -20,6 +19,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import NoticeKind
 from qshard.errors import QshardError, RefusedError
+from qshard.wire import clock
 
 _KEPT_PLACEMENTS = 16
 _PLACEMENTS_AT_ONCE = 8
@@ -49,12 +49,12 @@ class Sizer:
         self._placing = asyncio.Semaphore(_PLACEMENTS_AT_ONCE)
 
     def usable(self) -> list[Machine]:
-        quarantined = self._health.quarantined(time.monotonic())
+        quarantined = self._health.quarantined(clock.now())
         return [each for each in self._membership.having("ready") if each.name not in quarantined]
 
     async def for_cluster(self, job: Job) -> Sizing:
         """Raises `RefusedError` once it is clear that no more machines are about to join."""
-        asked_at = time.monotonic()
+        asked_at = clock.now()
         while True:
             await self._await_machines(job, asked_at)
             try:
@@ -95,7 +95,7 @@ class Sizer:
         settle_s = self._timeouts.settle_s
         longest_s = 2 * settle_s * (1 if job.has_started else _FRESH_PATIENCE)
         while self._usable_slots() < (job.options.ranks or job.most_wanted or float("inf")):
-            waited_s = time.monotonic() - asked_at
+            waited_s = clock.now() - asked_at
             if self._membership.having("loading") and not job.has_started:
                 if waited_s > self._timeouts.setup_s:
                     return
@@ -105,7 +105,7 @@ class Sizer:
 
     def _is_final(self, job: Job, asked_at: float) -> bool:
         """Whether a refusal stands. While machines come and go, it may not."""
-        now, refuse_s = time.monotonic(), self._timeouts.refuse_s
+        now, refuse_s = clock.now(), self._timeouts.refuse_s
         unchanged_s = now - self._membership.changed_at
         if now - asked_at > self._timeouts.setup_s:
             return True
@@ -129,7 +129,7 @@ class Sizer:
         forecast = options.ranks_by_forecast and not options.ranks and wanted > job.helpful_ranks
         limited = {each.name for each in ready if job.limit_on(each)}
         ready.sort(key=lambda machine: int(self._health.strikes(machine.name)))
-        for suspects in self._health.exclusions(time.monotonic(), job.key):
+        for suspects in self._health.exclusions(clock.now(), job.key):
             excluded = frozenset(suspects | limited)
             offers = {each: offer_of(each) for each in ready if each.name not in excluded}
             try:

@@ -1,6 +1,5 @@
 """Watching a job's steps for slow machines, naming them, and setting them aside when that pays."""
 
-import time
 from collections import Counter
 from collections.abc import Callable, Set
 
@@ -10,6 +9,7 @@ from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.pace import PaceMeter
 from qshard.cluster.coordinator.rank_group import RankGroup
 from qshard.cluster.coordinator.stragglers import Sample, StragglerDetector, Stragglers
+from qshard.wire import clock
 
 _SAMPLE_S = 1.0
 """Shorter steps are added up, since one of them says more about the scheduler than the machine."""
@@ -54,7 +54,7 @@ class StragglerPolicy:
         self._name(job, found, pays)
         if pays:
             self._detector.left_out(found)
-            least_s, now = _QUARANTINE_STEPS * found.healthy_step_s, time.monotonic()
+            least_s, now = _QUARANTINE_STEPS * found.healthy_step_s, clock.now()
             for name in sorted(slow):
                 job.announce(
                     "set_aside", self._health.slowed(name, found.reasons[name], least_s, now)

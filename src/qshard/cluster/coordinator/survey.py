@@ -3,7 +3,6 @@
 import asyncio
 import os
 import shutil
-import time
 from collections import Counter, defaultdict
 from collections.abc import Callable
 
@@ -21,6 +20,7 @@ from qshard.cluster.protocol.status import ClusterStatus, JobStatus, LedgerStatu
 from qshard.errors import InputError
 from qshard.storage.ledger import DamagedError, Ledger, UnavailableError
 from qshard.storage.view import RunView
+from qshard.wire import clock
 from qshard.wire.cluster_file import SharedDirectory
 
 
@@ -72,10 +72,10 @@ class Surveyor:
         place, (members, trouble) = self._settings.cluster.ledger, self._ledger_news()
         is_folder = isinstance(place, SharedDirectory)
         health = LedgerStatus("directory" if is_folder else "etcd", None, members, None, trouble)
-        began = time.perf_counter()
+        began = clock.now()
         try:
             names = await asyncio.to_thread(self._ledger.run_names)
-            health = replace(health, read_s=time.perf_counter() - began)
+            health = replace(health, read_s=clock.now() - began)
             if not with_runs:
                 return names, [], health
             if isinstance(place, SharedDirectory):
@@ -127,7 +127,7 @@ class Surveyor:
                 pids[machine] += group.pids.get(machine, ())
                 reserved[machine] += group.placed.machine_bytes + count * group.placed.rank_bytes
         health = self._scheduler.health
-        quarantined, slow = health.quarantined(time.monotonic()), health.slow
+        quarantined, slow = health.quarantined(clock.now()), health.slow
         speeds = {name: 1 / pace.arithmetic_slowness for name, pace in health.paces.items()}
         link_speeds = {name: 1 / pace.link_slowness for name, pace in health.paces.items()}
         return tuple(

@@ -1,6 +1,5 @@
 """Training: one committed step after another, from whatever the ledger holds."""
 
-import time
 from collections import deque
 from collections.abc import Callable, Iterable
 from functools import partial
@@ -25,6 +24,7 @@ from qshard.storage.history import StepRecord
 from qshard.storage.manifest import Activity, SavedState
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
+from qshard.wire import clock
 from qshard.wire.timeouts import scaled_timeout_s
 
 _QUICK_STEP_S = 0.25
@@ -73,9 +73,13 @@ class TrainingJob(RunJob):
         self.has_started, self._files_are_damaged = True, False
         if recent := self.entry.steps.recent:
             self.most_wanted = recent[-1].active_ranks
-            since_s = max(0.0, time.time() - recent[-1].unix_time)
-            self._last_commit_at = time.monotonic() - since_s
+            self._last_commit_at = clock.now()
         self.is_inherited = True
+
+    def note_begun(self, step: int, moment: float) -> None:
+        """Dates cannot time a step across leaders: clocks differ between machines, and jump."""
+        if step == self.step + 1:
+            self._last_commit_at = min(moment, self._last_commit_at or moment)
 
     async def adopt_epoch(
         self, epoch: int, attempts: Iterable[str], machines: Iterable[Machine]
@@ -204,7 +208,7 @@ class TrainingJob(RunJob):
 
         That is safe because they change nothing that lasts. If the commit fails they are killed.
         """
-        self._last_commit_at = self._last_commit_at or time.monotonic()
+        self._last_commit_at = self._last_commit_at or clock.now()
         if manifest := self.entry.manifest:
             params = manifest.optimizer.point
             first = group.begin(replace(self._request(self.step + 1), start=manifest.optimizer))
@@ -246,7 +250,7 @@ class TrainingJob(RunJob):
         if last and not outcome.accepted:
             state = replace(state, attempt=None, file_hashes=b"", nodes=())
         optimizer = join_blocks([each.optimizer for each in reports.by_rank if each.optimizer])
-        now = time.monotonic()
+        now = clock.now()
         assert outcome.energy is not None and self._last_commit_at is not None
         record = StepRecord(
             step=self.step + 1,

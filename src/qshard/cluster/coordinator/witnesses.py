@@ -4,7 +4,6 @@
 """
 
 import asyncio
-import time
 from collections.abc import Callable, Collection
 from contextlib import closing, suppress
 from typing import NamedTuple
@@ -15,6 +14,7 @@ from qshard.cluster.etcd.rejoin import MemberStatus
 from qshard.cluster.etcd.witness import WitnessedPositions
 from qshard.cluster.protocol import orders
 from qshard.storage.ledger import NOWHERE, Ledger, Position, UnavailableError
+from qshard.wire import clock
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
 
 
@@ -118,13 +118,13 @@ class SupervisorLinks:
 
     def hear_client(self, position: Position) -> None:
         if position >= self._witnessed().clients:
-            self._from_clients, self._heard_clients_at = position, time.monotonic()
+            self._from_clients, self._heard_clients_at = position, clock.now()
 
     async def run(self) -> None:
         await asyncio.gather(*map(self._keep_linked, range(len(self._cluster.coordinators))))
 
     def _witnessed(self) -> WitnessedPositions:
-        is_recent = time.monotonic() - self._heard_clients_at < self._cluster.timeouts.silence_s
+        is_recent = clock.now() - self._heard_clients_at < self._cluster.timeouts.silence_s
         workers = max((keep_alive.position for keep_alive in self._keep_alives), default=NOWHERE)
         return WitnessedPositions(workers, self._from_clients if is_recent else NOWHERE)
 

@@ -5,7 +5,6 @@ import ipaddress
 import logging
 import os
 import socket
-import time
 from collections.abc import Coroutine
 from contextlib import suppress
 from pathlib import Path
@@ -22,10 +21,11 @@ from qshard.faults import fault_point
 from qshard.storage.ledger import NOWHERE
 from qshard.storage.retention import collect_garbage
 from qshard.storage.shard_files import verify_shards
+from qshard.wire import clock
 from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import Coordinator
 from qshard.wire.errors import AuthenticationError
-from qshard.wire.timeouts import LONGEST_TIMEOUT_S, congested_timeout_s
+from qshard.wire.timeouts import LONG_STEP_FACTOR, LONGEST_TIMEOUT_S, congested_timeout_s
 
 _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.5
@@ -40,15 +40,18 @@ def main(settings: NodeSettings, supervisor: socket.socket) -> None:
 class Agent:
     """A machine's voice. It is connected to every coordinator, so a new leader has it at once."""
 
-    def __init__(self, settings: NodeSettings) -> None:
+    def __init__(
+        self, settings: NodeSettings, monitor: type[ForkServerMonitor] = ForkServerMonitor
+    ) -> None:
         self._settings = settings
         self._timeouts = settings.cluster.timeouts
-        self._fork_server = ForkServerMonitor(settings, self._tell_leader)
+        self._fork_server = monitor(settings, self._tell_leader)
         self._channels: set[Channel[orders.Order]] = set()
         self._leader: Channel[orders.Order] | None = None
         self._term = self._dead_term = 0
         self._heard_leader_at = 0.0
         self._leading: Coordinator | None = None
+        self._leaders_machine = ""
         self._standby_silences: dict[str, float] = {}
         self._position_file = Path(settings.folder, witness.POSITION_FILE)
         self._position = NOWHERE if settings.private else witness.recall(self._position_file)
@@ -125,9 +128,9 @@ class Agent:
                     self._shutdown.set()
                 elif isinstance(order, orders.Welcome):
                     self._turn_to(channel, order.term)
-                    self._leading = coordinator
+                    self._leading, self._leaders_machine = coordinator, order.name
                 elif channel is self._leader:
-                    self._heard_leader_at = time.monotonic()
+                    self._heard_leader_at = clock.now()
                     self._obey(order, address)
                 elif isinstance(order, orders.KeepAlive) and order.silences:
                     self._standby_silences = order.silences
@@ -165,7 +168,7 @@ class Agent:
         self._halt_unless_adoptable()
         kept_ranks = self._fork_server.kept_ranks_at(self._heard_leader_at)
         self._leader, self._term, self._dead_term = channel, term, 0
-        self._heard_leader_at = time.monotonic()
+        self._heard_leader_at = clock.now()
         node, servers = self._settings, self._fork_server
         hello = orders.Hello(
             name=node.name,
@@ -225,7 +228,7 @@ class Agent:
             if self._leader:
                 heartbeat = self._fork_server.heartbeat()
                 self._leader.post(replace(heartbeat, standby_silences=self._standby_silences))
-            elif time.monotonic() - self._heard_leader_at > LONGEST_TIMEOUT_S:
+            elif clock.now() - self._heard_leader_at > LONGEST_TIMEOUT_S:
                 for job in self._fork_server.kept_ranks:
                     self._fork_server.order(orders.Halt(job=job))
             self._standby_silences = {}
@@ -251,12 +254,17 @@ class Agent:
         work_s = self._fork_server.own_work_before(self._heard_leader_at)
         position = self._position if self._settings.coordinator is None else NOWHERE
         return orders.KeepAlive(
-            work_s,
+            max(work_s, self._shared_work_s),
             self._dead_term,
             position,
             name=self._settings.name,
             misses_leader=self._misses_leader,
         )
+
+    @property
+    def _shared_work_s(self) -> float:
+        """A new leader could only wait for the old one's machine too, if that has ranks."""
+        return self._fork_server.shared_work_before(self._heard_leader_at, self._leaders_machine)
 
     @property
     def _misses_leader(self) -> bool:
@@ -266,7 +274,8 @@ class Agent:
             return True
         if self._fork_server.request_work_before(self._heard_leader_at) > timeouts.lease_s:
             return False
-        least_s = timeouts.lease_s - timeouts.heartbeat_s
+        shared_s = min(self._shared_work_s, LONG_STEP_FACTOR * timeouts.silence_s)
+        least_s = max(timeouts.lease_s - timeouts.heartbeat_s, shared_s)
         return leader.silent_s >= congested_timeout_s(least_s, leader.round_trip_s)
 
     def _tell_leader(self, message: orders.NodeAnswer | orders.Heartbeat) -> None:

@@ -103,15 +103,17 @@ async def relay_until_stuck(
 ) -> str:
     """Pass a child's messages on. Returns a complaint if it is stuck, or "" if it has died."""
     timeouts = settings.cluster.timeouts
-    silent_s = idle_s = 0.0
+    silent_s = idle_s = cpu_s = 0.0
     while silent_s < timeouts.setup_s and idle_s < timeouts.silence_s:
         try:
             hear(await channel.receive(timeouts.heartbeat_s))
             silent_s = idle_s = 0.0
         except TimeoutError:
             working = "T" not in thread_states(pid) and (is_loading() or _has_work(pid))
+            # One that is stopped again and again is seldom seen running, but it uses CPU time.
+            before_s, cpu_s = cpu_s, _cpu_seconds(pid)
             silent_s += timeouts.heartbeat_s
-            idle_s = 0.0 if working else idle_s + timeouts.heartbeat_s
+            idle_s = 0.0 if working or cpu_s > before_s else idle_s + timeouts.heartbeat_s
             on_silence()
         except OSError:
             return ""
@@ -131,6 +133,12 @@ async def kill_group(pid: int) -> int:
     with suppress(ProcessLookupError):
         os.killpg(pid, signal.SIGKILL)
     return await asyncio.to_thread(reap)
+
+
+def _cpu_seconds(pid: int) -> float:
+    with suppress(psutil.Error):
+        return float(sum(psutil.Process(pid).cpu_times()[:2]))
+    return 0.0
 
 
 def _has_work(pid: int) -> bool:

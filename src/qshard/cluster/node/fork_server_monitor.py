@@ -4,7 +4,7 @@ import asyncio
 import logging
 import socket
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Container
 from contextlib import suppress
 from typing import TypeAlias
 
@@ -31,6 +31,8 @@ log = logging.getLogger(__name__)
 
 class ForkServerMonitor:
     """Keeps the fork server running, and passes each job's orders to that job's server."""
+
+    job_monitor = JobServerMonitor
 
     def __init__(
         self, settings: NodeSettings, tell: Callable[[orders.NodeAnswer | orders.Heartbeat], None]
@@ -69,6 +71,11 @@ class ForkServerMonitor:
     def own_work_before(self, moment: float) -> float:
         return max((each.own_work_before(moment) for each in self._jobs.values()), default=0.0)
 
+    def shared_work_before(self, moment: float, machine: str) -> float:
+        """Of the training steps that have ranks on that machine too."""
+        jobs = (job for job, kept in self.kept_ranks.items() if machine in kept.roster.counts)
+        return max((self._jobs[job].work_before(moment) for job in jobs), default=0.0)
+
     def request_work_before(self, moment: float) -> float:
         """Of the jobs that are at work on something that no new leader could adopt."""
         jobs = (each for each in self._jobs.values() if each.is_working and not each.kept_ranks)
@@ -84,8 +91,8 @@ class ForkServerMonitor:
         if isinstance(order, orders.Release | orders.Open):
             self._share_cores()
 
-    def halt_all(self, but: Iterable[str] = ()) -> None:
-        for job in self._jobs.keys() - but:
+    def halt_all(self, but: Container[str] = ()) -> None:
+        for job in [each for each in self._jobs if each not in but]:
             self.order(orders.Halt(job=job))
 
     def heartbeat(self) -> orders.Heartbeat:
@@ -138,7 +145,7 @@ class ForkServerMonitor:
         return complaint, code
 
     def _add(self, job: str) -> JobServerMonitor:
-        monitor = JobServerMonitor(self._settings, self._fork, self._await_memory, self._tell)
+        monitor = self.job_monitor(self._settings, self._fork, self._await_memory, self._tell)
         self._jobs[job] = monitor
         self._monitors[monitor] = task = asyncio.create_task(monitor.run())
         task.add_done_callback(lambda _: self._monitors.pop(monitor).result())

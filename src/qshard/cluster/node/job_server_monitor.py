@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import socket
-import time
 from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import TypeAlias
@@ -16,6 +15,7 @@ from qshard.cluster.node.limits import exceeded_limit
 from qshard.cluster.node.pipe import open_pipe
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
+from qshard.wire import clock
 from qshard.wire.channel import Channel
 
 _FromJobServer: TypeAlias = orders.NodeAnswer | orders.JobActivity | orders.Halt | orders.Compiling
@@ -63,7 +63,7 @@ class JobServerMonitor:
     @property
     def is_working(self) -> bool:
         """False for ranks that are only kept for a client's next request."""
-        idle_s = time.monotonic() - self._answered_at
+        idle_s = clock.now() - self._answered_at
         return bool(self._unanswered) or idle_s < self._settings.cluster.timeouts.heartbeat_s
 
     def work_before(self, moment: float) -> float:
@@ -89,7 +89,7 @@ class JobServerMonitor:
             self._ordered_at, self.ranks = 0.0, 0
         elif not isinstance(order, orders.LimitThreads):
             self._unanswered.add(order.ticket)
-            self._ordered_at = time.monotonic()
+            self._ordered_at = clock.now()
         if isinstance(order, orders.Open):
             self.ranks, self.reserved_bytes = order.count, order.memory_bytes
             self._shares_cores, self._threads = order.shares_cores, None
@@ -194,6 +194,6 @@ class JobServerMonitor:
             elif self._launch:
                 self._launch.note_answer(message)
             self._unanswered.discard(message.ticket)
-            self._answered_at = 0.0 if isinstance(message, orders.Failed) else time.monotonic()
+            self._answered_at = 0.0 if isinstance(message, orders.Failed) else clock.now()
             self._has_ranks |= isinstance(message, orders.Opened)
             self._tell(message)

@@ -1,10 +1,10 @@
 """What an agent remembers of a job's ranks, so that the next leader can go on with them."""
 
-import time
 from dataclasses import dataclass, field
 
 from qshard.cluster.protocol import orders
 from qshard.rank.requests import Step
+from qshard.wire import clock
 
 _KEPT_STEPS = 4
 """More than a leader ever runs ahead of its last commit."""
@@ -15,7 +15,7 @@ class _StepOrder:
     """A training step that was ordered, with what has become of it."""
 
     step: Step
-    ordered_at: float = field(default_factory=time.monotonic)
+    ordered_at: float = field(default_factory=clock.now)
     answered_at: float | None = None
     answer: orders.Worked | None = None
 
@@ -47,17 +47,18 @@ class LaunchRecord:
         if isinstance(answer, orders.Launched):
             self._pids = answer.pids
         elif isinstance(answer, orders.Worked) and (order := self._steps.get(answer.ticket)):
-            order.answer, order.answered_at = answer, time.monotonic()
+            order.answer, order.answered_at = answer, clock.now()
 
     def summary(self) -> orders.KeptRanks | None:
         """None unless the ranks are training."""
-        launch, now = self._launch, time.monotonic()
+        launch, now = self._launch, clock.now()
         steps = tuple(
             orders.BegunStep(
                 each.step.step,
                 ticket,
                 each.step.save_as,
                 (each.answered_at or now) - each.ordered_at,
+                now - each.ordered_at,
             )
             for ticket, each in self._steps.items()
         )

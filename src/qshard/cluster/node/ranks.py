@@ -39,7 +39,8 @@ class LocalRanks:
         """Of unanswered requests. Only a lone rank is ever given a second one."""
         self._reports: dict[int, Report] = {}
         self._heard = False
-        self._stopped = 0, 0.0
+        self._stopped_s: dict[int, float] = {}
+        """By pid, for how long a signal has kept a rank stopped without a break."""
         self._runnable: set[int] = set()
 
     @property
@@ -97,8 +98,10 @@ class LocalRanks:
 
     def look(self, tick_s: float) -> orders.JobActivity | orders.Failed:
         """What the ranks did since the last look, `tick_s` ago."""
-        if (slot := self._long_stopped(tick_s)) is not None:
-            return self._failed(slot, f"has been paused for {self._timeouts.pause_s:g} s")
+        interrupted = self._note_signals(tick_s)
+        for slot, pid in self._pids.items():
+            if self._stopped_s.get(pid, 0.0) >= self._timeouts.pause_s:
+                return self._failed(slot, f"has been paused for {self._timeouts.pause_s:g} s")
         progress = self._shared_progress[:, 0].copy()
         advanced = self._heard or bool((progress != self._progress).any())
         self._progress, self._heard = progress, False
@@ -112,9 +115,8 @@ class LocalRanks:
             for slot in pending
         }
         # Seen twice, because an idle rank also runs for a moment now and then.
-        runnable = {
-            slot for slot in pending if not waits[first + slot] and is_working(self._pids[slot])
-        }
+        computing = {slot: self._pids[slot] for slot in pending if not waits[first + slot]}
+        runnable = {s for s, pid in computing.items() if pid in interrupted or is_working(pid)}
         busy, self._runnable = bool(runnable & self._runnable), runnable
         return orders.JobActivity(busy=busy, waits=tuple(waits.items()), peer_silences=silences)
 
@@ -140,13 +142,21 @@ class LocalRanks:
         heartbeats = np.ceil(silent_s / self._timeouts.heartbeat_s)
         return bytes(heartbeats.clip(0, orders.NEVER_HEARD).astype(np.uint8))
 
-    def _long_stopped(self, tick_s: float) -> int | None:
-        found = os.waitid(os.P_ALL, 0, os.WSTOPPED | os.WEXITED | os.WNOHANG | os.WNOWAIT)
-        pid = found.si_pid if found and found.si_code == os.CLD_STOPPED else 0
-        pid = pid if pid in self._pids.values() else 0
-        stopped_s = self._stopped[1] + tick_s if pid and pid == self._stopped[0] else 0.0
-        self._stopped = pid, stopped_s
-        return self.pids.index(pid) if stopped_s >= self._timeouts.pause_s else None
+    def _note_signals(self, tick_s: float) -> set[int]:
+        """The pids that were stopped or continued since the last look, and so have run.
+
+        The kernel reports each stop once, which tells one long pause from many short ones.
+        """
+        self._stopped_s = {pid: seconds + tick_s for pid, seconds in self._stopped_s.items()}
+        interrupted: set[int] = set()
+        with suppress(ChildProcessError):  # All ranks have died.
+            while change := os.waitid(os.P_ALL, 0, os.WSTOPPED | os.WCONTINUED | os.WNOHANG):
+                interrupted.add(change.si_pid)
+                if change.si_code == os.CLD_STOPPED:
+                    self._stopped_s[change.si_pid] = 0.0
+                else:
+                    self._stopped_s.pop(change.si_pid, None)
+        return interrupted
 
     def _death_behind(self, failure: orders.Failed) -> orders.Failed | None:
         """A neighbour's broken link is often heard of before the death that broke it."""

@@ -41,7 +41,10 @@ class Committed(Struct, frozen=True, tag=True):
     step: int
     energy: float
     seconds: float
-    """From the previous commit, or from the job's first ranks being ready, to this commit."""
+    """From the previous commit, or from the job's first ranks being ready, to this commit.
+
+    After a change of leader that no rank outlived, it counts from the new leader's start.
+    """
     retries: int
     active_ranks: int
     bytes_sent: int

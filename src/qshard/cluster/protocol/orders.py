@@ -71,6 +71,8 @@ class Welcome(_NodeMessage, frozen=True):
     """The sender leads. From an agent: it leaves this leader for the one of that term."""
 
     term: int
+    name: str = ""
+    """The leader's machine."""
 
 
 class Load(_JobMessage, frozen=True):
@@ -233,6 +235,8 @@ class BegunStep(Struct, frozen=True):
     ticket: int
     save_as: str | None
     work_s: float
+    age_s: float = 0.0
+    """Since it was ordered."""
 
 
 class KeptRanks(Struct, frozen=True):
