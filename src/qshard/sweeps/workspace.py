@@ -34,8 +34,9 @@ class BufferExchange(Protocol):
     def __call__(self, sends: Mapping[int, Floats], receives: Mapping[int, Floats]) -> None:
         """Give each rank in `sends` its buffer, and fill each in `receives` from that rank.
 
-        Buffers are contiguous and do not overlap, and both ends know their sizes. A rank may name
-        itself. All ranks call this equally often, also with nothing to exchange. It uses the team.
+        Buffers are contiguous, and both ends know their sizes. The two for one peer may start at
+        the same place, and no others overlap. A rank may name itself. All ranks call this equally
+        often, also with nothing to exchange. It uses the team.
         """
 
 

@@ -6,7 +6,7 @@ so both ends know what to send, and a round's buffers are bounded.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
 from math import comb
 from typing import NamedTuple
@@ -20,6 +20,7 @@ from qshard.state.ownership import Ownership
 from qshard.state.sector import Counts
 from qshard.state.sector_format import Matrix, SectorFormat
 from qshard.state.strings import connects, strings
+from qshard.sweeps.sector.borrowing import Transfer
 
 ROUND_DOUBLES = 1 << 21
 """About the most that a rank receives at once, unless single rows are longer."""
@@ -32,7 +33,7 @@ class Need(NamedTuple):
     high_flip: int
 
 
-class PauliTransfer(NamedTuple):
+class Fetch(NamedTuple):
     """Batches that share an exchange, and one rank's part in it. Each list is by peer."""
 
     batches: slice
@@ -79,7 +80,27 @@ class Rounds:
         ends = [high << low_bits, (high + 1) << low_bits]
         return range(*strings(self._format.row_bits, matrix.row_ones).searchsorted(ends).tolist())
 
-    def transfers(self, rank: int) -> list[PauliTransfer]:
+    def listed(self, needs: Iterable[Need], high: int) -> list[tuple[Matrix, range, int]]:
+        """The blocks that are needed in a round: each with its rows, and their highest bits."""
+        return [
+            (matrix, self.rows(matrix, high ^ flip), (high ^ flip) << self.high_shift)
+            for matrix, flip in needs
+        ]
+
+    def transfer(self, fetch: Fetch, high: int, rank: int) -> Transfer:
+        """A rank reads its own blocks where they are stored."""
+
+        def doubles(needs: list[Need]) -> int:
+            blocks = self.listed(needs, high)
+            return self._format.planes * sum(len(rows) * each.width for each, rows, _ in blocks)
+
+        lent, borrowed = (
+            {peer: doubles(needs) for peer, needs in by_peer.items() if peer != rank}
+            for by_peer in (fetch.sends, fetch.receives)
+        )
+        return Transfer.of(lent, borrowed)
+
+    def fetches(self, rank: int) -> list[Fetch]:
         """The same number on every rank."""
         own = {each[:1] + each[2:]: each for each in self._ownership.matrices_of(rank)}
         prefixes, found = np.flatnonzero(self._owners == rank).tolist(), []
@@ -94,7 +115,7 @@ class Rounds:
                         self._sources(prefix ^ flip, prefix, widths) if peer != rank else ()
                     ):
                         sends[peer].add(Need(own[each[:1] + each[2:]], high))
-            found.append(PauliTransfer(batches, _ordered(sends), _ordered(receives)))
+            found.append(Fetch(batches, _ordered(sends), _ordered(receives)))
         return found
 
     def _groups(self) -> Iterator[slice]:

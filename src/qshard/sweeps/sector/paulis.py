@@ -1,8 +1,8 @@
 """The kernel calls that apply Pauli terms to a sector."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import cache, lru_cache
-from itertools import accumulate, pairwise
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
@@ -11,21 +11,20 @@ from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms
 from qshard.arrays import Floats, Ints
 from qshard.kernels.sector import paulis as kernel
-from qshard.kernels.team import Team
 from qshard.kernels.vector import LANES
 from qshard.state.ownership import Ownership
 from qshard.state.sector import Counts
 from qshard.state.sector_format import Matrix
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.sector.binding import Binding
-from qshard.sweeps.sector.pauli_rounds import Need, PauliTransfer, Rounds
+from qshard.sweeps.sector.borrowing import Round, borrow
+from qshard.sweeps.sector.pauli_rounds import Fetch, Rounds
 from qshard.sweeps.sector.pauli_tables import PauliTables
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
 _TICKETS = 48
 """A call is cut into about so many, whatever the number of threads."""
 _FEWEST_ROWS = 32
-_BUFFER_STEP_DOUBLES = 1 << 20
 _PRODUCTS_A_THREAD = 1 << 17
 
 
@@ -83,90 +82,79 @@ class SectorPauliSweep:
         sums = work.energy_sum, work.lam_sum
         if not any(self._is_remote[first:end]):
             targets, sources = _own_tables(self._ownership, work.rank)
-            self._apply(work, slice(first, end), targets, sources, self._bits(0, part), lam, sums)
+            scratches, bits = work.team.scratch(self.scratch_doubles), self._bits(0, part)
+            self._apply(work, scratches, slice(first, end), targets, sources, bits, lam, sums)
             return
         assert part == WHOLE
-        rounds, transfers = self._schedule(first, end, self._format.counts, work.rank)
+        rounds, fetches = self._schedule(first, end, self._format.counts, work.rank)
         matrices = self._ownership.matrices_of(work.rank)
-        for high in range(1 << rounds.bits):
-            blocks = [MatrixRows.stored(each, rounds.rows(each, high)) for each in matrices]
-            self._run_round(work, rounds, transfers, high, blocks, lam, sums)
+        blocks = {
+            high: [MatrixRows.stored(each, rounds.rows(each, high)) for each in matrices]
+            for high in range(1 << rounds.bits)
+        }
+        self._run_rounds(work, rounds, fetches, blocks, lam, sums)
 
     def images(self, work: Workspace, counts: Counts) -> Iterator[Floats]:
         """Bounded pieces of the terms times psi, on the states with `counts`, in no stated order.
 
         Every rank must take them all.
         """
-        rounds, transfers = self._schedule(0, len(self._flips), counts, work.rank)
+        rounds, fetches = self._schedule(0, len(self._flips), counts, work.rank)
         matrices, no_sum = rounds.targets_of(work.rank), work.energy_sum[:0]
         for high in range(1 << rounds.bits):
             blocks, end = self._packed([(each, rounds.rows(each, high), 0) for each in matrices], 0)
             image = np.zeros(self._format.padded(end))
-            self._run_round(work, rounds, transfers, high, blocks, image, (no_sum, no_sum))
+            self._run_rounds(work, rounds, fetches, {high: blocks}, image, (no_sum, no_sum))
             yield image
 
     def _make_schedule(
         self, first: int, end: int, counts: Counts, rank: int
-    ) -> tuple[Rounds, list[PauliTransfer]]:
+    ) -> tuple[Rounds, list[Fetch]]:
         rounds = Rounds(self._ownership, counts, self._flips[first:end])
         return rounds, [
             each._replace(batches=slice(first + each.batches.start, first + each.batches.stop))
-            for each in rounds.transfers(rank)
+            for each in rounds.fetches(rank)
         ]
 
-    def _run_round(
+    def _run_rounds(
         self,
         work: Workspace,
         rounds: Rounds,
-        transfers: Sequence[PauliTransfer],
-        high: int,
-        blocks: Sequence[MatrixRows],
+        fetches: Sequence[Fetch],
+        blocks: Mapping[int, Sequence[MatrixRows]],
         lam: Floats,
         sums: tuple[Ints, Ints],
     ) -> None:
-        targets = _target_table(blocks, self._format.shard_bits)
+        """Each fetch in turn, for the target `blocks` of each value of the round's row bits."""
+        steps = list(product(blocks, fetches))
+        transfers = [rounds.transfer(fetch, high, work.rank) for high, fetch in steps]
         bits = self._bits(((1 << rounds.bits) - 1) << rounds.high_shift, WHOLE)
-        for transfer in transfers:
-            held = self._fetch(work, rounds, transfer, high)
+
+        def lend(each: Round) -> None:
+            high, fetch = steps[each.number]
+            for peer, part in transfers[each.number].lent.items():
+                runs = [
+                    work.psi[block.offset + plane * block.plane :][: len(rows) * matrix.width]
+                    for matrix, rows, _ in rounds.listed(fetch.sends[peer], high)
+                    for block in [MatrixRows.stored(matrix, rows)]
+                    for plane in range(self._format.planes)
+                ]
+                np.concatenate(runs, out=each.buffer[part])
+
+        def compute(each: Round) -> None:
+            """The kernel finds all sources by their offsets from psi."""
+            high, fetch = steps[each.number]
+            distance = (each.buffer.ctypes.data - work.psi.ctypes.data) // work.psi.itemsize
+            own = rounds.listed(fetch.receives.get(work.rank, ()), high)
+            held = [MatrixRows.stored(*block) for block in own]
+            for peer, part in transfers[each.number].borrowed.items():
+                listed = rounds.listed(fetch.receives[peer], high)
+                held += self._packed(listed, distance + part.start)[0]
+            targets = _target_table(blocks[high], self._format.shard_bits)
             sources = _source_table(held, self._ownership)
-            self._apply(work, transfer.batches, targets, sources, bits, lam, sums)
+            self._apply(work, each.scratches, fetch.batches, targets, sources, bits, lam, sums)
 
-    def _fetch(
-        self, work: Workspace, rounds: Rounds, transfer: PauliTransfer, high: int
-    ) -> list[MatrixRows]:
-        """The round's sources with offsets from psi. Remote ones lie in the team's scratch."""
-
-        def listed(needs: Iterable[Need]) -> list[tuple[Matrix, range, int]]:
-            return [
-                (matrix, rounds.rows(matrix, high ^ flip), (high ^ flip) << rounds.high_shift)
-                for matrix, flip in needs
-            ]
-
-        remote, spans, end = list[MatrixRows](), {}, 0
-        for peer, needs in transfer.receives.items():
-            if peer != work.rank:
-                blocks, stop = self._packed(listed(needs), end)
-                remote, spans[peer], end = remote + blocks, slice(end, stop), stop
-        lent = {
-            peer: [
-                work.psi[block.offset + plane * block.plane :][: len(rows) * matrix.width]
-                for matrix, rows, _ in listed(needs)
-                for block in [MatrixRows.stored(matrix, rows)]
-                for plane in range(self._format.planes)
-            ]
-            for peer, needs in transfer.sends.items()
-        }
-        ends = list(accumulate((sum(map(len, each)) for each in lent.values()), initial=end))
-        _, buffer = _memory(work.team, self._format.padded(ends[-1]))
-        sends = {
-            peer: np.concatenate(parts, out=buffer[start:stop])
-            for (peer, parts), (start, stop) in zip(lent.items(), pairwise(ends), strict=True)
-        }
-        if self._ownership.ranks > 1:
-            work.exchange_buffers(sends, {peer: buffer[span] for peer, span in spans.items()})
-        distance = (buffer.ctypes.data - work.psi.ctypes.data) // buffer.itemsize
-        own = [MatrixRows.stored(*each) for each in listed(transfer.receives.get(work.rank, ()))]
-        return own + [each._replace(offset=each.offset + distance) for each in remote]
+        borrow(work, transfers, self.scratch_doubles, lend, compute)
 
     def _packed(
         self, blocks: Iterable[tuple[Matrix, range, int]], offset: int
@@ -188,6 +176,7 @@ class SectorPauliSweep:
     def _apply(
         self,
         work: Workspace,
+        scratches: Floats,
         batches: slice,
         targets: Ints,
         sources: Ints,
@@ -201,7 +190,7 @@ class SectorPauliSweep:
         products = len(lam if len(lam) else work.psi) * sum(self._costs[batches])
         work.team.run(
             kernel.apply_sector_paulis,
-            _memory(work.team, 0)[0],
+            scratches,
             tables.batches[batches],
             tables.factors,
             tables.terms,
@@ -214,14 +203,6 @@ class SectorPauliSweep:
             *sums,
             threads=1 + products // _PRODUCTS_A_THREAD,
         )
-
-
-def _memory(team: Team, doubles: int) -> tuple[Floats, Floats]:
-    """The kernel's scratch for each thread, and after it a buffer that grows seldom."""
-    doubles += -doubles % _BUFFER_STEP_DOUBLES
-    whole = team.scratch(kernel.SCRATCH_DOUBLES + -(-doubles // team.size)).reshape(-1)
-    end = team.size * kernel.SCRATCH_DOUBLES
-    return whole[:end].reshape(team.size, -1), whole[end:]
 
 
 @lru_cache(8)

@@ -91,10 +91,11 @@ def gather_piece(
     chunk: int,
     psi: Floats,
     buffer: Floats,
+    results: int,
     words: Ints,
     spare: Floats,
 ) -> None:
-    """Also clears the result's place, unless the piece is for another rank."""
+    """Also clears the result's place, if that lies `results` > 0 further on."""
     first, end = _bounds(tables, piece, chunk)
     if first >= end:
         return
@@ -123,9 +124,9 @@ def gather_piece(
                 value = negate_lanes(signs >> lane, load(spare, PANEL_ROW * row + lane))
                 store(x, PANEL_ROW * (batch + row) + lane, value)
             string, signs = _advance(odd, string, signs)
-    if piece[at.RESULT] != piece[at.SOURCE]:
+    if results:
         for place in range(PANEL_ROW * first, PANEL_ROW * end, LANES):
-            store(buffer, piece[at.RESULT] + place, splat(0.0))
+            store(x, results + place, splat(0.0))
 
 
 @kernel
@@ -146,7 +147,7 @@ def scatter_piece(
     odd, starts, width = words[:PANEL_ROW], words[PANEL_ROW:WORDS], piece[at.WIDTH]
     string, signs = _find_signs(tables, piece, first, odd)
     _find_starts(tables, piece, starts)
-    y, adds = buffer[piece[at.RESULT] :], not tables.format[at.OVERWRITES]
+    y, adds = buffer[piece[at.SOURCE] :], not tables.format[at.OVERWRITES]
     for batch in range(first, end, _BATCH):
         count = min(_BATCH, end - batch)
         for row in range(count):

@@ -100,7 +100,7 @@ def apply_same_spin(
                 wait_until(tickets, first_ticket)
                 if stage != at.MULTIPLY:
                     chunk, piece = divmod(job, len(pieces))
-                    _copy(tables, scratch, stage, pieces[piece], chunk, buffer, psi, lam)
+                    _copy(tables, scratch, stage, pieces[piece], chunk, buffer, results, psi, lam)
                 elif together:
                     first = job // (together * groups) * together
                     group, panel = divmod(job - first * groups, min(together, len(panels) - first))
@@ -128,14 +128,15 @@ def _copy(
     piece: Ints,
     chunk: int,
     buffer: Floats,
+    results: int,
     psi: Floats,
     lam: Floats,
 ) -> None:
     words, spare = scratch.words, scratch.spare
     if stage == at.GATHER:
-        gather_piece(tables, piece, chunk, psi, buffer, words, spare)
+        gather_piece(tables, piece, chunk, psi, buffer, results, words, spare)
     else:
-        scatter_piece(tables, piece, chunk, lam, buffer, words, spare, scratch.sums)
+        scatter_piece(tables, piece, chunk, lam, buffer[results:], words, spare, scratch.sums)
         add_lanes(scratch.totals[LIMBS:], scratch.sums, tables.format[at.PLANES], piece[at.LIVE])
 
 

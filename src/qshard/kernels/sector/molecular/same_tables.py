@@ -31,9 +31,9 @@ FIRST_CORE, CORES, FIRST_EARLIER, END_EARLIER = range(4)
 FIRST_PIECE, END_PIECE, FIRST_PANEL, END_PANEL = range(4)
 
 # Columns of `pieces`. OFFSET, WIDTH and PLANE describe the matrix. The prefixes are masks of axes.
-# SOURCE and RESULT are offsets in the buffer.
+# SOURCE is an offset in the buffer.
 OFFSET, WIDTH, PLANE, ONES, OTHER_ONES, PREFIX, OTHER_PREFIX = range(7)
-FIRST_LANE, LIVE, SOURCE, RESULT = range(7, 11)
+FIRST_LANE, LIVE, SOURCE = range(7, 10)
 
 
 class SameSpinTables(NamedTuple):

@@ -15,7 +15,7 @@ from qshard.numerics.bit_tables import bit_counts, deposit_bits
 from qshard.placement.streaming import streamed_panels
 from qshard.state.strings import strings
 from qshard.sweeps.sector.binding import Binding
-from qshard.sweeps.sector.molecular.buffers import Transfer
+from qshard.sweeps.sector.borrowing import Transfer
 from qshard.sweeps.sector.molecular.pair_tables import ColumnPart, additions_of
 from qshard.sweeps.sector.molecular.panels import bound_sides
 
@@ -32,7 +32,6 @@ class PairRound(NamedTuple):
     pieces: Ints
     """Those that it lends, in the order in which their results are added."""
     transfer: Transfer
-    doubles: int
 
 
 class JobDealer:
@@ -89,17 +88,19 @@ class JobDealer:
     def _round(self, rank: int, jobs: slice, pieces: Ints) -> PairRound:
         borrowed = pieces[pieces[:, _JOB] % jobs.step == rank]
         lent = pieces[pieces[:, _OWNER] == rank]
-        sources, from_peers = _laid_out(borrowed[:, _OWNER], borrowed[:, _LENGTH], 0)
-        first_lent = int(borrowed[:, _LENGTH].sum())
-        places, to_peers = _laid_out(lent[:, _JOB] % jobs.step, lent[:, _LENGTH], first_lent)
+        workers, owners = lent[:, _JOB] % jobs.step, borrowed[:, _OWNER]
+        transfer = Transfer.of(
+            _totals(workers, lent[:, _LENGTH]), _totals(owners, borrowed[:, _LENGTH])
+        )
+        sources = _offsets(owners, borrowed[:, _LENGTH], transfer.borrowed)
+        places = _offsets(workers, lent[:, _LENGTH], transfer.lent)
         cores, added = (np.ascontiguousarray(masks[jobs]) for masks in self._masks)
         starts = np.zeros((len(cores), self._runs * LANES), np.int64)
         starts[(borrowed[:, _JOB] - jobs.start) // jobs.step, borrowed[:, _START]] = sources
         return PairRound(
             Jobs(cores, added, starts.reshape(-1, self._runs, LANES), np.zeros_like(added)),
             np.column_stack([lent[:, _OFFSET], places, lent[:, _LENGTH]]),
-            Transfer(to_peers, from_peers),
-            first_lent + int(lent[:, _LENGTH].sum()) + LANES,
+            transfer,
         )
 
     def _pieces(self, rank: int, is_wanted: Callable[[Ints, Ints], Ints]) -> Ints:
@@ -131,11 +132,16 @@ class JobDealer:
                 yield np.stack(np.broadcast_arrays(*fields), axis=1)
 
 
-def _laid_out(peers: Ints, lengths: Ints, first: int) -> tuple[Ints, dict[int, slice]]:
-    """Each piece's offset if those of a peer stay in order, and the part that each peer gets."""
+def _totals(peers: Ints, lengths: Ints) -> dict[int, int]:
+    totals = np.bincount(peers, lengths)
+    return {peer: int(totals[peer]) for peer in np.flatnonzero(totals).tolist()}
+
+
+def _offsets(peers: Ints, lengths: Ints, parts: dict[int, slice]) -> Ints:
+    """Of each piece, if those of a peer lie in order in its part."""
     order, offsets = np.argsort(peers, kind="stable"), np.zeros_like(lengths)
-    bounds = first + np.append(0, np.cumsum(lengths[order]))
-    offsets[order] = bounds[:-1]
-    present, starts = np.unique(peers[order], return_index=True)
-    cuts = [*bounds[starts].tolist(), int(bounds[-1])]
-    return offsets, dict(zip(present.tolist(), map(slice, cuts, cuts[1:]), strict=True))
+    packed = np.cumsum(lengths[order]) - lengths[order]
+    present, firsts, counts = np.unique(peers[order], return_index=True, return_counts=True)
+    starts = np.array([parts[peer].start for peer in present.tolist()], np.int64)
+    offsets[order] = packed + np.repeat(starts - packed[firsts], counts)
+    return offsets

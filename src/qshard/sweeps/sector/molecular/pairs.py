@@ -1,7 +1,7 @@
 """The kernel calls and exchanges that apply a `PairPass`."""
 
 from collections.abc import Sequence
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 
@@ -13,7 +13,7 @@ from qshard.kernels.sector.molecular.pairs import apply_pairs, move_pieces, scra
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.sector.binding import Binding
-from qshard.sweeps.sector.molecular.buffers import parts_of, team_memory
+from qshard.sweeps.sector.borrowing import Round, borrow
 from qshard.sweeps.sector.molecular.opposite_spins import WORK_FOR_A_THREAD
 from qshard.sweeps.sector.molecular.pair_rounds import JobDealer, PairRound
 from qshard.sweeps.sector.molecular.pair_tables import PairTableBuilder, PairWeights, pair_weights
@@ -65,17 +65,21 @@ class _PairProduct:
 
     def _stream(self, work: Workspace, rounds: list[PairRound]) -> None:
         """The results take the place of the rows that they come from."""
-        doubles = max(each.doubles for each in rounds)
-        scratches, (buffer,) = team_memory(work.team, self.scratch_doubles, 1, doubles)
+        transfers = [each.transfer for each in rounds]
+        doubles = max(each.doubles for each in transfers)
         threads = min(work.team.size, 1 + _COPY_WORK * doubles // WORK_FOR_A_THREAD)
-        for jobs, pieces, transfer, _ in rounds:
-            lent, borrowed = (parts_of(buffer, parts) for parts in transfer)
-            work.team.run(move_pieces, pieces, threads, work.psi, buffer, False, threads=threads)
-            work.exchange_buffers(lent, borrowed)
-            self._multiply(work, scratches, jobs, buffer, None if work.lam is None else buffer)
-            if work.lam is not None:
-                work.exchange_buffers(borrowed, lent)
-                work.team.run(move_pieces, pieces, threads, work.lam, buffer, True, threads=threads)
+
+        def move(vector: Floats, adds: bool, each: Round) -> None:
+            pieces = rounds[each.number].pieces
+            work.team.run(move_pieces, pieces, threads, vector, each.buffer, adds, threads=threads)
+
+        def multiply(each: Round) -> None:
+            target = None if work.lam is None else each.buffer
+            self._multiply(work, each.scratches, rounds[each.number].jobs, each.buffer, target)
+
+        lend = partial(move, work.psi, False)
+        take_back = None if work.lam is None else partial(move, work.lam, True)
+        borrow(work, transfers, self.scratch_doubles, lend, multiply, take_back)
 
     def _multiply(
         self, work: Workspace, scratches: Floats, jobs: Jobs, source: Floats, target: Floats | None

@@ -1,7 +1,8 @@
 """Which rank multiplies which panel in which round, and where the pieces lie in its buffer."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
+from itertools import chain
 from math import comb
 from typing import NamedTuple
 
@@ -15,7 +16,7 @@ from qshard.state.layout import mask_of, members_of
 from qshard.state.sector_format import Matrix
 from qshard.state.strings import strings
 from qshard.sweeps.sector.binding import Binding
-from qshard.sweeps.sector.molecular.buffers import Transfer
+from qshard.sweeps.sector.borrowing import Transfer
 
 
 class BoundSide(NamedTuple):
@@ -65,14 +66,14 @@ class _Panel(NamedTuple):
 
 
 class PanelSchedule(NamedTuple):
-    """One rank's rounds. The buffer holds the panels, their results, and then what is lent."""
+    """One rank's rounds. Offsets are in its buffer."""
 
     rounds: Ints
     pieces: Ints
     panels: Ints
     transfers: list[Transfer]
-    results: int
-    doubles: int
+    most_panels: int
+    """In a round."""
 
 
 class PanelDealer:
@@ -106,23 +107,19 @@ class PanelDealer:
             panels = [each for each in panels if each[:2] in self._matrices]
         count = -(-len(panels) // (len(workers) * panels_a_round))
         step = len(workers) * -(-len(panels) // (len(workers) * max(1, count)))
-        results = step // len(workers) * self.panel_doubles
         rounds, pieces, starts, transfers = [], list[tuple[int, ...]](), list[list[int]](), []
         for first in range(0, len(panels), step or 1):
             own = panels[first : first + step]
             by_worker = {each: own[k :: len(workers)] for k, each in enumerate(workers)}
             before = len(pieces), len(starts)
-            borrowed = self._lay_out(rank, by_worker.pop(rank), results, pieces, starts)
-            transfers.append(Transfer(self._lend(by_worker, 2 * results, pieces), borrowed))
+            transfers.append(self._lay_out(rank, by_worker, pieces, starts))
             rounds.append((before[0], len(pieces), before[1], len(starts)))
-        ends = [part.stop for each in transfers for part in each.lent.values()]
         return PanelSchedule(
             np.array(rounds, np.int64).reshape(-1, 4),
-            np.array(pieces, np.int64).reshape(-1, 11),
+            np.array(pieces, np.int64).reshape(-1, 10),
             np.array(starts, np.int64).reshape(-1, (1 << len(self._side.global_axes)) + 1),
             transfers,
-            results,
-            max(ends, default=2 * results),
+            step // len(workers),
         )
 
     def _ones(self, matrix: Matrix) -> tuple[int, int]:
@@ -152,47 +149,32 @@ class PanelDealer:
     def _lay_out(
         self,
         rank: int,
-        panels: list[_Panel],
-        results: int,
+        by_worker: dict[int, list[_Panel]],
         pieces: list[tuple[int, ...]],
         starts: list[list[int]],
-    ) -> dict[int, slice]:
-        """Places the pieces of this rank's panels, by owner. Returns what it borrows from whom."""
-        by_owner = defaultdict(list)
-        for panel in panels:
+    ) -> Transfer:
+        """Adds a round's rows to both tables. A peer's pieces lie in order of panel and prefix."""
+        lent, borrowed = Counter[int](), Counter[int]()
+        wanted, given = [], []
+        for panel in by_worker[rank]:
             starts.append([0] * (1 << len(self._side.global_axes)) + [panel.live])
             other = panel.prefix << self._other.prefix_shift
             for prefix in self._prefixes:
                 owner = self._owners[other | (prefix << self._side.prefix_shift)]
-                by_owner[owner].append((starts[-1], prefix))
-        borrowed, offset = {}, 0
-        for owner, wanted in by_owner.items():
-            first = offset
-            for own_starts, prefix in wanted:
-                own_starts[prefix], offset = offset, offset + self._doubles(prefix)
-            if owner != rank:
-                borrowed[owner] = slice(first, offset)
-        for panel, own_starts in zip(panels, starts[len(starts) - len(panels) :], strict=True):
-            for prefix, piece in self._pieces_of(panel):
-                pieces.append((*piece, own_starts[prefix], own_starts[prefix] + results))
-        return borrowed
-
-    def _lend(
-        self, by_worker: dict[int, list[_Panel]], offset: int, pieces: list[tuple[int, ...]]
-    ) -> dict[int, slice]:
-        lent = {}
+                wanted.append((starts[-1], prefix, owner, borrowed[owner]))
+                borrowed[owner] += self._doubles(prefix)
         for worker, panels in by_worker.items():
-            first = offset
-            for panel in panels:
-                for prefix, piece in self._pieces_of(panel):
-                    pieces.append((*piece, offset, offset))
-                    offset += self._doubles(prefix)
-            if offset > first:
-                lent[worker] = slice(first, offset)
-        return lent
+            for prefix, piece in chain.from_iterable(map(self._pieces_of, panels)):
+                given.append((piece, worker, lent[worker]))
+                lent[worker] += self._doubles(prefix)
+        transfer = Transfer.of(lent, borrowed)
+        for own_starts, prefix, owner, offset in wanted:
+            own_starts[prefix] = transfer.borrowed[owner].start + offset
+        pieces += [(*piece, transfer.lent[worker].start + at) for piece, worker, at in given]
+        return transfer
 
     def _pieces_of(self, panel: _Panel) -> Iterator[tuple[int, tuple[int, ...]]]:
-        """This rank's, in order of prefix: each with its row of the table, up to its offsets."""
+        """This rank's, in order of prefix: each with its row of the table, up to its offset."""
         matrices = self._matrices.get(panel[:2], [])
         for matrix in sorted(matrices, key=self._side.prefix_of):
             prefix = self._side.prefix_of(matrix)

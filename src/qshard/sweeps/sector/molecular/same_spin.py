@@ -1,7 +1,7 @@
 """The kernel calls and exchanges that apply all terms within one spin."""
 
 from collections.abc import Sequence
-from functools import cache, partial
+from functools import cache
 from math import ceil, comb
 
 import numpy as np
@@ -14,7 +14,7 @@ from qshard.placement.streaming import local_panels, streamed_panels
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.sector.binding import Binding
-from qshard.sweeps.sector.molecular.buffers import TeamMemory, parts_of, team_memory
+from qshard.sweeps.sector.borrowing import Round, TeamMemory, borrow, team_memory
 from qshard.sweeps.sector.molecular.opposite_spins import WORK_FOR_A_THREAD
 from qshard.sweeps.sector.molecular.opposite_tables import BINOMIALS
 from qshard.sweeps.sector.molecular.panels import PanelDealer, PanelSchedule, bound_sides
@@ -90,47 +90,54 @@ class _Product:
         panels = local_panels(size, panel_doubles)
         is_private = panels == size
         schedule = self._schedule(work.rank, 1 if is_private else panels)
-        memory = team_memory(
-            work.team, SCRATCH_DOUBLES, size if is_private else 1, schedule.doubles
-        )
+        results = schedule.most_panels * panel_doubles
+        memory = team_memory(work.team, SCRATCH_DOUBLES, size if is_private else 1, 2 * results)
         stages = at.GATHER, at.MULTIPLY if work.lam is None else at.SCATTER
-        self._call(work, schedule, memory, 0 if is_private else together, stages)
+        self._call(work, schedule, memory, results, 0 if is_private else together, stages)
 
     def _stream(self, work: Workspace, schedule: PanelSchedule, together: int) -> None:
-        memory, size = team_memory(work.team, SCRATCH_DOUBLES, 1, schedule.doubles), work.team.size
-        (buffer,), panels = memory.buffers, schedule.results // self._dealer.panel_doubles
-        results = buffer[schedule.results : 2 * schedule.results]
+        size, panels = work.team.size, schedule.most_panels
         if panels >= _LEAST_BUSY * size * ceil(panels / size):
             together = 0
-        for number, transfer in enumerate(schedule.transfers):
-            one_round = schedule._replace(rounds=schedule.rounds[number : number + 1])
-            call = partial(self._call, work, one_round, memory, together)
+
+        def call(each: Round, stage: int, results: int) -> None:
+            one_round = schedule._replace(rounds=schedule.rounds[each.number : each.number + 1])
+            memory = TeamMemory(each.scratches, each.buffer[None])
+            self._call(work, one_round, memory, results, together, (stage, stage))
+
+        def multiply(each: Round) -> None:
+            results = each.buffer[each.results :]
             work.team.run(clear, results, threads=1 + (len(results) >> 19))
-            call((at.GATHER, at.GATHER))
-            lent = parts_of(buffer, transfer.lent)
-            work.exchange_buffers(lent, parts_of(buffer, transfer.borrowed))
-            call((at.MULTIPLY, at.MULTIPLY))
-            if work.lam is not None:
-                work.exchange_buffers(parts_of(results, transfer.borrowed), lent)
-                call((at.SCATTER, at.SCATTER))
+            call(each, at.MULTIPLY, each.results)
+
+        borrow(
+            work,
+            schedule.transfers,
+            SCRATCH_DOUBLES,
+            lambda each: call(each, at.GATHER, 0),
+            multiply,
+            None if work.lam is None else lambda each: call(each, at.SCATTER, each.results),
+            results_apart=True,
+        )
 
     def _call(
         self,
         work: Workspace,
         schedule: PanelSchedule,
         memory: TeamMemory,
+        results: int,
         together: int,
         stages: tuple[int, int],
     ) -> None:
         """From the first of the `stages` to the last, in each round."""
-        panels = schedule.results // self._dealer.panel_doubles
+        panels = schedule.most_panels
         multiply_adds = len(schedule.rounds) * panels * self._panel_work
         work.team.run(
             apply_same_spin,
             memory.scratches,
             (*self._tables, schedule.rounds, schedule.pieces, schedule.panels),
             memory.buffers,
-            schedule.results,
+            results,
             np.zeros((panels, len(self._order.groups)), np.int64),
             together,
             *stages,

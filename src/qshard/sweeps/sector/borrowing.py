@@ -1,0 +1,107 @@
+"""The rounds in which a sector's passes borrow amplitudes from other ranks.
+
+In a round each rank copies what it lends into a buffer, exchanges it in place for what it
+borrows, and computes. If there are results, they return the same way. What a round holds, and in
+which order results are added, is up to the pass.
+"""
+
+from collections.abc import Callable, Mapping, Sequence
+from typing import NamedTuple
+
+from qshard.arrays import Floats
+from qshard.kernels.team import Team
+from qshard.kernels.vector import LANES
+from qshard.state.sector_format import PADDING_DOUBLES
+from qshard.sweeps.workspace import Workspace
+
+_BUFFER_STEP_DOUBLES = 1 << 16
+"""Buffers are rounded up to this, so that the team's scratch memory seldom grows."""
+
+
+class Transfer(NamedTuple):
+    """One rank's part in one round. For each peer, both parts start at the same offset."""
+
+    lent: dict[int, slice]
+    borrowed: dict[int, slice]
+    doubles: int
+    """Where the last part ends."""
+
+    @classmethod
+    def of(cls, lent: Mapping[int, int], borrowed: Mapping[int, int]) -> "Transfer":
+        """From the doubles by peer. What a rank lends itself stays where it is."""
+        starts, end = {}, 0
+        for peer in sorted({*lent, *borrowed}):
+            starts[peer], end = end, end + max(lent.get(peer, 0), borrowed.get(peer, 0))
+        sent, received = (
+            {peer: slice(starts[peer], starts[peer] + size) for peer, size in sizes.items()}
+            for sizes in (lent, borrowed)
+        )
+        return cls(sent, received, end)
+
+
+class Round(NamedTuple):
+    """What the stages of a round work on."""
+
+    number: int
+    scratches: Floats
+    """One row for each thread."""
+    buffer: Floats
+    """A vector may be loaded at any offset of a transfer."""
+    results: int
+    """How much further on in the buffer the results lie. With 0 they replace their sources."""
+
+
+Stage = Callable[[Round], None]
+
+
+def borrow(
+    work: Workspace,
+    transfers: Sequence[Transfer],
+    scratch_doubles: int,
+    lend: Stage,
+    compute: Stage,
+    take_back: Stage | None = None,
+    *,
+    results_apart: bool = False,
+) -> None:
+    """Runs one round for each transfer. All ranks must have equally many.
+
+    `lend` fills the lent parts, and `compute` finds the borrowed ones. With `take_back`, `compute`
+    leaves a result for each borrowed double, and `take_back` finds one for each lent double.
+    Each stage gets the rounds in order, but may run a round ahead of the next stage.
+    """
+    doubles = max((each.doubles for each in transfers), default=0) + PADDING_DOUBLES
+    doubles += -doubles % (_BUFFER_STEP_DOUBLES if doubles > _BUFFER_STEP_DOUBLES else LANES)
+    results = doubles * results_apart
+    scratches, (buffer,) = team_memory(work.team, scratch_doubles, 1, doubles + results)
+
+    def exchange(buffer: Floats, sends: dict[int, slice], receives: dict[int, slice]) -> None:
+        work.exchange_buffers(
+            *(
+                {peer: buffer[part] for peer, part in parts.items() if peer != work.rank}
+                for parts in (sends, receives)
+            )
+        )
+
+    for number, transfer in enumerate(transfers):
+        each = Round(number, scratches, buffer, results)
+        lend(each)
+        exchange(buffer, transfer.lent, transfer.borrowed)
+        compute(each)
+        if take_back:
+            exchange(buffer[results:], transfer.borrowed, transfer.lent)
+            take_back(each)
+
+
+class TeamMemory(NamedTuple):
+    scratches: Floats
+    """One row for each thread."""
+    buffers: Floats
+
+
+def team_memory(team: Team, scratch_doubles: int, buffers: int, doubles: int) -> TeamMemory:
+    """Both parts come from the team's scratch memory, taken as one array."""
+    whole = team.scratch(scratch_doubles + -(-buffers * doubles // team.size)).reshape(-1)
+    own = team.size * scratch_doubles
+    shared = whole[own : own + buffers * doubles]
+    return TeamMemory(whole[:own].reshape(team.size, -1), shared.reshape(buffers, doubles))
