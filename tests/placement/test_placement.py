@@ -8,6 +8,7 @@ from qshard.placement.placement import most_ranks, place
 from qshard.placement.traffic import Traffic
 from qshard.state.layout import Shape, mask_of
 from qshard.state.ownership import Ownership, even_bounds, even_global_bits
+from qshard.state.sector import Sector
 
 
 def plan_of(shape, passes, start_layout=None):
@@ -121,3 +122,24 @@ def test_traffic_agrees_with_following_every_amplitude(ranks, home):
         sent[source] += source != ownership.owner_of(target >> 4)
     predicted = Traffic(ownership).sent(remap, Phase("gates")) * ownership.most_doubles
     np.testing.assert_allclose(predicted, sent, atol=1e-9, rtol=0)
+
+
+@pytest.mark.parametrize("storage", ["full", "sector"])
+@pytest.mark.parametrize("ranks", [2, 8, 15, 16, 64])
+def test_stored_layouts_are_followed_on_any_rank_count(storage, ranks):
+    """The tiles alone would need no remap at all."""
+    sector = Sector(0x55555, 0xAAAAA, ((5, 5),)) if storage == "sector" else None
+    shape, tour = Shape(20, True, 4, sector, 2 * bool(sector)), [0xF << k for k in (4, 16, 8, 4)]
+    passes = [ClearPass(tile=0xF, global_axes=axes) for axes in tour for _ in range(3)]
+    placement = place(plan_of(shape, passes), ranks)
+    ownership, actions = placement.ownership, placement.phases["forward"].actions
+    tops = [
+        mask_of(each.layout[ownership.shard_bits :])
+        for each in actions
+        if isinstance(each, PassRange)
+        for _ in range(each.start, each.stop)
+    ]
+    assert sum(isinstance(each, Remap) for each in actions) < len(tour)
+    for top, each in zip(tops, passes, strict=True):
+        assert not top & each.tile
+        assert (top & each.global_axes).bit_count() == min(4, ownership.global_bits)

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from qshard.arrays import Ints
 from qshard.state.layout import Side, mask_of, members_of
 
 Top = tuple[int, ...]
@@ -21,17 +22,21 @@ class _Event(NamedTuple):
 
 
 def choose_global_sets(
-    needs: Sequence[int], axes: int, global_bits: int, inner_bits: int, start: Top | None
+    needs: Sequence[int],
+    axes: int,
+    global_bits: int,
+    inner_bits: int,
+    start: Top | None,
+    stored: Sequence[int] = (),
 ) -> list[list[Top]] | None:
     """For each pass, the tops to go through before it. Each is one remap from the one before.
 
     The outer bits change as seldom as possible, and the `inner_bits` below them fit in between.
-    None if the inner bits find no room.
+    None if the inner bits find no room. The outer bits follow each pass's `stored` global axes.
     """
     every = (1 << axes) - 1
-    outer = keep_longest(
-        needs, [Side(every, global_bits - inner_bits)], start and start[inner_bits:]
-    )
+    sides = [Side(every, global_bits - inner_bits)]
+    outer = keep_longest(following(stored, needs, sides), sides, start and start[inner_bits:])
     assert outer is not None
     events = []
     before = start[inner_bits:] if start else outer[0]
@@ -39,8 +44,8 @@ def choose_global_sets(
         if after != before:
             # No remap takes an axis from one global bit to another, so the inner bits must hold
             # neither side of an outer remap. During it they change for nothing.
-            sides = mask_of(before + after)
-            events += [_Event(index, sides, before), _Event(index, sides, after, is_free=True)]
+            both = mask_of(before + after)
+            events += [_Event(index, both, before), _Event(index, both, after, is_free=True)]
         events.append(_Event(index, need | mask_of(after), after))
         before = after
     blocked = [event.blocked for event in events]
@@ -54,6 +59,26 @@ def choose_global_sets(
     return tops
 
 
+def following(stored: Sequence[int], needs: Sequence[int], sides: Sequence[Side]) -> list[int]:
+    """The `needs`, widened so that global axes can only come from each pass's `stored` ones.
+
+    A side with more global bits than that gets the further axes that stay out of tiles longest.
+    """
+    blocked, first_uses = list(needs), _first_uses(needs, sides)
+    for side in sides:
+        allowed = last = 0
+        for index, wanted in enumerate(stored):
+            if not wanted:
+                continue
+            if wanted != last or allowed & needs[index]:
+                use, allowed = first_uses[index].tolist(), wanted & side.axes
+                others = sorted(members_of(side.axes & ~wanted), key=lambda axis: -use[axis])
+                allowed |= mask_of(others[: max(0, side.global_bits - allowed.bit_count())])
+            blocked[index] |= side.axes & ~allowed
+            last = wanted
+    return blocked
+
+
 def keep_longest(
     blocked: Sequence[int], sides: Sequence[Side], start: Top | None, free: Container[int] = ()
 ) -> list[Top] | None:
@@ -63,11 +88,7 @@ def keep_longest(
     """
     tops = []
     top = start
-    axes = max(side.axes for side in sides).bit_length()
-    # For each event and axis, the first event from there on that blocks the axis.
-    hits = (np.array(blocked, np.int64)[:, None] >> np.arange(axes)) & 1
-    uses = np.where(hits, np.arange(len(blocked))[:, None], len(blocked))
-    first_uses = np.minimum.accumulate(uses[::-1])[::-1]
+    first_uses = _first_uses(blocked, sides)
     for index, mask in enumerate(blocked):
         if top is None or mask & mask_of(top) or index in free:
             if any((mask & side.axes).bit_count() > side.local_bits for side in sides):
@@ -75,6 +96,14 @@ def keep_longest(
             top = _replace(top, first_uses[index].tolist(), len(blocked), sides)
         tops.append(top)
     return tops
+
+
+def _first_uses(blocked: Sequence[int], sides: Sequence[Side]) -> Ints:
+    """For each event and axis, the first event from there on that blocks the axis."""
+    axes = max(side.axes for side in sides).bit_length()
+    hits = (np.array(blocked, np.int64)[:, None] >> np.arange(axes)) & 1
+    uses = np.where(hits, np.arange(len(blocked))[:, None], len(blocked))
+    return np.minimum.accumulate(uses[::-1])[::-1]
 
 
 def _replace(top: Top | None, first_use: list[int], never: int, sides: Sequence[Side]) -> Top:

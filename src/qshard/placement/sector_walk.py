@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Sequence
 
 from qshard.placement.dealing import split
-from qshard.placement.global_sets import Top, keep_longest
+from qshard.placement.global_sets import Top, following, keep_longest
 from qshard.placement.moves import Remap, Shuffle
 from qshard.placement.walk import LayoutWalk
 from qshard.state.layout import Layout, Pass, Shape, members_of
@@ -31,7 +31,8 @@ class SectorWalk(LayoutWalk):
     ) -> None:
         shape = split(shape, shard_format.global_row_bits, shard_format.global_column_bits)
         layout = start and sector_layout(shape, start)
-        needs = [each.tile for each in passes] or [0]
+        stored = [each.global_axes for each in passes]
+        needs = following(stored, [each.tile for each in passes] or [0], shape.sides)
         tops = keep_longest(needs, shape.sides, layout and layout[shape.shard_bits :])
         assert tops is not None
         others = [axis for axis in range(shape.qubits) if axis not in tops[0]]

@@ -86,7 +86,9 @@ def full_walk(
     """For the full vector, from `layout` or the best one. None if the inner bits find no room."""
     needs = [each.tile | shape.imaginary_mask for each in passes] or [shape.imaginary_mask]
     start = None if layout is None else layout[ownership.shard_bits :]
-    targets = choose_global_sets(needs, shape.axes, ownership.global_bits, inner_bits, start)
+    stored = [each.global_axes for each in passes]
+    bits = ownership.global_bits
+    targets = choose_global_sets(needs, shape.axes, bits, inner_bits, start, stored)
     if targets is None:
         return None
     if layout is None:

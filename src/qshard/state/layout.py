@@ -91,6 +91,9 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
     partner: int = field(name="partner", default=0)
     """If not zero, the pass streams: it reads each tile beside the one that differs from it in
     these axes, which may be on another rank. Its tile is then exactly `lowest`."""
+    global_axes: int = field(name="global_axes", default=0)
+    """If not zero, the planned layout, outside the tile. A placement takes its global axes from
+    these, and adds others only if it has more global bits. They change no result."""
 
     def layout_after(self, layout: Layout) -> Layout:
         """A pass may permute the axes of its tile among their bits."""

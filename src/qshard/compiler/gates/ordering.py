@@ -17,9 +17,11 @@ def ordered_for_remaps(plan: Plan) -> Plan:
     """The plan with `order_after` in the passes of a step, for the rank count at the start."""
     shape, phases = plan.shape, dict(plan.phases)
     names = plan.chains[0]
-    needs = [each.tile | shape.imaginary_mask for name in names for each in phases[name].passes]
+    step = [each for name in names for each in phases[name].passes]
+    needs = [each.tile | shape.imaginary_mask for each in step]
+    stored = [each.global_axes for each in step]
     start = plan.start_layout and plan.start_layout[shape.shard_bits :]
-    tops = needs and choose_global_sets(needs, shape.axes, shape.global_bits, 0, start)
+    tops = needs and choose_global_sets(needs, shape.axes, shape.global_bits, 0, start, stored)
     if not (shape.global_bits and tops):
         return plan
     urgency = [0] * shape.axes
