@@ -52,6 +52,32 @@ def test_avas(spin):
     assert chemistry.reference_energy(molecule) == pytest.approx(field.e_tot, abs=1e-8)
 
 
+@pytest.mark.parametrize(
+    ("atoms", "basis", "labels", "size"),
+    [
+        ("Br 0 0 0; H 0 0 1.41", "lanl2dz", ["Br 4p", "H 1s"], (8, 5)),
+        ("I 0 0 0; H 0 0 1.61", "lanl2dz", ["I 5p", "H 1s"], (8, 5)),
+        ("I 0 0 0; H 0 0 1.61", "def2-svp", ["I 5p", "H 1s"], (8, 5)),
+        ("I 0 0 0; H 0 0 1.61", "3-21g", ["I 5p", "H 1s"], (8, 5)),
+        ("F 0 0 0; H 0 0 0.92", "ccecp-cc-pvdz", ["F 2s"], (2, 1)),
+        ("Rb 0 0 0; H 0 0 2.37", "def2-svp", ["Rb 5s", "H 1s"], (2, 2)),
+        ("K 0 0 0; Cl 0 0 2.67", "3-21g", ["K 3p"], (6, 3)),
+        ("F1 0 0 0; F2 0 0 1.41", "6-31g", ["F 2p"], (10, 6)),
+        ("Ne1 0 0 0; Ne2 0 0 4; ghost-Ne 0 0 8", "6-31g", ["Ne2 2p"], (6, 3)),
+    ],
+)
+def test_avas_finds_the_shell_that_is_named(atoms, basis, labels, size):
+    molecule = qshard.load_molecule(atoms, basis=basis, avas=labels)
+    assert (sum(molecule.electrons), molecule.orbitals) == size
+    # Valence orbitals are diffuse. Those of a core shell repel several times as strongly.
+    assert np.einsum("pppp->p", molecule.two_body[0]).max() < 1.1
+
+
+def test_avas_refuses_a_shell_inside_the_core_potential():
+    with pytest.raises(qshard.InputError, match=r"core potential.*Cl 3s, Cl 3p"):
+        qshard.load_molecule("Cl 0 0 0; H 0 0 1.27", basis="lanl2dz", avas="Cl 2p")
+
+
 @pytest.mark.parametrize("symmetry", [4, 8, None])
 def test_packed_integrals(symmetry):
     water = qshard.bundled_molecule("h2o")

@@ -3,8 +3,9 @@ import pyscf.fci
 import pytest
 from numpy.testing import assert_allclose
 
-from qshard import chemistry, codec
+from qshard import chemistry, codec, load_molecule
 from qshard.chemistry.amplitudes import spin_orbital_integrals
+from qshard.chemistry.hartree_fock import solve_with_free_symmetry
 from qshard.errors import InputError
 from qshard.formats import BUNDLED_MOLECULES, bundled_molecule
 
@@ -66,6 +67,47 @@ def test_hartree_fock_is_as_low_as_pyscfs_without_symmetry(atoms, basis, spin):
     molecule = chemistry.molecule_from_geometry(atoms, basis, spin=spin)
     assert molecule.orbitals == field.mo_coeff.shape[1]
     assert field.e_tot - 0.1 < chemistry.reference_energy(molecule) < field.e_tot + 1e-6
+
+
+@pytest.mark.parametrize(("atoms", "spacing"), [(4, 3.5), (4, 6.5), (6, 4.2), (8, 4.6), (10, 5.5)])
+@pytest.mark.parametrize("source", [str, lambda text: pyscf.M(atom=text, verbose=0)])
+def test_a_stretched_chain_is_as_low_as_its_bonding_pairs(atoms, spacing, source):
+    text = "; ".join(f"H 0 0 {k * spacing}" for k in range(atoms))
+    field, bonds = pyscf.M(atom=text, verbose=0).RHF(), np.kron(np.eye(atoms // 2), [[1], [1]])
+    paired = field.energy_tot(
+        2 * bonds @ np.linalg.solve(bonds.T @ field.get_ovlp() @ bonds, bonds.T)
+    )
+    assert paired - 0.01 < chemistry.reference_energy(load_molecule(source(text))) < paired + 1e-8
+
+
+@pytest.mark.parametrize(
+    ("atoms", "spin"),
+    [
+        ("N 0 0 0; N 0 0 2.2", 0),
+        ("O 0 0 0; H 0 2.4 1.8; H 0 -2.4 1.8", 0),
+        ("H 0 0 0; H 0 0 3; H 0 0 6; H 0 0 9; H 0 0 12", 1),
+    ],
+)
+def test_pyscf_finds_no_instability_in_a_stretched_reference(atoms, spin):
+    system = pyscf.M(atom=atoms, spin=spin, verbose=0)
+    field = solve_with_free_symmetry(pyscf, system)
+    plain = system.RHF().set(mo_coeff=np.asarray(field.mo_coeff), mo_occ=field.mo_occ)
+    assert plain.stability(return_status=True)[2]
+    assert field.e_tot < system.RHF().run().e_tot + 1e-7
+
+
+def test_a_slight_instability_does_not_cost_oxygen_its_symmetry():
+    system = pyscf.M(atom="O 0 0 0; O 0 0 1.21", spin=2, verbose=0)
+    for molecule in load_molecule(system), load_molecule(system.atom, spin=2):
+        assert chemistry.reference_energy(molecule) == pytest.approx(
+            system.RHF().kernel(), abs=1e-7
+        )
+
+
+def test_a_mole_keeps_the_symmetry_that_it_asks_for():
+    system = pyscf.M(atom="N 0 0 0; N 0 0 2", symmetry=True, verbose=0)
+    found = chemistry.reference_energy(load_molecule(system))
+    assert_allclose(found, system.RHF().run().e_tot, atol=1e-7, rtol=0)
 
 
 def test_symmetry_is_kept_where_it_costs_nothing():

@@ -1,4 +1,7 @@
+import numpy as np
 import pytest
+from pyscf import gto, lib
+from scipy.spatial.distance import pdist
 
 from qshard.chemistry.geometry import parse_geometry
 from qshard.errors import InputError
@@ -15,21 +18,73 @@ ATOMS = [("Li", (0.0, 0.0, 0.0)), ("H", (0.0, 2e-6, 1.6))]
         '2\nProperties=species:S:1:pos:R:3:forces:R:3 pbc="F F F" Lattice="9 0 0 0 9 0 0 0 9"\n'
         "Li 0 0 0 0 0 0.1\nH 0 2.0D-06 1.6 0 0 -0.1\n",
         "2\n0 1\nLi 0 0 0 # the metal\nH,0,2e-6,1.6\n\n",
+        "2\n0 1 LiH, gradient in Eh/bohr\nLi(1) 0 0 0\nH(2) 0 2e-6 1.6\n",
+        "0,1\nLi(Fragment=1) 0 0 0\nH(Fragment=2) 0 2e-6 R\n\nR=1.6\n",
+        "* xyz 0 1\nLi 0 0 0\nH 0 2e-6 1.6\n*\n",
+        "0 1  # singlet\nLi 0 0 0\nH 0 2e-6 1.6\nunits angstrom\nsymmetry c1\nno_com\n",
     ],
 )
 def test_spellings_of_one_geometry(text, caplog):
     assert parse_geometry(text).atoms == ATOMS and not caplog.text
 
 
-@pytest.mark.parametrize("ghost", ["ghost-H", "@H", "Gh(H)"])
+@pytest.mark.parametrize("ghost", ["ghost-H", "@H", "Gh(H)", "H:", "H-Bq"])
 def test_ghost_atoms(ghost):
     assert parse_geometry(f"He 0 0 0; {ghost} 0 0 0").atoms[1][0] == "ghost-H"
 
 
-@pytest.mark.parametrize("comment", ["1 2", "spin=2", "in Bohr"])
+@pytest.mark.parametrize(
+    "comment", ["1 2", "spin=2", "Bohr radii", "the anion", "triplet He", "He 1 2"]
+)
 def test_a_comment_that_may_matter_is_pointed_out(comment, caplog):
     parse_geometry(f"1\n{comment}\nHe 0 0 0")
     assert comment in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("comment", "charge", "spin"),
+    [
+        ("0 3 CH2", 0, 2),
+        ("-1 2 superoxide", -1, 1),
+        ("+2 1 -38.4", 2, 0),
+        ("0.0 3 O2", 0, 2),
+        ("0,5", 0, 4),
+        ("Charge: +1, Spin multiplicity: 2", 1, 1),
+        ("cation with charge 1 mult 2", 1, 1),
+        ("chrg=-1 uhf=3", -1, 3),
+        ("1,3-butadiene", None, None),
+        ("10 10 10", None, None),
+    ],
+)
+def test_charge_and_multiplicity_in_the_comment(comment, charge, spin, caplog):
+    geometry = parse_geometry(f"1\n{comment}\nC 0 0 0")
+    assert (geometry.charge, geometry.spin) == (charge, spin) and "warning" not in caplog.text
+
+
+@pytest.mark.parametrize(
+    "start", ["2 au\n0 1 HH", "2\nin Bohr", "2 bohr\nunits=bohr", "units bohr", "0 1\nunit au"]
+)
+def test_positions_in_bohr(start):
+    atoms = parse_geometry(f"{start}\nH 0 0 0\nH 0 0 1.4").atoms
+    assert atoms[1][1] == pytest.approx((0, 0, 1.4 * lib.param.BOHR), abs=1e-12)
+
+
+def test_a_z_matrix_has_pyscfs_shape_and_handedness():
+    plain = "C; O 1 1.4; H 1 1.1 2 109; F 1 1.3 2 108 3 120; H 2 0.96 1 105 3 -60"
+    named = "C1; O2 C1 r; H3 C1 1.1 O2 109; F 1 1.3 2 108 H3 120; H 2 0.96 1 105 3 -d; r=1.4; d=60"
+    expected = np.array([place for _, place in gto.from_zmatrix(plain)])
+    for text in plain, f"0 1\n{named}":
+        found = np.array([place for _, place in parse_geometry(text).atoms])
+        assert pdist(found) == pytest.approx(pdist(expected), abs=1e-10)
+        assert np.linalg.det(found[1:4]) == pytest.approx(np.linalg.det(expected[1:4]))
+
+
+@pytest.mark.parametrize(
+    "dummy", ["C; O 1 1.2; S 1 1.6 2 180", "C; O 1 1.2; X 1 1 2 90; S 1 1.6 3 90 2 180"]
+)
+def test_a_linear_z_matrix(dummy):
+    places = [place for _, place in parse_geometry(dummy).atoms]
+    assert pdist(places) == pytest.approx([1.2, 1.6, 2.8])
 
 
 @pytest.mark.parametrize(
@@ -44,6 +99,12 @@ def test_a_comment_that_may_matter_is_pointed_out(comment, caplog):
         ("2\n\nF 9.0 0 0 0\nH 1.0 0 0 0.9", "nuclear charges"),
         ("Xe 0 0 0; H 0 0 1; H 0 0 1e-5", "atoms 1 and 3 are in the same place"),
         ("0.5 1 1 1 1\n-1.0 1 1 0 0", "FCIDUMP, it lacks its header"),
+        ("O; H 1 1; H 1 1", "not a line of a Z-matrix"),
+        ("O; H 2 1", "not a line of a Z-matrix"),
+        ("O; H 1 r", "not a line of a Z-matrix"),
+        ("C; O 1 1; O 1 1 2 180; H 3 1 1 100 2 0", "three atoms in a line"),
+        ("charge=1; H 0 0 0", "sets 'charge'"),
+        ("0 1; He 0 0 0; --; 0 1; He 0 0 3", "fragments"),
         (" ; ", "no atoms"),
     ],
 )

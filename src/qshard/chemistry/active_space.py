@@ -1,5 +1,6 @@
 """Which of a mean field's orbitals are frozen, and which become qubits."""
 
+import re
 from collections.abc import Iterable
 from numbers import Integral
 from typing import Any, TypeAlias
@@ -8,6 +9,7 @@ import numpy as np
 from msgspec import Struct
 
 from qshard.arrays import Floats, Ints, Numbers
+from qshard.chemistry.basis_sets import minimal_basis
 from qshard.chemistry.molecule import Molecule, Occupation, check_size, log
 from qshard.chemistry.occupation import filling
 from qshard.errors import InputError
@@ -146,10 +148,10 @@ def _with_avas_orbitals(mean_field: Any, choice: Avas) -> tuple[Any, OrbitalList
 
     if np.ndim(mean_field.mo_coeff) != 2 or np.iscomplexobj(mean_field.mo_coeff):
         raise InputError("AVAS needs a geometry, or an RHF or ROHF mean field of a molecule")
-    search = AVAS(mean_field, list(choice.labels), choice.threshold, openshell_option=3, verbose=0)
-    minimal = mean_field.mol.copy().build(False, False, basis=search.minao, symmetry=False)
-    if unknown := [each for each in choice.labels if not len(minimal.search_ao_label(each))]:
-        raise InputError(f"no atomic orbital is {unknown[0]!r}; write it like 'N 2p' or '0 Fe 3d'")
+    basis = minimal_basis(mean_field.mol)
+    minimal = mean_field.mol.copy().build(False, False, basis=basis, symmetry=False)
+    chosen = sorted({k for label in choice.labels for k in _atomic_orbitals(minimal, label)})
+    search = AVAS(mean_field, chosen, choice.threshold, basis, openshell_option=3, verbose=0)
     count, electrons, orbitals = search.kernel()
     overlaps = orbitals.T @ mean_field.get_ovlp() @ mean_field.mo_coeff
     rotated = mean_field.copy()
@@ -157,6 +159,26 @@ def _with_avas_orbitals(mean_field: Any, choice: Avas) -> tuple[Any, OrbitalList
     first = (mean_field.mol.nelectron - int(electrons)) // 2
     log.info("AVAS chose %d electrons in %d orbitals.", electrons, count)
     return rotated, OrbitalList.of(range(first, first + count))
+
+
+def _atomic_orbitals(minimal: Any, label: str) -> list[int]:
+    """The label "N 2p" means every nitrogen atom, whether it is called N or N1."""
+    try:
+        pattern = re.compile(r"(?<![\w-])(?:" + " ".join(label.split()) + ")")
+    except re.error as error:
+        raise InputError(f"{label!r} is no pattern for atomic orbitals: {error}") from None
+    found, shells = [], dict[str, None]()
+    for number, (atom, name, shell, axis) in enumerate(minimal.ao_labels(fmt=False)):
+        if minimal.atom_charge(atom):
+            shells[f"{name} {shell}"] = None
+            names = name, minimal.atom_pure_symbol(atom)
+            found += [number] * any(pattern.search(f"{atom} {x} {shell}{axis}") for x in names)
+    if not found:
+        raise InputError(
+            f"no atomic orbital is {label!r}; write it like 'N 2p' or '0 Fe 3d'. Outside any core "
+            f"potential, the minimal basis of AVAS has {', '.join(shells)[:300]}"
+        )
+    return found
 
 
 def frozen_and_active_counts(

@@ -1,9 +1,10 @@
-"""The effective core potentials that belong to valence-only basis sets.
+"""The core potentials that belong to valence-only basis sets, and minimal sets that fit them.
 
-PySCF attaches none by itself. Without one, the core electrons are put into valence functions, and
-the energy has no meaning.
+PySCF attaches no potential by itself. Without one, the core electrons are put into valence
+functions, and the energy has no meaning.
 """
 
+import math
 import re
 from contextlib import suppress
 from typing import Any
@@ -21,6 +22,7 @@ _POTENTIAL_OF_FAMILY = {
 }
 """Families whose potential PySCF keeps under another name than the basis."""
 
+_NOT_IN_MINAO = {19, 37, 38, *range(55, 72), *range(87, 119)}
 _LEAST_CORE_BINDING = 0.8
 """Of a bare nucleus's 1s energy. All-electron sets give over 0.9, even STO-2G."""
 
@@ -54,6 +56,42 @@ def _element(pyscf: Any, symbol: str) -> str:
         return str(pyscf.data.elements.ELEMENTS[charge])
     except LookupError:
         raise InputError(f"{symbol!r} is not an element") from None
+
+
+def minimal_basis(system: Any) -> dict[str, Any]:
+    """For each atom of a PySCF molecule, the free atom's shells outside its core potential.
+
+    PySCF numbers shells from the end of that core, so any other set would be mislabelled. Its
+    MINAO is all-electron up to krypton and valence-only beyond, and lacks some elements.
+    """
+    from pyscf import gto
+    from pyscf.data.elements import CONFIGURATION
+
+    found: dict[str, Any] = {}
+    for atom in range(system.natm):
+        name, element = system.atom_symbol(atom), system.atom_pure_symbol(atom)
+        if not system.atom_charge(atom):
+            found[name] = [[0, [1.0, 1.0]]]  # A ghost has no shells, but PySCF wants a function.
+            continue
+        charge, core = gto.charge(element), system.atom_nelec_core(atom)
+        try:
+            absent = 0 if charge <= 36 else 28 if charge <= 54 else 60
+            in_minao = core >= absent and charge not in _NOT_IN_MINAO
+            shells = gto.basis.load("minao" if in_minao else "ano", element)
+            lacking, inner = (gto.ecp.core_configuration(n, element) for n in (absent, core))
+        except RuntimeError as error:
+            raise InputError(f"AVAS has no minimal basis for {element}: {error}") from None
+        found[name] = []
+        for momentum, electrons in enumerate(CONFIGURATION[charge]):
+            functions = [
+                [momentum, *([row[0], row[column]] for row in rows)]
+                for each, *rows in shells
+                if each == momentum
+                for column in range(1, len(rows[0]))
+            ]
+            filled = None if in_minao else math.ceil(electrons / (4 * momentum + 2))
+            found[name] += functions[inner[momentum] - in_minao * lacking[momentum] : filled]
+    return found
 
 
 def atoms_without_core(system: Any) -> list[str]:

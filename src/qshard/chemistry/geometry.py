@@ -1,10 +1,11 @@
-"""Atoms and their positions, as people type them or as an XYZ file holds them."""
+"""Atoms and their positions, as an XYZ file, a Z-matrix or a program's input holds them."""
 
 import math
 import re
 from itertools import combinations
 from typing import TypeAlias
 
+import numpy as np
 from msgspec import Struct
 
 from qshard.chemistry.molecule import log
@@ -15,9 +16,24 @@ Atom: TypeAlias = tuple[str, tuple[float, ...]]
 
 _CLOSEST_ANGSTROM = 1e-3
 _SYMBOL = re.compile(r"(?:(?:ghost|x)[-_:])?[a-z]+\d*|\d{1,3}", re.IGNORECASE)
-_GHOST = re.compile(r"^(?:@(\w+)|gh\((\w+)\))$", re.IGNORECASE)
+_GHOST = re.compile(r"^(?:@(\w+)|gh\((\w+)\)|(\w+)(?::|-bq))$", re.IGNORECASE)
+_FRAGMENT = re.compile(r"\((?:fragment=)?\d+\)", re.IGNORECASE)
 _NUMBER = re.compile(r"([+-]?(?:\d+\.?\d*|\.\d+))(?:(?:[ed]|\*\^)([+-]?\d{1,2}))?", re.IGNORECASE)
-_COMMENT_KEY = re.compile(r'(\w+)\s*[=:]\s*(?:"([^"]*)"|([^\s,;]+))')
+_COMMENT_KEY = re.compile(r'(\w+)(?:\s*[=:]\s*|\s+(?=[+-]?\d))(?:"([^"]*)"|([^\s,;()]+))')
+_CHARGE_KEYS = ("charge", "chrg", "chg", "total_charge", "net_charge", "molecular_charge")
+_MULTIPLICITY_KEYS = ("multiplicity", "mult", "spin_multiplicity", "molecular_multiplicity")
+_STATE = r"([+-]?\d{1,2})(?:\.0*)?[\s,]+([1-9]\d?)(?:\.0*)?"
+"""A charge and a multiplicity."""
+_STATE_WORD = re.compile(r"\b(?:(?:doubl|tripl|quart|quint|sext|sept)et|(?:di)?(?:cat|an)ion)\b")
+_BOHR = r"(?:bohrs?|au|a\.u\.)"
+_BOHR_ANGSTROM = 0.52917721092
+"""As in PySCF."""
+_SETTING = re.compile(
+    rf"units?[\s=]+(?:({_BOHR})|ang\w*)|symmetry\s+\w+|no_?com|no_?reorient|\*|variables:?"
+    r"|([a-z]\w*)\s*=\s*(\S+)",
+    re.IGNORECASE,
+)
+"""What stands among the atoms in an input of Psi4, Gaussian or ORCA."""
 
 
 class Geometry(Struct, frozen=True):
@@ -31,10 +47,13 @@ class Geometry(Struct, frozen=True):
 def parse_geometry(text: str) -> Geometry:
     """From "Li 0 0 0; H 0 0 1.6", with semicolons or line ends between atoms, or XYZ text."""
     lines = text.removeprefix("\N{BYTE ORDER MARK}").strip().splitlines()
-    if lines and re.fullmatch(r"\d{1,9}\s*", lines[0]):
-        geometry = _parse_xyz(int(lines[0]), "".join(lines[1:2]), _entries(lines[2:]))
+    if lines and (
+        start := re.fullmatch(rf"(?i)(\d{{1,9}})[\s,]*(?:({_BOHR})|ang\w*)?\s*", lines[0])
+    ):
+        geometry = _parse_xyz(int(start[1]), "".join(lines[1:2]), _entries(lines[2:]))
+        geometry = _from_bohr(geometry) if start[2] and not _in_bohr(lines[1]) else geometry
     else:
-        geometry = Geometry([_atom(entry, entry.replace(",", " ")) for entry in _entries(lines)])
+        geometry = _parse_block(_entries([line.partition("#")[0] for line in lines]))
     if not geometry.atoms:
         raise InputError("the geometry has no atoms")
     nuclei = [
@@ -50,6 +69,60 @@ def parse_geometry(text: str) -> Geometry:
 
 def _entries(lines: list[str]) -> list[str]:
     return [entry.strip() for entry in ";".join(lines).split(";") if entry.strip()]
+
+
+def _from_bohr(geometry: Geometry) -> Geometry:
+    log.info("The positions are in bohr.")
+    atoms = [(name, tuple(x * _BOHR_ANGSTROM for x in place)) for name, place in geometry.atoms]
+    return Geometry(atoms, geometry.charge, geometry.spin)
+
+
+def _parse_block(entries: list[str]) -> Geometry:
+    """Positions or a Z-matrix, which a charge and a multiplicity may precede."""
+    if "--" in entries:
+        raise InputError("join the fragments between '--', under one charge and multiplicity")
+    settings = [match for entry in entries if (match := _SETTING.fullmatch(entry))]
+    variables = {match[2]: match[3] for match in settings if match[2]}
+    entries = [entry for entry in entries if not _SETTING.fullmatch(entry)]
+    state = re.fullmatch(rf"(?i)(?:\*\s*xyz\s+)?{_STATE}", "".join(entries[:1]))
+    entries = entries[bool(state) :]
+    rows, used = [entry.replace(",", " ").split() or [""] for entry in entries], set()
+    for row in rows:
+        for place, word in enumerate(row[1:], 1):
+            if (name := word.removeprefix("-")) in variables:
+                row[place] = (word.removesuffix(name) + variables[name]).removeprefix("--")
+                used.add(name)
+    if unused := sorted(variables.keys() - used):
+        raise InputError(f"the geometry sets {unused[0]!r}, which no atom uses")
+    if rows and len(rows[0]) == 1 and _parse_atom(f"{rows[0][0]} 0 0 0"):
+        atoms = _z_matrix(entries, rows)
+    else:
+        atoms = [_atom(entry, " ".join(row)) for entry, row in zip(entries, rows, strict=True)]
+    geometry = Geometry(atoms, int(state[1]), int(state[2]) - 1) if state else Geometry(atoms)
+    return _from_bohr(geometry) if any(match[1] for match in settings) else geometry
+
+
+def _z_matrix(entries: list[str], rows: list[list[str]]) -> list[Atom]:
+    """Each atom has a distance, an angle and a dihedral angle, in degrees, to earlier ones."""
+    atoms: list[Atom] = []
+    for entry, (symbol, *words) in zip(entries, rows, strict=True):
+        numbers = {name: k for k, (name, _) in enumerate(atoms)}
+        numbers |= {str(k + 1): k for k in range(len(atoms))}
+        anchors = [atoms[numbers[word]][1] for word in words[::2] if word in numbers]
+        values = _parse_atom(" ".join([symbol, *words[1::2], "0", "0", "0"][:4]))
+        if not values or not len(words) == 2 * len(set(anchors)) == 2 * min(len(atoms), 3):
+            raise InputError(f"{entry[:60]!r} is not a line of a Z-matrix such as 'H 1 0.96 2 105'")
+        distance, (angle, dihedral) = values[1][0], np.radians(values[1][1:])
+        # The first three atoms lie in the xz plane, with the first bond along z.
+        a, b, c = np.array([*anchors, *[(0, 0, 0), (0, 0, 1), (1, 0, 0)][len(anchors) :]], float)
+        axis = (b - a) / np.linalg.norm(b - a)
+        side = c - b - axis * (axis @ (c - b))
+        if (width := np.linalg.norm(side)) < 1e-6 and abs(np.sin(angle)) > 1e-9:
+            raise InputError(f"the Z-matrix measures {entry[:60]!r} from three atoms in a line")
+        across = (np.cos(dihedral) * side - np.sin(dihedral) * np.cross(axis, side)) / (width or 1)
+        place = a + distance * (np.cos(angle) * axis + np.sin(angle) * across)
+        atoms.append((values[0], tuple(place.round(14).tolist())))
+    return [atom for atom in atoms if not re.fullmatch(r"[xX]\d*", atom[0])]  # Dummy atoms.
 
 
 def _parse_xyz(count: int, comment: str, entries: list[str]) -> Geometry:
@@ -69,7 +142,17 @@ def _parse_xyz(count: int, comment: str, entries: list[str]) -> Geometry:
         for symbol, (x, _, _) in atoms
     ):
         raise InputError("the second column seems to hold nuclear charges; give 'H x y z'")
-    return Geometry(atoms, charge, spin)
+    geometry = Geometry(atoms, charge, spin)
+    return _from_bohr(geometry) if _in_bohr(comment) else geometry
+
+
+def _in_bohr(comment: str) -> bool:
+    """Not where the unit may be that of an energy or a gradient."""
+    return bool(
+        re.search(
+            r"(?i)\bunits?[\s=:\"]+bohr|^\s*bohrs?\s*$|(?:\bin |[(\[])bohrs?\b(?![*^/])", comment
+        )
+    )
 
 
 def _xyz_columns(entry: str) -> str:
@@ -91,7 +174,7 @@ def _atom(entry: str, columns: str) -> Atom:
 
 def _parse_atom(columns: str) -> Atom | None:
     symbol, *rest = columns.split() or [""]
-    symbol = _GHOST.sub(r"ghost-\1\2", symbol)
+    symbol = _GHOST.sub(r"ghost-\1\2\3", _FRAGMENT.sub("", symbol))
     numbers = [number for column in rest if (number := _NUMBER.fullmatch(column))]
     if not _SYMBOL.fullmatch(symbol) or not len(numbers) == len(rest) == 3:
         return None
@@ -99,20 +182,38 @@ def _parse_atom(columns: str) -> Atom | None:
 
 
 def _charge_and_spin(comment: str) -> tuple[int | None, int | None]:
-    """Reads the `key=value` pairs that extended XYZ puts on the comment line."""
+    """From the `key=value` pairs of extended XYZ, or the two numbers that Psi4 puts first."""
     keys = {key.lower(): quoted or bare for key, quoted, bare in _COMMENT_KEY.findall(comment)}
     if "t" in keys.get("pbc", "T" * ("lattice" in keys)).lower():
         raise InputError("the XYZ file is periodic; give load_molecule a PySCF Cell instead")
     if not re.match(r"species:S:1:pos:R:3|$", keys.get("properties", "")):
         raise InputError("the XYZ file's Properties must begin with species:S:1:pos:R:3")
-    charge = _whole_number(keys.get("charge", ""))
-    multiplicity = _whole_number(keys.get("multiplicity", keys.get("mult", "")))
-    unread = "spin" in keys and multiplicity is None
-    if unread or re.search(r"\bbohr|^\s*(?!0\s+1\s*$)[+-]?\d\s+[1-9]\s*$", comment, re.IGNORECASE):
+    charge, multiplicity = (
+        next((_whole_number(keys[key]) for key in names if key in keys), None)
+        for names in (_CHARGE_KEYS, _MULTIPLICITY_KEYS)
+    )
+    if multiplicity is None and (unpaired := _whole_number(keys.get("uhf", ""))) is not None:
+        multiplicity = unpaired + 1  # As xtb counts.
+    text, quoted = comment.strip().lower(), repr(comment.strip()[:80])
+    state = re.match(rf"{_STATE}(?:$|\s+(?![\d\s]*$))", text)
+    if state and charge is None and multiplicity is None:
+        charge, multiplicity = int(state[1]), int(state[2])
+        told = f"XYZ file's comment {quoted} gives charge {charge} and multiplicity {multiplicity}"
+        if text[0] not in "0+-":  # As in "1 2 dichloroethane".
+            log.warning("warning: it is assumed that the %s, unless options give them.", told)
+        elif (charge, multiplicity) != (0, 1):
+            log.info("The %s.", told)
+    elif (
+        (multiplicity is None and (keys.keys() & {"spin", "s", "2s", *_MULTIPLICITY_KEYS}))
+        or (charge is None and keys.keys() & {"q", *_CHARGE_KEYS})
+        or any((charge if "ion" in x else multiplicity) is None for x in _STATE_WORD.findall(text))
+        or (charge is None and re.search(r"(?:^|\s)(?!0\s+1$)[+-]?\d\s+[1-9]$", text))
+        or (re.search(r"(?<!/)\bbohr", text) and not _in_bohr(text))
+    ):
         log.warning(
-            "warning: of the XYZ file's comment %r only charge= and multiplicity= are read. "
-            "Positions are taken in ångström; give the charge and spin as options.",
-            comment.strip()[:80],
+            "warning: of the XYZ file's comment %s only charge=, multiplicity= and units=bohr are "
+            "read; give the charge and spin as options.",
+            quoted,
         )
     return charge, multiplicity - 1 if multiplicity else None
 

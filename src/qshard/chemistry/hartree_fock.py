@@ -1,27 +1,39 @@
 """Runs PySCF's self-consistent field, for inputs that come without orbitals."""
 
 from collections.abc import Iterator
+from itertools import chain
 from typing import Any
 
 import numpy as np
 
 from qshard.chemistry.molecule import log
+from qshard.chemistry.stability import SAME_ENERGY, lowest_solution, second_order
 from qshard.errors import InputError
 
 _SETTINGS = {"conv_tol": 1e-11, "max_cycle": 200, "chkfile": None}
-_SAME_ENERGY = 1e-7
+_LEAST_GAIN_OF_BREAKING = 0.01
+"""Hartree. For less, as in triplet O2, a symmetric solution that DIIS reaches is not given up."""
 _ABELIAN_SUBGROUP = {"SO3": "D2h", "Dooh": "D2h", "Coov": "C2v"}
 
 
 def solve_as_given(mean_field: Any) -> Any:
-    """A converged copy of a mean field that has not been run."""
-    solved = _converge(mean_field.copy())
+    """A converged copy of a mean field that has not been run: PySCF's solution, if it finds one."""
+    solved = mean_field.copy().run(**_SETTINGS)
+    if not solved.converged:
+        solved = _lowest(solved)
     return solved if solved.converged and solved.istype("KSCF") else _with_fixed_signs(solved)
 
 
 def solve_molecule(pyscf: Any, system: Any) -> Any:
     """Restricted Hartree-Fock for a `Mole` or `Cell`, with its own symmetry if that converges."""
-    mean_field = _converge(system.RHF())
+    first = system.RHF().run(**_SETTINGS)
+    if system.symmetry and not first.converged and system.groupname in _ABELIAN_SUBGROUP:
+        subgroup = _ABELIAN_SUBGROUP[system.groupname]
+        log.warning("warning: Hartree-Fock does not converge in %s symmetry.", system.groupname)
+        return solve_molecule(pyscf, system.copy().build(symmetry_subgroup=subgroup))
+    mean_field = _lowest(first)
+    if mean_field is not first and not (system.symmetry or hasattr(first, "cell")):
+        return solve_with_free_symmetry(pyscf, system)
     if mean_field.converged or not system.symmetry:
         return _with_fixed_signs(mean_field)
     log.warning("warning: Hartree-Fock does not converge in %s symmetry.", system.groupname)
@@ -29,21 +41,31 @@ def solve_molecule(pyscf: Any, system: Any) -> Any:
 
 
 def solve_with_free_symmetry(pyscf: Any, system: Any) -> Any:
-    """Restricted Hartree-Fock, with symmetry-adapted orbitals where those cost no energy.
+    """The lowest stable restricted Hartree-Fock, with symmetry-adapted orbitals if they reach it.
 
     They make the integrals that symmetry forbids vanish, which shortens the Hamiltonian and the
     circuits. But a partly filled degenerate shell, as in OH, has no solution of full symmetry.
     """
-    plain = _converge(pyscf.scf.RHF(system))
-    for symmetric in _symmetric_copies(pyscf, system):
-        adapted = pyscf.scf.RHF(symmetric).run(**_SETTINGS)
-        if (
-            adapted.converged
-            and (not plain.converged or adapted.e_tot < plain.e_tot + _SAME_ENERGY)
-            # PySCF also accepts a geometry that is only nearly symmetric.
-            and overlap_error(adapted) < max(1e-11, 100 * overlap_error(plain))
-        ):
+    first = pyscf.scf.RHF(system).run(**_SETTINGS)
+    symmetric = [pyscf.scf.RHF(each).run(**_SETTINGS) for each in _symmetric_copies(pyscf, system)]
+    # PySCF also accepts a geometry that is only nearly symmetric.
+    symmetric = [x for x in symmetric if overlap_error(x) < max(1e-11, 100 * overlap_error(first))]
+    plain = _lowest(first, *symmetric)
+    gain = first.e_tot - plain.e_tot if first.converged else 0.0
+    restarted = (second_order(each, dm0=plain.make_rdm1()) for each in symmetric)
+    for adapted in chain(symmetric, restarted):
+        if adapted.converged and (not plain.converged or adapted.e_tot < plain.e_tot + SAME_ENERGY):
             return _with_fixed_signs(adapted)
+    for adapted in symmetric if SAME_ENERGY < gain < _LEAST_GAIN_OF_BREAKING else ():
+        if adapted.converged and adapted.e_tot < first.e_tot + SAME_ENERGY:
+            log.info("Hartree-Fock keeps the point group, at a cost of %.6f hartree.", gain)
+            return _with_fixed_signs(adapted)
+    if gain > SAME_ENERGY:
+        log.info(
+            "The stable Hartree-Fock solution lies %.6f hartree below PySCF's first one.%s",
+            gain,
+            " It breaks the point group, which a Mole with symmetry=True keeps." * bool(symmetric),
+        )
     return _with_fixed_signs(plain)
 
 
@@ -65,11 +87,14 @@ def _symmetric_copies(pyscf: Any, system: Any) -> Iterator[Any]:
         yield system.copy().build(symmetry=True, symmetry_subgroup=subgroup)
 
 
-def _converge(mean_field: Any) -> Any:
-    """DIIS first, and if that fails the second-order solver."""
-    if mean_field.run(**_SETTINGS).converged:
-        return mean_field
-    return mean_field.newton().run(conv_tol=1e-10).undo_soscf()
+def _lowest(first: Any, *others: Any) -> Any:
+    """From the results of DIIS. Stability is analysed for real orbitals of molecules."""
+    if not hasattr(first, "cell") and any(map(first.istype, ("RHF", "UHF"))):
+        return lowest_solution(first, others)
+    if first.converged:
+        return first
+    log.warning("warning: DIIS failed, so this Hartree-Fock solution may not be the lowest.")
+    return second_order(first)
 
 
 def _with_fixed_signs(mean_field: Any) -> Any:

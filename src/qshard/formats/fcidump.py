@@ -1,7 +1,8 @@
-"""FCIDUMP files, as Molpro, Psi4, PySCF, Qiskit, NECI and HANDE write them."""
+"""FCIDUMP files, as Molpro, Psi4, PySCF, Qiskit, NECI, Block2, DIRAC and others write them."""
 
 import re
-from itertools import pairwise, product
+from collections.abc import Iterable, Iterator
+from itertools import chain, pairwise, product
 from typing import TypeAlias
 
 import numpy as np
@@ -9,6 +10,7 @@ import numpy as np
 from qshard.arrays import Numbers
 from qshard.chemistry.molecule import (
     LARGEST_ROUNDING,
+    MAX_ORBITALS,
     SYMMETRY_TOLERANCE,
     Molecule,
     check_size,
@@ -18,16 +20,21 @@ from qshard.chemistry.molecule import (
 from qshard.chemistry.spinors import molecule_from_spinors, with_one_spin
 from qshard.errors import InputError
 from qshard.formats.fcidump_header import FcidumpHeader
+from qshard.formats.fcidump_spins import index_kind, spin_blocks
 from qshard.formats.text import located, parse_float
+from qshard.model.pauli import MAX_QUBITS
 
 _COMMENT = re.compile("[#!][^\n]*")
 _START = re.compile(r"^[ \t]*[&$]FCI", re.IGNORECASE | re.MULTILINE)
 _END = re.compile(r"[&$]END|/|[&$][ \t]*$", re.IGNORECASE | re.MULTILINE)
 _PUNCTUATION = str.maketrans(",()", "   ")
+_SPLIT_PAIR = re.compile(r"(\([^()\n]*)\n([^\n]*)")
 _CONSTANT = (0, 0, 0, 0)
 
 _Indices: TypeAlias = tuple[int, int, int, int]
 """Counted from 1. Those of a one-body integral end in two zeros."""
+_Line: TypeAlias = tuple[int, list[str]]
+"""The number of a record's first line, and its words."""
 _Record: TypeAlias = tuple[int, _Indices, complex]
 """A line's number, its indices and its value."""
 
@@ -43,18 +50,18 @@ def parse_fcidump(text: str, source: str = "<text>") -> Molecule:
     end = _END.search(text, start.end()) if start else None
     if not start or not end:
         raise InputError(f"{source} has no header from '&FCI' to '&END' or '/'")
-    body = text[end.end() :].translate(_PUNCTUATION)
-    first_record = body.lstrip().partition("\n")[0]
+    lines = _unwrapped(text[end.end() :], text.count("\n", 0, end.end()) + 1)
+    first = next(lines, (0, []))
     try:
-        header = FcidumpHeader(text[start.end() : end.start()], len(first_record.split()) == 6)
+        header = FcidumpHeader(text[start.end() : end.start()], len(first[1]) == 6)
         # NORB may count spin orbitals, which only the records tell.
-        check_size(-(-header.orbitals // (1 + (header.unrestricted or header.spinors))), (0, 0))
+        check_size(header.orbitals // (1 + (MAX_ORBITALS < header.orbitals <= MAX_QUBITS)), (0, 0))
     except InputError as error:
         raise located(source, text.count("\n", 0, start.end()) + 1, error) from None
-    records = _records(body, source, text.count("\n", 0, end.end()) + 1, header)
-    constant, one, two = _integrals(records, header, source)
+    records = _records(chain([first], lines), source, header)
+    constant, one, two, has_spinors = _integrals(records, header, source)
     try:
-        if one.ndim == 2 and (header.spinors or header.unrestricted):
+        if has_spinors:
             return molecule_from_spinors(constant, one, two, sum(header.electrons))
         real_orbitals = not (header.lz or header.fourfold)
         molecule = Molecule.from_integrals(
@@ -77,6 +84,8 @@ def write_fcidump(molecule: Molecule) -> str:
         core, coulomb = (each[np.ix_(*[order] * each.ndim)] for each in molecule.spinors)
         flags.append("TREL=.TRUE.,")
         molecule = with_one_spin(molecule.constant, core, coulomb, 0)
+    elif molecule.restricted and index_kind(molecule.two_body[0], True) != "orbitals":
+        flags.append("TREL=.FALSE.,")
     count, restricted = molecule.orbitals, molecule.restricted
     lines = [f"&FCI NORB={count}, NELEC={alpha + beta}, MS2={alpha - beta},"]
     lines += [*["IUHF=1,"] * (not restricted), *flags, "&END"]
@@ -98,23 +107,38 @@ def write_fcidump(molecule: Molecule) -> str:
     return "\n".join([*lines, f"{written(molecule.constant)} 0 0 0 0\n"])
 
 
-def _records(body: str, source: str, first_line: int, header: FcidumpHeader) -> list[_Record]:
-    """Without orbital energies."""
-    records = []
-    index_of = {str(index): index for index in range(header.orbitals + 1)}
-    lz = [0, *header.lz]
+def _unwrapped(body: str, first_line: int) -> Iterator[_Line]:
+    """Fortran's list-directed output goes on in the next line where a record is too long."""
+    body = _SPLIT_PAIR.sub(r"\1 \2\n", body).translate(_PUNCTUATION)
+    start, record = first_line, list[str]()
     for number, line in enumerate(body.split("\n"), first_line):
         words = line.split()
+        if record and len(words) < 5 and all(map(str.isdigit, words)):
+            record += words
+        else:
+            yield from [(start, record)] * bool(record)
+            start, record = number, words
+    yield start, record
+
+
+def _records(lines: Iterable[_Line], source: str, header: FcidumpHeader) -> list[_Record]:
+    """Without orbital energies. Beta orbitals may be numbered from NORB + 1."""
+    records, count = [], header.orbitals
+    may_follow = count <= MAX_ORBITALS and not header.spinors
+    index_of = {str(index): index for index in range(count * (1 + may_follow) + 1)}
+    lz = [0, *header.lz * 2]
+    for number, words in lines:
         if not words:
             continue
         try:
             is_pair = header.complex and len(words) == 6
-            if len(words) != 5 + is_pair or not all(word in index_of for word in words[-4:]):
+            p, q, r, s = indices = [index_of.get(word, -1) for word in ["", "", "", *words][-4:]]
+            spins_differ = (q and (p > count) != (q > count)) or (r > count) != (s > count)
+            if len(words) != 5 + is_pair or -1 in indices or spins_differ:
                 raise InputError(
                     f"expected a {'complex' if header.complex else 'real'} value and four orbitals "
-                    f"from 0 to NORB={header.orbitals}, but found {line.strip()[:80]!r}"
+                    f"from 0 to NORB={count}, but found {' '.join(words)[:80]!r}"
                 )
-            p, q, r, s = map(index_of.__getitem__, words[-4:])
             value = complex(*map(parse_float, words[:2])) if is_pair else parse_float(words[0])
             if p and not (q or r or s):
                 continue
@@ -131,8 +155,11 @@ def _records(body: str, source: str, first_line: int, header: FcidumpHeader) -> 
 
 def _integrals(
     records: list[_Record], header: FcidumpHeader, source: str
-) -> tuple[float, Numbers, Numbers]:
-    """The constant and the one- and two-body integrals, with spin axes if they are unrestricted."""
+) -> tuple[float, Numbers, Numbers, bool]:
+    """The constant, the one- and two-body integrals, and whether those are over spinors.
+
+    Unrestricted integrals have spin axes.
+    """
     ends = [place + 1 for place, (_, indices, _) in enumerate(records) if indices == _CONSTANT]
     if not ends:
         raise InputError(
@@ -141,19 +168,39 @@ def _integrals(
         )
     if header.unrestricted and len(ends) > 1 and not header.spinors:
         sections = [records[a:b] for a, b in pairwise([0, *ends, len(records)])]
-        return _molpro_unrestricted(sections, header, source)
+        return *_molpro_unrestricted(sections, header, source), False
     if ends[-1] != len(records) and not any(p and not r for _, (p, _, r, _), _ in records):
         raise InputError(f"{source} has no one-electron integrals, so it seems to be cut short")
     table = _table(records, header, source)
     constant, one, two = table[_CONSTANT], table[1:, 1:, 0, 0], table[1:, 1:, 1:, 1:]
-    mixes_spins = one[::2, 1::2].any() or two[::2, 1::2].any()
-    if not header.unrestricted or header.spinors or (header.complex and mixes_spins):
-        return constant, one, two
-    if header.orbitals % 2 or mixes_spins:
-        raise _unknown_layout(source)
-    spins = slice(0, None, 2), slice(1, None, 2)
-    blocks = [two[spins[a], spins[a], spins[b], spins[b]] for a, b in ((0, 0), (0, 1), (1, 1))]
-    return constant, np.array([one[spin, spin] for spin in spins]), np.array(blocks)
+    if header.spinors:
+        return constant, one, two, True
+    if len(one) > header.orbitals:
+        if not one[header.orbitals :].any():
+            number = next(k for k, indices, _ in records if max(indices) > header.orbitals)
+            cause = "but the file has no one-electron integrals of such beta orbitals"
+            raise located(source, number, f"an orbital is above NORB={header.orbitals}, {cause}")
+        kind = "spinors"
+    else:
+        kind = "orbitals" if header.states_spinors else index_kind(two, header.fourfold)
+    if kind == "spinors" or header.unrestricted:
+        given = np.array([indices for _, indices, _ in records if indices[2]], int).reshape(-1, 4)
+        if parts := spin_blocks(one, two, given - 1, source):
+            return constant, *parts, False
+        if kind != "spinors" and not header.complex:
+            raise _unknown_layout(source)
+        log.info("Each index of %s is a spinor, which holds one electron.", source)
+        return constant, one, two, True
+    if kind == "either":
+        doubt = (
+            f"{source} has orbitals that repel alike and have no exchange, as the two spinors of a "
+            "Kramers pair do. Add TREL=.TRUE. to its header if an index holds one electron, and "
+            "TREL=.FALSE. if it holds two"
+        )
+        if header.fourfold:
+            raise InputError(doubt)
+        log.warning("warning: %s, as is assumed.", doubt)
+    return constant, one, two, False
 
 
 def _molpro_unrestricted(
@@ -162,7 +209,9 @@ def _molpro_unrestricted(
     """Each section ends in a zero record, and the last one is the constant alone."""
     kinds = [{sum(map(bool, indices)) for _, indices, _ in section} for section in sections]
     expected = [{4, 0}] * 3 + [{2, 0}] * 2 + [{0}, set()]
-    if len(kinds) != len(expected) or not all(map(set.issubset, kinds, expected)):
+    highest = max(max(indices) for section in sections for _, indices, _ in section)
+    fits = len(kinds) == len(expected) and all(map(set.issubset, kinds, expected))
+    if not fits or highest > header.orbitals:
         raise _unknown_layout(source)
     aa, bb, ab, a, b, last = (
         _table(section, header, source, same_spin=place != 2)
@@ -175,7 +224,8 @@ def _molpro_unrestricted(
 def _unknown_layout(source: str) -> InputError:
     return InputError(
         f"{source} is marked UHF but is neither in Molpro's layout (aa, bb, ab, a and b integrals, "
-        "each ended by a zero record, then the constant) nor over alternating spin orbitals"
+        "each ended by a zero record, then the constant) nor over spin orbitals that alternate or "
+        "have all alpha ones first"
     )
 
 
@@ -202,14 +252,15 @@ def _table(
         log.warning("warning: two records of one integral in %s differ by %.1e.", source, rounding)
     columns = tuple(np.array([indices for _, indices, _ in first.values()]).T)
     values = np.array([value for _, _, value in first.values()])
-    table = np.zeros((header.orbitals + 1,) * 4, values.dtype)
+    copies = 1 + (np.max(columns) > header.orbitals)
+    table = np.zeros((copies * header.orbitals + 1,) * 4, values.dtype)
     for place, order in enumerate(_equivalent_orders(columns, header.fourfold, same_spin)):
         table[order] = values.conj() if place % 2 else values
     if np.abs(table[columns] - values).max() > LARGEST_ROUNDING:
         raise InputError(f"{source} is not Hermitian: an integral that must be real is complex")
     if header.lz:
         # Two orders that both conserve Lz are equal, as for real orbitals. The others vanish.
-        change = np.subtract.outer([0, *header.lz], [0, *header.lz])
+        change = np.subtract.outer(*[[0, *header.lz * copies]] * 2)
         table[np.add.outer(change, change) != 0] = 0
     return table
 

@@ -27,6 +27,7 @@ class FcidumpHeader:
             )
         self.spinors = self._is_set("TREL")
         """Whether NORB counts spinors, of which only the total filling is conserved."""
+        self.states_spinors = "TREL" in self._values
         self.complex = has_complex_values or self._is_set("ICMPLX") or self._is_set("COMPLEX")
         self.orbitals = self._integer("NORB")
         self.electrons = self._electrons()
