@@ -18,7 +18,7 @@ _ABELIAN_SUBGROUP = {"SO3": "D2h", "Dooh": "D2h", "Coov": "C2v"}
 
 def solve_as_given(mean_field: Any) -> Any:
     """A converged copy of a mean field that has not been run: PySCF's solution, if it finds one."""
-    solved = mean_field.copy().run(**_SETTINGS)
+    solved = _diis(mean_field.copy())
     if not solved.converged:
         solved = _lowest(solved)
     return solved if solved.converged and solved.istype("KSCF") else _with_fixed_signs(solved)
@@ -26,7 +26,7 @@ def solve_as_given(mean_field: Any) -> Any:
 
 def solve_molecule(pyscf: Any, system: Any) -> Any:
     """Restricted Hartree-Fock for a `Mole` or `Cell`, with its own symmetry if that converges."""
-    first = system.RHF().run(**_SETTINGS)
+    first = _diis(system.RHF())
     if system.symmetry and not first.converged and system.groupname in _ABELIAN_SUBGROUP:
         subgroup = _ABELIAN_SUBGROUP[system.groupname]
         log.warning("warning: Hartree-Fock does not converge in %s symmetry.", system.groupname)
@@ -46,8 +46,8 @@ def solve_with_free_symmetry(pyscf: Any, system: Any) -> Any:
     They make the integrals that symmetry forbids vanish, which shortens the Hamiltonian and the
     circuits. But a partly filled degenerate shell, as in OH, has no solution of full symmetry.
     """
-    first = pyscf.scf.RHF(system).run(**_SETTINGS)
-    symmetric = [pyscf.scf.RHF(each).run(**_SETTINGS) for each in _symmetric_copies(pyscf, system)]
+    first = _diis(pyscf.scf.RHF(system))
+    symmetric = [_diis(pyscf.scf.RHF(each)) for each in _symmetric_copies(pyscf, system)]
     # PySCF also accepts a geometry that is only nearly symmetric.
     symmetric = [x for x in symmetric if overlap_error(x) < max(1e-11, 100 * overlap_error(first))]
     plain = _lowest(first, *symmetric)
@@ -85,6 +85,14 @@ def _symmetric_copies(pyscf: Any, system: Any) -> Iterator[Any]:
         yield full
     if subgroup := _ABELIAN_SUBGROUP.get(full.groupname):
         yield system.copy().build(symmetry=True, symmetry_subgroup=subgroup)
+
+
+def _diis(mean_field: Any) -> Any:
+    """Where DIIS breaks down, one plain iteration gives the second-order solver its start."""
+    try:
+        return mean_field.run(**_SETTINGS)
+    except np.linalg.LinAlgError:
+        return mean_field.run(diis=False, max_cycle=1)
 
 
 def _lowest(first: Any, *others: Any) -> Any:

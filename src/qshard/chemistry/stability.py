@@ -19,7 +19,7 @@ _STIFF = 0.2
 _MOST_DESCENTS = 12
 _RANDOM_STARTS = 6
 _FRONTIER = 0.5
-"""Hartree. Random starts mix the orbitals whose excitations cost at most this much more."""
+"""Hartree. Starts mix the orbitals whose excitations cost at most this more than the first."""
 
 
 def second_order(mean_field: Any, *orbitals_and_filling: Any, dm0: Any = None) -> Any:
@@ -47,14 +47,31 @@ def lowest_solution(first: Any, others: Sequence[Any] = ()) -> Any:
 
 
 def _other_starts(mean_field: Any) -> Iterator[Any]:
-    """Solutions from two usual guesses, and from seeded mixtures near the Fermi level."""
-    for guess in "minao", "1e":
-        yield second_order(mean_field, dm0=mean_field.get_init_guess(key=guess))
+    """Solutions from usual guesses, and from seeded mixtures near the Fermi level."""
+    yield second_order(mean_field, dm0=mean_field.get_init_guess(key="1e"))
+    if mean_field.mol.nao == len(mean_field.mo_coeff) and mean_field.istype("RHF"):
+        yield second_order(mean_field, dm0=mean_field.get_init_guess(key="minao"))
+        yield second_order(mean_field, dm0=_bonding_density(mean_field))
     _, diagonal = _hessian(mean_field)
     allowed = diagonal != 0
     frontier = allowed & (diagonal < diagonal[allowed].min(initial=np.inf) + 2 * _FRONTIER)
     for step in np.random.default_rng(0).normal(size=(_RANDOM_STARTS, len(diagonal))):
         yield second_order(mean_field, _rotated(mean_field, step * frontier), mean_field.mo_occ)
+
+
+def _bonding_density(mean_field: Any) -> Any:
+    """Near the Fermi level, the orbitals of least kinetic energy are filled.
+
+    Every pairing of far-apart atoms is a minimum, and this start leads to that of neighbours.
+    """
+    orbitals, levels = np.array(mean_field.mo_coeff), mean_field.mo_energy
+    filling = np.array(mean_field.mo_occ)
+    top, bottom = levels[filling > 0].max(), levels[filling == 0].min(initial=np.inf)
+    near = (levels > top - _FRONTIER / 2) & (levels < bottom + _FRONTIER / 2)
+    kinetic = orbitals[:, near].T @ mean_field.mol.intor("int1e_kin") @ orbitals[:, near]
+    orbitals[:, near] = orbitals[:, near] @ np.linalg.eigh(kinetic)[1]
+    filling[near] = np.sort(filling[near])[::-1]
+    return mean_field.make_rdm1(orbitals, filling)
 
 
 def _descended(mean_field: Any) -> tuple[Any, bool]:
