@@ -1,4 +1,7 @@
-"""The runs that release efa06bf stored, and how to read a run without qshard's own readers."""
+"""The runs that releases stored, and how to read a run without qshard's own readers.
+
+Release 0.1.0 (efa06bf) wrote format 1, and release 0.2.0 (d89085f) format 2.
+"""
 
 import hashlib
 import json
@@ -11,19 +14,19 @@ import msgspec
 import qshard
 from tests.support.commands import qshard_json
 
-FOLDER = Path(__file__).parent / "format-1"
-INPUTS, RUNS, EXPECTED = FOLDER / "inputs", FOLDER / "runs", FOLDER / "expected.json"
+FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2)}
 ENVELOPE_BYTES = 40
 
 
 @dataclass(frozen=True)
 class Training:
-    """`command` is run in INPUTS. It was stopped at `stored_steps`, and goes on to `steps`."""
+    """`command` is run among its format's inputs. It went to `stored_steps`, and on to `steps`."""
 
     command: str
     ranks: int
     stored_steps: int = 2
     steps: int = 5
+    format: int = 1
 
 
 def _train(circuit, hamiltonian, options):
@@ -71,15 +74,93 @@ TRAININGS = {
     "solve-lih": Training("solve lih", ranks=2, stored_steps=3, steps=6),
 }
 
+
+def _second(command, ranks, stored_steps=2, steps=5):
+    return Training(command, ranks, stored_steps, steps, format=2)
+
+
+def _first(name):
+    return f"../../format-1/inputs/{name}"
+
+
+_SECTOR, _NEVER = "--storage sector", "--save-state never"
+TRAININGS |= {
+    "sector-adam": _second(
+        _train("real-14", _first("seven.fcidump"), f"{_SECTOR} --save-state 1"), 4, 66, 70
+    ),
+    "sector-blocks": _second(
+        _train("real-22", _first("eleven.fcidump"), f"{_SECTOR} {_NEVER}"), 4, 1, 3
+    ),
+    "sector-phases": _second(
+        _train("complex-16", "complex-16.txt.gz", f"{_SECTOR} --optimizer sgd --momentum 0.5"), 2
+    ),
+    "sector-pairs": _second(
+        _train("dilute-16", "dilute-16.txt.gz", f"{_SECTOR} --optimizer lbfgs"), 2, 6, 12
+    ),
+    "sector-total": _second(
+        _train("total-12", "total-12.txt.gz", f"{_SECTOR} --optimizer lbfgs --history 3"), 3, 5, 9
+    ),
+    "sector-paulis": _second(
+        _train("ancilla-13", "paulis-13.txt.gz", f"{_SECTOR} --optimizer spsa --seed 2"), 4, 5, 10
+    ),
+    "sector-layout": _second(
+        _train(
+            _first("sector"),
+            _first("seven.fcidump"),
+            f"{_SECTOR} --spin-penalty 0.25 --layout 13,2,5,0,7,9,4,1,11,3,6,12,8,10",
+        ),
+        8,
+    ),
+    "full-complex": _second(_train(_first("complex"), _first("complex.txt"), "--save-state 1"), 3),
+    "full-streamed": _second(
+        _train(_first("streamed"), _first("streamed.txt"), "--optimizer lbfgs"), 4, 7, 12
+    ),
+    "full-complex-integrals": _second(_train(_first("complex-14"), "complex-14.txt.gz", _NEVER), 2),
+    "full-parity-basis": _second(_train(_first("real-14"), _first("parity.txt"), _NEVER), 2),
+    "full-wide": _second(_train(_first("real-22"), _first("eleven.fcidump"), _NEVER), 2, 1, 3),
+    "solve-uccsd": _second("solve lih --ansatz uccsd", 2, 3, 6),
+    "solve-lucj": _second("solve lih --ansatz lucj", 2, 3, 6),
+    "adapt-densities": _second("solve h2o --ansatz adapt", 2, 9, 24),
+    "adapt-sector-sweep": _second("solve lih --ansatz adapt --pool qubit-excitation", 2, 6, 18),
+    "adapt-full": _second("solve lih --ansatz adapt --pool pauli", 2, 6, 18),
+}
+ADAPTIVE = [name for name in TRAININGS if name.startswith("adapt")]
+
 RETIRED = "sector-electrons", "solve-lih"
 """Their plans have passes that no kernel runs any more."""
 
-SIMULATE = "simulate deep.qasm --params deep.params --amplitudes 0,1,77,511 --shots 40 --seed 3"
-SIMULATIONS = "simulation-finished", "simulation-interrupted"
+SIMULATE = {
+    1: "simulate deep.qasm --params deep.params --amplitudes 0,1,77,511 --shots 40 --seed 3",
+    2: f"simulate long-12.qasm --params long-12.params {_SECTOR} --amplitudes 63,1386,4032 "
+    "--shots 40 --seed 3",
+}
+SIMULATIONS = {
+    "simulation-finished": 1,
+    "simulation-interrupted": 1,
+    "sector-simulation-finished": 2,
+    "sector-simulation-interrupted": 2,
+}
+"""With their formats."""
 
 
-def command_json(command, *more):
-    return qshard_json(*command.split(), *more, "--threads", 1, cwd=INPUTS)
+def stored_runs(*formats):
+    """By name. No name is in two formats."""
+    return {
+        run.name: run
+        for number in formats or FOLDERS
+        for run in sorted((FOLDERS[number] / "runs").iterdir())
+    }
+
+
+def inputs(number):
+    return FOLDERS[number] / "inputs"
+
+
+def train(name, *options):
+    """With the command that began the run."""
+    training = TRAININGS[name]
+    command = *training.command.split(), *options, "--threads", 1
+    return qshard_json(*command, cwd=inputs(training.format))
 
 
 def train_in_python(run, steps):
@@ -117,7 +198,8 @@ def outcome(*run):
 @cache
 def expected():
     """What the release found. A training has its outcome as "stored", and as "resumed"."""
-    return json.loads(EXPECTED.read_text())
+    files = (folder / "expected.json" for folder in FOLDERS.values())
+    return {name: each for file in files for name, each in json.loads(file.read_text()).items()}
 
 
 def assert_as_expected(name, moment, *run):
@@ -129,8 +211,13 @@ def assert_as_expected(name, moment, *run):
         assert texts[0] == texts[1], f"{key} of {name}: {texts[0]} instead of {texts[1]}"
 
 
-def simulation_outcome(run, ranks):
-    (result,) = command_json(SIMULATE, "--run", run, "--ranks", ranks)
+def simulation_key(number):
+    return "simulation" if number == 1 else "sector-simulation"
+
+
+def simulation_outcome(number, run, ranks):
+    options = "--run", run, "--ranks", ranks, "--threads", 1
+    (result,) = qshard_json(*SIMULATE[number].split(), *options, cwd=inputs(number))
     digests = newest_entry(run)["saved"]["state"]["digests"]
     return {
         "amplitudes": result["amplitudes"],
@@ -157,13 +244,20 @@ def stored_object(run, name):
     return read_body(run / "objects" / newest_entry(run)["spec"][name])
 
 
+_OPTIONAL_FIELDS = "imaginary", "free", "unflipped", "order_after", "parities", "on_rows"
+
+
 def plan_features(plan):
     """Names the kinds of passes, steps and modes in a decoded plan."""
     numbers = "real" if plan["shape"]["real"] else "complex"
     found = {"start layout"} if plan["start_layout"] else set()
     if plan["phases"].get("basis", {}).get("passes"):
         found.add("basis change")
-    for phase in plan["phases"].values():
+    if plan.get("combinations"):
+        found.add("angle combinations")
+    for name, phase in plan["phases"].items():
+        if name == "pool":
+            found |= {f"{each['type']} for a pool" for each in phase["passes"]}
         for each in phase["passes"]:
             kind = each["type"]
             found |= {f"{kind} in {phase['kind']}", f"{numbers} {kind}"}
@@ -174,4 +268,6 @@ def plan_features(plan):
                 found.add("fixed lanes" if each["lowest"] else "packed lanes")
                 found.add("one spin" if each["one_spin"] else "two spins")
                 found.add("electrons in a sector" if each["charges"] else "electrons anywhere")
+            found |= {f"{kind} with {field}" for field in _OPTIONAL_FIELDS if each.get(field)}
+            found |= {f"{turn[0]} in a sector" for turn in each.get("rotations", ())}
     return found

@@ -1,10 +1,10 @@
-"""Wrote format-1/ with release efa06bf. Those files are evidence, so never make them again.
+"""Wrote each format's folder with its release. Those files are evidence, so never make them again.
 
     PYTHONPATH=CHECKOUT_OF_THE_RELEASE/src unshare --map-root-user --uts \\
-        python -m tests.compat.store_runs
+        python -m tests.compat.store_runs FORMAT
 
 Runs record their host's name, so the script sets a neutral one in a namespace of its own.
-To pin a later format, point `runs.FOLDER` at a new folder and run this with that release.
+To pin a later format, add its folder and its trainings to `runs`, and run this with that release.
 """
 
 import json
@@ -12,37 +12,38 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from tests.compat import runs
-from tests.compat.inputs import write_inputs
-from tests.support.commands import QSHARD
+from tests.compat import inputs, runs, sector_inputs
+from tests.support.commands import QSHARD, qshard
 
 
 def store_training(name):
-    training, run = runs.TRAININGS[name], runs.RUNS / name
-    options = "--ranks", training.ranks, "--steps", training.stored_steps
-    runs.command_json(training.command, "--run", run, *options)
+    training = runs.TRAININGS[name]
+    run = runs.FOLDERS[training.format] / "runs" / name
+    runs.train(name, "--run", run, "--ranks", training.ranks, "--steps", training.stored_steps)
     with tempfile.TemporaryDirectory() as scratch:
         copy = shutil.copytree(run, Path(scratch, name))
         stored = runs.outcome(copy)
-        runs.command_json("resume", copy, "--steps", training.steps)
+        qshard("resume", copy, "--steps", training.steps, "--threads", 1)
         return {"stored": stored, "resumed": runs.outcome(copy)}
 
 
 def store_python_run():
-    runs.train_in_python(run := runs.RUNS / "python", steps=2)
+    runs.train_in_python(run := runs.FOLDERS[1] / "runs/python", steps=2)
     with tempfile.TemporaryDirectory() as scratch:
         runs.train_in_python(copy := shutil.copytree(run, Path(scratch, "run")), steps=4)
         return {"stored": runs.outcome(run), "resumed": runs.outcome(copy)}
 
 
-def interrupt_simulation(run):
-    command = [*QSHARD, *runs.SIMULATE.split(), "--run", run, "--ranks", "4", "--threads", "1"]
-    with subprocess.Popen(command, cwd=runs.INPUTS) as process:
+def interrupt_simulation(number, run):
+    options = "--run", run, "--ranks", "4", "--threads", "1"
+    command = *QSHARD, *runs.SIMULATE[number].split(), *options
+    with subprocess.Popen(command, cwd=runs.inputs(number)) as process:
         while process.poll() is None:
             with suppress(OSError, ValueError):
                 if runs.newest_entry(run)["saved"]:
@@ -51,20 +52,22 @@ def interrupt_simulation(run):
     assert runs.newest_entry(run)["saved"]["passes_done"], "it finished before the signal"
 
 
-def main():
+def main(number):
     assert Path("/proc/self/uid_map").read_text().split()[2] == "1", "run this under unshare"
     socket.sethostname("example")
-    runs.RUNS.mkdir(parents=True)
-    write_inputs(runs.INPUTS)
-    with ThreadPoolExecutor() as pool:
-        expected = dict(zip(runs.TRAININGS, pool.map(store_training, runs.TRAININGS), strict=True))
-    finished, interrupted = (runs.RUNS / name for name in runs.SIMULATIONS)
-    expected["simulation"] = runs.simulation_outcome(finished, ranks=4)
-    interrupt_simulation(interrupted)
-    expected["python"] = store_python_run()
+    (folder := runs.FOLDERS[number] / "runs").mkdir(parents=True)
+    {1: inputs, 2: sector_inputs}[number].write_inputs(runs.inputs(number))
+    names = [name for name, each in runs.TRAININGS.items() if each.format == number]
+    with ThreadPoolExecutor(6) as pool:
+        expected = dict(zip(names, pool.map(store_training, names), strict=True))
+    key = runs.simulation_key(number)
+    expected[key] = runs.simulation_outcome(number, folder / f"{key}-finished", ranks=4)
+    interrupt_simulation(number, folder / f"{key}-interrupted")
+    if number == 1:
+        expected["python"] = store_python_run()
     lines = (f"{json.dumps(name)}: {json.dumps(value)}" for name, value in expected.items())
-    runs.EXPECTED.write_text("{\n" + ",\n".join(lines) + "\n}\n")
+    folder.with_name("expected.json").write_text("{\n" + ",\n".join(lines) + "\n}\n")
 
 
 if __name__ == "__main__":
-    main()
+    main(int(sys.argv[1]))

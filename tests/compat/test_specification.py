@@ -14,13 +14,15 @@ from tests.compat import runs, specification
 from tests.compat.specification import Interpreter, array
 from tests.support.sectors import conserving_circuit, spin_qubits
 
-SMALL_TRAININGS = [name for name in [*runs.TRAININGS, "python"] if name != "fixed-lanes"]
+SMALL_TRAININGS = [
+    name for name in runs.stored_runs(1) if name not in ("fixed-lanes", *runs.SIMULATIONS)
+]
 
 
 @pytest.fixture(params=["stored", "written today"])
 def run_with_amplitudes(request, tmp_path):
     if request.param == "stored":
-        return runs.RUNS / "python"
+        return runs.stored_runs()["python"]
     runs.train_in_python(tmp_path, steps=2)
     return tmp_path
 
@@ -52,7 +54,7 @@ def test_entries_and_objects_have_their_envelopes(run_with_amplitudes):
     for path in *run_with_amplitudes.glob("log/*"), *run_with_amplitudes.glob("objects/*"):
         data, is_entry = path.read_bytes(), path.parent.name == "log"
         name = int(path.stem) if is_entry else path.name
-        assert data[:8] == b"qshard\x00" + bytes([1 if path.is_relative_to(runs.RUNS) else 2])
+        assert data[:8] == b"qshard\x00" + bytes([1 if path.is_relative_to(runs.FOLDERS[1]) else 2])
         assert data[8:40] == hashlib.sha256(data[:8] + f"{name}\n".encode() + data[40:]).digest()
         assert is_entry or name == hashlib.sha256(data[40:]).hexdigest()
     entry = runs.newest_entry(run_with_amplitudes)
@@ -87,7 +89,7 @@ def test_numpy_alone_reads_a_sector_s_shard_files(tmp_path, real, total_only):
 
 
 def test_an_interrupted_simulation_holds_the_state_between_two_passes():
-    run = runs.RUNS / "simulation-interrupted"
+    run = runs.stored_runs()["simulation-interrupted"]
     saved = runs.newest_entry(run)["saved"]
     plan = Interpreter(runs.stored_object(run, "plan"), array(saved["params"]))
     psi = plan.sweep("forward", plan.basis_state("forward"), saved["passes_done"])
@@ -96,8 +98,10 @@ def test_an_interrupted_simulation_holds_the_state_between_two_passes():
 
 @pytest.mark.parametrize("name", SMALL_TRAININGS)
 def test_a_plan_gives_its_step_s_energy_and_returns_to_the_start(name):
-    manifest = runs.newest_entry(runs.RUNS / name)["manifest"]
-    plan = Interpreter(runs.stored_object(runs.RUNS / name, "plan"), array(manifest["params"]))
+    manifest = runs.newest_entry(runs.stored_runs()[name])["manifest"]
+    plan = Interpreter(
+        runs.stored_object(runs.stored_runs()[name], "plan"), array(manifest["params"])
+    )
     psi = plan.sweep("basis", plan.sweep("forward", plan.basis_state("forward")))
     assert plan.energy(psi) == pytest.approx(manifest["energy"], abs=1e-11)
     if "backward" in plan.phases:
@@ -108,7 +112,7 @@ def test_a_plan_gives_its_step_s_energy_and_returns_to_the_start(name):
 def test_every_stored_field_and_tag_is_specified():
     page = (Path(__file__).parents[2] / "docs/reference/formats.md").read_text()
     stored = set()
-    for run in runs.RUNS.iterdir():
+    for run in runs.stored_runs().values():
         objects = [runs.stored_object(run, name) for name in ("problem", "plan")]
         stored |= {*keys_and_tags([*objects, runs.newest_entry(run) | {"steps": None}])}
-    assert stored - set(re.findall(r"`(\w+)`", page)) == set()
+    assert stored - set(re.findall(r"[`.](\w+)`", page)) == set()

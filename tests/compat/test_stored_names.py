@@ -11,7 +11,7 @@ from qshard.model.problem import Problem
 from qshard.storage.manifest import RunEntry
 from tests.compat import runs
 
-each_run = pytest.mark.parametrize("run", sorted(runs.RUNS.iterdir()), ids=lambda run: run.name)
+each_run = pytest.mark.parametrize("run", runs.stored_runs().values(), ids=lambda run: run.name)
 
 
 def assert_holds(today, stored, path):

@@ -1,4 +1,4 @@
-"""Runs that release efa06bf stored open whole, and go on with the bits that it would have got.
+"""Runs that a release stored open whole, and go on with the bits that it would have got.
 
 Those with retired passes go on closely, once they are planned anew.
 """
@@ -18,7 +18,7 @@ each_current_training = pytest.mark.parametrize(
 
 
 def copy_of(name, tmp_path):
-    return shutil.copytree(runs.RUNS / name, tmp_path / name)
+    return shutil.copytree(runs.stored_runs()[name], tmp_path / name)
 
 
 @each_training
@@ -46,7 +46,7 @@ def test_a_run_resumes_on_another_rank_count(name, tmp_path):
 def test_the_command_that_began_a_run_extends_it(name, tmp_path):
     run, training = copy_of(name, tmp_path), runs.TRAININGS[name]
     options = "--run", run, "--steps", training.steps, "--ranks", training.ranks
-    runs.command_json(training.command, *options)
+    runs.train(name, *options)
     runs.assert_as_expected(name, "resumed", run)
 
 
@@ -54,7 +54,7 @@ def test_the_command_that_began_a_run_extends_it(name, tmp_path):
 def test_a_run_with_retired_passes_asks_for_a_new_plan_and_loses_nothing(name, tmp_path):
     run, training = copy_of(name, tmp_path), runs.TRAININGS[name]
     for command in ["resume", run], [*training.command.split(), "--run", run]:
-        refusal = qshard(*command, "--steps", training.steps, cwd=runs.INPUTS, expect=2)
+        refusal = qshard(*command, "--steps", training.steps, cwd=runs.inputs(1), expect=2)
         assert "resume --replan" in refusal.stderr
         runs.assert_as_expected(name, "stored", run)
     steps = qshard_json("resume", run, "--replan")
@@ -75,20 +75,23 @@ def test_a_run_that_is_planned_anew_keeps_its_past_and_goes_on_closely(name, tmp
     stored, resumed = (runs.expected()[name][moment] for moment in ("stored", "resumed"))
     ranks = 1 if training.ranks > 1 else 4
     qshard("resume", run, "--replan", "--steps", training.steps, "--ranks", ranks, "--threads", 1)
-    assert runs.stored_object(run, "plan") != runs.stored_object(runs.RUNS / name, "plan")
+    assert runs.stored_object(run, "plan") != runs.stored_object(runs.stored_runs()[name], "plan")
     assert "replanned" in {row["kind"] for row in qshard_json("history", run, "--notices")}
 
     found = runs.outcome(run)
     assert found["history"][: training.stored_steps] == stored["history"]
     assert found["settings"].items() >= stored["settings"].items()
-    pairs = [(found[key], resumed[key]) for key in ("history", "energy", "params")]
-    pairs += [(found["optimizer"][key], value) for key, value in resumed["optimizer"].items()]
+    pairs = [(found[key], resumed[key]) for key in ("history", "energy")]
+    if name not in runs.ADAPTIVE:  # Rounding decides the order of generators that symmetry ties.
+        pairs.append((found["params"], resumed["params"]))
+    if stored["settings"]["history"]:  # A reduced Hessian's basis may turn with the rounding.
+        pairs += [(found["optimizer"][key], value) for key, value in resumed["optimizer"].items()]
     for ours, theirs in pairs:
         ours, theirs = np.array(ours, float), np.array(theirs, float)
         np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-9, strict=True)
 
 
-@pytest.mark.parametrize("name", ["real-adam", "complex-sgd"])
+@pytest.mark.parametrize("name", ["real-adam", "complex-sgd", "sector-adam", "sector-phases"])
 def test_repair_computes_the_stored_amplitudes_again(name, tmp_path):
     def amplitudes():
         return [path.read_bytes() for path in sorted(run.glob("shards/*/*.shard"))]
@@ -104,15 +107,17 @@ def test_repair_computes_the_stored_amplitudes_again(name, tmp_path):
 @pytest.mark.parametrize("ranks", [4, 3])
 @pytest.mark.parametrize("name", runs.SIMULATIONS)
 def test_a_saved_simulation_goes_on_from_its_files(name, ranks, tmp_path):
-    run = copy_of(name, tmp_path)
-    assert runs.simulation_outcome(run, ranks) == runs.expected()["simulation"]
+    run, number = copy_of(name, tmp_path), runs.SIMULATIONS[name]
+    assert (
+        runs.simulation_outcome(number, run, ranks) == runs.expected()[runs.simulation_key(number)]
+    )
     notices = qshard_json("history", run, "--notices")
     assert notices and "damaged" not in {notice["kind"] for notice in notices}
 
 
-@pytest.mark.parametrize("name", runs.SIMULATIONS)
+@pytest.mark.parametrize("name", ["simulation-finished", "simulation-interrupted"])
 def test_a_saved_simulation_with_retired_passes_is_planned_anew(name, tmp_path):
-    run, retired = copy_of(name, tmp_path), runs.RUNS / runs.RETIRED[0]
+    run, retired = copy_of(name, tmp_path), runs.stored_runs()[runs.RETIRED[0]]
     plan = runs.newest_entry(retired)["spec"]["plan"]
     shutil.copy(retired / "objects" / plan, run / "objects")
     newest = max((run / "log").glob("?" * 12))
@@ -121,7 +126,7 @@ def test_a_saved_simulation_with_retired_passes_is_planned_anew(name, tmp_path):
     runs.write_body(newest, int(newest.name), body)
 
     for _ in range(2):
-        found, wanted = runs.simulation_outcome(run, 2), runs.expected()["simulation"]
+        found, wanted = runs.simulation_outcome(1, run, 2), runs.expected()["simulation"]
         assert found["counts"] == wanted["counts"]
         for index, amplitude in wanted["amplitudes"].items():
             assert found["amplitudes"][index] == pytest.approx(amplitude, abs=1e-12)
@@ -129,10 +134,41 @@ def test_a_saved_simulation_with_retired_passes_is_planned_anew(name, tmp_path):
     assert kinds.count("replanned") == 1 and "damaged" not in kinds
 
 
-def test_the_runs_hold_every_kind_of_pass_and_step():
-    plans = [runs.stored_object(run, "plan") for run in runs.RUNS.iterdir()]
+def features_of_format(number):
+    plans = (runs.stored_object(run, "plan") for run in runs.stored_runs(number).values())
+    return set().union(*map(runs.plan_features, plans))
+
+
+def test_the_runs_of_format_2_hold_every_kind_of_pass_and_every_way_to_stop():
+    in_sweeps = "TilePass", "StreamPass", "SectorGatePass", "Turn", "Mix", "Group", "Recast"
+    in_sectors = "SameSpinPass", "OppositeSpinPass", "PairPass", "SectorPauliPass"
+    assert features_of_format(2) >= {
+        *(f"{tag} in {phase}" for tag in in_sweeps for phase in ("gates", "adjoint")),
+        *(
+            f"{numbers} {tag}"
+            for numbers in ("real", "complex")
+            for tag in (*in_sectors, "SectorGatePass", "TilePass", "PauliPass", "ElectronPass")
+        ),
+        *(f"{tag} for a pool" for tag in ("TilePass", "SectorGatePass", "SectorDensityPass")),
+        *(f"SectorGatePass with {field}" for field in ("free", "unflipped", "order_after")),
+        *("PhasedTurn in a sector", "angle combinations", "ElectronPass with imaginary"),
+        *("streamed PauliPass", "basis change", "start layout"),
+    }
+    entries = {name: runs.newest_entry(run) for name, run in runs.stored_runs(2).items()}
+    settings = [each["spec"]["optimizer"] for each in entries.values() if each["spec"]["optimizer"]]
+    assert {(each["name"], each["history"] is None) for each in settings} == {
+        *((name, False) for name in ("adam", "sgd", "lbfgs", "spsa")),
+        ("lbfgs", True),
+    }
+    assert {entries[name]["growth"]["is_due"] for name in runs.ADAPTIVE} == {False, True}
+    assert entries["sector-adam"]["steps"]["pages"] == 1
+    assert "sector" in entries["sector-adam"]["saved"]["state"]["ownership"]
+    assert entries["sector-simulation-interrupted"]["saved"]["passes_done"] > 0
+
+
+def test_the_runs_of_format_1_hold_every_kind_of_pass_and_step():
     in_sweeps = "TilePass", "StreamPass", "SectorPass", "Turn", "Mix", "Group", "Recast"
-    assert set().union(*map(runs.plan_features, plans)) >= {
+    assert features_of_format(1) >= {
         *(f"{tag} in {phase}" for tag in in_sweeps for phase in ("gates", "adjoint")),
         *(f"{tag} in operator" for tag in ("ClearPass", "PauliPass", "ElectronPass")),
         *(
@@ -146,9 +182,9 @@ def test_the_runs_hold_every_kind_of_pass_and_step():
     }
 
 
-def test_the_runs_hold_every_optimizer_and_every_way_to_stop():
-    entries = {run.name: runs.newest_entry(run) for run in runs.RUNS.iterdir()}
-    settings = [entries[name]["spec"]["optimizer"] for name in runs.TRAININGS]
+def test_the_runs_of_format_1_hold_every_optimizer_and_every_way_to_stop():
+    entries = {name: runs.newest_entry(run) for name, run in runs.stored_runs(1).items()}
+    settings = [entries[name]["spec"]["optimizer"] for name in entries.keys() & runs.TRAININGS]
     assert {each["name"] for each in settings} == {"adam", "sgd", "lbfgs", "spsa"}
     assert {each["schedule"] for each in settings} == {
         "constant",
