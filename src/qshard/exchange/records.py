@@ -7,6 +7,7 @@ a record that is repeated, dropped, reordered or sent for another exchange is re
 The cipher is OpenSSL's. Compiled code calls its EVP functions, so that no link waits for the GIL.
 """
 
+import _ssl
 import ctypes
 import ctypes.util
 import weakref
@@ -59,7 +60,8 @@ def new_cipher() -> Ints:
 
 @cache
 def _libcrypto() -> ctypes.CDLL:
-    if not (name := ctypes.util.find_library("crypto")):
+    """Python's own `_ssl` leads to it, unless that is built into the interpreter."""
+    if not (name := getattr(_ssl, "__file__", None) or ctypes.util.find_library("crypto")):
         raise RefusedError("ranks on different machines need OpenSSL's libcrypto. Install openssl")
     library, pointer = ctypes.CDLL(name), ctypes.POINTER(ctypes.c_char)
     library.EVP_CIPHER_CTX_new.restype = library.EVP_aes_256_gcm.restype = pointer

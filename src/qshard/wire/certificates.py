@@ -5,35 +5,29 @@ from collections.abc import Iterable
 from datetime import UTC, datetime
 
 from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.hashes import SHA256
 from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from qshard.wire.keys import derive
 
 
-def control_pem(key: bytes, label: str) -> tuple[bytes, bytes]:
-    """The self-signed certificate of the control connections with this label, and its key."""
-    holder = _private_key(key, f"control {label}")
-    certificate = _certificate("control", holder, "control", holder, serial=3).sign(holder, None)
-    return certificate.public_bytes(Encoding.PEM), _private_pem(holder)
-
-
 def authority_pem(key: bytes) -> bytes:
-    """The certificate of the authority that etcd trusts."""
+    """The certificate of the authority that holders of this key trust."""
     authority = _private_key(key, "authority")
     usage = x509.KeyUsage(True, False, False, False, False, True, False, False, False)
     return (
         _certificate("authority", authority, "authority", authority, serial=1)
         .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
         .add_extension(usage, critical=True)
-        .sign(authority, None)
+        .sign(authority, SHA256())
         .public_bytes(Encoding.PEM)
     )
 
 
 def holder_pem(key: bytes, hosts: Iterable[str]) -> bytes:
-    """A certificate followed by its private key, for etcd's clients and members on these hosts."""
+    """A certificate followed by its private key, for clients and servers on these hosts."""
     authority, holder = _private_key(key, "authority"), _private_key(key, "holder")
     names = x509.SubjectAlternativeName(map(_host_name, sorted(set(hosts))))
     uses = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
@@ -41,21 +35,25 @@ def holder_pem(key: bytes, hosts: Iterable[str]) -> bytes:
         _certificate("holder", holder, "authority", authority, serial=2)
         .add_extension(names, critical=False)
         .add_extension(uses, critical=False)
-        .sign(authority, None)
+        .sign(authority, SHA256())
     )
-    return certificate.public_bytes(Encoding.PEM) + _private_pem(holder)
+    private_key = holder.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    return certificate.public_bytes(Encoding.PEM) + private_key
 
 
-def _private_pem(private_key: Ed25519PrivateKey) -> bytes:
-    return private_key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
-
-
-def _private_key(key: bytes, role: str) -> Ed25519PrivateKey:
-    return Ed25519PrivateKey.from_private_bytes(derive(key, f"tls {role}"))
+def _private_key(key: bytes, role: str) -> ec.EllipticCurvePrivateKey:
+    """On P-256, which every policy of OpenSSL allows. The FIPS policy refuses Ed25519."""
+    curve = ec.SECP256R1()
+    number = int.from_bytes(derive(key, f"tls {role}")) % (curve.group_order - 1)
+    return ec.derive_private_key(number + 1, curve)
 
 
 def _certificate(
-    role: str, subject: Ed25519PrivateKey, issuer_role: str, issuer: Ed25519PrivateKey, serial: int
+    role: str,
+    subject: ec.EllipticCurvePrivateKey,
+    issuer_role: str,
+    issuer: ec.EllipticCurvePrivateKey,
+    serial: int,
 ) -> x509.CertificateBuilder:
     """Valid at any time: a wrong clock must not lock a node out."""
     return (

@@ -10,6 +10,7 @@ class AuthenticationError(WireError):
 
     def __init__(
         self,
-        message: str = "the other end has another secret. Use the same cluster file everywhere",
+        message: str = "the other end has another secret. "
+        "Use the same cluster file and the same release everywhere",
     ) -> None:
         super().__init__(message)

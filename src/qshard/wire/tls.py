@@ -7,25 +7,26 @@ from functools import lru_cache
 
 from qshard.memory_file import open_memory_file
 from qshard.wire.errors import AuthenticationError
+from qshard.wire.keys import derive
 
 
 @lru_cache(8)
 def tls_context(key: bytes, label: str, *, is_server: bool) -> ssl.SSLContext:
-    """Both ends show the one certificate of this secret and label, and trust no other.
+    """Both ends trust only the authority of this secret and label.
 
     Host names play no part, since every holder of the secret may be any node.
     """
     # X.509 is slow to import. By now a private cluster is starting, so the two overlap.
-    from qshard.wire.certificates import control_pem
+    from qshard.wire.certificates import authority_pem, holder_pem
 
-    certificate, private_key = control_pem(key, label)
+    own_key = derive(key, f"control {label}")
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.check_hostname, context.verify_mode = False, ssl.CERT_REQUIRED
     if is_server:
         context.num_tickets = 0  # No session is ever resumed.
-    context.load_verify_locations(cadata=certificate.decode())
-    load_credentials(context, certificate + private_key)
+    context.load_verify_locations(cadata=authority_pem(own_key).decode())
+    load_credentials(context, holder_pem(own_key, ["control"]))
     return context
 
 
