@@ -22,6 +22,16 @@ def test_the_tightest_enclosing_cgroup_counts_and_its_file_cache_is_free(tmp_pat
     assert available_memory_bytes(*mock_cgroups(tmp_path, "0::/job/step", files)) == 4300
 
 
+def test_the_mark_at_which_a_cgroup_is_throttled_counts_as_a_limit(tmp_path):
+    files = {
+        "job/memory.max": 9000,
+        "job/memory.high": 6000,
+        "job/memory.current": 5000,
+        "job/memory.stat": "active_file 100\ninactive_file 200",
+    }
+    assert available_memory_bytes(*mock_cgroups(tmp_path, "0::/job", files)) == 1300
+
+
 def test_a_container_of_the_first_cgroup_version_sees_only_the_top(tmp_path):
     files = {
         "memory/memory.limit_in_bytes": 9000,

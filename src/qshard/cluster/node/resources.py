@@ -12,6 +12,7 @@ _CGROUPS = Path("/sys/fs/cgroup")
 _MEMBERSHIP = Path("/proc/self/cgroup")
 _MEMORY_FILES = (
     ("", "memory.max", "memory.current", ""),
+    ("", "memory.high", "memory.current", ""),  # Above it, the kernel all but stops the group.
     ("memory", "memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
 )
 """For cgroups 2 and 1: controller, limit, usage, and the prefix of keys in memory.stat."""

@@ -34,4 +34,6 @@ def site_client(site: SiteEtcd, timeout_s: float) -> EtcdClient:
             f"cannot load etcd's credentials from {site.ca_file}, {site.cert_file} and "
             f"{site.key_file}: {error.strerror}. They must be PEM files without a password"
         ) from error
+    # Python 3.13 would refuse an authority without key usage, which etcd itself accepts.
+    tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
     return EtcdClient(site.endpoints, tls, timeout_s)

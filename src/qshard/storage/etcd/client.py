@@ -16,6 +16,8 @@ _FIRST_PATIENCE_S = 1.5
 """A request that etcd's leader took to its grave hangs for 7 s, but an election takes about 1."""
 _PAUSE_S = 0.1
 _FINAL_STATUSES = (400, 401, 403, 404)
+_FROM_LEARNER = "rpc not supported for learner"
+"""From etcd 3.6 this comes with a final status, though any voter would answer."""
 _OVER_QUOTA = "database space exceeded"
 
 
@@ -81,8 +83,8 @@ class EtcdClient:
                     f"etcd's database at {endpoint} is full ({_OVER_QUOTA}). "
                     "Make room by removing finished runs with qshard delete"
                 )
-            kind = RejectedError if response.status in _FINAL_STATUSES else UnavailableError
-            raise kind(f"{endpoint}: {text}")
+            is_final = response.status in _FINAL_STATUSES and _FROM_LEARNER not in text
+            raise (RejectedError if is_final else UnavailableError)(f"{endpoint}: {text}")
         return answer
 
     def prefer(self, member: int) -> None:
