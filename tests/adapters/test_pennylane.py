@@ -191,3 +191,19 @@ def test_tiny_terms_survive():
 def test_an_operator_that_is_not_hermitian_is_refused():
     with pytest.raises(InputError, match="not Hermitian"):
         to_pauli_sum(qml.X(0) @ qml.Y(0))
+
+
+def test_a_jax_that_pennylane_cannot_serve_is_named(monkeypatch):
+    jax = pytest.importorskip("jax")
+    monkeypatch.setattr(jax, "__version_info__", (0, 11, 2))
+    monkeypatch.setattr(jax, "__version__", "0.11.2")
+
+    @qml.qnode(qml.device("qshard.qubit", wires=1))
+    def mean(angle):
+        qml.RY(angle, 0)
+        return qml.expval(qml.Z(0))
+
+    for function in mean, jax.grad(mean), jax.jit(mean):
+        with pytest.raises(qml.exceptions.DeviceError, match=r"JAX 0\.11\.2"):
+            function(jax.numpy.array(0.3))
+    close(mean(0.3), np.cos(0.3))

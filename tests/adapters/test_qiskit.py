@@ -150,3 +150,16 @@ def test_openfermion_operators():
     source = openfermion.QubitOperator("X0 Y3", 0.5 + 0j)
     source.terms[((2, "Z"),)] = 5e-9
     assert sorted(from_openfermion(source).terms()) == [(5e-9, "Z2"), (0.5, "X0 Y3")]
+
+
+@pytest.mark.parametrize(
+    ("seed", "repeats"), [(1, True), (0, True), (np.random.default_rng(1), False), (None, False)]
+)
+def test_a_whole_number_as_the_seed_repeats_the_samples(seed, repeats):
+    source = QuantumCircuit(6)
+    source.h(range(6))
+    source.measure_all()
+    sampler = Sampler(seed=seed, ranks=1)
+    results = [*sampler.run([source, source]).result(), *sampler.run([source]).result()]
+    samples = {each.data.meas.array.tobytes() for each in results}
+    assert len(samples) == (1 if repeats else 3)

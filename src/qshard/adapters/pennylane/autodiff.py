@@ -13,6 +13,17 @@ _PLAIN = (float, int, np.float64, np.ndarray)
 _CONSTANT_GATES = {kind for kind in GATE_TYPES if kind.num_params == 0}
 
 
+def require_supported_jax(interface: Any) -> None:
+    if interface in (qml.math.Interface.JAX, qml.math.Interface.JAX_JIT):
+        import jax
+
+        if jax.__version_info__ >= (0, 11):
+            raise qml.exceptions.DeviceError(
+                f"PennyLane {qml.__version__} cannot pass the arrays of JAX {jax.__version__} "
+                'to a device. Install "jax<0.11", or use autograd or PyTorch'
+            )
+
+
 def is_differentiated(number: Any) -> bool:
     """Autograd marks arrays as trainable even when nothing is differentiating them."""
     if type(number) in _PLAIN:

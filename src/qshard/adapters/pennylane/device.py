@@ -18,6 +18,7 @@ from qshard.adapters.pennylane.autodiff import (
     has_trained_gates,
     interface_of,
     is_trained,
+    require_supported_jax,
     trained_numbers,
 )
 from qshard.adapters.pennylane.decomposition import decompose
@@ -52,6 +53,7 @@ class QshardDevice(Device):  # type: ignore[misc]
         """Fill in the device's choices, such as the gradient method. PennyLane calls this."""
         method = config and config.gradient_method  # The base class renames "best".
         config = super().setup_execution_config(config or ExecutionConfig(), circuit)
+        require_supported_jax(config.interface)
         if method is None or config.use_device_gradient or isinstance(method, DeviceGradient):
             return config
         trained = trained_numbers(circuit)

@@ -25,7 +25,8 @@ from qshard.numerics.bit_tables import extract_bits
 class Sampler(BaseSamplerV2):  # type: ignore[misc]
     """A `SamplerV2` that takes the resource keywords of `qshard.evaluate`.
 
-    Samples follow from the `seed` alone.
+    As in `StatevectorSampler`, a whole number as the `seed` gives a circuit the same samples each
+    time, and a NumPy `Generator` gives new ones.
     """
 
     def __init__(
@@ -33,27 +34,28 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
     ) -> None:
         self.default_shots, self.seed = default_shots, seed
         self._backend = AdapterBackend(resources)
-        self._rng = np.random.default_rng(seed)
 
     def run(self, pubs: Iterable[Any], *, shots: int | None = None) -> Any:
         """Sample each pub's final measurements, as `BaseSamplerV2.run` does."""
         shots = self.default_shots if shots is None else shots
         coerced = [SamplerPub.coerce(pub, shots) for pub in pubs]
-        job = PrimitiveJob(self._run, coerced, self._rng.spawn(1)[0])
+        # A generator is advanced now, so that jobs that run side by side do not race for it.
+        seed = self.seed.spawn(1)[0] if isinstance(self.seed, np.random.Generator) else self.seed
+        job = PrimitiveJob(self._run, coerced, seed)
         job._submit()
         return job
 
-    def _run(self, pubs: list[Any], rng: np.random.Generator) -> Any:
-        return PrimitiveResult([self._run_pub(pub, rng) for pub in pubs], metadata={"version": 2})
+    def _run(self, pubs: list[Any], seed: Any) -> Any:
+        return PrimitiveResult([self._run_pub(pub, seed) for pub in pubs], metadata={"version": 2})
 
-    def _run_pub(self, pub: Any, rng: np.random.Generator) -> Any:
+    def _run_pub(self, pub: Any, seed: Any) -> Any:
         arrays = {
             register: np.zeros((pub.size, pub.shots, (len(register) + 7) // 8), np.uint8)
             for register in pub.circuit.cregs
         }
         for number, (compact, point) in enumerate(circuits_and_values(pub, self._backend)):
-            seed = int(rng.integers(1 << 63))
-            states = self._backend.samples(compact.circuit, point, pub.shots, seed)
+            own_seed = int(np.random.default_rng(seed).integers(1 << 63))
+            states = self._backend.samples(compact.circuit, point, pub.shots, own_seed)
             for register, array in arrays.items():
                 _pack(states, [compact.measured.get(bit, -1) for bit in register], array[number])
         registers = {
