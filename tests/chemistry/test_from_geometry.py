@@ -4,8 +4,8 @@ import pytest
 from numpy.testing import assert_allclose
 
 from qshard import chemistry, codec, load_molecule
+from qshard.chemistry import hartree_fock
 from qshard.chemistry.amplitudes import spin_orbital_integrals
-from qshard.chemistry.hartree_fock import solve_with_free_symmetry
 from qshard.errors import InputError
 from qshard.formats import BUNDLED_MOLECULES, bundled_molecule
 
@@ -90,10 +90,19 @@ def test_a_stretched_chain_is_as_low_as_its_bonding_pairs(atoms, spacing, source
 )
 def test_pyscf_finds_no_instability_in_a_stretched_reference(atoms, spin):
     system = pyscf.M(atom=atoms, spin=spin, verbose=0)
-    field = solve_with_free_symmetry(pyscf, system)
+    field = hartree_fock.solve_with_free_symmetry(pyscf, system)
     plain = system.RHF().set(mo_coeff=np.asarray(field.mo_coeff), mo_occ=field.mo_occ)
     assert plain.stability(return_status=True)[2]
     assert field.e_tot < system.RHF().run().e_tot + 1e-7
+
+
+@pytest.mark.parametrize("method", ["RHF", "UHF"])
+def test_a_mean_field_for_which_diis_fails_reaches_no_saddle_point(method, monkeypatch):
+    monkeypatch.setitem(hartree_fock._SETTINGS, "max_cycle", 2)
+    system = pyscf.M(atom="; ".join(f"H 0 0 {5 * k}" for k in range(4)), verbose=0)
+    expected = {"RHF": -1.1981, "UHF": 4 * -0.46658}[method]
+    found = chemistry.reference_energy(load_molecule(getattr(system, method)()))
+    assert found == pytest.approx(expected, abs=1e-4)
 
 
 def test_a_slight_instability_does_not_cost_oxygen_its_symmetry():
@@ -146,6 +155,30 @@ def test_a_valence_basis_brings_its_core_potential(atoms, basis, potential):
 def test_a_valence_basis_that_names_no_potential_is_refused():
     with pytest.raises(InputError, match="core functions for I"):
         chemistry.molecule_from_geometry("I 0 0 0; H 0 0 1.6", "minao", active_space=(2, 2))
+
+
+@pytest.mark.parametrize("unit", ["bohr", "angstrom"])
+def test_pennylanes_molecule_keeps_its_unit_charge_and_basis(unit):
+    qchem = pytest.importorskip("pennylane").qchem
+    places, atoms = np.array([[0, 0, 0], [0, 0.1, 2.0]]), ["Li", "H"]
+    source = qchem.Molecule(atoms, places, charge=1, mult=2, basis_name="6-31g", unit=unit)
+    options = {"basis": "6-31g", "charge": 1, "spin": 1, "unit": unit, "verbose": 0}
+    expected = pyscf.M(atom=[*zip(atoms, places, strict=True)], **options).RHF().kernel()
+    assert chemistry.reference_energy(load_molecule(source)) == pytest.approx(expected, abs=1e-7)
+    with pytest.raises(InputError, match="its own basis"):
+        load_molecule(qchem.Molecule(["H", "H"], places, alpha=np.ones((2, 3))))
+
+
+@pytest.mark.parametrize(
+    "atoms",
+    [
+        [("Li", (0, 0, 0)), ("H", np.array([0, 0, 1.6]))],
+        [["Li", 0, 0, 0], [1, 0, 0, 1.6]],
+        ("Li 0 0 0", "H 0 0 1.6"),
+    ],
+)
+def test_lists_of_atoms(atoms):
+    assert codec.encode(load_molecule(atoms)) == codec.encode(load_molecule("Li 0 0 0; H 0 0 1.6"))
 
 
 def test_charge_and_multiplicity_come_from_the_xyz_comment_unless_given():

@@ -186,3 +186,12 @@ def test_complex_records_as_other_programs_write_them():
     for old, bad, cause in ("-0.2", "0.2", "given before"), ("0.7,0.0", "0.7,0.1", "Hermitian"):
         with pytest.raises(qshard.InputError, match=cause):
             formats.parse_fcidump(text.replace(old, bad))
+
+
+@pytest.mark.parametrize(("method", "points"), [("KUHF", 2), ("KRHF", 3)])
+def test_a_coarse_mesh_is_no_unknown_term(method, points, caplog):
+    options = {"basis": "gth-szv", "pseudo": "gth-pade", "ke_cutoff": 25, "verbose": 0}
+    cell = pyscf.pbc.gto.M(atom="H 0 0 0; H 0 0.1 0.8", a=np.diag([3.2, 3.2, 2.4]), **options)
+    field = getattr(pyscf.pbc.scf, method)(cell, cell.make_kpts([1, 1, points])).run()
+    found = chemistry.reference_energy(qshard.load_molecule(field))
+    assert 1e-6 < abs(found - field.e_tot) < 1e-3 and "ke_cutoff" in caplog.text

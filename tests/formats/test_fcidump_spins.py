@@ -96,6 +96,12 @@ def test_beta_orbitals_numbered_after_norb(flag):
         parse_fcidump("&FCI NORB=2, NELEC=2 /\n0.1 3 3 1 1\n-1.0 1 1 0 0\n0.0 0 0 0 0")
 
 
+def test_beta_orbitals_after_norb_are_never_taken_to_alternate():
+    records = "4.0 1 1 3 3\n-1.0 1 1 0 0\n-2.0 2 2 0 0\n-3.0 3 3 0 0\n-4.0 4 4 0 0\n0.0 0 0 0 0"
+    found = parse_fcidump(f"&FCI NORB=2, NELEC=2 /\n{records}")
+    assert np.einsum("spp->sp", found.one_body).tolist() == [[-1, -2], [-3, -4]]
+
+
 def test_a_model_that_looks_like_spinors_has_to_say_what_it_is(caplog):
     one, two = np.array([[0, 0.3], [0.3, 1]]), np.einsum("pq,rs->pqrs", np.eye(2), np.eye(2))
     expected = fci.direct_spin1.kernel(one, two, 2, 2)[0]

@@ -164,10 +164,25 @@ def test_refused_circuits_are_named(saved, content, cause):
         "t[1],b,t[0]\n3,0.5,-1.25\n",
         "theta\n0.5\n-1.25\n3\n",
         ",value\n0,0.5\n1,-1.25\n2,3.0\n",
+        ",0\n0,0.5\n1,-1.25\n2,3\n",
+        "\t0\n0\t0.5\n1\t-1.25\n2\t3.0\n",
+        "0\n0.5\n-1.25\n3.0\n",
+        "0,1,2\n0.5,-1.25,3.0\n",
+        ",0,1,2\n0,0.5,-1.25,3.0\n",
+        ",t[1],b,t[0]\n0,3.0,0.5,-1.25\n",
+        ",0\nt[1],3.0\nb,0.5\nt[0],-1.25\n",
+        "name;value\nt[1];3.0\nb;0.5\nt[0];-1.25\n",
+        ",name,value\n0,t[1],3.0\n1,b,0.5\n2,t[0],-1.25\n",
+        '"","x"\n"1",0.5\n"2",-1.25\n"3",3\n',
+        '{"0":0.5,"1":-1.25,"2":3.0}',
     ],
 )
 def test_forms_of_the_same_parameters(saved, content):
     assert read_params(saved(content), NAMES).tolist() == VALUES
+
+
+def test_a_first_value_of_zero_is_no_header(saved):
+    assert read_params(saved("0\n0.5\n1.5\n"), NAMES).tolist() == [0, 0.5, 1.5]
 
 
 @pytest.mark.parametrize(
@@ -178,6 +193,8 @@ def test_forms_of_the_same_parameters(saved, content):
         ("0,5\n1,5\n", "one number or two"),
         ("0.1 0.2\n0.3 0.4", "line 1: .*table"),
         ("[[1, 2], [3, 4]]", "table"),
+        (",0\n2,3.0\n0,0.5\n1,-1.25", "line 2: .*index column"),
+        (",a,b\n0,1.0,2.0\n1,3.0,4.0", "table"),
         ("0.1,,0.2", "not a number"),
         ("nan\n1\n2", "line 1: .*not a finite"),
         ("pi\n1\n2", "line 1: .*not a number"),

@@ -167,3 +167,9 @@ def test_qiskits_delays_do_nothing(version):
 def test_qiskits_absolute_value_of_an_input():
     circuit = parse_qasm("input float a; qubit q; rx(abs(a)) q;")
     assert reference.angle_value(circuit.gates[0].angles[0], [-0.25]) == 0.25
+
+
+def test_a_gate_on_no_qubits():
+    start = "OPENQASM 3.0; qubit[2] q; h q[0];"
+    defined = "gate idle(p) {} gate turn(p) { gphase(2 * p); } idle(0.3); ctrl @ turn(0.2) q[0];"
+    assert parse_qasm(start + defined).gates == parse_qasm(start + "ctrl @ gphase(0.4) q[0];").gates

@@ -8,7 +8,7 @@ from typing import Any
 from qshard import chemistry, formats
 from qshard.chemistry import Avas, Molecule, OrbitalList, SpinLattice
 from qshard.chemistry.active_space import OrbitalChoice, active_part
-from qshard.chemistry.foreign import is_foreign_molecule, molecule_from_foreign
+from qshard.chemistry.foreign import foreign_geometry, is_foreign_molecule, molecule_from_foreign
 from qshard.chemistry.lattices import is_lattice, parse_lattice
 from qshard.errors import InputError
 from qshard.formats.fcidump import is_fcidump
@@ -34,7 +34,8 @@ def load_molecule(
     From an FCIDUMP or XYZ file, "Li 0 0 0; H 0 0 1.6", "lih", "hubbard 3x2", or an object.
 
     That is a PySCF molecule, cell, mean field or CAS object, a `MolecularData` of ffsim or
-    OpenFermion, or a Hamiltonian of ffsim with its `electrons` (alpha, beta).
+    OpenFermion, PennyLane's `Molecule`, a list of atoms such as ("H", (0, 0, 0.74)), or a
+    Hamiltonian of ffsim with its `electrons` (alpha, beta).
 
     One of three keywords chooses an active space: `active_space` is (electrons, orbitals) around
     the Fermi level, `orbitals` lists them from 0, and `avas` names atomic ones, such as "N 2p".
@@ -43,6 +44,8 @@ def load_molecule(
     """
     selection = _selection(active_space, orbitals, avas)
     found = _read(source) if isinstance(source, str | PathLike) else source
+    if geometry := foreign_geometry(found):
+        found, basis = geometry[0], basis or geometry[1]
     if isinstance(found, SpinLattice):
         raise InputError("a lattice of spins has no orbitals; give it to solve or build_ansatz")
     if is_foreign_molecule(found):

@@ -66,6 +66,31 @@ def molecule_from_foreign(source: Any, electrons: tuple[int, int] | None) -> Mol
     return Molecule.from_integrals(source.constant, one, two, electrons, real_orbitals=is_real)
 
 
+def foreign_geometry(source: Any) -> tuple[str, str | None] | None:
+    """The text and basis of PennyLane's `Molecule`, or of atoms listed as PySCF takes them."""
+    if _kind(source) == "pennylane.Molecule":
+        settings = source.charge, source.mult, source.basis_name
+        usual = type(source)(
+            source.symbols, source.coordinates, *settings, load_data=source.load_data
+        )
+        given, standard = (np.concatenate([*x.l, *x.alpha, *x.coeff]) for x in (source, usual))
+        if source.normalize and not np.array_equal(given, standard):
+            raise InputError("this PennyLane Molecule has its own basis; give its Hamiltonian")
+        atoms = [*zip(source.symbols, np.reshape(source.coordinates, (-1, 3)), strict=True)]
+        return f"{source.charge} {source.mult}; units bohr; {_atom_lines(atoms)}", source.basis_name
+    return (_atom_lines(source), None) if isinstance(source, list | tuple) else None
+
+
+def _atom_lines(atoms: Any) -> str:
+    try:
+        return "; ".join(
+            atom if isinstance(atom, str) else " ".join(map(str, [atom[0], *np.ravel(atom[1:])]))
+            for atom in atoms
+        )
+    except (TypeError, ValueError, LookupError):
+        raise InputError("a geometry lists atoms such as ('H', (0, 0, 0.74))") from None
+
+
 def is_fermionic(operator: object) -> bool:
     return _kind(operator) in _NUMBERED_OPERATORS or _kind(operator) == "ffsim.FermionOperator"
 

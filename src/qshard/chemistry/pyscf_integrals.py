@@ -215,9 +215,27 @@ def _check_energy(mean_field: Any, space: ActiveSpace, molecule: Molecule) -> No
     check_determinant_energy(mean_field, densities, molecule)
 
 
+def _with_exact_ewald_term(mean_field: Any, densities: Numbers) -> float:
+    """Plane waves give that term through the orbitals' norms on the mesh, which are not quite 1."""
+    from pyscf.pbc.tools import madelung
+
+    cell, points = mean_field.cell, np.reshape(mean_field.kpts, (-1, 3))
+    electrons = np.sum(np.conj(densities) * mean_field.get_ovlp()).real / len(points)
+    without = mean_field.copy().set(exxdiv=None).energy_tot(densities)
+    return float(np.real(without) - madelung(cell, points) * electrons / 2)
+
+
 def check_determinant_energy(mean_field: Any, densities: Numbers, molecule: Molecule) -> None:
     """`densities` are those of the molecule's reference determinant."""
     own, found = float(np.real(mean_field.energy_tot(densities))), reference_energy(molecule)
+    if abs(own - found) >= _LARGEST_ENERGY_ERROR and getattr(mean_field, "exxdiv", "") == "ewald":
+        on_mesh, own = own, _with_exact_ewald_term(mean_field, densities)
+        if abs(own - found) < _LARGEST_ENERGY_ERROR:
+            log.warning(
+                "warning: the mean field's mesh puts an error of %.1e hartree into its exchange "
+                "correction, which is exact here. A higher ke_cutoff makes the two agree.",
+                on_mesh - own,
+            )
     if not abs(own - found) < _LARGEST_ENERGY_ERROR:
         raise InputError(
             f"the {type(mean_field).__name__} object gives its determinant {own:.8f} hartree, but "

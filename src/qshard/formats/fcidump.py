@@ -185,7 +185,7 @@ def _integrals(
         kind = "orbitals" if header.states_spinors else index_kind(two, header.fourfold)
     if kind == "spinors" or header.unrestricted:
         given = np.array([indices for _, indices, _ in records if indices[2]], int).reshape(-1, 4)
-        if parts := spin_blocks(one, two, given - 1, source):
+        if parts := spin_blocks(one, two, given - 1, len(one) == header.orbitals, source):
             return constant, *parts, False
         if kind != "spinors" and not header.complex:
             raise _unknown_layout(source)

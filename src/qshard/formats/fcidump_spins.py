@@ -37,7 +37,7 @@ def index_kind(two: Numbers, fourfold: bool) -> Literal["orbitals", "spinors", "
 
 
 def spin_blocks(
-    one: Numbers, two: Numbers, given: Ints, source: str
+    one: Numbers, two: Numbers, given: Ints, may_alternate: bool, source: str
 ) -> tuple[Numbers, Numbers] | None:
     """Integrals with spin axes, if the spins alternate or alpha comes first, and do not mix.
 
@@ -45,7 +45,7 @@ def spin_blocks(
     a writer may leave out the blocks that repeat the alpha one.
     """
     size = len(one)
-    for spins in np.arange(size) % 2, np.arange(size) * 2 // size:
+    for spins in [np.arange(size) % 2] * may_alternate + [np.arange(size) * 2 // size]:
         a, b = (np.flatnonzero(spins == spin) for spin in (0, 1))
         if len(a) == len(b) and not (one[np.ix_(a, b)].any() or two[np.ix_(a, b)].any()):
             break

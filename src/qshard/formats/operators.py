@@ -2,6 +2,7 @@
 
 import re
 
+from qshard.formats.fermionic_text import is_printed_fermionic, parse_printed_fermionic
 from qshard.formats.openfermion import parse_openfermion
 from qshard.formats.pauli_formulas import parse_formula
 from qshard.formats.qiskit_operators import is_qiskit_operator, parse_qiskit_operator
@@ -25,6 +26,8 @@ def parse_operator(text: str, source: str = "<text>") -> PauliSum:
     first_line = 1 + text.count("\n", 0, text.find(start))
     if is_term_literal(start):
         return parse_term_literal(text, source)
+    if is_printed_fermionic(start):
+        return parse_printed_fermionic(text, source)
     if is_qiskit_operator(start):
         return parse_qiskit_operator(text, source)
     if label := _LABEL.search(start):

@@ -45,7 +45,10 @@ def read_params(path: FilePath, names: Sequence[str] | None = None) -> Floats:
     """
     data = read_bytes(path)
     is_numpy = describe_bytes(data) in (NUMPY_ARRAY, ZIP_ARCHIVE)
-    values = _numpy_values(data, path) if is_numpy else _text_values(decode_text(data, path), path)
+    if is_numpy:
+        values = _numpy_values(data, path)
+    else:
+        values = _text_values(decode_text(data, path), path, names)
     try:
         return parameter_values(values, names)
     except InputError as error:
@@ -123,7 +126,7 @@ def _flat(values: Any) -> Any:
     return values.ravel() if values.size == max(values.shape, default=1) else values
 
 
-def _text_values(text: str, path: FilePath) -> Any:
+def _text_values(text: str, path: FilePath, names: Sequence[str] | None) -> Any:
     if (content := describe_text(text)) == JSON:
         return _json_values(text, path)
     if content is not None:
@@ -135,7 +138,8 @@ def _text_values(text: str, path: FilePath) -> Any:
         text = _QISKIT_PARAMETER.sub(r"\1", printed[1]).replace(",", "\n")
     if text.lstrip().startswith("["):
         raise InputError(f"{path}: the list has no closing ']', so it seems to be cut short")
-    lines = [(k, line.strip()) for k, line in enumerate(text.split("\n"), 1) if line.strip(" \t,;")]
+    lines = [(k, line) for k, line in enumerate(text.split("\n"), 1) if line.strip(" \t,;")]
+    lines = [(k, line.strip()) for k, line in _without_labels(lines, path, names)]
     named = [_NAMED_VALUE.fullmatch(line) for _, line in lines]
     if lines and all(match and _is_name(match[1]) and not _is_name(match[2]) for match in named):
         pairs = zip(lines, filter(None, named), strict=True)
@@ -143,6 +147,37 @@ def _text_values(text: str, path: FilePath) -> Any:
             [(match[1], _numbers(match[2], k, path)[0]) for (k, _), match in pairs], path
         )
     return _table_values(lines, path)
+
+
+def _without_labels(
+    lines: list[tuple[int, str]], path: FilePath, names: Sequence[str] | None
+) -> list[tuple[int, str]]:
+    """Drops what pandas and R add to a table: row numbers, column numbers, a header over names."""
+    cells = [
+        [x.strip(" \"'") for x in re.split("[,;\t]", line.rstrip(",;\t "))] for _, line in lines
+    ]
+    if len(cells) < 2:
+        return lines
+    header, *rows = cells
+    if has_index := not header[0] and rows[0][0] != "" and len(header) == len(rows[0]):
+        if any([row[0] for row in rows] == _counted(len(rows), first) for first in (0, 1)):
+            header, rows = header[1:], [row[1:] for row in rows]
+        elif not _is_name(rows[0][0]):
+            cause = "the index column does not count the rows, so their order is in doubt"
+            raise located(path, lines[1][0], cause)
+    are_floats = not any(cell.lstrip("-").isdigit() for row in rows for cell in row)
+    # A lone 0 above a column is a header only if there is no parameter left for it.
+    is_spare = len(rows) == 1 < len(header) or len(rows) == len(names or ())
+    is_numbered = header == _counted(len(header)) and (has_index or (are_floats and is_spare))
+    is_title = len(header) == 2 and _is_name(rows[0][0]) and (has_index or _is_name(header[1]))
+    if not (has_index or is_numbered or is_title):
+        return lines
+    kept = [(k, ", ".join(row)) for (k, _), row in zip(lines, [header, *rows], strict=True)]
+    return kept[is_numbered or is_title :]
+
+
+def _counted(count: int, first: int = 0) -> list[str]:
+    return [str(first + k) for k in range(count)]
 
 
 def _table_values(lines: list[tuple[int, str]], path: FilePath) -> Any:
@@ -180,6 +215,8 @@ def _json_values(text: str, path: FilePath) -> Any:
         content = json.loads(text, object_pairs_hook=_without_repeats)
     except (ValueError, RecursionError) as error:
         raise InputError(f"cannot read {path} as JSON: {error}") from None
+    if isinstance(content, dict) and list(content) == _counted(len(content)):
+        return list(content.values())  # A Series of pandas.
     return content.get("params", content) if isinstance(content, dict) else content
 
 

@@ -28,6 +28,7 @@ _TEXT_FORMATS = {
     r'\A\s*(?:\[\s*)?\{\s*"': JSON,
     r"^\s*(?:OPENQASM\s+\d|qreg\s|qubit\s*\[)": OPENQASM,
     r"^\s*[&$]FCI\b": FCIDUMP,
+    r"\b(?:cre|des)_[ab]\(\d": "ffsim's FermionOperator, which only `from_fermionic` can map",
     r"\A\s*(?:\w+Operator\s*:|SparsePauliOp)|\[[XYZ]\d+[\] ]": OPERATOR,
     r"\A\s*\d+\s*\n[^\n]*\n\s*[A-Z][a-z]?(?:\s+-?\d[\d.]*){3}": _GEOMETRY,
     r"^(?:DECLARE \w+ BIT|CNOT \d+ \d+$)": "a circuit in Quil or Stim format",

@@ -292,7 +292,7 @@ class ProgramReader:
         if name in self.gates.definitions:
             raise InputError(f"the gate {name!r} is defined twice")
         angles = [tokens.name() for _ in tokens.listed(")")] if tokens.accept("(") else []
-        qubits = tokens.names()
+        qubits = [] if tokens.peek() in ("{", ";") else tokens.names()  # Qiskit's global phase.
         if len({*angles, *qubits}) < len(angles) + len(qubits):
             raise InputError(f"two arguments of the gate {name!r} have the same name")
         return name, angles, qubits
