@@ -39,13 +39,20 @@ def locate(
 
 
 @inlined
+def has_targets(block: Block, first_index: int) -> bool:
+    index, job = at.first_row_of(block, first_index), block.job
+    absent = parity(index & job[at.EVEN_BITS]) | parity(index & job[at.EVEN_BITS + 1])
+    return block.first_target < block.end_target and not absent
+
+
+@inlined
 def find_signs(tables: Tables, scratch: Scratch, block: Block, first_index: int) -> None:
     """Fill `scratch.above`. Unless lanes are packed, their codes tell how they differ."""
-    pass_row = block.pass_row
+    pass_row, index = block.pass_row, at.first_row_of(block, first_index)
     for lane in range(len(block.lanes) if pass_row[at.PACKED] else 1):
         in_a = in_b = 0
         for axis in tables.outers[pass_row[at.FIRST_OUTER] : pass_row[at.END_OUTER]]:
-            full = -(((first_index + block.base + block.lanes[lane]) >> axis[at.BIT]) & 1)
+            full = -parity((index + block.lanes[lane]) & axis[at.BITS])
             in_a ^= axis[at.ABOVE_IN_A] & full
             in_b ^= axis[at.ABOVE_IN_B] & full
         scratch.above[2 * lane], scratch.above[2 * lane + 1] = in_a, in_b

@@ -26,8 +26,13 @@ HOPS_BY_OUTER, HOPS_BY_B, HOPS_BY_ENTRY, SECTORS = range(15, 19)
 PART_COLUMNS = SECTORS + MAX_SIDE + 2
 # Columns of `jobs`: a block's lines, and its lanes. Those with the most ROWS come first.
 FIRST_LINE, END_LINE, FIRST_LANE, END_LANE, ROWS, ELECTRONS = range(6)
-# Columns of `outers`: an axis of neither side, and the modes of each side that come after it.
-BIT, ABOVE_IN_A, ABOVE_IN_B = range(3)
+# FIRST_ROW is the offset of the first row. The block exists only in the tiles where the index of
+# that row has an even number of the bits in each of two masks, the first at EVEN_BITS.
+FIRST_ROW, EVEN_BITS = range(6, 8)
+JOB_COLUMNS = EVEN_BITS + 2
+# Columns of `outers`: a mode of neither side, which is full if an index has an odd number of BITS,
+# and the modes of each side that come after it.
+BITS, ABOVE_IN_A, ABOVE_IN_B = range(3)
 # Columns of `a_strings`. `b_strings` has the first three.
 OFFSET, CODE, STRING, COUNT, CROSSED = range(5)
 FIRST_CHUNK, END_CHUNK, FIRST_HOP, END_HOP, HOPS_BY_A = range(5, 10)
@@ -104,6 +109,12 @@ def part_of(block: Block, part: int) -> Block:
     """The same block, with the real or the imaginary excitations."""
     pass_row = block.pass_row[part * PART_COLUMNS :]
     return Block(pass_row, block.job, block.base, block.lanes, block.first_target, block.end_target)
+
+
+@inlined
+def first_row_of(block: Block, first_index: int) -> int:
+    """Its physical index. All rows of a block agree on the modes of neither side."""
+    return int((first_index + block.base) | block.job[FIRST_ROW])
 
 
 @inlined

@@ -83,7 +83,7 @@ def apply_excitations(
         while ticket < end_ticket:
             number, part = divmod(ticket - first_ticket, parts)
             block = blocks.locate(tables, pass_row, fixed, value, number, part, part_rows)
-            present = block.first_target < block.end_target
+            present = exists = blocks.has_targets(block, first_index)
             if present:
                 blocks.find_signs(tables, scratch, block, first_index)
                 if pass_row[at.PACKED]:
@@ -94,7 +94,7 @@ def apply_excitations(
                 sum_outer_parts(tables, scratch, at.part_of(block, each), first_index)
             if len(lam):
                 wait_until(tickets, first_ticket)
-            if present or pass_row[at.OVERWRITES]:
+            if present or (exists and pass_row[at.OVERWRITES]):
                 for line in range(block.first_target, block.end_target):
                     if present:
                         _sum_line(tables, scratch, block, line, lam)

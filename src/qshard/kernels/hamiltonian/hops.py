@@ -6,6 +6,7 @@ An amplitude is a sum of three parts: from side A, from side B, and from the oth
 import numpy as np
 
 from qshard.arrays import Floats, Ints
+from qshard.kernels.bits import parity
 from qshard.kernels.hamiltonian import electron_tables as at
 from qshard.kernels.hamiltonian.electron_tables import Block, Scratch, Tables
 from qshard.kernels.hamiltonian.multiply import ROW
@@ -27,10 +28,11 @@ def sum_outer_parts(tables: Tables, scratch: Scratch, block: Block, first_index:
     pass_row, sums = block.pass_row, scratch.outer_hops[_first_outer_part(block) :]
     axes = tables.outers[pass_row[at.FIRST_OUTER] : pass_row[at.END_OUTER]]
     sums[: ROW * pass_row[at.HOPS]] = 0.0
+    index = at.first_row_of(block, first_index)
     for number in range(len(axes) + 1 if pass_row[at.HOPS] else 0):
         full = 0
         for lane, offset in enumerate(block.lanes[: ROW * (number < len(axes))]):
-            full |= (((first_index + block.base + offset) >> axes[number, at.BIT]) & 1) << lane
+            full |= parity((index + offset) & axes[number, at.BITS]) << lane
         low, high = negate_lanes(full, splat(1.0)), negate_lanes(full >> 8, splat(1.0))
         amplitudes = tables.values[pass_row[at.HOPS_BY_OUTER] + number * pass_row[at.HOPS] :]
         for hop in range(pass_row[at.HOPS]):

@@ -13,9 +13,10 @@ from qshard.kernels.hamiltonian import electron_tables as kernel
 from qshard.kernels.hamiltonian.hops import HOPS_AT_ONCE
 from qshard.kernels.hamiltonian.multiply import MAX_SOURCES, ROW
 from qshard.kernels.vector import LANES
-from qshard.numerics.bit_tables import deposit_bits, parities
+from qshard.numerics.bit_tables import parities
 from qshard.state.layout import Layout, mask_of, members_of
 from qshard.sweeps.hamiltonian.jobs import numbered_parts, plan_jobs
+from qshard.sweeps.hamiltonian.modes import ModeBits
 from qshard.sweeps.hamiltonian.strings import OccupationStrings
 from qshard.sweeps.tables import GrowingTable, aligned
 
@@ -30,7 +31,7 @@ class ElectronTableBuilder:
         self._first_line = 0
         """Of the pass that is being added."""
         self._passes = GrowingTable(np.int64, 2 * kernel.PART_COLUMNS)
-        self._jobs = GrowingTable(np.int64, kernel.ELECTRONS + 1)
+        self._jobs = GrowingTable(np.int64, kernel.JOB_COLUMNS)
         self._lanes, self._outers = GrowingTable(np.int64), GrowingTable(np.int64, 3)
         self._a_strings, self._b_strings = GrowingTable(np.int64, 10), GrowingTable(np.int64, 3)
         self._chunks, self._sources = GrowingTable(np.int32, 5), GrowingTable(np.int32, 3)
@@ -56,18 +57,18 @@ class ElectronTableBuilder:
             OccupationStrings(members_of(each.side_a)),
             OccupationStrings(members_of(each.side_b)),
         )
-        outer = members_of(((1 << len(self._layout)) - 1) & ~each.side_a & ~each.side_b)
-        jobs = plan_jobs(each, a, b, self._layout, self._shard_bits)
+        modes = ModeBits(each, self._layout)
+        jobs = plan_jobs(each, a, b, modes, self._layout, self._shard_bits)
         self._first_line = self._a_strings.length
         jobs.table[:, : kernel.FIRST_LANE] += self._first_line
         jobs.table[:, [kernel.FIRST_LANE, kernel.END_LANE]] += self._lanes.add(jobs.lanes)
         first_job = self._jobs.add(jobs.table)
         self.block_rows = max(self.block_rows, int(jobs.table[0, kernel.ROWS]))
         first_outer = self._outers.add_columns(
-            self._bits(outer), modes_above(outer, a.side), modes_above(outer, b.side)
+            modes.outer_bits, modes_above(modes.outer, a.side), modes_above(modes.outer, b.side)
         )
         first_b = self._b_strings.add_columns(
-            deposit_bits(b.strings, self._bits(b.side)), b.codes(each.lowest), b.strings
+            modes.offsets(b.strings, b.side), b.codes(modes.lanes), b.strings
         )
         shared = [first_job, self._jobs.length, jobs.tile, each.overwrites, each.is_packed]
         shared += [each.one_spin, first_outer, self._outers.length, len(b.side), len(each.parts)]
@@ -75,7 +76,7 @@ class ElectronTableBuilder:
         for part in range(len(each.parts)):
             row[part] = (
                 *shared,
-                *self._add_part(each, bool(part), a, b, outer),
+                *self._add_part(each, bool(part), a, b, modes),
                 *first_b + b.sectors,
             )
         self._passes.add(row)
@@ -86,17 +87,17 @@ class ElectronTableBuilder:
         is_imaginary: bool,
         a: OccupationStrings,
         b: OccupationStrings,
-        outer: tuple[int, ...],
+        modes: ModeBits,
     ) -> list[int]:
         """The pass's fields from LINE_SHIFT on."""
         moves = each.parts[is_imaginary]
         products = products_of(moves.doubles, a.side, b.side, is_imaginary)
         chunks = self._add_chunks([each for each in products if each.on_a.flips.any()], a, b)
         b_only = self._add_b_only([each for each in products if not each.on_a.flips.any()], b)
-        hop_fields, hops, by_a = self._add_hops(moves.hops, is_imaginary, a, b, outer)
+        hop_fields, hops, by_a = self._add_hops(moves.hops, is_imaginary, a, b, modes.outer)
         first = self._a_strings.add_columns(
-            deposit_bits(a.strings, self._bits(a.side)),
-            a.codes(each.lowest),
+            modes.offsets(a.strings, a.side),
+            a.codes(modes.lanes),
             a.strings,
             a.counts,
             crossings(a.strings, a.side, b.side),
@@ -107,9 +108,6 @@ class ElectronTableBuilder:
             by_a,
         )
         return [first - self._first_line, *b_only, *hop_fields]
-
-    def _bits(self, axes: tuple[int, ...]) -> tuple[int, ...]:
-        return tuple(map(self._layout.index, axes))
 
     def _add_values(self, values: Floats) -> int:
         """They start on a cache line."""

@@ -8,7 +8,8 @@ from qshard.arithmetic.operator_passes import ElectronPass
 from qshard.arithmetic.slicing import touched_bits
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import deposit_bits
-from qshard.state.layout import Layout, bits_of, members_of
+from qshard.state.layout import Layout, members_of
+from qshard.sweeps.hamiltonian.modes import ModeBits
 from qshard.sweeps.hamiltonian.strings import OccupationStrings
 
 
@@ -24,13 +25,21 @@ class JobTable(NamedTuple):
 
 
 def plan_jobs(
-    each: ElectronPass, a: OccupationStrings, b: OccupationStrings, layout: Layout, shard_bits: int
+    each: ElectronPass,
+    a: OccupationStrings,
+    b: OccupationStrings,
+    modes: ModeBits,
+    layout: Layout,
+    shard_bits: int,
 ) -> JobTable:
     tile = touched_bits(each, layout, shard_bits)
-    lane_bits = members_of(tile & ~bits_of(each.side_a | each.side_b, layout))
+    lane_bits = members_of(tile & ~modes.side_bits)
     lanes = deposit_bits(np.arange(1 << len(lane_bits)), lane_bits)
     first, end, electrons, rows = np.array(_blocks(a, b, each.one_spin)).T
-    table = np.column_stack(np.broadcast_arrays(first, end, 0, len(lanes), rows, electrons))
+    on_b = electrons - each.one_spin * a.counts[first]
+    first_row = modes.index(a.strings[first], a.side) | modes.index((1 << on_b) - 1, b.side)
+    fields = first, end, 0, len(lanes), rows, electrons, first_row, *modes.even_bits
+    table = np.column_stack(np.broadcast_arrays(*fields))
     return JobTable(table[np.argsort(-rows, kind="stable")], lanes, tile)
 
 

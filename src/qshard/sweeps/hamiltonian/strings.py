@@ -44,9 +44,10 @@ class OccupationStrings:
         self.sectors = np.searchsorted(self.counts, np.arange(MAX_SIDE + 2))
         self.rows = np.arange(len(self.strings)) - self.sectors[self.counts]
 
-    def codes(self, lanes: SideModes) -> Ints:
-        """Which lanes change their sign when these electrons go before them."""
-        odd = parities(self.strings[:, None] & modes_above(lanes, self.side))
+    def codes(self, lanes: list[SideModes]) -> Ints:
+        """Which lanes change their sign when these electrons go before the modes that they flip."""
+        above = [np.bitwise_xor.reduce(modes_above(modes, self.side)) for modes in lanes]
+        odd = parities(self.strings[:, None] & np.array(above, np.int64))
         codes: Ints = ROW * (odd << np.arange(len(lanes))).sum(axis=1)
         return codes
 
