@@ -1,5 +1,15 @@
-"""How much of the state a molecular pass holds in panels or rows at a time."""
+"""How much of the state a sector's passes hold, and borrow from other ranks, at a time.
 
+Both the sweeps and the table of costs read their sizes here.
+"""
+
+from enum import Enum, auto
+from math import comb
+from typing import NamedTuple
+
+from qshard.arithmetic.pair_cores import CoreClass
+from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
+from qshard.placement.routes import Routes, Transmission
 from qshard.state.ownership import Ownership
 
 _MOST_PRIVATE_DOUBLES = 1 << 21
@@ -7,9 +17,79 @@ _MOST_PRIVATE_DOUBLES = 1 << 21
 _SHARED_DOUBLES_A_THREAD = 1 << 20
 """About so much of larger local panels keeps one thread busy."""
 ROUND_DOUBLES = 12 << 20
-"""In the streamed panels of one round. It keeps 16 threads busy."""
+"""In the panels or pair rows that a rank borrows in one round. It keeps 16 threads busy."""
+PAULI_ROUND_DOUBLES = 1 << 21
+"""About the most that a Pauli pass borrows at once, unless single rows are longer."""
 _MOST_ROUNDS = 32
 """A large rank takes more at a time."""
+
+
+class Results(Enum):
+    """What a pass leaves in its buffer for the owners of the amplitudes that it borrowed."""
+
+    NONE = auto()
+    IN_PLACE = auto()
+    APART = auto()
+    """Beside the amplitudes, in as much memory again."""
+
+    @property
+    def buffers(self) -> int:
+        """How often a rank holds the doubles of one round."""
+        return 2 if self is Results.APART else 1
+
+
+class Borrowing(NamedTuple):
+    """Equal items, such as panels, that are dealt to all ranks in turn."""
+
+    ownership: Ownership
+    items: int
+    item_doubles: int
+
+    @property
+    def items_a_round(self) -> int:
+        """For each rank. All ranks agree on it, whatever their threads."""
+        return -(-self.items // (self.ownership.ranks * self.rounds))
+
+    @property
+    def rounds(self) -> int:
+        mean = self.ownership.stored_doubles // self.ownership.ranks
+        doubles = max(min(ROUND_DOUBLES, 2 * mean), mean // _MOST_ROUNDS)
+        most = self.ownership.ranks * max(1, doubles // self.item_doubles)
+        return max(1, -(-self.items // most))
+
+    def buffer_doubles(self, results: Results) -> int:
+        """For the fullest rank, which lends more than it borrows."""
+        ownership = self.ownership
+        fullest = ownership.most_doubles * ownership.ranks / ownership.stored_doubles
+        return round(results.buffers * fullest * self.items_a_round * self.item_doubles)
+
+    def transmission(self, routes: Routes, vectors: int) -> Transmission:
+        """With two vectors, as many results come back."""
+        times = self.items * self.item_doubles / self.ownership.stored_doubles
+        return Transmission(times * routes.lent(vectors), routes.others, vectors * self.rounds)
+
+
+def borrowed_panels(ownership: Ownership, on_rows: bool, electrons: int) -> Borrowing:
+    """For the matrices that have so many electrons on the rows, or else on the columns."""
+    stored = ownership.sector
+    assert stored
+    sides = (
+        (stored.column_bits, stored.global_column_bits),
+        (stored.row_bits, stored.global_row_bits),
+    )
+    (local, top), lanes = sides[not on_rows], PANEL_ROW // stored.planes
+    panels = sum(
+        comb(top, ones) * -(-comb(local, counts[on_rows] - ones) // lanes)
+        for counts in stored.counts
+        if counts[not on_rows] == electrons
+        for ones in range(min(top, counts[on_rows]) + 1)
+    )
+    return Borrowing(ownership, panels, PANEL_ROW * comb(sum(sides[on_rows]), electrons))
+
+
+def borrowed_rows(ownership: Ownership, cores: CoreClass) -> Borrowing:
+    """For a pair pass. An item is all the rows that hold one row core."""
+    return Borrowing(ownership, cores.row_cores, cores.doubles)
 
 
 def local_panels(threads: int, panel_doubles: int) -> int:
@@ -17,9 +97,3 @@ def local_panels(threads: int, panel_doubles: int) -> int:
     if panel_doubles <= _MOST_PRIVATE_DOUBLES:
         return threads
     return -(-threads * _SHARED_DOUBLES_A_THREAD // panel_doubles)
-
-
-def streamed_panels(ownership: Ownership, panel_doubles: int) -> int:
-    """For each rank in a round. All ranks agree on it, whatever their threads."""
-    mean = ownership.stored_doubles // ownership.ranks
-    return max(1, max(min(ROUND_DOUBLES, 2 * mean), mean // _MOST_ROUNDS) // panel_doubles)

@@ -17,15 +17,18 @@ from qshard.chemistry import Molecule, jordan_wigner
 from qshard.codec import decode, encode
 from qshard.compiler.sector.molecular import pairs as pair_planner
 from qshard.compiler.sector.molecular import planner
+from qshard.forecast.memory import scratch_bytes
 from qshard.numerics.exact import to_float, to_integer, zero_sums
 from qshard.placement import streaming
 from qshard.placement.dealing import deal, most_shards, split
 from qshard.placement.placement import _place
+from qshard.placement.traffic import Traffic
 from qshard.rank.program import Program
 from qshard.rank.state import LocalState
 from qshard.state.layout import members_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
+from qshard.sweeps.sector import borrowing
 from qshard.sweeps.sector.molecular import opposite_spins, pairs, same_spin
 from qshard.sweeps.workspace import Workspace
 from tests.support.integrals import (
@@ -37,6 +40,7 @@ from tests.support.integrals import (
 )
 from tests.support.meshes import run_on_mesh
 from tests.support.operators import team_of
+from tests.support.sector_operators import run_on_state
 from tests.support.sectors import (
     in_sector,
     logical_indices,
@@ -283,3 +287,29 @@ def test_avx2_gives_the_same_bits():
         text=True,
     )
     assert printed.strip() == fingerprint()
+
+
+@pytest.mark.parametrize("global_bits", [(3, 0), (2, 2)])
+def test_the_table_of_costs_knows_the_bytes_and_buffers_of_borrowed_rows(global_bits, monkeypatch):
+    choose_kernel(monkeypatch, "pairs")
+    monkeypatch.setattr(streaming, "ROUND_DOUBLES", 60_000)
+    rng, spins = np.random.default_rng(10), spin_qubits(11)
+    shape = sector_shape(spins, [(5, 6)], global_bits=global_bits)
+    plan = molecular_plan(random_operator(rng, spins), shape)
+    placement = _place(plan, deal(shape, 4), 0)
+    ownership, phase, buffers = placement.ownership, plan.phases["hamiltonian"], []
+
+    def team_memory(team, scratch_doubles, count, doubles, original=borrowing.team_memory):
+        buffers.append(count * doubles)
+        return original(team, scratch_doubles, count, doubles)
+
+    def sent_doubles(state):
+        state.run("hamiltonian")
+        return state.mesh.bytes_sent / 8
+
+    monkeypatch.setattr(borrowing, "team_memory", team_memory)
+    sent = sum(run_on_state(sent_doubles, plan, placement, random_sector_state(rng, shape)))
+    traffic, actions = Traffic(ownership), placement.phases["hamiltonian"].actions
+    counted = sum(traffic.sent(action, phase).sum() for action in actions) * ownership.most_doubles
+    assert sent == pytest.approx(counted, rel=0.05)
+    assert 8 * max(buffers, default=0) <= 1.25 * scratch_bytes(plan, ownership, 2)

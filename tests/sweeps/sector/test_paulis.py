@@ -53,7 +53,7 @@ def check(found, operator, psi, shape):
 @pytest.mark.parametrize("seed", range(24))
 def test_any_terms_on_any_sector_have_the_same_bits_on_every_split(seed, monkeypatch):
     rng = np.random.default_rng(seed)
-    monkeypatch.setattr(pauli_rounds, "ROUND_DOUBLES", int(rng.choice([1, 200, 1 << 20])))
+    monkeypatch.setattr(pauli_rounds, "PAULI_ROUND_DOUBLES", int(rng.choice([1, 200, 1 << 20])))
     shape = random_shape(rng)
     operator, psi = random_operator(rng, shape), random_sector_state(rng, shape)
     plan = codec.decode(codec.encode(pauli_plan(operator, shape)), Plan)
@@ -113,7 +113,7 @@ def test_all_pairs_take_few_layouts_and_leave_room_for_twice_the_ranks():
 @pytest.mark.parametrize("seed", range(10))
 def test_the_square_outside_the_sector(seed, by_products, monkeypatch):
     rng = np.random.default_rng(seed)
-    monkeypatch.setattr(pauli_rounds, "ROUND_DOUBLES", int(rng.choice([1, 200, 1 << 20])))
+    monkeypatch.setattr(pauli_rounds, "PAULI_ROUND_DOUBLES", int(rng.choice([1, 200, 1 << 20])))
     monkeypatch.setattr(outside_sector, "_prefers_products", lambda *_: by_products)
     monkeypatch.setattr(outside_sector, "_PRODUCTS_AT_ONCE", 20_000)
     shape = random_shape(rng)

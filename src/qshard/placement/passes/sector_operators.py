@@ -1,7 +1,6 @@
 """The rows of the passes that apply an operator to a sector, or measure it."""
 
 from collections.abc import Iterator
-from math import comb
 
 import numpy as np
 
@@ -10,7 +9,6 @@ from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass, SameS
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arrays import Floats, Ints
 from qshard.kernels.hamiltonian.multiply import ROW
-from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.placement.costs import WorkCounts
 from qshard.placement.passes.row import (
     Room,
@@ -23,12 +21,16 @@ from qshard.placement.passes.row import (
 )
 from qshard.placement.passes.sector_gates import BINOMIALS, largest_block
 from qshard.placement.routes import Routes, Transmission
-from qshard.placement.streaming import ROUND_DOUBLES, local_panels, streamed_panels
+from qshard.placement.streaming import (
+    PAULI_ROUND_DOUBLES,
+    Borrowing,
+    Results,
+    borrowed_panels,
+    borrowed_rows,
+    local_panels,
+)
 from qshard.state.layout import bits_of, mask_of
 from qshard.state.ownership import Ownership
-
-_ROUND_DOUBLES = 3 << 20
-"""About what a rank receives at once in a pass that fetches data."""
 
 
 def _opposite_spin_work(each: OppositeSpinPass, site: Site) -> WorkCounts:
@@ -84,22 +86,24 @@ def _same_spin_work(each: SameSpinPass, site: Site) -> WorkCounts:
     yield "same spin products", density * products
 
 
+def _panels(each: SameSpinPass, ownership: Ownership) -> list[Borrowing]:
+    assert ownership.sector
+    counts = sorted({pair[not each.on_rows] for pair in ownership.sector.counts})
+    return [borrowed_panels(ownership, each.on_rows, electrons) for electrons in counts]
+
+
 def _same_spin_sent(each: SameSpinPass, site: Site, routes: Routes) -> Iterator[Transmission]:
-    if bits := _streamed_bits(each, site.ownership):
-        vectors = site.phase.vectors
-        rounds = vectors * _rounds(site.ownership)
-        yield Transmission(routes.lent(vectors), routes.peers(1 << bits), rounds)
+    if _streamed_bits(each, site.ownership):
+        for panels in _panels(each, site.ownership):
+            yield panels.transmission(routes, site.phase.vectors)
 
 
 def _same_spin_scratch(each: SameSpinPass, room: Room) -> int:
-    assert room.shape.sector
-    orbitals = each.one_body.shape[1]
-    panel = PANEL_ROW * max(comb(orbitals, k[not each.on_rows]) for k in room.shape.sector.counts)
-    if not _streamed_bits(each, room.ownership):
-        return 2 * panel * local_panels(room.threads, panel)
-    # Panels, their results, and the pieces that the fullest rank lends.
-    lent, panels = _fullest_share(room.ownership), streamed_panels(room.ownership, panel)
-    return round(((2 + lent) * panels + lent) * panel)
+    every = _panels(each, room.ownership)
+    if _streamed_bits(each, room.ownership):
+        return max(panels.buffer_doubles(Results.APART) for panels in every)
+    panel = max(panels.item_doubles for panels in every)
+    return 2 * panel * local_panels(room.threads, panel)
 
 
 def _pair_work(each: PairPass, site: Site) -> WorkCounts:
@@ -118,28 +122,16 @@ def _pair_work(each: PairPass, site: Site) -> WorkCounts:
 
 
 def _pair_sent(each: PairPass, site: Site, routes: Routes) -> Iterator[Transmission]:
-    shape, vectors = site.holdings.stored.shape_in(site.layout), site.phase.vectors
-    doubles = sum(cores.row_cores * cores.doubles for cores in core_classes(each, shape))
-    times = doubles / shape.stored_doubles
-    waits = vectors * max(1, round(times * site.ownership.most_doubles / ROUND_DOUBLES))
-    yield Transmission(times * routes.lent(vectors), routes.others, waits)
+    for cores in core_classes(each, site.holdings.stored.shape_in(site.layout)):
+        yield borrowed_rows(site.ownership, cores).transmission(routes, site.phase.vectors)
 
 
 def _pair_scratch(each: PairPass, room: Room) -> int:
-    """Each thread holds one job twice. A round's rows are borrowed, and others are lent."""
+    """Each thread holds one job twice."""
     classes, ownership, threads = core_classes(each, room.shape), room.ownership, room.threads
     jobs = [cores.transposed_doubles for cores in classes for _ in range(cores.row_cores)[:threads]]
-    rounds = (
-        cores.doubles * min(streamed_panels(ownership, cores.doubles), cores.row_cores)
-        for cores in classes
-    )
-    buffer = (1 + _fullest_share(ownership)) * max(rounds, default=0) if ownership.ranks > 1 else 0
-    return 2 * sum(sorted(jobs)[-threads:]) + round(buffer)
-
-
-def _fullest_share(ownership: Ownership) -> float:
-    """In units of the mean rank's."""
-    return ownership.most_doubles * ownership.ranks / ownership.stored_doubles
+    buffers = (borrowed_rows(ownership, k).buffer_doubles(Results.IN_PLACE) for k in classes)
+    return 2 * sum(sorted(jobs)[-threads:]) + max(buffers, default=0) * (ownership.ranks > 1)
 
 
 def _pauli_work(each: SectorPauliPass, site: Site) -> WorkCounts:
@@ -154,15 +146,12 @@ def _pauli_sent(each: SectorPauliPass, site: Site, routes: Routes) -> Iterator[T
     global_flips = np.unique(each.terms.x & mask_of(layout[shard_bits:])).tolist()
     if flips := sorted(bits_of(x, layout) >> shard_bits for x in global_flips if x):
         volumes = sum(map(routes.to_partners, flips), np.zeros(site.ownership.ranks))
-        yield Transmission(volumes, routes.peers(len(flips)), _rounds(site.ownership))
+        rounds = -(-len(flips) * site.ownership.most_doubles // PAULI_ROUND_DOUBLES)
+        yield Transmission(volumes, routes.peers(len(flips)), rounds)
 
 
 def _flipped_bits(each: SectorPauliPass, site: Site) -> int:
     return bits_of(int(np.bitwise_or.reduce(each.terms.x)), site.layout)
-
-
-def _rounds(ownership: Ownership) -> int:
-    return -(-ownership.most_doubles // _ROUND_DOUBLES)
 
 
 OPPOSITE_SPIN = Row(

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from qshard.arrays import Floats
 from qshard.kernels.team import Team
 from qshard.kernels.vector import LANES
+from qshard.placement.streaming import Results
 from qshard.state.sector_format import PADDING_DOUBLES
 from qshard.sweeps.workspace import Workspace
 
@@ -60,9 +61,8 @@ def borrow(
     scratch_doubles: int,
     lend: Stage,
     compute: Stage,
+    results: Results = Results.NONE,
     take_back: Stage | None = None,
-    *,
-    results_apart: bool = False,
 ) -> None:
     """Runs one round for each transfer. All ranks must have equally many.
 
@@ -72,8 +72,8 @@ def borrow(
     """
     doubles = max((each.doubles for each in transfers), default=0) + PADDING_DOUBLES
     doubles += -doubles % (_BUFFER_STEP_DOUBLES if doubles > _BUFFER_STEP_DOUBLES else LANES)
-    results = doubles * results_apart
-    scratches, (buffer,) = team_memory(work.team, scratch_doubles, 1, doubles + results)
+    apart = doubles * (results is Results.APART)
+    scratches, (buffer,) = team_memory(work.team, scratch_doubles, 1, results.buffers * doubles)
 
     def exchange(buffer: Floats, sends: dict[int, slice], receives: dict[int, slice]) -> None:
         work.exchange_buffers(
@@ -84,12 +84,12 @@ def borrow(
         )
 
     for number, transfer in enumerate(transfers):
-        each = Round(number, scratches, buffer, results)
+        each = Round(number, scratches, buffer, apart)
         lend(each)
         exchange(buffer, transfer.lent, transfer.borrowed)
         compute(each)
         if take_back:
-            exchange(buffer[results:], transfer.borrowed, transfer.lent)
+            exchange(buffer[apart:], transfer.borrowed, transfer.lent)
             take_back(each)
 
 

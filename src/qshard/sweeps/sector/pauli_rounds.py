@@ -16,14 +16,12 @@ from msgspec.structs import replace
 
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import bit_counts
+from qshard.placement.streaming import PAULI_ROUND_DOUBLES
 from qshard.state.ownership import Ownership
 from qshard.state.sector import Counts
 from qshard.state.sector_format import Matrix, SectorFormat
 from qshard.state.strings import connects, strings
 from qshard.sweeps.sector.borrowing import Transfer
-
-ROUND_DOUBLES = 1 << 21
-"""About the most that a rank receives at once, unless single rows are longer."""
 
 
 class Need(NamedTuple):
@@ -59,9 +57,10 @@ class Rounds:
         self._reached = cache(self._find_reached)
         for bits in range(self._format.row_bits + 1):
             self.bits = bits
-            self._most_keys = ROUND_DOUBLES // max(1, self._largest_transfer())
+            self._most_keys = PAULI_ROUND_DOUBLES // max(1, self._largest_transfer())
             held = 0 if counts == self._format.counts else self._most_doubles(self._targets, 0)
-            if held <= ROUND_DOUBLES and all(len(self._keys(x)) <= self._most_keys for x in flips):
+            are_few = all(len(self._keys(x)) <= self._most_keys for x in flips)
+            if held <= PAULI_ROUND_DOUBLES and are_few:
                 break
 
     @property

@@ -12,7 +12,7 @@ from qshard.kernels.sector.molecular.pair_tables import Jobs
 from qshard.kernels.sector.molecular.same_tables import PREFIX_BITS
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import bit_counts, deposit_bits
-from qshard.placement.streaming import streamed_panels
+from qshard.placement.streaming import borrowed_rows
 from qshard.state.strings import strings
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.borrowing import Transfer
@@ -74,8 +74,7 @@ class JobDealer:
     def rounds(self, rank: int) -> list[PairRound]:
         ownership, jobs = self._binding.ownership, self._cores.row_cores
         ranks = ownership.ranks
-        count = -(-jobs // (ranks * streamed_panels(ownership, self._cores.doubles)))
-        step = ranks * -(-jobs // (ranks * count))
+        step = ranks * borrowed_rows(ownership, self._cores).items_a_round
         pieces = self._pieces(rank, lambda jobs, owners: (jobs % ranks == rank) | (owners == rank))
         pieces = pieces[np.argsort(pieces[:, _JOB], kind="stable")]
         firsts = range(0, jobs, step)

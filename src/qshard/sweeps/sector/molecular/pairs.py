@@ -10,6 +10,7 @@ from qshard.arithmetic.sector_molecular import PairPass
 from qshard.arrays import Floats
 from qshard.kernels.sector.molecular.pair_tables import Jobs
 from qshard.kernels.sector.molecular.pairs import apply_pairs, move_pieces, scratch_for
+from qshard.placement.streaming import Results
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.sector.binding import Binding
@@ -79,7 +80,7 @@ class _PairProduct:
 
         lend = partial(move, work.psi, False)
         take_back = None if work.lam is None else partial(move, work.lam, True)
-        borrow(work, transfers, self.scratch_doubles, lend, multiply, take_back)
+        borrow(work, transfers, self.scratch_doubles, lend, multiply, Results.IN_PLACE, take_back)
 
     def _multiply(
         self, work: Workspace, scratches: Floats, jobs: Jobs, source: Floats, target: Floats | None

@@ -10,7 +10,7 @@ from qshard.arithmetic.sector_molecular import SameSpinPass
 from qshard.kernels.sector.molecular import same_tables as at
 from qshard.kernels.sector.molecular.same_spin import SCRATCH_DOUBLES, apply_same_spin
 from qshard.kernels.state.sums import clear
-from qshard.placement.streaming import local_panels, streamed_panels
+from qshard.placement.streaming import Results, borrowed_panels, local_panels
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.sector.binding import Binding
@@ -75,7 +75,7 @@ class _Product:
             weights.values,
         )
         self._order, self._dealer = order, PanelDealer(binding, each.on_rows, electrons)
-        self._ownership = binding.ownership
+        self._borrowing = borrowed_panels(binding.ownership, each.on_rows, electrons)
         self._schedule = cache(self._dealer.schedule)
         products = comb(electrons, 2) * comb(orbitals - electrons + 2, 2) * len(weights.values)
         self._panel_work = int(self._dealer.panel_doubles * (40 + products * weights.density))
@@ -84,7 +84,7 @@ class _Product:
         size, panel_doubles = work.team.size, self._dealer.panel_doubles
         together = 0 if size == 1 else ceil(_GROUPS_A_THREAD * size / self._order.parallelism)
         if self._dealer.is_streamed:
-            panels = streamed_panels(self._ownership, panel_doubles)
+            panels = self._borrowing.items_a_round
             self._stream(work, self._schedule(work.rank, panels), together)
             return
         panels = local_panels(size, panel_doubles)
@@ -116,8 +116,8 @@ class _Product:
             SCRATCH_DOUBLES,
             lambda each: call(each, at.GATHER, 0),
             multiply,
+            Results.APART,
             None if work.lam is None else lambda each: call(each, at.SCATTER, each.results),
-            results_apart=True,
         )
 
     def _call(
