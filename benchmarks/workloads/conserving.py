@@ -9,6 +9,7 @@ import math
 import subprocess
 import sys
 from collections.abc import Iterator
+from functools import partial
 from itertools import combinations, count
 from pathlib import Path
 
@@ -22,6 +23,7 @@ from benchmarks.workloads import molecules
 from benchmarks.workloads.ansatze import random_params
 from benchmarks.workloads.families import excite
 from benchmarks.workloads.molecules import Integrals
+from benchmarks.workloads.orders import UCCSD_ORDERS, Excitation, fabric, hubbard_lattice, hva
 from benchmarks.workloads.spellings import (
     SPELLINGS,
     excitation_definitions,
@@ -34,8 +36,8 @@ from qshard.model.circuit import Gate
 _EXCITATIONS, _ADAPT_EXCITATIONS, _CHAIN_LAYERS = 1200, 3000, 12
 
 
-def _strongest(molecule: Integrals, number: int) -> list[tuple[int, ...]]:
-    """All singles, and the doubles with the largest MP2 amplitudes."""
+def _singles_and_doubles(molecule: Integrals) -> tuple[list[Excitation], list[Excitation]]:
+    """All singles, and the doubles with the largest MP2 amplitudes, the largest last."""
     qubits, filled, mp2 = 2 * len(molecule.one_body), molecule.electrons, molecule.mp2_doubles()
 
     def direct(i: int, j: int, a: int, b: int) -> float:
@@ -49,7 +51,11 @@ def _strongest(molecule: Integrals, number: int) -> list[tuple[int, ...]]:
     }
     singles = [(i, a) for i in range(filled) for a in range(filled + i % 2, qubits, 2)]
     doubles = sorted(filter(strengths.get, strengths), key=strengths.get)
-    return sorted(doubles[len(singles) - number :]) + singles
+    return singles, doubles[len(singles) - _EXCITATIONS :]
+
+
+def _strongest(molecule: Integrals) -> list[Excitation]:
+    return UCCSD_ORDERS["pennylane"](*_singles_and_doubles(molecule))
 
 
 def _fermionic(moves: list[tuple[int, ...]]) -> Iterator[Op]:
@@ -59,14 +65,18 @@ def _fermionic(moves: list[tuple[int, ...]]) -> Iterator[Op]:
 
 def uccsd(molecule: Integrals, rng: Generator) -> Iterator[Op]:
     """Ordered so that long runs stay on few qubits, doubles first."""
-    gates = [Gate("x", modes) for modes in _strongest(molecule, _EXCITATIONS)]
+    gates = [Gate("x", modes) for modes in _strongest(molecule)]
     parts = ([gate for gate in gates if len(gate.qubits) == size] for size in (4, 2))
     return _fermionic([gate.qubits for part in parts for gate in ordered_for_locality(part)])
 
 
+def ordered_uccsd(order: str, molecule: Integrals, rng: Generator) -> Iterator[Op]:
+    return _fermionic(UCCSD_ORDERS[order](*_singles_and_doubles(molecule)))
+
+
 def adapt(molecule: Integrals, rng: Generator) -> Iterator[Op]:
     """The same excitations, drawn at random, as ADAPT-VQE might pick them."""
-    moves = _strongest(molecule, _EXCITATIONS)
+    moves = _strongest(molecule)
     return _fermionic([moves[k] for k in rng.integers(len(moves), size=_ADAPT_EXCITATIONS)])
 
 
@@ -117,6 +127,9 @@ _MOLECULAR = {
     "excite": random_excitations,
     "spinorbit": spin_orbit,
     "lucj": lucj,
+    "fabric": fabric,
+    "hva": hva,
+    **{f"uccsd.{order}": partial(ordered_uccsd, order) for order in UCCSD_ORDERS},
 }
 
 
@@ -134,13 +147,14 @@ def write_conserving(folder: Path, seed: int) -> None:
         )
         (folder / "hamiltonian.txt").write_text(" +\n".join(lines))
     else:
-        molecule = molecule_of(qubits // 2, "water" in variants)
+        size, is_lattice = qubits // 2, family == "hva"
+        molecule = hubbard_lattice(size) if is_lattice else molecule_of(size, "water" in variants)
         molecule.save(folder / "FCIDUMP")
         blocked = family == "lucj" or "blocked" in variants
         if family.startswith("ansatz."):
             _write_ansatz(folder, family.removeprefix("ansatz."), blocked, seed)
             return
-        ops = [Op("x", (qubit,)) for qubit in range(molecule.electrons)]
+        ops = [Op("x", (qubit,)) for qubit in range(molecule.electrons) if not is_lattice]
         ops += _MOLECULAR[family](molecule, rng)
         moved = molecule.electrons if family == "lucj" else len(ops) * blocked
         ops[:moved] = [

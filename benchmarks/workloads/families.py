@@ -1,8 +1,9 @@
-"""Synthetic circuits. The three for training have about 1,200 angles at any width."""
+"""Synthetic circuits. Those for training have about 1,200 angles at any width."""
 
 import math
 from collections.abc import Iterator
-from itertools import count
+from functools import partial
+from itertools import count, product
 
 from numpy.random import Generator
 
@@ -45,6 +46,16 @@ def excite(qubits: int, rng: Generator) -> Iterator[Op]:
             chosen = rng.permutation(qubits)[: 2 * half]
         name = "single_excitation" if half == 1 else "double_excitation"
         yield Op(name, tuple(chosen.tolist()), parameter=parameter)
+
+
+def su2(is_circular: bool, qubits: int, rng: Generator) -> Iterator[Op]:
+    """Complex: Qiskit's EfficientSU2, with a staircase of CX between layers of RY and RZ."""
+    parameters = count()
+    for layer in range(round(_ANGLES / (2 * qubits))):
+        for target in range(not is_circular, qubits if layer else 0):
+            yield Op("cx", ((target - 1) % qubits, target))
+        for name, qubit in product(("ry", "rz"), range(qubits)):
+            yield Op(name, (qubit,), parameter=next(parameters))
 
 
 def qft(qubits: int, rng: Generator) -> Iterator[Op]:
@@ -90,4 +101,5 @@ def _random_gate(qubit: int, rng: Generator) -> Op:
 
 
 TRAINING = {"ladder": ladder, "scramble": scramble, "excite": excite}
+SU2 = {"su2.linear": partial(su2, False), "su2.circular": partial(su2, True)}
 FORWARD = {"qft": qft, "random": random, "volume": volume}

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from benchmarks.recipe import Recipe
 from benchmarks.workloads.ansatze import LATTICE, MOLECULAR, random_params
 from benchmarks.workloads.encodings import encoded, encoding_gates, reordering_signs, tapered
-from benchmarks.workloads.families import FORWARD, TRAINING
+from benchmarks.workloads.families import FORWARD, SU2, TRAINING
 from benchmarks.workloads.molecules import Integrals, hydrogen_cluster, real_molecule
 from benchmarks.workloads.spellings import (
     SPELLINGS,
@@ -25,10 +25,10 @@ from qshard.formats import read_hamiltonian, write_operator
 from qshard.model.pauli import PauliSum
 
 
-def write_workload(folder: Path) -> None:
+def write_workload(folder: Path, seed: int = 0) -> None:
     family, width, variant = (folder.name + "-").split("-")[:3]
     folder.mkdir(parents=True, exist_ok=True)
-    recipe, molecule = _recipe(family, int(width), variant)
+    recipe, molecule = _recipe(family, int(width), variant, seed)
     if molecule:
         molecule.save(folder / "FCIDUMP")
         operator = read_hamiltonian(
@@ -55,8 +55,8 @@ def write_workload(folder: Path) -> None:
     recipe.save(folder)
 
 
-def _recipe(family: str, qubits: int, variant: str) -> tuple[Recipe, Integrals | None]:
-    rng = np.random.default_rng([qubits, *family.encode()])
+def _recipe(family: str, qubits: int, variant: str, seed: int) -> tuple[Recipe, Integrals | None]:
+    rng = np.random.default_rng([qubits + 64 * seed, *family.encode()])
     if family in FORWARD:
         return Recipe(qubits, list(FORWARD[family](qubits, rng))), None
     if family in LATTICE:
@@ -65,7 +65,7 @@ def _recipe(family: str, qubits: int, variant: str) -> tuple[Recipe, Integrals |
         build, name = MOLECULAR[family]
         molecule = real_molecule(name, qubits // 2)
         return build(molecule, rng), molecule
-    ops = list(TRAINING[family](qubits, rng))
+    ops = list((TRAINING | SU2)[family](qubits, rng))
     recipe = Recipe(qubits, ops, random_params(ops, rng), tapered=variant == "tapered")
     recipe.blocked = variant in ("blocked", "tapered")
     if variant == "blocked":
