@@ -1,0 +1,177 @@
+"""Committed steps on machines that are network namespaces with limited links.
+
+python -m benchmarks.limited_links WORKLOAD... --machines 31 --mbit 1000 --python OLD --python NEW
+
+Each interpreter's qshard gets a standing cluster on the same machines, and they train alternately.
+Beside each step stand its floors, as the kernel counts them: the time that the busiest link needs
+for its bytes, and the processor time of the busiest machine.
+A run's first and last steps are not timed.
+"""
+
+import argparse
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from collections import Counter
+from contextlib import closing, suppress
+from itertools import product
+from pathlib import Path
+from statistics import geometric_mean, median
+
+import psutil
+
+from faultlab.rig.sandbox import Sandbox
+from tests.support.programs import require_programs
+
+_FIRST_PORT = 7340
+_OWN_INSTALLATION = {"PYTHONPATH": ""}
+
+
+class Network:
+    def __init__(self, sandbox, machines, cores):
+        """Machines get `cores` each, in turn, of those that this process may use."""
+        self.sandbox, self.cores = sandbox, cores
+        self.names = [f"m{number}" for number in range(machines)]
+        for name in self.names:
+            sandbox.add_machine(name)
+        usable = sorted(os.sched_getaffinity(0))
+        self.cores_of = {
+            name: ",".join(str(usable[(number * cores + k) % len(usable)]) for k in range(cores))
+            for number, name in enumerate(self.names)
+        }
+
+    def limit(self, mbit_s):
+        burst_kb = max(128, mbit_s // 4)
+        shaper = f"tbf rate {mbit_s}mbit burst {burst_kb}kb latency 20ms" if mbit_s else "pfifo"
+        for name in self.names:
+            self.sandbox.shell(f"tc qdisc replace dev eth0 root {shaper}", machine=name)
+            self.sandbox.shell(f"tc qdisc replace dev {name} root {shaper}")
+
+    def bytes_so_far(self, hub_pid):
+        """On each link, in each direction."""
+        rows = (line.split() for line in Path(f"/proc/{hub_pid}/net/dev").read_text().splitlines())
+        links = {row[0].rstrip(":"): row for row in rows}
+        return Counter({(name, k): int(links[name][k]) for name in self.names for k in (1, 9)})
+
+    def processor_seconds(self, processes):
+        seconds = Counter()
+        for process, machine in processes:
+            with suppress(psutil.NoSuchProcess):
+                seconds[machine] += sum(process.cpu_times()[:2]) / self.cores
+        return seconds
+
+
+class Cluster:
+    """Its coordinator has no slots, and runs on the hub."""
+
+    def __init__(self, network, python, folder, port):
+        self.network, self.python, self.file = network, python, folder / f"{port}.toml"
+        hub = network.sandbox.addresses["m0"].removesuffix("1") + "254"
+        places = "--data-folder", folder / f"{port}", "--ledger-folder", folder / f"ledger-{port}"
+        init = "cluster", "init", "--hosts", hub, "--port", port, "--ledger", "directory", *places
+        assert self.start(*init, stderr=subprocess.DEVNULL).wait() == 0
+        with (folder / f"{port}.log").open("ab") as log:
+            self.start("node", "--name", "hub", "--slots", 0, stderr=log)
+            for name in network.names:
+                self.start("node", "--name", name, "--slots", 1, machine=name, stderr=log)
+        while len(self.nodes()) <= len(network.names):
+            pass
+
+    def start(self, *arguments, machine="hub", **options):
+        pinned = ["taskset", "-c", self.network.cores_of[machine]] if machine != "hub" else []
+        command = *pinned, self.python, "-m", "qshard", *arguments, "--cluster", self.file
+        return self.network.sandbox.spawn(command, machine, _OWN_INSTALLATION, **options)
+
+    def nodes(self):
+        status = self.start("cluster", "status", "--json", stdout=subprocess.PIPE)
+        return json.loads(status.communicate()[0])["nodes"]
+
+    def train(self, workload, run, steps, options):
+        """Each step's own report, with the kernel's counts."""
+        network, sandbox = self.network, self.network.sandbox
+        operator = next(each for each in _OPERATORS if (workload / each).exists())
+        files = workload / "circuit.qasm", workload / operator, "--params", workload / "params.txt"
+        fixed = ["--save-state", "never", "--json", "--optimizer", "sgd"]
+        command = "train", *files, "--run", run, "--steps", steps + 2, *fixed, *options
+        client = self.start(*command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        reports, before, processes = [], None, None
+        for line in client.stdout:
+            sent = network.bytes_so_far(client.pid)
+            processes = processes or [(p, sandbox.machine_of(p.pid)) for p in sandbox.processes()]
+            now = sent, network.processor_seconds(processes)
+            if before:
+                link, processor = (new - old for new, old in zip(now, before, strict=True))
+                busiest = {"link_bytes": max(link.values()), "processor_s": max(processor.values())}
+                reports.append(json.loads(line) | busiest)
+            before = now
+            if len(reports) == steps:  # After the last step the ranks are gone.
+                break
+        client.communicate()
+        assert client.returncode == 0, f"qshard {' '.join(map(str, command))} failed"
+        return reports
+
+
+_OPERATORS = "FCIDUMP", "FCIDUMP.gz", "hamiltonian.txt.gz", "hamiltonian.txt"
+
+
+def summary(reports, mbit_s):
+    seconds = [each["seconds"] for each in reports]
+    link_bytes = median(each["link_bytes"] for each in reports)
+    return {
+        "step_s": round(median(seconds), 3),
+        "worst_s": round(max(seconds), 3),
+        "wire_s": round(8e-6 * link_bytes / mbit_s, 3) if mbit_s else None,
+        "processor_s": round(median(each["processor_s"] for each in reports), 3),
+        "bytes_sent": reports[-1]["bytes_sent"],
+        "ranks": reports[-1]["active_ranks"],
+        "retries": sum(each["retries"] for each in reports),
+        "energy": reports[-1]["energy"],
+    }
+
+
+def compare(network, clusters, arguments):
+    options = ["--threads", arguments.cores]
+    options += [] if arguments.ranks == "auto" else ["--ranks", arguments.ranks]
+    for mbit_s in arguments.mbit:
+        network.limit(mbit_s)
+        gains = []
+        for workload in arguments.workloads:
+            reports = {cluster: [] for cluster in clusters}
+            for repeat, cluster in product(range(arguments.repeats), clusters):
+                run = f"{workload.name}-{mbit_s}-{repeat}"
+                reports[cluster] += cluster.train(workload, run, arguments.steps, options)
+            rows = [summary(reports[cluster], mbit_s) for cluster in clusters]
+            for number, row in enumerate(rows):
+                head = {"workload": workload.name, "mbit_s": mbit_s, "python": number}
+                print(json.dumps(head | row), flush=True)
+            assert all(abs(row["energy"] - rows[0]["energy"]) < 1e-9 for row in rows)
+            gains.append(rows[0]["step_s"] / rows[-1]["step_s"])
+        if len(clusters) > 1:
+            print(json.dumps({"mbit_s": mbit_s, "first_over_last": geometric_mean(gains)}))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workloads", nargs="+", type=lambda text: Path(text).resolve())
+    parser.add_argument("--machines", type=int, default=4)
+    parser.add_argument("--cores", type=int, default=1, help="of each machine")
+    parser.add_argument("--ranks", default="all", help="a number, all, or auto")
+    parser.add_argument("--mbit", type=int, nargs="+", default=[1000], help="0 for no limit")
+    parser.add_argument("--python", action="append", help="one with qshard installed; repeatable")
+    parser.add_argument("--steps", type=int, default=2, help="timed in each run")
+    parser.add_argument("--repeats", type=int, default=1, help="runs with each interpreter")
+    arguments = parser.parse_args()
+    require_programs("ip", "nft")
+    with tempfile.TemporaryDirectory() as folder, closing(Sandbox()) as sandbox:
+        network = Network(sandbox, arguments.machines, arguments.cores)
+        clusters = [
+            Cluster(network, python, Path(folder), port)
+            for port, python in enumerate(arguments.python or [sys.executable], _FIRST_PORT)
+        ]
+        compare(network, clusters, arguments)
+
+
+if __name__ == "__main__":
+    main()
