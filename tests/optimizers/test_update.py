@@ -38,7 +38,7 @@ def descend(settings, function, start, steps):
         energy, gradient = function(state.point)
         move = update(settings, state, step, energy, gradient, 0, lambda rows: rows)
         yield state.point, energy, move
-        if move.converged:
+        if move.converged or move.stalled:
             return
         state = move.state
 
@@ -130,10 +130,10 @@ def test_lbfgs_descends_and_resolves_the_minimum_below_the_rounding_of_the_energ
 
 
 @pytest.mark.parametrize("history", HISTORIES)
-def test_lbfgs_gives_up_at_the_iterate_when_no_step_helps(history):
+def test_lbfgs_stalls_at_the_iterate_when_no_step_helps(history):
     start, settings = np.array([1.0]), OptimizerSettings("lbfgs", history=history)
     run = list(descend(settings, lambda x: (x[0], -np.ones(1)), start, 50))
-    assert run[-1][2].converged
+    assert run[-1][2].stalled and not run[-1][2].converged
     assert [move.accepted for *_, move in run] == [True] + [False] * 10
     assert run[-1][2].state.point == start
 

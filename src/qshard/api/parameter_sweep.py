@@ -57,6 +57,7 @@ class SweepPoint(Struct, frozen=True, eq=False):
     params: Floats | None = None
     ccsd_t_energy: float | None = None
     """Where full CI was not computed."""
+    stalled: bool = False
 
 
 class _PointCall(NamedTuple):
@@ -253,6 +254,7 @@ class _Sweeping:
                 reference_energy=solved.reference_energy if solved else None,
                 exact_energy=solved.exact_energy if solved else None,
                 params=status.params,
+                stalled=status.stalled,
                 ccsd_t_energy=solved.ccsd_t_energy if solved else None,
             )
         self._client.release(run)

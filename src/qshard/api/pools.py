@@ -15,6 +15,7 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.optimizers.scale import tolerance_scale
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 
 PoolLike: TypeAlias = CircuitLike | Iterable[PauliSum | str]
@@ -36,14 +37,20 @@ def with_pool(
     circuit = load_circuit(pool if is_circuit else _pauli_pool(pool, qubits))  # type: ignore[arg-type]
     if circuit.qubits != qubits:
         raise InputError(f"the pool has {circuit.qubits} qubits, and the circuit {qubits}")
-    adaptation = Adaptation(
-        circuit, completed(AdaptLimits, limits, asdict(stored.limits) if stored else {})
-    )
+    base = stored.limits if stored else _default_limits(problem.hamiltonian)
+    adaptation = Adaptation(circuit, completed(AdaptLimits, limits, asdict(base)))
     if not (used := {generator for generator, _ in adaptation.terms}):
         raise InputError("the pool is empty")
     if idle := set(range(len(circuit.parameters))) - used:
         raise InputError(f"the pool's parameter {circuit.parameters[min(idle)]} has no gate")
     return replace(problem, adaptation=adaptation)
+
+
+def _default_limits(hamiltonian: PauliSum | None) -> AdaptLimits:
+    usual, scale = AdaptLimits(), tolerance_scale(hamiltonian)
+    return replace(
+        usual, pool_gradient=scale * usual.pool_gradient, pool_gain=scale * usual.pool_gain
+    )
 
 
 def _pauli_pool(generators: Iterable[PauliSum | str], qubits: int) -> Circuit:

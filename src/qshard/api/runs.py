@@ -9,6 +9,7 @@ from qshard.api.connection import (
     RunLike,
     announce,
     connected,
+    log,
     run_name,
     run_ref,
 )
@@ -75,7 +76,14 @@ def follow(connection: Connection, events: RunEvents, on_step: OnStep | None) ->
         elif on_step is not None:
             on_step(event)
     found = connection.client.status(events.run)
-    if found.state == "done" and not found.converged and found.step < events.steps:
+    if found.stalled:
+        log.warning(
+            "warning: the optimizer stalled at step %d, and has not converged: it found no lower "
+            "energy, although the gradient is not small. Check that every angle is a smooth "
+            "function of the parameters, or begin a new run from this one with --warm-start.",
+            found.step,
+        )
+    elif found.state == "done" and not found.converged and found.step < events.steps:
         raise QshardError(
             f"the run ended at step {found.step}, short of the {events.steps} asked for. Another "
             "command lowered that, or the ledger was rolled back. The same command goes on with it"

@@ -152,4 +152,8 @@ def spin_orbital_integrals(molecule: Molecule) -> tuple[Numbers, Numbers]:
 
 
 def _quotient(drive: Numbers, gaps: Floats) -> Numbers:
-    return drive / np.where(np.abs(gaps) > _SMALLEST_GAP, gaps, np.inf)
+    """An amplitude that is no longer an angle becomes that of two degenerate levels."""
+    found: Numbers = drive / np.where(np.abs(gaps) > _SMALLEST_GAP, gaps, np.inf)
+    diverged = np.abs(found) > np.pi
+    found[diverged] *= np.pi / 4 / np.abs(found[diverged])
+    return found

@@ -151,7 +151,7 @@ def _cells(row: "SweepPoint", on_lattice: bool) -> dict[str, str]:
     errors = {f"error ({unit})": row.exact_energy, f"above CCSD(T) ({unit})": row.ccsd_t_energy}
     return {
         "point": row.point,
-        "state": "converged" if row.converged else row.state,
+        "state": "converged" if row.converged else "stalled" if row.stalled else row.state,
         "steps": str(row.step),
         **{name: "" if value is None else f"{value:.10f}" for name, value in energies.items()},
         **{

@@ -161,6 +161,7 @@ def show_outcome(status: "RunStatus", as_json: bool) -> None:
         done = counted(status.step, "step") if status.steps == UNLIMITED_STEPS else done
         raise QshardError(f"the run is {status.state} after {done}; qshard resume goes on with it")
     verb = "The optimizer converged" if status.converged else "Done"
+    verb = "The optimizer stalled, without converging," if status.stalled else verb
     energy = "" if status.energy is None else f" Energy {status.energy:.12f}"
     (say if as_json else print)(f"{verb} after {counted(status.step, 'step')}.{energy}")
 

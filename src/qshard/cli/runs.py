@@ -163,7 +163,9 @@ def _show_status(run: "RunStatus", as_json: bool) -> None:
 def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:
     hosts, leader = {rank.host for rank in run.ranks}, run.coordinator
     rows = {
-        "state": run.state + ", optimizer converged" * run.converged,
+        "state": run.state
+        + ", optimizer converged" * run.converged
+        + ", optimizer stalled" * run.stalled,
         "reason": run.message,
         "step": str(run.step) + f" of {run.steps}" * (run.steps != UNLIMITED_STEPS),
         "progress": run.progress,

@@ -2,14 +2,18 @@
 
 A gate of angle a that mixes the reference with one other determinant has the curvature
 (E' - E) / 2 at a = 0, where E and E' are their energies. For a molecule these are the
-Epstein-Nesbet denominators. The bits are the same on every machine.
+Epstein-Nesbet denominators. They say how far to move only while they are larger than the
+couplings between determinants, which bound the curvature otherwise.
+The bits are the same on every machine.
 """
 
 import numpy as np
 
 from qshard.arrays import Floats
 from qshard.model.expression import linear_form
+from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.numerics.bit_tables import bit_counts, parities
 
 _EXCITATIONS = {
     "fermionic_single": 0.5,
@@ -25,7 +29,10 @@ _FLOOR = 0.05
 
 
 def estimate_curvatures(problem: Problem) -> Floats | None:
-    """None unless the circuit is X gates and then excitations of that state, in every parameter."""
+    """None unless the circuit is X gates and then excitations of that state, in every parameter.
+
+    Also None if the diagonal is too flat to tell the parameters apart.
+    """
     reference, uses = 0, list[tuple[int, float, int]]()
     for gate in problem.circuit.gates:
         mask = sum(1 << qubit for qubit in gate.qubits)
@@ -49,6 +56,18 @@ def estimate_curvatures(problem: Problem) -> Floats | None:
     ):
         sign = -1 if int(z & reference).bit_count() % 2 else 1
         gaps -= 2 * sign * coefficient * (np.bitwise_count(masks & z) & 1)
+    if not np.median(np.abs(gaps)) > _largest_coupling(hamiltonian, reference):
+        return None
     curvatures = np.bincount(parameters, weights * np.abs(gaps), count)
     floor = _FLOOR * np.median(curvatures)
-    return np.maximum(curvatures, floor) if 1e-9 < floor < 1e9 else None
+    return np.maximum(curvatures, floor) if floor > 0 else None
+
+
+def _largest_coupling(hamiltonian: PauliSum, reference: int) -> float:
+    """Of the reference to another determinant, or of a single term if that is larger."""
+    moves = hamiltonian.x != 0
+    x, z, coefficients = hamiltonian.x[moves], hamiltonian.z[moves], hamiltonian.coefficients[moves]
+    ys, flips = bit_counts(x & z), np.unique(x, return_inverse=True)[1]
+    signed = coefficients * (1 - (ys & 2)) * (1 - 2 * parities(z & reference))
+    elements = np.bincount(2 * flips + (ys & 1), signed)  # Real and imaginary parts.
+    return float(np.abs(np.concatenate([elements, coefficients])).max(initial=0.0))

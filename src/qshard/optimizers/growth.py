@@ -39,9 +39,12 @@ def grown(settings: OptimizerSettings, state: OptimizerState, new: NewParameters
         scalars=state.scalars[2:],
         basis=None if state.basis is None else np.insert(state.basis, before, 0, 1),
     )
-    curvatures = np.ones(len(before)) if new.curvatures is None else new.curvatures
-    curvatures = np.maximum(curvatures, np.abs(new.gradient) / _LONGEST_MOVE).clip(_LEAST_CURVATURE)
+    factor = state.energy_factor or 1.0
+    gradient = factor * new.gradient
+    curvatures = np.ones(len(before)) if new.curvatures is None else factor * new.curvatures
+    curvatures = np.maximum(curvatures, np.abs(gradient) / _LONGEST_MOVE).clip(_LEAST_CURVATURE)
     if settings.name == "lbfgs" and wider.scalars:
         grow = grow_reduced if has_reduced_hessian(settings) else grow_lbfgs
-        wider = grow(wider, new.positions, new.gradient, curvatures)
-    return replace(wider, scalars=(state.scalars[0], 0.0, *wider.scalars))
+        wider = grow(wider, new.positions, gradient, curvatures)
+    scalars = state.scalars[0], 0.0, *wider.scalars
+    return replace(wider, scalars=scalars, energy_factor=state.energy_factor, stalled=False)

@@ -50,14 +50,21 @@ def move_lbfgs(settings: OptimizerSettings, state: OptimizerState, seen: Observa
     pairs = [*pairs, _Pair(state.point - iterate, seen.gradient - gradient)][-settings.history :]
     products = _products(seen, direction, pairs)
     trial = LinePoint(search.length, seen.energy, products.slope)
-    if search.accepts(trial):
+    if search.accepts(trial, seen.least_energy):
         newest = len(pairs) - 1
         convex = products.move_change[newest, newest] > 0 < products.change_change[newest, newest]
         return _iterate(settings, state.point, seen, pairs if convex else [], products)
-    if search.exhausted:
-        # Start afresh at the iterate. If even steepest descent failed, that is the minimum.
-        return Move(start_lbfgs(settings, iterate), accepted=False, converged=not rows)
-    search = search.after(trial)
+    afresh = Move(start_lbfgs(settings, iterate), accepted=False)
+    if not search.exhausted:
+        search = search.after(trial, seen.least_energy)
+    elif rows:
+        return afresh
+    elif search.shows_a_minimum(math.sqrt(seen.dots([(gradient, gradient)])[0]), seen.weight):
+        return afresh._replace(converged=True)
+    elif shorter := search.shortened(trial, seen.weight):
+        search = shorter
+    else:
+        return afresh._replace(stalled=True)
     point = iterate + search.length * direction
     return Move(OptimizerState(point, state.vectors, search.to_scalars()), accepted=False)
 
@@ -84,7 +91,7 @@ def _iterate(
 ) -> Move:
     """Take `point` as the iterate, and begin a line search from it."""
     norm = math.sqrt(products.gradient_squared)
-    if not norm >= SMALLEST_GRADIENT:
+    if norm < SMALLEST_GRADIENT:
         return Move(start_lbfgs(settings, point), converged=True)
     direction, slope = _quasi_newton(seen.gradient, pairs, products) if pairs else (point, 0.0)
     if not slope < 0:

@@ -8,6 +8,8 @@ _CURVATURE = 0.9
 _GROWTH = 4.0
 _MOST_TRIALS = 10
 _ENERGY_ROUNDING = 1e-14
+_UNRESOLVED_FALL, _SMALL_GRADIENT = 1e-12, 1e-6
+"""Of the Hamiltonian's weight. At a usual curvature, such a gradient promises such a fall."""
 
 
 class LinePoint(NamedTuple):
@@ -45,23 +47,43 @@ class Search(NamedTuple):
     def exhausted(self) -> bool:
         return self.trials >= _MOST_TRIALS
 
-    def accepts(self, trial: LinePoint) -> bool:
-        flat_enough = trial.slope >= _CURVATURE * self.origin.slope
-        return self.descends(trial) and (flat_enough or self.exhausted)
+    @property
+    def promised_fall(self) -> float:
+        """By the origin's slope, over the length of the trial."""
+        return -self.origin.slope * self.length
 
-    def after(self, rejected: LinePoint) -> "Search":
-        descends = self.descends(rejected)
+    def accepts(self, trial: LinePoint, least_energy: float) -> bool:
+        flat_enough = trial.slope >= _CURVATURE * self.origin.slope
+        return self.descends(trial, least_energy) and (flat_enough or self.exhausted)
+
+    def after(self, rejected: LinePoint, least_energy: float) -> "Search":
+        descends = self.descends(rejected, least_energy)
         short, long = (rejected, self.long) if descends else (self.short, rejected)
         length = _interpolate(short, long) if long.length else _GROWTH * short.length
         return Search(self.origin, short, long, length, self.trials + 1)
 
-    def descends(self, trial: LinePoint) -> bool:
+    def descends(self, trial: LinePoint, least_energy: float) -> bool:
         """Where rounding hides the change in energy, the slope decides (Hager and Zhang)."""
         origin = self.origin
         change = trial.energy - origin.energy
-        if abs(change) <= _ENERGY_ROUNDING * abs(origin.energy):
+        if abs(change) <= _ENERGY_ROUNDING * max(abs(origin.energy), least_energy):
             return trial.slope <= (2 * _SUFFICIENT_DECREASE - 1) * origin.slope
         return change <= _SUFFICIENT_DECREASE * trial.length * origin.slope
+
+    def shows_a_minimum(self, gradient_norm: float, weight: float) -> bool:
+        """Whether rounding explains that this search along the steepest descent has failed."""
+        return self._is_unresolved(weight) and gradient_norm <= _SMALL_GRADIENT * weight
+
+    def shortened(self, last: LinePoint, weight: float) -> "Search | None":
+        """A new search below the `last` trial of this failed one, if that was still too long."""
+        origin = self.origin
+        is_linear = abs(last.slope - origin.slope) <= (_CURVATURE - 1) * origin.slope
+        if is_linear or self._is_unresolved(weight):
+            return None
+        return Search.begin(origin.energy, origin.slope, self.length / _GROWTH)
+
+    def _is_unresolved(self, weight: float) -> bool:
+        return self.promised_fall <= _UNRESOLVED_FALL * max(abs(self.origin.energy), weight)
 
 
 def _interpolate(short: LinePoint, long: LinePoint) -> float:

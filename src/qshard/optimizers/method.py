@@ -11,7 +11,7 @@ Total: TypeAlias = Callable[[Ints], Ints]
 """Adds rows of exact sums over all ranks. Every rank must call it equally often."""
 
 SMALLEST_GRADIENT = 1e-12
-"""Below this a gradient is rounding noise, and no direction can be found."""
+"""Of an energy that is scaled to a weight from 1 to 256. Below it a gradient is rounding noise."""
 
 
 def dots(pairs: Sequence[tuple[Floats, Floats]], total: Total) -> list[float]:
@@ -31,6 +31,10 @@ class Observation(NamedTuple):
     gradient: Floats
     first_parameter: int
     total: Total
+    weight: float = 1.0
+    """The sizes of the Hamiltonian's terms together."""
+    least_energy: float = 0.0
+    """An energy nearer to zero is made of terms that cancel, and is rounded as one of this size."""
 
     def dots(self, pairs: Sequence[tuple[Floats, Floats]]) -> list[float]:
         return dots(pairs, self.total)
@@ -41,3 +45,5 @@ class Move(NamedTuple):
     accepted: bool = True
     """Whether the evaluated point is an iterate, and not a rejected trial or a probe."""
     converged: bool = False
+    stalled: bool = False
+    """Whether the search has failed for good at a point that is not shown to be stationary."""

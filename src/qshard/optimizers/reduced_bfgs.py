@@ -91,15 +91,16 @@ def _next_move(
     )
     norm, new_norm, old_norm, change_norm, direction_norm = map(math.sqrt, squares)
     trial, origin = LinePoint(search.length, seen.energy, slope), search.origin
-    descends = search.descends(trial)
-    if search.exhausted and not descends:
-        if not experience.iterates:  # Even steepest descent failed.
-            return Move(replace(state, point=iterate.point), accepted=False, converged=True)
+    descends = search.descends(trial, seen.least_energy)
+    has_failed = search.exhausted and not descends
+    if has_failed and not experience.iterates:
+        return _after_failed_descent(settings, state, iterate, trial, seen)
+    if has_failed or not 0 < experience.inverse_curvature < math.inf:
         return Move(_afresh(iterate, settings.learning_rate, seen.total), accepted=False)
     convex = slope > origin.slope and change_norm > 0
     wild = trial.energy - origin.energy > -_WILD_RISE * trial.length * origin.slope and not descends
     if (wild or not convex) and not search.exhausted:
-        search = search.after(trial)
+        search = search.after(trial, seen.least_energy)
         moved = _packed(iterate, direction, search, experience, state.basis, state.hessian)
         return Move(moved, accepted=False)
 
@@ -124,7 +125,32 @@ def _next_move(
         old = bases.coordinates(basis, [iterate.gradient], bound, seen.total)[0]
     trials = 1.0 if descends else search.trials + 1
     moved = _aimed(iterate, old, experience, basis, hessian, trials)
+    if not math.isfinite(_unpacked(moved)[0].promised_fall):  # Noise has ruined the Hessian.
+        moved = _afresh(iterate, settings.learning_rate, seen.total)
     return Move(moved, descends, descends and _is_flat(settings, norm))
+
+
+def _after_failed_descent(
+    settings: OptimizerSettings,
+    state: OptimizerState,
+    iterate: _Iterate,
+    last: LinePoint,
+    seen: Observation,
+) -> Move:
+    """Even a new Hessian led nowhere. The scales or lengths may be wrong, or this is the end."""
+    search = _unpacked(state)[0]
+    gradient, is_scaled = iterate.gradient / iterate.scales, (iterate.scales != 1).astype(float)
+    square, scaled = seen.dots([(gradient, gradient), (is_scaled, is_scaled)])
+    ended = Move(replace(state, point=iterate.point), accepted=False)
+    if search.shows_a_minimum(math.sqrt(square), seen.weight):
+        return ended._replace(converged=True)
+    if scaled:
+        plain = iterate._replace(scales=np.ones(len(gradient)), gradient=gradient)
+        return Move(_afresh(plain, settings.learning_rate, seen.total), accepted=False)
+    if shorter := search.shortened(last, seen.weight):
+        length = shorter.promised_fall / math.sqrt(square)
+        return Move(_afresh(iterate, length, seen.total), accepted=False)
+    return ended._replace(stalled=True)
 
 
 def _afresh(iterate: _Iterate, length: float | None, total: Total) -> OptimizerState:

@@ -38,6 +38,10 @@ class OptimizerState(Struct, frozen=True, eq=False, omit_defaults=True):
     """More rows, of one byte for each parameter."""
     hessian: ReducedHessian | None = field(name="hessian", default=None)
     """The same on every rank, so only the first reports it."""
+    energy_factor: float | None = field(name="energy_factor", default=None)
+    """L-BFGS works on the energy times this. None for runs that release 0.2.0 or earlier began."""
+    stalled: bool = field(name="stalled", default=False)
+    """Whether the last step's search failed for good, with no sign of a minimum."""
 
 
 def block_of(state: OptimizerState, start: int, stop: int) -> OptimizerState:

@@ -9,6 +9,7 @@ from qshard.optimizers.descent import move_adam, move_sgd, start_adam, start_sgd
 from qshard.optimizers.lbfgs import move_lbfgs, start_lbfgs
 from qshard.optimizers.method import Move, Observation, Total
 from qshard.optimizers.reduced_bfgs import move_reduced, start_reduced
+from qshard.optimizers.scale import energy_factor
 from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian
 from qshard.optimizers.spsa import move_spsa, start_spsa
 from qshard.optimizers.state import OptimizerState
@@ -17,6 +18,10 @@ _START = {"adam": start_adam, "sgd": start_sgd, "lbfgs": start_lbfgs, "spsa": st
 _MOVE = {"adam": move_adam, "sgd": move_sgd, "lbfgs": move_lbfgs, "spsa": move_spsa}
 _STEEPEST = 5e9
 """Products of derivatives, and of their differences, must fit an exact sum."""
+_LONGEST_FIRST_MOVE = 1.5
+"""In radians. Two levels are mixed best by at most a quarter turn."""
+_LEAST_ENERGY = 1 / 16
+"""Of the Hamiltonian's weight."""
 
 
 def initial_state(
@@ -39,24 +44,47 @@ def update(
     gradient: Floats | None,
     first_parameter: int,
     total: Total,
+    weight: float = 1.0,
 ) -> Move:
     """The state after step `step` (from 1) found `energy` and `gradient` at `state.point`.
 
     The number of `vectors` and `scalars` may change between steps, but is the same on every rank.
+    `weight` is the sum of the sizes of the Hamiltonian's terms.
     """
     last_energy, streak, *own = state.scalars
     gradient = np.empty(0) if gradient is None else gradient
-    if (too_steep := np.abs(gradient) > _STEEPEST).any():
+    if step == 1 and settings.name == "lbfgs":
+        state = _scaled_start(state, gradient, energy_factor(weight))
+    factor = state.energy_factor or 1.0
+    steepest = _STEEPEST / max(factor, 1.0)
+    if (too_steep := np.abs(gradient) > steepest).any():
         index = int(too_steep.argmax())
         raise InputError(
             f"the derivative by parameter {first_parameter + index} is {gradient[index]:.3g}, and "
-            f"training takes at most {_STEEPEST:.0e}. Give that parameter in a smaller unit"
+            f"training takes at most {steepest:.0e}. Give that parameter in a smaller unit"
         )
-    seen = Observation(step, float(energy), gradient, first_parameter, total)
+    energy, weight = float(energy), factor * weight
+    least = _LEAST_ENERGY * weight if state.energy_factor else 0.0
+    seen = Observation(
+        step, factor * energy, factor * gradient, first_parameter, total, weight, least
+    )
+    scaled = replace(settings, gradient_tolerance=factor * settings.gradient_tolerance)
     move = move_reduced if has_reduced_hessian(settings) else _MOVE[settings.name]
-    moved, accepted, converged = move(settings, replace(state, scalars=tuple(own)), seen)
+    moved, accepted, converged, stalled = move(scaled, replace(state, scalars=tuple(own)), seen)
     if accepted:
         steady = abs(energy - last_energy) < settings.energy_tolerance
-        last_energy, streak = seen.energy, streak + 1 if steady else 1.0
+        last_energy, streak = energy, streak + 1 if steady else 1.0
         converged = converged or streak > settings.patience
-    return Move(replace(moved, scalars=(last_energy, streak, *moved.scalars)), accepted, converged)
+    scalars = last_energy, streak, *moved.scalars
+    moved = replace(moved, scalars=scalars, energy_factor=state.energy_factor, stalled=stalled)
+    return Move(moved, accepted, converged, stalled)
+
+
+def _scaled_start(state: OptimizerState, gradient: Floats, factor: float) -> OptimizerState:
+    """The only vector that L-BFGS may start with holds inverse roots of curvatures.
+
+    A curvature that is too small for its derivative is raised, to bound the first move.
+    """
+    moves = state.vectors * state.vectors * np.abs(gradient)
+    scales = state.vectors / np.sqrt(factor * np.maximum(moves / _LONGEST_FIRST_MOVE, 1.0))
+    return replace(state, vectors=scales, energy_factor=factor)

@@ -100,6 +100,7 @@ class Outcome(Struct, frozen=True):
     accepted: bool = True
     """False for a trial point that the optimizer rejected."""
     converged: bool = False
+    stalled: bool = False
     answers: tuple[Answer, ...] = ()
     grown: Grown | None = None
 

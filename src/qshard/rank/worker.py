@@ -85,7 +85,7 @@ class Worker:
         settings = request.optimizer
         outcome, found = self._measure(self._point, needs_gradient(settings), request.save_as)
         fault_context(phase="update")
-        self._optimizer, accepted, converged = update(
+        self._optimizer, accepted, converged, stalled = update(
             settings,
             self._optimizer,
             request.step,
@@ -93,9 +93,10 @@ class Worker:
             found.gradient,
             self._first_parameter,
             partial(total, self._state),
+            self._state.program.checks.weight,
         )
         self._point = self._gather(self._optimizer.point)
-        return replace(outcome, accepted=accepted, converged=converged)
+        return replace(outcome, accepted=accepted, converged=converged, stalled=stalled)
 
     def _evaluate(self, request: Evaluate) -> Outcome:
         outcome, found = self._measure(request.params, request.gradient, None, request.variance)

@@ -20,7 +20,8 @@ def growth_after(entry: RunEntry, outcome: Outcome) -> Growth | None:
         return None
     gain = entry.manifest.result.energy - energy if entry.manifest else 0.0
     is_flat = outcome.accepted and 0 <= gain < _LAST_STEPS_SHARE * (growth.energy - energy)
-    return replace(growth, is_due=not growth.is_last and (outcome.converged or is_flat))
+    has_ended = outcome.converged or outcome.stalled or is_flat
+    return replace(growth, is_due=not growth.is_last and has_ended)
 
 
 def commit_growth(grown: Grown, run: Run, events: list[StoredEvent]) -> None:
@@ -30,6 +31,8 @@ def commit_growth(grown: Grown, run: Run, events: list[StoredEvent]) -> None:
     found = (
         f"The pool has the gradient {grown.pool_gradient:.2e}, and promises {grown.pool_gain:.2e}"
     )
+    if manifest.optimizer.stalled:
+        found = f"The optimizer stalled in round {before.round}. {found}"
     if grown.optimizer is None or not manifest.result.energy < before.energy:
         reason = "but the last round gained nothing" if grown.optimizer else "which meets a limit"
         event = StoredEvent("grown", f"{found}, {reason}. The circuit is complete")

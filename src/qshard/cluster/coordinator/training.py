@@ -51,7 +51,8 @@ class TrainingJob(RunJob):
     @property
     def is_complete(self) -> bool:
         manifest = self.entry.manifest
-        return self.step >= self.goal.steps or bool(manifest and manifest.converged)
+        has_ended = bool(manifest and manifest.converged) or records.has_stalled(self.entry)
+        return self.step >= self.goal.steps or has_ended
 
     @property
     def steps_left(self) -> int:
@@ -221,7 +222,7 @@ class TrainingJob(RunJob):
             reports = await group.finish(begun.popleft())
             step = self.step + 1
             growth = growth_after(self.entry, reports.outcome)
-            last = step >= self.goal.steps or _has_converged(reports, growth)
+            last = step >= self.goal.steps or _has_ended(reports, growth)
             if goes_on := keeps_group() and not last and not (growth and growth.is_due):
                 ahead = min(_steps_ahead(group, reports), self.goal.steps - step)
                 while len(begun) < ahead:
@@ -287,8 +288,13 @@ class TrainingJob(RunJob):
         return optimizer
 
 
+def _has_ended(reports: Reports, growth: Growth | None) -> bool:
+    outcome = reports.outcome
+    return (outcome.converged or outcome.stalled) and (growth is None or growth.is_last)
+
+
 def _has_converged(reports: Reports, growth: Growth | None) -> bool:
-    return reports.outcome.converged and (growth is None or growth.is_last)
+    return reports.outcome.converged and _has_ended(reports, growth)
 
 
 def _steps_ahead(group: RankGroup, reports: Reports) -> int:

@@ -93,6 +93,8 @@ class RunStatus(Struct, frozen=True, eq=False):
     """Its 2-norm, when it was last measured."""
     progress: Progress | None = None
     """Of the step that is being computed, once that has taken a second."""
+    stalled: bool = False
+    """Whether it ended because the optimizer found nothing lower, with no sign of a minimum."""
 
 
 class Verdict(Struct, frozen=True, tag=True):

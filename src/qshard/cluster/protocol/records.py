@@ -19,6 +19,7 @@ from qshard.cluster.protocol.events import (
     Verdict,
 )
 from qshard.errors import InputError, QshardError
+from qshard.optimizers.retired import ended_without_evidence
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.storage import history
 from qshard.storage.ledger import DamagedError, Log
@@ -179,6 +180,15 @@ def params_of(entry: RunEntry) -> Floats:
     return entry.manifest.result.params if entry.manifest else entry.spec.initial_params
 
 
+def has_stalled(entry: RunEntry) -> bool:
+    """Whether the run has ended in a search that failed. A circuit that can still grow goes on."""
+    manifest = entry.manifest
+    if manifest is None or (entry.growth and not entry.growth.is_last):
+        return False
+    state = manifest.optimizer
+    return state.stalled or (manifest.converged and ended_without_evidence(state))
+
+
 def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
     manifest = entry.manifest
     return RunStatus(
@@ -187,7 +197,8 @@ def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
         steps=entry.activity.total_steps,
         energy=manifest.result.energy if manifest else None,
         params=params_of(entry),
-        converged=bool(manifest and manifest.converged),
+        converged=bool(manifest and manifest.converged) and not has_stalled(entry),
+        stalled=has_stalled(entry),
         optimizer=entry.spec.optimizer,
         manifest=_spelled_out(manifest, entry.saved) if manifest else None,
         coordinator=live.coordinator,
