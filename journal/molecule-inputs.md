@@ -36,6 +36,60 @@ symmetry altogether would let degenerate orbitals point anywhere, and the integr
 would no longer do so. So both are solved, and the symmetric one is kept unless it is higher by 1e-7. That
 doubles the SCF's time. Where the symmetric solution is kept, the integrals are those of the first release.
 
+## The lowest Hartree-Fock solution
+
+For H4 at 5 Å, DIIS does not converge, and the second-order solver went on from its last iterate to an ionic
+saddle point at -0.494, where the bonding pairs give -1.198. That determinant is nearly an eigenstate, so training
+stopped at once. A failure of DIIS is not the only sign: it converges for H5 at 6 Å, 0.77 hartree too high, and
+for N2 at 2 Å, 0.20 too high. So every solution's orbital Hessian is analysed, from a seeded random vector, since
+PySCF's own analysis starts from the gradient's nonzero elements.
+
+We compared with the best of 8 second-order runs from random orbitals, on 44 geometries (chains and rings of
+hydrogen, water and seven diatomic molecules, out to 4 or 6 Å).
+
+| Method | Result |
+| --- | --- |
+| Follow instabilities, from DIIS's result, the bare nuclei's orbitals and 6 random mixtures | As low or lower for 43. H8 at 4.6 Å is 1.4 mHa high, at a true minimum: each way to pair distant atoms is one |
+| Also start from the `minao` and `atom` guesses | H8 is right, but only with `atom`, which warns of a deprecation in PySCF and has no reason to pair neighbours |
+| Instead of `atom`, fill the frontier orbitals of least kinetic energy (chosen) | At or below the neighbours' pairs for all 25 chains of 4 to 12 atoms, 3.3 to 7 Å apart |
+
+One of those chains made LAPACK fail inside DIIS, which is now taken as a failure to converge. A solution with no
+curvature below 0.2 skips the search and keeps its bits. Seconds for `load_molecule`, one run each on a busy machine:
+
+| Molecule | Before | After | Energy |
+| --- | --- | --- | --- |
+| Water, cc-pVDZ | 0.8 | 1.2 | the same |
+| Benzene, 6-31G | 2.4 | 2.8 | the same |
+| FeO quintet, def2-SVP | 2.7 | 16.7 | the same |
+| Cr2, def2-SVP | 1.8 | 30.4 | 0.257 hartree lower |
+
+The lowest solution can break the point group, which costs the state its label and the circuit its sparsity. We
+had not expected that at equilibrium, but triplet O2 gains 0.7 mHa by it and C2 4.7 mHa at 1.2 Å. Always keeping
+the symmetry would leave stretched N2 0.4 hartree high. So a symmetric solution that DIIS reaches is kept while
+it is within 10 mHa. The price is a step of that size in the reference energy along a curve.
+
+## AVAS and core potentials
+
+PySCF numbers an atom's shells from the end of its core potential, but fills them from MINAO, whatever that
+holds. With LANL2DZ, "Cl 3p" was thus the 2p shell, and the lone pairs were frozen. Beyond krypton MINAO has
+its own core, so an all-electron basis has the opposite fault. Switching the potential off for the projection would
+mend only the first. Instead each atom gets the shells outside its own core, from ANO-RCC where MINAO lacks them.
+Comparing every shell with ANO-RCC's, for H to Rn in four bases, showed one more fault: MINAO's d function for Y, Zr,
+Nb, Hf and Ta is a correlating function, with an overlap of about 0.3 with the valence shell. They use ANO-RCC too.
+
+## What an index of an FCIDUMP holds
+
+Block2's header is the same for complex orbitals and for spinors. Read as orbitals, H4's spinors gave -2.327
+for -2.216. Refusing every such file would shut out k-points and Lz orbitals, so the integrals decide. A charge
+density does not act on spin, so the potential of a random density has doubly degenerate levels over spinors, in
+any basis. That is exact for Kramers pairs and for a whole basis. A truncated space of an open shell pairs up only
+roughly, so a second test looks for two indices with almost one density and no exchange. Its threshold of 2% is a
+judgement: for two p orbitals the measure is about 20%. A model with equal repulsions and no exchange passes both
+tests over orbitals, and is left to `TREL`.
+
+DIRAC's spin-free files omit the records between opposite spins. A block with no record is copied from the alpha
+one only if all given blocks agree, and one explicit zero record keeps a block empty.
+
 ## Lz orbitals
 
 Rotating them to real orbitals would give the right full-CI energy with no other change, but the qubits

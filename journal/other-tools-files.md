@@ -60,7 +60,8 @@ the same trouble, which we had not seen before. Our own writer had used `ctrl @ 
 
 `0.5 [Z0] [Z1]` is a sum to OpenFermion's parser and a product to a person. `0,5` is one number or two.
 `0.5 IXZ` has qubit 0 at either end. A count of values could settle the second, but a wrong file with
-the right count would then pass in silence. A label is read only inside Qiskit's own syntax.
+the right count would then pass in silence. The one exception is pandas' header `0` above a column, which
+is dropped if the values are one too many and all the others are written as floats. A label is read only inside Qiskit's own syntax.
 
 ## Fermionic terms
 

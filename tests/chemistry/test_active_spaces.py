@@ -7,6 +7,7 @@ from pyscf.mcscf import avas
 
 import qshard
 from qshard import chemistry
+from qshard.chemistry.basis_sets import minimal_basis
 
 WATER = "O 0 0 0.12; H 0 0.76 -0.47; H 0 -0.8 -0.47"
 
@@ -71,6 +72,15 @@ def test_avas_finds_the_shell_that_is_named(atoms, basis, labels, size):
     assert (sum(molecule.electrons), molecule.orbitals) == size
     # Valence orbitals are diffuse. Those of a core shell repel several times as strongly.
     assert np.einsum("pppp->p", molecule.two_body[0]).max() < 1.1
+
+
+@pytest.mark.parametrize("shell", ["Y 4d", "Zr 4d", "Nb 4d", "Mo 4d", "La 5d", "Ta 5d", "Au 5d"])
+def test_the_minimal_d_shell_is_the_valence_one(shell):
+    options = {"basis": "def2-svp", "ecp": "def2-svp", "spin": None, "verbose": 0}
+    atom = gto.M(atom=f"{shell.split()[0]} 0 0 0", **options)
+    minimal = atom.copy().build(basis=minimal_basis(atom))
+    (row,), (column,) = (each.search_ao_label(f"{shell}xy") for each in (minimal, atom))
+    assert abs(gto.intor_cross("int1e_ovlp", minimal, atom)[row, column]) > 0.85
 
 
 def test_avas_refuses_a_shell_inside_the_core_potential():

@@ -174,6 +174,7 @@ def test_refused_circuits_are_named(saved, content, cause):
         "name;value\nt[1];3.0\nb;0.5\nt[0];-1.25\n",
         ",name,value\n0,t[1],3.0\n1,b,0.5\n2,t[0],-1.25\n",
         '"","x"\n"1",0.5\n"2",-1.25\n"3",3\n',
+        "value,name\n3.0,t[1]\n0.5,b\n-1.25,t[0]\n",
         '{"0":0.5,"1":-1.25,"2":3.0}',
     ],
 )
@@ -194,6 +195,8 @@ def test_a_first_value_of_zero_is_no_header(saved):
         ("0.1 0.2\n0.3 0.4", "line 1: .*table"),
         ("[[1, 2], [3, 4]]", "table"),
         (",0\n2,3.0\n0,0.5\n1,-1.25", "line 2: .*index column"),
+        (",value\n0,\n1,\n2,\n", "line 2: a value is missing"),
+        ("name,value,error\nb,0.5,0.1", "two columns"),
         (",a,b\n0,1.0,2.0\n1,3.0,4.0", "table"),
         ("0.1,,0.2", "not a number"),
         ("nan\n1\n2", "line 1: .*not a finite"),

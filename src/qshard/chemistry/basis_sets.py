@@ -22,7 +22,8 @@ _POTENTIAL_OF_FAMILY = {
 }
 """Families whose potential PySCF keeps under another name than the basis."""
 
-_NOT_IN_MINAO = {19, 37, 38, *range(55, 72), *range(87, 119)}
+_NOT_IN_MINAO = {19, *range(37, 42), *range(55, 74), *range(87, 119)}
+"""It has Y to Nb, Hf and Ta, but their d function is not the free atom's orbital."""
 _LEAST_CORE_BINDING = 0.8
 """Of a bare nucleus's 1s energy. All-electron sets give over 0.9, even STO-2G."""
 

@@ -159,17 +159,24 @@ def _without_labels(
     if len(cells) < 2:
         return lines
     header, *rows = cells
-    if has_index := not header[0] and rows[0][0] != "" and len(header) == len(rows[0]):
+    if has_index := not header[0] and rows[0][0] != "":
+        if short := [k for (k, _), row in zip(lines, cells, strict=True) if len(row) < len(header)]:
+            raise located(path, short[0], "a value is missing beside the index column")
         if any([row[0] for row in rows] == _counted(len(rows), first) for first in (0, 1)):
             header, rows = header[1:], [row[1:] for row in rows]
         elif not _is_name(rows[0][0]):
             cause = "the index column does not count the rows, so their order is in doubt"
             raise located(path, lines[1][0], cause)
+    if len(rows[0]) > 1 and all(map(_is_name, header)) and any(map(_is_name, rows[0])):
+        if len(rows[0]) > 2 and len(header) > 2:
+            raise located(path, lines[1][0], "give two columns, of names and of values")
+        rows = rows if _is_name(rows[0][0]) else [row[::-1] for row in rows]
     are_floats = not any(cell.lstrip("-").isdigit() for row in rows for cell in row)
     # A lone 0 above a column is a header only if there is no parameter left for it.
     is_spare = len(rows) == 1 < len(header) or len(rows) == len(names or ())
-    is_numbered = header == _counted(len(header)) and (has_index or (are_floats and is_spare))
-    is_title = len(header) == 2 and _is_name(rows[0][0]) and (has_index or _is_name(header[1]))
+    is_numbered = header == _counted(len(header)) and are_floats and is_spare
+    is_numbered |= has_index and not all(map(_is_name, header))
+    is_title = len(header) == 2 and _is_name(rows[0][0]) and _is_name(header[1])
     if not (has_index or is_numbered or is_title):
         return lines
     kept = [(k, ", ".join(row)) for (k, _), row in zip(lines, [header, *rows], strict=True)]
