@@ -3,11 +3,14 @@ import pytest
 
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase, Plan
+from qshard.placement.dealing import deal
 from qshard.placement.moves import PassRange, Remap, Shuffle, moves_between
 from qshard.placement.placement import most_ranks, place
 from qshard.placement.traffic import Traffic
 from qshard.state.layout import Shape, mask_of
 from qshard.state.ownership import Ownership, even_bounds, even_global_bits
+from qshard.state.sector import Sector
+from tests.support.sectors import logical_indices
 from qshard.state.sector import Sector
 
 
@@ -143,3 +146,17 @@ def test_stored_layouts_are_followed_on_any_rank_count(storage, ranks):
     for top, each in zip(tops, passes, strict=True):
         assert not top & each.tile
         assert (top & each.global_axes).bit_count() == min(4, ownership.global_bits)
+
+
+@pytest.mark.parametrize("counts", [((3, 2),), ((1, 5), (2, 4), (3, 3))])
+@pytest.mark.parametrize(("ranks", "together"), [(3, 1), (16, 1), (6, 2)])
+def test_a_sectors_traffic_agrees_with_following_every_amplitude(counts, ranks, together):
+    ownership = deal(Shape(13, False, 5, Sector(127 << 6, 63, counts), 3), ranks)
+    remap = Remap(((2, 10), (4, 11), (7, 13)), 1)
+    sent = np.zeros(ranks)
+    for rank in range(ranks):
+        indices = logical_indices(ownership, rank, remap.layout_after(range(14)))
+        receivers = ownership.locate(ownership.format.find(indices)[0])[0]
+        sent[rank] = np.count_nonzero(receivers // together != rank // together)
+    predicted = Traffic(ownership, together).sent(remap, Phase("gates")) * ownership.most_doubles
+    np.testing.assert_allclose(predicted, sent, atol=1e-9, rtol=0)

@@ -5,7 +5,9 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.arrays import Floats, Ints
+from qshard.numerics.bit_tables import bit_counts
 from qshard.state.ownership import Ownership
+from qshard.state.strings import BINOMIALS
 
 
 class Transmission(NamedTuple):
@@ -25,8 +27,8 @@ class Routes:
         """With `ranks_per_machine`, only what leaves a machine is counted."""
         shards, start = range(ownership.shards), ownership.format.start
         self._prefixes = np.array([ownership.format.prefix(shard) for shard in shards])
-        self._sizes = np.diff([*map(start, shards), ownership.stored_doubles])
-        self._sizes = self._sizes / ownership.most_doubles
+        self._doubles = np.diff([*map(start, shards), ownership.stored_doubles])
+        self._sizes, self._sector = self._doubles / ownership.most_doubles, ownership.sector
         self._owners = ownership.locate(np.array(shards))[0]
         self._machines = np.full(1 << ownership.global_bits, -1)
         """By prefix."""
@@ -53,20 +55,41 @@ class Routes:
         return self._by_rank(1.0 * ((theirs >= 0) & (theirs != self._machines[self._prefixes])))
 
     def remap(self, swapped: int) -> Floats:
-        """A shard splits among those that differ from it in the swapped bits only, by their size.
-
-        That is exact for the full vector, and close for a sector.
-        """
+        """A shard splits among those whose prefixes differ from its own in these bits only."""
         if swapped not in self._remaps:
-            groups = self._prefixes & ~swapped
-            at_home = self._machines[self._prefixes] * len(self._machines) + groups
-            self._remaps[swapped] = self._by_rank(1 - self._total(at_home) / self._total(groups))
+            kinds, blocks = self._blocks(swapped)
+            homes = self._machines[self._prefixes] * len(self._machines) + (
+                self._prefixes & ~swapped
+            )
+            home = np.unique(homes, return_inverse=True)[1]
+            neighbours = np.zeros(blocks.shape, np.int64)
+            np.add.at(neighbours, (home, kinds), 1)
+            staying = (neighbours[home] * blocks).sum(axis=1)
+            self._remaps[swapped] = self._by_rank(1 - staying / self._doubles)
         return self._remaps[swapped]
 
-    def _total(self, groups: Ints) -> Floats:
-        """For each shard, the size of all shards in its group."""
-        _, group = np.unique(groups, return_inverse=True)
-        return np.bincount(group, self._sizes).astype(np.float64)[group]
+    def _blocks(self, swapped: int) -> tuple[Ints, Ints]:
+        """Each shard's kind, and the doubles in the block that it has for a shard of each kind.
+
+        In a sector the kind is the number of ones in the swapped bits of each side.
+        """
+        if not (stored := self._sector):
+            return np.zeros_like(self._prefixes), self._doubles[:, None] >> swapped.bit_count()
+        columns, counts = (1 << stored.global_column_bits) - 1, np.array(stored.counts)
+        kinds, strings = np.zeros_like(self._prefixes), []
+        for side, bits, ones in zip(
+            (~columns, columns), (stored.row_bits, stored.column_bits), counts.T, strict=True
+        ):
+            width = (swapped & side).bit_count()
+            kinds = kinds * (width + 1) + bit_counts(self._prefixes & swapped & side)
+            left = (
+                ones
+                - bit_counts(self._prefixes & side)[:, None]
+                - np.arange(width + 1)[:, None, None]
+            )
+            strings.append(BINOMIALS[bits - width][left] * (left >= 0))
+        blocks = stored.planes * np.einsum("asc,bsc->sab", *strings)
+        return kinds, blocks.reshape(len(kinds), -1)
 
     def _by_rank(self, shares: Floats) -> Floats:
         return np.bincount(self._owners, shares * self._sizes).astype(np.float64)
