@@ -11,7 +11,6 @@ from qshard.state.layout import Shape, mask_of
 from qshard.state.ownership import Ownership, even_bounds, even_global_bits
 from qshard.state.sector import Sector
 from tests.support.sectors import logical_indices
-from qshard.state.sector import Sector
 
 
 def plan_of(shape, passes, start_layout=None):

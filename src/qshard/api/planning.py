@@ -19,6 +19,7 @@ from qshard.compiler.planner import Planner
 from qshard.errors import InputError
 from qshard.forecast.advice import review_storage
 from qshard.forecast.forecast import Forecast
+from qshard.forecast.gate_order import reordered_bytes
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.machine_counts import MachineSearch, fitting_forecast
 from qshard.model.problem import Problem
@@ -70,7 +71,9 @@ def plan(
     planner = Planner(problem, options.layout, gradient=gradient, storage=options.storage)
     review_storage(planner, warn=True)
     if ranks:
-        return fitting_forecast(planner.plan(planned_ranks or ranks), ranks, described, steps)
+        planned = planner.plan(planned_ranks or ranks)
+        found = fitting_forecast(planned, ranks, described, steps)
+        return replace(found, reordered_bytes_sent=reordered_bytes(planner, planned, found))
 
     if described.memory_bytes is None:
         cores = (
@@ -83,4 +86,6 @@ def plan(
     if step_seconds:
         machines, is_reached = search.fewest_that_reach(step_seconds, needed)
     for_step = machines if is_reached else None
-    return replace(search.forecast(machines), machines_needed=needed, machines_for_step=for_step)
+    found = replace(search.forecast(machines), machines_needed=needed, machines_for_step=for_step)
+    planned = planner.plan(machines * described.ranks_per_machine)
+    return replace(found, reordered_bytes_sent=reordered_bytes(planner, planned, found))

@@ -192,3 +192,10 @@ def _print_forecast(
         for name, remaps in found.remaps.items()
     ]
     print_table([("phase", "passes", "remaps", "shards sent by a rank"), *phases])
+    if found.reordered_bytes_sent is not None:
+        print(
+            f"\nIn another order these gates would send {size(found.reordered_bytes_sent)} a step "
+            f"instead of {size(found.bytes_sent)}. That order keeps\nlong runs of gates on few "
+            "qubits, as qshard ansatz does. It is another circuit, with other\nenergies, so "
+            "qshard never changes yours."
+        )

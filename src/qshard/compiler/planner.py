@@ -1,12 +1,13 @@
 """From a problem and a rank count to the arithmetic plan."""
 
+import copy
 import math
 from collections.abc import Sequence
 from functools import cache
 
 from msgspec.structs import replace
 
-from qshard.arithmetic.operations import LoweredCircuit
+from qshard.arithmetic.operations import LoweredCircuit, Operation
 from qshard.arithmetic.plan import ARITHMETIC_VERSION, Phase, Plan, Screening
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.full_planner import with_full_phases
@@ -53,6 +54,13 @@ class Planner:
         self._layout, self._gradient = layout, gradient
         self._plan = cache(self._make_plan)
         self._real = self.circuit.real and all(map(is_real, problem.operators))
+
+    def with_operations(self, operations: tuple[Operation, ...]) -> "Planner":
+        """For the same operations in another order. Its plans serve only to compare costs."""
+        other = copy.copy(self)
+        other._own = replace(self._own, operations=operations)
+        other._plan = cache(other._make_plan)
+        return other
 
     def full_shape(self, ranks: int) -> Shape:
         if ranks < 1:

@@ -62,6 +62,8 @@ class Forecast(Struct, frozen=True):
     """The fewest that hold the state. It is worked out if no number of ranks was given."""
     machines_for_step: int | None = None
     """About the fewest that reach the step time asked for. None if no number does."""
+    reordered_bytes_sent: int | None = None
+    """If the circuit's excitations would send far less in the order that `qshard ansatz` uses."""
 
 
 def forecast(
