@@ -3,7 +3,7 @@
 import multiprocessing
 import os
 import threading
-from functools import cache, partial
+from functools import cache
 
 import numpy as np
 import pytest
@@ -126,8 +126,8 @@ def test_remaps_in_hops_change_no_bit(kind, monkeypatch):
         further.value |= len(found) > len(actions)
         return found
 
-    dear_messages = replace(PLANNED, message_nanoseconds=1e12)
-    monkeypatch.setattr(overlap, "HopChooser", partial(hops.HopChooser, costs=dear_messages))
+    chooser, dear_messages = hops.HopChooser, replace(PLANNED, message_nanoseconds=1e12)
+    monkeypatch.setattr(overlap, "HopChooser", lambda *each: chooser(*each[:2], dear_messages))
     monkeypatch.setattr(hops.HopChooser, "split", noting_split)
     assert fingerprint(kind, 0, 8, machines=(2, 2, 2, 2)) == plain(kind)
     assert further.value

@@ -1,7 +1,7 @@
 """How much memory a placed plan needs. docs/reference/capacity.md has the measurements."""
 
 from qshard.arithmetic.plan import Plan
-from qshard.placement.passes.row import Room
+from qshard.placement.passes.row import PassSetting
 from qshard.placement.passes.table import row_of
 from qshard.state.ownership import Ownership
 
@@ -37,7 +37,7 @@ class Memory:
 def scratch_bytes(plan: Plan, ownership: Ownership, threads: int) -> int:
     """For the pass that needs most. All sweeps of a rank share that memory."""
     doubles = (
-        row_of(each).scratch_doubles(each, Room(plan.shape, phase, ownership, threads))
+        row_of(each).scratch_doubles(each, PassSetting(plan.shape, phase, ownership, threads))
         for phase in plan.phases.values()
         for each in phase.passes
     )

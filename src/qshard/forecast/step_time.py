@@ -32,7 +32,7 @@ def step_time(plan: Plan, placement: Placement, hardware: Hardware) -> StepTime:
     exchange_s = 0.0
     for name in plan.chains[0] if machines[-1] else ():
         phase, actions = plan.phases[name], placement.phases[name].actions
-        for each in overlapped(plan, name, actions, ownership, machines):
+        for each in overlapped(plan, name, actions, ownership, machines, placement.costs):
             if isinstance(each, PipelinedRemap):
                 exchange_s += wire.exposed_s(each, phase)
             else:

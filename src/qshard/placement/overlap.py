@@ -14,6 +14,7 @@ from itertools import accumulate, chain, pairwise
 from typing import NamedTuple, TypeAlias
 
 from qshard.arithmetic.plan import Phase, Plan
+from qshard.placement.costs import PLANNED, Costs
 from qshard.placement.hops import HopChooser
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle
 from qshard.placement.passes.row import ALL_BITS, sites_of
@@ -60,12 +61,13 @@ def overlapped(
     actions: Sequence[Action],
     ownership: Ownership,
     machines: Sequence[int] | None = None,
+    costs: Costs = PLANNED,
 ) -> list[Instruction]:
     """The same work as `actions` of the phase, with hops or a `PipelinedRemap` where they pay.
 
     `machines` has each rank's machine, and by default each has its own.
     """
-    hops = HopChooser(ownership, machines)
+    hops = HopChooser(ownership, machines, costs)
     actions = list(hops.split(actions))
     far = {
         at: _exchange(action, ownership)

@@ -9,7 +9,7 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.arithmetic.plan import BRANCH_POINTS, Plan
-from qshard.placement.costs import PLANNED
+from qshard.placement.costs import PLANNED, Costs
 from qshard.placement.dealing import finest_split, most_shards, sector_ownerships
 from qshard.placement.sector_walk import SectorWalk
 from qshard.placement.timing import Workload
@@ -28,6 +28,8 @@ class Placement(Struct, frozen=True):
     start_layout: Layout
     phases: dict[str, PlacedPhase]
     """By the names of the plan's phases."""
+    costs: Costs = PLANNED
+    """It was chosen by these, and all ranks split and order their exchanges by them."""
 
 
 def most_ranks(plan: Plan) -> int:
@@ -40,7 +42,12 @@ def most_ranks(plan: Plan) -> int:
 
 
 def place(
-    plan: Plan, ranks: int, *, max_doubles: int | None = None, ranks_per_machine: int = 1
+    plan: Plan,
+    ranks: int,
+    *,
+    max_doubles: int | None = None,
+    ranks_per_machine: int = 1,
+    costs: Costs = PLANNED,
 ) -> Placement:
     """The quickest placement on `ranks` ranks, or on as many of them as the plan can use.
 
@@ -48,7 +55,7 @@ def place(
     the machines in order, `ranks_per_machine` on each.
     """
     candidates = [
-        placement
+        replace(placement, costs=costs)
         for ownership in ownerships(plan, ranks, by_size=max_doubles is not None)
         for placement in _placements(plan, ownership, ranks_per_machine)
     ]
@@ -102,7 +109,7 @@ def cost(plan: Plan, placement: Placement, ranks_per_machine: int = 1) -> float:
             volumes = traffic.sent(action, plan.phases[name])
             sent += float(volumes.max() + volumes.mean()) / 2
     computed = Workload(plan, placement.ownership).nanoseconds_of(phases)
-    total = computed + PLANNED.sent_nanoseconds * sent * placement.ownership.most_doubles
+    total = computed + placement.costs.sent_nanoseconds * sent * placement.ownership.most_doubles
     return float(f"{total:.6g}")  # Plans are chosen by it, so no last digit may break a tie.
 
 

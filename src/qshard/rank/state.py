@@ -130,7 +130,8 @@ class LocalState:
         actions = self.program.placement.phases[phase].actions[start:stop]
         if not self.mesh.exchanger.tcp:
             return actions
-        order = overlapped(self.program.plan, phase, actions, self.ownership, self.mesh.machines)
+        machines, costs = self.mesh.machines, self.program.placement.costs
+        order = overlapped(self.program.plan, phase, actions, self.ownership, machines, costs)
         # Pieces follow from fitted rates, and a chunk's label does not say which piece it is in.
         pieces = [each.pieces if isinstance(each, PipelinedRemap) else None for each in order]
         if len(set(self.mesh.all_gather(sha256(repr(pieces).encode()).digest()))) > 1:

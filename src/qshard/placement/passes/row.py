@@ -21,7 +21,7 @@ ALL_BITS = -1
 P = TypeVar("P", bound=Pass)
 
 
-class Matrices(NamedTuple):
+class MatrixTable(NamedTuple):
     """Of a sector, with an entry for each matrix of each shard."""
 
     owners: Ints
@@ -49,13 +49,13 @@ class Holdings:
         return np.array(list(map(self.ownership.doubles_of, range(self.ranks))), float)
 
     @cached_property
-    def matrices(self) -> Matrices:
+    def matrices(self) -> MatrixTable:
         table = np.array(
             [(r, *each) for r in range(self.ranks) for each in self.ownership.matrices_of(r)]
         )
         owners, prefixes, _, row_ones, column_ones, height, width = table.T
         doubles = self.stored.planes * height * width
-        return Matrices(owners, prefixes, row_ones, column_ones, doubles)
+        return MatrixTable(owners, prefixes, row_ones, column_ones, doubles)
 
     def by_rank(self, shares: Floats | float) -> Floats:
         """The doubles of a sector, each weighted by the share of its matrix."""
@@ -79,7 +79,7 @@ class Site(NamedTuple):
         return self.holdings.ownership
 
 
-class Room(NamedTuple):
+class PassSetting(NamedTuple):
     """What a pass's scratch memory depends on. It is known before any layout is."""
 
     shape: Shape
@@ -95,7 +95,7 @@ class Row(Generic[P]):
     work: Callable[[P, Site], WorkCounts]
     sent: Callable[[P, Site, Routes], Iterable[Transmission]]
     """By the pass itself, beside any remap before it."""
-    scratch_doubles: Callable[[P, Room], int]
+    scratch_doubles: Callable[[P, PassSetting], int]
     """For all threads of the fullest rank, if the usual few MiB a thread may not be enough."""
     coupled_bits: Callable[[P, Site], int]
     """Those that no slice may fix. With a global one among them the pass is not sliced at all."""
@@ -118,7 +118,7 @@ def sends_nothing(each: Pass, site: Site, routes: Routes) -> Iterable[Transmissi
     return ()
 
 
-def usual_scratch(each: Pass, room: Room) -> int:
+def usual_scratch(each: Pass, setting: PassSetting) -> int:
     return 0
 
 

@@ -10,7 +10,14 @@ from qshard.arithmetic.sector_gates import SectorGatePass
 from qshard.arrays import Floats
 from qshard.kernels.vector import LANES
 from qshard.placement.costs import WorkCounts
-from qshard.placement.passes.row import Holdings, Room, Row, Site, never_sliced, sends_nothing
+from qshard.placement.passes.row import (
+    Holdings,
+    PassSetting,
+    Row,
+    Site,
+    never_sliced,
+    sends_nothing,
+)
 from qshard.state.blocks import block_classes
 from qshard.state.layout import Pass, bits_of
 
@@ -21,9 +28,9 @@ BINOMIALS = np.array(
 """A negative k reads a zero from the end of its row."""
 
 
-def largest_block(each: Pass, room: Room) -> int:
+def largest_block(each: Pass, setting: PassSetting) -> int:
     """The amplitudes that differ only within the pass's tile."""
-    sector = room.shape.sector
+    sector = setting.shape.sector
     assert sector
     tile = ((each.tile & side).bit_count() for side in (sector.row_axes, sector.column_axes))
     return block_classes(sector, *tile)[0].size
@@ -65,9 +72,9 @@ def _reached_share(each: SectorGatePass, site: Site) -> Floats:
     return share
 
 
-def _scratch_doubles(each: SectorGatePass, room: Room) -> int:
-    lanes = LANES * room.phase.vectors * (1 if room.shape.real else 2)
-    return room.threads * lanes * largest_block(each, room)
+def _scratch_doubles(each: SectorGatePass, setting: PassSetting) -> int:
+    lanes = LANES * setting.phase.vectors * (1 if setting.shape.real else 2)
+    return setting.threads * lanes * largest_block(each, setting)
 
 
 GATES = Row(

@@ -11,7 +11,7 @@ from qshard.arrays import Floats, Ints
 from qshard.kernels.hamiltonian.multiply import ROW
 from qshard.placement.costs import WorkCounts
 from qshard.placement.passes.row import (
-    Room,
+    PassSetting,
     Row,
     Site,
     never_sliced,
@@ -50,8 +50,8 @@ def _links(excitations: Ints, bits: int, ones: Ints) -> Floats:
     return links + (hops < len(excitations))
 
 
-def _opposite_spin_scratch(each: OppositeSpinPass, room: Room) -> int:
-    return room.threads * ROW * largest_block(each, room)
+def _opposite_spin_scratch(each: OppositeSpinPass, setting: PassSetting) -> int:
+    return setting.threads * ROW * largest_block(each, setting)
 
 
 def _streamed_bits(each: SameSpinPass, ownership: Ownership) -> int:
@@ -98,12 +98,12 @@ def _same_spin_sent(each: SameSpinPass, site: Site, routes: Routes) -> Iterator[
             yield panels.transmission(routes, site.phase.vectors)
 
 
-def _same_spin_scratch(each: SameSpinPass, room: Room) -> int:
-    every = _panels(each, room.ownership)
-    if _streamed_bits(each, room.ownership):
+def _same_spin_scratch(each: SameSpinPass, setting: PassSetting) -> int:
+    every = _panels(each, setting.ownership)
+    if _streamed_bits(each, setting.ownership):
         return max(panels.buffer_doubles(Results.APART) for panels in every)
     panel = max(panels.item_doubles for panels in every)
-    return 2 * panel * local_panels(room.threads, panel)
+    return 2 * panel * local_panels(setting.threads, panel)
 
 
 def _pair_work(each: PairPass, site: Site) -> WorkCounts:
@@ -126,9 +126,13 @@ def _pair_sent(each: PairPass, site: Site, routes: Routes) -> Iterator[Transmiss
         yield borrowed_rows(site.ownership, cores).transmission(routes, site.phase.vectors)
 
 
-def _pair_scratch(each: PairPass, room: Room) -> int:
+def _pair_scratch(each: PairPass, setting: PassSetting) -> int:
     """Each thread holds one job twice."""
-    classes, ownership, threads = core_classes(each, room.shape), room.ownership, room.threads
+    classes, ownership, threads = (
+        core_classes(each, setting.shape),
+        setting.ownership,
+        setting.threads,
+    )
     jobs = [cores.transposed_doubles for cores in classes for _ in range(cores.row_cores)[:threads]]
     buffers = (borrowed_rows(ownership, k).buffer_doubles(Results.IN_PLACE) for k in classes)
     return 2 * sum(sorted(jobs)[-threads:]) + max(buffers, default=0) * (ownership.ranks > 1)
