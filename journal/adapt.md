@@ -142,3 +142,6 @@ circuit, where a start's CX gates can close a block with the CX gates inside an 
 the same state by operations that conserve nothing, and the round was refused, for ever. Now such a round
 appends the generators' rotations to the lowered start, which fits by construction. Doing so in every round would be
 simpler, but would change the roundings of stored runs, so the whole circuit is still tried first.
+
+The finished circuit then still lost its sector in `analyze` and `--replan`, which lower it anew. So the lowering now also tries
+X gates in place of an opening that prepares a basis state, and takes them if more qubits are in conserved counts.

@@ -128,13 +128,13 @@ below the exact sums' resolution, and was divided by.
 
 | Option for the curvatures | Result |
 | --- | --- |
-| Raise every gap to the largest coupling | Angles below 4 on 27 disordered chains, but N2 at 2.0 Å took 18 or 19 steps to 1e-6, against 17 |
+| Raise every gap to the largest coupling | Angles of at most 4 on 27 disordered chains, but N2 at 2.0 Å took 18 or 19 steps to 1e-6, against 17 |
 | None if the median gap is below the largest coupling; else raise a curvature only so that the first move is at most 1.5 (chosen) | N2 takes 17 again. On 12 chains with partly flat diagonals the largest angle was 16, and the next 5.4 |
 
 Angles of 1,000 on a Hubbard ring with U = 1e-3 were not the optimizer's, as we first assumed: they were MP2's starting amplitudes.
 
 For the scale, each threshold could have been made relative. We instead multiply the energy by a power of four, chosen at step 1
-from the weight of H. It changes no digit, so ordinary runs keep their steps. From 1e-20 to 1e8, a flat chain converges in 55 to 59 steps.
+from the weight of H. It changes no digit, so ordinary runs keep their steps: all 48 benchmark problems end at the same step as before. From 1e-20 to 1e8, a flat chain converges in 55 to 59 steps.
 The factor is in the optimizer's state, not in its settings: it is no choice of the user's, and its absence marks a run of 0.2.0.
 All other new rules apply only where that release ended or crashed, so stored runs keep their bits and are also mended.
 

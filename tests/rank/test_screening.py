@@ -190,6 +190,17 @@ def test_a_circuit_grows_from_any_clifford_start(seed):
     assert np.abs(prepared.answers[0].amplitudes - reference.state(circuit, params)).max() < 1e-10
 
 
+@pytest.mark.parametrize("start", [copied, with_signs])
+def test_the_grown_circuit_has_its_sector_when_it_is_planned_anew(start):
+    problem, rng = after(start, "qubit-excitation"), np.random.default_rng(3)
+    chosen = rng.integers(len(problem.adaptation.pool.parameters), size=30).tolist()
+    circuit, params = problem.grown(chosen).circuit, rng.uniform(-1, 1, 30)
+    plan = make_plan(Problem(circuit), 1, storage="sector")
+    ((report,),) = run_ranks(plan, 1, [Prepare(params, queries=(Amplitudes(np.arange(256)),))])
+    found = report.outcome.answers[0].amplitudes
+    assert np.abs(found - reference.state(circuit, params)).max() < 1e-12
+
+
 def test_a_sector_that_occupies_one_of_its_shards(monkeypatch):
     """One spin is full and the other empty, so there is a single determinant."""
     start, pool = qshard.CircuitBuilder(12), qshard.CircuitBuilder(12)

@@ -13,7 +13,7 @@ from qshard.arithmetic.terms import is_real
 from qshard.compiler.full_planner import with_full_phases
 from qshard.compiler.gates.stages import exchanged_shards, plan_stages
 from qshard.compiler.lowering.conservation import conserves
-from qshard.compiler.lowering.lower import lower
+from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.pool import followed_by, plan_pool, pool_rotations, with_pool
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.storage import sector_shapes
@@ -108,7 +108,7 @@ def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
     the storage cannot hold. It was chosen for the two lowered apart, so those always fit.
     """
     problem = start.grown(generators)
-    circuit, screening = lower(problem.circuit), plan.screening
+    circuit, screening = lower_whole(problem.circuit), plan.screening
     assert screening
     conserving = all(conserves(each, screening.conserved) for each in circuit.operations)
     if not conserving or (plan.shape.real and not circuit.real):

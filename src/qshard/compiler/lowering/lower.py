@@ -11,11 +11,15 @@ are then merged and constant gates fused. docs/internals/lowering.md lists the s
 
 from collections.abc import Container, Iterator
 from copy import deepcopy
+from itertools import takewhile
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from qshard.arithmetic.operations import Flip, LoweredCircuit, Operation, Rotation, Unitary
 from qshard.compiler.lowering.alignment import align_blocks
 from qshard.compiler.lowering.angles import AngleTable, exact_quarters
+from qshard.compiler.lowering.basis_start import as_x_gates
 from qshard.compiler.lowering.cliffords import remove_cliffords
 from qshard.compiler.lowering.conservation import conserved_sets
 from qshard.compiler.lowering.diagonals import merge_diagonals
@@ -30,6 +34,28 @@ from qshard.model.expression import Angle
 
 
 def lower(circuit: Circuit) -> LoweredCircuit:
+    """As `lower_whole`, or with X gates for the opening if more counts are conserved then.
+
+    CX gates that only prepare a basis state may otherwise mix with those inside later gates.
+    """
+    whole, gates = lower_whole(circuit), circuit.gates
+    opening = list(takewhile(lambda gate: not gate.angles and gate.matrix is None, gates))
+    counted = sum(whole.conserved).bit_count()
+    if counted == circuit.qubits or len(opening) == len(gates) or all(map(_is_x, opening)):
+        return whole
+    if start := as_x_gates(lower_whole(Circuit(circuit.qubits, [], opening))):
+        rest = gates[len(opening) :]
+        plain = lower_whole(Circuit(circuit.qubits, circuit.parameters, [*start, *rest]))
+        if sum(plain.conserved).bit_count() > counted:
+            return replace(plain, start_axes=whole.start_axes)
+    return whole
+
+
+def _is_x(gate: Gate) -> bool:
+    return gate.name == "x" and not gate.controls
+
+
+def lower_whole(circuit: Circuit) -> LoweredCircuit:
     """The lowered circuit. Composite gates are recognised by what they do, not by their names.
 
     Constant angles within rounding of a multiple of pi/2, or of each other, are taken as exact,
