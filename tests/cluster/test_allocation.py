@@ -6,8 +6,9 @@ from random import Random
 
 import pytest
 
-from qshard.cluster.coordinator.allocation import Claim, Demand, allocate
+from qshard.cluster.coordinator.allocation import allocate
 from qshard.cluster.coordinator.assignment import Offer
+from qshard.cluster.coordinator.claim import Claim, ClaimState, Demand
 
 MACHINES = {f"n{index}": Offer(slots=2, cores=2, memory_bytes=10) for index in range(4)}
 CLIENTS, LONGEST = 10, 12
@@ -24,7 +25,8 @@ class ModelJob:
     def drawn(cls, rng, tick, priorities):
         is_request, ranks = rng.random() < 0.3, rng.choice([1, 1, 1, 2, 3, 8])
         demand = Demand(ranks, rng.randint(1, 4 if ranks > 4 else 8), 1)
-        claim = Claim(rng.choice(priorities), is_request, is_sizing=False, demand=demand)
+        claim = Claim(rng.choice(priorities), is_request)
+        claim.ask(demand)
         return cls(claim, demand, 1 if is_request else rng.randint(1, LONGEST), tick)
 
     @property
@@ -37,7 +39,7 @@ class ModelJob:
         self.steps -= had_ranks
         if claim.must == "vacate":
             claim.give_up()
-            claim.demand = self.demand
+            claim.ask(self.demand)
         elif claim.must == "lend" and had_ranks:
             claim.lend(claims)
 
@@ -77,7 +79,8 @@ def test_higher_priorities_end_sooner_and_nothing_is_overbooked(seed):
 
 def run_that_has_lent_all_slots():
     whole = Demand(8, 1, 1)
-    run, request = (Claim(0, each, is_sizing=False, demand=whole) for each in (False, True))
+    run, request = (Claim(0, each) for each in (False, True))
+    run.ask(whole), request.ask(whole)
     allocate([run, request], MACHINES, {})
     run.lend([run, request])
     allocate([run, request], MACHINES, {})
@@ -88,7 +91,7 @@ def run_that_has_lent_all_slots():
 def test_a_run_that_starts_again_while_its_slots_are_lent_waits_for_them():
     """As after `resume --steps`."""
     run, request = run_that_has_lent_all_slots()
-    run.demand = run.granted
+    run.ask(run.granted)
     allocate([run, request], MACHINES, {})
     assert run.demand
     allocate([run], MACHINES, {})
@@ -97,9 +100,9 @@ def test_a_run_that_starts_again_while_its_slots_are_lent_waits_for_them():
 
 def test_a_request_that_fails_on_lent_slots_keeps_the_loan_until_it_gives_them_up():
     run, request = run_that_has_lent_all_slots()
-    request.demand = Demand(8, 1, 1, frozenset({"n0"}))
+    request.ask(Demand(8, 1, 1, frozenset({"n0"})))
     allocate([run, request], MACHINES, {})
-    assert request.is_blocked and run.borrowers
+    assert request.state is ClaimState.BLOCKED and run.borrowers
     request.give_up()
     allocate([run, request], MACHINES, {})
     assert not run.borrowers

@@ -7,109 +7,22 @@ so that no later job takes what comes free. A displaced run stops after its next
 A request displaces no run for good: the run lends its slots between two steps, and keeps its hold.
 """
 
-import itertools
 import math
-from collections.abc import Iterable, Mapping, Sequence
-from dataclasses import dataclass, field
-from typing import Literal, NamedTuple
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 
 from qshard.arrays import Ints
 from qshard.cluster.coordinator.assignment import Offer, spread
-
-_SLOTS, _MEMORY = 0, 1
-_sequence = itertools.count()
-
-
-class Demand(NamedTuple):
-    """The room that a placed plan needs."""
-
-    ranks: int
-    rank_bytes: int
-    machine_bytes: int
-    excluded: frozenset[str] = frozenset()
-    """Machines that it must not use."""
-
-    def bytes_for(self, count: int) -> int:
-        return self.machine_bytes + count * self.rank_bytes
-
-
-class Room(NamedTuple):
-    """Slots and memory, as the two rows of `amounts`, on the machines `names`."""
-
-    names: Sequence[str]
-    amounts: Ints
-
-    @property
-    def slots(self) -> int:
-        return int(self.amounts[_SLOTS].sum())
-
-    def by_name(self) -> dict[str, list[int]]:
-        return dict(zip(self.names, self.amounts.T.tolist(), strict=True))
-
-
-@dataclass(eq=False)
-class Claim:
-    """One job's place in the queue: what it holds, what it waits for, and what is asked of it."""
-
-    priority: int = 0
-    is_request: bool = False
-    spares: int = 0
-    number: int = field(default_factory=lambda: next(_sequence))
-
-    # Set by the job.
-    is_sizing: bool = True
-    """Its demand is being worked out. Until then no later run is admitted."""
-    demand: Demand | None = None
-    """What it waits for."""
-    fallback: Demand | None = None
-    """Fewer ranks that it accepts if `demand` cannot be met by waiting a step."""
-    prefers_fallback: bool = False
-    """Whether it would sooner run on fewer ranks than displace a run."""
-    goal: Demand | None = None
-    """What it would grow to, while it runs."""
-    is_idle: bool = False
-    """Its ranks only wait for a client's next request, so their room counts as free."""
-    step_s: float = math.inf
-
-    # Set by `allocate`.
-    granted: Demand | None = None
-    counts: dict[str, int] = field(default_factory=dict)
-    """The ranks that it holds on each machine."""
-    room: Room | None = None
-    """What it could have now, with what it holds."""
-    spare_slots: int = 0
-    """Of `room`, how many it must leave to other runs as their spares."""
-    is_blocked: bool = False
-    """Whether `demand` can be met only when some run ends."""
-    may_grow: bool = False
-    """Whether `goal` fits now."""
-    must: Literal["lend", "vacate"] | None = None
-    lenders: list["Claim"] = field(default_factory=list)
-    """The runs whose next commit this request waits for."""
-    borrowers: set["Claim"] = field(default_factory=set)
-    """The requests that may use this run's room. It has no ranks while there are any."""
-    admitted_at: float = math.inf
-    short_since: float = math.inf
-
-    @property
-    def ranks(self) -> int:
-        return sum(self.counts.values())
-
-    def give_up(self) -> None:
-        self.granted, self.counts, self.goal, self.must = None, {}, None, None
-        self.borrowers.clear()
-
-    def lend(self, claims: Iterable["Claim"]) -> None:
-        """To those that wait now. Later requests wait for the next commit, so the run goes on."""
-        self.borrowers = {each for each in claims if each.demand and self in each.lenders}
-
-    def may_displace(self, other: "Claim") -> bool:
-        if self.is_request:
-            return other.priority <= self.priority
-        has_passed = other.number > self.number and other.admitted_at > self.short_since
-        return other.priority < self.priority or (other.priority == self.priority and has_passed)
+from qshard.cluster.coordinator.claim import (
+    MEMORY,
+    SLOTS,
+    Claim,
+    ClaimState,
+    Demand,
+    Room,
+    sequence,
+)
 
 
 def in_order(claims: Iterable[Claim]) -> list[Claim]:
@@ -157,7 +70,7 @@ class _AllocationPass:
         self._nothing = np.zeros_like(self._capacity)
         self._held = {c: self._amounts(c.granted, c.counts) for c in claims if c.granted}
         self._runs = [each for each in self._held if not each.is_request]
-        self._idle = [each for each in self._held if each.is_idle]
+        self._idle = [each for each in self._held if each.state is ClaimState.IDLE]
         self._now = self._capacity - self._sum(self._held) + self._sum(self._idle)
         """Neither in use nor reserved. It is negative where a reservation waits for room."""
         self._soon = self._capacity - self._sum(self._runs)
@@ -165,21 +78,24 @@ class _AllocationPass:
         self._reserved_by_requests = self._nothing
 
     def run(self) -> None:
-        active = {each for each in self._claims if not each.is_idle}
+        active = {each for each in self._claims if each.state is not ClaimState.IDLE}
         for claim in self._claims:
             claim.must, claim.lenders = None, []
             claim.borrowers &= active
         admits_runs = True
         for claim in self._claims:
-            claim.is_blocked = claim.may_grow = False
+            claim.may_grow = False
+            if claim.demand:
+                claim.set_blocked(False)
             if not claim.granted:
-                claim.short_since = min(claim.short_since, next(_sequence))
+                claim.short_since = min(claim.short_since, next(sequence))
             may_start = (admits_runs or claim.granted or claim.is_request) and not claim.borrowers
             if claim.demand and may_start:
                 self._serve(claim, claim.demand)
-            elif claim.granted and not claim.is_idle:
+            elif claim.granted and claim.state is not ClaimState.IDLE:
                 self._let_grow(claim)
-            admits_runs &= not claim.is_sizing or claim.is_request or bool(claim.granted)
+            if claim.state is ClaimState.SIZING and not (claim.is_request or claim.granted):
+                admits_runs = False
         for claim in self._idle:
             held = self._held[claim]
             if ((held > 0) & (held > self._now)).any():
@@ -195,13 +111,13 @@ class _AllocationPass:
         if self._fits(claim, demand, room):
             self._grant(claim, demand, room)
             return
-        claim.short_since = min(claim.short_since, next(_sequence))
+        claim.short_since = min(claim.short_since, next(sequence))
         if not claim.prefers_fallback and self._make_room(claim, demand):
             return
         if claim.fallback and self._fits(claim, claim.fallback, room):
             self._grant(claim, claim.fallback, room)
             return
-        claim.is_blocked = True
+        claim.set_blocked(True)
         if not claim.granted:  # Otherwise it may yet start on what it holds.
             for run in self._runs:
                 run.borrowers.discard(claim)
@@ -209,12 +125,12 @@ class _AllocationPass:
     def _let_grow(self, claim: Claim) -> None:
         room = self._room_of(claim)
         if goal := claim.goal:
-            slots = int(self._capacity[_SLOTS][self._eligible(goal)].sum())
+            slots = int(self._capacity[SLOTS][self._eligible(goal)].sum())
             goal = goal._replace(ranks=min(goal.ranks, slots))
         if not goal or goal.ranks <= claim.ranks:
             claim.short_since = math.inf
             return
-        claim.short_since = min(claim.short_since, next(_sequence))
+        claim.short_since = min(claim.short_since, next(sequence))
         claim.may_grow = self._fits(claim, goal, room)
         if claim.may_grow:
             self._reserve(claim, goal, room)
@@ -268,10 +184,9 @@ class _AllocationPass:
 
     def _grant(self, claim: Claim, demand: Demand, room: Ints) -> None:
         if not claim.granted:
-            claim.admitted_at = next(_sequence)
+            claim.admitted_at = next(sequence)
             self._runs += [] if claim.is_request else [claim]
-        claim.counts = self._spread(claim, demand, room)
-        claim.granted, claim.demand, claim.fallback = demand, None, None
+        claim.grant(demand, self._spread(claim, demand, room))
         before = self._held.get(claim, self._nothing)
         self._held[claim] = held = self._amounts(demand, claim.counts)
         self._now = self._now + before - held
@@ -279,19 +194,19 @@ class _AllocationPass:
             self._soon = self._soon + before - held
 
     def _fits(self, claim: Claim, demand: Demand, room: Ints) -> bool:
-        if np.maximum(room[_SLOTS], 0).sum() < demand.ranks + claim.spare_slots:
+        if np.maximum(room[SLOTS], 0).sum() < demand.ranks + claim.spare_slots:
             return False
         return bool(self._ranks_in(demand, room).sum() >= demand.ranks)
 
     def _ranks_in(self, demand: Demand, room: Ints) -> Ints:
-        by_memory = (room[_MEMORY] - demand.machine_bytes) // demand.rank_bytes
-        ranks: Ints = np.minimum(room[_SLOTS], by_memory).clip(0) * self._eligible(demand)
+        by_memory = (room[MEMORY] - demand.machine_bytes) // demand.rank_bytes
+        ranks: Ints = np.minimum(room[SLOTS], by_memory).clip(0) * self._eligible(demand)
         return ranks
 
     def _spread(self, claim: Claim, demand: Demand, room: Ints) -> dict[str, int]:
         """First on the machines with the fewest strikes, then on its own, then on the emptiest."""
-        is_new = self._held.get(claim, self._nothing)[_SLOTS] == 0
-        in_use = (self._capacity - room + self._sum(self._idle))[_SLOTS]
+        is_new = self._held.get(claim, self._nothing)[SLOTS] == 0
+        in_use = (self._capacity - room + self._sum(self._idle))[SLOTS]
         order = np.lexsort((in_use, is_new, self._strikes))
         counts = np.zeros(len(order), np.int64)
         counts[order] = spread(self._ranks_in(demand, room)[order].tolist(), demand.ranks)

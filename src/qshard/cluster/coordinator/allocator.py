@@ -4,8 +4,9 @@ import asyncio
 from collections.abc import Callable
 from typing import NoReturn
 
-from qshard.cluster.coordinator.allocation import Claim, allocate
+from qshard.cluster.coordinator.allocation import allocate
 from qshard.cluster.coordinator.assignment import Offer
+from qshard.cluster.coordinator.claim import Claim
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.wire import clock
@@ -33,9 +34,8 @@ class Allocator:
         self._is_due = False
         if self._changes != self._membership.changes:
             self._changes = self._membership.changes
-            for claim in self.claims:  # On other machines a job may need other ranks.
-                if claim.demand or not claim.granted:
-                    claim.is_sizing, claim.demand, claim.fallback = True, None, None
+            for claim in self.claims:
+                claim.size_again()
         capacity = {each.name: offer_of(each) for each in self._membership.having("ready")}
         allocate(self.claims, capacity, {n: int(self._health.strikes(n)) for n in capacity})
         for callback in list(self.claims.values()):

@@ -5,6 +5,8 @@ import logging
 import time
 from collections import deque
 from collections.abc import Callable, Iterable
+from enum import Enum
+from typing import TypeAlias
 
 from qshard.cluster.coordinator.membership import Machine
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports
@@ -19,6 +21,20 @@ _KEPT_NOTICES = 100
 _REPRODUCED_AFTER = 3
 
 log = logging.getLogger(__name__)
+
+
+class Reason(Enum):
+    """Why a job has stopped working on its ranks. For all but the first it needs other ranks."""
+
+    DONE = "it is done"
+    NEW_PLAN = "its circuit has grown"
+    ROOM_WANTED = "another job needs its room"
+    MACHINE_LEFT_OUT = "a machine is slow or suspect"
+    MACHINE_DRAINED = "a machine is drained"
+    MORE_RANKS = "it can have more ranks"
+
+
+ReasonToLeave: TypeAlias = Callable[[], Reason | None]
 
 
 class Job:
@@ -71,6 +87,11 @@ class Job:
         return False
 
     @property
+    def is_elastic(self) -> bool:
+        """Whether it takes fewer ranks beside other jobs, instead of waiting for all."""
+        return self.has_started or self.options.ranks is None
+
+    @property
     def repeats_its_failure(self) -> bool:
         recent = self.recent_failures
         return len(recent) == _REPRODUCED_AFTER and len(set(recent)) == 1
@@ -99,8 +120,8 @@ class Job:
     async def begin_epoch(self) -> int:
         return 0
 
-    async def work(self, group: RankGroup, keeps_group: Callable[[], bool]) -> bool:
-        """True when done. Call `keeps_group` after each success, and return False if it does."""
+    async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
+        """Call `reason_to_leave` after each success, and stop if it gives one."""
         raise NotImplementedError
 
     async def enter(self, state: RunState, message: str = "") -> None:
@@ -155,9 +176,9 @@ class ComputeJob(Job):
         super().__init__("", call.options)
         self.load, self._request = load, call.request
 
-    async def work(self, group: RankGroup, keeps_group: Callable[[], bool]) -> bool:
+    async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         started = clock.now()
         reports = await group.ask(self._request)
         self.result = self.result_of(reports, clock.now() - started)
-        keeps_group()
-        return True
+        reason_to_leave()
+        return Reason.DONE

@@ -1,6 +1,7 @@
 """Gives a job ranks, and new ones after each failure, until it is done or out of retries."""
 
 import asyncio
+import logging
 import time
 from collections.abc import Callable, Set
 from functools import partial
@@ -12,7 +13,7 @@ from qshard.cluster.coordinator.adoption import Orphans, find_orphans
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.assignment import Offer, room_on
 from qshard.cluster.coordinator.failure import DigestMismatchError, Failure
-from qshard.cluster.coordinator.job import Job
+from qshard.cluster.coordinator.job import Job, Reason
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.rank_group import RankGroup, RestartOnMoreRanks, listing
@@ -36,6 +37,8 @@ _MAX_LIMITS = 2
 """After so many have met a process limit (ulimit), the next one ends the job."""
 _SCALE_UP_SETTLES = 30
 """A few more ranks are taken on once the rank group is this many times `settle_s` old."""
+
+log = logging.getLogger(__name__)
 
 
 class SharedByJobs(NamedTuple):
@@ -83,11 +86,7 @@ class JobRunner:
         return self.group is not None and not self._is_outdated and not self._is_drained
 
     async def run_to_end(self, job: Job) -> None:
-        """Launch ranks and let the job work on them, again after each failure or change of ranks.
-
-        `job.work` returns False when the job needs other ranks: it was displaced, can use more,
-        must leave a slow machine, or has a new plan.
-        """
+        """Launch ranks for the job to work on, and again after each failure or change of ranks."""
         while True:
             has_ranks, began_at = False, clock.now()
             try:
@@ -103,9 +102,11 @@ class JobRunner:
                 assert self.group
                 has_ranks, job.state = True, "running"
                 self.group.patience = 1 << min(job.causes.count("stall"), 4)
-                if await job.work(self.group, partial(self._keeps_group, job)):
+                reason = await job.work(self.group, partial(self._reason_to_leave, job))
+                if reason is Reason.DONE:
                     self.group.rest()
                     return
+                log.info("%s ends its ranks: %s", job.run, reason.value)
                 self.halt()
                 await self.reservation.make_room(job)
             except RestartOnMoreRanks:
@@ -131,8 +132,8 @@ class JobRunner:
     def _is_drained(self) -> bool:
         return not self._membership.drained.isdisjoint(self.reservation.claim.counts)
 
-    def _keeps_group(self, job: Job) -> bool:
-        """Record a successful step or request, and say whether the same ranks take the next."""
+    def _reason_to_leave(self, job: Job) -> Reason | None:
+        """Record a successful step or request. None if the same ranks take the next."""
         assert self.group
         claim = self.reservation.claim
         claim.step_s = self.group.worked_s
@@ -140,11 +141,15 @@ class JobRunner:
         news = self._health.succeeded(self.group.names, clock.now(), self.key)
         for message in news or ():
             job.announce("set_aside", message)
-        is_slowed = self._stragglers.should_move(job, self.group)
-        self._is_outdated = (
-            news is not None or is_slowed or bool(claim.must) or self._should_scale_up(job)
-        )
-        return self.has_usable_ranks
+        reason = None
+        if self._stragglers.should_move(job, self.group) or news is not None:
+            reason = Reason.MACHINE_LEFT_OUT
+        elif claim.must:
+            reason = Reason.ROOM_WANTED
+        elif self._should_scale_up(job):
+            reason = Reason.MORE_RANKS
+        self._is_outdated = reason is not None
+        return Reason.MACHINE_DRAINED if self._is_drained else reason
 
     def _should_scale_up(self, job: Job) -> bool:
         gather_s = _SCALE_UP_SETTLES * self._timeouts.settle_s

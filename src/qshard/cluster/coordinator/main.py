@@ -246,8 +246,8 @@ class CoordinatorProcess:
     async def _exit_after_first(self, *coroutines: Coroutine[Any, Any, None]) -> NoReturn:
         """The others do not get another turn, so they say nothing more in a term that is over."""
         tasks = [asyncio.create_task(each) for each in coroutines]
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
-        error = done.pop().exception()
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        error = next(task for task in tasks if task.done()).exception()
         if isinstance(error, QshardError | OSError):
             log.error("the coordinator ends: %s", error)
         elif error:

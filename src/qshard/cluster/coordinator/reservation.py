@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Callable
 from contextlib import suppress
 
-from qshard.cluster.coordinator.allocation import Claim, Demand
 from qshard.cluster.coordinator.allocator import Allocator
+from qshard.cluster.coordinator.claim import Claim, ClaimState, Demand
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.sizing import Sizer, Sizing
@@ -34,12 +34,15 @@ class Reservation:
         self._membership, self._timeouts, self._on_reclaim = membership, timeouts, on_reclaim
         self._updated = asyncio.Event()
         self._is_queued = False
+        self._fewer: Sizing | None = None
+        """The sizing behind the claim's fallback."""
         allocator.claims[self.claim] = self._hear
 
     def use_for(self, job: Job) -> None:
         claim = self.claim
         claim.priority, claim.spares = job.options.priority, job.options.spares
-        claim.is_request, claim.is_idle = job.is_request, False
+        claim.is_request = job.is_request
+        claim.wake()
 
     async def acquire(self, job: Job) -> tuple[Sizing, dict[Machine, int]]:
         """Returns when the job holds room for its ranks, with their number on each machine."""
@@ -51,7 +54,7 @@ class Reservation:
                     await self._await_update()
                 sizing = await self._await_grant(job, whole)
             finally:
-                claim.demand = claim.fallback = None
+                claim.stop_asking()
             machines = self._membership.machines
             if sizing and machines.keys() >= claim.counts.keys():
                 break
@@ -64,7 +67,7 @@ class Reservation:
         """Hold the room of ranks that the last leader launched."""
         claim, placed = self.claim, roster.placed
         demand = Demand(placed.ranks, placed.rank_bytes, placed.machine_bytes)
-        claim.is_sizing, claim.granted, claim.counts = False, demand, dict(roster.counts)
+        claim.grant(demand, dict(roster.counts))
         claim.goal = demand._replace(ranks=roster.most_ranks)
         self._allocator.update_soon()
         self._allocator.update_if_due()
@@ -88,14 +91,13 @@ class Reservation:
 
     def rest(self) -> None:
         """Keep the ranks for as long as no other job needs their room."""
-        self.claim.is_idle = True
+        self.claim.rest()
         if len(self._allocator.claims) > 1:
             self._allocator.update_soon()
 
     def give_up(self) -> None:
         """The job keeps its place in the queue."""
         self.claim.give_up()
-        self.claim.is_sizing = False
         self._membership.release(self._key)
         self._allocator.update_soon()
 
@@ -105,45 +107,56 @@ class Reservation:
 
     async def _await_grant(self, job: Job, whole: Sizing) -> Sizing | None:
         """None if the job must be sized again."""
-        claim, timeouts = self.claim, self._timeouts
-        is_elastic = job.has_started or job.options.ranks is None
+        claim = self.claim
         self._allocator.note_machines()
-        claim.is_sizing, claim.demand = False, whole.demand
-        claim.prefers_fallback = is_elastic and job.is_request
-        asked_at, fewer = clock.now(), None
-        await self._await_update(is_changed=True)
+        claim.ask(whole.demand)
+        claim.prefers_fallback = job.is_elastic and job.is_request
+        asked_at, self._fewer, is_changed = clock.now(), None, True
         while claim.demand:
+            await self._await_update(is_changed)
             waited_s = clock.now() - asked_at
-            if waited_s > timeouts.refuse_s and claim.is_blocked and self._is_queued:
+            is_long = self._is_queued and waited_s > self._timeouts.refuse_s
+            if claim.state is ClaimState.BLOCKED and is_long:
                 return None  # Free memory or a quarantine may have changed.
-            if claim.must == "vacate":
-                await self.make_room(job)
-            elif job.is_request and claim.granted:  # The run that it waits for may need this room.
-                self.give_up()
-                await self._await_update()
-                continue
-            # A machine that has just left may be back in a moment.
-            is_settled = max(self._membership.quiet_s, waited_s / 2) >= timeouts.settle_s
-            is_changed = False
-            if claim.is_blocked and claim.room and (is_settled or not claim.granted):
-                found = None
-                if is_elastic and is_settled:
-                    spares = max(claim.spare_slots, 0 if claim.granted else job.options.spares)
-                    found = await self._sizer.for_room(job, whole, claim.room, spares)
-                if not claim.demand:
-                    break
-                is_changed = claim.fallback != (found and found.demand) or claim.prefers_fallback
-                claim.fallback, fewer = found and found.demand, found
-                claim.prefers_fallback &= bool(found) and waited_s < timeouts.heartbeat_s
-                if not (found or is_changed):
-                    await self._wait_in_queue(job)
-            elif waited_s > timeouts.heartbeat_s and not claim.granted:
-                await self._wait_in_queue(job)
-            if claim.demand:
-                await self._await_update(is_changed)
-        if claim.is_sizing:
+            is_changed = bool(claim.demand) and await self._while_asking(job, whole, waited_s)
+        if claim.state is not ClaimState.HOLDING:
             return None
-        return fewer if fewer and claim.granted is fewer.demand else whole
+        return self._fewer if self._fewer and claim.granted is self._fewer.demand else whole
+
+    async def _while_asking(self, job: Job, whole: Sizing, waited_s: float) -> bool:
+        """Act on an allocation that did not grant the demand. True if the claim has changed."""
+        claim, timeouts = self.claim, self._timeouts
+        if claim.must == "vacate":
+            await self.make_room(job)
+        elif job.is_request and claim.granted:  # The run that it waits for may need this room.
+            self.give_up()
+            return False
+        # A machine that has just left may be back in a moment.
+        is_settled = max(self._membership.quiet_s, waited_s / 2) >= timeouts.settle_s
+        if claim.state is ClaimState.BLOCKED and (is_settled or not claim.granted):
+            found = await self._size_for_room(job, whole) if is_settled else None
+            return bool(claim.demand) and await self._fall_back_on(job, found, waited_s)
+        if waited_s > timeouts.heartbeat_s and not claim.granted:
+            await self._wait_in_queue(job)
+        return False
+
+    async def _size_for_room(self, job: Job, whole: Sizing) -> Sizing | None:
+        claim = self.claim
+        assert claim.room
+        spares = max(claim.spare_slots, 0 if claim.granted else job.options.spares)
+        return (
+            await self._sizer.for_room(job, whole, claim.room, spares) if job.is_elastic else None
+        )
+
+    async def _fall_back_on(self, job: Job, fewer: Sizing | None, waited_s: float) -> bool:
+        """True if the claim has changed."""
+        claim, fallback = self.claim, fewer.demand if fewer else None
+        is_changed = claim.fallback != fallback or claim.prefers_fallback
+        claim.fallback, self._fewer = fallback, fewer
+        claim.prefers_fallback &= bool(fewer) and waited_s < self._timeouts.heartbeat_s
+        if not (fewer or is_changed):
+            await self._wait_in_queue(job)
+        return is_changed
 
     async def _wait_in_queue(self, job: Job) -> None:
         """A job that cannot run on what it holds gives it up, or two might wait for each other."""
@@ -167,5 +180,5 @@ class Reservation:
 
     def _hear(self) -> None:
         self._updated.set()
-        if self.claim.is_idle and self.claim.must:
+        if self.claim.state is ClaimState.IDLE and self.claim.must:
             self._on_reclaim()

@@ -1,10 +1,9 @@
 """A forward pass that saves its state between stages, and goes on from there."""
 
-from collections.abc import Callable
-
 from msgspec.structs import replace
 
 from qshard import codec
+from qshard.cluster.coordinator.job import Reason, ReasonToLeave
 from qshard.cluster.coordinator.rank_group import RankGroup
 from qshard.cluster.coordinator.run_job import RunContext, RunJob, matching_state
 from qshard.cluster.protocol import calls, orders
@@ -37,7 +36,7 @@ class SimulationJob(RunJob):
             self._files_are_damaged = True
             self.announce("damaged", f"{message}. The circuit is applied again from its start")
 
-    async def work(self, group: RankGroup, keeps_group: Callable[[], bool]) -> bool:
+    async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         *stops, end = group.placed.stops
         saved = None if self._files_are_damaged else self.entry.saved
         done = 0 if saved is None else end if saved.passes_done is None else saved.passes_done
@@ -61,8 +60,8 @@ class SimulationJob(RunJob):
                 self._retries, self.causes = self._retries + len(self.causes), []
                 save_s = reports.phase_seconds.get("save", 0.0)
                 next_save_at = clock.now() + _WORK_PER_SAVE * save_s
-                if stop is not None and not keeps_group():
-                    return False
+                if stop is not None and (reason := reason_to_leave()):
+                    return reason
             stage = Prepare(stage.params, start_pass=stop or 0)
         by_rank = tuple(map(sum, zip(*(part.bytes_sent_by_rank for part in parts), strict=True)))
         self.result = replace(
@@ -71,4 +70,4 @@ class SimulationJob(RunJob):
             bytes_sent_by_rank=by_rank,
             retries=self._retries + len(self.causes),
         )
-        return True
+        return Reason.DONE

@@ -7,9 +7,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from qshard.cluster.coordinator.allocation import Demand, Room
 from qshard.cluster.coordinator.allocator import offer_of
 from qshard.cluster.coordinator.assignment import Assignment, Offer, assign, fewest_that_help
+from qshard.cluster.coordinator.claim import Demand, Room
 from qshard.cluster.coordinator.failure import diagnose
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership, Round

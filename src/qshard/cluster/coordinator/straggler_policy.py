@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Set
 
 from qshard.cluster.coordinator.allocator import Allocator
+from qshard.cluster.coordinator.claim import ClaimState
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.pace import PaceMeter
@@ -77,7 +78,7 @@ class StragglerPolicy:
         """The ranks of all jobs that are at work, on each machine."""
         loads: Counter[str] = Counter()
         for claim in self._allocator.claims:
-            if not (claim.is_idle or claim.borrowers):
+            if claim.state is not ClaimState.IDLE and not claim.borrowers:
                 loads.update(claim.counts)
         return loads
 

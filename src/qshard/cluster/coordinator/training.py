@@ -1,7 +1,7 @@
 """Training: one committed step after another, from whatever the ledger holds."""
 
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from functools import partial
 
 from msgspec.structs import replace
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.arrays import Floats
 from qshard.cluster.coordinator.growing import commit_growth, growth_after
-from qshard.cluster.coordinator.job import Job
+from qshard.cluster.coordinator.job import Job, Reason, ReasonToLeave
 from qshard.cluster.coordinator.membership import Machine
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports
 from qshard.cluster.coordinator.run_job import RunContext, RunJob, matching_state
@@ -127,8 +127,9 @@ class TrainingJob(RunJob):
             self._files_are_damaged = bool(problems)
         return self._files_are_damaged or self._has_steps_left or self._result_is_unsaved
 
-    async def work(self, group: RankGroup, keeps_group: Callable[[], bool]) -> bool:
-        """Repair, train, grow and save, as needed. False means that other ranks must go on."""
+    async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
+        """Repair, train, grow and save, as needed."""
+        reason = None
         if self._files_are_damaged and (saved := self.entry.saved):
             await self._store(group, saved.step, saved.params, saved.state.digest)
             self._files_are_damaged = False
@@ -138,15 +139,17 @@ class TrainingJob(RunJob):
         if self._has_steps_left:
             await self._reproduce(group)
             if not self._is_due_to_grow:
-                await self._take_steps(group, keeps_group)
+                reason = await self._take_steps(group, reason_to_leave)
         if self._has_steps_left and self._is_due_to_grow:
             await self._grow(group)
+            reason = Reason.NEW_PLAN
         if self._has_steps_left:
-            return False
+            assert reason
+            return reason
         if self._result_is_unsaved and (manifest := self.entry.manifest):
             result = manifest.result
             await self._store(group, result.step, result.params, result.digest)
-        return True
+        return Reason.DONE
 
     @property
     def _has_steps_left(self) -> bool:
@@ -204,7 +207,7 @@ class TrainingJob(RunJob):
         await self.write(partial(commit_growth, reports.outcome.grown))
         self.causes, self._has_just_grown = [], True
 
-    async def _take_steps(self, group: RankGroup, keeps_group: Callable[[], bool]) -> None:
+    async def _take_steps(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason | None:
         """Ranks start on the next step while this one is committed.
 
         That is safe because they change nothing that lasts. If the commit fails they are killed.
@@ -217,13 +220,14 @@ class TrainingJob(RunJob):
             params = self.entry.spec.initial_params
             request = replace(self._request(1), curvatures=self.entry.spec.curvatures)
             first = group.begin(request, initial=params)
-        begun = deque([first])
+        begun, reason = deque([first]), None
         while begun:
             reports = await group.finish(begun.popleft())
             step = self.step + 1
             growth = growth_after(self.entry, reports.outcome)
             last = step >= self.goal.steps or _has_ended(reports, growth)
-            if goes_on := keeps_group() and not last and not (growth and growth.is_due):
+            reason = reason_to_leave()
+            if goes_on := not (reason or last or (growth and growth.is_due)):
                 ahead = min(_steps_ahead(group, reports), self.goal.steps - step)
                 while len(begun) < ahead:
                     begun.append(group.begin(self._request(step + 1 + len(begun))))
@@ -235,6 +239,7 @@ class TrainingJob(RunJob):
         if begun and self._is_due_to_grow:
             # A rank that is sending a long report cannot read the long request that comes next.
             await group.finish(begun.pop())
+        return reason
 
     def _request(self, step: int) -> Step:
         every = self.goal.save_state
