@@ -221,10 +221,8 @@ class JobRunner:
                         job.note_begun(begun.step, machine.joined_at - begun.age_s)
                     if machine not in adopted:
                         machine.channel.post(orders.Halt(job=self.key))
-            if self.group is None:
-                job.failed(
-                    "crash", "the leader ended or was lost, and a new one goes on with the run"
-                )
+        if self.group is None:
+            job.failed("crash", "the leader ended or was lost, and a new one goes on with the run")
         return self.group is not None
 
     async def _adopt(self, job: Job, orphans: Orphans) -> None:
