@@ -16,6 +16,7 @@ from faultlab.rig.cluster import Cluster, Setup
 from faultlab.rig.jobs import compile_kernels
 from faultlab.rig.lab import Lab
 from qshard.wire.cluster_file import Timeouts
+from tests.support.programs import require_programs
 
 
 class PinnedCluster(Cluster):
@@ -37,6 +38,7 @@ def main() -> None:
     parser.add_argument("--mbit-s", type=float, default=400)
     parser.add_argument("--probes", type=int, default=3)
     options = parser.parse_args()
+    require_programs("ip", "nft")
     setup = Setup(nodes=options.machines, slots=options.slots, timeouts=Timeouts(), small_disk=None)
     with tempfile.TemporaryDirectory() as folder, Lab(Path(folder)) as lab:
         compile_kernels(lab)

@@ -26,7 +26,8 @@ from benchmarks.workloads.folders import write_workload
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import make_plan
 from qshard.forecast.forecast import forecast
-from qshard.forecast.hardware import NETWORK_EFFICIENCY, Hardware
+from qshard.forecast.hardware import Hardware
+from qshard.placement.costs import NETWORK_EFFICIENCY
 from qshard.placement.placement import Placement, place
 from qshard.placement.traffic import Traffic
 

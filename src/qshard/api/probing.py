@@ -15,13 +15,13 @@ from qshard.chemistry import Molecule, jordan_wigner
 from qshard.cluster.protocol.options import Options
 from qshard.compiler.planner import make_plan
 from qshard.errors import InputError, RefusedError
-from qshard.forecast.hardware import NETWORK_EFFICIENCY, Hardware
+from qshard.forecast.hardware import Hardware
+from qshard.forecast.measured import RankProbe, Speeds
 from qshard.model.builder import CircuitBuilder
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
-from qshard.rank.probe import RankProbe
 from qshard.rank.queries import Values
 from qshard.rank.requests import Probe
 
@@ -78,7 +78,9 @@ def probe(cluster: FilePath, *, seconds: float = 40) -> SiteProbe:
         cores_per_machine=min(node.cores for node in nodes),
     )
     speeds = [row.core_speed / hardware.cores_for_each(together) for row in rows]
-    hardware = _with_network(replace(hardware, core_speed=min(speeds)), rows)
+    measured = Speeds.of(rows, min(speeds))
+    hardware = measured.applied_to(hardware) if measured else hardware
+    hardware = replace(hardware, core_speed=min(speeds))
     found = SiteProbe(len(nodes), hardware, time.time(), median(speeds))
     probe_file(cluster).write_bytes(msgspec.json.format(msgspec.json.encode(found)) + b"\n")
     return found
@@ -116,19 +118,3 @@ def _layers(qubits: int, count: int) -> Circuit:
         for qubit in range(layer % 2, qubits - 1, 2):
             builder.cz(qubit, qubit + 1)
     return builder.build()
-
-
-def _with_network(hardware: Hardware, rows: list[RankProbe]) -> Hardware:
-    """The rate is what the busiest machine sends in a remap, over the time until all are done."""
-    senders = [row for row in rows if row.remap_bytes]
-    if not senders:
-        return hardware
-    by_machine = np.bincount([int(row.machine) for row in rows], [row.remap_bytes for row in rows])
-    byte_s = median(row.remap_core_s / row.remap_bytes for row in senders)
-    return replace(
-        hardware,
-        network_bytes_per_s=float(by_machine.max()) / rows[0].remap_s / NETWORK_EFFICIENCY,
-        round_trip_s=rows[0].round_trip_s,
-        core_s_per_byte=hardware.core_speed * byte_s,
-        core_s_per_message=hardware.core_speed * median(row.message_core_s for row in rows),
-    )

@@ -3,9 +3,7 @@
 from msgspec import Struct
 
 from qshard.errors import InputError
-
-NETWORK_EFFICIENCY = 0.9
-"""The share of the plain sockets' rate that a step gets."""
+from qshard.placement.costs import Costs
 
 
 class Hardware(Struct, frozen=True):
@@ -41,6 +39,12 @@ class Hardware(Struct, frozen=True):
         for name in *costs, "failures_per_day", "slow_machines_per_day":
             if not getattr(self, name) >= 0:
                 raise InputError(f"{name} must be at least 0, not {getattr(self, name)}")
+
+    @property
+    def costs(self) -> Costs:
+        together = self.ranks_per_machine
+        cores = together * self.cores_for_each(together) * self.core_speed
+        return Costs.of_machine(cores, self.network_bytes_per_s, self.core_s_per_byte)
 
     def cores_for_each(self, ranks: int) -> float:
         """Of so many ranks on one machine."""

@@ -3,7 +3,8 @@
 from typing import NamedTuple
 
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.forecast.hardware import NETWORK_EFFICIENCY, Hardware
+from qshard.forecast.hardware import Hardware
+from qshard.placement.costs import NETWORK_EFFICIENCY
 from qshard.placement.moves import Action, Remap
 from qshard.placement.overlap import overlapped
 from qshard.placement.pipeline import PipelinedRemap

@@ -13,6 +13,9 @@ from msgspec import Struct
 from qshard.arrays import Floats
 from qshard.placement.rates import NANOSECONDS
 
+NETWORK_EFFICIENCY = 0.9
+"""The share of the plain sockets' rate that a step gets."""
+
 WorkCounts: TypeAlias = Iterable[tuple[str, Floats]]
 """Kinds of work, each with the number of doubles that it is done for on each rank."""
 
@@ -25,6 +28,11 @@ class Costs(Struct, frozen=True):
     message_nanoseconds: float = 40e3
     hop_nanoseconds: float = 400e3
     """To start a remap, and to wait for its last peer."""
+
+    @classmethod
+    def of_machine(cls, cores: float, bytes_per_s: float, core_s_per_byte: float = 0) -> "Costs":
+        """Its link holds up all its cores, unless they cannot even keep the link busy."""
+        return cls(8e9 * max(cores / (NETWORK_EFFICIENCY * bytes_per_s), core_s_per_byte))
 
     def remap_nanoseconds(self, vectors: int, swapped_bits: int) -> float:
         """On the wire, for each double of one vector. One part in 2^swapped_bits stays."""

@@ -1,9 +1,12 @@
 """Times a rank's arithmetic, and then the data path between machines. All ranks do so at once."""
 
 import time
-from collections.abc import Callable
+import timeit
+from collections import Counter
+from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import partial
+from statistics import fmean
 from typing import NamedTuple
 
 import numpy as np
@@ -12,39 +15,32 @@ from qshard import codec
 from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats
 from qshard.exchange.shuffle import shuffle
+from qshard.forecast.measured import RankProbe
+from qshard.kernels.team import allocate
 from qshard.numerics.exact import zero_sums
 from qshard.placement.moves import PassRange, Shuffle
+from qshard.placement.passes.row import sites_of
 from qshard.placement.placement import place
+from qshard.placement.rates import NANOSECONDS
 from qshard.placement.timing import Workload
+from qshard.placement.traffic import Traffic
 from qshard.rank.program import Program
 from qshard.rank.requests import Probe
 from qshard.rank.state import LocalState
-from qshard.state.layout import bits_of, mask_of
-from qshard.state.slices import WHOLE, Piece
+from qshard.state.layout import bits_of
+from qshard.state.slices import WHOLE
 
-_CORES, _REMAP, _WARM_UP, _SMALL = 0.4, 0.4, 0.1, 0.05
+_CORES, _LARGE, _WARM_UP, _SMALL = 0.4, 0.4, 0.1, 0.05
 """Shares of the probe's time. The last is spent twice."""
 _LEAST_ROUNDS = 4
-"""A remap is made smaller if fewer would fit into its share."""
-_MESSAGE_BITS = 17
-"""A peer gets 2^17 doubles if it can, so that the cost of a message is not counted in the rate."""
-_FIRST_PIECE_BITS = 16
+"""Messages are made smaller if fewer rounds would fit into their share."""
+_FIRST_DOUBLES, _MACHINE_DOUBLES = 1 << 14, 1 << 22
+"""What a rank sends in the first round, and the most that a machine sends in one."""
+_PEER_DISTANCES = 4
 _SMALL_DOUBLES = 8
 _ROUND_TRIPS = 8
-
-
-class RankProbe(NamedTuple):
-    """What one rank measured. With one machine, the network's figures are zero."""
-
-    machine: float
-    core_speed: float
-    """Of all its threads together, in cores of speed 1."""
-    remap_bytes: float = 0
-    """Sent to other machines in one remap."""
-    remap_s: float = 0
-    remap_core_s: float = 0
-    message_core_s: float = 0
-    round_trip_s: float = 0
+_SAMPLED_AT = 1 / 2, 1 / 4, 3 / 4, 1 / 8, 5 / 8, 3 / 8, 7 / 8
+"""The passes that are timed are those under way after these shares of a step's arithmetic."""
 
 
 class _Timing(NamedTuple):
@@ -56,10 +52,13 @@ class _Timing(NamedTuple):
 
 
 def probe(state: LocalState, request: Probe) -> Floats:
-    """A `RankProbe` for each rank. Both vectors are overwritten."""
-    mesh = state.mesh
-    speed = _core_speed(state, codec.decode(request.plan, Plan), _CORES * request.seconds)
-    row = RankProbe(mesh.machines[mesh.rank], speed)
+    """A `RankProbe` for each rank. The vectors are overwritten."""
+    mesh, seconds = state.mesh, _CORES * request.seconds
+    if request.plan:
+        speed = _core_speed(state, codec.decode(request.plan, Plan), seconds)
+    else:
+        speed = _speed_at_own_passes(state, seconds)
+    row = RankProbe(mesh.machines[mesh.rank], speed, state.team.size)
     if mesh.exchanger.tcp:
         row = _with_network(row, state, request.seconds)
     rows = mesh.all_gather(np.array(row, float).tobytes())
@@ -100,45 +99,74 @@ def _core_speed(state: LocalState, plan: Plan, seconds: float) -> float:
     return forecast_s * len(times) / sum(times)
 
 
-def _with_network(row: RankProbe, state: LocalState, seconds: float) -> RankProbe:
-    """Remaps double in size until they are long, which also takes TCP past its slow start."""
-    mesh, work, shard_bits = state.mesh, state.work, state.ownership.shard_bits
-    assert work.lam is not None
-    work.psi[:] = work.lam[:] = 1.0  # Zeros would not be sent.
-    for bits in range(min(_FIRST_PIECE_BITS, shard_bits), shard_bits + 1):
-        remap = partial(_remap, state, bits)
-        remap()  # It opens the links.
-        if _repeat(state, remap, 0).seconds * 2 * _LEAST_ROUNDS > _REMAP * seconds:
+def _speed_at_own_passes(state: LocalState, seconds: float) -> float:
+    """A few passes of the job's step run on made-up amplitudes."""
+    passes = list(_local_passes(state))
+    ends = np.cumsum([forecast_s for _, _, forecast_s in passes])
+    for vector in state.work.psi, state.work.lam:
+        if vector is not None:
+            vector[:] = 1 / state.ownership.stored_doubles
+    state.mesh.all_gather(b"")
+    slowness, deadline = [], time.perf_counter() + seconds
+    for share in _SAMPLED_AT if passes else ():
+        name, one, forecast_s = passes[int(ends.searchsorted(share * ends[-1]))]
+        run = partial(state.program.sweeps[name].run, state.work, slice(one.start, one.stop))
+        # The first run may touch scratch memory for the first time.
+        slowness.append(min(timeit.repeat(run, repeat=2, number=1)) / forecast_s)
+        if time.perf_counter() > deadline:
             break
-    _repeat(state, remap, _WARM_UP * seconds)
-    large = _repeat(state, remap, _REMAP * seconds)
+    state.mesh.step = 0  # A pass may count an exchange without peers, and chunks carry that count.
+    return 1 / fmean(slowness) if slowness else state.team.size
 
-    peers = [rank for rank, home in enumerate(mesh.machines) if home != row.machine]
-    sends, receives = (
-        {peer: vector[_SMALL_DOUBLES * k :][:_SMALL_DOUBLES] for k, peer in enumerate(peers)}
-        for vector in (np.ones(_SMALL_DOUBLES * len(peers)) for _ in range(2))
-    )
-    messages = partial(work.exchange_buffers, sends, receives)
-    messages()
-    small = _repeat(state, messages, _SMALL * seconds, _ROUND_TRIPS)
+
+def _local_passes(state: LocalState) -> Iterator[tuple[str, PassRange, float]]:
+    """Those that need no other rank, each with its phase and its forecast seconds on one core."""
+    plan, ownership = state.program.plan, state.ownership
+    workload, traffic = Workload(plan, ownership), Traffic(ownership)
+    for name in plan.chains[0]:
+        phase, actions = plan.phases[name], state.program.placement.phases[name].actions
+        for run in (each for each in actions if isinstance(each, PassRange)):
+            for index, (_, site) in enumerate(sites_of(run, phase, workload.holdings), run.start):
+                one = PassRange(index, index + 1, site.layout)
+                counts = workload.of_action(one, phase)
+                own_ns = sum(NANOSECONDS[kind] * each[state.mesh.rank] for kind, each in counts)
+                if own_ns and not any(traffic.transmissions(one, phase)):
+                    yield name, one, 1e-9 * own_ns
+
+
+def _with_network(row: RankProbe, state: LocalState, seconds: float) -> RankProbe:
+    """Rounds double in size until they are long, which also takes TCP past its slow start."""
+    mesh = state.mesh
+    distances = (max(1, mesh.ranks * k // _PEER_DISTANCES // 2) for k in range(_PEER_DISTANCES + 1))
+    ranks = {(mesh.rank + sign * each) % mesh.ranks for each in distances for sign in (1, -1)}
+    peers = sorted(rank for rank in ranks if mesh.machines[rank] != row.machine)
+    most = _MACHINE_DOUBLES // max(Counter(mesh.machines).values())
+    parts = min(2 * _PEER_DISTANCES, mesh.ranks - 1)
+    buffers = allocate(most // parts * (1 + len(peers))).reshape(1 + len(peers), -1)
+    buffers[:] = 1.0  # Zeros would not be sent.
+
+    def round_of(doubles: int) -> Callable[[], None]:
+        sent, *received = buffers[:, :doubles]
+        parcels = dict.fromkeys(peers, sent), dict(zip(peers, received, strict=True))
+        return partial(state.work.exchange_buffers, *parcels)
+
+    round_of(_SMALL_DOUBLES)()  # It opens the links.
+    doubles = _FIRST_DOUBLES // parts
+    while doubles < most // parts:
+        if _repeat(state, round_of(doubles), 0).seconds * 2 * _LEAST_ROUNDS > _LARGE * seconds:
+            break
+        doubles *= 2
+    _repeat(state, round_of(doubles), _WARM_UP * seconds)
+    large = _repeat(state, round_of(doubles), _LARGE * seconds)
+    small = _repeat(state, round_of(_SMALL_DOUBLES), _SMALL * seconds, _ROUND_TRIPS)
     gather = _repeat(state, partial(mesh.all_gather, b""), _SMALL * seconds, _ROUND_TRIPS)
     return row._replace(
-        remap_bytes=large.tcp_bytes,
-        remap_s=large.seconds,
-        remap_core_s=large.core_s,
-        message_core_s=small.core_s / len(peers),
+        round_bytes=large.tcp_bytes,
+        round_s=large.seconds,
+        round_core_s=large.core_s,
+        message_core_s=small.core_s / max(1, len(peers)),
         round_trip_s=gather.seconds / (len(set(mesh.machines)) - 1).bit_length(),
     )
-
-
-def _remap(state: LocalState, bits: int) -> None:
-    """Of the first 2^bits doubles of each shard, with the highest global bits."""
-    ownership = state.ownership
-    count = min(ownership.global_bits, max(1, bits - _MESSAGE_BITS))
-    axes = ownership.shard_bits + ownership.global_bits
-    swaps = zip(range(bits - count, bits), range(axes - count, axes), strict=True)
-    piece = Piece(mask_of(range(bits, ownership.shard_bits)))
-    state.mesh.start_remap([state.work.psi], swaps, ownership, state.team, piece, is_middle=True)()
 
 
 def _repeat(

@@ -48,13 +48,11 @@ class Prepare(Struct, frozen=True, tag=True):
 
 
 class Probe(Struct, frozen=True, tag=True):
-    """Time the cores and the network. It needs two vectors, each as long as the one of `plan`.
-
-    The answer has a `RankProbe` for each rank.
-    """
+    """Time the cores and the network. The answer has a `RankProbe` for each rank."""
 
     plan: bytes
-    """For one rank and the full vector. Each rank runs its steps alone."""
+    """For one rank and the full vector. Each rank runs its steps alone, in two vectors that must
+    be long enough. If it is empty, passes of the job's own plan are timed."""
     seconds: float
     """About how long all measurements take together."""
 

@@ -63,7 +63,7 @@ class Worker:
             case Grow():
                 outcome = self._grow(request)
             case Probe():
-                self._state.begin(np.zeros(self._plan.parameter_count), with_lam=True)
+                self._state.begin(np.ones(self._plan.parameter_count), self._plan.vectors > 1)
                 outcome = Outcome(answers=(Values(probe(self._state, request)),))
         block = self._optimizer if isinstance(request, Step) else None
         return Report(

@@ -1,0 +1,67 @@
+"""The speeds of a cluster's cores and network, from what each of its ranks measured."""
+
+from collections.abc import Sequence
+from statistics import median
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import Struct, field
+from msgspec.structs import asdict, replace
+
+from qshard.forecast.hardware import Hardware
+from qshard.placement.costs import NETWORK_EFFICIENCY
+
+
+class RankProbe(NamedTuple):
+    """What one rank measured. With one machine, the network's figures are zero."""
+
+    machine: float
+    core_speed: float
+    """Of all its threads together, in cores of speed 1."""
+    threads: float
+    round_bytes: float = 0
+    """Sent to other machines in one round of large messages."""
+    round_s: float = 0
+    round_core_s: float = 0
+    message_core_s: float = 0
+    round_trip_s: float = 0
+
+
+class Speeds(Struct, frozen=True):
+    """The fields of `Hardware` that are measured. A cluster's ledger stores them."""
+
+    core_speed: float = field(name="core_speed")
+    network_bytes_per_s: float = field(name="network_bytes_per_s")
+    round_trip_s: float = field(name="round_trip_s")
+    core_s_per_byte: float = field(name="core_s_per_byte")
+    core_s_per_message: float = field(name="core_s_per_message")
+
+    @classmethod
+    def of(cls, rows: Sequence[RankProbe], core_speed: float) -> "Speeds | None":
+        """None if all ranks are on one machine.
+
+        The rate is what the busiest machine sends in a round, over the time until all are done.
+        """
+        if not (senders := [row for row in rows if row.round_bytes]):
+            return None
+        sent = np.bincount([int(row.machine) for row in rows], [row.round_bytes for row in rows])
+        return cls(
+            core_speed,
+            float(sent.max()) / rows[0].round_s / NETWORK_EFFICIENCY,
+            rows[0].round_trip_s,
+            core_speed * median(row.round_core_s / row.round_bytes for row in senders),
+            core_speed * median(row.message_core_s for row in senders),
+        )
+
+    def applied_to(self, hardware: Hardware) -> Hardware:
+        return replace(hardware, **asdict(self))
+
+
+def speeds_at(gbit_s: float, core_speed: float = 1.0) -> Speeds:
+    usual = Hardware()
+    costs = usual.round_trip_s, usual.core_s_per_byte, usual.core_s_per_message
+    return Speeds(core_speed, gbit_s * 1e9 / 8, *costs)
+
+
+FAVOURING_RANKS = speeds_at(100, core_speed=0.4)
+"""Stand in until a cluster is measured. A job that gains nothing from ranks here gains nowhere."""
