@@ -124,6 +124,8 @@ async def obey(line, coordinator, index, machine, traffic):
             case orders.Work():
                 answer = orders.Worked(order.ticket, reports[order.job])
                 asyncio.get_running_loop().call_later(traffic.step_s, line.post, answer)
+            case orders.ListRuns():
+                line.post(orders.Listed(order.ticket, ()))
             case orders.CollectGarbage():
                 line.post(orders.Checked(order.ticket))
 

@@ -54,9 +54,10 @@ def damaged_ledger(lab: Lab) -> None:
         trainer = job.train(lab)
     lab.kill_all()
     trainer.wait()
-    entries = sorted((run / "log").glob("*[0-9]"))
+    (own,) = run.glob("run-*")
+    entries = sorted((own / "log").glob("*[0-9]"))
     files = [*entries, *(path.with_suffix(".copy") for path in entries)]
-    for path in (run / "objects").iterdir():
+    for path in (own / "objects").iterdir():
         _flip(path)
         lab.run("verify", run, demand=Demand(6, 1, (re.escape(str(path)),)))
         _flip(path)
@@ -77,7 +78,7 @@ def damaged_ledger(lab: Lab) -> None:
         trainer = job.train(lab)
     lab.kill_all()
     trainer.wait()
-    _flip(newest := max((run / "log").glob("*[0-9]")))
+    _flip(newest := max((own / "log").glob("*[0-9]")))
     kept = lab.ask("status", *job.locator)[0]["step"]
     lab.observe(5, f"step {step} outlives one copy of its entry ({kept})", kept == step)
     job.train(lab, step + 5, Demand(6, 0, (re.escape(str(newest)),))).wait()

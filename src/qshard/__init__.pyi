@@ -42,6 +42,7 @@ from .chemistry.pools import build_pool as build_pool
 from .cluster.protocol.events import Committed as Committed
 from .cluster.protocol.events import Notice as Notice
 from .cluster.protocol.events import RunStatus as RunStatus
+from .cluster.protocol.records import HistoryGapError as HistoryGapError
 from .cluster.protocol.status import ClusterStatus as ClusterStatus
 from .errors import InputError as InputError
 from .errors import QshardError as QshardError

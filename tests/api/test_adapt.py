@@ -8,6 +8,7 @@ import pytest
 import qshard
 from qshard import chemistry
 from qshard.model import reference
+from tests.support.runs import own_folder
 
 LIH = qshard.bundled_molecule("lih")
 ONE = {"ranks": 1, "threads": 1}
@@ -67,7 +68,7 @@ def test_the_ledger_keeps_two_plans_however_many_rounds_there_were(cluster, tmp_
     ansatz = {"name": "adapt", "batch": 1, "max_angles": 6}
     found = qshard.solve(LIH, run=tmp_path / "run", ansatz=ansatz, cluster=cluster, **ONE).status
     assert (found.round, len(found.params), found.converged) == (6, 6, True)
-    assert len([*(tmp_path / "run" / "objects").glob("?" * 64)]) == 3
+    assert len([*(own_folder(tmp_path / "run") / "objects").glob("?" * 64)]) == 3
 
 
 def test_a_state_of_an_earlier_round_is_repaired_and_a_grown_run_replanned(cluster, tmp_path):

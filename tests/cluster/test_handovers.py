@@ -69,7 +69,7 @@ def test_a_drain_waits_for_a_step_that_the_next_leader_finishes(standing, arm):
     assert_matches_reference_run(cluster.client, "a", seen)
 
 
-@pytest.mark.parametrize("call", [calls.Stop, lambda run: calls.Watch(run, 0, 0.0)])
+@pytest.mark.parametrize("call", [calls.Stop, lambda run: calls.Watch(run, 0, 0)])
 def test_a_replaced_leader_says_nothing_of_a_run_that_it_never_had(standing, call):
     cluster = standing()
     ledger = open_ledger(cluster.file)

@@ -21,6 +21,7 @@ from qshard.storage.view import RunView
 from tests.support import commands
 from tests.support.clusters import assert_matches_reference_run, role, said, steps_in, train
 from tests.support.commands import SmallProblem
+from tests.support.runs import own_folder
 
 
 def limited(kind, size):
@@ -136,7 +137,7 @@ def test_a_command_that_inherits_an_ignored_sigchld_outlives_crashes(tmp_path, a
 
 def damage(run, name):
     spec = RunView(DirectoryLog(Path(run))).spec
-    path = Path(run, "objects", getattr(spec, name))
+    path = Path(own_folder(run), "objects", getattr(spec, name))
     path.write_bytes(path.read_bytes()[:-1])
 
 

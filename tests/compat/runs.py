@@ -235,13 +235,23 @@ def write_body(path, name, value):
     path.write_bytes(header + hashlib.sha256(header + f"{name}\n".encode() + body).digest() + body)
 
 
+def own_folder(run):
+    """With the run's log and objects. Since format 3 the name's log points to it."""
+    value = _newest_value(run)
+    return run / f"run-{value[0]}" if isinstance(value, list) else run
+
+
 def newest_entry(run):
-    return read_body(max((run / "log").glob("?" * 12)))["value"]
+    return _newest_value(own_folder(run))
+
+
+def _newest_value(folder):
+    return read_body(max((folder / "log").glob("?" * 12)))["value"]
 
 
 def stored_object(run, name):
     """The run's "problem" or "plan"."""
-    return read_body(run / "objects" / newest_entry(run)["spec"][name])
+    return read_body(own_folder(run) / "objects" / newest_entry(run)["spec"][name])
 
 
 _OPTIONAL_FIELDS = "imaginary", "free", "unflipped", "order_after", "parities", "on_rows"

@@ -58,8 +58,8 @@ def test_a_run_whose_problem_lacks_later_fields_is_still_the_same_run(tmp_path):
     name = codec.content_hash(codec.encode(problem))
     assert name != entry["spec"]["problem"]
     entry["spec"]["problem"] = name
-    runs.write_body(tmp_path / "objects" / name, name, problem)
-    newest = max((tmp_path / "log").glob("?" * 12))
+    runs.write_body(runs.own_folder(tmp_path) / "objects" / name, name, problem)
+    newest = max((runs.own_folder(tmp_path) / "log").glob("?" * 12))
     newest.with_suffix(".copy").unlink()
     runs.write_body(newest, int(newest.name), {"writer": "", "value": entry})
 

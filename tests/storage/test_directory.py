@@ -8,7 +8,8 @@ from pathlib import Path
 import pytest
 
 from qshard.storage.directory import DirectoryLedger, DirectoryLog
-from qshard.storage.ledger import FencedError
+from qshard.storage.ledger import FencedError, UnavailableError
+from qshard.storage.names import RunList
 from qshard.storage.view import RunView
 from tests.support.runs import begun_run, commit_step, make_state
 
@@ -45,7 +46,7 @@ def test_a_writer_whose_folder_was_removed_leaves_a_new_run_there_alone(tmp_path
     old = begun_run(DirectoryLog(tmp_path / "run"))
     shutil.rmtree(tmp_path / "run")
     new = begun_run(DirectoryLog(tmp_path / "run"), problem=b"corrected")
-    with pytest.raises(FencedError):
+    with pytest.raises(FencedError if retrying else UnavailableError):
         old.begin_epoch() if retrying else commit_step(old)
     commit_step(new)
     assert RunView(DirectoryLog(tmp_path / "run")).verify() == []
@@ -85,7 +86,7 @@ def test_disk_use_grows_only_by_the_history(tmp_path):
         for _ in range(320):
             commit_step(run)
         sizes.append(sum(path.stat().st_size for path in tmp_path.rglob("*") if path.is_file()))
-    assert sizes[1] - sizes[0] < 320 * 100
+    assert sizes[1] - sizes[0] < 320 * 100 * 2  # Each page is stored twice.
 
 
 def test_drafts_of_dead_writers_are_removed_and_other_files_ignored(tmp_path):
@@ -110,9 +111,9 @@ def test_a_missing_entry_is_named(tmp_path, number):
     for _ in range(5):
         commit_step(run)
     for suffix in "", ".copy":
-        Path(log.locate(number) + suffix).unlink()
+        Path(run.log.locate(number) + suffix).unlink()
     (fault,) = RunView(log).verify()
-    assert log.locate(number) in fault and fault.endswith("is missing")
+    assert run.log.locate(number) in fault and fault.endswith("is missing")
     assert begun_run(log).step == (4 if number == 6 else 5)
 
 
@@ -137,7 +138,7 @@ def test_damage_to_one_copy_of_an_entry_is_named_and_loses_no_step(tmp_path, suf
     run = begun_run(log)
     for _ in range(5):
         commit_step(run)
-    damage(path := Path(log.locate(6) + suffix))
+    damage(path := Path(run.log.locate(6) + suffix))
     (fault,) = RunView(log).verify()
     assert fault.startswith(f"{path} is damaged")
     resumed = begun_run(log)
@@ -150,9 +151,10 @@ def test_damage_to_one_copy_of_an_entry_is_named_and_loses_no_step(tmp_path, suf
 def test_the_copy_of_a_deleted_entry_keeps_its_step_and_its_number(tmp_path):
     ledger = DirectoryLedger(tmp_path)
     log = ledger.run_log("run")
-    commit_step(begun_run(log))
-    for number in log.entries():
-        Path(log.locate(number)).unlink()
-    assert ledger.run_names() == ["run"] and not ledger.run_log("run").append(2, b"rival")
-    assert RunView(log).verify()[-1] == f"{log.locate(2)} is missing, but its copy is intact"
+    commit_step(run := begun_run(log))
+    for each in log, run.log:
+        for number in each.entries():
+            Path(each.locate(number)).unlink()
+    assert RunList(ledger).names() == ["run"] and not run.log.append(2, b"rival")
+    assert RunView(log).verify()[-1] == f"{run.log.locate(2)} is missing, but its copy is intact"
     assert commit_step(begun_run(log)).step == 2

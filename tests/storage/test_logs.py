@@ -26,20 +26,21 @@ def test_only_the_next_number_can_be_taken(log):
     assert log.entries() == {0: b"first"}
 
 
-def test_a_deleted_log_frees_its_name_and_shuts_out_its_old_writer(ledger):
-    old, neighbour = ledger.run_log("gone"), ledger.run_log("gone.not")
-    for log in old, neighbour:
-        append_all(log, range(2))
-        log.put("large", bytes(600_000))
-    late = ledger.deleter_of("gone")
+def test_a_removed_log_shuts_out_its_writer_and_spares_its_neighbours(log):
+    old, neighbour = log.nested("a"), log.nested("ab")
+    for each in log, old, neighbour:
+        append_all(each, range(2))
+        each.put("large", bytes(600_000))
+    assert log.nested_identities() == ["a", "ab"]
     for _ in range(2):
-        ledger.deleter_of("gone")()
-    new = ledger.run_log("gone")
-    assert "gone" not in ledger.run_names() and (new.entries(), new.get("large")) == ({}, None)
-    assert new.append(0, b"new") and new.append(1, b"newer")
-    assert not old.append(2, b"stale")
-    late()
-    assert new.entries() == {0: b"new", 1: b"newer"}
+        log.remove_nested("a")
+    with suppress(UnavailableError):
+        old.put("large", bytes(600_000))
+    with suppress(UnavailableError):
+        assert not old.append(2, b"stale")
+    assert log.nested_identities() == ["ab"] and (old.entries(), old.get("large")) == ({}, None)
+    log.discard_objects()
+    assert len(log.entries()) == 2 and log.get("large") is None
     assert len(neighbour.entries()) == 2 and neighbour.get("large") == bytes(600_000)
 
 
@@ -115,19 +116,21 @@ def test_an_entry_under_another_number_is_damaged(log):
 
 def test_a_newer_format_is_not_taken_for_damage(log, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(envelope, "_HEADER", b"qshard\x00\x03")
+        patch.setattr(envelope, "_HEADER", b"qshard\x00\x04")
         Register(log, str).store("value")
-    with pytest.raises(InputError, match=r"format 3.*Upgrade"):
+    with pytest.raises(InputError, match=r"format 4.*Upgrade"):
         Register(log, str).load()
 
 
 def test_logs_are_apart_and_runs_are_listed(ledger):
-    before = ledger.run_names()
+    before = ledger.run_logs()
     for name in ("h2o", "h2o.1", "h2o0"):
         assert ledger.run_log(name).append(0, name.encode())
     assert ledger.cluster_log("h2o").append(0, b"leader")
     ledger.run_log("unborn").put("blob", b"")
-    assert ledger.run_names() == sorted([*before, "h2o", "h2o.1", "h2o0"])
+    append_all(ledger.run_log("h2o").nested("a"), range(3))
+    assert ledger.run_log("h2o0").append(1, b"")
+    assert ledger.run_logs() == before | {"h2o": 0, "h2o.1": 0, "h2o0": 1}
     assert ledger.run_log("h2o").entries() == {0: b"h2o"}
 
 

@@ -11,11 +11,27 @@ from qshard.storage.retention import attempt_order, collect_garbage
 from qshard.storage.run import Run
 from qshard.storage.shard_files import verify_shards
 from qshard.storage.view import NoSuchRunError, RunView
-from tests.support.runs import begun_run, commit_step, create_run, fill_disk, flip_a_bit, make_state
+from tests.support.runs import (
+    begun_run,
+    commit_step,
+    create_run,
+    delete_run,
+    fill_disk,
+    flip_a_bit,
+    make_state,
+)
 
 
 def steps_of(log, after=0):
     return [record.step for record in RunView(log).history(after)]
+
+
+def assert_is_shut_out(run):
+    """A folder that has gone fails the write, and the next epoch finds out why."""
+    with pytest.raises((FencedError, UnavailableError)):
+        commit_step(run)
+    with pytest.raises(FencedError, match="deleted"):
+        run.begin_epoch()
 
 
 def test_a_reader_sees_what_was_committed(log):
@@ -49,11 +65,11 @@ def test_a_rejected_trial_is_never_the_result(log):
     ],
 )
 def test_other_inputs_are_refused(log, change, cause):
-    commit_step(begun_run(log))
-    before = log.entries()
+    commit_step(run := begun_run(log))
+    before = log.entries(), run.log.entries()
     with pytest.raises(InputError, match=cause):
         create_run(log, **change)
-    assert log.entries() == before
+    assert (log.entries(), run.log.entries()) == before
 
 
 def test_only_replan_changes_the_plan(log):
@@ -138,27 +154,29 @@ def test_a_damaged_commit_is_named_and_its_step_is_run_again(log):
     run = begun_run(log)
     for _ in range(PAGE_ROWS + 1):
         commit_step(run)
-    newest = max(log.entries())
-    flip_a_bit(log, newest)
+    newest = max(run.log.entries())
+    flip_a_bit(run.log, newest)
     assert RunView(log).verify() == [
-        f"{log.locate(newest)} is damaged: it does not match its checksum"
+        f"{run.log.locate(newest)} is damaged: it does not match its checksum"
     ]
     run = begun_run(log)
-    assert run.step == PAGE_ROWS and log.locate(newest) in run.events()[0].message
+    assert run.step == PAGE_ROWS and run.log.locate(newest) in run.events()[0].message
     commit_step(run)
     assert steps_of(log) == list(range(1, PAGE_ROWS + 2))
 
 
 def test_the_number_of_a_damaged_epoch_is_not_used_again(log):
-    lost = begun_run(log).epoch
-    flip_a_bit(log, max(log.entries()))
-    assert Run(log).begin_epoch() > lost
+    run = begun_run(log)
+    flip_a_bit(run.log, max(run.log.entries()))
+    assert Run(log).begin_epoch() > run.epoch
 
 
-def test_a_run_with_no_intact_entry_is_not_started_afresh(log):
-    commit_step(begun_run(log))
-    for number in log.entries():
-        flip_a_bit(log, number)
+@pytest.mark.parametrize("of_its_name", [False, True])
+def test_a_run_with_no_intact_entry_is_not_started_afresh(log, of_its_name):
+    commit_step(run := begun_run(log))
+    damaged = log if of_its_name else run.log
+    for number in damaged.entries():
+        flip_a_bit(damaged, number)
     with pytest.raises(DamagedError, match="no intact entry"):
         create_run(log)
 
@@ -167,8 +185,8 @@ def test_verify_names_pages_and_blobs(log):
     run = begun_run(log)
     for _ in range(PAGE_ROWS + 1):
         commit_step(run)
-    flip_a_bit(log, name := page_name("steps", run.entry.steps, 0))
-    log.discard(run.spec.plan)
+    flip_a_bit(run.log, name := page_name("steps", run.entry.steps, 0))
+    run.log.discard(run.spec.plan)
     page, plan = RunView(log).verify()
     assert f"{name} is damaged" in page and f"{run.spec.plan} is missing" in plan
 
@@ -204,19 +222,18 @@ def test_an_entry_stays_small_at_4096_shards(log):
     state = make_state(38, 12, 511)
     state = replace(state, attempt=run.new_attempt(), file_hashes=bytes(16 * 4096))
     commit_step(run, state=state)
-    assert max(map(len, log.entries().values())) < 300_000
+    assert max(map(len, run.log.entries().values())) < 300_000
 
 
 def test_a_writer_that_wakes_at_a_full_page_spares_the_history_of_the_next_run(ledger):
     old = begun_run(ledger.run_log("reused"))
     for _ in range(PAGE_ROWS):
         commit_step(old, energy=1.0)
-    ledger.deleter_of("reused")()
+    delete_run(ledger.run_log("reused"))
     new = begun_run(ledger.run_log("reused"), problem=b"another problem")
     for _ in range(PAGE_ROWS + 1):
         commit_step(new, energy=2.0)
-    with pytest.raises(FencedError):
-        commit_step(old)
+    assert_is_shut_out(old)
     assert {step.energy for step in RunView(ledger.run_log("reused")).history()} == {2.0}
 
 
@@ -224,18 +241,17 @@ def test_a_writer_that_sleeps_inside_its_page_spares_the_history_of_the_next_run
     old = begun_run(log := ledger.run_log("taken"))
     for _ in range(PAGE_ROWS):
         commit_step(old, energy=1.0)
-    put = log.put
+    put = old.log.put
 
-    def put_late(name, data):
-        ledger.deleter_of("taken")()
+    def put_late(*page, **options):
+        delete_run(ledger.run_log("taken"))
         new = begun_run(ledger.run_log("taken"), problem=b"another problem")
         for _ in range(PAGE_ROWS + 1):
             commit_step(new, energy=2.0)
-        put(name, data)
+        put(*page, **options)
 
-    log.put = put_late
-    with pytest.raises(FencedError):
-        commit_step(old)
+    old.log.put = put_late
+    assert_is_shut_out(old)
     assert [step.energy for step in RunView(log).history()] == [2.0] * (PAGE_ROWS + 1)
 
 

@@ -15,20 +15,34 @@ from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.directory import DirectoryLog
 from qshard.storage.history import StepRecord
 from qshard.storage.manifest import RunSpec
+from qshard.storage.names import RunName
 from qshard.storage.run import Run
 from qshard.storage.shard_files import write_shards
 from qshard.storage.state import ShardRecord, StoredState
+from qshard.storage.view import RunView
 
 
-def create_run(log, problem=b"problem", plan=b"plan", parameters=5, **settings):
+def create_run(log, problem=b"problem", plan=b"plan", parameters=5, grows=False, **settings):
     spec = RunSpec(
         problem=codec.content_hash(problem),
         plan=codec.content_hash(plan),
         arithmetic=1,
         initial_params=np.zeros(parameters),
         optimizer=OptimizerSettings(**settings),
+        grows=grows,
     )
-    return Run.create(log, spec, problem, plan)
+    return Run.create(log, spec, problem, plan, RunName(log).read().vacancy)
+
+
+def delete_run(log):
+    name = RunName(log)
+    name.deleter(name.identity())()
+    name.tidy()
+
+
+def own_folder(run):
+    """Where a run that is a folder has its `log` and `objects`."""
+    return Path(RunView(DirectoryLog(Path(run))).log.locate(0)).parents[1]
 
 
 def begun_run(log, **options):

@@ -129,7 +129,7 @@ def solve(
         default_steps = UNLIMITED_STEPS if choice.name == "adapt" else DEFAULT_STEPS
         if earlier:
             _require_alike(run, earlier, problem, recipes)
-            notes = stored.with_remarks(client.history(ref))
+            notes = stored.with_remarks(client.surviving_history(ref).events)
             total = steps or (None if entry and entry.activity.total_steps else default_steps)
             events = client.resume(ref, total, save_state, options)
         else:

@@ -37,7 +37,10 @@ def trained_circuit(run: RunLike, *, cluster: Cluster = None) -> tuple[Circuit, 
 
 
 def history(run: RunLike, *, cluster: Cluster = None) -> list[Event]:
-    """Every committed step and every notice, in order."""
+    """Every committed step and every notice, in order.
+
+    If some are lost, this raises `HistoryGapError`, whose `events` are the others.
+    """
     with connected(cluster) as connection:
         return connection.client.history(run_ref(run))
 

@@ -18,7 +18,7 @@ from qshard.units import UNLIMITED_STEPS, counted
 if TYPE_CHECKING:
     from qshard.api.connection import Connection
     from qshard.cluster.protocol.calls import RunRef
-    from qshard.cluster.protocol.events import RunStatus
+    from qshard.cluster.protocol.events import Event, RunStatus
 
 
 def status(
@@ -58,16 +58,12 @@ def history(
     cluster: ClusterOption = None,
 ) -> None:
     """Print every saved step."""
-    kind = qshard.Notice if notices else qshard.Committed
-    rows = [asdict(each) for each in qshard.history(run, cluster=cluster) if isinstance(each, kind)]
-    if json or format == "jsonl":
-        for row in rows:
-            print_json(row)
-        return
-    for row in rows:
-        phases = row.pop("phase_seconds", {})
-        row.update({f"{phase}_seconds": seconds for phase, seconds in phases.items()})
-    print_csv(rows, kind.__struct_fields__)
+    kind, as_lines = qshard.Notice if notices else qshard.Committed, json or format == "jsonl"
+    try:
+        _print_events(qshard.history(run, cluster=cluster), kind, as_lines)
+    except qshard.HistoryGapError as gap:
+        _print_events(gap.events, kind, as_lines)
+        raise
 
 
 def report(
@@ -124,7 +120,7 @@ def verify(
     for problem in verdict.problems:
         say(problem)
     if verdict.problems and not verdict.repaired:
-        advice = "" if repair else "; --repair recomputes stored amplitudes"
+        advice = "" if repair else "; --repair recomputes amplitudes and restores copies"
         raise QshardError(f"found {counted(len(verdict.problems), 'problem')}{advice}")
     files = f"{counted(verdict.files, 'file')} of step {verdict.step}"
     stored = "No amplitudes are stored." if verdict.step is None else f"Checked {files}."
@@ -151,6 +147,18 @@ def _found(run: str, cluster: Path | None) -> Iterator[tuple["Connection", "RunR
 
     with connected(cluster) as connection:
         yield connection, connection.client.find(run_name(run))
+
+
+def _print_events(events: list["Event"], kind: type["Event"], as_lines: bool) -> None:
+    rows = [asdict(each) for each in events if isinstance(each, kind)]
+    if as_lines:
+        for row in rows:
+            print_json(row)
+        return
+    for row in rows:
+        phases = row.pop("phase_seconds", {})
+        row.update({f"{phase}_seconds": seconds for phase, seconds in phases.items()})
+    print_csv(rows, kind.__struct_fields__)
 
 
 def _show_status(run: "RunStatus", as_json: bool) -> None:

@@ -11,6 +11,7 @@ from jinja2 import Environment, PackageLoader, StrictUndefined
 from qshard.api.connection import Cluster, connected, run_name
 from qshard.api.notes import ChemistryNotes
 from qshard.cluster.protocol.events import Committed, Event, Notice, RunStatus
+from qshard.cluster.protocol.records import HistoryGapError
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.report import charts
@@ -22,19 +23,31 @@ _LISTED_NOTICES = 500
 def write_report(run: FilePath, path: FilePath | None = None, *, cluster: Cluster = None) -> Path:
     """Make one HTML page of a run's energies, gradients, times and failures.
 
-    Write the page, by default to the run's name with ".html" in the current folder.
+    Write the page, by default to the run's name with ".html" in the current folder. If a part of
+    the history is lost, the page says so, and then this raises `HistoryGapError`.
     """
     name = run_name(run)
     with connected(cluster) as connection:
         client = connection.client
         found = client.find(name)
-        page = render(name, client.status(found), client.result(found)[0], client.history(found))
+        status, problem = client.status(found), client.result(found)[0]
+        history = client.surviving_history(found)
+    gaps = [*map(str, history.gaps)]
+    page = render(name, status, problem, history.events, gaps)
     target = Path(path or Path(name).resolve().name + ".html")
     target.write_text(page, encoding="utf-8", errors="replace")
+    if gaps:
+        raise HistoryGapError(f"{'; '.join(gaps)}. {target} shows the rest", history.events)
     return target
 
 
-def render(name: str, status: RunStatus, problem: Problem, history: Sequence[Event]) -> str:
+def render(
+    name: str,
+    status: RunStatus,
+    problem: Problem,
+    history: Sequence[Event],
+    gaps: Sequence[str] = (),
+) -> str:
     steps = [event for event in history if isinstance(event, Committed)]
     notices = [event for event in history if isinstance(event, Notice)]
     notes = ChemistryNotes.of(problem).with_remarks(notices)
@@ -46,6 +59,7 @@ def render(name: str, status: RunStatus, problem: Problem, history: Sequence[Eve
     return pages.get_template("page.html").render(
         name=name,
         status=status,
+        gaps=gaps,
         subject=_subject(status, problem),
         figures=_figures(status, steps, notices, notes),
         charts=_charts(steps, notices, notes) if steps else {},

@@ -5,7 +5,7 @@ import os
 import re
 import secrets
 import shutil
-from collections.abc import Callable
+import weakref
 from contextlib import suppress
 from pathlib import Path
 
@@ -19,24 +19,30 @@ from qshard.storage.disk import (
     write_new_file,
 )
 from qshard.storage.envelope import DAMAGED, is_intact
-from qshard.storage.ledger import KEPT_ENTRIES, NOWHERE, Position, UnavailableError, checked_name
+from qshard.storage.ledger import (
+    KEPT_ENTRIES,
+    NESTED,
+    NO_COPY,
+    NOWHERE,
+    Position,
+    UnavailableError,
+    checked_name,
+)
 
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(?:\.copy|(\.[0-9a-f]+\.draft))?")
 _READ_TRIES = 1000
 """A writer may drop an entry between its being listed and read."""
-_HEAD_BYTES = 40
-"""An entry's checksum lies within these."""
 
 
 class DirectoryLog:
     """A `Log` in a folder, which is created by the first write. Each entry is stored twice."""
 
     def __init__(self, folder: Path) -> None:
-        self._entries = folder.absolute() / "log"
-        self._objects = folder.absolute() / "objects"
         self.damaged_copies: dict[int, str] = {}
-        self._last_head: dict[int, bytes] = {}
-        """Of the entry that this object wrote last, unless it has read the log since."""
+        self._folder = folder.absolute()
+        self._entries, self._objects = self._folder / "log", self._folder / "objects"
+        self._has_entries = False
+        """From then on a folder that has gone was deleted, and no write makes it again."""
 
     def append(self, number: int, data: bytes) -> bool:
         """Write a draft, see that the number is next, then link the draft to it.
@@ -46,8 +52,8 @@ class DirectoryLog:
         """
         path = self._path(number)
         draft, second_draft = _draft_of(path), _draft_of(path)
-        with disk_access("write", path):
-            if number == 0:
+        with disk_access("write", self.locate(number)):
+            if number == 0 and not self._has_entries:
                 make_folder(self._entries)
                 sync_ancestors(self._entries)
             try:
@@ -55,7 +61,7 @@ class DirectoryLog:
                 write_new_file(draft, data, second_draft)
                 entries, drafts = self._listing()
                 fault_point("ledger.placing", number=number)
-                if max(entries, default=-1) == number - 1 and self._is_unreplaced(number - 1):
+                if max(entries, default=-1) == number - 1:
                     with suppress(FileExistsError, FileNotFoundError):
                         os.link(draft, path)
                 # Reading back also covers NFS, where a link that worked can report an error.
@@ -66,7 +72,7 @@ class DirectoryLog:
             finally:
                 draft.unlink(missing_ok=True)
                 second_draft.unlink(missing_ok=True)
-            self._last_head = {number: data[:_HEAD_BYTES]}
+            self._has_entries = True
             fault_point("ledger.written", number=number)
             sync_folder(self._entries)
             for name, wanted in drafts.items():
@@ -80,63 +86,94 @@ class DirectoryLog:
         return True
 
     def entries(self) -> dict[int, bytes]:
-        self._last_head = {}
-        with disk_access("read", self._entries):
+        with disk_access("read", self._folder / "log"):
             for _ in range(_READ_TRIES):
                 self.damaged_copies = {}
                 if not self._entries.is_dir():
                     return {}
                 numbers = sorted(self._listing()[0])[-KEPT_ENTRIES:]
-                found = {n: data for n in numbers if (data := self._read_entry(n)) is not None}
+                found = {}
+                for number in numbers:
+                    data, fault = self._read_twice(number, self._path(number))
+                    if data is not None:
+                        found[number] = data
+                    if fault:
+                        self.damaged_copies[number] = fault
                 if len(found) == len(numbers):
                     self._sync_for_reader()
+                    self._has_entries |= bool(found)
                     return found
-        raise UnavailableError(f"an entry in {self._entries} is listed but cannot be read")
+        raise UnavailableError(f"an entry in {self._folder / 'log'} is listed but cannot be read")
 
-    def put(self, name: str, data: bytes) -> None:
+    def put(self, name: str, data: bytes, twice: bool = False) -> None:
         path = self._objects / checked_name(name)
-        draft = _draft_of(path)
-        with disk_access("write", path):
-            make_folder(self._objects)
+        drafts = {_draft_of(path): each for each in [path, _copy_of(path)][: 1 + twice]}
+        with disk_access("write", self.locate(name)):
+            if not self._has_entries:
+                make_folder(self._objects)
+            elif not self._objects.is_dir():
+                self._objects.mkdir(exist_ok=True)
+                sync_folder(self._objects.parent)
             try:
-                write_new_file(draft, data)
-                draft.replace(path)
+                first, *others = drafts
+                write_new_file(first, data, *others)
+                for draft, place in drafts.items():
+                    draft.replace(place)
             finally:
-                draft.unlink(missing_ok=True)
+                for draft in drafts:
+                    draft.unlink(missing_ok=True)
             sync_folder(self._objects)
 
     def get(self, name: str) -> bytes | None:
-        with disk_access("read", self._objects / name):
-            return _read(self._objects / checked_name(name))
+        with disk_access("read", self.locate(name)):
+            return self._read_twice(name, self._objects / checked_name(name))[0]
+
+    def damaged_copy(self, name: str) -> str | None:
+        with disk_access("read", self.locate(name)):
+            data, fault = self._read_twice(name, path := self._objects / checked_name(name))
+            if data and is_intact(name, data) and not (fault or _copy_of(path).exists()):
+                return f"{self.locate(name)} {NO_COPY}"
+            return fault
 
     def discard(self, name: str) -> None:
-        with disk_access("remove", self._objects / name):
+        with disk_access("remove", self.locate(name)):
             (self._objects / checked_name(name)).unlink(missing_ok=True)
 
+    def discard_objects(self) -> None:
+        _remove_folder(self._objects)
+
+    def nested(self, identity: str) -> "DirectoryLog":
+        return DirectoryLog(self._folder / checked_name(NESTED + identity))
+
+    def nested_identities(self) -> list[str]:
+        with disk_access("list", self._folder):
+            return sorted(
+                path.name.removeprefix(NESTED) for path in self._folder.glob(f"{NESTED}*")
+            )
+
+    def remove_nested(self, identity: str) -> None:
+        _remove_folder(self._folder / checked_name(NESTED + identity))
+
     def locate(self, item: int | str) -> str:
-        return str(self._path(item) if isinstance(item, int) else self._objects / item)
+        within = f"log/{item:012d}" if isinstance(item, int) else f"objects/{item}"
+        return str(self._folder / within)
 
     def _path(self, number: int) -> Path:
         return self._entries / f"{number:012d}"
 
-    def _read_entry(self, number: int) -> bytes | None:
-        """An entry may lack its copy: the writer died first, or was of an earlier release."""
-        path = self._path(number)
-        first, second = _read_both(number, path)
-        if second is None or first == second:
-            return first
-        if first is not None and is_intact(number, first):
-            self.damaged_copies[number] = f"{_copy_of(path)} {DAMAGED}, but {path.name} is intact"
-            return first
-        if is_intact(number, second):
-            fault = "is missing" if first is None else DAMAGED
-            self.damaged_copies[number] = f"{path} {fault}, but its copy is intact"
-        return second
+    def _read_twice(self, item: int | str, path: Path) -> tuple[bytes | None, str | None]:
+        """The better copy, and what is wrong with the other.
 
-    def _is_unreplaced(self, number: int) -> bool:
-        """Somebody may have removed the folder, and begun another log with as many entries."""
-        head = self._last_head.get(number)
-        return head is None or (_read(self._path(number)) or b"").startswith(head)
+        The second may be absent: the writer died first, or was of an earlier release.
+        """
+        first, second = _read_both(item, path)
+        if second is None or first == second:
+            return first, None
+        if first is not None and is_intact(item, first):
+            return first, f"{self.locate(item)}.copy {DAMAGED}, but {path.name} is intact"
+        fault = "is missing" if first is None else DAMAGED
+        message = f"{self.locate(item)} {fault}, but its copy is intact"
+        return second, message if is_intact(item, second) else None
 
     def _listing(self) -> tuple[set[int], dict[str, int]]:
         """The entries' numbers, and the number that each draft is for."""
@@ -154,6 +191,27 @@ class DirectoryLog:
                 raise
 
 
+class RunFolder(DirectoryLog):
+    """The log of a name that is a user's folder, which may be removed and made again at any time.
+
+    It keeps the folders that it first reads open, and reaches its files only through them. So
+    nothing that it writes or removes later is in another folder of the same name.
+    """
+
+    def entries(self) -> dict[int, bytes]:
+        if self._entries.parent == self._folder:
+            with disk_access("read", self._folder), suppress(FileNotFoundError, NotADirectoryError):
+                folder = self._keep_open(self._folder)
+                self._entries, self._objects = self._keep_open(folder / "log"), folder / "objects"
+                self._objects = self._keep_open(self._objects)
+        return super().entries()
+
+    def _keep_open(self, folder: Path) -> Path:
+        descriptor = os.open(folder, os.O_PATH | os.O_DIRECTORY)
+        weakref.finalize(self, os.close, descriptor)
+        return Path(f"/proc/self/fd/{descriptor}")
+
+
 class DirectoryLedger:
     """A `Ledger` in a folder that only its owner can enter."""
 
@@ -168,29 +226,11 @@ class DirectoryLedger:
     def cluster_log(self, name: str) -> DirectoryLog:
         return DirectoryLog(self._folder / "cluster" / checked_name(name))
 
-    def run_names(self) -> list[str]:
+    def run_logs(self) -> dict[str, int]:
         with disk_access("list", self._folder):
-            files = self._folder.glob("runs/*/log/[0-9]*")
-            return sorted({path.parts[-3] for path in files if path.suffix in ("", ".copy")})
-
-    def deleter_of(self, name: str) -> Callable[[], None]:
-        """One rename, so that a crash cannot leave half of a run.
-
-        Its path leads through a mark in this run's folder, which a later run's does not have.
-        """
-        folder, deleted = self._folder / "runs" / checked_name(name), self._folder / "deleted"
-        mark = folder / secrets.token_hex(8)
-        with disk_access("write", mark), suppress(FileNotFoundError):
-            mark.mkdir()
-
-        def delete() -> None:
-            with disk_access("remove", folder), suppress(FileNotFoundError):
-                make_folder(deleted)
-                (mark / "../.." / name).rename(deleted / mark.name)
-                sync_folder(folder.parent)
-            shutil.rmtree(deleted, ignore_errors=True)
-
-        return delete
+            files = sorted(self._folder.glob("runs/*/log/[0-9]*"))
+        matches = ((path.parts[-3], _ENTRY_OR_DRAFT.fullmatch(path.name)) for path in files)
+        return {name: int(match[1]) for name, match in matches if match and not match[2]}
 
     def position(self) -> Position:
         return NOWHERE
@@ -213,10 +253,18 @@ def _draft_of(path: Path) -> Path:
 
 
 def _copy_of(path: Path) -> Path:
-    return path.with_suffix(".copy")
+    return path.with_name(f"{path.name}.copy")
 
 
-def _read_both(number: int, path: Path) -> list[bytes | None]:
+def _remove_folder(folder: Path) -> None:
+    """Another coordinator may be removing it too."""
+    with disk_access("remove", folder):
+        while folder.exists():
+            with suppress(FileNotFoundError):
+                shutil.rmtree(folder)
+
+
+def _read_both(item: int | str, path: Path) -> list[bytes | None]:
     """A file that cannot be read counts as damaged, provided that the other is intact."""
     copies: list[bytes | None] = []
     failure = None
@@ -226,7 +274,7 @@ def _read_both(number: int, path: Path) -> list[bytes | None]:
         except OSError as error:
             copies.append(b"")
             failure = error
-    if failure and not any(data and is_intact(number, data) for data in copies):
+    if failure and not any(data and is_intact(item, data) for data in copies):
         raise failure
     return copies
 

@@ -1,8 +1,7 @@
-"""A run's steps and events: lists that only grow, and that change in the same write as the run.
+"""A run's steps, events and receipts: lists that only grow, and change in the run's own writes.
 
 The newest rows travel inside each log entry. Older ones move to pages, and only after they were
-committed, so a page is the same whichever coordinator writes it. The log cannot fence a page,
-so its name holds the run's identity: a late writer never reaches a later run of the same name.
+committed, so a page is the same whichever coordinator writes it.
 """
 
 import time
@@ -49,13 +48,22 @@ class StoredEvent(Struct, frozen=True):
     epoch: int = field(name="epoch", default=0)
 
 
+class Receipt(Struct, frozen=True, array_like=True):
+    """Shows that a client's request has taken effect, so that it does not when it is repeated."""
+
+    request: str
+    step: int
+    events: int
+    """How many of each the run had before it."""
+
+
 class Series(Struct, Generic[Row], frozen=True):
     """A list that only grows: its full pages, and the rows after them."""
 
     pages: int = field(name="pages", default=0)
     recent: tuple[Row, ...] = field(name="recent", default=())
     suffix: str = field(name="suffix", default="")
-    """Of its pages' names. Runs of format 1 have none."""
+    """Of its pages' names. Only runs that began in format 2 have one."""
 
     @property
     def length(self) -> int:
@@ -67,7 +75,7 @@ def extended(log: Log, name: str, series: Series[Row], rows: Sequence[Row]) -> S
     pages, recent = series.pages, series.recent
     while len(recent) >= PAGE_ROWS:
         page = page_name(name, series, pages)
-        log.put(page, seal(page, codec.encode(recent[:PAGE_ROWS])))
+        log.put(page, seal(page, codec.encode(recent[:PAGE_ROWS])), twice=True)
         pages, recent = pages + 1, recent[PAGE_ROWS:]
     return Series(pages, (*recent, *rows), series.suffix)
 

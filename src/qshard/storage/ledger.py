@@ -1,13 +1,15 @@
 """What a ledger back end provides, and how it can fail."""
 
 import re
-from collections.abc import Callable
 from typing import Protocol, TypeAlias
 
 from qshard.errors import AttemptError, InputError, QshardError
 
 KEPT_ENTRIES = 3
 """Each entry is complete in itself. The older ones are kept in case every copy of it is damaged."""
+NO_COPY = "has no copy"
+NESTED = "run-"
+"""With a run's identity, this names its log within the log of its name."""
 
 Position: TypeAlias = tuple[int, int]
 """The term and index of an entry in etcd's Raft log. Raft compares logs in this order."""
@@ -45,13 +47,30 @@ class Log(Protocol):
     def entries(self) -> dict[int, bytes]:
         """The kept entries by number, each from an intact copy if it has one."""
 
-    def put(self, name: str, data: bytes) -> None:
-        """Store an object. Whoever stores the same name must store the same data."""
+    def put(self, name: str, data: bytes, twice: bool = False) -> None:
+        """Store an object. Whoever stores the same name must store the same data.
 
-    def get(self, name: str) -> bytes | None: ...
+        `twice` asks for as many copies as an entry has.
+        """
+
+    def get(self, name: str) -> bytes | None:
+        """From an intact copy, if it has one."""
+
+    def damaged_copy(self, name: str) -> str | None:
+        """A message if an object that should be stored twice has just one intact copy."""
 
     def discard(self, name: str) -> None:
-        """Remove an object, if it is there."""
+        """Remove an object that is stored once, if it is there."""
+
+    def discard_objects(self) -> None: ...
+
+    def nested(self, identity: str) -> "Log":
+        """A log of its own, for one of the runs that this log's name has pointed to."""
+
+    def nested_identities(self) -> list[str]: ...
+
+    def remove_nested(self, identity: str) -> None:
+        """With its objects. A crash may leave a part of it."""
 
     def locate(self, item: int | str) -> str:
         """The path or key of an entry or object, for messages."""
@@ -60,18 +79,14 @@ class Log(Protocol):
 class Ledger(Protocol):
     """The logs of one cluster. Each `Log` that it returns may be used by a thread of its own."""
 
-    def run_log(self, name: str) -> Log: ...
+    def run_log(self, name: str) -> Log:
+        """That of a run's name. It is never removed, so none of its numbers comes again."""
 
     def cluster_log(self, name: str) -> Log:
         """For the cluster's own affairs, such as who leads and which jobs wait."""
 
-    def run_names(self) -> list[str]: ...
-
-    def deleter_of(self, name: str) -> Callable[[], None]:
-        """A function that deletes, all at once, the run that has this name now, if any.
-
-        However late it is called, it spares a run that has taken the name since.
-        """
+    def run_logs(self) -> dict[str, int]:
+        """Every name that a run has had, with the number of its log's newest entry."""
 
     def position(self) -> Position:
         """Of a committed entry, in a ledger that is replicated."""
@@ -82,9 +97,13 @@ class Ledger(Protocol):
     def close(self) -> None: ...
 
 
+def is_name(name: str) -> bool:
+    """Whether it is safe as one part of a path or key."""
+    return bool(re.fullmatch(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,99}", name))
+
+
 def checked_name(name: str) -> str:
-    """`name`, if it is safe as one part of a path or key."""
-    if not re.fullmatch(r"[A-Za-z0-9_][A-Za-z0-9_.+-]{0,99}", name):
+    if not is_name(name):
         raise InputError(
             f"{name!r} cannot name a run on a cluster. Use 1 to 100 letters, digits and _ . + -, "
             "and start with a letter or digit"

@@ -1,15 +1,16 @@
 """What a run's log holds. A change to these types is a change to docs/reference/formats.md."""
 
 import time
-from typing import Literal, TypeAlias
+from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct, field
 
+from qshard import codec
 from qshard.arrays import Floats
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 from qshard.storage.growth import Growth
-from qshard.storage.history import Series, StepRecord, StoredEvent
+from qshard.storage.history import Receipt, Series, StepRecord, StoredEvent
 from qshard.storage.state import StoredState
 
 Change: TypeAlias = Literal["create", "epoch", "commit", "save", "note", "replan", "grow"]
@@ -33,6 +34,16 @@ class RunSpec(Struct, frozen=True, eq=False, kw_only=True):
     created_unix_time: float = field(name="created_unix_time", default_factory=time.time)
     grows: bool = field(name="grows", default=False)
     """Whether the problem has a pool."""
+    identity: str = field(name="identity", default="")
+    """Random, and chosen by the client that creates the run. Read it with `identity_of`."""
+
+
+def identity_of(spec: RunSpec) -> str:
+    """Tells a run from every other. One of format 1 or 2 is known by its inputs and its age."""
+    if spec.identity:
+        return spec.identity
+    fixed = spec.created_unix_time, spec.problem, spec.initial_params, spec.optimizer
+    return codec.content_hash(codec.encode(fixed))[:16]
 
 
 class Point(Struct, frozen=True, eq=False):
@@ -109,3 +120,15 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     steps: Series[StepRecord] = field(name="steps", default_factory=Series)
     events: Series[StoredEvent] = field(name="events", default_factory=Series)
     growth: Growth | None = field(name="growth", default=None)
+    receipts: Series[Receipt] = field(name="receipts", default_factory=Series)
+
+
+class Name(NamedTuple):
+    """An entry of a name's log. In a run's own log it says that the run is deleted."""
+
+    identity: str = ""
+    """Of the run that has the name, if one has."""
+    vacancy: str = ""
+    """Tells one time in which the name was free from any other: this one, or the run's."""
+    deleted: tuple[str, ...] = ()
+    """The identities of the runs that have had the name."""

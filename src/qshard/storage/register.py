@@ -42,6 +42,7 @@ class Register(Generic[T]):
     def load(self) -> T | None:
         """Read the log again. Raises `DamagedError` if it has entries, but no intact one."""
         stored = self._log.entries()
+        self.number, self.is_ours = max(stored, default=-1), False
         intact: dict[int, _Entry[T]] = {}
         damaged = self._missing(stored.keys()) | self._log.damaged_copies
         for number in sorted(stored):
@@ -51,7 +52,7 @@ class Register(Generic[T]):
                 damaged[number] = str(error)
         if damaged and not intact:
             raise DamagedError("no intact entry is left: " + "; ".join(damaged.values()))
-        self.number, self.damaged = max(stored, default=-1), damaged
+        self.damaged = damaged
         self.kept = {number: entry.value for number, entry in intact.items()}
         self.is_ours = bool(intact) and intact[max(intact)].writer == self._writer
         return self.value

@@ -3,24 +3,31 @@
 import re
 import secrets
 import shutil
+import sys
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec import Struct
 
-_ATTEMPT = re.compile(r"epoch([0-9]+)-save([0-9]+)-[0-9a-f]{8}")
+UNMARKED = ""
+"""Stands for the identity in the attempts of a run of format 1 or 2, which end without one."""
+_ATTEMPT = re.compile(r"epoch([0-9]+)-save([0-9]+)-[0-9a-f]{8}(?:-([0-9a-f]+))?")
 
 
 class Retention(Struct, frozen=True):
     """Which attempts may go. Once true it stays true, so it is safe to apply late, anywhere."""
 
-    named: tuple[str, ...]
+    runs: tuple[str, ...]
+    """The identities whose attempts it is about. Other runs may use the same folder."""
+    named: tuple[str, ...] = ()
     """By the kept entries."""
-    first_live: tuple[int, int]
-    """No attempt before this (epoch, save) can be committed any more."""
+    first_live: tuple[int, int] = (sys.maxsize, 0)
+    """No attempt before this (epoch, save) can be committed any more. By default none can."""
 
 
-def attempt_name(epoch: int, save: int) -> str:
-    return f"epoch{epoch}-save{save}-{secrets.token_hex(4)}"
+def attempt_name(identity: str, epoch: int, save: int) -> str:
+    return f"epoch{epoch}-save{save}-{secrets.token_hex(4)}-{identity}".removesuffix("-")
 
 
 def attempt_order(name: str) -> tuple[int, int] | None:
@@ -29,9 +36,24 @@ def attempt_order(name: str) -> tuple[int, int] | None:
     return (int(match[1]), int(match[2])) if match else None
 
 
-def collect_garbage(folder: Path, retention: Retention) -> None:
-    """Tidy one run's shard folder. What cannot be removed now is left for the next call."""
+def collect_garbage(
+    folder: Path, retention: Retention, owns_unmarked: Callable[[], bool] = lambda: True
+) -> None:
+    """Tidy one name's shard folder. What cannot be removed now is left for the next call.
+
+    `owns_unmarked` is asked after the listing. No attempt's name comes twice, so what was listed
+    is that run's however late it is removed.
+    """
     for path in list(folder.glob("epoch*")):
-        order = attempt_order(path.name)
-        if order and order < retention.first_live and path.name not in retention.named:
+        match = _ATTEMPT.fullmatch(path.name)
+        if (
+            match
+            and (match[3] or UNMARKED) in retention.runs
+            and (int(match[1]), int(match[2])) < retention.first_live
+            and path.name not in retention.named
+            and (match[3] or owns_unmarked())
+        ):
             shutil.rmtree(path, ignore_errors=True)
+    if retention == Retention(retention.runs):
+        with suppress(OSError):
+            folder.rmdir()

@@ -16,28 +16,27 @@ from qshard.optimizers.state import OptimizerState
 from qshard.state.ownership import even_bounds
 from qshard.storage.envelope import put_blob
 from qshard.storage.growth import Growth
-from qshard.storage.history import Series, StepRecord, StoredEvent, extended
+from qshard.storage.history import Receipt, StepRecord, StoredEvent, extended
 from qshard.storage.ledger import FencedError, Log, UnavailableError
-from qshard.storage.manifest import Activity, Manifest, Point, RunEntry, RunSpec, SavedState
-from qshard.storage.register import Register
-from qshard.storage.retention import Retention, attempt_name, attempt_order
+from qshard.storage.manifest import (
+    Activity,
+    Manifest,
+    Name,
+    Point,
+    RunEntry,
+    RunSpec,
+    SavedState,
+    identity_of,
+)
+from qshard.storage.names import RunName, store_name
+from qshard.storage.retention import UNMARKED, Retention, attempt_name, attempt_order
 from qshard.storage.state import StoredState
-from qshard.storage.view import RunView
+from qshard.storage.view import NoSuchRunError, RunView, entries_in
 
 HasParams = TypeVar("HasParams", Manifest, Point, SavedState)
 
 _TAKEOVER_TRIES = 100
 _COMMIT_TRIES = 100
-_SUFFIX_DIGITS = 16
-
-
-def identity_of(spec: RunSpec) -> str:
-    """Tells a run from every other that has had its name. It lasts through `Run.replan`.
-
-    Runs of different inputs differ in it whatever the clocks said when they were created.
-    """
-    fixed = spec.created_unix_time, spec.problem, spec.initial_params, spec.optimizer
-    return codec.content_hash(codec.encode(fixed))
 
 
 class Run(RunView):
@@ -50,39 +49,60 @@ class Run(RunView):
     def __init__(self, log: Log) -> None:
         super().__init__(log)
         self.identity = identity_of(self.spec)
+        self._attempt_mark = UNMARKED if self.log is log else self.identity
+        self._known_receipts = self.entry.receipts.length
+        self._request: str | None = None
         self._held_epoch: int | None = None
         self._in_doubt = True
         self._saves = 0
         self._commit_seconds = 0.0
 
     @classmethod
-    def create(cls, log: Log, spec: RunSpec, problem: bytes, plan: bytes, epoch: int = 0) -> "Run":
+    def create(
+        cls, log: Log, spec: RunSpec, problem: bytes, plan: bytes, vacancy: str = ""
+    ) -> "Run":
         """Create the run, or open it if it is the same one. An existing run keeps its plan.
 
-        A new run's epochs come after `epoch`.
+        `vacancy` is the name's, as the caller found it. If that was filled by a run which has
+        been deleted since, this raises `NoSuchRunError`.
         """
         if (spec.problem, spec.plan) != (codec.content_hash(problem), codec.content_hash(plan)):
             raise ValueError("the spec does not name this problem and plan")
-        register = Register(log, RunEntry)
-        if register.load() is None:
-            put_blob(log, problem)
-            put_blob(log, plan)
+
+        def write_run(own_log: Log) -> None:
+            put_blob(own_log, problem)
+            put_blob(own_log, plan)
             fault_point("run.creating")
-            empty: Series[Any] = Series(suffix=f"-{identity_of(spec)[:_SUFFIX_DIGITS]}")
+            growth = Growth() if spec.grows else None
             with suppress(FencedError):
-                growth = Growth() if spec.grows else None
-                first = RunEntry(change="create", spec=spec, epoch=epoch, growth=growth)
-                register.store(replace(first, steps=empty, events=empty))
+                entries_in(own_log).store(RunEntry(change="create", spec=spec, growth=growth))
+
+        RunName(log).fill(vacancy, identity_of(spec), write_run)
         run = cls(log)
+        if isinstance(name := run._name.value, Name) and name.vacancy != vacancy:
+            raise NoSuchRunError("the run has been deleted")
         run.require_same(spec)
         run.restore_problem(problem)
         if run.spec.plan == spec.plan:
-            put_blob(log, plan)
+            put_blob(run.log, plan)
         return run
 
     def restore_problem(self, problem: bytes) -> None:
         """Store the problem again if its copy is damaged or missing."""
-        put_blob(self._log, problem)
+        put_blob(self.log, problem)
+
+    def restore_copies(self) -> list[str]:
+        """Write the name and the pages again where a copy is damaged. Returns what was wrong."""
+        faults = self._pages_with_a_bad_copy()
+        for page in faults:
+            if data := self.log.get(page):
+                self.log.put(page, data, twice=True)
+        restored = [*filter(self._is_damage, faults.values())]
+        if isinstance(name := self._name.value, Name) and self._name.damaged:
+            with suppress(FencedError):
+                store_name(self._name, name)
+                restored += self._name.damaged.values()
+        return restored
 
     def require_same(self, spec: RunSpec) -> None:
         """Refuse another problem, start or optimizer. The plan may differ."""
@@ -122,8 +142,7 @@ class Run(RunView):
         fail if another coordinator has taken it since.
         """
         for _ in range(_TAKEOVER_TRIES):
-            self.refresh()
-            self._require_identity(self.spec)
+            self._catch_up()
             entry, register = self.entry, self._register
             taken = self._held_epoch is not None and entry.epoch > self._held_epoch
             if (taken and not register.is_ours) or 0 < term < entry.term:
@@ -150,8 +169,7 @@ class Run(RunView):
         `attempts` are the names under which that epoch's ranks may be saving.
         """
         for _ in range(_TAKEOVER_TRIES):
-            self.refresh()
-            self._require_identity(self.spec)
+            self._catch_up()
             if self.epoch != epoch or self.entry.term >= term or self._register.damaged:
                 break
             with suppress(FencedError):
@@ -161,10 +179,26 @@ class Run(RunView):
                 return True
         return False
 
+    def acknowledge(self, request: str | None) -> None:
+        """Have the next write that succeeds hold a receipt for this request. None takes it back."""
+        self._request = request
+
+    def annotate(self, term: int, events: Sequence[StoredEvent] = ()) -> None:
+        """Like `note`, but an object that has not taken the run over yet does not do so."""
+        if self._held_epoch is not None:
+            return self.note(None, events)
+        for _ in range(_TAKEOVER_TRIES):
+            self._catch_up()
+            if 0 < term < self.entry.term:
+                break
+            with suppress(FencedError):
+                return self._write("note", None, events)
+        raise FencedError(f"another coordinator has taken this run over, in epoch {self.epoch}")
+
     def new_attempt(self) -> str:
         """A fresh name under which ranks may write shard files in this epoch."""
         self._saves += 1
-        return attempt_name(self.epoch, self._saves)
+        return attempt_name(self._attempt_mark, self.epoch, self._saves)
 
     def commit(
         self,
@@ -212,7 +246,7 @@ class Run(RunView):
         fields = {"manifest": manifest, "saved": saved or self.saved, "growth": growth}
         while True:
             try:
-                steps = extended(self._log, "steps", self.entry.steps, [record])
+                steps = extended(self.log, "steps", self.entry.steps, [record])
                 fault_point("commit.before", step=record.step, epoch=self.epoch)
                 self._write("commit", activity, events, steps=steps, **fields)
                 break
@@ -238,17 +272,17 @@ class Run(RunView):
         self._require_epoch()
         self._write("note", activity, events)
 
-    def replan(self, plan: bytes, arithmetic: int) -> None:
+    def replan(self, plan: bytes, arithmetic: int, activity: Activity | None = None) -> None:
         """Go on with another plan, and so with other roundings. A simulation starts again."""
         self._require_epoch()
-        spec = replace(self.spec, plan=put_blob(self._log, plan), arithmetic=arithmetic)
+        spec = replace(self.spec, plan=put_blob(self.log, plan), arithmetic=arithmetic)
         message = (
             f"plan {self.spec.plan[:12]} (arithmetic {self.spec.arithmetic}) "
             f"gave way to {spec.plan[:12]} (arithmetic {arithmetic})"
         )
         is_whole = self.saved and self.saved.passes_done is None
         saved = self.saved if is_whole and self.spec.optimizer else None
-        self._write("replan", None, [StoredEvent("replan", message)], spec=spec, saved=saved)
+        self._write("replan", activity, [StoredEvent("replan", message)], spec=spec, saved=saved)
 
     def grow(
         self, growth: Growth, plan: bytes, optimizer: OptimizerState, events: Sequence[StoredEvent]
@@ -261,8 +295,7 @@ class Run(RunView):
         last, before, count = self.manifest, self.entry.growth, len(optimizer.point)
         assert last and before
         if before.previous_plan:
-            self._require_identity(RunView(self._log).spec)
-            self._log.discard(before.previous_plan)
+            self.log.discard(before.previous_plan)
 
         def padded(point: HasParams) -> HasParams:
             return replace(point, params=np.pad(point.params, (0, count - len(point.params))))
@@ -275,7 +308,7 @@ class Run(RunView):
             best=padded(last.best),
         )
         fields = {
-            "spec": replace(self.spec, plan=put_blob(self._log, plan)),
+            "spec": replace(self.spec, plan=put_blob(self.log, plan)),
             "growth": replace(growth, previous_plan=self.spec.plan),
             "saved": self.saved and padded(self.saved),
         }
@@ -292,14 +325,21 @@ class Run(RunView):
 
     def retention(self) -> Retention:
         """What to give `collect_garbage`, on every machine that holds this run's shard files."""
-        kept = (entry.saved for entry in self._register.kept.values())
+        kept = (each.saved for each in self._register.kept.values() if isinstance(each, RunEntry))
         named = {saved.state.attempt for saved in kept if saved and saved.state.attempt}
         orders = [order for name in named if (order := attempt_order(name))]
-        return Retention(tuple(sorted(named)), max([(self.epoch, 0), *orders]))
+        runs = tuple(dict.fromkeys([self.identity, self._attempt_mark]))
+        return Retention(runs, tuple(sorted(named)), max([(self.epoch, 0), *orders]))
 
-    def _require_identity(self, stored: RunSpec) -> None:
-        if identity_of(stored) != self.identity:
-            raise FencedError("this run was removed, and another has been started in its place")
+    def _catch_up(self) -> None:
+        """Read the log again. Whoever opened the run before another's request must not undo it."""
+        try:
+            self.refresh()
+        except NoSuchRunError:
+            raise FencedError("this run has been deleted") from None
+        if self.entry.receipts.length > self._known_receipts and not self._register.is_ours:
+            raise FencedError("another coordinator has taken this run over, with a new request")
+        self._known_receipts = self.entry.receipts.length
 
     def _require_epoch(self) -> None:
         if not self._register.is_ours:
@@ -318,7 +358,10 @@ class Run(RunView):
     ) -> None:
         entry = replace(self.entry, change=change, activity=activity or self.activity, **fields)
         placed = [replace(event, step=self.step, epoch=entry.epoch) for event in events]
-        entry = replace(entry, events=extended(self._log, "events", entry.events, placed))
+        entry = replace(entry, events=extended(self.log, "events", entry.events, placed))
+        if self._request and all(each.request != self._request for each in entry.receipts.recent):
+            added = [Receipt(self._request, self.step, self.entry.events.length)]
+            entry = replace(entry, receipts=extended(self.log, "receipts", entry.receipts, added))
         self._in_doubt = True
         self._register.store(entry)
-        self._in_doubt = False
+        self._in_doubt, self._request, self._known_receipts = False, None, entry.receipts.length

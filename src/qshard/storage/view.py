@@ -1,30 +1,68 @@
 """Reading a run, while it goes on or afterwards."""
 
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
+
+from msgspec import Struct
 
 from qshard.errors import InputError
 from qshard.storage.envelope import get_blob
-from qshard.storage.history import PAGE_ROWS, Series, StepRecord, StoredEvent, read_page
-from qshard.storage.ledger import DamagedError, Log
-from qshard.storage.manifest import Activity, Manifest, RunEntry, RunSpec, SavedState
+from qshard.storage.history import (
+    PAGE_ROWS,
+    Receipt,
+    Series,
+    StepRecord,
+    StoredEvent,
+    page_name,
+    read_page,
+)
+from qshard.storage.ledger import NO_COPY, DamagedError, Log
+from qshard.storage.manifest import Activity, Manifest, Name, RunEntry, RunSpec, SavedState
 from qshard.storage.register import Register
 
 Row = TypeVar("Row")
 
 
 class NoSuchRunError(InputError):
-    """The log has no entry."""
+    """The name points to no run."""
+
+
+class Gap(Struct, frozen=True):
+    """A page of history that has no intact copy."""
+
+    series: str
+    first: int
+    last: int
+    """Rows count from 1."""
+    cause: str
+
+    def __str__(self) -> str:
+        series = "notices" if self.series == "events" else self.series
+        return f"the history has lost {series} {self.first} to {self.last}: {self.cause}"
+
+
+def entries_in(log: Log) -> Register[RunEntry | Name]:
+    return Register(log, cast(type[RunEntry | Name], RunEntry | Name))
 
 
 class RunView:
-    """The run as its newest intact entry had it at the last `refresh`. Writes nothing."""
+    """The run as its newest intact entry had it at the last `refresh`. Writes nothing.
+
+    It is made from the log of a name, and stays with the run that the name points to then.
+    """
 
     def __init__(self, log: Log) -> None:
-        self._log = log
-        self._register = Register(log, RunEntry)
-        self._lost_pages: list[str] = []
-        self.refresh()
+        self.log = self._name_log = log
+        """The run's own."""
+        self.gaps: list[Gap] = []
+        """Those that this object has had to skip."""
+        self._register = self._name = entries_in(log)
+        if isinstance(name := self._name.load(), Name) and name.identity:
+            self.log = log.nested(name.identity)
+            self._register = entries_in(self.log)
+            if self._register.load() is None and self._name.load() == name:
+                raise DamagedError(f"{Path(self.log.locate(0)).parent} is missing or empty")
+        _ = self.entry
 
     def refresh(self) -> None:
         self._register.load()
@@ -32,8 +70,8 @@ class RunView:
 
     @property
     def entry(self) -> RunEntry:
-        if (entry := self._register.value) is None:
-            raise NoSuchRunError(f"there is no run at {Path(self._log.locate(0)).parents[1]}")
+        if not isinstance(entry := self._register.value, RunEntry):
+            raise NoSuchRunError(f"there is no run at {Path(self._name_log.locate(0)).parents[1]}")
         return entry
 
     @property
@@ -61,14 +99,9 @@ class RunView:
     def saved(self) -> SavedState | None:
         return self.entry.saved
 
-    @property
-    def damage(self) -> list[str]:
-        """A message for each damaged entry or page that this object has had to skip."""
-        return list(dict.fromkeys([*self._register.damaged.values(), *self._lost_pages]))
-
     def blob(self, content_hash: str) -> bytes:
         """The problem or the plan, as `spec` names them."""
-        return get_blob(self._log, content_hash)
+        return get_blob(self.log, content_hash)
 
     def history(self, after: int = 0) -> list[StepRecord]:
         """The steps after step `after`, each once and in order."""
@@ -78,12 +111,20 @@ class RunView:
         """All but the first `after` events."""
         return self._rows("events", self.entry.events, StoredEvent, after)
 
+    def receipts(self) -> list[Receipt]:
+        return self._rows("receipts", self.entry.receipts, Receipt, 0)
+
     def verify(self) -> list[str]:
         """Read all that the ledger holds of this run, and name what is wrong with it."""
-        self._lost_pages = []
+        self.gaps = []
         self.history()
         self.events()
-        faults = self.damage
+        self.receipts()
+        faults = [
+            *dict.fromkeys([*self._name.damaged.values(), *self._register.damaged.values()]),
+            *map(str, self.gaps),
+            *filter(self._is_damage, self._pages_with_a_bad_copy().values()),
+        ]
         for content_hash in (self.spec.problem, self.spec.plan):
             try:
                 self.blob(content_hash)
@@ -91,12 +132,27 @@ class RunView:
                 faults.append(str(error))
         return faults
 
+    def _is_damage(self, fault: str) -> bool:
+        """Formats 1 and 2 stored each page once."""
+        return not (self.log is self._name_log and fault.endswith(NO_COPY))
+
+    def _pages_with_a_bad_copy(self) -> dict[str, str]:
+        every: dict[str, Series[Any]] = {
+            name: getattr(self.entry, name) for name in ("steps", "events", "receipts")
+        }
+        pages = (
+            page_name(n, each, page) for n, each in every.items() for page in range(each.pages)
+        )
+        return {page: fault for page in pages if (fault := self.log.damaged_copy(page))}
+
     def _rows(self, name: str, series: Series[Row], kind: Any, after: int) -> list[Row]:
         rows: list[Row] = []
         for page in range(after // PAGE_ROWS, series.pages):
             try:
-                found = read_page(self._log, name, series, page, kind)
+                found = read_page(self.log, name, series, page, kind)
                 rows += found[max(0, after - page * PAGE_ROWS) :]
             except DamagedError as error:
-                self._lost_pages.append(str(error))
+                self.gaps.append(
+                    Gap(name, page * PAGE_ROWS + 1, (page + 1) * PAGE_ROWS, str(error))
+                )
         return [*rows, *series.recent[max(0, after - series.pages * PAGE_ROWS) :]]

@@ -51,7 +51,7 @@ def test_members_listen_on_their_two_loopback_ports_only(shared_etcd):
 def test_a_client_with_another_secret_gives_up_and_says_why(shared_etcd):
     other = replace(shared_etcd.file, secret="0" * 64, timeouts=Timeouts(ledger_s=2))
     with pytest.raises(UnavailableError, match="certificate"):
-        open_ledger(other).run_names()
+        open_ledger(other).run_logs()
 
 
 def test_a_site_etcd_is_used_under_its_prefix(shared_etcd):
@@ -60,8 +60,8 @@ def test_a_site_etcd_is_used_under_its_prefix(shared_etcd):
     site = SiteEtcd(endpoints, authority, holder, holder, prefix="/group/qshard/")
     ledger = open_ledger(replace(shared_etcd.file, ledger=site, secret="0" * 64))
     assert ledger.run_log("on-site").append(0, b"")
-    assert ledger.run_names() == ["on-site"]
-    assert "on-site" not in shared_etcd.ledger.run_names()
+    assert ledger.run_logs() == {"on-site": 0}
+    assert "on-site" not in shared_etcd.ledger.run_logs()
     ledger.close()
     with pytest.raises(InputError, match=r"absent\.pem"):
         open_ledger(replace(shared_etcd.file, ledger=replace(site, key_file="absent.pem")))

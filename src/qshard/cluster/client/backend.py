@@ -41,6 +41,9 @@ class ClusterBackend(Protocol):
     def claim(self, name: str) -> None:
         """Prepare to have this cluster change the run."""
 
+    def reserve(self, run: RunRef) -> RunRef:
+        """For a name that was found free and is claimed: the reference that creates a run."""
+
     def release(self, name: str) -> None:
         """Undo `claim`, for a run that has ended."""
 

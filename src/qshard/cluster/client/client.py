@@ -31,8 +31,7 @@ from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.rank.requests import Prepare
-from qshard.storage.manifest import RunEntry
-from qshard.storage.run import identity_of
+from qshard.storage.manifest import RunEntry, identity_of
 from qshard.storage.view import NoSuchRunError
 from qshard.wire.cluster_file import Timeouts, read_cluster_file
 
@@ -75,8 +74,10 @@ class Client:
     def look_up(self, run: str | RunRef) -> tuple[RunRef, RunEntry | None]:
         """The run's newest entry and a reference that is bound to it, if there is such a run."""
         run = self._ref(run)
-        entry = self._backend.read(calls.Describe(run), calls.Description).entry
-        return RunRef(run.name, identity_of(entry.spec)) if entry else run, entry
+        found = self._backend.read(calls.Describe(run), calls.Description)
+        if found.entry is None:
+            return RunRef(run.name, vacancy=found.vacancy), None
+        return RunRef(run.name, identity_of(found.entry.spec)), found.entry
 
     def find(self, run: str | RunRef) -> RunRef:
         """A reference to the run that has this name now, and to no later one."""
@@ -153,7 +154,11 @@ class Client:
         return records.status_of(_required(run, found.entry), found)
 
     def history(self, run: str | RunRef) -> list[Event]:
-        return self._backend.read(calls.FetchHistory(self._ref(run)), calls.History).events
+        """Raises `HistoryGapError` if a part of it is lost."""
+        return records.whole(self.surviving_history(run))
+
+    def surviving_history(self, run: str | RunRef) -> calls.History:
+        return self._backend.read(calls.FetchHistory(self._ref(run)), calls.History)
 
     def problem(self, run: str | RunRef) -> Problem:
         """As it was given. `result` has the circuit that it has grown to."""
@@ -209,8 +214,7 @@ class Client:
         stored = partial(self._stored_object, run, "problem")
         creation = submission.creation_for(entry, problem, request.params, None, plan, stored)
         new_plan = (submission.arithmetic(), plan(False)) if is_outdated else None
-        self._backend.claim(run.name)
-        call = calls.Simulate(run, creation, job_options, request, new_plan)
+        call = calls.Simulate(self._claimed(run), creation, job_options, request, new_plan)
         return with_setup_since(started, self._backend.leader().ask(call, Result, announce))
 
     def cluster_status(self, settled: bool = False, with_runs: bool = False) -> ClusterStatus:
@@ -243,8 +247,12 @@ class Client:
         self.warm_up()
         return partial(self._plans.plan, problem, options, is_for_run)
 
+    def _claimed(self, run: RunRef) -> RunRef:
+        self._backend.claim(run.name)
+        return run if run.identity else self._backend.reserve(run)
+
     def _submit(self, call: calls.Submit) -> RunEvents:
-        self._backend.claim(call.run.name)
+        call = replace(call, run=self._claimed(call.run))
         accepted = self._backend.leader().ask(call, calls.Accepted)
         return RunEvents(accepted.run, self._backend.follow(call, accepted), call.goal.steps)
 

@@ -1,6 +1,5 @@
 """Following a run across changes of leader, so that each event is seen once."""
 
-import time
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
 
@@ -29,7 +28,7 @@ def follow(
     leader: Leader,
     run: RunRef,
     after_step: int,
-    since: float,
+    after_notice: int,
     patience_s: float | None = None,
     again: Callable[[], calls.Submit] | None = None,
 ) -> Iterator[Event]:
@@ -43,7 +42,7 @@ def follow(
         attempts += 1
         if again and attempts > 1:
             yield from leader.exchange(again())
-        return (yield from leader.exchange(calls.Watch(run, after_step, since)))
+        return (yield from leader.exchange(calls.Watch(run, after_step, after_notice)))
 
     for event in leader.converse(attempt, patience_s):
         if isinstance(event, Committed):
@@ -53,10 +52,10 @@ def follow(
         elif event and event.step >= after_step and (event.time, event.message) not in seen:
             seen.append((event.time, event.message))
             if event.kind in ("refused", "started"):
-                started = refusal[0] if refusal else time.monotonic()
+                started = refusal[0] if refusal else leader.clock.monotonic()
                 refusal = (started, event.message) if event.kind == "refused" else None
             yield event
-        if refusal and time.monotonic() - refusal[0] > leader.timeouts.patience_s:
+        if refusal and leader.clock.monotonic() - refusal[0] > leader.timeouts.patience_s:
             raise RefusedError(
                 f"{refusal[1]}. It stays queued, but this client has stopped waiting"
             )

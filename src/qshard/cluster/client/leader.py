@@ -4,7 +4,7 @@ import errno
 import time
 from collections.abc import Callable, Generator
 from contextlib import suppress
-from typing import TypeVar
+from typing import Protocol, TypeVar
 from weakref import WeakSet
 
 import msgspec
@@ -35,10 +35,34 @@ class UnreachableError(QshardError):
     """No coordinator has answered as the leader for too long."""
 
 
+class Clock(Protocol):
+    def monotonic(self) -> float: ...
+
+    def sleep(self, seconds: float, /) -> None: ...
+
+
+def dial(cluster: ClusterFile, coordinator: Coordinator) -> BlockingChannel[calls.FromLeader]:
+    return BlockingChannel(
+        coordinator.host,
+        coordinator.port,
+        key=cluster.key,
+        label=orders.LABEL,
+        kind=calls.FromLeader,
+        timeout_s=cluster.timeouts.connect_s / 4,
+    )
+
+
 class Leader:
     """Calls may come from any thread. Each is repeated until some leader has answered it."""
 
-    def __init__(self, cluster: ClusterFile, is_starting: bool = False) -> None:
+    def __init__(
+        self,
+        cluster: ClusterFile,
+        is_starting: bool = False,
+        clock: Clock = time,
+        dial: Callable[[ClusterFile, Coordinator], BlockingChannel[calls.FromLeader]] = dial,
+    ) -> None:
+        self.clock, self._dial = clock, dial
         self._cluster, self.timeouts = cluster, cluster.timeouts
         self.known_failure: Callable[[], QshardError | None] = lambda: None
         """Whoever has started the cluster may know that no leader will come."""
@@ -97,7 +121,7 @@ class Leader:
                     raise failure from error
                 if error.errno == errno.EMFILE:
                     raise RefusedError(f"refused: {error}. {lasting_cause(error)}") from error
-                now, losses = time.monotonic(), losses + heard
+                now, losses = self.clock.monotonic(), losses + heard
                 trouble_since = now if heard or trouble_since is None else trouble_since
                 limit_s = patience_s or 2 * self.timeouts.ledger_s
                 limit_s = limit_s if self._exists else self.timeouts.connect_s
@@ -105,7 +129,7 @@ class Leader:
                     raise self._unreachable(error, now - trouble_since) from error
             finally:
                 events.close()
-            time.sleep(redial_s)
+            self.clock.sleep(redial_s)
             redial_s = min(1.2 * redial_s, _LONGEST_REDIAL_S)
 
     def exchange(self, call: calls.Call) -> Generator[Event | None, None, calls.Reply]:
@@ -115,7 +139,7 @@ class Leader:
             try:
                 coordinator, channel = self._idle.pop()
             except IndexError:
-                self._channels.add(channel := dial(self._cluster, coordinator))
+                self._channels.add(channel := self._dial(self._cluster, coordinator))
                 if self._position != NOWHERE:
                     channel.send(calls.PositionReport(self._position), self.timeouts.silence_s)
             self._exists = True
@@ -125,10 +149,10 @@ class Leader:
             # These jobs end when their client hangs up.
             ends_with_client, sent_at = (
                 isinstance(call, calls.Compute | calls.Simulate),
-                time.monotonic(),
+                self.clock.monotonic(),
             )
             while True:
-                work_s = time.monotonic() - sent_at if ends_with_client else 0.0
+                work_s = self.clock.monotonic() - sent_at if ends_with_client else 0.0
                 message = channel.receive(scaled_timeout_s(self.timeouts.silence_s, work_s))
                 if isinstance(message, calls.Standby | orders.KeepAlive):
                     self._trouble.hear(message.trouble)
@@ -173,17 +197,6 @@ class Leader:
             f"no leader answered at {places} for {waited_s:.0f} s ({error}). Check that the nodes "
             "are running. Committed steps are safe, and the same command goes on from them"
         )
-
-
-def dial(cluster: ClusterFile, coordinator: Coordinator) -> BlockingChannel[calls.FromLeader]:
-    return BlockingChannel(
-        coordinator.host,
-        coordinator.port,
-        key=cluster.key,
-        label=orders.LABEL,
-        kind=calls.FromLeader,
-        timeout_s=cluster.timeouts.connect_s / 4,
-    )
 
 
 def _reply_of(

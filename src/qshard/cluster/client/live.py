@@ -5,9 +5,8 @@ whether asking is worth while: the ledger alone decides who may commit.
 """
 
 import fcntl
-import math
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import IO
@@ -18,9 +17,10 @@ from qshard.cluster.client.following import follow
 from qshard.cluster.client.leader import Leader, UnreachableError
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.calls import RunRef
-from qshard.cluster.protocol.events import Event
+from qshard.cluster.protocol.events import Event, Notice
 from qshard.errors import InputError
-from qshard.storage.directory import DirectoryLog
+from qshard.storage.directory import RunFolder
+from qshard.storage.view import RunView
 from qshard.wire.cluster_file import ClusterFile, read_cluster_file, write_cluster_file
 
 _LIVE_FILE = "live.toml"
@@ -78,23 +78,37 @@ def describe(run: RunRef) -> calls.Description | None:
 
 
 def stop(run: RunRef) -> None:
-    """The other command may end its cluster before the answer is sent."""
+    """The other command may end its cluster before the answer is sent, and a third resume."""
+    call = calls.Stop(run)
     while describe(run) and (leader := _leader_of(run.name)):
         with closing(leader), suppress(UnreachableError):
-            leader.ask(calls.Stop(run), calls.Done)
+            leader.ask(call, calls.Done)
+        receipts = records.open_run(RunView, RunFolder(Path(run.name)), run).receipts()
+        if any(each.request == call.request for each in receipts):
+            return
 
 
 def watch(run: RunRef, after_step: int) -> Iterator[Event]:
     """What the other command did not get to say is read from the ledger."""
-    since = 0.0
+    told: set[Notice] = set()
+
+    def news(events: Iterable[Event]) -> Iterator[Event]:
+        nonlocal after_step
+        for event in events:
+            if event.step > after_step:
+                after_step = event.step
+                told.clear()
+            if isinstance(event, Notice):
+                if event in told:
+                    continue
+                told.add(event)
+            yield event
+
     while describe(run) and (leader := _leader_of(run.name)):
         with closing(leader), suppress(UnreachableError):
-            for event in follow(leader, run, after_step, since):
-                after_step = max(after_step, event.step)
-                since = math.nextafter(event.time, math.inf)
-                yield event
+            yield from news(follow(leader, run, after_step, 0))
             return
-    yield from records.read_events(DirectoryLog(Path(run.name)), run, after_step, since)[1]
+    yield from news(records.read_events(RunFolder(Path(run.name)), run, after_step, 0)[1])
 
 
 def _leader_of(run: str) -> Leader | None:

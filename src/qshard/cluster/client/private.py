@@ -14,6 +14,7 @@ from qshard.cluster.client import live
 from qshard.cluster.client.following import follow
 from qshard.cluster.client.forks import reset_after_fork
 from qshard.cluster.client.leader import Leader
+from qshard.cluster.node.limits import limits_as_refusals
 from qshard.cluster.node.resources import available_memory_bytes
 from qshard.cluster.node.settings import NodeSettings, local_shard_folder
 from qshard.cluster.node.supervisor import Supervisor
@@ -23,8 +24,9 @@ from qshard.cluster.protocol.events import Event, Verdict
 from qshard.cluster.protocol.options import MAX_RANKS, JobOptions
 from qshard.errors import InputError
 from qshard.forecast.machines import Machines
-from qshard.storage.directory import DirectoryLog
+from qshard.storage.directory import RunFolder
 from qshard.storage.ledger import FencedError
+from qshard.storage.names import RunName
 from qshard.storage.shard_files import verify_shards
 from qshard.wire.cluster_file import LOOPBACK, ClusterFile, Coordinator, SharedDirectory, Timeouts
 
@@ -71,7 +73,7 @@ class PrivateBackend:
         return Machines(ranks, ranks, memory_limit_bytes=available_memory_bytes())
 
     def read(self, call: calls.Reading, kind: type[R]) -> R:
-        found = records.read(DirectoryLog(Path(call.run.name)), call)
+        found = records.read(RunFolder(Path(call.run.name)), call)
         assert isinstance(found, kind)
         return found
 
@@ -81,13 +83,17 @@ class PrivateBackend:
     def check(self, run: RunRef) -> Verdict:
         folder = local_shard_folder(run.name)
         return records.verdict_of(
-            DirectoryLog(Path(run.name)),
+            RunFolder(Path(run.name)),
             run,
             lambda state: list(map(str, verify_shards(folder, state))),
         )
 
     def claim(self, name: str) -> None:
         self._started().claim(name)
+
+    def reserve(self, run: RunRef) -> RunRef:
+        with limits_as_refusals():
+            return RunRef(run.name, vacancy=RunName(RunFolder(Path(run.name))).reserve())
 
     def release(self, name: str) -> None:
         if cluster := self._cluster:
@@ -103,9 +109,9 @@ class PrivateBackend:
                 self.claim(run.name)
             except live.RunInUseError:
                 raise FencedError("another coordinator has taken this run over") from None
-            return calls.Submit(run, submitted.goal, creation, is_repeat=True)
+            return calls.Submit(run, submitted.goal, creation, request=submitted.request)
 
-        return follow(self.leader(), run, accepted.step, accepted.time, again=again)
+        return follow(self.leader(), run, accepted.step, accepted.notices, again=again)
 
     def watch(self, run: RunRef, after_step: int) -> Iterator[Event]:
         return live.watch(run, after_step)

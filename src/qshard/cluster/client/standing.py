@@ -21,8 +21,8 @@ R = TypeVar("R")
 class StandingBackend:
     """A `ClusterBackend` whose runs are names in the cluster's ledger, and outlive the client."""
 
-    def __init__(self, cluster: ClusterFile) -> None:
-        self._leader = Leader(cluster)
+    def __init__(self, cluster: ClusterFile, leader: Leader | None = None) -> None:
+        self._leader = leader or Leader(cluster)
         self._patience_s = cluster.timeouts.patience_s
 
     def leader(self) -> Leader:
@@ -62,14 +62,17 @@ class StandingBackend:
     def claim(self, name: str) -> None:
         """The leader's queue already keeps two clients of one run apart."""
 
+    def reserve(self, run: RunRef) -> RunRef:
+        return run
+
     def release(self, name: str) -> None:
         """Nothing was claimed."""
 
     def follow(self, submitted: calls.Submit, accepted: calls.Accepted) -> Iterator[Event]:
-        return follow(self._leader, accepted.run, accepted.step, accepted.time, self._patience_s)
+        return follow(self._leader, accepted.run, accepted.step, accepted.notices, self._patience_s)
 
     def watch(self, run: RunRef, after_step: int) -> Iterator[Event]:
-        return follow(self._leader, run, after_step, 0.0, self._patience_s)
+        return follow(self._leader, run, after_step, 0, self._patience_s)
 
     def stop(self, run: RunRef) -> None:
         self._leader.ask(calls.Stop(run), calls.Done)

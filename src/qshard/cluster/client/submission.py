@@ -18,7 +18,7 @@ from qshard.errors import InputError, RefusedError
 from qshard.model.problem import Problem
 from qshard.optimizers.curvatures import estimate_curvatures
 from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian, needs_gradient
-from qshard.storage.manifest import RunEntry, RunSpec
+from qshard.storage.manifest import RunEntry, RunSpec, identity_of
 
 
 def job_options_for(backend: ClusterBackend, entry: RunEntry | None, given: Options) -> JobOptions:
@@ -80,6 +80,7 @@ def creation_for(
         optimizer=optimizer,
         grows=problem.adaptation is not None,
         curvatures=estimate_curvatures(problem) if preconditioned else None,
+        identity=identity_of(entry.spec) if entry else calls.new_token(),
     )
     return calls.Creation(spec, encoded, planned)
 

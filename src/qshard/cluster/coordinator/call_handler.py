@@ -3,8 +3,8 @@
 import asyncio
 import logging
 import os
-import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Iterable
+from contextlib import suppress
 from pathlib import Path
 from weakref import WeakValueDictionary
 
@@ -15,13 +15,13 @@ from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job import ComputeJob, Job
 from qshard.cluster.coordinator.membership import Membership
-from qshard.cluster.coordinator.run_job import RunContext
+from qshard.cluster.coordinator.run_job import RunContext, RunJob
 from qshard.cluster.coordinator.scheduler import Scheduler
 from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.coordinator.simulation import SimulationJob
 from qshard.cluster.coordinator.survey import Surveyor
 from qshard.cluster.coordinator.training import TrainingJob
-from qshard.cluster.node.limits import exceeded_limit
+from qshard.cluster.node.limits import limits_as_refusals
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, orders, records
 from qshard.cluster.protocol.calls import RunRef
@@ -30,13 +30,15 @@ from qshard.errors import InputError, QshardError, RefusedError
 from qshard.faults import fault_point
 from qshard.progress import Progress
 from qshard.rank.requests import Prepare
-from qshard.storage.directory import DirectoryLog
-from qshard.storage.history import StoredEvent
-from qshard.storage.ledger import DamagedError, Ledger, Log, UnavailableError
+from qshard.storage.directory import RunFolder
+from qshard.storage.history import Receipt, StoredEvent
+from qshard.storage.ledger import DamagedError, FencedError, Ledger, Log, UnavailableError
+from qshard.storage.manifest import identity_of
+from qshard.storage.names import RunName
 from qshard.storage.retention import Retention
-from qshard.storage.run import Run, identity_of
+from qshard.storage.run import Run
 from qshard.storage.state import StoredState
-from qshard.storage.view import RunView
+from qshard.storage.view import NoSuchRunError, RunView
 
 _KEPT_PLANS = 8
 
@@ -86,14 +88,14 @@ class CallHandler:
         for job in jobs:
             self.scheduler.start(job)
 
+    async def keep_removing_deleted(self) -> None:
+        """From the disks of machines that missed a deletion."""
+        await self._context.store.keep_removing(self._deleted_runs_of)
+
     async def answer(self, call: calls.Call, tell: Tell) -> calls.Reply:
         """It is cancelled if the client leaves. A change to the queue is then still completed."""
-        try:
+        with limits_as_refusals():
             return await self._answer(call, tell)
-        except UnavailableError as error:
-            if limit := exceeded_limit(error.__cause__ or error):
-                raise RefusedError(f"refused: {error}. {limit}") from error
-            raise
 
     async def _answer(self, call: calls.Call, tell: Tell) -> calls.Reply:
         match call:
@@ -106,13 +108,14 @@ class CallHandler:
             case calls.Watch():
                 return await self._watch(call, tell)
             case calls.Identify():
-                return calls.Identified(RunRef(call.name, await self._identity(call.name)))
+                identity = await asyncio.to_thread(RunName(self._log(call.name)).identity)
+                return calls.Identified(RunRef(call.name, identity))
             case calls.Stop():
-                return await _completed(self._stop(call.run))
+                return await _completed(self._stop(call))
             case calls.Remark():
                 return await _completed(self._remark(call))
             case calls.Delete():
-                return await asyncio.shield(self._delete(call.run))
+                return await _completed(self._delete(call.run))
             case calls.Verify():
                 return await self._verify(call.run)
             case calls.Compute():
@@ -122,29 +125,38 @@ class CallHandler:
             case calls.Survey():
                 return await self._surveyor.survey(call)
             case calls.Drain() | calls.Lift():
-                await self.scheduler.set_drained(call.node, isinstance(call, calls.Drain))
+                is_drained = isinstance(call, calls.Drain)
+                await self.scheduler.set_drained(call.node, is_drained, call.request)
                 return calls.Done()
         raise InputError(f"the leader does not answer {type(call).__name__}")
 
     def _log(self, run: str) -> Log:
-        return self._ledger.run_log(run) if self._ledger else DirectoryLog(Path(run))
+        return self._ledger.run_log(run) if self._ledger else RunFolder(Path(run))
+
+    def _deleted_runs_of(self, name: str) -> tuple[str, ...]:
+        """Only what the ledger records as deleted. A run that it does not know is left alone."""
+        try:
+            return RunName(self._log(name)).read().deleted
+        except (InputError, DamagedError):
+            return ()
 
     async def _open(self, ref: RunRef, creation: calls.Creation) -> Run:
         run_log = self._log(ref.name)
         if creation.plan:
-            spent = self._election.lease.spent_epochs
-            return await asyncio.to_thread(
-                Run.create, run_log, creation.spec, creation.problem, creation.plan, spent
-            )
+            made_of = creation.spec, creation.problem, creation.plan
+            try:
+                return await asyncio.to_thread(Run.create, run_log, *made_of, ref.vacancy)
+            except NoSuchRunError:
+                raise records.RunGoneError(ref, is_replaced=False) from None
         run = await asyncio.to_thread(records.open_run, Run, run_log, ref)
         run.require_same(creation.spec)
         if creation.problem:
             await asyncio.to_thread(run.restore_problem, creation.problem)
         return run
 
-    def _job_of(self, name: str, identity: str | None) -> Job | None:
+    def _job_of(self, name: str, identity: str | None) -> RunJob | None:
         """A private cluster may still have the job of a run whose directory was replaced."""
-        jobs = self.scheduler.runners
+        jobs = (job for job in self.scheduler.runners if isinstance(job, RunJob))
         return next((job for job in jobs if (job.run, job.identity) == (name, identity)), None)
 
     async def _describe(self, call: calls.Describe) -> calls.Description:
@@ -163,62 +175,85 @@ class CallHandler:
 
     async def _submit(self, call: calls.Submit) -> calls.Accepted:
         async with self.scheduler.changing:
-            submitted_at, name = time.time(), call.run.name
+            name, jobs_before = call.run.name, {job.key for job in self.scheduler.runners}
             run = await self._open(call.run, call.creation)
             records.require_training(name, run.entry)
-            ref, old = RunRef(name, run.identity), self._job_of(name, run.identity)
-            if isinstance(old, TrainingJob) and not call.new_plan:
-                if call.goal.repair_only:
-                    raise InputError(f"{name} is {old.state}. Stop it before repairing it")
-                if old.goal == call.goal:
-                    await self.scheduler.store_queue()
-                    return calls.Accepted(ref, run.step, submitted_at)
-            job = TrainingJob(name, call.goal, run, self._context)
-            if call.is_repeat:
-                if old or not records.is_unfinished(run.entry):
-                    return calls.Accepted(ref, run.step, submitted_at)
-                job.inherit()
-            if old:
-                await self.scheduler.suspend(old)
-                job.succeed(old)
-            step = None
-            try:
-                await job.enter("queued")
-                if new := call.new_plan:
-                    if job.entry.growth and job.entry.spec.plan != call.creation.spec.plan:
-                        raise InputError(f"{name} has grown meanwhile. Stop it, and then replan")
-                    await job.write(lambda run, _: run.replan(new[1], new[0]))
-                step = job.step
-            finally:
-                if old:
-                    old.ended.set()
-                if old or step is not None:  # A run that was going on does so in any case.
-                    self.scheduler.start(job, in_place_of=old)
-                    await self.scheduler.store_queue()
-            return calls.Accepted(ref, step, submitted_at)
+            receipts = await asyncio.to_thread(run.receipts)
+            if not _has_receipt(receipts, call.request):
+                receipts = [*(await self._queue(call, run)).entry.receipts.recent]
+            elif records.is_unfinished(run.entry) and (goal := records.goal_of(run.entry)):
+                # A coordinator may have ended between the run's write and the queue's.
+                job = TrainingJob(name, goal, run, self._context)
+                if job.key not in jobs_before:
+                    job.inherit()
+                    self.scheduler.start(job)
+            await self.scheduler.store_queue()
+            receipt = next(each for each in receipts if each.request == call.request)
+            return calls.Accepted(RunRef(name, run.identity), receipt.step, receipt.events)
 
-    async def _identity(self, name: str) -> str | None:
+    async def _queue(self, call: calls.Submit, run: Run) -> RunJob:
+        """Carry out a submission that has not taken effect yet. Returns the job that has it."""
+        name, old = call.run.name, self._job_of(call.run.name, run.identity)
+        if isinstance(old, TrainingJob) and not call.new_plan:
+            if call.goal.repair_only:
+                raise InputError(f"{name} is {old.state}. Stop it before repairing it")
+            if old.goal == call.goal:
+                await old.annotate(call.request)
+                return old
+        job, is_accepted = TrainingJob(name, call.goal, run, self._context), False
+        if old:
+            await self.scheduler.suspend(old)
+            job.succeed(old)
         try:
-            view = await asyncio.to_thread(RunView, self._log(name))
-        except (InputError, DamagedError):
-            return None
-        return identity_of(view.spec)
+            await job.accept(call.request, call.new_plan, call.creation.spec.plan)
+            is_accepted = True
+        finally:
+            if old:
+                old.ended.set()
+            if old or is_accepted:  # A run that was going on does so in any case.
+                self.scheduler.start(job, in_place_of=old)
+        return job
 
-    async def _stop(self, run: RunRef) -> calls.Done:
+    async def _stop(self, call: calls.Stop) -> calls.Done:
+        """A repeat completes the first try, unless a later request has taken effect since."""
         async with self.scheduler.changing:
-            if job := self._job_of(run.name, run.identity):
-                await self.scheduler.suspend(job)
-                try:
-                    await self.scheduler.end(job, "stopped")
-                except UnavailableError:
-                    self.scheduler.start(job, in_place_of=job)
-                    raise
-            else:
-                await self.scheduler.store_queue()  # A later leader may have the run.
+            name, run, receipts = call.run.name, None, []
+            with suppress(InputError, DamagedError):
+                run = await asyncio.to_thread(records.open_run, Run, self._log(name), call.run)
+                receipts = await asyncio.to_thread(run.receipts)
+            job = self._job_of(name, call.run.identity)
+            is_overtaken = _has_receipt(receipts[:-1], call.request)
+            if job and not is_overtaken:
+                await self._stop_job(job, call.request)
+                return calls.Done()
+            await self.scheduler.store_queue()  # A later leader may have the run.
+            if run and not (is_overtaken or self._context.is_private):
+                await asyncio.to_thread(self._stop_at_rest, run, call.request)
+                self._surveyor.forget(name)
             return calls.Done()
 
+    async def _stop_job(self, job: RunJob, request: str) -> None:
+        await self.scheduler.suspend(job)
+        await job.acknowledge(request)
+        try:
+            await self.scheduler.end(job, "stopped")
+        except (UnavailableError, FencedError):
+            await job.acknowledge(None)
+            self.scheduler.start(job, in_place_of=job)
+            raise
+        if not (self._context.is_private or _has_receipt(job.entry.receipts.recent, request)):
+            raise NotYetError("the ledger has not recorded that the run is stopped")
+
+    def _stop_at_rest(self, run: Run, request: str) -> None:
+        """It is recorded too, or a late repeat would stop the run after it was resumed."""
+        stopped = (
+            replace(run.activity, state="stopped") if records.is_unfinished(run.entry) else None
+        )
+        if stopped or not _has_receipt(run.entry.receipts.recent, request):
+            run.acknowledge(request)
+            run.begin_epoch(stopped, (), self._context.term)
+
     async def _remark(self, call: calls.Remark) -> calls.Done:
-        """A job records it with its next write. A run at rest gets an entry for it."""
         async with self.scheduler.changing:
             run_log = self._log(call.run.name)
             run = await asyncio.to_thread(records.open_run, Run, run_log, call.run)
@@ -227,40 +262,38 @@ class CallHandler:
             if job := self._job_of(call.run.name, call.run.identity):
                 if all(call.message != each.message for each in job.notices):
                     job.announce("yardstick", call.message)
+                await job.annotate()
             else:
                 events = [StoredEvent("yardstick", call.message)]
                 await asyncio.to_thread(run.begin_epoch, None, events, self._context.term)
             return calls.Done()
 
     async def _delete(self, run: RunRef) -> calls.Done:
-        """The files go first, so that a deletion which is interrupted can be repeated.
+        """One write to the run's log deletes it. Any repeat removes what is left of it.
 
-        This leader or a node may wake up with its part when a new run has the name. So what is
-        to go is fixed first, and then the queue's write shows that the lead had not passed on.
+        The queue's write shows that no other leader had the run when its log was read. If one
+        has written to it since, the deletion fails.
         """
         if self._ledger is None:
             raise InputError("a private cluster has no ledger to delete from")
-        name = run.name
+        name = RunName(self._log(run.name))
         async with self.scheduler.changing:
-            if await self._identity(name) not in (None, run.identity):
-                return calls.Done()  # The run that was meant has gone.
-            if job := self.scheduler.job_of(name):
-                raise InputError(f"{name} is {job.state}. Stop it before deleting it")
-            delete = await asyncio.to_thread(self._ledger.deleter_of, name)
-            # Each epoch takes an entry, so this bounds the epochs even of a run that is damaged.
-            entries = max(await asyncio.to_thread(self._log(name).entries), default=0)
-            spent = self._election.lease.spent_epochs + entries
-            self._election.lease = replace(self._election.lease, spent_epochs=spent)
-            await self.scheduler.store_queue()
-            pruning = self._context.store.prune(name, Retention((), (spent + 1, 0)))
-            await pruning.wait(self._context.ledger_s)
-            if pruning.failures:
-                raise NotYetError("a node was lost while it removed the run's files")
-            fault_point("run.deleting")
             try:
-                await asyncio.to_thread(delete)
+                if delete := await asyncio.to_thread(name.deleter, run.identity):
+                    if job := self.scheduler.job_of(run.name):
+                        raise InputError(f"{run.name} is {job.state}. Stop it before deleting it")
+                    await self.scheduler.store_queue()
+                    fault_point("run.deleting")
+                    await asyncio.to_thread(delete)
+                    fault_point("run.deleted")
+                deleted = (await asyncio.to_thread(name.read)).deleted
+                pruning = self._context.store.prune(run.name, Retention(deleted))
+                await pruning.wait(self._context.ledger_s)
+                if pruning.failures:
+                    raise NotYetError("a node was lost while it removed the run's files")
+                await asyncio.to_thread(name.tidy)
             finally:
-                self._surveyor.forget(name)
+                self._surveyor.forget(run.name)
         return calls.Done()
 
     async def _watch(self, call: calls.Watch, tell: Tell) -> calls.Done:
@@ -277,7 +310,7 @@ class CallHandler:
                     self._log(call.run.name),
                     call.run,
                     call.after_step,
-                    call.since,
+                    call.after_notice,
                 )
             finally:
                 listeners.remove(live.append)
@@ -329,11 +362,15 @@ class CallHandler:
         while True:
             async with self.scheduler.changing:  # The run may be being deleted.
                 run = await self._open(call.run, call.creation)
+                receipts = await asyncio.to_thread(run.receipts)
+                if _has_receipt(receipts[:-1], call.request) and run.activity.state == "stopped":
+                    raise QshardError(f"{call.run.name} was stopped")
                 if (other := self.scheduler.job_of(call.run.name)) is None:
-                    job = SimulationJob(call, run, self._context)
-                    if (new := call.new_plan) and codec.content_hash(new[1]) != run.spec.plan:
-                        await job.enter("queued")
-                        await job.write(lambda run, _: run.replan(new[1], new[0]))
+                    job, new_plan = SimulationJob(call, run, self._context), call.new_plan
+                    if new_plan and codec.content_hash(new_plan[1]) == run.spec.plan:
+                        new_plan = None
+                    if not _has_receipt(receipts, call.request):
+                        await job.accept(call.request, new_plan, run.spec.plan)
                     break
             await other.ended.wait()
         return await self._run_for_client(job, tell)
@@ -352,6 +389,10 @@ class CallHandler:
         if job.result is None:
             raise job.error or QshardError(f"{job.run} was stopped")
         return job.result
+
+
+def _has_receipt(receipts: Iterable[Receipt], request: str) -> bool:
+    return any(each.request == request for each in receipts)
 
 
 async def _completed(change: Coroutine[None, None, calls.Reply]) -> calls.Reply:

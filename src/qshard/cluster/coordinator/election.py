@@ -37,9 +37,9 @@ class Lease(Struct, frozen=True):
     """How many nodes the leader is connected to."""
     queue: tuple[str, ...] = field(name="queue", default=())
     quarantines: tuple[Quarantine, ...] = field(name="sentences", default=())
-    spent_epochs: int = field(name="spent_epochs", default=0)
-    """No deleted run got further. New runs begin here, so that late pruning spares their files."""
     drained: tuple[str, ...] = field(name="drained", default=())
+    requests: tuple[str, ...] = field(name="requests", default=())
+    """The latest drains and lifts, so that a repeat changes nothing."""
 
 
 class Election:

@@ -130,6 +130,8 @@ class CoordinatorProcess:
             membership.await_successor(),
             self._schedule(election.lease.term, membership, handler),
         ]
+        if ledger:
+            duties.append(handler.keep_removing_deleted())
         if ledger and isinstance(self._settings.cluster.ledger, OwnEtcd):
             duties.append(self._recorder.keep_recording(ledger, membership))
         await self._exit_after_first(*duties)

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from typing import NamedTuple, TypeVar
+from typing import NamedTuple, TypeAlias, TypeVar
 
 from qshard.cluster.coordinator.failure import DigestMismatchError
 from qshard.cluster.coordinator.job import Job
@@ -13,6 +13,7 @@ from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.events import Notice, NoticeKind, RunState
 from qshard.cluster.protocol.options import JobOptions
+from qshard.errors import InputError
 from qshard.storage import history
 from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.manifest import Activity, SavedState
@@ -20,6 +21,7 @@ from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 
 T = TypeVar("T")
+_Change: TypeAlias = Callable[[Run, list[history.StoredEvent]], object]
 
 _OPERATIONS_PER_WRITE = 3
 
@@ -43,8 +45,10 @@ class RunJob(Job):
         self.context, self._run, self.identity = context, run, run.identity
         self.key = f"{name} {run.identity}"
         self._writer = ThreadPoolExecutor(1)
+        self._writing = asyncio.Lock()
         self._unrecorded: dict[float, history.StoredEvent] = {}
         self._epoch_is_fresh = self._holds_run = False
+        self._has_checked_copies = False
         self._file_holders: set[str] | None = set() if run.entry.change == "create" else None
         """The machines that may have the run's files, if this job has seen all its epochs."""
 
@@ -69,6 +73,10 @@ class RunJob(Job):
     async def prepare(self) -> bool:
         if not self._holds_run:
             await self._take_run(self.activity(self.state))
+        if not self._has_checked_copies:
+            for fault in await self.read(Run.restore_copies):
+                self.announce("repaired", f"{fault}. It was written again")
+        self._has_checked_copies = True
         if self.load.plan_hash != (plan_hash := self.entry.spec.plan):
             plan = await self.read(lambda run: records.blob_of(run, plan_hash))
             self.load = orders.Load(plan_hash, plan)
@@ -79,7 +87,7 @@ class RunJob(Job):
     ) -> bool:
         term, answers = self.context.term, []
         await self.write(lambda run, _: answers.append(run.adopt_epoch(epoch, term, [*attempts])))
-        self._holds_run = answers[0]
+        self._holds_run = self._has_checked_copies = answers[0]
         return self._holds_run
 
     async def begin_epoch(self) -> int:
@@ -88,6 +96,41 @@ class RunJob(Job):
         self._epoch_is_fresh = False
         await self.prune_files()
         return self.entry.epoch
+
+    async def accept(
+        self, request: str, new_plan: tuple[int, bytes] | None, plan_before: str
+    ) -> None:
+        """Queue the run for a client. One write makes the whole change and holds its receipt."""
+        queued = self.activity("queued")
+        if new_plan is None:
+            await self.acknowledge(request)
+            return await self.record(queued)
+
+        def replan(run: Run, _: object) -> None:
+            run.acknowledge(request)
+            try:
+                run.replan(new_plan[1], new_plan[0], queued)
+            finally:
+                run.acknowledge(None)
+
+        await self._take_run(None)
+        if self.entry.growth and self.entry.spec.plan != plan_before:
+            raise InputError(f"{self.run} has grown meanwhile. Stop it, and then replan")
+        return await self.write(replan)
+
+    async def acknowledge(self, request: str | None) -> None:
+        """The next write holds its receipt."""
+        await self.read(lambda run: run.acknowledge(request))
+
+    async def annotate(self, request: str | None = None) -> None:
+        """Record a receipt and the latest notices now, while the job goes on undisturbed."""
+
+        def change(run: Run, events: list[history.StoredEvent]) -> None:
+            if request:
+                run.acknowledge(request)
+            run.annotate(self.context.term, events)
+
+        await self._write(change)
 
     async def enter(self, state: RunState, message: str = "") -> None:
         await self.record(self.activity(state, message))
@@ -116,7 +159,7 @@ class RunJob(Job):
         await self.enter(state, message)
         while len((await self.read(Run.retention)).named) > 1:
             await self.enter(state, message)
-        self._file_holders = None  # A machine may have missed the deletion of an earlier run.
+        self._file_holders = None  # A machine may have missed an earlier order.
         await (await self.prune_files()).wait(self.context.ledger_s)
 
     async def read(self, reading: Callable[[Run], T], extra_s: float = 0.0) -> T:
@@ -130,19 +173,22 @@ class RunJob(Job):
         except OSError as error:
             raise UnavailableError(f"the ledger failed: {error}") from error
 
-    async def write(
-        self, change: Callable[[Run, list[history.StoredEvent]], object], extra_s: float = 0.0
-    ) -> None:
+    async def write(self, change: _Change, extra_s: float = 0.0) -> None:
         """One change to the run. Then publishes all that is new, whichever write brought it."""
-        before, events = self.entry, list(self._unrecorded.values())
-
-        def apply(run: Run) -> tuple[list[history.StepRecord], list[history.StoredEvent]]:
-            change(run, events)
-            return run.history(before.steps.length), run.events(before.events.length)
-
         self._holds_run = False  # If this is cancelled or fails, its outcome is unknown.
-        steps, recorded = await self.read(apply, extra_s)
-        self._holds_run, self.entry = True, self._run.entry
+        await self._write(change, extra_s)
+        self._holds_run = True
+
+    async def _write(self, change: _Change, extra_s: float = 0.0) -> None:
+        async with self._writing:
+            before, events = self.entry, list(self._unrecorded.values())
+
+            def apply(run: Run) -> tuple[list[history.StepRecord], list[history.StoredEvent]]:
+                change(run, events)
+                return run.history(before.steps.length), run.events(before.events.length)
+
+            steps, recorded = await self.read(apply, extra_s)
+            self.entry = self._run.entry
         ours = {event.unix_time for event in events}
         for time in ours:
             self._unrecorded.pop(time, None)
@@ -154,7 +200,7 @@ class RunJob(Job):
             if event.unix_time not in ours:
                 self.publish(records.notice_of(event))
 
-    async def _take_run(self, activity: Activity) -> None:
+    async def _take_run(self, activity: Activity | None) -> None:
         await self.write(lambda run, events: run.begin_epoch(activity, events, self.context.term))
         self._epoch_is_fresh = True
 

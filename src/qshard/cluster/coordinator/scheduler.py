@@ -26,6 +26,7 @@ from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.wire import clock
 
 _CONCLUDE_TRIES = 3
+_KEPT_REQUESTS = 256
 
 log = logging.getLogger(__name__)
 
@@ -107,10 +108,12 @@ class Scheduler:
             return None
         return activity.progress.after(clock.now() - first.heartbeat_at + heartbeat_s / 2)
 
-    async def set_drained(self, name: str, is_drained: bool) -> None:
+    async def set_drained(self, name: str, is_drained: bool, request: str) -> None:
         """Jobs leave a drained machine after their step. Lifting also ends a quarantine."""
         if name not in self._membership.machines:
             await self._membership.await_quiet()  # It may not have joined this leader yet.
+        if request in self._election.lease.requests:
+            return await self.store_queue()
         membership, now = self._membership, clock.now()
         if name not in {*membership.machines, *membership.drained, *self.health.quarantined(now)}:
             raise InputError(f"the cluster has no node {name}. See: qshard cluster status")
@@ -126,8 +129,9 @@ class Scheduler:
             self._election.lease,
             drained=tuple(sorted(membership.drained)),
             quarantines=self.health.quarantines(now),
+            requests=(*self._election.lease.requests, request)[-_KEPT_REQUESTS:],
         )
-        await self.store_queue()
+        return await self.store_queue()
 
     def release_idle(self, plan_hash: str, options: JobOptions) -> None:
         """A client that ranks were kept for has left, or has turned to another plan."""

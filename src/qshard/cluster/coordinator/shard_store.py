@@ -1,6 +1,9 @@
 """A run's shard files, which only the nodes can reach."""
 
-from collections.abc import Iterable
+import asyncio
+import logging
+from collections.abc import Callable, Iterable
+from typing import NoReturn
 
 from qshard import codec
 from qshard.cluster.coordinator.failure import diagnose
@@ -9,8 +12,11 @@ from qshard.cluster.coordinator.rank_group import await_setup
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.errors import RefusedError
+from qshard.storage.ledger import UnavailableError
 from qshard.storage.retention import Retention
 from qshard.storage.state import StoredState
+
+log = logging.getLogger(__name__)
 
 
 class ShardStore:
@@ -28,12 +34,45 @@ class ShardStore:
     def prune(self, run: str, retention: Retention, names: Iterable[str] | None = None) -> Round:
         """Remove the files that nothing needs, on the machines that are named or else on all."""
         machines = self._membership.machines
-        chosen = machines if names is None or self._shared else machines.keys() & names
+        chosen = machines if names is None or self._shared else sorted(machines.keys() & names)
         round_ = Round([machines[name] for name in chosen][: 1 if self._shared else None])
         encoded = codec.encode(orders.CollectGarbage(round_.ticket, run, retention))
         for machine in round_.answers:
             machine.channel.post(encoded)
         return round_
+
+    async def keep_removing(self, deleted_runs_of: Callable[[str], tuple[str, ...]]) -> NoReturn:
+        """A machine that joins may have missed a deletion. `deleted_runs_of` reads the ledger."""
+        tidied: set[Machine] = set()
+        while True:
+            await asyncio.sleep(self._timeouts.heartbeat_s)
+            machines = self._membership.machines.values()
+            tidied.intersection_update(machines)
+            if joined := [each for each in machines if each not in tidied]:
+                asked = joined[: 1 if self._shared else None]
+                try:
+                    done = await self._remove_deleted(asked, deleted_runs_of)
+                except UnavailableError as error:
+                    log.warning("cannot look for the files of deleted runs yet: %s", error)
+                else:
+                    tidied.update(joined if self._shared and done else done)
+
+    async def _remove_deleted(
+        self, machines: list[Machine], deleted_runs_of: Callable[[str], tuple[str, ...]]
+    ) -> list[Machine]:
+        """Returns the machines that have answered."""
+        round_ = Round(machines)
+        for machine in machines:
+            machine.channel.post(orders.ListRuns(round_.ticket))
+        await round_.wait(self._timeouts.silence_s)
+        held = {machine: answer.names for machine, answer in round_.answers.items() if answer}
+        names = sorted({name for each in held.values() for name in each})
+        deleted = {name: await asyncio.to_thread(deleted_runs_of, name) for name in names}
+        for machine, its_names in held.items():
+            for name in filter(deleted.get, its_names):
+                order = orders.CollectGarbage(round_.ticket, name, Retention(deleted[name]))
+                machine.channel.post(order)
+        return list(held)
 
     async def check(self, run: str, state: StoredState) -> list[str]:
         """Read every file, on many machines at once, and name those that are wrong."""

@@ -22,7 +22,7 @@ class SimulationJob(RunJob):
 
     def __init__(self, call: calls.Simulate, run: Run, context: RunContext) -> None:
         super().__init__(call.run.name, call.options, run, context)
-        self._request = call.request
+        self._request = call.preparation
         self._files_are_damaged = False
         self._retries = 0
 

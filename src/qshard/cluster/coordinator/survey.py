@@ -19,6 +19,7 @@ from qshard.cluster.protocol.events import Process
 from qshard.cluster.protocol.status import ClusterStatus, JobStatus, LedgerStatus, NodeStatus
 from qshard.errors import InputError
 from qshard.storage.ledger import DamagedError, Ledger, UnavailableError
+from qshard.storage.names import RunList
 from qshard.storage.view import RunView
 from qshard.wire import clock
 from qshard.wire.cluster_file import SharedDirectory
@@ -38,6 +39,7 @@ class Surveyor:
     ) -> None:
         self._settings, self._ledger, self._ledger_news = settings, ledger, ledger_news
         self._membership, self._election, self._scheduler = membership, election, scheduler
+        self._runs = RunList(ledger) if ledger else None
         self._resting: dict[str, asyncio.Future[JobStatus]] = {}
         """Only a job or a deletion changes a run, so the others are read once."""
 
@@ -67,14 +69,14 @@ class Surveyor:
     async def _read_ledger(
         self, with_runs: bool
     ) -> tuple[list[str], list[JobStatus], LedgerStatus]:
-        if self._ledger is None:
+        if self._runs is None:
             return [], [], LedgerStatus("none")
         place, (members, trouble) = self._settings.cluster.ledger, self._ledger_news()
         is_folder = isinstance(place, SharedDirectory)
         health = LedgerStatus("directory" if is_folder else "etcd", None, members, None, trouble)
         began = clock.now()
         try:
-            names = await asyncio.to_thread(self._ledger.run_names)
+            names = await asyncio.to_thread(self._runs.names)
             health = replace(health, read_s=clock.now() - began)
             if not with_runs:
                 return names, [], health

@@ -7,6 +7,7 @@ import os
 import socket
 from collections.abc import Coroutine
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -18,7 +19,9 @@ from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
-from qshard.storage.ledger import NOWHERE
+from qshard.storage.directory import RunFolder
+from qshard.storage.ledger import NOWHERE, UnavailableError, is_name
+from qshard.storage.names import RunName
 from qshard.storage.retention import collect_garbage
 from qshard.storage.shard_files import verify_shards
 from qshard.wire import clock
@@ -194,6 +197,8 @@ class Agent:
             self._in_background(self._record_position(order.ticket))
         elif isinstance(order, orders.Check | orders.CollectGarbage):
             self._in_background(self._check_or_collect(order))
+        elif isinstance(order, orders.ListRuns):
+            self._in_background(self._list_runs(order.ticket))
 
     def _in_background(self, work: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(work)
@@ -207,8 +212,25 @@ class Agent:
             faults = await asyncio.to_thread(verify_shards, folder, order.state, order.shards)
             self._tell_leader(orders.Checked(order.ticket, tuple(map(str, faults))))
         else:
-            await asyncio.to_thread(collect_garbage, folder, order.retention)
+            fault_point("shard.collecting")
+            await asyncio.to_thread(
+                collect_garbage, folder, order.retention, partial(self._owns_unmarked, order)
+            )
             self._tell_leader(orders.Checked(order.ticket))
+
+    def _owns_unmarked(self, order: orders.CollectGarbage) -> bool:
+        """A user may put another run of an earlier release in a private run's place."""
+        if not self._settings.private:
+            return True
+        with suppress(UnavailableError):
+            return RunName(RunFolder(Path(order.run))).identity() in order.retention.runs
+        return False
+
+    async def _list_runs(self, ticket: int) -> None:
+        names = []
+        with suppress(OSError):
+            names = await asyncio.to_thread(os.listdir, self._settings.shard_folder(""))
+        self._tell_leader(orders.Listed(ticket, tuple(filter(is_name, names))))
 
     async def _record_position(self, ticket: int) -> None:
         """Orders that come during a write share the next one."""

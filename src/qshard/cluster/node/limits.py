@@ -3,6 +3,10 @@
 import errno
 import resource
 from collections.abc import Iterator
+from contextlib import contextmanager
+
+from qshard.errors import RefusedError
+from qshard.storage.ledger import UnavailableError
 
 _MEMORY_LIMITS = (
     (resource.RLIMIT_AS, "address space", "ulimit -v"),
@@ -18,6 +22,17 @@ class ForkError(OSError):
 def lasting_cause(error: BaseException) -> str | None:
     """What must be changed before another attempt of this process can succeed, if anything."""
     return next(filter(None, map(_cause_of, _chain(error))), None)
+
+
+@contextmanager
+def limits_as_refusals() -> Iterator[None]:
+    """A write to the ledger that meets a limit of this process is not worth repeating."""
+    try:
+        yield
+    except UnavailableError as error:
+        if limit := exceeded_limit(error.__cause__ or error):
+            raise RefusedError(f"refused: {error}. {limit}") from error
+        raise
 
 
 def _chain(error: BaseException | None) -> Iterator[BaseException]:

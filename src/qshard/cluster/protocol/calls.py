@@ -1,8 +1,10 @@
 """What a client and the leader say to each other.
 
 A call gets keep-alives and events while it lasts, and then one reply. Every call may be repeated.
+One that could undo a later call has a `request`, by which the leader knows it again.
 """
 
+import secrets
 from typing import Literal, TypeAlias
 
 from msgspec import Struct, field
@@ -15,6 +17,11 @@ from qshard.progress import Progress
 from qshard.rank.requests import Evaluate, Prepare, Probe
 from qshard.storage.ledger import Position
 from qshard.storage.manifest import RunEntry, RunSpec
+from qshard.storage.view import Gap
+
+
+def new_token() -> str:
+    return secrets.token_hex(8)
 
 
 class RunRef(Struct, frozen=True):
@@ -23,6 +30,8 @@ class RunRef(Struct, frozen=True):
     name: str
     identity: str | None = None
     """From `identity_of`. None means whichever run has the name when the call is answered."""
+    vacancy: str = ""
+    """Of a name that was found free. A run is created only if the name has stayed so."""
 
 
 class Goal(Struct, frozen=True):
@@ -74,8 +83,7 @@ class Submit(_ClientMessage, frozen=True):
     creation: Creation
     new_plan: tuple[int, bytes] | None = None
     """Its arithmetic version, and the plan."""
-    is_repeat: bool = False
-    """A coordinator that may be gone now has accepted it."""
+    request: str = field(default_factory=new_token)
 
 
 class Watch(_ClientMessage, frozen=True):
@@ -83,8 +91,8 @@ class Watch(_ClientMessage, frozen=True):
 
     run: RunRef
     after_step: int
-    since: float
-    """Older notices are left out."""
+    after_notice: int
+    """So many of the run's recorded notices are left out."""
 
 
 class Identify(_ClientMessage, frozen=True):
@@ -104,6 +112,7 @@ class Stop(_ClientMessage, frozen=True):
     """Like `Delete`, it succeeds and changes nothing if another run has taken the name."""
 
     run: RunRef
+    request: str = field(default_factory=new_token)
 
 
 class Remark(_ClientMessage, frozen=True):
@@ -142,9 +151,10 @@ class Simulate(_ClientMessage, frozen=True):
     run: RunRef
     creation: Creation
     options: JobOptions
-    request: Prepare
+    preparation: Prepare
     new_plan: tuple[int, bytes] | None = None
     """As in `Submit`."""
+    request: str = field(default_factory=new_token)
 
 
 class Survey(_ClientMessage, frozen=True):
@@ -160,12 +170,14 @@ class Drain(_ClientMessage, frozen=True):
     """Keep jobs off a machine."""
 
     node: str
+    request: str = field(default_factory=new_token)
 
 
 class Lift(_ClientMessage, frozen=True):
     """End a machine's drain and its quarantine."""
 
     node: str
+    request: str = field(default_factory=new_token)
 
 
 class PositionReport(_ClientMessage, frozen=True):
@@ -183,6 +195,8 @@ class Description(_ClientMessage, frozen=True):
     coordinator: Process | None = None
     ranks: tuple[Process, ...] = ()
     progress: Progress | None = None
+    vacancy: str = ""
+    """If there is no such run."""
 
 
 class Blob(_ClientMessage, frozen=True):
@@ -195,15 +209,16 @@ class History(_ClientMessage, frozen=True):
     """Every committed step and notice of a run, in order."""
 
     events: list[Event]
+    gaps: tuple[Gap, ...] = ()
 
 
 class Accepted(_ClientMessage, frozen=True):
-    """The run is in the queue. Its events after this step and time are news."""
+    """The run was queued after so many steps and notices. A repeat gets the same reply."""
 
     run: RunRef
     """With its identity."""
     step: int
-    time: float
+    notices: int
 
 
 class Done(_ClientMessage, frozen=True):

@@ -187,6 +187,12 @@ class CollectGarbage(_NodeMessage, frozen=True):
     retention: Retention
 
 
+class ListRuns(_NodeMessage, frozen=True):
+    """Answer with `Listed`."""
+
+    ticket: int
+
+
 class Record(_NodeMessage, frozen=True):
     """Keep the ledger's position through a power cut."""
 
@@ -320,6 +326,13 @@ class Checked(_NodeMessage, frozen=True):
     problems: tuple[str, ...] = ()
 
 
+class Listed(_NodeMessage, frozen=True):
+    """The names of runs under which the machine has shard files."""
+
+    ticket: int
+    names: tuple[str, ...]
+
+
 class Failed(_NodeMessage, frozen=True):
     """Whatever the machine was doing has failed."""
 
@@ -332,6 +345,6 @@ class Failed(_NodeMessage, frozen=True):
 
 
 JobOrder: TypeAlias = Load | Place | Open | Launch | Work | Halt | LimitThreads
-_FileOrder: TypeAlias = Check | CollectGarbage | Record
+_FileOrder: TypeAlias = Check | CollectGarbage | ListRuns | Record
 Order: TypeAlias = JobOrder | Release | _FileOrder | KeepAlive | Welcome | Shutdown
-NodeAnswer: TypeAlias = Placed | Opened | Launched | Worked | Checked | Failed
+NodeAnswer: TypeAlias = Placed | Opened | Launched | Worked | Checked | Listed | Failed

@@ -23,8 +23,8 @@ from qshard.optimizers.retired import ended_without_evidence
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.storage import history
 from qshard.storage.ledger import DamagedError, Log
-from qshard.storage.manifest import Manifest, RunEntry, RunSpec, SavedState
-from qshard.storage.run import identity_of
+from qshard.storage.manifest import Manifest, RunEntry, RunSpec, SavedState, identity_of
+from qshard.storage.names import RunName
 from qshard.storage.state import StoredState
 from qshard.storage.view import NoSuchRunError, RunView
 
@@ -45,6 +45,20 @@ class RunGoneError(InputError):
             else ""
         )
         super().__init__(f"the run {run.name} has been deleted{successor}")
+
+
+class HistoryGapError(DamagedError):
+    """A part of a run's history is lost. The message names it, and `events` has all the rest."""
+
+    def __init__(self, message: str, events: Iterable[Event] = ()) -> None:
+        super().__init__(message)
+        self.events = list(events)
+
+
+def whole(found: calls.History) -> list[Event]:
+    if found.gaps:
+        raise HistoryGapError("; ".join(map(str, found.gaps)), found.events)
+    return found.events
 
 
 def is_other(run: RunRef, spec: RunSpec) -> bool:
@@ -69,11 +83,15 @@ def read(log: Log, call: calls.Reading) -> calls.Description | calls.Blob | call
         try:
             return calls.Description(open_run(RunView, log, call.run).entry)
         except NoSuchRunError:
-            return calls.Description(None)
+            return calls.Description(None, vacancy=RunName(log).read().vacancy)
     if isinstance(call, calls.FetchObject):
         view = open_run(RunView, log, call.run)
-        return calls.Blob(blob_of(view, getattr(view.spec, call.name)))
-    return calls.History(read_events(log, call.run)[1])
+        try:
+            return calls.Blob(blob_of(view, getattr(view.spec, call.name)))
+        except DamagedError:
+            _require_present(log, call.run, view)
+            raise
+    return _read_history(log, call.run, 0, 0)[1]
 
 
 def blob_of(view: RunView, content_hash: str) -> bytes:
@@ -100,19 +118,33 @@ def _with_remedy(damage: str, spec: RunSpec) -> str:
 
 
 def read_events(
-    log: Log, run: RunRef, after_step: int = 0, since: float = 0.0
+    log: Log, run: RunRef, after_step: int, after_notice: int
 ) -> tuple[RunView, list[Event]]:
-    """The run, and its events. Pages are read by name, so the run is identified again after."""
+    """The run, and the events for a client that follows it, and that must miss no step."""
+    view, found = _read_history(log, run, after_step, after_notice)
+    gaps = tuple(gap for gap in found.gaps if gap.series == "steps")
+    return view, whole(calls.History(found.events, gaps))
+
+
+def _read_history(
+    log: Log, run: RunRef, after_step: int, after_notice: int
+) -> tuple[RunView, calls.History]:
     view = open_run(RunView, log, run)
-    events = _events_of(view, after_step, since)
+    events = _events_of(view, after_step, after_notice)
+    if view.gaps:
+        _require_present(log, run, view)
+    return view, calls.History(events, tuple(view.gaps))
+
+
+def _require_present(log: Log, run: RunRef, view: RunView) -> None:
+    """What is missing may have been deleted while it was read."""
     open_run(RunView, log, RunRef(run.name, identity_of(view.spec)))
-    return view, events
 
 
-def _events_of(view: RunView, after_step: int, since: float) -> list[Event]:
+def _events_of(view: RunView, after_step: int, after_notice: int) -> list[Event]:
     # A write whose outcome was unknown may have recorded its events twice.
-    distinct = {(each.unix_time, each.message): each for each in view.events()}
-    notices = (notice_of(each) for each in distinct.values() if each.unix_time >= since)
+    distinct = {(each.unix_time, each.message): each for each in view.events(after_notice)}
+    notices = map(notice_of, distinct.values())
     steps = map(committed_of, view.history(after_step))
     return in_order([*steps, *(each for each in notices if each.step >= after_step)])
 

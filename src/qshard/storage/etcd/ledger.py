@@ -11,7 +11,7 @@ import xxhash
 from qshard.faults import fault_point
 from qshard.storage.disk import disk_access
 from qshard.storage.etcd.client import EtcdClient
-from qshard.storage.ledger import KEPT_ENTRIES, Position, UnavailableError, checked_name
+from qshard.storage.ledger import KEPT_ENTRIES, NESTED, Position, UnavailableError, checked_name
 
 PART_BYTES = 512 << 10
 """Well under etcd's default limit of 1.5 MiB a request."""
@@ -36,10 +36,11 @@ class EtcdLog:
     ) -> None:
         self.damaged_copies: dict[int, str] = {}
         self._client, self._before_reporting = client, before_reporting
+        self._prefix, self._name = prefix, name
         self._next_key = f"{prefix}/next/{name}".encode()
         self._root = f"{prefix}/{name}"
-        self._last_revision: dict[int, str] = {}
-        """Of the entry that this object wrote last, unless it has read the log since."""
+        self._has_entries = False
+        """From then on a log that has gone was deleted, and no write leaves anything there."""
 
     def append(self, number: int, data: bytes) -> bool:
         key = self.locate(number)
@@ -50,9 +51,6 @@ class EtcdLog:
             is_next: dict[str, Any] = {"target": "VALUE", "value": b"%d" % number}
             if number == 0:
                 is_next = {"target": "VERSION", "version": 0}
-            elif revision := self._last_revision.get(number - 1):
-                # The log may have been deleted, and another begun with as many entries.
-                is_next = {"target": "MOD", "mod_revision": revision}
             changes = [
                 {"request_put": {"key": self._next_key, "value": b"%d" % (number + 1)}},
                 {"request_put": {"key": key.encode(), "value": head}},
@@ -72,47 +70,65 @@ class EtcdLog:
                 },
             )
             fault_point("ledger.written", number=number)
-        if answer.get("succeeded"):
-            self._last_revision = {number: answer["header"]["revision"]}
-        elif _values(answer["responses"][0]["response_range"]).get(key) != head:
+        if not (
+            answer.get("succeeded")
+            or _values(answer["responses"][0]["response_range"]).get(key) == head
+        ):
             return False
+        self._has_entries = True
         self._before_reporting()
         return True
 
     def entries(self) -> dict[int, bytes]:
-        self._last_revision = {}
         found = self._read(self._read_entries, f"{self._root}/log")
+        self._has_entries |= bool(found)
         self._before_reporting()
         return {int(key.rpartition("/")[2]): data for key, data in found.items()}
 
-    def put(self, name: str, data: bytes) -> None:
+    def put(self, name: str, data: bytes, twice: bool = False) -> None:
+        """Each member has a copy in any case."""
         key = self.locate(name)
-        self._client.call("kv/put", {"key": key.encode(), "value": self._write_parts(key, data)})
+        self._put(key, self._write_parts(key, data))
 
     def get(self, name: str) -> bytes | None:
         key = self.locate(name)
         return self._read(partial(self._read_object, key), key).get(key)
 
+    def damaged_copy(self, name: str) -> None:
+        """A read passes over a member whose copy is damaged."""
+
     def discard(self, name: str) -> None:
         key = self.locate(name)
         self._remove([{"key": key.encode()}, _under(self._parts_of(key))])
 
-    def deleter(self) -> Callable[[], None]:
-        """For the log that is there now, and no later one."""
-        counter = {"key": self._next_key}
-        if not (found := self._client.call("kv/range", counter).get("kvs")):
-            return lambda: None
-        is_same = {"target": "CREATE", "create_revision": found[0]["create_revision"]}
-        return partial(self._remove, [counter, _under(self._root)], counter | is_same)
+    def discard_objects(self) -> None:
+        objects = f"{self._root}/objects"
+        self._remove([_under(objects), _under(self._parts_of(objects))])
+
+    def nested(self, identity: str) -> "EtcdLog":
+        name = f"{self._name}/{checked_name(NESTED + identity)}"
+        return EtcdLog(self._client, self._prefix, name, self._before_reporting)
+
+    def nested_identities(self) -> list[str]:
+        answer = self._client.call("kv/range", _under(self._next_key.decode()))
+        return [key.rpartition(NESTED)[2] for key in _values(answer)]
+
+    def remove_nested(self, identity: str) -> None:
+        log = self.nested(identity)
+        self._remove([{"key": log._next_key}, _under(log._root)])
 
     def locate(self, item: int | str) -> str:
         if isinstance(item, int):
             return f"{self._root}/log/{item:012d}"
         return f"{self._root}/objects/{checked_name(item)}"
 
-    def _remove(self, spans: list[dict[str, bytes]], *conditions: dict[str, Any]) -> None:
-        removals = [{"request_delete_range": span} for span in spans]
-        self._client.call("kv/txn", {"compare": conditions, "success": removals})
+    def _put(self, key: str, value: bytes) -> None:
+        exists = {"key": self._next_key, "target": "VERSION", "result": "GREATER", "version": 0}
+        put = {"request_put": {"key": key.encode(), "value": value}}
+        self._client.call("kv/txn", {"compare": [exists] * self._has_entries, "success": [put]})
+
+    def _remove(self, spans: list[dict[str, bytes]]) -> None:
+        self._client.call("kv/txn", {"success": [{"request_delete_range": each} for each in spans]})
 
     def _parts_of(self, key: str) -> str:
         return f"{self._root}/parts{key.removeprefix(self._root)}"
@@ -126,10 +142,7 @@ class EtcdLog:
         data_hash = xxhash.xxh3_128_digest(data)
         starts = range(0, len(data), PART_BYTES)
         for part, start in enumerate(starts[1:], 1):
-            part_key = self._part_key(key, data_hash, part).encode()
-            self._client.call(
-                "kv/put", {"key": part_key, "value": data[start : start + PART_BYTES]}
-            )
+            self._put(self._part_key(key, data_hash, part), data[start : start + PART_BYTES])
         return _HEAD.pack(data_hash, len(starts)) + data[:PART_BYTES]
 
     def _read(
@@ -209,12 +222,13 @@ class EtcdLedger:
     def cluster_log(self, name: str) -> EtcdLog:
         return EtcdLog(self._client, self._prefix, f"cluster/{checked_name(name)}")
 
-    def run_names(self) -> list[str]:
-        answer = self._client.call("kv/range", _under(f"{self._prefix}/next/runs"))
-        return [key.rpartition("/")[2] for key in _values(answer)]
-
-    def deleter_of(self, name: str) -> Callable[[], None]:
-        return self.run_log(name).deleter()
+    def run_logs(self) -> dict[str, int]:
+        folder = f"{self._prefix}/next/runs"
+        counters = _values(self._client.call("kv/range", _under(folder))).items()
+        names = {key.removeprefix(f"{folder}/"): text for key, text in counters}
+        return {
+            n: int(text) - 1 if text.isdigit() else 0 for n, text in names.items() if "/" not in n
+        }
 
     def position(self) -> Position:
         """A linearizable read shows that an entry of its term is committed.
