@@ -1,0 +1,109 @@
+"""Damaged pages of history, and shard files that missed their run's deletion."""
+
+import csv
+import shutil
+from pathlib import Path
+
+import pytest
+
+import qshard
+from qshard.cluster.client import Client
+from tests.support import commands
+from tests.support.clusters import fingerprint, steps_in, train
+from tests.support.etcd import eventually
+
+STEPS = 150
+
+
+@pytest.fixture(scope="module")
+def finished(tmp_path_factory):
+    with Client() as client:
+        list(train(client, run := tmp_path_factory.mktemp("finished"), STEPS, ranks=1))
+    return run
+
+
+@pytest.fixture
+def pages(finished, run):
+    """The files of the second page of steps."""
+    shutil.copytree(finished, run)
+    return sorted(Path(run).rglob("steps-00000001*"))
+
+
+def flip(path):
+    data = bytearray(path.read_bytes())
+    data[len(data) // 2] ^= 1
+    path.write_bytes(data)
+
+
+def printed_steps(done):
+    return [int(row["step"]) for row in csv.DictReader(done.stdout.splitlines())]
+
+
+@pytest.mark.parametrize(
+    ("damage", "copy"), [(flip, 0), (flip, -1), (Path.unlink, 0), (Path.unlink, -1)]
+)
+def test_damage_to_one_file_of_a_page_loses_nothing_and_is_repaired(pages, run, damage, copy):
+    damage(pages[copy])
+    assert [step.step for step in steps_in(qshard.history(run))] == list(range(1, STEPS + 1))
+    (problem,) = qshard.verify(run).problems
+    assert str(pages[0]) in problem
+    assert (
+        qshard.verify(run, repair=True).repaired and pages[0].read_bytes() == pages[1].read_bytes()
+    )
+
+
+def test_a_lost_page_is_named_by_every_command_that_reads_it(pages, run, tmp_path):
+    for path in pages:
+        flip(path)
+    gap, page = f"lost steps 65 to 128: {pages[0]} is damaged", tmp_path / "page.html"
+    done = commands.qshard("history", run, expect=1)
+    assert gap in done.stderr and printed_steps(done) == [*range(1, 65), *range(129, STEPS + 1)]
+    assert gap in commands.qshard("report", run, "-o", page, expect=1).stderr
+    assert gap in page.read_text()
+    assert gap in commands.qshard("verify", run, "--repair", expect=1).stderr
+    with pytest.raises(qshard.QshardError, match="steps 65 to 128"):
+        qshard.watch(run, print, after_step=0)
+    assert qshard.resume(run, steps=STEPS + 1).step == STEPS + 1
+
+
+def test_a_cluster_names_a_lost_page(standing):
+    cluster = standing()
+    cluster.start(0)
+    list(train(cluster.client, "a", 70, ranks=1))
+    for path in cluster.folder.rglob("steps-00000000*"):
+        path.unlink()
+    with pytest.raises(qshard.QshardError, match=r"steps 1 to 64: .* is missing") as raised:
+        qshard.history("a", cluster=cluster.path)
+    assert [step.step for step in steps_in(raised.value.events)] == list(range(65, 71))
+
+
+@pytest.mark.parametrize("ledger", ["directory", "etcd"])
+def test_a_node_that_was_down_removes_the_files_of_deleted_runs_only(standing, ledger):
+    cluster = standing(ledger=ledger)
+    cluster.start(0, 1, slots=2)
+    client, shards = cluster.client, cluster.folder / "nodes/n1/shards"
+    for name in "gone", "reused", "kept":
+        list(train(client, name, 1, min_ranks=4))
+    shutil.copytree(shards / "kept", shards / "unknown")
+    spared = {*shards.glob("kept/*/*"), *shards.glob("unknown/*/*")}
+    assert spared and [*shards.glob("gone/*/*")] and [*shards.glob("reused/*/*")]
+    cluster.kill(1)
+    client.delete("gone")
+    client.delete("reused")
+    list(train(client, "reused", 2, ranks=2))
+    reused = fingerprint(client, "reused")
+    cluster.kill(0)
+    cluster.start(0, 1, slots=2)
+    eventually(lambda: {*shards.glob("*/*/*")} == spared)
+    assert not client.verify("kept").problems and not client.verify("reused").problems
+    assert fingerprint(client, "reused") == reused
+
+
+def test_a_deletion_that_its_leader_left_half_done_is_completed(standing, arm):
+    fault, cluster = arm("run.deleted", "kill"), standing()
+    cluster.start(0, 1, slots=2)
+    list(train(cluster.client, "a", 1, min_ranks=4))
+    cluster.client.delete("a")
+    assert fault.firings and not cluster.client.cluster_status().runs
+    assert not [*cluster.folder.rglob("ledger/runs/a/run-*")]
+    eventually(lambda: not [*cluster.folder.rglob("*.shard")])
