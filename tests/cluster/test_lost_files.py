@@ -106,4 +106,4 @@ def test_a_deletion_that_its_leader_left_half_done_is_completed(standing, arm):
     cluster.client.delete("a")
     assert fault.firings and not cluster.client.cluster_status().runs
     assert not [*cluster.folder.rglob("ledger/runs/a/run-*")]
-    eventually(lambda: not [*cluster.folder.rglob("*.shard")])
+    eventually(lambda: not [*cluster.folder.glob("nodes/*/shards/*")])

@@ -73,7 +73,7 @@ class DirectoryLog:
                 draft.unlink(missing_ok=True)
                 second_draft.unlink(missing_ok=True)
             self._has_entries = True
-            fault_point("ledger.written", number=number)
+            fault_point("ledger.written", number=number, of_run=int(NESTED in self._folder.name))
             sync_folder(self._entries)
             for name, wanted in drafts.items():
                 if wanted < number:

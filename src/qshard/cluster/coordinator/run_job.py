@@ -24,6 +24,8 @@ T = TypeVar("T")
 _Change: TypeAlias = Callable[[Run, list[history.StoredEvent]], object]
 
 _OPERATIONS_PER_WRITE = 3
+_PAGE_S = 0.1
+"""The time that is allowed for writing one page of history again."""
 
 
 class RunContext(NamedTuple):
@@ -74,7 +76,7 @@ class RunJob(Job):
         if not self._holds_run:
             await self._take_run(self.activity(self.state))
         if not self._has_checked_copies:
-            for fault in await self.read(Run.restore_copies):
+            for fault in await self.read(Run.restore_copies, _PAGE_S * self.entry.steps.pages):
                 self.announce("repaired", f"{fault}. It was written again")
         self._has_checked_copies = True
         if self.load.plan_hash != (plan_hash := self.entry.spec.plan):
