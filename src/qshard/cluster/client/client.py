@@ -4,7 +4,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import Literal, Self
+from typing import Literal, Self, TypeVar
 
 from msgspec.structs import replace
 
@@ -13,6 +13,7 @@ from qshard.arrays import Floats
 from qshard.cluster.client import submission
 from qshard.cluster.client.backend import ClusterBackend
 from qshard.cluster.client.following import RunEvents
+from qshard.cluster.client.leader import require_readable
 from qshard.cluster.client.private import PrivateBackend
 from qshard.cluster.client.session import Session, with_setup_since
 from qshard.cluster.client.standing import StandingBackend
@@ -35,6 +36,7 @@ from qshard.storage.manifest import RunEntry, identity_of
 from qshard.storage.view import NoSuchRunError
 from qshard.wire.cluster_file import Timeouts, read_cluster_file
 
+_Starting = TypeVar("_Starting", calls.Submit, calls.Simulate)
 _NONE_GIVEN = Options()
 
 
@@ -214,7 +216,7 @@ class Client:
         stored = partial(self._stored_object, run, "problem")
         creation = submission.creation_for(entry, problem, request.params, None, plan, stored)
         new_plan = (submission.arithmetic(), plan(False)) if is_outdated else None
-        call = calls.Simulate(self._claimed(run), creation, job_options, request, new_plan)
+        call = self._claimed(calls.Simulate(run, creation, job_options, request, new_plan))
         return with_setup_since(started, self._backend.leader().ask(call, Result, announce))
 
     def cluster_status(self, settled: bool = False, with_runs: bool = False) -> ClusterStatus:
@@ -247,12 +249,13 @@ class Client:
         self.warm_up()
         return partial(self._plans.plan, problem, options, is_for_run)
 
-    def _claimed(self, run: RunRef) -> RunRef:
-        self._backend.claim(run.name)
-        return run if run.identity else self._backend.reserve(run)
+    def _claimed(self, call: _Starting) -> _Starting:
+        require_readable(call)  # Before anything is written.
+        self._backend.claim(call.run.name)
+        return call if call.run.identity else replace(call, run=self._backend.reserve(call.run))
 
     def _submit(self, call: calls.Submit) -> RunEvents:
-        call = replace(call, run=self._claimed(call.run))
+        call = self._claimed(call)
         accepted = self._backend.leader().ask(call, calls.Accepted)
         return RunEvents(accepted.run, self._backend.follow(call, accepted), call.goal.steps)
 

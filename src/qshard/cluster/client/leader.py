@@ -89,7 +89,7 @@ class Leader:
     def ask(
         self, call: calls.Call, kind: type[R], announce: Callable[[Notice], None] | None = None
     ) -> R:
-        _require_readable(call)
+        require_readable(call)
         return _reply_of(self.converse(lambda: self.exchange(call)), kind, announce)
 
     def ask_once(self, call: calls.Call, kind: type[R]) -> R:
@@ -215,7 +215,7 @@ def _reply_of(
         conversation.close()
 
 
-def _require_readable(call: calls.Call) -> None:
+def require_readable(call: calls.Call) -> None:
     """A leader hangs up on a call that it cannot decode, which would look like a lost line."""
     try:
         codec.decode(codec.encode(call), calls.Call)  # type: ignore[arg-type]
