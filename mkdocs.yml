@@ -33,6 +33,7 @@ nav:
   - Guide:
       - guide/tutorial.md
       - guide/chemistry.md
+      - guide/states.md
       - guide/accuracy.md
       - guide/adapt.md
       - guide/materials.md

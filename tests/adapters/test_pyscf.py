@@ -59,6 +59,7 @@ def test_a_scanner_follows_the_geometry_with_a_fixed_ansatz(cluster):
 def test_a_fixed_spin_and_natural_orbitals_on_a_cluster_of_its_own():
     field = mean_field("O 0 0 0; O 0 0 1.2")
     own, inside = (mcscf.CASCI(field, 4, (3, 3)).set(natorb=True) for _ in range(2))
+    own.ci = np.diag([0.1, 0.3, 0.5, 0.8])  # From its usual start, PySCF ends on a higher singlet.
     with FciSolver() as inside.fcisolver:
         energies = [each.fix_spin_(0.5, ss=0).kernel()[0] for each in (own, inside)]
         assert energies[1] == pytest.approx(energies[0], abs=1e-5)
@@ -78,7 +79,7 @@ def test_natural_orbitals_carry_the_state_along(cluster):
 
 def test_what_the_solver_cannot_do_is_refused(cluster):
     field = mean_field("Li 0 0 0; H 0 0 1.6", symmetry="C2v")
-    for change, cause in ({"nroots": 2}, "one ground state"), ({"wfnsym": 2}, "symmetry"):
+    for change, cause in ({"nroots": 2}, "one ground state"), ({"wfnsym": "Eg"}, "no symmetry"):
         cas = mcscf.CASCI(field, 4, 2)
         cas.fcisolver = FciSolver(cluster=cluster).set(**change)
         with pytest.raises(qshard.InputError, match=cause):

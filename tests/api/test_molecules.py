@@ -134,7 +134,8 @@ def test_solve_warns_of_spin_contamination_and_only_of_that(cluster, tmp_path, c
     assert abs(pure.spin_contamination) < 1e-6 and "contamination" not in caplog.text
     stretched = "; ".join(f"H 0 0 {3.0 * k}" for k in range(5))
     molecule = qshard.load_molecule(stretched, spin=1)
-    mixed = qshard.solve(molecule, run=tmp_path / "mixed", ansatz="kupccgsd", cluster=cluster)
+    options = {"ansatz": "kupccgsd", "penalties": {"spin_squared": 0}, "cluster": cluster}
+    mixed = qshard.solve(molecule, run=tmp_path / "mixed", **options)
     assert mixed.spin_contamination == mixed.analysis.sector.spin_squared - 0.75 > 0.01
     assert "spin contamination" in caplog.text
 

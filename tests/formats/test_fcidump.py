@@ -136,9 +136,9 @@ def test_rounding_between_equivalent_records_is_told_but_not_refused(caplog):
     assert molecule.two_body[0, 0, 0, 1, 0] == 0.25 and "differ by 1.0e-07" in caplog.text
 
 
-def test_the_header_chooses_the_reference_and_a_missed_symmetry_is_told(caplog):
+def test_the_header_chooses_the_reference_and_a_symmetry_that_the_integrals_lack_is_told(caplog):
     text = write_fcidump(random_molecule(np.random.default_rng(3), 4, (2, 1)))
-    stated = parse_fcidump(text.replace("&END", "ORBSYM=2*1,2,3 ISYM=3 OCC=1,0,1 CLOSED=1 /"))
+    stated = parse_fcidump(text.replace("&END", "ORBSYM=2*1,2,3 OCC=1,0,1 CLOSED=1 /"))
     assert stated.occupied == ((0, 3), (0,)) and not caplog.text
     parse_fcidump(text.replace("&END", "ORBSYM=1,1,2,3 ISYM=3 /"))
     assert "ISYM=3" in caplog.text

@@ -1,75 +1,58 @@
 """A solver for the active space of PySCF's CASCI and CASSCF, and so for their nuclear gradients."""
 
-import secrets
-import tempfile
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
-from dataclasses import dataclass
-from functools import reduce
-from operator import xor
-from pathlib import Path
-from typing import Any, Self, Unpack
+import math
+from typing import Any, Self, Unpack, cast
 
 import numpy as np
 from msgspec.structs import replace
-from pyscf import ao2mo, lib
+from pyscf import ao2mo, fci
 
-from qshard.api.analysis import Analysis, analyze
+from qshard.adapters.pyscf_target import electrons_of, with_target_of
+from qshard.api.analysis import analyze
 from qshard.api.choices import Fields, completed
 from qshard.api.ci_matrix import ci_matrix
 from qshard.api.connection import Connection, Resources, log
+from qshard.api.lowest_state import StateSearch, TrainedState
 from qshard.api.molecules import AnsatzSettings
-from qshard.api.notes import Penalties
-from qshard.api.runs import trained_circuit
-from qshard.api.training import train
 from qshard.arrays import Floats, Numbers
-from qshard.chemistry import (
-    AnsatzName,
-    Molecule,
-    from_ladder_terms,
-    qubit_map,
-    reference_energy,
-    reference_occupation,
-)
+from qshard.chemistry import Ansatz, AnsatzName, Molecule, from_ladder_terms, qubit_map
 from qshard.chemistry.ansatz.builder import MolecularBuilder
 from qshard.chemistry.ansatz.jastrow import rotate_real_orbitals
 from qshard.chemistry.orbital_matching import transform_indices
-from qshard.chemistry.pools import build_pool
 from qshard.chemistry.pyscf_integrals import without_noise
-from qshard.errors import InputError, QshardError
-from qshard.model.circuit import Circuit
+from qshard.errors import InputError
 
-_DEFAULTS = {"name": "adapt", "pool_gain": 1e-7, "pool_gradient": 1e-5}
-_GRADIENT_TOLERANCE = 1e-6
-_RESPONSE_STEPS = 12
-"""Between two small orbital steps, the state need only follow roughly."""
-_REFIT_STEPS = 30
-"""Before ADAPT-VQE goes on, so that it adds no gates for what the old ones can do."""
+__all__ = ["CiVector", "FciSolver", "TrainedState"]
+
+_LIMITS = {"pool_gain": 1e-7, "pool_gradient": 1e-5}
+_BYTES_FOR_AN_AMPLITUDE = 32
+"""The matrix, and the copies that are made of it while it is read and its Sz is lowered."""
 
 
-@dataclass(frozen=True, eq=False)
-class TrainedState:
-    """What stands for the CI vector, as in `mc.ci`."""
+class CiVector(fci.FCIvector):  # type: ignore[misc]
+    """`mc.ci`: PySCF's CI matrix, which also has the attributes of its `TrainedState`.
 
-    molecule: Molecule
-    """The active space for which it was trained."""
-    circuit: Circuit
-    params: Floats
-    analysis: Analysis
-    """With the density matrices."""
-
-
-class FciSolver(lib.StreamObject):  # type: ignore[misc]
-    """`mc.fcisolver = FciSolver()` makes a CASCI or CASSCF find its ground state with qshard.
-
-    `ansatz` is as for `solve`, and by default ADAPT-VQE with tight limits. Each solution starts
-    from the last, and may take `steps` steps. All use one cluster, which ends with `close`, the
-    `with` block or the process. `spin_penalty`, or `mc.fix_spin_()`, holds the lowest total spin.
+    It cannot be changed in place. A copy can, and is a plain CI matrix.
     """
 
-    nroots = 1
-    orbsym = wfnsym = spin = None
-    verbose = lib.logger.QUIET
+    state: TrainedState | None = None
+
+    def __getattr__(self, name: str) -> Any:
+        if self.state is None or name.startswith("_"):
+            raise AttributeError(f"this CI matrix has no attribute {name!r}")
+        return getattr(self.state, name)
+
+
+class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
+    """`mc.fcisolver = FciSolver()` makes a CASCI or CASSCF find its state with qshard.
+
+    That is the lowest which `wfnsym` and `mc.fix_spin_()` allow. `ansatz` is as for `solve`, and by
+    default ADAPT-VQE until the state has converged. Each solution starts from the last, and each
+    of its runs may take `steps` steps. All use one cluster, which ends with `close`, the `with`
+    block or the process. `spin_penalty` holds the lowest total spin, with at least that weight.
+    """
+
+    _keys = frozenset({"ansatz", "steps", "spin_penalty"})
 
     def __init__(
         self,
@@ -79,9 +62,11 @@ class FciSolver(lib.StreamObject):  # type: ignore[misc]
         spin_penalty: float = 0.0,
         **resources: Unpack[Resources],
     ) -> None:
-        is_adapt = completed(AnsatzSettings, ansatz, {"name": "adapt"}).name == "adapt"
-        self.ansatz = completed(AnsatzSettings, ansatz, _DEFAULTS if is_adapt else {})
-        self.steps, self.spin_penalty, self.converged = steps, spin_penalty, False
+        super().__init__()
+        given = completed(AnsatzSettings, ansatz, {"name": "adapt"})
+        self._persists = not given.limits
+        limits = _LIMITS | dict(given.limits) if given.name == "adapt" else {}
+        self.ansatz, self.steps, self.spin_penalty = replace(given, **limits), steps, spin_penalty
         self._last: TrainedState | None = None
         cluster = resources.get("cluster")
         self._owns_connection = not isinstance(cluster, Connection)
@@ -105,185 +90,139 @@ class FciSolver(lib.StreamObject):  # type: ignore[misc]
 
     def kernel(
         self, h1e: Any, eri: Any, norb: int, nelec: Any, ci0: Any = None, ecore: float = 0, **_: Any
-    ) -> tuple[float, TrainedState]:
+    ) -> tuple[np.float64, CiVector | TrainedState]:
         """The energy with `ecore`, and the state. It starts from `ci0`, or else from the last."""
-        molecule, earlier = self._problem(h1e, eri, norb, nelec, ci0, ecore)
-        reference = reference_energy(molecule)
-        circuit, params = None, np.zeros(0)
-        if earlier and len(earlier.params):
-            steps = _REFIT_STEPS if self.ansatz.name == "adapt" else None
-            circuit, params, energy = self._trained(
-                molecule, earlier.circuit, earlier.params, steps
-            )
-            circuit = circuit if energy < reference else None
-        is_cold = circuit is None
-        if circuit is None:
-            start = self.ansatz.build(molecule)
-            circuit, params, self.converged = start.circuit, start.params, True
-        if self.ansatz.name == "adapt":
-            pool = build_pool(self.ansatz.pool or "fermionic", molecule, self.ansatz.spin_order)
-            if pool.parameters:
-                circuit, params, _energy = self._trained(molecule, circuit, params, pool=pool)
-        elif is_cold and len(params):
-            circuit, params, _energy = self._trained(molecule, circuit, params)
-        if not self.converged:
-            log.warning("warning: the active space has not converged in %d steps.", self.steps)
-        return self._remembered(molecule, circuit, params)
+        molecule = self._molecule(h1e, eri, norb, nelec, ecore)
+        earlier = _state_of(ci0) or self._last  # After a large step, PySCF passes no state.
+        molecule = with_target_of(self, molecule, earlier.molecule if earlier else None)
+        self._last = self._search.lowest(molecule, earlier)
+        self.converged = self._last.doubt is None
+        if self._last.doubt:
+            log.warning("warning: the active space has not converged: %s.", self._last.doubt)
+        self.norb, self.nelec = norb, molecule.electrons
+        self.eci, self.ci = np.float64(self._last.energy), self._vector(self._last, nelec)
+        return self.eci, self.ci
 
     def approx_kernel(
         self, h1e: Any, eri: Any, norb: int, nelec: Any, ci0: Any = None, ecore: float = 0, **_: Any
-    ) -> tuple[float, TrainedState]:
+    ) -> tuple[np.float64, CiVector | TrainedState]:
         """For CASSCF's inner iterations: a few steps, on the circuit as it is."""
-        molecule, earlier = self._problem(h1e, eri, norb, nelec, ci0, ecore)
-        if earlier is None or not len(earlier.params):
+        earlier = _state_of(ci0) or self._last
+        if earlier is None or not len(earlier.params) or earlier.molecule.orbitals != norb:
             return self.kernel(h1e, eri, norb, nelec, ecore=ecore)
-        trained = self._trained(molecule, earlier.circuit, earlier.params, _RESPONSE_STEPS)
-        return self._remembered(molecule, *trained[:2])
+        molecule = _like(earlier.molecule, self._molecule(h1e, eri, norb, nelec, ecore))
+        self._last = self._search.followed(molecule, earlier)
+        return np.float64(self._last.energy), self._vector(self._last, nelec)
 
-    def make_rdm12(self, state: TrainedState, *_: Any, **__: Any) -> tuple[Floats, Floats]:
+    def make_rdm12(self, ci: Any, *shape: Any, **options: Any) -> tuple[Floats, Floats]:
         """Summed over spin, in PySCF's order. Real integrals see only these real parts."""
+        state = _state_of(ci)
+        if state is None or not options.get("reorder", True):
+            return super().make_rdm12(ci, *shape, **options)  # type: ignore[no-any-return]
         one, two = state.analysis.one_rdm, state.analysis.two_rdm
         assert one is not None and two is not None
         return one.real.copy(), two.real.copy()
 
-    def make_rdm1(self, state: TrainedState, *_: Any, **__: Any) -> Floats:
+    def make_rdm1(self, ci: Any, *shape: Any, **options: Any) -> Floats:
         """Summed over spin."""
-        return self.make_rdm12(state)[0]
+        if _state_of(ci) is None:
+            return super().make_rdm1(ci, *shape, **options)  # type: ignore[no-any-return]
+        return self.make_rdm12(ci)[0]
 
-    def make_rdm1s(self, state: TrainedState, *_: Any, **__: Any) -> tuple[Floats, Floats]:
+    def make_rdm1s(self, ci: Any, norb: int, nelec: Any, *rest: Any, **options: Any) -> Any:
         """Of the alpha and of the beta electrons."""
-        count, order = state.molecule.orbitals, self.ansatz.spin_order
-        qubits, pairs = qubit_map(count, order)[0], np.triu_indices(count)
+        if not isinstance(ci, TrainedState):
+            return super().make_rdm1s(ci, norb, nelec, *rest, **options)
+        order = self.ansatz.spin_order
+        qubits, pairs = qubit_map(norb, order)[0], np.triu_indices(norb)
         hops = (
             from_ladder_terms([(0.5, [(p, 1), (q, 0)]), (0.5, [(q, 1), (p, 0)])])
             for p, q in zip(qubits[pairs[0]].tolist(), qubits[pairs[1]].tolist(), strict=True)
         )
         found = analyze(
-            state.circuit, None, state.params, observables=hops, spin_order=order, **self._resources
+            ci.circuit, None, ci.params, observables=hops, spin_order=order, **self._resources
         )
-        alpha = np.zeros((count, count))
+        alpha, total = np.zeros((norb, norb)), self.make_rdm1(ci)
         alpha[pairs] = alpha[pairs[::-1]] = found.observables
-        return alpha, self.make_rdm1(state) - alpha
+        wanted, own = (a - b for a, b in (electrons_of(self, nelec), ci.molecule.electrons))
+        excess = (2 * alpha - total) * (wanted / own if own else 1)  # It is proportional to Sz.
+        return (total + excess) / 2, (total - excess) / 2
 
-    def spin_square(self, state: TrainedState, *_: Any, **__: Any) -> tuple[float, float]:
+    def spin_square(self, ci: Any, *shape: Any) -> tuple[float, float]:
         """S^2, and the multiplicity 2S + 1."""
+        if (state := _state_of(ci)) is None:
+            return super().spin_square(ci, *shape)  # type: ignore[no-any-return]
         sector = state.analysis.sector
         assert sector and sector.spin_squared is not None
         return sector.spin_squared, float(np.sqrt(4 * sector.spin_squared + 1))
 
-    def states_transform_ci_for_orbital_rotation(
-        self, state: TrainedState, norb: int, nelec: Any, rotation: Floats
-    ) -> TrainedState:
+    def transform_ci_for_orbital_rotation(self, ci: Any, norb: int, nelec: Any, u: Floats) -> Any:
         """The same state over rotated orbitals, such as natural ones. PySCF calls this."""
+        if (state := _state_of(ci)) is None:
+            return super().transform_ci_for_orbital_rotation(ci, norb, nelec, u)
         old = state.molecule
-        one, two = (transform_indices(each[0], rotation) for each in (old.one_body, old.two_body))
-        molecule = without_noise(old.constant, one[None], two[None], old.electrons)
+        one, two = (transform_indices(each[0], u) for each in (old.one_body, old.two_body))
+        molecule = _like(old, without_noise(old.constant, one[None], two[None], old.electrons))
         builder = MolecularBuilder(old, self.ansatz.spin_order)
         builder.gates.clear()
-        rotate_real_orbitals(builder, "rotation", rotation.T)
+        rotate_real_orbitals(builder, "rotation", u.T)
         turn = builder.finish()
-        circuit = state.circuit.compose(turn.circuit.bind(turn.params))
-        return self._analysed(molecule, circuit, state.params)
+        turned = Ansatz(state.circuit.compose(turn.circuit.bind(turn.params)), state.params)
+        return self._vector(self._search.analysed(molecule, turned, state.penalty), nelec)
 
-    def ci_matrix(self, state: TrainedState) -> Numbers:
-        """The state as PySCF's own solvers hold it."""
-        subject = state.circuit, state.molecule, state.params
-        return ci_matrix(*subject, spin_order=self.ansatz.spin_order, **self._resources)
+    states_transform_ci_for_orbital_rotation = transform_ci_for_orbital_rotation
 
-    def _problem(
-        self, h1e: Any, eri: Any, norb: int, nelec: Any, ci0: Any, ecore: float
-    ) -> tuple[Molecule, TrainedState | None]:
-        """The active space, and the state to start from if it has the same reference."""
+    def ci_matrix(self, ci: Any, nelec: Any = None) -> Numbers:
+        """The state as PySCF's own solvers hold it, even if it is too large for `max_memory`."""
+        if not isinstance(ci, TrainedState):
+            return np.array(ci)
+        subject, norb = (ci.circuit, ci.molecule, ci.params), ci.molecule.orbitals
+        matrix = ci_matrix(*subject, spin_order=self.ansatz.spin_order, **self._resources)
+        alpha, beta = ci.molecule.electrons
+        while alpha > electrons_of(self, self.nelec if nelec is None else nelec)[0]:
+            matrix, alpha, beta = _lowered(matrix, norb, alpha, beta), alpha - 1, beta + 1
+        return matrix
+
+    @property
+    def _search(self) -> StateSearch:
+        choices = self.ansatz, self.steps, self._persists, self.spin_penalty
+        return StateSearch(*choices, self._connection, self._resources)
+
+    def _molecule(self, h1e: Any, eri: Any, norb: int, nelec: Any, ecore: float) -> Molecule:
         if self.nroots != 1 or np.ndim(h1e) != 2:
             raise InputError("qshard's solver finds one ground state, in restricted orbitals")
-        total = int(np.sum(nelec))
-        excess = (
-            self.spin
-            if self.spin is not None
-            else nelec[0] - nelec[1]
-            if np.ndim(nelec)
-            else total % 2
-        )
-        electrons = (total + int(excess)) // 2, (total - int(excess)) // 2
         one, two = np.asarray(h1e), ao2mo.restore(1, eri, norb)
-        molecule = without_noise(float(ecore), one[None], two[None], electrons)
-        occupied = reference_occupation(molecule)
-        # After a large step of the orbitals, PySCF passes no state.
-        earlier = ci0 if isinstance(ci0, TrainedState) else self._last
-        if earlier and (earlier.molecule.orbitals, earlier.molecule.occupied) != (norb, occupied):
-            earlier = None
-        if self.wfnsym is not None and self.orbsym is not None:
-            self._require_symmetry([*occupied[0], *occupied[1]])
-        return replace(molecule, occupied=occupied), earlier
+        return without_noise(float(ecore), one[None], two[None], electrons_of(self, nelec))
 
-    def _require_symmetry(self, filled: list[int]) -> None:
-        """The circuits keep the symmetry of the reference. The last digit is that within D2h."""
-        wanted: Any = self.wfnsym
-        if isinstance(wanted, str):
-            raise InputError(
-                f"give the symmetry by its number: symm.irrep_name2id(mol.groupname, {wanted!r})"
-            )
-        if reduce(xor, np.asarray(self.orbsym)[filled] % 10, 0) != wanted % 10:
-            raise InputError(f"the lowest determinant does not have the symmetry wfnsym={wanted}")
+    def _vector(self, state: TrainedState, nelec: Any) -> CiVector | TrainedState:
+        """PySCF's routines need a real array, and `max_memory` is in MB."""
+        size = math.prod(math.comb(state.molecule.orbitals, n) for n in electrons_of(self, nelec))
+        if size * _BYTES_FOR_AN_AMPLITUDE > self.max_memory * 1e6:
+            return state
+        if np.iscomplexobj(matrix := self.ci_matrix(state, nelec)):
+            return state
+        vector = cast(CiVector, matrix.view(CiVector))
+        vector.state, vector.flags.writeable = state, False
+        return vector
 
-    def _penalties(self, molecule: Molecule) -> Penalties:
-        """`fix_spin_` leaves its weight and target on the solver."""
-        spin = abs(molecule.electrons[0] - molecule.electrons[1]) / 2
-        if getattr(self, "ss_value", None) not in (None, spin * (spin + 1)):
-            raise InputError("a penalty can hold only S = |Sz|; set nelecas for the spin you want")
-        return Penalties(spin_squared=getattr(self, "ss_penalty", self.spin_penalty))
 
-    def _trained(
-        self,
-        molecule: Molecule,
-        circuit: Circuit,
-        params: Floats,
-        steps: int | None = None,
-        pool: Circuit | None = None,
-    ) -> tuple[Circuit, Floats, float]:
-        with self._temporary_run() as run:
-            status = train(
-                *(circuit, molecule, params),
-                run=run,
-                steps=steps or self.steps,
-                optimizer={"name": "lbfgs", "gradient_tolerance": _GRADIENT_TOLERANCE},
-                spin_order=self.ansatz.spin_order,
-                penalties=self._penalties(molecule),
-                pool=pool,
-                limits=self.ansatz.limits if pool else None,
-                **self._resources,
-            )
-            if steps is None:
-                self.converged = status.converged
-            assert status.energy is not None
-            return *trained_circuit(run, cluster=self._connection), status.energy
+def _state_of(ci: object) -> TrainedState | None:
+    return ci if isinstance(ci, TrainedState) else ci.state if isinstance(ci, CiVector) else None
 
-    def _remembered(
-        self, molecule: Molecule, circuit: Circuit, params: Floats
-    ) -> tuple[float, TrainedState]:
-        self._last = self._analysed(molecule, circuit, params)
-        assert self._last.analysis.energy is not None
-        return self._last.analysis.energy, self._last
 
-    def _analysed(self, molecule: Molecule, circuit: Circuit, params: Floats) -> TrainedState:
-        subject, order = (circuit, molecule, params), self.ansatz.spin_order
-        found = analyze(*subject, density_matrices=True, spin_order=order, **self._resources)
-        return TrainedState(molecule, circuit, params, found)
+def _lowered(matrix: Numbers, norb: int, alpha: int, beta: int) -> Numbers:
+    """The member of the same multiplet whose Sz is 1 less."""
 
-    @contextmanager
-    def _temporary_run(self) -> Iterator[str]:
-        client = self._connection.client
-        if self._connection.cluster_file:
-            name = f"fcisolver-{secrets.token_hex(6)}"
-            try:
-                yield name
-            finally:
-                with suppress(QshardError):  # It may not exist, or the cluster may be gone.
-                    client.stop(name)
-                    client.delete(name)
-            return
-        with tempfile.TemporaryDirectory(prefix="qshard-") as folder:
-            try:
-                yield (name := str(Path(folder, "run")))
-            finally:
-                client.release(name)
+    def flipped(part: Floats, p: int) -> Any:
+        emptied = fci.addons.des_a(np.ascontiguousarray(part), norb, (alpha, beta), p)
+        return fci.addons.cre_b(emptied, norb, (alpha - 1, beta), p)
+
+    found = sum(flipped(matrix.real, p) for p in range(norb))
+    if np.iscomplexobj(matrix):
+        found = found + 1j * sum(flipped(matrix.imag, p) for p in range(norb))
+    return np.asarray(found / np.linalg.norm(found))
+
+
+def _like(old: Molecule, new: Molecule) -> Molecule:
+    """The integrals of `new`, with everything else of `old`."""
+    return replace(old, constant=new.constant, one_body=new.one_body, two_body=new.two_body)

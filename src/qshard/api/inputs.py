@@ -23,6 +23,7 @@ from qshard.chemistry import (
     reference_energy,
     reference_occupation,
 )
+from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.foreign import from_fermionic, is_fermionic
 from qshard.errors import InputError
 from qshard.formats.params import parameter_values
@@ -93,7 +94,9 @@ def load_problem(
         operator += penalties.operator(content, spin_order)
     sector = content.orbitals, content.electrons, spin_order, content.restricted
     notes = ChemistryNotes(*sector, bool(content.spinors), penalties=penalties or Penalties())
-    return Problem(loaded, operator, notes=replace(notes, on_sites=content.on_sites).stored())
+    axial = axial_momentum(content) if notes.penalties.lz else None
+    notes = replace(notes, on_sites=content.on_sites, axial=axial)
+    return Problem(loaded, operator, notes=notes.stored())
 
 
 def show_reference(molecule: Molecule) -> None:

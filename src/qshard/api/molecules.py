@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any, Unpack
 
 import numpy as np
-from msgspec import Struct
+from msgspec import Struct, to_builtins
 from msgspec.structs import asdict, replace
 
 from qshard import chemistry, codec
@@ -22,15 +22,15 @@ from qshard.api.choices import (
 )
 from qshard.api.connection import Resources, log, run_name, started
 from qshard.api.inputs import load_problem, show_reference
-from qshard.api.notes import ChemistryNotes, Penalties
+from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.api.pools import with_pool
 from qshard.api.runs import OnStep, follow
 from qshard.api.solution import Solution, solution_from
 from qshard.api.sources import load_system
+from qshard.api.targets import aim_at, aim_of_run
 from qshard.api.warm_start import continued_circuit, lowest_start, warm_starts
 from qshard.api.yardsticks import PendingYardstick
 from qshard.chemistry import AmplitudeSource, Ansatz, AnsatzName, Molecule, SpinLattice, SpinOrder
-from qshard.chemistry.molecule import Occupation
 from qshard.chemistry.pools import PoolName, build_pool
 from qshard.chemistry.yardsticks import require_exact_in_reach
 from qshard.cluster.protocol.calls import RunRef
@@ -38,6 +38,7 @@ from qshard.cluster.protocol.options import SaveState, check_schedule
 from qshard.errors import InputError, RefusedError
 from qshard.model.adaptation import AdaptLimits
 from qshard.model.problem import Problem
+from qshard.optimizers.scale import tolerance_scale
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.paths import FilePath
 from qshard.units import UNLIMITED_STEPS, counted
@@ -94,10 +95,11 @@ def solve(
 ) -> Solution:
     """Build an ansatz for what `load_molecule` takes or a lattice, train it, and analyse it.
 
-    The result is compared with the `exact` energy if asked, or by default if that is cheap, and
-    otherwise with CCSD(T). The same call again resumes the run, and a setting that is not given
-    stays as the run has stored it. A new run trains `uccsd`, or on a lattice `hva`, by `lbfgs` for
-    up to 200 steps.
+    It trains for the molecule's target, and sets the penalties that this needs unless they are
+    given. The result is compared with that state's `exact` energy if asked, or by default if that
+    is cheap, and otherwise with CCSD(T). The same call again resumes the run, and a setting that
+    is not given stays as the run has stored it. A new run trains `uccsd`, or on a lattice `hva`,
+    by `lbfgs` for up to 200 steps.
     """
     check_schedule(steps, save_state)
     with started(resources) as (connection, options):
@@ -109,12 +111,17 @@ def solve(
         stored = ChemistryNotes.of(earlier) if earlier else ChemistryNotes()
         defaults = {"name": usual_ansatz(loaded), "spin_order": stored.spin_order}
         choice = completed(AnsatzSettings, ansatz, defaults | stored.ansatz)
-        weights = completed(Penalties, penalties, asdict(stored.penalties))
-        optimizer = optimizer_for(
-            optimizer, entry.spec.optimizer if entry else None, "lbfgs", _GRADIENT_TOLERANCE
+        grows = choice.name == "adapt"
+        aim = (
+            aim_of_run(loaded, stored.state)
+            if earlier
+            else aim_at(loaded, grows, choice.spin_order)
         )
-        reference, occupation = _reference_of(loaded)
+        weights = _weights(penalties, stored.penalties if earlier else aim.penalties)
+        asked, loaded = _asked_of(loaded, aim.state is not None), aim.system
+        reference = _reference_of(loaded, aim.state, weights)
         built = choice.build(loaded)
+        built = aim.start or built
         circuit = built.circuit
         sizes = (
             (circuit.qubits, "qubit"),
@@ -123,10 +130,17 @@ def solve(
         )
         log.info("Ansatz %s: %s", choice.name, ", ".join(counted(*each) for each in sizes))
         problem = load_problem(circuit, loaded, choice.spin_order, weights)
+        assert problem.hamiltonian
+        tolerance = _GRADIENT_TOLERANCE * tolerance_scale(problem.hamiltonian)
+        optimizer = optimizer_for(
+            optimizer, entry.spec.optimizer if entry else None, "lbfgs", tolerance
+        )
         origin = Path(warm_start).name if warm_start else stored.warm_start
-        recipes = _recipes(choice, optimizer, ChemistryNotes.of(problem), occupation, origin)
-        notes = replace(ChemistryNotes.of(problem), recipe=recipes[0])
-        default_steps = UNLIMITED_STEPS if choice.name == "adapt" else DEFAULT_STEPS
+        notes = ChemistryNotes.of(problem)
+        given = to_builtins(replace(notes, axial=None))  # New fields change a struct's bytes.
+        recipes = _recipes(choice, optimizer, given, asked, origin)
+        notes = replace(notes, recipe=recipes[0], state=aim.state)
+        default_steps = UNLIMITED_STEPS if grows else DEFAULT_STEPS
         if earlier:
             _require_alike(run, earlier, problem, recipes)
             notes = stored.with_remarks(client.surviving_history(ref).events)
@@ -137,14 +151,14 @@ def solve(
                 notes, reference_energy=reference, ansatz=asdict(choice), warm_start=origin
             )
             start = built.params
-            if warm_start is not None and choice.name == "adapt":
-                problem, start = continued_circuit(connection, options, warm_start, problem)
+            if warm_start is not None and grows:
+                problem, start = continued_circuit(connection, options, warm_start, problem, start)
             elif warm_start is not None:
                 starts = warm_starts(connection, warm_start, problem, start)
                 start = lowest_start(connection, options, problem, starts, cold=start)
-            if choice.name == "adapt":
+            if grows:
                 usual = "fermionic" if isinstance(loaded, Molecule) else "qubit-excitation"
-                pool = build_pool(choice.pool or usual, loaded, choice.spin_order)
+                pool = build_pool(choice.pool or usual, loaded, choice.spin_order, not aim.start)
                 log.info("The pool has %s.", counted(len(pool.parameters), "generator"))
                 if pool.parameters:  # Otherwise the reference is exact.
                     problem = with_pool(problem, pool, choice.limits, optimizer)
@@ -163,11 +177,32 @@ def usual_ansatz(system: Molecule | SpinLattice) -> AnsatzName:
     return "hva" if isinstance(system, SpinLattice) or system.on_sites else "uccsd"
 
 
-def _reference_of(system: Molecule | SpinLattice) -> tuple[float, Occupation | None]:
+def _weights(given: Penalties | Fields | None, usual: Penalties) -> Penalties:
+    """A `Penalties` object cannot say that a weight is not given, so there 0 stands for that."""
+    if isinstance(given, Penalties):
+        given = {name: weight for name, weight in asdict(given).items() if weight}
+    return completed(Penalties, given, asdict(usual))
+
+
+def _asked_of(system: Molecule | SpinLattice, has_state: bool) -> object:
+    """What a run's recipe has of the state that was asked for. Older runs have the reference."""
     if isinstance(system, SpinLattice):
-        return system.reference_energy, None
+        return None
+    if not has_state:
+        return chemistry.reference_occupation(system)
+    return system.occupied if system.target.keeps_reference else None, system.target.irrep
+
+
+def _reference_of(
+    system: Molecule | SpinLattice, state: ChosenState | None, weights: Penalties
+) -> float:
+    if isinstance(system, SpinLattice):
+        return system.reference_energy
     show_reference(system)
-    return chemistry.reference_energy(system), chemistry.reference_occupation(system)
+    if state:
+        held = f", held by a spin penalty of {weights.spin_squared:g}" * bool(weights.spin_squared)
+        log.info("Target: the lowest %s%s", state.name, held)
+    return chemistry.reference_energy(system)
 
 
 def _analysis(run: RunRef, resources: Resources) -> Analysis:
@@ -203,9 +238,9 @@ def _require_alike(run: FilePath, earlier: Problem, problem: Problem, recipes: l
         or np.abs(change.coefficients).max(initial=abs(change.constant)) >= _INTEGRAL_NOISE
     ):
         raise InputError(
-            f"the run {run} was started with another molecule, ansatz or optimizer, or with other "
-            f"orbitals by an earlier release. Go on with it as it is (qshard resume {quoted}), "
-            f"or {anew}"
+            f"the run {run} was started with another molecule, state, ansatz or optimizer, or with "
+            "other orbitals by an earlier release. Go on with it as it is "
+            f"(qshard resume {quoted}), or {anew}"
         )
     if not earlier.adaptation and earlier.circuit.parameters != problem.circuit.parameters:
         log.warning(

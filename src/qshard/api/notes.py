@@ -8,7 +8,11 @@ import numpy as np
 from msgspec import Struct, field
 
 from qshard.chemistry import Molecule, SpinOrder, penalty_operator
+from qshard.chemistry.axial import AxialMomentum, axial_momentum
+from qshard.chemistry.molecule import Occupation
+from qshard.chemistry.states.evidence import Expectation
 from qshard.cluster.protocol.events import Event, Notice
+from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 
@@ -21,13 +25,32 @@ class Penalties(Struct, frozen=True, omit_defaults=True):
     number: float = field(name="number", default=0.0)
     sz: float = field(name="sz", default=0.0)
     spin_squared: float = field(name="spin_squared", default=0.0)
+    lz: float = field(name="lz", default=0.0)
+    """The least by which other angular momenta are raised, if the target is a linear molecule's."""
 
     def __bool__(self) -> bool:
-        return bool(self.number or self.sz or self.spin_squared)
+        return bool(self.number or self.sz or self.spin_squared or self.lz)
 
-    def operator(self, molecule: Molecule, spin_order: SpinOrder) -> PauliSum:
+    def operator(
+        self, molecule: Molecule, spin_order: SpinOrder, axial: AxialMomentum | None = None
+    ) -> PauliSum:
         """The weighted terms, to add to the molecule's Hamiltonian."""
-        return penalty_operator(molecule, spin_order, **msgspec.structs.asdict(self))
+        weights = {"number": self.number, "sz": self.sz, "spin_squared": self.spin_squared}
+        terms = penalty_operator(molecule, spin_order, **weights)
+        if not self.lz:
+            return terms
+        if not (self.lz > 0 and (axial := axial or axial_momentum(molecule))):
+            raise InputError("a penalty on Lz is positive, and needs an irrep of a linear molecule")
+        return terms + self.lz * axial.penalty(molecule.orbitals, spin_order)
+
+
+class ChosenState(Struct, frozen=True):
+    """The state that `solve` trains for."""
+
+    name: str = field(name="name")
+    occupied: Occupation = field(name="occupied")
+    multiplicity: int | None = field(name="multiplicity")
+    expectation: Expectation = field(name="expectation")
 
 
 class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
@@ -57,6 +80,9 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
     ansatz: dict[str, Any] = field(name="ansatz", default_factory=dict)
     warm_start: str | None = field(name="warm_start", default=None)
     """Two of those choices, for a later `solve` that does not give them again."""
+    state: ChosenState | None = field(name="state", default=None)
+    axial: AxialMomentum | None = field(name="axial", default=None)
+    """What a penalty on Lz is made of."""
 
     @classmethod
     def of(cls, problem: Problem) -> Self:
@@ -94,4 +120,4 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
             return hamiltonian
         one_body, two_body = (np.zeros((self.orbitals,) * axes) for axes in (2, 4))
         sector = Molecule.from_integrals(0.0, one_body, two_body, self.electrons)
-        return hamiltonian - self.penalties.operator(sector, self.spin_order)
+        return hamiltonian - self.penalties.operator(sector, self.spin_order, self.axial)

@@ -5,7 +5,9 @@ from msgspec import Struct
 from qshard.api.analysis import Analysis
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
+from qshard.chemistry.states.evidence import Expectation
 from qshard.cluster.protocol.events import RunStatus
+from qshard.units import CHEMICAL_ACCURACY
 
 _TOLERATED_CONTAMINATION = 0.01
 
@@ -13,8 +15,8 @@ _TOLERATED_CONTAMINATION = 0.01
 class Solution(Struct, frozen=True, eq=False):
     """The trained energy, others to compare it with, the run and its state.
 
-    `status.converged` says that the optimizer has finished. Only `error` and `variance` say how
-    good its result is.
+    `status.converged` says only that the optimizer has finished. `converged` also needs evidence
+    that the state is the wanted one, within chemical accuracy.
     """
 
     energy: float
@@ -31,6 +33,11 @@ class Solution(Struct, frozen=True, eq=False):
     """Of the energy: zero in an eigenstate. None if the ranks cannot hold two vectors."""
     spin_contamination: float | None = None
     """S^2 above the least that its Sz allows. None if the two spins have different orbitals."""
+    state: str | None = None
+    """The one that was trained for and is compared with, such as "singlet of symmetry A1"."""
+    converged: bool = False
+    doubt: str | None = None
+    """What speaks against a molecule's state being that one."""
 
 
 def solution_from(notes: ChemistryNotes, status: RunStatus, analysis: Analysis) -> Solution:
@@ -43,10 +50,16 @@ def solution_from(notes: ChemistryNotes, status: RunStatus, analysis: Analysis) 
         if contamination > _TOLERATED_CONTAMINATION and not sector.has_left:
             log.warning(
                 "warning: spin contamination: S^2 is %.4g, and a pure state of spin %g has %g. "
-                "Use --spin-penalty, or --spin if a higher spin is the ground state.",
+                "Use a larger --spin-penalty, or --multiplicity for a state of higher spin.",
                 *(sector.spin_squared, spin, spin * (spin + 1)),
             )
     known = notes.yardstick
+    error = energy - known[1] if known else None
+    doubt = _doubt(notes, analysis, error, contamination or 0.0)
+    if doubt and status.converged and notes.state:
+        log.warning(
+            "warning: the run has not converged to the lowest %s: %s.", notes.state.name, doubt
+        )
     return Solution(
         energy,
         notes.reference_energy,
@@ -54,7 +67,32 @@ def solution_from(notes: ChemistryNotes, status: RunStatus, analysis: Analysis) 
         status,
         analysis,
         ccsd_t_energy=notes.ccsd_t_energy,
-        error=energy - known[1] if known else None,
+        error=error,
         variance=analysis.variance,
         spin_contamination=contamination,
+        state=notes.state.name if notes.state else None,
+        converged=status.converged and not doubt,
+        doubt=doubt,
     )
+
+
+def _doubt(
+    notes: ChemistryNotes, analysis: Analysis, error: float | None, contamination: float
+) -> str | None:
+    if analysis.sector and analysis.sector.has_left:
+        return "it has other numbers of electrons"
+    if error is not None and error > CHEMICAL_ACCURACY:
+        other = "estimate of CCSD(T)" if notes.exact_energy is None else "exact one"
+        return f"its energy is {1000 * error:.3g} mHa above the {other}"
+    if notes.exact_energy is not None and error is not None and error < -CHEMICAL_ACCURACY:
+        return "its energy is below that state's, so a part of it has another spin or symmetry"
+    if notes.state is None or notes.electrons is None:
+        return None if error is not None else "there is no energy to compare it with"
+    expected = (
+        notes.state.expectation
+        if notes.exact_energy is None
+        else Expectation(notes.exact_energy, None)
+    )
+    weight = contamination / (abs(notes.electrons[0] - notes.electrons[1]) + 2)
+    assert analysis.energy is not None
+    return expected.doubt(analysis.energy, analysis.variance, weight, CHEMICAL_ACCURACY)

@@ -13,7 +13,7 @@ from qshard.chemistry.lattices import is_lattice, parse_lattice
 from qshard.errors import InputError
 from qshard.formats.fcidump import is_fcidump
 from qshard.formats.text import read_text
-from qshard.model.numbers import whole_pair
+from qshard.model.numbers import whole_number, whole_pair
 from qshard.paths import FilePath
 
 
@@ -28,6 +28,8 @@ def load_molecule(
     avas: str | Iterable[str] | Avas | None = None,
     electrons: tuple[int, int] | None = None,
     occupied: tuple[Iterable[int], Iterable[int]] | None = None,
+    multiplicity: int | None = None,
+    irrep: int | str | None = None,
 ) -> Molecule:
     """Read a molecule's integrals and electrons, or compute them from a geometry.
 
@@ -41,6 +43,7 @@ def load_molecule(
     the Fermi level, `orbitals` lists them from 0, and `avas` names atomic ones, such as "N 2p".
     `occupied` gives the active orbitals that the reference fills, with up and with down spins.
     `spin` counts unpaired electrons. It and `charge` are 0 unless an XYZ file states them.
+    `multiplicity` and `irrep` choose the state, as in `Molecule.with_target`.
     """
     selection = _selection(active_space, orbitals, avas)
     found = _read(source) if isinstance(source, str | PathLike) else source
@@ -53,7 +56,10 @@ def load_molecule(
     elif electrons is not None:
         raise InputError("electrons= is for ffsim's Hamiltonians; give a charge and spin instead")
     if isinstance(found, str):
-        found = chemistry.molecule_from_geometry(found, basis or "sto-3g", charge, spin, selection)
+        if spin is None and multiplicity is not None:
+            spin = max(whole_number(multiplicity, "the multiplicity") - 1, 0)
+        choices = basis or "sto-3g", charge, spin, selection, irrep is not None
+        found = chemistry.molecule_from_geometry(found, *choices)
     elif basis or charge or spin:
         raise InputError(
             "this molecule already has its basis, charge and spin; give a geometry to choose them"
@@ -62,8 +68,12 @@ def load_molecule(
         found = chemistry.molecule_from_pyscf(found, selection)
     elif selection:
         found = active_part(found, selection)
-    molecule: Molecule = found
-    return molecule if occupied is None else molecule.with_occupation(*occupied)
+    molecule: Molecule = found.with_target(multiplicity, irrep)
+    if occupied is not None:
+        molecule = molecule.with_occupation(*occupied)
+        if irrep is not None and molecule.target.irrep is None:
+            raise InputError(f"the occupied orbitals do not have the symmetry {irrep}")
+    return molecule
 
 
 def load_system(source: Any, **options: Any) -> Molecule | SpinLattice:

@@ -76,7 +76,7 @@ def lowest_start(
 
 
 def continued_circuit(
-    connection: Connection, options: Options, run: FilePath, problem: Problem
+    connection: Connection, options: Options, run: FilePath, problem: Problem, cold: Floats
 ) -> tuple[Problem, Floats]:
     """For ADAPT-VQE: `problem` with the trained circuit of `run`, if that is lower than its own."""
     earlier, params = connection.client.result(run_name(run))
@@ -92,7 +92,7 @@ def continued_circuit(
     circuits: list[Circuit | None] = [earlier.circuit]
     if not now.spin_sites:
         circuits = [relabelled(old, each) for each in _orbital_maps(earlier, problem)]
-    candidates = [(problem, np.zeros(0))]
+    candidates = [(problem, cold)]
     candidates += [(replace(problem, circuit=each), params) for each in circuits if each]
     energies = [
         connection.session(each, options).request(Evaluate(start)).outcome.energy or 0.0

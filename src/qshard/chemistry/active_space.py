@@ -7,6 +7,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 from msgspec import Struct
+from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.basis_sets import minimal_basis
@@ -139,7 +140,11 @@ def active_part(molecule: Molecule, selection: OrbitalChoice) -> Molecule:
         (len(occupied[0]), len(occupied[1])),
         real_orbitals=molecule.real_orbitals,
     )
-    return part.with_occupation(*occupied)
+    if group := molecule.point_group:
+        part = replace(
+            part, point_group=replace(group, orbitals=tuple(group.orbitals[k] for k in a))
+        )
+    return replace(part.with_occupation(*occupied), target=molecule.target)
 
 
 def _with_avas_orbitals(mean_field: Any, choice: Avas) -> tuple[Any, OrbitalList]:

@@ -8,16 +8,20 @@ import math
 import time
 from collections.abc import Callable
 from itertools import combinations
+from typing import Any, TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 from threadpoolctl import threadpool_limits
 
 from qshard import progress
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.molecule import Molecule
 from qshard.chemistry.occupation import diagonal_energies
+from qshard.chemistry.point_groups import Target
 from qshard.chemistry.pyscf_import import has_pyscf, single_threaded_pyscf
 from qshard.chemistry.spinors import with_one_spin
+from qshard.chemistry.states.projection import Projector
 from qshard.errors import InputError, QshardError
 
 MAX_DETERMINANTS = 250_000
@@ -30,6 +34,8 @@ _PYSCF_TOLERANCE = 1e-11
 """Of the energy. Its root is that of the residual."""
 _LARGEST_SUBSPACE, _KEPT_AT_RESTART = 24, 8
 _BLOCK_DETERMINANTS = 512
+
+_Operator: TypeAlias = Callable[[Numbers], Numbers]
 
 
 def determinant_count(molecule: Molecule) -> int:
@@ -55,47 +61,69 @@ def require_within_limit(molecule: Molecule) -> None:
 def exact_energy(molecule: Molecule) -> float:
     """The full-CI energy: the lowest with the molecule's numbers of alpha and beta electrons.
 
-    If the spins mix, it is the lowest with their sum.
+    If the spins mix, it is the lowest with their sum. If the molecule was given a multiplicity or
+    an irrep, it is that of its target.
     """
+    is_given = molecule.target.multiplicity or molecule.target.irrep is not None
+    return target_energy(molecule if is_given else replace(molecule, target=Target()))
+
+
+def target_energy(molecule: Molecule) -> float:
+    """As `exact_energy`, but the target may also be the symmetry of the reference alone."""
     require_within_limit(molecule)
     size, most = determinant_count(molecule), most_determinants(molecule)
     if molecule.spinors:
         molecule = with_one_spin(molecule.constant, *molecule.spinors, sum(molecule.electrons))
     alpha, beta = (strings_of(molecule.orbitals, count) for count in molecule.electrons)
-    diagonal = _diagonal(molecule, alpha, beta)
+    diagonal, project = _diagonal(molecule, alpha, beta), Projector(molecule, alpha, beta)
+    top = diagonal.max()
+    diagonal[~project.allowed] = top
+    if not project(np.random.default_rng(0).normal(size=size)).round(6).any():
+        raise InputError("the active space has no state of that spin and symmetry")
+
+    def within_target(apply: _Operator) -> _Operator:
+        """All other states get an energy above the target's."""
+        return lambda vector: project(apply(vector) - top * vector) + top * vector
+
     try:
         if size > _QUICK_DETERMINANTS and most > MAX_DETERMINANTS:
-            return molecule.constant + _lowest_by_pyscf(molecule, diagonal)
-        apply = _hamiltonian(molecule, alpha, beta)
-        return molecule.constant + lowest_eigenvalue(apply, diagonal, molecule.is_complex)
+            with single_threaded_pyscf("full CI") as pyscf:
+                apply = within_target(_pyscf_hamiltonian(pyscf, molecule))
+                return molecule.constant + _lowest_by_pyscf(pyscf, apply, diagonal, project)
+        apply = within_target(_hamiltonian(molecule, alpha, beta))
+        return molecule.constant + lowest_eigenvalue(apply, diagonal, molecule.is_complex, project)
     finally:
         progress.report(None)
 
 
-def _lowest_by_pyscf(molecule: Molecule, diagonal: Floats) -> float:
+def _pyscf_hamiltonian(pyscf: Any, molecule: Molecule) -> _Operator:
+    solver = pyscf.fci.direct_spin1 if molecule.restricted else pyscf.fci.direct_uhf
     integrals = molecule.one_body, molecule.two_body
-    start = _random_start(diagonal, 8)
+    one, two = (each[0] if molecule.restricted else each for each in integrals)
+    space = molecule.orbitals, molecule.electrons
+    absorbed = solver.absorb_h1e(one, two, *space, 0.5)
+    return lambda vector: np.asarray(solver.contract_2e(absorbed, vector, *space)).ravel()
+
+
+def _lowest_by_pyscf(pyscf: Any, apply: _Operator, diagonal: Floats, project: _Operator) -> float:
+    """Its Davidson method keeps large vectors on disk."""
     convergence = _Convergence(math.sqrt(_PYSCF_TOLERANCE))
-    with single_threaded_pyscf("full CI") as pyscf:
-        solver = pyscf.fci.direct_spin1.FCI() if molecule.restricted else pyscf.fci.direct_uhf.FCI()
-        solver.set(
-            verbose=0,
-            conv_tol=_PYSCF_TOLERANCE,
-            max_cycle=_MAX_ITERATIONS,
-            max_space=_LARGEST_SUBSPACE,
-        )
-        one, two = (each[0] if molecule.restricted else each for each in integrals)
-        energy = solver.kernel(
-            one,
-            two,
-            molecule.orbitals,
-            molecule.electrons,
-            ci0=start,
-            callback=lambda found: convergence.note(float(found["max_dx_norm"])),
-        )[0]
-    if not solver.converged:
+    start, excess = project(_random_start(diagonal, 8)), diagonal - diagonal.min()
+    converged, energies, _ = pyscf.lib.davidson1(
+        lambda vectors: [*map(apply, vectors)],
+        start / np.linalg.norm(start),
+        lambda residual, energy, _: project(
+            residual / (excess + max(diagonal.min() - energy, 0.05))
+        ),
+        tol=_PYSCF_TOLERANCE,
+        max_cycle=_MAX_ITERATIONS,
+        max_space=_LARGEST_SUBSPACE,
+        callback=lambda found: convergence.note(float(found["max_dx_norm"])),
+        verbose=0,
+    )
+    if not converged[0]:
         raise QshardError("the exact energy did not converge")
-    return float(energy)
+    return float(energies[0])
 
 
 def _random_start(diagonal: Floats, power: int) -> Floats:
@@ -106,14 +134,17 @@ def _random_start(diagonal: Floats, power: int) -> Floats:
 
 
 def lowest_eigenvalue(
-    apply: Callable[[Numbers], Numbers], diagonal: Floats, is_complex: bool = False
+    apply: _Operator, diagonal: Floats, is_complex: bool = False, project: _Operator = np.asarray
 ) -> float:
-    """Of the Hermitian operator that `apply` applies, and that has this `diagonal`."""
+    """Of the Hermitian operator that `apply` applies, and that has this `diagonal`.
+
+    Only the vectors that `project` keeps are searched.
+    """
     with threadpool_limits(1, "blas"):  # Its products are too small to share out.
-        return _davidson(apply, diagonal, is_complex)
+        return _davidson(apply, diagonal, is_complex, project)
 
 
-def _davidson(apply: Callable[[Numbers], Numbers], diagonal: Floats, is_complex: bool) -> float:
+def _davidson(apply: _Operator, diagonal: Floats, is_complex: bool, project: _Operator) -> float:
     """The start is random and the preconditioner positive, so that no symmetry is favoured."""
     excess = diagonal - diagonal.min()
     basis, images = np.empty(
@@ -123,6 +154,7 @@ def _davidson(apply: Callable[[Numbers], Numbers], diagonal: Floats, is_complex:
     direction = _random_start(diagonal, 3).astype(basis.dtype)
     used, convergence = 0, _Convergence(_RESIDUAL)
     for _ in range(_MAX_ITERATIONS):
+        direction = project(direction)
         for _ in range(2):  # The second round removes the first one's rounding.
             direction -= (basis[:used] @ direction.conj()).conj() @ basis[:used]
             direction /= np.linalg.norm(direction)
@@ -171,7 +203,7 @@ def _diagonal(molecule: Molecule, alpha: Ints, beta: Ints) -> Floats:
     return np.ravel(of_up[:, None] + of_down + up @ pair[:count, count:] @ down.T)
 
 
-def _hamiltonian(molecule: Molecule, alpha: Ints, beta: Ints) -> Callable[[Numbers], Numbers]:
+def _hamiltonian(molecule: Molecule, alpha: Ints, beta: Ints) -> _Operator:
     """H = sum of k_pq E_pq + 1/2 sum of (pq|rs) E_pq E_rs, where E_pq = p†q of one spin.
 
     For a block of determinants, every E_rs is applied, one matrix product contracts the results

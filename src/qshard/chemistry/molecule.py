@@ -9,6 +9,7 @@ from msgspec import Struct, structs
 from numpy.typing import ArrayLike
 
 from qshard.arrays import Ints, Numbers
+from qshard.chemistry.point_groups import PointGroup, Target, high_spin_electrons
 from qshard.errors import InputError
 from qshard.model.numbers import number_array, real_number, whole_numbers, whole_pair
 from qshard.model.pauli import MAX_QUBITS
@@ -51,6 +52,10 @@ class Molecule(Struct, frozen=True, eq=False):
     """
     on_sites: bool = False
     """Whether the orbitals are the sites of a lattice."""
+    point_group: PointGroup | None = None
+    """If the source gives the orbitals' irreps."""
+    target: Target = Target()
+    """The state that is wanted. See `with_target`."""
 
     @classmethod
     def from_integrals(
@@ -116,7 +121,10 @@ class Molecule(Struct, frozen=True, eq=False):
         return block.transpose(2, 3, 0, 1) if first_spin > second_spin else block
 
     def with_occupation(self, alpha: Iterable[int], beta: Iterable[int]) -> "Molecule":
-        """The same molecule, with these orbitals filled in its reference determinant."""
+        """The same molecule, with these orbitals filled in its reference determinant.
+
+        The lowest state with that determinant's symmetry is then the one that is wanted.
+        """
         up, down = (whole_numbers(each, "a spin's filled orbitals") for each in (alpha, beta))
         occupied = tuple(sorted(up)), tuple(sorted(down))
         counts = len(occupied[0]), len(occupied[1])
@@ -129,7 +137,46 @@ class Molecule(Struct, frozen=True, eq=False):
                     f"the occupation {list(filled)} is not {count} different orbitals "
                     f"from 0 to {self.orbitals - 1}"
                 )
-        return structs.replace(self, electrons=electrons, occupied=occupied)
+        irrep = self.target.irrep
+        if (
+            self.point_group
+            and irrep is not None
+            and self.point_group.irrep_of(*occupied) != irrep % 10
+        ):
+            irrep = None
+        target = Target(self.target.multiplicity, irrep, keeps_reference=True)
+        return structs.replace(self, electrons=electrons, occupied=occupied, target=target)
+
+    def with_target(
+        self, multiplicity: int | None = None, irrep: int | str | None = None
+    ) -> "Molecule":
+        """The same molecule, of which the lowest state with this 2S + 1 and symmetry is wanted.
+
+        Its electrons become those of Sz = S, and if they change, an earlier irrep is dropped. An
+        irrep has PySCF's name, such as "B1" or "E2gx", or for an FCIDUMP a number like ISYM.
+        """
+        molecule, target, (alpha, beta) = self, self.target, self.electrons
+        if multiplicity is not None:
+            if not self.restricted:
+                raise InputError("a multiplicity needs the same orbitals for both spins")
+            electrons = high_spin_electrons(alpha + beta, self.orbitals, multiplicity)
+            if multiplicity != abs(alpha - beta) + 1:
+                molecule = structs.replace(self, electrons=electrons, occupied=None)
+                target = Target()
+            target = structs.replace(target, multiplicity=int(multiplicity))
+        if irrep is not None:
+            if self.point_group is None:
+                raise InputError(
+                    "the orbitals have no symmetry labels, so no irrep can be chosen. Give a "
+                    "geometry, a restricted PySCF object with symmetry, or an FCIDUMP with ORBSYM"
+                )
+            group = self.point_group.that_has(irrep)
+            target = Target(target.multiplicity, number := group.irrep_number(irrep))
+            fits = molecule.occupied and group.irrep_of(*molecule.occupied) == number % 10
+            molecule = structs.replace(
+                molecule, point_group=group, occupied=molecule.occupied if fits else None
+            )
+        return structs.replace(molecule, target=target)
 
 
 def electron_counts(electrons: object) -> tuple[int, int]:

@@ -4,8 +4,9 @@ import math
 
 import numpy as np
 
-from qshard.arrays import Floats
+from qshard.arrays import Floats, Ints
 from qshard.chemistry.molecule import Molecule, Occupation, SpinOrder, qubit_map
+from qshard.errors import InputError
 
 _SMALLEST_GAIN = 1e-9
 
@@ -13,7 +14,8 @@ _SMALLEST_GAIN = 1e-9
 def reference_occupation(molecule: Molecule) -> Occupation:
     """The alpha and beta orbitals that the reference determinant fills.
 
-    The molecule's own if it has one, and otherwise the lowest determinant that a search finds.
+    The molecule's own if it has one, and otherwise the lowest determinant that a search finds,
+    of the target's irrep if there is one.
 
     Files sorted by symmetry do not start with the filled orbitals. The search moves one or two
     electrons at a time, from two starts: the first orbitals, and a greedy filling.
@@ -23,7 +25,13 @@ def reference_occupation(molecule: Molecule) -> Occupation:
     single, pair = diagonal_energies(molecule)
     first = (np.arange(molecule.orbitals) < np.array(molecule.electrons)[:, None]).ravel()
     starts = first.astype(float), _filled_greedily(single, pair, molecule.electrons)
-    best, other = (_descend(single, pair, start) for start in starts)
+    group, wanted = molecule.point_group, molecule.target.irrep
+    irreps = (
+        np.zeros(len(single), int)
+        if group is None or wanted is None
+        else np.tile(group.orbitals, 2) % 10
+    )
+    best, other = (_descend(single, pair, start, irreps, (wanted or 0) % 10) for start in starts)
     if _energy(single, pair, other) < _energy(single, pair, best) - _SMALLEST_GAIN:
         best = other
     alpha, beta = (tuple(np.flatnonzero(row).tolist()) for row in best.reshape(2, -1))
@@ -70,7 +78,8 @@ def _filled_greedily(single: Floats, pair: Floats, electrons: tuple[int, int]) -
     return filled
 
 
-def _descend(single: Floats, pair: Floats, filled: Floats) -> Floats:
+def _descend(single: Floats, pair: Floats, filled: Floats, irreps: Ints, wanted: int) -> Floats:
+    """If the start has another irrep than is `wanted`, its first move is the best that gives it."""
     spins = np.repeat([0, 1], len(single) // 2)
     while True:
         field = single + (pair * filled).sum(axis=1)
@@ -80,7 +89,14 @@ def _descend(single: Floats, pair: Floats, filled: Floats) -> Floats:
         together = alone[:, None] + alone + shift[:, new] - shift[:, old]
         together[(old[:, None] == old) | (new[:, None] == new)] = np.inf
         np.fill_diagonal(together, alone)
-        if together.min(initial=0) > -_SMALLEST_GAIN:
+        changes, lacking = (
+            irreps[old] ^ irreps[new],
+            np.bitwise_xor.reduce(irreps[filled > 0]) ^ wanted,
+        )
+        together[(changes[:, None] ^ changes) + np.diag(changes) != lacking] = np.inf
+        if lacking and np.isinf(together).all():
+            raise InputError("no low determinant has that symmetry; give one with --occupied")
+        if not lacking and together.min(initial=0) > -_SMALLEST_GAIN:
             return filled
         moves = list(np.unravel_index(np.argmin(together), together.shape))
         filled[old[moves]], filled[new[moves]] = 0, 1

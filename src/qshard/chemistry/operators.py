@@ -2,6 +2,7 @@
 
 from itertools import product
 
+from qshard.chemistry.axial import AxialMomentum
 from qshard.chemistry.mapping import from_ladder_terms
 from qshard.chemistry.molecule import Molecule, SpinOrder, qubit_map
 from qshard.errors import InputError
@@ -51,6 +52,20 @@ def penalty_operator(
         + sz * (sz_operator(count, spin_order) - (alpha - beta) / 2).squared()
         + spin_squared * _there_and_back(count, spin_order, towards=int(beta > alpha))
     )
+
+
+def state_penalty(
+    molecule: Molecule, axial: AxialMomentum | None, spin_order: SpinOrder
+) -> PauliSum:
+    """0 on states with S = |Sz| and the wanted angular momentum, and at least 1 on the others."""
+    weight = spin_weight(molecule) if molecule.target.multiplicity else 0.0
+    penalty = penalty_operator(molecule, spin_order, spin_squared=weight)
+    return penalty + axial.penalty(molecule.orbitals, spin_order) if axial else penalty
+
+
+def spin_weight(molecule: Molecule) -> float:
+    """Of a penalty on S^2 that raises the next higher spin by 1."""
+    return 1 / (abs(molecule.electrons[0] - molecule.electrons[1]) + 2)
 
 
 def _counter(orbitals: int, spin_order: SpinOrder, weights: tuple[float, float]) -> PauliSum:

@@ -23,13 +23,17 @@ _GATES = {
 
 
 def build_pool(
-    name: str, molecule: Molecule | SpinLattice, spin_order: SpinOrder = "interleaved"
+    name: str,
+    molecule: Molecule | SpinLattice,
+    spin_order: SpinOrder = "interleaved",
+    paired: bool = True,
 ) -> Circuit:
     """A molecule's pool for ADAPT-VQE, as a circuit with one parameter for each generator.
 
     The generalized singles and doubles that keep the spins' counts and the symmetry.
 
-    In a closed shell, a "fermionic" one shares its parameter with its mirror image in spin.
+    In a closed shell, a "fermionic" one shares its parameter with its mirror image in spin, if
+    `paired`.
     "qubit-excitation" leaves out the Jordan-Wigner strings. "pauli" also splits each into single
     Pauli strings, which do not keep the electrons. With complex integrals the "fermionic" pool
     also has the imaginary excitations, and with spinors those that flip a spin.
@@ -54,7 +58,7 @@ def build_pool(
                     angle = 2.0 * builder.parameter(f"{paulis}_{_label(modes, count)}", 0.0)
                     builder.gates.append(Gate("pauli_rotation", qubits, (angle,), paulis=paulis))
         return builder.finish().circuit
-    is_paired = name == "fermionic" and builder.closed_shell
+    is_paired = paired and name == "fermionic" and builder.closed_shell
     for members in _spin_complements(moves, count) if is_paired else ([each] for each in moves):
         angle = 2.0 * builder.parameter(_label(members[0], count), 0.0)
         for modes in members:

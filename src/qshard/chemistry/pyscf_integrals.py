@@ -14,6 +14,7 @@ from qshard.chemistry.active_space import ActiveSpace, real_array
 from qshard.chemistry.hartree_fock import overlap_error
 from qshard.chemistry.molecule import Molecule, check_size, log
 from qshard.chemistry.occupation import reference_energy
+from qshard.chemistry.states.pyscf_labels import labelled, with_target_of_cas
 from qshard.errors import InputError
 
 _NOISE = 1e-13
@@ -40,7 +41,7 @@ def molecule_from_mean_field(pyscf: Any, mean_field: Any, space: ActiveSpace) ->
     molecule = molecule.with_occupation(*space.occupied)
     if is_hartree_fock:
         _check_energy(mean_field, space, molecule)
-    return molecule
+    return labelled(pyscf, molecule, mean_field, space.active)
 
 
 def molecule_from_cas(pyscf: Any, cas: Any) -> Molecule:
@@ -69,7 +70,11 @@ def molecule_from_cas(pyscf: Any, cas: Any) -> Molecule:
         constant, one_body = constant + energy, one_body + field
     elif hasattr(cas._scf, "with_solvent"):
         log.warning("warning: the mean field has a solvent, but its CAS object is in vacuum.")
-    return without_noise(constant, one_body, two_body, electrons)
+    molecule = without_noise(constant, one_body, two_body, electrons)
+    if len(one_body) == 2:
+        return molecule
+    active = coefficients[None, :, cas.ncore : cas.ncore + count]
+    return with_target_of_cas(labelled(pyscf, molecule, cas._scf, active), cas)
 
 
 def has_no_functional(pyscf: Any, mean_field: Any) -> bool:

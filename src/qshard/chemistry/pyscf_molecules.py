@@ -3,6 +3,8 @@
 import warnings
 from typing import Any
 
+from msgspec.structs import replace
+
 from qshard.chemistry import hartree_fock
 from qshard.chemistry.active_space import (
     Avas,
@@ -14,6 +16,7 @@ from qshard.chemistry.active_space import (
 from qshard.chemistry.basis_sets import atoms_without_core, core_potentials
 from qshard.chemistry.geometry import parse_geometry
 from qshard.chemistry.molecule import MAX_ORBITALS, Molecule, log
+from qshard.chemistry.point_groups import Target
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
 from qshard.chemistry.pyscf_integrals import molecule_from_cas, molecule_from_mean_field
 from qshard.chemistry.pyscf_periodic import molecule_from_k_points
@@ -27,12 +30,14 @@ def molecule_from_geometry(
     charge: int | None = None,
     spin: int | None = None,
     active_space: OrbitalChoice = None,
+    symmetric: bool = False,
 ) -> Molecule:
     """Run Hartree-Fock with PySCF, and return the molecule in its orbitals.
 
     Positions are in ångström, and `spin` is the number of unpaired electrons.
 
-    Charge and spin default to those that XYZ text states, and otherwise to 0.
+    Charge and spin default to those that XYZ text states, and otherwise to 0. If `symmetric`, the
+    orbitals keep the point group even where that costs energy.
     """
     geometry = parse_geometry(atoms)
     charge = (geometry.charge or 0) if charge is None else charge
@@ -67,8 +72,12 @@ def molecule_from_geometry(
             core = sum(map(system.atom_nelec_core, range(system.natm)))
             log.info("The core potentials of %s replace %d electrons.", basis, core)
         _check_size_early(system, active_space)
-        mean_field = hartree_fock.solve_with_free_symmetry(pyscf, system)
-        return molecule_from_mean_field(pyscf, mean_field, selected_space(mean_field, active_space))
+        if symmetric:
+            mean_field = hartree_fock.solve_molecule(pyscf, system.build(symmetry=True))
+        else:
+            mean_field = hartree_fock.solve_with_free_symmetry(pyscf, system)
+        space = selected_space(mean_field, active_space)
+        return replace(molecule_from_mean_field(pyscf, mean_field, space), target=Target())
 
 
 def molecule_from_pyscf(system: Any, active_space: OrbitalChoice = None) -> Molecule:
@@ -152,10 +161,7 @@ def _check_cas(pyscf: Any, cas: Any, active_space: OrbitalChoice) -> None:
     optimises_orbitals = isinstance(cas, pyscf.mcscf.mc1step.CASSCF | pyscf.mcscf.umc1step.UCASSCF)
     if optimises_orbitals and not cas.converged:
         log.warning("warning: CASSCF has not converged. Its orbitals are used anyway.")
-    solver = cas.fcisolver
-    if getattr(solver, "nroots", 1) > 1 or hasattr(solver, "ss_value"):
+    if getattr(cas.fcisolver, "nroots", 1) > 1:
         log.warning(
-            "warning: a molecule takes the Hamiltonian of the %s object, but not its choice of "
-            "roots or total spin. To hold the spin, add a spin penalty.",
-            name,
+            "warning: a molecule takes the Hamiltonian of the %s object, but not its roots.", name
         )

@@ -1,14 +1,20 @@
 """A molecule's Abelian symmetry, found from which of its integrals vanish."""
 
+from functools import reduce
 from itertools import combinations_with_replacement
 
 import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from qshard.arrays import Ints
-from qshard.chemistry.molecule import Molecule
+from qshard.chemistry.molecule import Molecule, Occupation
+from qshard.chemistry.occupation import reference_occupation
+from qshard.chemistry.point_groups import PointGroup
 
 _NEGLIGIBLE = 1e-7
 """Of the largest integral that moves electrons. A converged SCF leaves less of forbidden ones."""
+_LARGEST_FORBIDDEN = 1e-5
 
 
 def symmetry_labels(molecule: Molecule) -> Ints:
@@ -26,6 +32,8 @@ def symmetry_labels(molecule: Molecule) -> Ints:
     flips = np.concatenate([*hops, *(np.bitwise_xor.outer(*pair) for pair in pairs)], None)
     sizes = np.abs(np.concatenate([one, two], None)) * (flips != 0)
     flips = np.unique(flips[sizes > _NEGLIGIBLE * sizes.max()])
+    if molecule.target.irrep is not None:
+        flips = flips[label_of(flips, _irreps(molecule)) == 0]
     while len(flips := flips[flips != 0]):
         pivot = flips[0]
         lowest_bit = pivot & -pivot
@@ -33,3 +41,60 @@ def symmetry_labels(molecule: Molecule) -> Ints:
             np.where(each & lowest_bit, each ^ pivot, each) for each in (flips, labels)
         )
     return labels
+
+
+def with_point_group(molecule: Molecule, group: PointGroup) -> Molecule:
+    """The molecule stays as it is if its integrals do not have that symmetry."""
+    irreps = np.array(group.abelian.orbitals)
+    pairs = irreps[:, None] ^ irreps
+    forbidden = (
+        molecule.one_body[:, pairs != 0],
+        molecule.two_body[:, pairs[..., None, None] != pairs],
+    )
+    fits = abs(np.concatenate(forbidden, None)).max(initial=0) < _LARGEST_FORBIDDEN
+    return replace(molecule, point_group=group) if fits and not molecule.spinors else molecule
+
+
+def label_of(masks: Ints, labels: Ints) -> Ints:
+    """The symmetry of each determinant or excitation, given as a bit mask of spin orbitals."""
+    found = np.zeros_like(masks)
+    for mode, label in enumerate(labels.tolist()):
+        found ^= ((masks >> mode) & 1) * label
+    return found
+
+
+def determinant_of(occupation: Occupation, orbitals: int) -> int:
+    """As a bit mask, with all alpha orbitals first."""
+    return sum(1 << (spin * orbitals + k) for spin in (0, 1) for k in occupation[spin])
+
+
+def is_of_target(molecule: Molecule, *parts: Ints) -> NDArray[np.bool_]:
+    """Whether each determinant has the Abelian symmetry that the molecule's target asks for.
+
+    The determinants may be given as `parts` that broadcast, such as alpha and beta strings.
+    """
+    target, fits = molecule.target, np.ones(np.broadcast(*parts).shape, bool)
+
+    def found(labels: Ints) -> Ints:
+        return reduce(np.bitwise_xor, (label_of(part, labels) for part in parts))
+
+    if target.irrep is not None:
+        fits &= found(_irreps(molecule)) == target.irrep % 10
+    if target.keeps_reference and molecule.occupied:
+        reference, labels = (
+            determinant_of(molecule.occupied, molecule.orbitals),
+            symmetry_labels(molecule),
+        )
+        fits &= found(labels) == label_of(np.array([reference]), labels)
+    return fits
+
+
+def reference_irrep(molecule: Molecule) -> int:
+    """Of the reference determinant, in the Abelian subgroup of the molecule's point group."""
+    assert molecule.point_group
+    return molecule.point_group.irrep_of(*reference_occupation(molecule))
+
+
+def _irreps(molecule: Molecule) -> Ints:
+    assert molecule.point_group
+    return np.tile(molecule.point_group.abelian.orbitals, 2)

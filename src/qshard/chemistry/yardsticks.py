@@ -6,15 +6,16 @@ import numpy as np
 
 from qshard.arrays import Numbers
 from qshard.chemistry.amplitudes import fock_matrix, generalised_ccsd, unrestricted_ccsd
+from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.fci import (
     determinant_count,
-    exact_energy,
     most_determinants,
     require_within_limit,
+    target_energy,
 )
 from qshard.chemistry.lattices import SpinLattice
 from qshard.chemistry.molecule import Molecule, log
-from qshard.chemistry.occupation import filling, reference_energy
+from qshard.chemistry.occupation import filling, reference_energy, reference_occupation
 from qshard.errors import QshardError
 
 _CHEAP_DETERMINANTS = 1_000_000
@@ -30,12 +31,15 @@ class Yardstick(NamedTuple):
 
 
 def yardstick(molecule: Molecule | SpinLattice, exact: bool | None = None) -> Yardstick:
-    """Full CI if `exact`, or by default if it is cheap. Only a demand for it can fail."""
+    """Full CI if `exact`, or by default if it is cheap. Only a demand for it can fail.
+
+    Either is for the molecule's target.
+    """
     if isinstance(molecule, SpinLattice):
         is_wanted = molecule.state_count <= _CHEAP_DETERMINANTS if exact is None else exact
         return Yardstick(molecule.exact_energy() if is_wanted else None)
     if exact:
-        return Yardstick(exact_energy(molecule))
+        return Yardstick(target_energy(molecule))
     size = determinant_count(molecule)
     cheap = size <= min(_CHEAP_DETERMINANTS, most_determinants(molecule))
     if molecule.is_complex or molecule.spinors:
@@ -45,11 +49,22 @@ def yardstick(molecule: Molecule | SpinLattice, exact: bool | None = None) -> Ya
         )
     try:
         if exact is None and cheap:
-            return Yardstick(exact_energy(molecule))
+            return Yardstick(target_energy(molecule))
+        _require_one_determinant(molecule)
         return Yardstick(ccsd_t_energy=ccsd_t_energy(molecule))
     except QshardError as error:
         log.warning("warning: only the variance will show how accurate the energy is: %s.", error)
         return Yardstick()
+
+
+def _require_one_determinant(molecule: Molecule) -> None:
+    """CCSD(T) stays near its reference, which then mixes the target with other states."""
+    alpha, beta = map(set, reference_occupation(molecule))
+    axial = axial_momentum(molecule)
+    if (molecule.target.multiplicity and alpha - beta and beta - alpha) or (
+        axial and axial.wanted > 1
+    ):
+        raise QshardError("CCSD(T) cannot describe this state, which needs several determinants")
 
 
 def require_exact_in_reach(system: Molecule | SpinLattice) -> None:

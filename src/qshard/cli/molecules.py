@@ -56,6 +56,13 @@ class MoleculeOptions:
     basis: Annotated[str | None, _about("Molecule", "Any of PySCF's; sto-3g by default.")] = None
     charge: Annotated[int | None, _about("Molecule", "The total charge; 0 by default.")] = None
     spin: Annotated[int | None, _about("Molecule", "Unpaired electrons; 0 by default.")] = None
+    multiplicity: Annotated[
+        int | None, _about("Molecule", "2S + 1 of the wanted state; spin + 1 by default.")
+    ] = None
+    irrep: Annotated[
+        str | None,
+        _about("Molecule", "Its symmetry, such as B1, or an FCIDUMP's number.", metavar="NAME"),
+    ] = None
     active_space: Annotated[
         str | None, _about("Molecule", "Lower orbitals are frozen.", metavar="ELECTRONS,ORBITALS")
     ] = None
@@ -85,6 +92,8 @@ class MoleculeOptions:
             orbitals=integers(self.orbitals, "--orbitals"),
             avas=None if self.avas is None else [each.strip() for each in self.avas.split(",")],
             occupied=occupied,
+            multiplicity=self.multiplicity,
+            irrep=self.irrep,
         )
 
 
@@ -207,6 +216,7 @@ def ansatz(
     from qshard.api.choices import completed
     from qshard.api.inputs import load_operator, show_reference
     from qshard.api.molecules import usual_ansatz
+    from qshard.api.targets import aim_at
 
     if circuit.ansatz == "adapt":
         raise InputError("adapt's circuit grows in training. Use qshard solve, then qshard export")
@@ -214,6 +224,7 @@ def ansatz(
     settings = completed(
         qshard.AnsatzSettings, circuit.fields(seed), {"name": usual_ansatz(molecule)}
     )
+    molecule = aim_at(molecule, False, settings.spin_order).system
     built = settings.build(molecule)
     operator = load_operator(molecule, settings.spin_order)
     files = {
@@ -270,6 +281,9 @@ def _show(solution: "Solution", as_json: bool, on_lattice: bool = False) -> None
         print_json(solution)
         return
     rows = [("reference energy", f"{solution.reference_energy:.10f}")]
+    if solution.state:
+        reached = "converged" if solution.converged else "not converged"
+        rows.insert(0, ("state", f"the lowest {solution.state}, {reached}"))
     rows.append(("trained energy", f"{solution.energy:.10f}"))
     if (error := solution.error) is not None and solution.exact_energy is not None and on_lattice:
         rows += [("exact energy", f"{solution.exact_energy:.10f}"), ("error", f"{error:.3g}")]
@@ -297,6 +311,8 @@ def _show(solution: "Solution", as_json: bool, on_lattice: bool = False) -> None
 def _advice(solution: "Solution") -> str | None:
     if solution.error is not None and solution.error < CHEMICAL_ACCURACY:
         return None
+    if solution.status.stalled:
+        return "The optimizer has stalled. Try another --optimizer, --start or --ansatz."
     if not solution.status.converged:
         return "The energy may still fall: run the same command with more --steps."
     return (

@@ -149,16 +149,18 @@ class TuningOptions:
         return {"name": optimizer} | asdict(self)
 
 
-def _penalty(text: str) -> Any:
+def _penalty(text: str, default: str = "0") -> Any:
     panel = "Penalties for a molecule, in hartree"
-    return Option(help=text, min=0, show_default="0", rich_help_panel=panel)
+    return Option(help=text, min=0, show_default=default, rich_help_panel=panel)
 
 
 @dataclass
 class PenaltyOptions:
     number_penalty: Annotated[float | None, _penalty("Times the squared error in N.")] = None
     sz_penalty: Annotated[float | None, _penalty("Times the squared error in Sz.")] = None
-    spin_penalty: Annotated[float | None, _penalty("Times S^2 above its lowest value.")] = None
+    spin_penalty: Annotated[
+        float | None, _penalty("Times S^2 above its lowest value.", "0; for solve, what is needed")
+    ] = None
 
     @property
     def weights(self) -> dict[str, float | None]:

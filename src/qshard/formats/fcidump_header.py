@@ -1,11 +1,10 @@
 """The Fortran namelist at the top of an FCIDUMP, which says what its records mean."""
 
 import re
-from functools import reduce
-from operator import xor
 
 from qshard.chemistry.molecule import Molecule, log
-from qshard.chemistry.occupation import reference_occupation
+from qshard.chemistry.point_groups import PointGroup
+from qshard.chemistry.symmetry import with_point_group
 from qshard.errors import InputError
 
 _KEY = re.compile(r"\b([A-Za-z]\w*)\s*=")
@@ -52,10 +51,14 @@ class FcidumpHeader:
         """Whether a record for (pq|rs) says nothing about (qp|rs)."""
 
     def with_stated_occupation(self, molecule: Molecule, source: str) -> Molecule:
-        """Molpro's OCC and CLOSED count the filled orbitals of each symmetry."""
-        irreps, state = self._integers("ORBSYM"), self._integers("ISYM")
-        if len(irreps) != molecule.orbitals or not set(irreps) <= set(range(1, 9)):
+        """Molpro's OCC and CLOSED count the filled orbitals of each irrep. ISYM is the state's."""
+        irreps, state = self._integers("ORBSYM"), max(self._integers("ISYM"), default=0)
+        if len(irreps) != molecule.orbitals or min(irreps) < 0:
             return molecule
+        if not set(irreps) <= set(range(1, 9)):  # PySCF's numbers, beside which ISYM is always 1.
+            return with_point_group(
+                molecule, PointGroup.of("ORBSYM from 0", (k % 10 % 8 for k in irreps))
+            )
         places = [(irrep, irreps[:orbital].count(irrep)) for orbital, irrep in enumerate(irreps)]
         alpha, beta = (
             [k for k, (irrep, place) in enumerate(places) if place < sum(counts[irrep - 1 : irrep])]
@@ -63,17 +66,14 @@ class FcidumpHeader:
         )
         if alpha and (len(alpha), len(beta)) == molecule.electrons:
             molecule = molecule.with_occupation(alpha, beta)
-        if state and state[0] > 1:  # Many writers put 1 whatever the state.
-            filled = (orbital for each in reference_occupation(molecule) for orbital in each)
-            found = 1 + reduce(xor, (irreps[orbital] - 1 for orbital in filled), 0)
-            if found != state[0]:
-                log.warning(
-                    "warning: %s asks for ISYM=%d, but the reference determinant has symmetry %d. "
-                    "Choose one of that symmetry with --occupied.",
-                    source,
-                    state[0],
-                    found,
-                )
+        if max(irreps) > 1 or state > 1:
+            molecule = with_point_group(molecule, PointGroup.of("ORBSYM", (k - 1 for k in irreps)))
+        if molecule.point_group and (state > 1 or (state == 1 and molecule.occupied is None)):
+            return molecule.with_target(irrep=state)
+        if state > 1:
+            log.warning(
+                "warning: %s has ISYM=%d, but its ORBSYM does not fit its integrals.", source, state
+            )
         return molecule
 
     def _electrons(self) -> tuple[int, int]:

@@ -1,0 +1,240 @@
+"""Trains circuits until there is evidence that one prepares a molecule's target state."""
+
+import secrets
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+import numpy as np
+
+from qshard.api.analysis import Analysis, analyze
+from qshard.api.choices import Fields
+from qshard.api.connection import Connection, Resources, log
+from qshard.api.evaluation import evaluate
+from qshard.api.molecules import AnsatzSettings
+from qshard.api.runs import trained_circuit
+from qshard.api.training import train
+from qshard.arrays import Floats
+from qshard.chemistry import Ansatz, Molecule, jordan_wigner
+from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.operators import spin_weight, state_penalty
+from qshard.chemistry.pools import build_pool
+from qshard.chemistry.states.evidence import TOLERATED_CONTAMINATION, Expectation
+from qshard.chemistry.states.start import START_WEIGHT, leading_ansatz, penalty_shift
+from qshard.chemistry.states.survey import DEGENERATE, Level, lowest_levels
+from qshard.chemistry.symmetry import determinant_of, label_of, symmetry_labels
+from qshard.errors import QshardError
+from qshard.model.circuit import Circuit
+from qshard.model.pauli import PauliSum
+
+TOLERANCE = 1e-5
+"""In hartree."""
+_GRADIENT_TOLERANCE = 1e-6
+_RESPONSE_STEPS = 12
+"""Between two small orbital steps, the state need only follow roughly."""
+_REFIT_STEPS = 30
+"""Before ADAPT-VQE goes on, so that it adds no gates for what the old ones can do."""
+_START_WEIGHTS = START_WEIGHT, 0.99
+_MOST_LEVELS = 6
+
+
+@dataclass(frozen=True, eq=False)
+class TrainedState:
+    """A circuit for one state of a molecule."""
+
+    molecule: Molecule
+    """With the electrons that the circuit prepares, whose Sz is the state's spin."""
+    circuit: Circuit
+    params: Floats
+    analysis: Analysis
+    """With the density matrices."""
+    penalty: PauliSum
+    """What was added to the Hamiltonian in training."""
+    doubt: str | None = None
+    """Why the state is not shown to be the target, or None if it is."""
+
+    @property
+    def energy(self) -> float:
+        """Without the penalty."""
+        assert self.analysis.energy is not None
+        return self.analysis.energy
+
+
+@dataclass(frozen=True)
+class StateSearch:
+    """`steps` bounds each run. If `persists`, ADAPT-VQE goes on while the evidence is lacking."""
+
+    ansatz: AnsatzSettings
+    steps: int
+    persists: bool
+    least_spin_penalty: float
+    connection: Connection
+    resources: Resources
+
+    def lowest(self, molecule: Molecule, earlier: TrainedState | None) -> TrainedState:
+        """Each state that the survey cannot rule out is trained, `earlier`'s first."""
+        levels = lowest_levels(molecule)
+        levels.sort(key=lambda level: not (earlier and _has_symmetry_of(level, earlier)))
+        best, tried = self._reached(levels[0], earlier), 1
+        for level in levels[1:]:
+            if level.least > best.energy - TOLERANCE or (best.doubt and level.space.is_exact):
+                continue
+            if tried == _MOST_LEVELS:
+                return replace(best, doubt=best.doubt or "too many other states lie close to it")
+            other, tried = self._reached(level, None), tried + 1
+            if other.energy < best.energy - DEGENERATE:
+                best = other
+        return best
+
+    def followed(self, molecule: Molecule, earlier: TrainedState) -> TrainedState:
+        """A few steps on the circuit as it is, for integrals that have changed a little."""
+        start = Ansatz(earlier.circuit, earlier.params)
+        objective = jordan_wigner(molecule, self.ansatz.spin_order) + earlier.penalty
+        found = self._trained(objective, start, _RESPONSE_STEPS)
+        return self.analysed(molecule, found, earlier.penalty)
+
+    def analysed(
+        self, molecule: Molecule, found: Ansatz, penalty: PauliSum, unit: PauliSum | None = None
+    ) -> TrainedState:
+        """With the mean of a `unit` penalty, the variance is measured too."""
+        analysis = analyze(
+            *(found.circuit, molecule, found.params),
+            observables=[unit] if unit else [],
+            variance=unit is not None,
+            density_matrices=True,
+            spin_order=self.ansatz.spin_order,
+            **self.resources,
+        )
+        return TrainedState(molecule, found.circuit, found.params, analysis, penalty)
+
+    def _reached(self, level: Level, earlier: TrainedState | None) -> TrainedState:
+        """An incomplete survey may not have seen how low an unwanted state lies."""
+        least = self.least_spin_penalty / spin_weight(level.molecule)
+        shift = max(penalty_shift(level, level.space.lowest_unwanted()), least)
+        state = self._best_attempt(level, earlier, shift)
+        if _is_contaminated(state) and shift < level.space.shift:
+            return self._best_attempt(level, None, level.space.shift)
+        return state
+
+    def _best_attempt(
+        self, level: Level, earlier: TrainedState | None, shift: float
+    ) -> TrainedState:
+        order, expected = self.ansatz.spin_order, Expectation.of(level)
+        unit = state_penalty(level.molecule, axial_momentum(level.molecule), order)
+        objective, ends = jordan_wigner(level.molecule, order) + shift * unit, []
+        for molecule, found in self._attempts(level, objective, earlier):
+            state = self.analysed(molecule, found, shift * unit, unit)
+            (contamination,), variance = state.analysis.observables, state.analysis.variance
+            value = state.energy + shift * contamination
+            state = replace(state, doubt=expected.doubt(value, variance, contamination, TOLERANCE))
+            log.debug(
+                "%d angles reach %.8f: %s", len(found.params), value, state.doubt or "converged"
+            )
+            if state.doubt is None or (_is_contaminated(state) and shift < level.space.shift):
+                return state
+            ends.append((value, state))
+        return min(ends, key=lambda end: end[0])[1]
+
+    def _attempts(
+        self, level: Level, objective: PauliSum, earlier: TrainedState | None
+    ) -> Iterator[tuple[Molecule, Ansatz]]:
+        """Trained circuits, each with the molecule that has its first determinant."""
+        earlier = earlier if earlier and _has_symmetry_of(level, earlier) else None
+        if self.ansatz.name != "adapt":
+            yield level.molecule, self._fixed(level.molecule, objective, earlier)
+            return
+        if earlier and earlier.molecule.occupied and len(earlier.params):
+            molecule = level.molecule.with_occupation(*earlier.molecule.occupied)
+            start = self._trained(objective, Ansatz(earlier.circuit, earlier.params), _REFIT_STEPS)
+            cold = leading_ansatz(level, self.ansatz.spin_order, _START_WEIGHTS[0])[1]
+            if self._energy(objective, start) < self._energy(objective, cold):
+                yield from self._grown(molecule, objective, start, is_paired=False)
+                if not self.persists:
+                    return
+        for weight in _START_WEIGHTS[: 1 + self.persists]:
+            molecule, start = leading_ansatz(level, self.ansatz.spin_order, weight)
+            yield from self._grown(molecule, objective, start, is_paired=not len(start.params))
+
+    def _grown(
+        self, molecule: Molecule, objective: PauliSum, start: Ansatz, is_paired: bool
+    ) -> Iterator[tuple[Molecule, Ansatz]]:
+        """Later runs free the two spins from each other, and have tighter limits."""
+        limits = self.ansatz.limits
+        for _ in range(3 if self.persists else 1):
+            name = self.ansatz.pool or "fermionic"
+            pool = build_pool(name, molecule, self.ansatz.spin_order, is_paired)
+            if pool.parameters:
+                start = self._trained(objective, start, self.steps, pool, limits)
+            yield molecule, start
+            limits = {**limits, "pool_gain": limits["pool_gain"] / 30, "pool_gradient": 1e-7}
+            is_paired = False
+
+    def _fixed(
+        self, molecule: Molecule, objective: PauliSum, earlier: TrainedState | None
+    ) -> Ansatz:
+        """The circuit is built anew, since these integrals may allow other excitations."""
+        starts = [cold := self.ansatz.build(molecule)]
+        if earlier and earlier.molecule.occupied == molecule.occupied:
+            known = dict(zip(earlier.circuit.parameters, earlier.params.tolist(), strict=True))
+            warm = map(known.get, cold.circuit.parameters, cold.params.tolist())
+            starts.append(Ansatz(cold.circuit, np.array([*warm], float)))
+            starts.sort(key=lambda start: self._energy(objective, start))
+        return self._trained(objective, starts[0], self.steps)
+
+    def _energy(self, objective: PauliSum, ansatz: Ansatz) -> float:
+        return evaluate(ansatz.circuit, objective, ansatz.params, **self.resources).energy
+
+    def _trained(
+        self,
+        objective: PauliSum,
+        start: Ansatz,
+        steps: int,
+        pool: Circuit | None = None,
+        limits: Fields | None = None,
+    ) -> Ansatz:
+        if not (pool or len(start.params)):
+            return start
+        with self._temporary_run() as run:
+            train(
+                *(start.circuit, objective, start.params),
+                run=run,
+                steps=steps,
+                optimizer={"name": "lbfgs", "gradient_tolerance": _GRADIENT_TOLERANCE},
+                pool=pool,
+                limits=limits,
+                **self.resources,
+            )
+            return Ansatz(*trained_circuit(run, cluster=self.connection))
+
+    @contextmanager
+    def _temporary_run(self) -> Iterator[str]:
+        client = self.connection.client
+        if self.connection.cluster_file:
+            name = f"fcisolver-{secrets.token_hex(6)}"
+            try:
+                yield name
+            finally:
+                with suppress(QshardError):  # It may not exist, or the cluster may be gone.
+                    client.stop(name)
+                    client.delete(name)
+            return
+        with tempfile.TemporaryDirectory(prefix="qshard-") as folder:
+            try:
+                yield (name := str(Path(folder, "run")))
+            finally:
+                client.release(name)
+
+
+def _is_contaminated(state: TrainedState) -> bool:
+    return state.analysis.observables[0] > TOLERATED_CONTAMINATION
+
+
+def _has_symmetry_of(level: Level, state: TrainedState) -> bool:
+    new, old = level.molecule, state.molecule
+    if (new.orbitals, new.electrons) != (old.orbitals, old.electrons):
+        return False
+    assert new.occupied and old.occupied
+    move = determinant_of(new.occupied, new.orbitals) ^ determinant_of(old.occupied, new.orbitals)
+    return not label_of(np.array([move]), symmetry_labels(new))[0]

@@ -1,0 +1,155 @@
+"""Chooses the state that `solve` trains for, and with it the reference, start and penalties."""
+
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.api.connection import log
+from qshard.api.notes import ChosenState, Penalties
+from qshard.chemistry import Ansatz, Molecule, SpinLattice, SpinOrder, reference_energy
+from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.operators import spin_weight
+from qshard.chemistry.point_groups import Target
+from qshard.chemistry.states.evidence import Expectation
+from qshard.chemistry.states.start import START_WEIGHT, leading_ansatz, penalty_shift
+from qshard.chemistry.states.survey import Level, lowest_levels, state_name
+from qshard.chemistry.symmetry import (
+    determinant_of,
+    is_of_target,
+    label_of,
+    reference_irrep,
+    symmetry_labels,
+)
+from qshard.units import CHEMICAL_ACCURACY
+
+_LEAST_WEIGHT = 0.02
+_NOTICEABLE = 1e-5
+
+
+class Aim(NamedTuple):
+    """How a new run sets out for a state."""
+
+    system: Molecule | SpinLattice
+    """With the reference determinant, and the state as its target."""
+    state: ChosenState | None = None
+    penalties: Penalties = Penalties()
+    start: Ansatz | None = None
+    """For ADAPT-VQE, if the reference alone may lead to another state."""
+
+
+def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -> Aim:
+    """The spin is the least that Sz allows, and the symmetry by default that of the lowest state.
+
+    `grows` is for ADAPT-VQE, which can reach any state that lies below its start.
+    """
+    if isinstance(system, SpinLattice) or system.spinors:
+        return Aim(system)
+    asked, (alpha, beta) = system.target, system.electrons
+    if system.on_sites and not asked.multiplicity:
+        return Aim(system)
+    multiplicity = abs(alpha - beta) + 1 if system.restricted else None
+    wanted = replace(system, target=replace(asked, multiplicity=multiplicity))
+    lowest = lowest_levels(replace(system, target=Target()))
+    levels = [each for each in lowest if _is_target(each, wanted)] or lowest_levels(wanted)
+    level = next((each for each in levels if _weight(each, each, system) is not None), levels[0])
+    _report_lower(lowest[0], level, wanted, asked)
+
+    molecule, start = level.molecule, None
+    weight, largest = _weight(level, level, system), float(abs(level.amplitudes).max() ** 2)
+    if system.occupied and weight is not None and (asked.keeps_reference or weight > largest / 10):
+        molecule = molecule.with_occupation(*system.occupied)
+    if grows and _is_ambiguous(level, molecule):
+        molecule, start = leading_ansatz(level, spin_order, START_WEIGHT)
+    molecule = replace(molecule, target=Target(multiplicity, asked.irrep, keeps_reference=True))
+
+    higher_spins = [each.least for each in lowest if _has_higher_spin(each, level)]
+    unwanted = min([level.space.lowest_unwanted(), *higher_spins])
+    reach = reference_energy(molecule) if grows else level.root.energy + CHEMICAL_ACCURACY
+    shift = penalty_shift(level, unwanted) if unwanted < reach else 0.0
+    penalties = Penalties(
+        spin_squared=shift * spin_weight(molecule) if multiplicity else 0.0,
+        lz=shift if axial_momentum(molecule) else 0.0,
+    )
+    assert molecule.occupied
+    state = ChosenState(_name(molecule), molecule.occupied, multiplicity, Expectation.of(level))
+    return Aim(molecule, state, penalties, start)
+
+
+def aim_of_run(system: Molecule | SpinLattice, state: ChosenState | None) -> Aim:
+    """That of a stored run. If its state is not one of `system`, the run will be refused."""
+    if state is None or isinstance(system, SpinLattice):
+        return Aim(system)
+    filled = {*state.occupied[0], *state.occupied[1]}
+    if tuple(map(len, state.occupied)) != system.electrons or filled - {*range(system.orbitals)}:
+        return Aim(system)
+    target = Target(state.multiplicity, system.target.irrep, keeps_reference=True)
+    return Aim(replace(system, occupied=state.occupied, target=target), state)
+
+
+def _is_target(level: Level, wanted: Molecule) -> bool:
+    """Of a level that was found with any spin and symmetry, and so with any angular momentum."""
+    return (
+        level.space.molecule.electrons == wanted.electrons
+        and bool(is_of_target(wanted, level.space.determinants[:1])[0])
+        and axial_momentum(wanted) is None
+    )
+
+
+def _weight(level: Level, state: Level, molecule: Molecule) -> float | None:
+    """Of the molecule's reference in a `state`. None if it has not the level's symmetry."""
+    if molecule.occupied is None:
+        return None
+    reference = determinant_of(molecule.occupied, molecule.orbitals)
+    determinants = level.space.determinants
+    if label_of(determinants[:1] ^ reference, symmetry_labels(level.space.molecule))[0]:
+        return None
+    return float(np.sum(abs(state.amplitudes[determinants == reference]) ** 2))
+
+
+def _is_ambiguous(level: Level, molecule: Molecule) -> bool:
+    """Whether the reference has much of another low state, or other spins, or little of this."""
+    assert molecule.occupied
+    alpha, beta = map(set, molecule.occupied)
+    others = (Level(level.space, root) for root in level.space.roots if root is not level.root)
+    rival = max((_weight(level, each, molecule) or 0.0 for each in others), default=0.0)
+    is_mixed = molecule.restricted and not (alpha <= beta or beta <= alpha)
+    return is_mixed or (_weight(level, level, molecule) or 0.0) < max(2 * rival, _LEAST_WEIGHT)
+
+
+def _has_higher_spin(other: Level, level: Level) -> bool:
+    """And the same spatial symmetry, which only the singly filled orbitals have."""
+    count, labels = level.molecule.orbitals, symmetry_labels(level.space.molecule)
+    both = other.space.determinants[:1] ^ level.space.determinants[:1]
+    is_higher = other.molecule.electrons != level.molecule.electrons
+    return is_higher and not label_of(both ^ both >> count, labels[:count])[0]
+
+
+def _report_lower(lowest: Level, level: Level, wanted: Molecule, asked: Target) -> None:
+    """It is a warning unless the user has chosen what tells the two states apart."""
+    if lowest.most > level.least - _NOTICEABLE:
+        return
+    other, options = lowest.molecule, []
+    if other.electrons != wanted.electrons:
+        options.append(f"--multiplicity {other.target.multiplicity}")
+    is_chosen = bool(options and asked.multiplicity)
+    if not (options and _has_higher_spin(lowest, level)):
+        is_chosen |= bool(asked.irrep)
+        if (group := other.point_group) and not group.is_linear:
+            options.append(f"--irrep {group.irrep_name(reference_irrep(other))}")
+    name = _name(other) + " of another symmetry" * (not options)
+    advice = f"; {' '.join(options)} chooses it" * bool(options)
+    gap = 1000 * (level.estimate - lowest.estimate)
+    message = f"{name} lies about {gap:.3g} mHa below the {_name(level.molecule)}{advice}."
+    if is_chosen:
+        log.info("A %s", message)
+    else:
+        log.warning("warning: a %s", message)
+
+
+def _name(molecule: Molecule) -> str:
+    """With the reference's irrep, if the target has none."""
+    group, target = molecule.point_group, molecule.target
+    if group and target.irrep is None and not group.is_linear and any(group.orbitals):
+        molecule = replace(molecule, target=replace(target, irrep=reference_irrep(molecule)))
+    return state_name(molecule)

@@ -1,0 +1,1 @@
+"""Finds which state is wanted, and what a circuit needs to reach it."""

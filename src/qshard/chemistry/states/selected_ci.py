@@ -1,0 +1,198 @@
+"""Selected configuration interaction (CIPSI) for the lowest states of one spin and symmetry.
+
+A determinant is a bit mask with all alpha orbitals first.
+"""
+
+import math
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints, Numbers
+from qshard.chemistry.fci import strings_of
+from qshard.chemistry.molecule import Molecule
+from qshard.chemistry.occupation import diagonal_energies
+from qshard.chemistry.symmetry import label_of
+from qshard.model.pauli import PauliSum
+
+_ROOTS = 4
+_FIRST_SHIFT, _MOST_RAISES = 0.5, 4
+_MOST_COUPLINGS = 2_000_000
+"""Bounds the work of the second-order correction, which starts from the largest determinants."""
+
+
+class Couplings:
+    """A Pauli sum's matrix elements between determinants."""
+
+    def __init__(self, operator: PauliSum) -> None:
+        x, self._z = np.append(0, operator.x), np.append(0, operator.z)
+        phases = np.array([1, 1j, -1, -1j])[np.bitwise_count(x & self._z) % 4]
+        values = np.append(operator.constant, operator.coefficients) * phases
+        self._values = values if values.imag.any() else values.real
+        self.flips, self._starts, self._sizes = np.unique(x, return_index=True, return_counts=True)
+
+    def elements(self, sources: Ints, flips: Ints) -> Numbers:
+        """From each source to the determinant that the flip of that number makes of it."""
+        sizes = self._sizes[flips]
+        firsts = np.cumsum(sizes) - sizes
+        terms = np.arange(sizes.sum()) + np.repeat(self._starts[flips] - firsts, sizes)
+        is_odd = np.bitwise_count(np.repeat(sources, sizes) & self._z[terms]) & 1
+        values = self._values[terms] * (1 - 2 * is_odd.view(np.int8))
+        return np.add.reduceat(values, firsts) if len(values) else values
+
+    def matrix(self, determinants: Ints) -> Numbers:
+        differences = determinants[:, None] ^ determinants
+        is_near = np.bitwise_count(differences) <= np.bitwise_count(self.flips).max()
+        rows, columns = np.nonzero(np.tril(is_near))
+        flips = self.flips.searchsorted(differences[rows, columns]) % len(self.flips)
+        found = self.flips[flips] == differences[rows, columns]
+        rows, columns, flips = rows[found], columns[found], flips[found]
+        matrix = np.zeros(differences.shape, self._values.dtype)
+        matrix[rows, columns] = self.elements(determinants[columns], flips)
+        return matrix + np.tril(matrix, -1).conj().T
+
+
+class Root(NamedTuple):
+    """An eigenstate within the selected determinants, of the Hamiltonian plus the penalty."""
+
+    energy: float
+    correction: float
+    """What the other determinants add in second order. It is 0 if there are none."""
+    amplitudes: Numbers
+    is_wanted: bool
+    """Whether it has the spin and angular momentum that the penalty asks for."""
+
+
+class SelectedCi:
+    """`candidates` are determinants of one symmetry, lowest first, and all of them if `is_whole`.
+
+    The `penalty` is 0 on the wanted states, and at least 1 on the others. Its weight, `shift`, is
+    raised until a wanted state is the lowest.
+    """
+
+    def __init__(
+        self,
+        molecule: Molecule,
+        operators: tuple[Couplings, Couplings],
+        labels: Ints,
+        candidates: Ints,
+        is_whole: bool,
+    ) -> None:
+        self.molecule, (self._hamiltonian, self._penalty) = molecule, operators
+        self._labels, self._candidates, self._is_whole = labels, candidates, is_whole
+        self.determinants = self._promising = np.zeros(0, np.int64)
+        self.roots: list[Root] = []
+        self.shift = _FIRST_SHIFT
+        self.lowest_determinant = float(determinant_energies(molecule, candidates[:1])[0])
+        self.last_change = 0.0
+        """Of the lowest corrected energy, in the last growth."""
+
+    def is_within(self, size: int) -> bool:
+        """Whether so many determinants are all that there are."""
+        return self._is_whole and len(self._candidates) <= size
+
+    @property
+    def is_exact(self) -> bool:
+        return self.is_within(len(self.determinants))
+
+    def grow(self, size: int) -> None:
+        """To about `size` determinants."""
+        if self.is_exact:
+            return
+        if self.is_within(size):
+            self.determinants = np.sort(self._candidates)
+        else:
+            # Low determinants join in any case, for states of a symmetry that no label shows.
+            lowest = self._candidates[: size // 8]
+            wanted = self.determinants, lowest, self._promising[:size], self._candidates[:size]
+            self.determinants = self._with_spin_partners(np.concatenate(wanted), size)
+        self._matrices = [op.matrix(self.determinants) for op in (self._hamiltonian, self._penalty)]
+        hamiltonian, penalty = self._matrices
+        for raises in range(_MOST_RAISES + 1):
+            self.shift = _FIRST_SHIFT * 4**raises
+            energies, vectors = np.linalg.eigh(hamiltonian + self.shift * penalty)
+            energies, vectors = energies[:_ROOTS], vectors[:, :_ROOTS]
+            is_wanted = _means(penalty, vectors) < 0.5
+            if is_wanted[0]:
+                break
+        corrections = np.zeros(len(energies)) if self.is_exact else self._perturb(energies, vectors)
+        fields = energies.tolist(), corrections.tolist(), vectors.T, is_wanted.tolist()
+        earlier = [root.energy + root.correction for root in self.roots if not self.is_exact]
+        self.last_change = abs(min(earlier) - min(energies + corrections)) if earlier else 0.0
+        self.roots = list(map(Root, *fields))
+
+    def lowest_unwanted(self) -> float:
+        """The least energy, without the penalty, of a state that the penalty raises."""
+        hamiltonian, penalty = self._matrices
+        nudge = 1e-6  # It keeps degenerate states of different spin apart.
+        energies, vectors = np.linalg.eigh(hamiltonian + nudge * penalty)
+        return float(energies[_means(penalty, vectors) >= 0.5].min(initial=np.inf))
+
+    def _perturb(self, energies: Floats, vectors: Numbers) -> Floats:
+        """Epstein-Nesbet corrections. It also ranks the determinants that give them."""
+        count = max(_MOST_COUPLINGS // len(self._hamiltonian.flips), 1)
+        importance = 0.3 ** np.minimum(np.arange(len(energies)), 1)
+        largest = np.argsort(-(abs(vectors) ** 2) @ importance, kind="stable")[:count]
+        parts = [self._leaving(op, largest) for op in (self._hamiltonian, self._penalty)]
+        sources, targets, values = map(np.concatenate, zip(*parts, strict=True))
+        values[len(parts[0][0]) :] *= self.shift
+        outside, places = np.unique(targets, return_inverse=True)
+        diagonal, gains = determinant_energies(self.molecule, outside), []
+        for energy, vector in zip(energies, vectors.T, strict=True):
+            terms = values * vector[sources]
+            squares = sum(
+                np.bincount(places, x, len(outside)) ** 2 for x in (terms.real, terms.imag)
+            )
+            half = abs(diagonal - energy) / 2
+            gains.append(np.sqrt(half * half + squares) - half)  # As for two levels: bounded.
+        scores = importance @ np.array(gains)
+        self._promising = outside[np.argsort(-scores, kind="stable")[: np.count_nonzero(scores)]]
+        return np.asarray(-np.sum(gains, axis=1))
+
+    def _leaving(self, operator: Couplings, among: Ints) -> tuple[Ints, Ints, Numbers]:
+        """Sources, targets and elements, to determinants of this symmetry outside the selection."""
+        sources, alpha = self.determinants[among], (1 << self.molecule.orbitals) - 1
+        (allowed,) = np.nonzero(label_of(operator.flips, self._labels) == 0)
+        targets, (up, down) = sources[:, None] ^ operator.flips[allowed], self.molecule.electrons
+        fits = (np.bitwise_count(targets & alpha) == up) & (np.bitwise_count(targets) == up + down)
+        rows, columns = np.nonzero(fits)
+        is_new = ~np.isin(targets[rows, columns], self.determinants)
+        rows, columns = rows[is_new], columns[is_new]
+        values = operator.elements(sources[rows], allowed[columns])
+        return among[rows], targets[rows, columns], values
+
+    def _with_spin_partners(self, wanted: Ints, size: int) -> Ints:
+        """The first of `wanted`, each with the other spins on its open shells unless too many."""
+        count, chosen = self.molecule.orbitals, set[int]()
+        for determinant in wanted.tolist():
+            if determinant in chosen:
+                continue
+            if len(chosen) >= size:
+                break
+            alpha, beta = determinant & ((1 << count) - 1), determinant >> count
+            open_shells, ups = alpha ^ beta, (alpha & ~beta).bit_count()
+            if not self.molecule.restricted or math.comb(open_shells.bit_count(), ups) > size // 2:
+                chosen.add(determinant)
+                continue
+            bits = np.array([1 << k for k in range(count) if open_shells >> k & 1], np.int64)
+            up = _arrangements(len(bits), ups) @ bits
+            partners = (alpha & beta | up) | (alpha & beta | open_shells ^ up) << count
+            is_alike = label_of(partners ^ determinant, self._labels) == 0
+            chosen.update(partners[is_alike].tolist())
+        return np.array(sorted(chosen), np.int64)
+
+
+def determinant_energies(molecule: Molecule, determinants: Ints) -> Floats:
+    single, pair = diagonal_energies(molecule)
+    filled = ((determinants[:, None] >> np.arange(molecule.qubits)) & 1).astype(float)
+    return np.asarray(molecule.constant + ((filled @ pair / 2 + single) * filled).sum(axis=1))
+
+
+@cache
+def _arrangements(places: int, ones: int) -> Ints:
+    return (strings_of(places, ones)[:, None] >> np.arange(places)) & 1
+
+
+def _means(matrix: Numbers, vectors: Numbers) -> Floats:
+    return np.asarray((vectors.conj() * (matrix @ vectors)).sum(axis=0).real)

@@ -1,0 +1,37 @@
+"""What training needs to reach a surveyed state: where to start, and which states to raise."""
+
+import numpy as np
+
+from qshard.chemistry.ansatz.builder import Ansatz, MolecularBuilder, excitation
+from qshard.chemistry.molecule import Molecule, SpinOrder
+from qshard.chemistry.states.leading import Excitation, leading_excitations
+from qshard.chemistry.states.survey import Level, occupation_of
+
+START_WEIGHT = 0.8
+_CLEARANCE = 0.1
+"""In hartree, between the wanted state and the lowest that a penalty raises."""
+
+
+def leading_ansatz(level: Level, spin_order: SpinOrder, weight: float) -> tuple[Molecule, Ansatz]:
+    """A circuit that has this `weight` in the level, and the molecule with its first determinant.
+
+    One determinant may have as much of another state, at which training could end.
+    """
+    molecule, moves = level.molecule, list[Excitation]()
+    if not np.iscomplexobj(level.amplitudes):
+        first, moves = leading_excitations(level.space.determinants, level.amplitudes.real, weight)
+        molecule = molecule.with_occupation(*occupation_of(first, molecule.orbitals))
+    builder = MolecularBuilder(molecule, spin_order)
+    qubit = builder.qubit[0] + builder.qubit[1]
+    for number, (modes, amplitude) in enumerate(moves):
+        angle = builder.parameter(f"leading{number}", amplitude)
+        builder.gates.append(excitation(angle, *(qubit[mode] for mode in modes)))
+    return molecule, builder.finish()
+
+
+def penalty_shift(level: Level, unwanted: float) -> float:
+    """How far to raise states of other spin or momentum, of which the lowest is at `unwanted`.
+
+    Nearer states would slow training down, and so would a larger penalty.
+    """
+    return round(max(level.root.energy + _CLEARANCE - unwanted, 0.0), 3)

@@ -1,0 +1,197 @@
+"""Which spin and symmetry the wanted state has, from a small selected CI in each.
+
+The energy of a determinant does not tell: in C2 the lowest one belongs to an excited triplet.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from threadpoolctl import threadpool_limits
+
+from qshard.arrays import Ints, Numbers
+from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.fci import strings_of
+from qshard.chemistry.mapping import jordan_wigner
+from qshard.chemistry.molecule import Molecule, Occupation
+from qshard.chemistry.occupation import reference_occupation
+from qshard.chemistry.operators import state_penalty
+from qshard.chemistry.point_groups import Target, high_spin_electrons, multiplet_name
+from qshard.chemistry.states.selected_ci import Couplings, Root, SelectedCi, determinant_energies
+from qshard.chemistry.symmetry import is_of_target, label_of, symmetry_labels
+from qshard.errors import InputError
+
+SIZES = 64, 256, 1024
+"""Determinants in each round. Only those symmetries go on that may still have the lowest state."""
+DEGENERATE = 1e-6
+_NEAR, _FAR = 0.03, 0.2
+"""Margins in hartree: for a selected CI to grow, and for one to be started."""
+_MOST_STRINGS, _MOST_SYMMETRIES = 256, 32
+
+
+class Level(NamedTuple):
+    """An approximation of one low state."""
+
+    space: SelectedCi
+    root: Root
+    margin: float = 0.0
+    """How much lower a state may lie that the selected CI has missed."""
+
+    @property
+    def molecule(self) -> Molecule:
+        """With Sz = S, the largest determinant as its reference, and this state as its target."""
+        molecule = self.space.molecule
+        largest = self.space.determinants[abs(self.amplitudes).round(7).argmax()]
+        return molecule.with_occupation(*occupation_of(int(largest), molecule.orbitals))
+
+    @property
+    def amplitudes(self) -> Numbers:
+        return self.root.amplitudes
+
+    @property
+    def estimate(self) -> float:
+        return self.root.energy + self.root.correction
+
+    @property
+    def least(self) -> float:
+        """The state is taken to lie above this."""
+        return self.estimate - max(-self.root.correction, self.space.last_change) - self.margin
+
+    @property
+    def most(self) -> float:
+        """It lies below this."""
+        return self.root.energy
+
+
+def lowest_levels(molecule: Molecule) -> list[Level]:
+    """Those that may be the molecule's target, by their estimated energies.
+
+    They have the target's multiplicity, or else any that the molecule's Sz allows.
+    """
+    with threadpool_limits(1, "blas"):
+        hamiltonian = Couplings(jordan_wigner(molecule, "blocked"))
+        spaces = [
+            space
+            for each in _multiplicities(molecule)
+            for space in _spaces(_with_multiplicity(molecule, each), hamiltonian)
+        ]
+        best, correlation = math.inf, 0.0
+        for space in spaces:
+            if space.is_within(SIZES[-1]):
+                space.grow(SIZES[-1])
+            elif space.lowest_determinant - 2 * correlation < best + _FAR:
+                space.grow(SIZES[0])
+            for level in _levels([space])[:1]:
+                best, correlation = min(best, level.most), max(correlation, _correlation(level))
+        for size in SIZES[1:]:
+            best = min((level.most for level in _levels(spaces)), default=math.inf)
+            for space in spaces:
+                least = (each.least - _correlation(each) / 2 for each in _levels([space]))
+                if space.roots and min(least, default=-math.inf) < best + _NEAR:
+                    space.grow(size)
+    if not (levels := _contenders(_levels(spaces))):
+        raise InputError(f"the active space has no {state_name(molecule)}")
+    return levels
+
+
+def state_name(molecule: Molecule) -> str:
+    """Such as "triplet of symmetry B1", for its target."""
+    group, target = molecule.point_group, molecule.target
+    name = multiplet_name(target.multiplicity) if target.multiplicity else "state"
+    if group and target.irrep is not None:
+        return f"{name} of symmetry {group.irrep_name(target.irrep)}"
+    return name
+
+
+def occupation_of(determinant: int, orbitals: int) -> Occupation:
+    alpha, beta = (
+        tuple(k for k in range(orbitals) if determinant >> (first + k) & 1)
+        for first in (0, orbitals)
+    )
+    return alpha, beta
+
+
+def _levels(spaces: list[SelectedCi]) -> list[Level]:
+    """Degenerate ones keep their order, so that rounding does not choose between them."""
+    levels = [Level(space, root) for space in spaces for root in space.roots if root.is_wanted]
+    lowest = min((level.estimate for level in levels), default=0.0)
+    return sorted(levels, key=lambda level: (level.estimate - lowest) // DEGENERATE)
+
+
+def _contenders(levels: list[Level]) -> list[Level]:
+    """A few determinants describe a high spin better than a low one, so those get a margin."""
+    if not levels:
+        return []
+    best, spin = min(level.most for level in levels), _unpaired(levels[0])
+    for place, level in enumerate(levels):
+        if _unpaired(level) < spin and not level.space.is_exact:
+            levels[place], spin = level._replace(margin=_correlation(level) / 2), _unpaired(level)
+    return [level for level in levels if level.least < best + DEGENERATE]
+
+
+def _unpaired(level: Level) -> int:
+    return abs(level.space.molecule.electrons[0] - level.space.molecule.electrons[1])
+
+
+def _correlation(level: Level) -> float:
+    """Where it is large, a few determinants may miss a lower state altogether."""
+    return max(level.space.lowest_determinant - level.estimate, 0.0)
+
+
+def _multiplicities(molecule: Molecule) -> list[int | None]:
+    if molecule.target.multiplicity or not molecule.restricted:
+        return [molecule.target.multiplicity]
+    total, (alpha, beta) = sum(molecule.electrons), molecule.electrons
+    return [*range(abs(alpha - beta) + 1, min(total, molecule.qubits - total) + 2, 2)]
+
+
+def _with_multiplicity(molecule: Molecule, multiplicity: int | None) -> Molecule:
+    molecule = replace(molecule, target=replace(molecule.target, multiplicity=multiplicity))
+    alpha, beta = molecule.electrons
+    if multiplicity in (None, abs(alpha - beta) + 1):
+        return molecule
+    electrons = high_spin_electrons(alpha + beta, molecule.orbitals, multiplicity)
+    target = replace(molecule.target, keeps_reference=False)
+    return replace(molecule, electrons=electrons, occupied=None, target=target)
+
+
+def _spaces(molecule: Molecule, hamiltonian: Couplings) -> list[SelectedCi]:
+    """One for each symmetry that the target allows, in the order of their lowest determinants."""
+    determinants, is_whole = _low_determinants(molecule)
+    determinants = determinants[is_of_target(molecule, determinants)]
+    energies = determinant_energies(molecule, determinants)
+    determinants = determinants[np.argsort(energies.round(7), kind="stable")]
+    labels = symmetry_labels(molecule)
+    found = label_of(determinants, labels)
+    penalty = state_penalty(molecule, axial_momentum(molecule), "blocked")
+    operators = hamiltonian, Couplings(penalty)
+    return [
+        SelectedCi(molecule, operators, labels, determinants[found == found[first]], is_whole)
+        for first in np.sort(np.unique(found, return_index=True)[1])[:_MOST_SYMMETRIES]
+    ]
+
+
+def _low_determinants(molecule: Molecule) -> tuple[Ints, bool]:
+    """Each low alpha string with each low beta string, and whether those are all."""
+    count = molecule.orbitals
+    sizes = [math.comb(count, electrons) for electrons in molecule.electrons]
+    if is_whole := math.prod(sizes) <= _MOST_STRINGS**2:
+        alpha, beta = (strings_of(count, each).astype(np.int64) for each in molecule.electrons)
+        return np.ravel(alpha[:, None] | beta << count), is_whole
+    lowest = reference_occupation(replace(molecule, target=Target()))
+    up, down = (sum(1 << k for k in filled) for filled in lowest)
+    alpha = _low_strings(molecule, up, 0, down << count)
+    return np.ravel(alpha[:, None] | _low_strings(molecule, down, count, up)), is_whole
+
+
+def _low_strings(molecule: Molecule, start: int, offset: int, other_spin: int) -> Ints:
+    """A beam search by moves of one electron."""
+    strings = np.array([start << offset])
+    bits = 1 << (offset + np.arange(molecule.orbitals))
+    for _ in range(4):
+        strings = np.unique(strings[:, None, None] ^ bits[:, None] ^ bits)
+        strings = strings[np.bitwise_count(strings) == start.bit_count()]
+        energies = determinant_energies(molecule, strings | other_spin)
+        strings = strings[np.argsort(energies.round(7), kind="stable")[:_MOST_STRINGS]]
+    return strings

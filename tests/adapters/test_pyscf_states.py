@@ -1,0 +1,112 @@
+"""`FciSolver` reaches the state that PySCF's attributes ask for, and gives PySCF a CI matrix."""
+
+import numpy as np
+import pytest
+from pyscf import fci, gto, mcscf, mrpt
+
+import qshard
+from qshard.adapters.pyscf import FciSolver, TrainedState
+
+WATER = "O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59"
+
+
+@pytest.fixture(scope="module")
+def cluster():
+    with qshard.Connection() as connection:
+        yield connection
+
+
+def pair_of(atoms, orbitals, electrons, solver, kind=mcscf.CASCI, **options):
+    field = gto.M(atom=atoms, basis="6-31g", verbose=0, **options).RHF().run(conv_tol=1e-11)
+    own, inside = (kind(field, orbitals, electrons) for _ in range(2))
+    inside.fcisolver = solver
+    return own, inside
+
+
+@pytest.mark.parametrize(
+    ("atoms", "size", "group", "wfnsym", "ss"),
+    [
+        (WATER, (4, 4), True, "B1", 0),
+        (WATER, (4, 4), True, 2, None),
+        (WATER, (4, 4), True, "B2", 2),
+        ("N 0 0 0; N 0 0 1.2", (4, 4), "D2", "B1", 0),
+        ("N 0 0 0; H 0 0 1.04", (4, 4), True, "A1", 0),
+        ("N 0 0 0; H 0 0 1.04", (4, 4), True, "E2x", 0),
+        ("N 0 0 0; H 0 0 1.04", (4, 4), True, "E1y", 2),
+    ],
+)
+def test_wfnsym_and_fix_spin_choose_the_state(atoms, size, group, wfnsym, ss, cluster):
+    spin = 2 * ("H 0 0 1.04" in atoms)
+    solver = FciSolver(cluster=cluster, ranks=1)
+    own, inside = pair_of(atoms, size[0], (2, 2), solver, symmetry=group, spin=spin)
+    for each in own, inside:
+        each.fcisolver.wfnsym = wfnsym
+        (each if ss is None else each.fix_spin_(1.0, ss)).run()
+    assert inside.converged and inside.e_tot == pytest.approx(own.e_tot, abs=1e-5)
+    assert abs(np.vdot(inside.ci, own.ci)) == pytest.approx(1, abs=1e-4)
+
+
+@pytest.mark.parametrize("max_memory", [4000, 0])
+def test_with_no_target_a_triplet_is_found_among_equal_spins(max_memory, cluster):
+    solver = FciSolver(cluster=cluster, ranks=1).set(max_memory=max_memory)
+    own, inside = (each.run() for each in pair_of("N 0 0 0; H 0 0 1.04", 4, (2, 2), solver, spin=2))
+    assert isinstance(inside.ci, np.ndarray if max_memory else TrainedState)
+    assert inside.e_tot == pytest.approx(own.e_tot, abs=1e-5)
+    assert solver.spin_square(inside.ci, 4, (2, 2))[1] == pytest.approx(3, abs=1e-3)
+    np.testing.assert_allclose(inside.make_rdm1s(), own.make_rdm1s(), atol=2e-3)
+    assert abs(np.vdot(solver.ci_matrix(inside.ci), own.ci)) == pytest.approx(1, abs=1e-4)
+
+
+def test_a_plateau_is_left_or_else_reported(cluster, caplog):
+    """All of the pool's slopes nearly vanish 0.2 mHa above this state."""
+    atoms, options = "N 0 0 0; N 0 0 1.12", {"cluster": cluster, "ranks": 1}
+    own, inside = (x.run() for x in pair_of(atoms, 6, 6, FciSolver(**options), symmetry="D2h"))
+    assert inside.converged and inside.e_tot == pytest.approx(own.e_tot, abs=1e-5)
+    assert "not converged" not in caplog.text
+    short = pair_of(atoms, 6, 6, FciSolver({"pool_gain": 1e-4}, **options), symmetry="D2h")[1].run()
+    assert not short.converged and "mHa too high" in caplog.text
+
+
+def test_a_scan_that_lowers_the_symmetry_gets_the_excitations_that_this_allows(cluster):
+    solver = FciSolver("uccsd", cluster=cluster, ranks=1)
+    scanners = [each.as_scanner() for each in pair_of("H 0 0 0; H 0 0 1", 4, 2, solver)]
+    for atoms in "H 0 0 0; H 0 0 1", "H 0 0 0; H 0 0 1.1":
+        assert scanners[1](atoms) == pytest.approx(scanners[0](atoms), abs=1e-7)
+    own, inside = pair_of("H 0 0 0; H 0 0 1.1", 4, 2, solver)
+    field = own.mol.intor("int1e_r")[2] * 0.05 + own.get_hcore()
+    for each in own, inside:
+        each.get_hcore = lambda *_: field
+    assert inside.kernel()[0] == pytest.approx(own.kernel()[0], abs=1e-7)
+
+
+def test_a_scan_follows_a_crossing_of_two_spins(cluster):
+    def methylene(y, z):
+        return f"C 0 0 0; H 0 {y} {z}; H 0 {-y} {z}"
+
+    solver = FciSolver(cluster=cluster, ranks=1)
+    own, inside = pair_of(methylene(0.6, 1.0), 2, 2, solver)
+    scanner, spins = inside.as_scanner(), []
+    for atoms in methylene(0.6, 1.0), methylene(1.05, 0.3):
+        found = scanner(atoms)
+        own = pair_of(atoms, 2, 2, solver)[0]
+        assert found == pytest.approx(own.kernel()[0], abs=1e-5)
+        spins.append(round(fci.spin_square(scanner.ci, 2, 2)[1]))
+    assert spins == [1, 3]
+
+
+USES = {
+    "NEVPT2": (mcscf.CASCI, lambda cas: mrpt.NEVPT(cas.run()).kernel()),
+    "spin_square": (mcscf.CASCI, lambda cas: mcscf.spin_square(cas.run())[0]),
+    "solvent": (mcscf.CASCI, lambda cas: cas.ddCOSMO().kernel()[0]),
+    "newton": (mcscf.CASSCF, lambda cas: cas.newton().kernel()[0]),
+    "checkpoint": (mcscf.CASSCF, lambda cas: cas.run(chk_ci=True).e_tot),
+    "as a source": (mcscf.CASCI, lambda cas: qshard.load_molecule(cas.PCM().run()).constant),
+}
+
+
+@pytest.mark.parametrize("name", USES)
+def test_pyscfs_routines_take_the_state_as_their_own(name, cluster):
+    kind, use = USES[name]
+    solver = FciSolver(cluster=cluster, ranks=1)
+    own, inside = pair_of("Li 0 0 0; H 0 0 2.2", 2, (1, 1), solver, kind)
+    assert use(inside) == pytest.approx(use(own), abs=1e-5)
