@@ -32,8 +32,8 @@ class Discrepancy(NamedTuple):
     found: float
     wanted: float
 
-    def as_error(self) -> CorruptionError:
-        return CorruptionError(
+    def report_damage(self) -> None:
+        raise CorruptionError(
             f"the state is damaged: {self.what} is {self.found!r}, not {self.wanted!r}"
         )
 
@@ -56,7 +56,7 @@ def expect(
     tolerance = scale * max(_LEAST_TOLERANCE, _TOLERANCE_PER_OPERATION * plan.operation_count)
     difference, discrepancy = abs(found - wanted), Discrepancy(what, found, wanted)
     if not (math.isfinite(scale) and difference <= tolerance + rounding):
-        raise discrepancy.as_error()
+        discrepancy.report_damage()
     return () if difference <= tolerance else (discrepancy,)
 
 
@@ -66,7 +66,7 @@ def confirmed(measure: Callable[[], Checked], prepare_again: Callable[[], None])
     if result.discrepancies:
         prepare_again()
         if measure().discrepancies != result.discrepancies:
-            raise result.discrepancies[0].as_error()
+            result.discrepancies[0].report_damage()
     return result
 
 
