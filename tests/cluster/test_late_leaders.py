@@ -11,12 +11,22 @@ from msgspec.structs import replace
 import qshard
 from qshard.cluster.client import Client
 from qshard.cluster.protocol import calls
+from qshard.cluster.protocol.options import Options
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.storage.backends import open_ledger
 from qshard.storage.directory import DirectoryLog
 from qshard.storage.run import Run
 from tests.api.test_adapt import ising_chain
-from tests.support.clusters import QUICK, are_gone, descendant, fingerprint, train, until_step
+from tests.compat.runs import stored_runs
+from tests.support.clusters import (
+    ENDLESS,
+    QUICK,
+    are_gone,
+    descendant,
+    fingerprint,
+    train,
+    until_step,
+)
 from tests.support.etcd import eventually
 
 SLEEPY = replace(QUICK, pause_s=600)
@@ -91,7 +101,7 @@ def test_a_late_removal_of_files_spares_the_next_run_in_its_folder(arm, run):
     with Client(timeouts=replace(SLEEPY, silence_s=600, ledger_s=1)) as asleep, Client() as other:
         for steps in 1, 2:
             list(train(asleep, run, steps, ranks=2))
-        events = train(asleep, run, 10**9, ranks=2)
+        events = train(asleep, run, ENDLESS, ranks=2)
         until_step(events)
         agent = descendant(asleep.cluster_status().nodes[0].pid)
         agent.suspend()
@@ -117,3 +127,22 @@ def test_a_late_deletion_spares_a_run_that_was_resumed(standing, arm):
     old.resume()
     eventually(lambda: are_gone([old]))
     assert cluster.client.status("a").step == 3 and not cluster.client.verify("a").problems
+
+
+def test_a_late_removal_of_files_spares_another_run_of_an_earlier_release(arm, run):
+    """Their files' names hold no identity."""
+    shutil.copytree(stored_runs()["real-adam"], run)
+    with Client(timeouts=replace(SLEEPY, silence_s=600, ledger_s=1)) as asleep:
+        for _ in range(3):
+            until_step(asleep.resume(run, ENDLESS, options=Options(ranks=1)))
+            asleep.stop(run)
+        until_step(asleep.resume(run))
+        agent = descendant(asleep.cluster_status().nodes[0].pid)
+        agent.suspend()
+        asleep.stop(run)
+        shutil.rmtree(run)
+        shutil.copytree(stored_runs()["python"], run)
+        agent.resume()
+        list(train(asleep, run + "2", 1, ranks=2))
+        verdict = asleep.verify(run)
+        assert verdict.files and not verdict.problems

@@ -6,6 +6,7 @@ etcd's members know each other by port, so each cluster runs in a network namesp
 import subprocess
 import sys
 import tarfile
+from pathlib import Path
 
 from tests.compat import runs
 from tests.support.commands import qshard, qshard_json
@@ -59,3 +60,15 @@ def start_and_check(number, file):
         assert verdict["files"] and not verdict["problems"], verdict
     runs.train(finished, "--run", finished, "--steps", runs.TRAININGS[finished].steps, *cluster)
     runs.assert_as_expected(finished, "resumed", finished, *cluster)
+    _delete_and_reuse(finished, unfinished, Path(file))
+
+
+def _delete_and_reuse(name, other, file):
+    cluster = "--cluster", file
+    assert [*file.parent.rglob(f"shards/{name}/*/*.shard")]
+    qshard("delete", name, *cluster)
+    assert not [*file.parent.rglob(f"shards/{name}/*/*.shard")]
+    assert qshard_json("cluster", "status", file)[0]["runs"] == [other]
+    qshard("solve", "h2", "--run", name, "--steps", 2, "--ranks", 1, *cluster)
+    for each in name, other:
+        qshard("verify", each, *cluster)

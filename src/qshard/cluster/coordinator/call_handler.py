@@ -319,6 +319,8 @@ class CallHandler:
             if job is None:
                 if records.is_unfinished(view.entry):
                     await self.scheduler.store_queue()  # A later leader may have the run.
+                    if await self._was_resumed(call.run):
+                        continue
                 return _verdict_on(view, self._context.is_private)
             await _follow(job, tell)
             if job.error:
@@ -326,6 +328,14 @@ class CallHandler:
             if job.successor is None:
                 return calls.Done()
             call = replace(call, after_step=job.step)
+
+    async def _was_resumed(self, run: RunRef) -> bool:
+        """For a run that had no job, and was then read as unfinished."""
+        async with self.scheduler.changing:
+            if self._job_of(run.name, run.identity):
+                return True
+            view = await asyncio.to_thread(records.open_run, RunView, self._log(run.name), run)
+            return not records.is_unfinished(view.entry)
 
     async def _verify(self, run: RunRef) -> Verdict:
         loop = asyncio.get_running_loop()
@@ -428,6 +438,7 @@ def _verdict_on(view: RunView, is_private: bool) -> calls.Done:
         raise QshardError(activity.message)
     if is_private and records.is_unfinished(view.entry):
         raise NotYetError("the run's command has not submitted it again")
-    if activity.state not in ("done", "stopped"):
+    # One that is queued only in its log was at rest, and is being resumed by another client.
+    if activity.state not in ("done", "stopped", "queued"):
         raise QshardError(f"the run was interrupted at step {view.step}. Resume it")
     return calls.Done()
