@@ -50,7 +50,7 @@ MUTANTS = {
     "ledger-overwrites": Mutant(
         "storage/directory.py",
         {
-            "max(entries, default=-1) == number - 1 and self._is_unreplaced(number - 1)": "True",
+            "max(entries, default=-1) == number - 1": "True",
             "os.link(": "os.replace(",
         },
         partial(restarts.two_commands, point="commit.before"),

@@ -69,6 +69,6 @@ def _delete_and_reuse(name, other, file):
     qshard("delete", name, *cluster)
     assert not [*file.parent.rglob(f"shards/{name}/*/*.shard")]
     assert qshard_json("cluster", "status", file)[0]["runs"] == [other]
-    qshard("solve", "h2", "--run", name, "--steps", 2, "--ranks", 1, *cluster)
+    qshard("solve", "lih", "--run", name, "--steps", 2, "--ranks", 1, *cluster)
     for each in name, other:
         qshard("verify", each, *cluster)
