@@ -1,11 +1,11 @@
 """Mutual TLS 1.3 for control connections, with credentials that follow from the secret."""
 
+import os
 import ssl
 from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import lru_cache
 
-from qshard.memory_file import open_memory_file
 from qshard.wire.errors import AuthenticationError
 from qshard.wire.keys import derive
 
@@ -31,10 +31,20 @@ def tls_context(key: bytes, label: str, *, is_server: bool) -> ssl.SSLContext:
 
 
 def load_credentials(context: ssl.SSLContext, pem: bytes) -> None:
-    """`ssl` loads keys only from files. This one touches no disk, which may be full."""
-    with open_memory_file() as file:
-        file.write(pem)
-        context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+    """`ssl` loads keys only from files. Pipes meet no full disk, and no limit on a file's size."""
+    with _readable_once(pem) as certificate, _readable_once(pem) as private_key:
+        context.load_cert_chain(certificate, private_key)
+
+
+@contextmanager
+def _readable_once(data: bytes) -> Iterator[str]:
+    reader, writer = os.pipe()
+    try:
+        with os.fdopen(writer, "wb") as pipe:
+            pipe.write(data)
+        yield f"/proc/self/fd/{reader}"
+    finally:
+        os.close(reader)
 
 
 @contextmanager
