@@ -10,9 +10,10 @@ from benchmarks.planning_growth import CIRCUITS, operator_problem, problem
 from qshard.arithmetic.operations import Flip, Rotation
 from qshard.arithmetic.terms import terms_of
 from qshard.compiler.gates import tile_search
+from qshard.compiler.gates.framing import framed
 from qshard.compiler.gates.pending import Pending
 from qshard.compiler.gates.stages import Stage, plan_stages
-from qshard.compiler.gates.tiles import plan_passes
+from qshard.compiler.gates.tiles import plan_sweep
 from qshard.compiler.operators import flip_tiles
 from qshard.compiler.operators.planner import plan_hamiltonian
 from qshard.compiler.planner import make_plan
@@ -90,7 +91,7 @@ def test_the_stage_search_needs_a_fixed_amount_of_memory_for_each_operation():
 def test_the_tile_search_looks_at_a_window_of_the_circuit(monkeypatch):
     lengths = lengths_passed(monkeypatch, tile_search, "best_batches", 1)
     stage = Stage(tuple(entangling_operations(20, 6000)), 0)
-    plan_passes([stage], Shape(20, True, 0), adjoint=False, initial=0)
+    plan_sweep(framed([stage], Shape(20, True, 0), 0), Shape(20, True, 0), adjoint=False)
     assert 0 < max(lengths) <= 512
 
 

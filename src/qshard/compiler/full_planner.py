@@ -7,9 +7,10 @@ from msgspec.structs import replace
 from qshard.arithmetic.gate_passes import basis_state
 from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arithmetic.plan import Phase, Plan
+from qshard.compiler.gates.framing import framed
 from qshard.compiler.gates.ordering import ordered_for_remaps
 from qshard.compiler.gates.stages import Stage, backwards, plan_stages, stage_starts
-from qshard.compiler.gates.tiles import plan_passes
+from qshard.compiler.gates.tiles import plan_passes, plan_sweep
 from qshard.compiler.operators.density import DensityElements
 from qshard.compiler.operators.planner import plan_hamiltonian
 from qshard.model.pauli import PauliSum
@@ -31,11 +32,10 @@ def with_full_phases(plan: Plan, problem: Problem, circuit: LoweredCircuit, grad
         step, cleanup = _plan_step(problem, circuit, stages, shape, gradient)
     analysis = _plan_analysis(problem, stages, shape)
     following = [each for phase in (step or analysis).values() for each in phase.passes]
-    passes = plan_passes(
-        stages,
+    passes = plan_sweep(
+        framed(stages, shape, circuit.initial),
         shape,
         adjoint=False,
-        initial=circuit.initial,
         lowest=following[0].lowest if following else (),
     )
     stops, first = stage_starts(passes, shape), basis_state(passes, circuit.initial)
@@ -67,11 +67,10 @@ def _plan_step(
     basis, operator, cleanup = _plan_operator(problem.hamiltonian, stages, shape)
     phases = {"basis": _gates(basis, shape), "hamiltonian": replace(operator, vectors=1 + gradient)}
     if gradient:
-        passes = plan_passes(
-            backwards([*stages, *basis]),
+        passes = plan_sweep(
+            framed([*stages, *basis], shape, circuit.initial),
             shape,
             adjoint=True,
-            initial=circuit.initial,
             lowest=operator.passes[-1].lowest,
         )
         last = basis_state(passes, circuit.initial)

@@ -5,11 +5,12 @@ import numpy as np
 import pytest
 
 from qshard.arithmetic.gate_passes import basis_state
+from qshard.compiler.gates.framing import framed
 from qshard.compiler.gates.stages import plan_stages
-from qshard.compiler.gates.tiles import plan_passes
+from qshard.compiler.gates.tiles import plan_sweep
 from qshard.kernels.registers import WIDE
 from qshard.state.layout import Shape
-from tests.support.gate_sweeps import backwards, conserving_operation, random_operations, run_passes
+from tests.support.gate_sweeps import conserving_operation, random_operations, run_passes
 from tests.support.instruction_sets import output_with_avx2
 
 
@@ -29,8 +30,8 @@ def fingerprint():
     ]:
         stages, angles = plan_stages(operations, shape), rng.uniform(-7, 7, len(operations))
         angles[::3] = np.pi - 1e-7  # So that tiles get rescaled.
-        forward = plan_passes(stages, shape, adjoint=False, initial=15)
-        adjoint = plan_passes(backwards(stages), shape, adjoint=True, initial=15)
+        forward = plan_sweep(framed(stages, shape, 15), shape, adjoint=False)
+        adjoint = plan_sweep(framed(stages, shape, 15), shape, adjoint=True)
         start = (np.arange(1 << shape.axes) == basis_state(forward, 15)).astype(float)
         (psi,), _ = run_passes(forward, shape, [start], angles, rng)
         _, sums = run_passes(adjoint, shape, [psi, rng.uniform(-1, 1, len(psi))], angles, rng)

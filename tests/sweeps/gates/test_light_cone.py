@@ -3,6 +3,7 @@ import pytest
 
 from qshard.arithmetic.operations import Flip, Rotation, Sign
 from qshard.compiler.gates import tiles
+from qshard.compiler.gates.framing import framed
 from qshard.compiler.gates.stages import plan_stages
 from qshard.compiler.gates.tile_search import TileSizes
 from qshard.state.layout import Shape
@@ -44,9 +45,9 @@ def test_a_circuit_with_its_light_cone_split_off_matches_numpy(real, global_bits
 def test_the_light_cone_saves_rotations_and_keeps_room_for_more_ranks(layers, monkeypatch):
     shape = Shape(26, True, 0)
     stages = plan_stages(ladder(26, layers), shape)
-    passes = tiles.plan_passes(stages, shape, adjoint=False, initial=0)
+    passes = tiles.plan_sweep(framed(stages, shape, 0), shape, adjoint=False)
     monkeypatch.setattr(tiles, "split_off_light_cone", lambda stage, *_: [stage])
-    unsplit = tiles.plan_passes(stages, shape, adjoint=False, initial=0)
+    unsplit = tiles.plan_sweep(framed(stages, shape, 0), shape, adjoint=False)
     assert rotations_on_whole_state(passes) <= rotations_on_whole_state(unsplit)
     assert layers < 30 or rotations_on_whole_state(passes) < 26 * layers - 150
     assert max(each.tile.bit_count() for each in passes) <= 23

@@ -4,8 +4,9 @@ import pytest
 from qshard.arithmetic.gate_passes import DenseBlock, GatePass, SubtileGroups, basis_state
 from qshard.codec import decode, encode
 from qshard.compiler.gates import tile_steps
+from qshard.compiler.gates.framing import framed
 from qshard.compiler.gates.stages import plan_stages
-from qshard.compiler.gates.tiles import plan_passes
+from qshard.compiler.gates.tiles import plan_passes, plan_sweep
 from qshard.placement.global_sets import choose_global_sets
 from qshard.state.layout import Shape
 from tests.support.gate_sweeps import (
@@ -40,13 +41,13 @@ def steps_in(passes):
 def check(rng, shape, operations, angles, initial):
     """Both sweeps agree with NumPy, and give the same bits in other layouts on more threads."""
     stages = plan_stages(operations, shape)
-    forward, adjoint = (
-        decode(encode(passes), tuple[GatePass, ...])
-        for passes in (
-            plan_passes(stages, shape, adjoint=False, initial=initial),
-            plan_passes(backwards(stages), shape, adjoint=True, initial=initial),
-        )
-    )
+    if initial is None:
+        orders = (stages, False), (backwards(stages), True)
+        sweeps = [plan_passes(order, shape, adjoint=adjoint) for order, adjoint in orders]
+    else:
+        circuit = framed(stages, shape, initial)
+        sweeps = [plan_sweep(circuit, shape, adjoint=adjoint) for adjoint in (False, True)]
+    forward, adjoint = (decode(encode(passes), tuple[GatePass, ...]) for passes in sweeps)
     if initial is None:
         state = random_state(rng, shape)
         start = end = as_doubles(state, shape)
@@ -140,8 +141,8 @@ def test_passes_need_no_more_remaps_than_the_stages(qubits, global_bits, real):
     operations = random_operations(rng, qubits, 600, real, ["rotation", "flip", "flip", "sign"])
     shape = Shape(qubits, real, global_bits)
     stages = plan_stages(operations, shape)
-    for adjoint, order in (False, stages), (True, backwards(stages)):
-        passes = plan_passes(order, shape, adjoint=adjoint, initial=0)
+    for adjoint in False, True:
+        passes = plan_sweep(framed(stages, shape, 0), shape, adjoint=adjoint)
         needs = [each.tile | shape.imaginary_mask for each in passes]
         tops = choose_global_sets(needs, shape.axes, global_bits, 0, None)
         assert len(stages) > 2

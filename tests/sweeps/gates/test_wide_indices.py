@@ -5,8 +5,9 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import StreamPass, TilePass, basis_state
 from qshard.arithmetic.operations import Flip, Sign, Unitary
+from qshard.compiler.gates.framing import framed
 from qshard.compiler.gates.stages import Stage
-from qshard.compiler.gates.tiles import plan_passes
+from qshard.compiler.gates.tiles import plan_sweep
 from qshard.kernels.team import Team, allocate
 from qshard.numerics.exact import to_floats, zero_sums
 from qshard.numerics.gf2 import combine
@@ -15,7 +16,6 @@ from qshard.sweeps.gates.sweep import bind_gates
 from qshard.sweeps.workspace import Workspace
 from tests.support.gate_sweeps import (
     applied,
-    backwards,
     by_axis,
     gradient,
     random_operations,
@@ -72,8 +72,8 @@ def test_bits_above_31_control_sign_and_flip():
     operations = random_operations(rng, 12, 200, True)
     angles, lam = rng.uniform(-7, 7, 200), rng.normal(size=1 << 12) / 64
     stages = [Stage(tuple(map(widened, operations)), mask_of(range(8, 40)))]
-    forward = plan_passes(stages, SHAPE, adjoint=False, initial=spread(initial))
-    adjoint = plan_passes(backwards(stages), SHAPE, adjoint=True, initial=spread(initial))
+    forward = plan_sweep(framed(stages, SHAPE, spread(initial)), SHAPE, adjoint=False)
+    adjoint = plan_sweep(framed(stages, SHAPE, spread(initial)), SHAPE, adjoint=True)
     assert set(map(type, forward)) == {TilePass, StreamPass}
 
     start = (spread(initial) == INDICES) + 0j

@@ -17,10 +17,19 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.arithmetic.gate_passes import RealGate, flips_of
+from qshard.arithmetic.operations import Operation
 from qshard.arrays import Ints
+from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.gates.pending import Pending
 from qshard.compiler.gates.subspace_search import WINDOW, SubspaceLimits, best_batches, string_table
+from qshard.kernels.vector import LANE_BITS
 from qshard.numerics.gf2 import Basis, null_space, restrict, union, units
+from qshard.state.layout import Shape
+
+_HEADROOM_BITS = 3
+_MOST_NARROW_FLIPS = 4
+_MOST_PATHS = 16
+_SEARCH_BUDGET = 80_000
 
 
 class TileSizes(NamedTuple):
@@ -38,6 +47,23 @@ class TileSizes(NamedTuple):
     def new_bits(self) -> int:
         """The dimensions that a tile need not share with the one before."""
         return self.tile_bits - self.lowest_bits
+
+
+def tile_sizes(shape: Shape, adjoint: bool, operations: Sequence[Operation]) -> TileSizes:
+    """A larger tile saves passes, but spills from a core's cache, and leaves fewer for threads."""
+    bits = shape.shard_bits
+    largest = 14 if bits < 22 else 15 if adjoint or bits < 25 else 16
+    tile_bits = max(6, min(bits - _HEADROOM_BITS, largest))
+    flips = sum(flipped_qubits(each).bit_count() for each in operations)
+    # Wide rotations need a new dimension each, which is worth shorter runs in memory.
+    is_wide = flips > _MOST_NARROW_FLIPS * len(operations) and not shape.global_bits
+    new_bits = 8 if tile_bits < 15 else 9 + is_wide
+    lowest_bits = max(LANE_BITS, tile_bits - new_bits)
+    excess = max(0, min(bits - _HEADROOM_BITS - tile_bits, 4))
+    paths = min(
+        1 << max(0, bits // 2 - 9), _MOST_PATHS, 1 + _SEARCH_BUDGET // (1 + len(operations))
+    )
+    return TileSizes(tile_bits, lowest_bits, excess, paths, register_bits=3 if adjoint else 4)
 
 
 class StageOperations(NamedTuple):

@@ -1,76 +1,64 @@
 """Plans the passes of a forward or adjoint sweep."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from itertools import pairwise
 
 from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import GatePass, TilePass, reversed_pass
-from qshard.arithmetic.operations import Operation
 from qshard.compiler.gates.coordinates import make_passes
 from qshard.compiler.gates.footprints import flipped_qubits
+from qshard.compiler.gates.framing import FramedCircuit
 from qshard.compiler.gates.light_cone import split_off_light_cone
 from qshard.compiler.gates.pauli_frame import PauliFrame, real_gates
 from qshard.compiler.gates.stages import Stage, backwards
-from qshard.compiler.gates.tile_search import StageOperations, TileSearch, TileSizes
-from qshard.kernels.vector import LANE_BITS
+from qshard.compiler.gates.tile_search import StageOperations, TileSearch, TileSizes, tile_sizes
 from qshard.numerics.gf2 import units
-from qshard.state.layout import Shape, mask_of, members_of
-
-_HEADROOM_BITS = 3
-_MOST_NARROW_FLIPS = 4
-_MOST_PATHS = 16
-_SEARCH_BUDGET = 80_000
+from qshard.state.layout import Shape, members_of
 
 
-def plan_passes(
-    stages: Sequence[Stage],
-    shape: Shape,
-    *,
-    adjoint: bool,
-    initial: int | None = None,
-    lowest: Sequence[int] = (),
+def plan_sweep(
+    circuit: FramedCircuit, shape: Shape, *, adjoint: bool, lowest: Sequence[int] = ()
 ) -> tuple[GatePass, ...]:
-    """Passes that apply the stages' operations, or if `adjoint` undo them, in the order given.
+    """Passes that run the circuit from its basis state, or if `adjoint` undo it.
 
-    With `initial`, the circuit starts from that basis state: see `basis_state`. The passes then
-    need no more remaps than the stages, but between the two ends their axes are not the qubits.
-    `lowest` is what the pass beyond the circuit's end has at the lowest bits.
+    They need no more remaps than its stages, but between the two ends their axes are not the
+    qubits: see `basis_state`. `lowest` is what the pass beyond its end has at the lowest bits.
     """
+    sizes, parts = tile_sizes(shape, adjoint, circuit.operations), circuit.stages
+    lowest = _lowest(circuit.last, shape, sizes.lowest_bits, lowest)
+    search = TileSearch([1 << axis for axis in lowest], sizes, movable=True)
+    schedule = []
+    for part, following in pairwise(parts):
+        schedule += search.schedule_stage(part, following.global_parities)
+    for part in split_off_light_cone(parts[-1], shape.axes, sizes):
+        schedule += search.schedule_stage(part, [])
+    if not schedule or not schedule[-1].tile:
+        schedule.append(search.empty_tile(parts[-1].local))
+    passes, memory = make_passes(schedule, lowest, shape.axes, sizes.register_bits, circuit.start)
+    first = passes.pop()
+    assert isinstance(first, TilePass)
+    first = replace(first, sign=circuit.sign, start=memory.coordinates(circuit.start))
+    return _directed([*passes, first], adjoint)
+
+
+def plan_passes(stages: Sequence[Stage], shape: Shape, *, adjoint: bool) -> tuple[GatePass, ...]:
+    """Passes that apply the operations to any state, or if `adjoint` undo them, as ordered."""
     if not adjoint:
         stages = backwards(stages)
-    sizes = _sizes(shape, adjoint, [each for stage in stages for each in stage.operations])
-    passes: list[GatePass] = []
-    if initial is None:
-        for stage in stages:
-            passes += _plan_in_place(stage, shape, sizes, lowest)
-    else:
-        passes = _plan_in_frame(stages, shape, sizes, lowest, initial)
+    sizes = tile_sizes(shape, adjoint, [each for stage in stages for each in stage.operations])
+    passes = [each for stage in stages for each in _plan_in_place(stage, shape, sizes)]
+    return _directed(passes, adjoint)
+
+
+def _directed(passes: list[GatePass], adjoint: bool) -> tuple[GatePass, ...]:
+    """Passes are planned from the circuit's end."""
     return tuple(passes) if adjoint else tuple(map(reversed_pass, reversed(passes)))
 
 
-def _sizes(shape: Shape, adjoint: bool, operations: Sequence[Operation]) -> TileSizes:
-    """A larger tile saves passes, but spills from a core's cache, and leaves fewer for threads."""
-    bits = shape.shard_bits
-    largest = 14 if bits < 22 else 15 if adjoint or bits < 25 else 16
-    tile_bits = max(6, min(bits - _HEADROOM_BITS, largest))
-    flips = sum(flipped_qubits(each).bit_count() for each in operations)
-    # Wide rotations need a new dimension each, which is worth shorter runs in memory.
-    is_wide = flips > _MOST_NARROW_FLIPS * len(operations) and not shape.global_bits
-    new_bits = 8 if tile_bits < 15 else 9 + is_wide
-    lowest_bits = max(LANE_BITS, tile_bits - new_bits)
-    excess = max(0, min(bits - _HEADROOM_BITS - tile_bits, 4))
-    paths = min(
-        1 << max(0, bits // 2 - 9), _MOST_PATHS, 1 + _SEARCH_BUDGET // (1 + len(operations))
-    )
-    return TileSizes(tile_bits, lowest_bits, excess, paths, register_bits=3 if adjoint else 4)
-
-
-def _plan_in_place(
-    stage: Stage, shape: Shape, sizes: TileSizes, hint: Sequence[int]
-) -> list[GatePass]:
-    """Tile passes for any state. Every gate is executed, and the axes stay the qubits."""
-    lowest = _lowest(stage, shape, sizes.lowest_bits, hint)
+def _plan_in_place(stage: Stage, shape: Shape, sizes: TileSizes) -> list[GatePass]:
+    """Every gate is executed, and the axes stay the qubits."""
+    lowest = _lowest(stage, shape, sizes.lowest_bits, ())
     identity = PauliFrame(shape.axes)
     gates = real_gates(
         stage.operations,
@@ -84,54 +72,6 @@ def _plan_in_place(
     search = TileSearch([1 << axis for axis in lowest], sizes, movable=False)
     schedule = search.schedule_stage(StageOperations(gates, local, units(stage.global_mask)), ())
     return make_passes(schedule, lowest, shape.axes, sizes.register_bits, None)[0]
-
-
-def _plan_in_frame(
-    stages: Sequence[Stage], shape: Shape, sizes: TileSizes, hint: Sequence[int], initial: int
-) -> list[GatePass]:
-    """Tile passes from a basis state, with X, CX, Z and CZ absorbed into a Pauli frame."""
-    stages = list(_in_small_steps(stages, shape.shard_bits - sizes.lowest_bits))
-    frame, parts = PauliFrame(shape.axes), []
-    for stage in stages:
-        gates = real_gates(
-            stage.operations,
-            frame,
-            shape,
-            stage.global_mask,
-            absorb=True,
-            most_flips=sizes.new_bits,
-        )
-        local = frame.flips(((1 << shape.axes) - 1) & ~stage.global_mask)
-        parts.append(StageOperations(gates, local, frame.values(stage.global_mask)))
-    # The frame has not yet spread the first stage's local axes.
-    parts[0] = parts[0]._replace(local=units(((1 << shape.axes) - 1) & ~stages[0].global_mask))
-    lowest = _lowest(stages[0], shape, sizes.lowest_bits, hint)
-    search = TileSearch([1 << axis for axis in lowest], sizes, movable=True)
-    schedule = []
-    for part, following in pairwise(parts):
-        schedule += search.schedule_stage(part, following.global_parities)
-    for part in split_off_light_cone(parts[-1], shape.axes, sizes):
-        schedule += search.schedule_stage(part, [])
-    if not schedule or not schedule[-1].tile:
-        schedule.append(search.empty_tile(parts[-1].local))
-    start, sign = frame.apply_to(initial)
-    passes, memory = make_passes(schedule, lowest, shape.axes, sizes.register_bits, start)
-    *passes, last = passes
-    assert isinstance(last, TilePass)
-    return [*passes, replace(last, sign=sign, start=memory.coordinates(start))]
-
-
-def _in_small_steps(stages: Sequence[Stage], most_swaps: int) -> Iterator[Stage]:
-    """The lowest bits stay in place during a remap, so a tiny shard may need several."""
-    mask = stages[0].global_mask
-    for stage in stages:
-        while (stage.global_mask & ~mask).bit_count() > most_swaps:
-            leaving = members_of(mask & ~stage.global_mask)[:most_swaps]
-            coming = members_of(stage.global_mask & ~mask)[:most_swaps]
-            mask ^= mask_of(leaving + coming)
-            yield Stage((), mask)
-        mask = stage.global_mask
-        yield stage
 
 
 def _lowest(stage: Stage, shape: Shape, count: int, hint: Sequence[int]) -> tuple[int, ...]:
