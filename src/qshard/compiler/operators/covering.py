@@ -52,12 +52,12 @@ def _fullest_first(sets: Ints, blocks: list[int]) -> tuple[int, ...]:
 
 
 @inlined
-def _next_random(random: int) -> int:
+def next_random(random: int) -> int:
     return (random * 6364136223846793005 + 1442695040888963407) & ((1 << 63) - 1)
 
 
 @inlined
-def _random_member(mask: int, random: int) -> int:
+def random_member(mask: int, random: int) -> int:
     return deposit(1 << ((random >> 30) % bit_count(mask)), mask)
 
 
@@ -70,30 +70,30 @@ def _search(sets: Ints, points: int, size: int, random: int, blocks: Ints, held:
     """
     for number in range(len(blocks)):
         while bit_count(blocks[number]) < size:
-            random = _next_random(random)
-            blocks[number] |= _random_member(((1 << points) - 1) & ~blocks[number], random)
+            random = next_random(random)
+            blocks[number] |= random_member(((1 << points) - 1) & ~blocks[number], random)
         for index in range(len(sets)):
             held[index] += sets[index] & ~blocks[number] == 0
     for _ in range(_MOVES):
-        random = _next_random(random)
+        random = next_random(random)
         wanted = (random >> 30) % len(sets)
         for _ in range(len(sets)):
             if held[wanted]:
                 wanted = (wanted + 1) % len(sets)
         if held[wanted]:
             return True
-        random = _next_random(random)
+        random = next_random(random)
         number = (random >> 30) % len(blocks)
         old = blocks[number]
-        random = _next_random(random)
-        grown = old | _random_member(sets[wanted] & ~old, random)
-        random = _next_random(random)
-        new = grown ^ _random_member(old & ~sets[wanted], random)
+        random = next_random(random)
+        grown = old | random_member(sets[wanted] & ~old, random)
+        random = next_random(random)
+        new = grown ^ random_member(old & ~sets[wanted], random)
         loss = 0
         for index in range(len(sets)):
             after = held[index] + (sets[index] & ~new == 0) - (sets[index] & ~old == 0)
             loss += (after == 0) - (held[index] == 0)
-        random = _next_random(random)
+        random = next_random(random)
         if loss <= 0 or (random >> 20) % (1 << min(3 * loss, 40)) == 0:
             blocks[number] = new
             for index in range(len(sets)):

@@ -40,7 +40,7 @@ class Transfer(NamedTuple):
         return cls(sent, received, end)
 
 
-class Round(NamedTuple):
+class RoundMemory(NamedTuple):
     """What the stages of a round work on."""
 
     number: int
@@ -52,7 +52,7 @@ class Round(NamedTuple):
     """How much further on in the buffer the results lie. With 0 they replace their sources."""
 
 
-Stage = Callable[[Round], None]
+Stage = Callable[[RoundMemory], None]
 
 
 def borrow(
@@ -84,7 +84,7 @@ def borrow(
         )
 
     for number, transfer in enumerate(transfers):
-        each = Round(number, scratches, buffer, apart)
+        each = RoundMemory(number, scratches, buffer, apart)
         lend(each)
         exchange(buffer, transfer.lent, transfer.borrowed)
         compute(each)

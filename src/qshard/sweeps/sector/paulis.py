@@ -17,7 +17,7 @@ from qshard.state.sector import Counts
 from qshard.state.sector_format import Matrix
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.sector.binding import Binding
-from qshard.sweeps.sector.borrowing import Round, borrow
+from qshard.sweeps.sector.borrowing import RoundMemory, borrow
 from qshard.sweeps.sector.pauli_rounds import Fetch, Rounds
 from qshard.sweeps.sector.pauli_tables import PauliTables
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
@@ -130,7 +130,7 @@ class SectorPauliSweep:
         transfers = [rounds.transfer(fetch, high, work.rank) for high, fetch in steps]
         bits = self._bits(((1 << rounds.bits) - 1) << rounds.high_shift, WHOLE)
 
-        def lend(each: Round) -> None:
+        def lend(each: RoundMemory) -> None:
             high, fetch = steps[each.number]
             for peer, part in transfers[each.number].lent.items():
                 runs = [
@@ -141,7 +141,7 @@ class SectorPauliSweep:
                 ]
                 np.concatenate(runs, out=each.buffer[part])
 
-        def compute(each: Round) -> None:
+        def compute(each: RoundMemory) -> None:
             """The kernel finds all sources by their offsets from psi."""
             high, fetch = steps[each.number]
             distance = (each.buffer.ctypes.data - work.psi.ctypes.data) // work.psi.itemsize

@@ -14,7 +14,7 @@ from qshard.placement.streaming import Results
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.sector.binding import Binding
-from qshard.sweeps.sector.borrowing import Round, borrow
+from qshard.sweeps.sector.borrowing import RoundMemory, borrow
 from qshard.sweeps.sector.molecular.opposite_spins import WORK_FOR_A_THREAD
 from qshard.sweeps.sector.molecular.pair_rounds import JobDealer, PairRound
 from qshard.sweeps.sector.molecular.pair_tables import PairTableBuilder, PairWeights, pair_weights
@@ -70,11 +70,11 @@ class _PairProduct:
         doubles = max(each.doubles for each in transfers)
         threads = min(work.team.size, 1 + _COPY_WORK * doubles // WORK_FOR_A_THREAD)
 
-        def move(vector: Floats, adds: bool, each: Round) -> None:
+        def move(vector: Floats, adds: bool, each: RoundMemory) -> None:
             pieces = rounds[each.number].pieces
             work.team.run(move_pieces, pieces, threads, vector, each.buffer, adds, threads=threads)
 
-        def multiply(each: Round) -> None:
+        def multiply(each: RoundMemory) -> None:
             target = None if work.lam is None else each.buffer
             self._multiply(work, each.scratches, rounds[each.number].jobs, each.buffer, target)
 

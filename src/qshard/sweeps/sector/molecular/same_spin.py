@@ -14,7 +14,7 @@ from qshard.placement.streaming import Results, borrowed_panels, local_panels
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.sector.binding import Binding
-from qshard.sweeps.sector.borrowing import Round, TeamMemory, borrow, team_memory
+from qshard.sweeps.sector.borrowing import RoundMemory, TeamMemory, borrow, team_memory
 from qshard.sweeps.sector.molecular.opposite_spins import WORK_FOR_A_THREAD
 from qshard.sweeps.sector.molecular.opposite_tables import BINOMIALS
 from qshard.sweeps.sector.molecular.panels import PanelDealer, PanelSchedule, bound_sides
@@ -100,12 +100,12 @@ class _Product:
         if panels >= _LEAST_BUSY * size * ceil(panels / size):
             together = 0
 
-        def call(each: Round, stage: int, results: int) -> None:
+        def call(each: RoundMemory, stage: int, results: int) -> None:
             one_round = schedule._replace(rounds=schedule.rounds[each.number : each.number + 1])
             memory = TeamMemory(each.scratches, each.buffer[None])
             self._call(work, one_round, memory, results, together, (stage, stage))
 
-        def multiply(each: Round) -> None:
+        def multiply(each: RoundMemory) -> None:
             results = each.buffer[each.results :]
             work.team.run(clear, results, threads=1 + (len(results) >> 19))
             call(each, at.MULTIPLY, each.results)
