@@ -64,7 +64,10 @@ Three cases were not obvious:
 - A replaced leader can record a request after the next one has read the run. That one would overwrite the change, and
   then answer the repeat from the receipt. So a job that meets an unknown receipt ends the term.
 
-The simulation of the leader then found that a watcher of a stopped run was told "interrupted" if another client resumed it during the read.
+The simulation of the leader then found that a watcher of a stopped run was
+told "interrupted" if another client resumed it during the read.
+It also found that a running job took a new goal even if the write of that goal and its receipt had failed. If somebody then
+stopped the run, the repeat restarted it. Now the run goes on with the goal in its log.
 
 ## History
 
@@ -73,7 +76,7 @@ and a gap is a value that reaches the client. The problem and the plan keep one,
 
 ## Results
 
-Of the 52 tests in `test_late_leaders.py`, `test_repeated_requests.py` and `test_lost_files.py`, 51 were run against 0.2.0. There 46 fail on the fault that they
+We ran 51 tests of `test_late_leaders.py`, `test_repeated_requests.py` and `test_lost_files.py` against 0.2.0. There 46 fail on the fault that they
 describe, two need a new fault point, and three pass.
 
 Milliseconds, from one run each on a shared machine, with 200 runs in the ledger and three etcd members on loopback:

@@ -174,3 +174,16 @@ def test_a_private_run_that_was_resumed_meanwhile_is_not_stopped_again(client, r
     lose_reply(calls.Stop, lambda: until_step(client.resume(run)))
     qshard.stop(run)
     assert client.status(run).state == "running"
+
+
+@pytest.mark.parametrize("replan", [False, True])
+def test_a_submission_whose_write_failed_changes_no_goal(standing, arm, monkeypatch, replan):
+    cluster = standing()
+    cluster.start(0, slots=4)
+    until_step(events := train(cluster.client, "a", ENDLESS))
+    fault, leader = arm("epoch.before", "io_error"), cluster.client._backend.leader()
+    with monkeypatch.context() as patch, pytest.raises(ConnectionError):
+        patch.setattr(leader, "ask", leader.ask_once)
+        cluster.client.resume("a", ENDLESS + 1, replan=replan)
+    until_step(events, step=cluster.client.status("a").step + 2)
+    assert fault.firings and cluster.client.status("a").steps == ENDLESS

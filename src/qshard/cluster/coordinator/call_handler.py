@@ -194,24 +194,32 @@ class CallHandler:
     async def _queue(self, call: calls.Submit, run: Run) -> RunJob:
         """Carry out a submission that has not taken effect yet. Returns the job that has it."""
         name, old = call.run.name, self._job_of(call.run.name, run.identity)
+        ref = RunRef(name, run.identity)
         if isinstance(old, TrainingJob) and not call.new_plan:
             if call.goal.repair_only:
                 raise InputError(f"{name} is {old.state}. Stop it before repairing it")
             if old.goal == call.goal:
                 await old.annotate(call.request)
                 return old
-        job, is_accepted = TrainingJob(name, call.goal, run, self._context), False
-        if old:
-            await self.scheduler.suspend(old)
-            job.succeed(old)
+        job = TrainingJob(name, call.goal, run, self._context)
+        accepting = call.request, call.new_plan, call.creation.spec.plan
+        if old is None:
+            await job.accept(*accepting)
+            self.scheduler.start(job)
+            return job
+        # If the write fails, the run goes on as it was. Had it landed, this job would be fenced.
+        before = await asyncio.to_thread(records.open_run, Run, self._log(name), ref)
+        successor = TrainingJob(
+            name, records.goal_of(before.entry) or call.goal, before, self._context
+        )
+        await self.scheduler.suspend(old)
         try:
-            await job.accept(call.request, call.new_plan, call.creation.spec.plan)
-            is_accepted = True
+            await job.accept(*accepting)
+            successor = job
         finally:
-            if old:
-                old.ended.set()
-            if old or is_accepted:  # A run that was going on does so in any case.
-                self.scheduler.start(job, in_place_of=old)
+            successor.succeed(old)
+            old.ended.set()
+            self.scheduler.start(successor, in_place_of=old)
         return job
 
     async def _stop(self, call: calls.Stop) -> calls.Done:

@@ -107,18 +107,11 @@ class RunJob(Job):
         if new_plan is None:
             await self.acknowledge(request)
             return await self.record(queued)
-
-        def replan(run: Run, _: object) -> None:
-            run.acknowledge(request)
-            try:
-                run.replan(new_plan[1], new_plan[0], queued)
-            finally:
-                run.acknowledge(None)
-
         await self._take_run(None)
         if self.entry.growth and self.entry.spec.plan != plan_before:
             raise InputError(f"{self.run} has grown meanwhile. Stop it, and then replan")
-        return await self.write(replan)
+        await self.acknowledge(request)
+        return await self.write(lambda run, _: run.replan(new_plan[1], new_plan[0], queued))
 
     async def acknowledge(self, request: str | None) -> None:
         """The next write holds its receipt."""
