@@ -116,6 +116,16 @@ class StreamPass(Pass, frozen=True, kw_only=True, tag="StreamPass"):
     rotation: RealRotation = field(name="turn")
 
 
+class DropPass(Pass, frozen=True, kw_only=True, tag="DropPass"):
+    """In an adjoint sweep on either storage: zeroes psi and lam where a condition in `kept` fails.
+
+    The gates that are still to be undone never leave `kept`. Outside it psi is rounding residue,
+    and lam cannot affect a derivative. The checks for damage count the squares of both.
+    """
+
+    kept: tuple[Condition, ...] = field(name="kept")
+
+
 GatePass: TypeAlias = TilePass | StreamPass
 
 

@@ -8,7 +8,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from qshard.arithmetic.angle_combinations import Combination
-from qshard.arithmetic.gate_passes import GatePass
+from qshard.arithmetic.gate_passes import DropPass, GatePass
 from qshard.arithmetic.operator_passes import DensityPass, HamiltonianPass
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arithmetic.sector_gates import SectorGatePass
@@ -33,6 +33,7 @@ class Phase(Struct, frozen=True):
     kind: Literal["gates", "operator", "adjoint", "density"] = field(name="kind")
     passes: tuple[
         GatePass
+        | DropPass
         | SectorGatePass
         | HamiltonianPass
         | MolecularPass

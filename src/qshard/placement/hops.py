@@ -15,7 +15,7 @@ import numpy as np
 from qshard.placement.costs import PLANNED, Costs
 from qshard.placement.moves import Action, Remap
 from qshard.placement.rates import NANOSECONDS
-from qshard.state.layout import mask_of
+from qshard.state.layout import conditions_at, mask_of
 from qshard.state.ownership import Ownership
 
 
@@ -39,6 +39,7 @@ class HopChooser:
         self._is_own = self._owners == np.bincount(self._owners).argmax()
         self._is_far = self._homes != self._homes[self._is_own][0]
         self._doubles, self._costs = ownership.most_doubles, costs
+        self._unmoved = tuple(range(ownership.shard_bits + ownership.global_bits))
         self._cheapest = cache(self._find_cheapest)
 
     def leaves_a_machine(self, remap: Remap) -> bool:
@@ -52,8 +53,11 @@ class HopChooser:
                 yield action
                 continue
             bits = tuple(sorted(high for _, high in action.swaps))
+            reached = action.reached
             for hop in self._cheapest(bits, action.vectors).hops:
-                yield Remap(tuple(swap for swap in action.swaps if swap[1] in hop), action.vectors)
+                swaps = tuple(swap for swap in action.swaps if swap[1] in hop)
+                yield (remap := Remap(swaps, action.vectors, reached))
+                reached = conditions_at(reached, remap.layout_after(self._unmoved))
 
     def _find_cheapest(self, bits: tuple[int, ...], vectors: int) -> _Route:
         """Only neighbouring bits are tried together."""

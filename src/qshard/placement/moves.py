@@ -5,7 +5,7 @@ from typing import TypeAlias
 
 from msgspec import Struct
 
-from qshard.state.layout import Layout
+from qshard.state.layout import Layout, Parities
 
 
 class Remap(Struct, frozen=True, tag=True):
@@ -14,6 +14,8 @@ class Remap(Struct, frozen=True, tag=True):
     swaps: tuple[tuple[int, int], ...]
     """(local bit, global bit)"""
     vectors: int
+    reached: Parities = ()
+    """On the bits before the remap. The vectors are zero elsewhere."""
 
     def layout_after(self, layout: Layout) -> Layout:
         axes = list(layout)

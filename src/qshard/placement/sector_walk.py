@@ -49,7 +49,7 @@ class SectorWalk(LayoutWalk):
         good_enough = min(_LOWEST_SWAPPED_COLUMN_BIT, self._column_bits - len(leaving) - 1)
         if leaving and leaving[0] < good_enough:
             yield from self._shuffle(self._arranged((), top), vectors)
-        yield from self._remap(top, vectors)
+        yield from self._remap(top, vectors, each.reached)
         if self.layout[: len(each.lowest)] != each.lowest:
             arranged = self._arranged(each.lowest, self._next_tops[self._passes_done])
             yield from self._shuffle(arranged, vectors)

@@ -1,4 +1,4 @@
-"""How much a placement sends between ranks, counting every amplitude as non-zero."""
+"""How much a placement sends between ranks. Only zeros that the plan proves are left out."""
 
 from collections.abc import Iterator
 
@@ -31,7 +31,8 @@ class Traffic:
         if isinstance(action, Remap):
             swapped = mask_of(high for _, high in action.swaps) >> self._ownership.shard_bits
             peers = self._routes.peers((1 << len(action.swaps)) - 1)
-            yield Transmission(action.vectors * self._routes.remap(swapped), peers)
+            volumes = self._routes.remap(swapped) * self._holdings.sent_shares(action.reached)
+            yield Transmission(action.vectors * volumes, peers)
         elif isinstance(action, PassRange):
             for each, site in sites_of(action, phase, self._holdings):
                 yield from row_of(each).sent(each, site, self._routes)

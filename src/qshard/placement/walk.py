@@ -7,7 +7,16 @@ from msgspec import Struct
 from qshard.arithmetic.plan import Phase
 from qshard.placement.global_sets import Top, choose_global_sets
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle
-from qshard.state.layout import Layout, Pass, Shape, bring_lowest, mask_of, members_of
+from qshard.state.layout import (
+    Layout,
+    Parities,
+    Pass,
+    Shape,
+    bring_lowest,
+    conditions_at,
+    mask_of,
+    members_of,
+)
 from qshard.state.ownership import Ownership
 
 
@@ -49,7 +58,7 @@ class LayoutWalk:
         if self._is_shuffled_first(each, tops):
             yield from self._shuffle(bring_lowest(self.layout, each.lowest), vectors)
         for top in tops:
-            yield from self._remap(top, vectors)
+            yield from self._remap(top, vectors, each.reached)
         yield from self._shuffle(bring_lowest(self.layout, each.lowest), vectors)
 
     def _is_shuffled_first(self, each: Pass, tops: list[Top]) -> bool:
@@ -59,14 +68,14 @@ class LayoutWalk:
         in_the_way = coming & mask_of(self.layout[: len(each.lowest)])
         return bool(in_the_way) and not away & mask_of(each.lowest)
 
-    def _remap(self, top: Top, vectors: int) -> Iterator[Remap]:
+    def _remap(self, top: Top, vectors: int, reached: Parities) -> Iterator[Remap]:
         swaps = tuple(
             (self.layout.index(axis), bit)
             for bit, axis in enumerate(top, self._shard_bits)
             if self.layout[bit] != axis
         )
         if swaps:
-            remap = Remap(swaps, vectors)
+            remap = Remap(swaps, vectors, conditions_at(reached, self.layout))
             self.layout = remap.layout_after(self.layout)
             yield remap
 

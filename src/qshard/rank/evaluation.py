@@ -54,6 +54,7 @@ def evaluate_gradient(
 
     The adjoint sweep undoes the circuit on both vectors. So psi must end as the initial state, and
     lam must keep its length and its overlap with psi. Anything else means damaged memory.
+    What drop passes have zeroed on the way counts as if it were still there.
     Without `params` no gradient is formed, so the angles need have no derivatives.
     """
     plan, work = state.program.plan, state.work
@@ -68,7 +69,7 @@ def evaluate_gradient(
     overlap = zero_sums()
     accumulate_all(overlap, work.lam[start])
     work.psi[start] -= 1.0
-    squares_after = state.moments(work.psi)[1], state.moments(work.lam)[1]
+    squares_after = work.dropped_squares + [state.moments(each)[1] for each in (work.psi, work.lam)]
     rows = np.stack([work.energy_sum, work.lam_sum, overlap, *lam_before, *squares_after])
     expectation, added, returned, held, square, psi_error, square_after = map(
         to_float, total(state, rows)

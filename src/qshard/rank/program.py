@@ -1,10 +1,11 @@
 """A placed plan with its tables. It is built once on a machine and shared by forked ranks."""
 
-from collections.abc import Sequence
-from itertools import accumulate
+from collections.abc import Iterator, Sequence
+from itertools import accumulate, pairwise
 from typing import Any
 
 from qshard.arithmetic.angle_combinations import AngleCombinations
+from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.sector.density import for_one_shard
 from qshard.model.tape import AngleTape
@@ -13,6 +14,7 @@ from qshard.placement.placement import Placement
 from qshard.rank.health import HamiltonianChecks
 from qshard.state.layout import Layout
 from qshard.sweeps.chain import Chain
+from qshard.sweeps.dropping import DropSweep
 from qshard.sweeps.gates.sweep import bind_gates
 from qshard.sweeps.hamiltonian.density import DensitySweep
 from qshard.sweeps.hamiltonian.sweep import bind_hamiltonian
@@ -36,7 +38,8 @@ class Program:
         for name, placed in placement.phases.items():
             phase = plan.phases[name]
             runs = [action for action in placed.actions if isinstance(action, PassRange)]
-            self.sweeps[name] = Chain(self._bind(phase, run) for run in runs)
+            parts = (part for run in runs for part in _with_drops_apart(phase, run))
+            self.sweeps[name] = Chain(self._bind(phase, part) for part in parts)
             self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
 
     @property
@@ -46,6 +49,8 @@ class Program:
     def _bind(self, phase: Phase, run: PassRange) -> Sweep:
         passes: Sequence[Any] = phase.passes[run.start : run.stop]
         ownership, is_adjoint = self.placement.ownership, phase.kind == "adjoint"
+        if isinstance(passes[0], DropPass):
+            return DropSweep(passes[0], run.layout, ownership)
         if ownership.sector and phase.kind == "density" and not ownership.global_bits:
             assert len(passes) == len(phase.passes)
             passes = for_one_shard(passes, self.plan.qubits // 2, self.plan.shape)
@@ -56,6 +61,14 @@ class Program:
         if phase.kind == "density":
             return DensitySweep(passes, run.layout, ownership.shard_bits)
         return bind_gates(passes, run.layout, ownership.shard_bits, is_adjoint)
+
+
+def _with_drops_apart(phase: Phase, run: PassRange) -> Iterator[PassRange]:
+    """Each drop pass as a range of its own, since one sweep runs it on both storages."""
+    layouts = [run.layout, *_layouts_after(phase, run)]
+    drops = [at for at in range(run.start, run.stop) if isinstance(phase.passes[at], DropPass)]
+    for start, stop in pairwise(sorted({run.start, run.stop, *drops, *(at + 1 for at in drops)})):
+        yield PassRange(start, stop, layouts[start - run.start])
 
 
 def _layouts_after(phase: Phase, run: PassRange) -> list[Layout]:

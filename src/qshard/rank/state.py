@@ -88,7 +88,7 @@ class LocalState:
         self.phase = float(self.program.global_phase.values(params)[0])
         self.work.lam = self._vectors[1] if with_lam else None
         work = self.work
-        for sums in work.angle_sums, work.energy_sum, work.lam_sum:
+        for sums in work.angle_sums, work.energy_sum, work.lam_sum, work.dropped_squares:
             sums[...] = 0
 
     def note_file_progress(self) -> None:

@@ -13,6 +13,8 @@ from msgspec import Struct, field
 from qshard.state.sector import Sector
 
 Layout: TypeAlias = tuple[int, ...]
+Parities: TypeAlias = tuple[tuple[int, int], ...]
+"""Conditions (mask, value), each of which holds where the bits in its mask have that parity."""
 
 MIN_SHARD_QUBITS = 6
 """Smaller circuits are padded with idle qubits."""
@@ -94,6 +96,9 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
     global_axes: int = field(name="global_axes", default=0)
     """If not zero, the planned layout, outside the tile. A placement takes its global axes from
     these, and adds others only if it has more global bits. They change no result."""
+    reached: Parities = field(name="reached", default=())
+    """When the pass starts, its vectors are zero wherever one of these fails. The exchange leaves
+    zeros out by itself, so these serve only to count what it sends."""
 
     def layout_after(self, layout: Layout) -> Layout:
         """A pass may permute the axes of its tile among their bits."""
@@ -111,6 +116,11 @@ def members_of(mask: int) -> tuple[int, ...]:
 def bits_of(axes: int, layout: Layout) -> int:
     """The mask of the bits at which these axes lie."""
     return sum(1 << bit for bit, axis in enumerate(layout) if axes >> axis & 1)
+
+
+def conditions_at(conditions: Parities, layout: Layout) -> Parities:
+    """The same conditions on the bits at which their axes lie."""
+    return tuple((bits_of(axes, layout), value) for axes, value in conditions)
 
 
 def bring_lowest(layout: Layout, lowest: tuple[int, ...]) -> Layout:

@@ -66,6 +66,8 @@ class Workspace:
     lam_sum: Ints = field(default_factory=zero_sums)
     """An exact sum. Hamiltonian sweeps add the plain sum of all that they put into `lam`, which
     a check compares with what `lam` then holds."""
+    dropped_squares: Ints = field(default_factory=lambda: zero_sums(2))
+    """Exact sums of the squares that drop passes have taken out of psi, and out of lam."""
     density_sums: Ints = field(default_factory=lambda: zero_sums(0))
     """Exact sums, one for each correlator of the density passes."""
     densities: DensityTotals | None = None

@@ -8,15 +8,20 @@ from typing import Generic, NamedTuple, TypeVar
 import numpy as np
 
 from qshard.arithmetic.plan import Phase
+from qshard.arithmetic.reach import fixed_by
 from qshard.arrays import Floats, Ints
+from qshard.numerics.bit_tables import parities
+from qshard.numerics.gf2 import eliminate
 from qshard.placement.costs import WorkCounts
 from qshard.placement.moves import PassRange
 from qshard.placement.routes import Routes, Transmission
-from qshard.state.layout import Layout, Pass, Shape
+from qshard.state.layout import Layout, Parities, Pass, Shape
 from qshard.state.ownership import Ownership
 from qshard.state.sector_format import SectorFormat
+from qshard.state.strings import BINOMIALS
 
 ALL_BITS = -1
+_FLAG_DOUBLES = 1 / 64
 
 P = TypeVar("P", bound=Pass)
 
@@ -61,6 +66,52 @@ class Holdings:
         """The doubles of a sector, each weighted by the share of its matrix."""
         weights = shares * self.matrices.doubles.astype(float)
         return np.bincount(self.matrices.owners, weights, self.ranks).astype(np.float64)
+
+    def reached(self, conditions: Parities) -> Floats:
+        """The doubles whose physical index meets them all.
+
+        In a sector, a parity of several local bits is taken to halve their number.
+        """
+        shard_bits = self.ownership.shard_bits
+        local = (1 << shard_bits) - 1
+        solved, on_prefixes = eliminate(conditions, local)
+        if self.ownership.sector:
+            prefixes = self.matrices.prefixes
+            fixed, ones, _ = fixed_by(conditions)
+            halvings = len(solved) - (fixed & local & ~self.stored.imaginary_mask).bit_count()
+            shares = self._shares_with(fixed, ones) / (1 << halvings)
+        else:
+            prefixes = np.arange(self.ownership.shards)
+            shares = np.full(len(prefixes), 1 / (1 << len(solved)))
+        for mask, value in on_prefixes:
+            shares *= parities(prefixes & (mask >> shard_bits)) == value
+        if self.ownership.sector:
+            return self.by_rank(shares)
+        owners = self.ownership.locate(prefixes)[0]
+        return np.bincount(owners, shares * (1 << shard_bits), self.ranks).astype(np.float64)
+
+    def sent_shares(self, conditions: Parities) -> Floats | float:
+        """What the exchange leaves of each rank's doubles, if they are zero outside `conditions`.
+
+        A chunk that is not all zeros has a flag for each of its doubles.
+        """
+        if not conditions:
+            return 1.0
+        shares = self.reached(conditions) / self.doubles
+        return np.minimum(1.0, shares + np.minimum(shares, _FLAG_DOUBLES))
+
+    def _shares_with(self, fixed: int, ones: int) -> Floats:
+        """Of each matrix: the amplitudes that have just `ones` among the local bits `fixed`."""
+        stored, matrices = self.stored, self.matrices
+        shares = np.ones(len(matrices.doubles))
+        for side, counts in (
+            (stored.row_mask, matrices.row_ones),
+            (stored.column_mask, matrices.column_ones),
+        ):
+            left = counts - (side & ones).bit_count()
+            strings = BINOMIALS[(side & ~fixed).bit_count(), left] * (left >= 0)
+            shares *= strings / BINOMIALS[side.bit_count(), counts]
+        return shares
 
     def evenly(self, total: float) -> Floats:
         return np.full(self.ranks, total / self.ranks)

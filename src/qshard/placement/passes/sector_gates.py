@@ -9,6 +9,7 @@ import numpy as np
 from qshard.arithmetic.sector_gates import SectorGatePass
 from qshard.arrays import Floats
 from qshard.kernels.vector import LANES
+from qshard.numerics.gf2 import dot, units
 from qshard.placement.costs import WorkCounts
 from qshard.placement.passes.row import (
     Holdings,
@@ -19,7 +20,7 @@ from qshard.placement.passes.row import (
     sends_nothing,
 )
 from qshard.state.blocks import block_classes
-from qshard.state.layout import Pass, bits_of
+from qshard.state.layout import Pass, conditions_at
 
 _MOST_BITS = 32
 BINOMIALS = np.array(
@@ -38,7 +39,7 @@ def largest_block(each: Pass, setting: PassSetting) -> int:
 
 def _work(each: SectorGatePass, site: Site) -> WorkCounts:
     vectors, pair_shares = site.phase.vectors, _pair_shares(site.holdings)
-    reached = site.holdings.by_rank(_reached_share(each, site))
+    reached = _unskipped(each, site)
     turned = sum(
         pair_shares[turn.x.bit_count() // 2] / (1 << len(turn.conditions))
         for turn in each.rotations
@@ -56,20 +57,10 @@ def _pair_shares(holdings: Holdings) -> list[float]:
     return list(accumulate([4 * filling * (1 - filling)] * _MOST_BITS, mul, initial=1.0))
 
 
-def _reached_share(each: SectorGatePass, site: Site) -> Floats:
+def _unskipped(each: SectorGatePass, site: Site) -> Floats:
     """Blocks are skipped unless the unflipped qubits outside the tile are as at the start."""
-    stored, matrices = site.holdings.stored, site.holdings.matrices
-    fixed, ones = (bits_of(m & ~each.tile, site.layout) for m in (each.unflipped, each.initial))
-    share: Floats = 1.0 * (
-        matrices.prefixes & (fixed >> stored.shard_bits) == ones >> stored.shard_bits
-    )
-    for side, counts in (
-        (stored.row_mask, matrices.row_ones),
-        (stored.column_mask, matrices.column_ones),
-    ):
-        left = BINOMIALS[(side & ~fixed).bit_count(), counts - (side & ones).bit_count()]
-        share = share * left / BINOMIALS[side.bit_count(), counts]
-    return share
+    fixed = tuple((axis, dot(axis, each.initial)) for axis in units(each.unflipped & ~each.tile))
+    return site.holdings.reached(conditions_at(fixed, site.layout))
 
 
 def _scratch_doubles(each: SectorGatePass, setting: PassSetting) -> int:

@@ -2,19 +2,26 @@
 
 from typing import Any
 
-from qshard.arithmetic.gate_passes import StreamPass, TilePass
+from qshard.arithmetic.gate_passes import DropPass, StreamPass, TilePass
 from qshard.arithmetic.operator_passes import ClearPass, DensityPass, ElectronPass, PauliPass
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arithmetic.sector_gates import SectorGatePass
 from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass, SameSpinPass
 from qshard.arithmetic.sector_paulis import SectorPauliPass
-from qshard.placement.passes import full_gates, full_operators, sector_gates, sector_operators
+from qshard.placement.passes import (
+    dropping,
+    full_gates,
+    full_operators,
+    sector_gates,
+    sector_operators,
+)
 from qshard.placement.passes.row import Row
 from qshard.state.layout import Pass
 
 TABLE: dict[type[Pass], Row[Any]] = {
     TilePass: full_gates.TILE,
     StreamPass: full_gates.STREAM,
+    DropPass: dropping.DROP,
     ClearPass: full_operators.CLEAR,
     PauliPass: full_operators.PAULI,
     ElectronPass: full_operators.ELECTRON,

@@ -1,0 +1,59 @@
+"""Where a state can be non-zero, as parity conditions.
+
+Gates whose flips span a subspace keep a basis state inside one coset of it. So an unflipped qubit
+has its initial value, and after double excitations alone the excitation level is even.
+"""
+
+from collections.abc import Iterable
+from math import comb
+
+from qshard.arithmetic.operations import Condition
+from qshard.numerics.gf2 import Basis, dot, null_space, union, units
+from qshard.state.layout import Shape
+
+
+def reached_by(flips: Iterable[int], initial: int, shape: Shape) -> tuple[Condition, ...]:
+    """One condition for each unflipped axis, and then others that the storage does not imply."""
+    spanned, every = Basis(flips).vectors, (1 << shape.axes) - 1
+    flipped = union(spanned)
+    unflipped = units(every & ~flipped)
+    known = Basis([*unflipped, *_stored_parities(shape)])
+    others = known.extend(null_space(units(flipped), spanned))
+    return tuple((mask, dot(mask, initial)) for mask in (*unflipped, *others))
+
+
+def fixed_by(conditions: Iterable[Condition]) -> tuple[int, int, list[int]]:
+    """The axes that have a condition each, those of them that are 1, and the other masks."""
+    fixed, ones, others = 0, 0, []
+    for mask, value in conditions:
+        if mask & (mask - 1):
+            others.append(mask)
+        else:
+            fixed, ones = fixed | mask, ones | mask * value
+    return fixed, ones, others
+
+
+def reached_share(shape: Shape, conditions: Iterable[Condition]) -> float:
+    """Of the stored doubles. A parity of several axes is taken to halve it."""
+    fixed, ones, others = fixed_by(conditions)
+    if not (sector := shape.sector):
+        return 1 / (1 << (fixed.bit_count() + len(others)))
+
+    def strings(side: int, count: int) -> int:
+        left = count - (side & ones).bit_count()
+        return comb((side & ~fixed).bit_count(), left) if left >= 0 else 0
+
+    rows, columns = sector.row_axes, sector.column_axes
+    states = sum(strings(rows, k) * strings(columns, m) for k, m in sector.counts)
+    return states / (sector.size << (len(others) + bool(fixed & shape.imaginary_mask)))
+
+
+def _stored_parities(shape: Shape) -> list[int]:
+    """Those that are the same for all stored amplitudes."""
+    if not (sector := shape.sector):
+        return []
+    rows, columns = sector.row_axes, sector.column_axes
+    choices = (rows, 1, 0), (columns, 0, 1), (rows | columns, 1, 1)
+    return [
+        mask for mask, a, b in choices if len({(a * k + b * m) % 2 for k, m in sector.counts}) == 1
+    ]
