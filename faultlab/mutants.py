@@ -76,7 +76,7 @@ MUTANTS = {
     ),
     "memory-overbooked": Mutant(
         "cluster/coordinator/allocation.py",
-        {"np.minimum(room[_SLOTS], by_memory)": "room[_SLOTS]"},
+        {"np.minimum(room[SLOTS], by_memory)": "room[SLOTS]"},
         partial(sharing.in_a_sandbox, setup=_ONE_JOB_A_NODE, faults=1, seed=0, clients=6),
         promise=12,
     ),

@@ -19,10 +19,12 @@ from qshard.cluster.coordinator.witnesses import PositionRecorder, SupervisorLin
 from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, orders
+from qshard.cluster.protocol.events import Event
 from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError
+from qshard.progress import Progress
 from qshard.storage.backends import open_ledger
-from qshard.storage.ledger import FencedError, Ledger, UnavailableError
+from qshard.storage.ledger import NOWHERE, FencedError, Ledger, UnavailableError
 from qshard.wire import clock
 from qshard.wire.channel import Channel, listen
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
@@ -230,9 +232,19 @@ class CoordinatorProcess:
                 handler.scheduler.release_idle(*computed)
 
     async def _answer(self, handler: CallHandler, channel: Channel[Any], call: calls.Call) -> None:
+        told_position = NOWHERE
+
+        def tell(event: Event | Progress) -> None:
+            """A client vouches for the steps that it was told, also if they were only replayed."""
+            nonlocal told_position
+            if told_position == NOWHERE != self._recorder.position:
+                told_position = self._recorder.position
+                self._post_keep_alive([channel])
+            channel.post(event)
+
         self._callers.add(channel)
         try:
-            channel.post(await handler.answer(call, channel.post))
+            channel.post(await handler.answer(call, tell))
         except QshardError as error:
             elsewhere = isinstance(error, FencedError | UnavailableError)
             if isinstance(error, NotYetError) or (elsewhere and not self._settings.private):
