@@ -37,6 +37,14 @@ def pytest_addoption(parser):
         metavar=("FIRST", "STOP"),
         help="other problems for tests/oracle",
     )
+    parser.addoption(
+        "--simulation-seeds",
+        nargs=2,
+        type=int,
+        default=(0, 250),
+        metavar=("FIRST", "STOP"),
+        help="other faults for tests/simulation",
+    )
 
 
 def pytest_sessionstart(session):

@@ -1,0 +1,173 @@
+"""The promises, checked against the ledger after each write, and against what users are told."""
+
+import re
+from collections import Counter
+from contextlib import contextmanager
+from dataclasses import dataclass
+
+from qshard.cluster.client.leader import UnreachableError
+from qshard.cluster.protocol.records import goal_of
+from qshard.storage.etcd.ledger import EtcdLedger
+from qshard.storage.ledger import DamagedError
+from qshard.storage.manifest import RunEntry, identity_of
+from qshard.storage.view import NoSuchRunError, RunView
+from tests.simulation.nodes import PREFIX
+from tests.simulation.ranks import energy_of, ranks_that_fit
+
+_AT_REST = "stopped", "failed", "done"
+_MOST_OVERLAP_S = 2.0
+"""By which steps on either side of a change of leader may both count the time of a commit."""
+
+
+@dataclass
+class _Run:
+    name: str
+    problem: int
+    created_at: float
+    entry: RunEntry
+    stops_left: int = 0
+    was_steered: bool = False
+    """Whether anybody has stopped it, or given it another goal."""
+    may_be_deleted: bool = False
+    is_gone: bool = False
+
+
+class Judge:
+    """A call may take effect at any time, or never, but not twice."""
+
+    def __init__(self, world, store, names):
+        self._world, self._ledger = world, EtcdLedger(store, PREFIX)
+        self._current, self._runs = dict.fromkeys(names), {}
+        self._problems, self._count = {}, 0
+        self._creations_left, self._goals_left, self._submissions = Counter(), Counter(), Counter()
+        self._deleting, self._given_up = Counter(), set()
+
+    @property
+    def unfinished(self):
+        runs = (run for run in self._current.values() if run and run.problem not in self._given_up)
+        return [run.name for run in runs if run.entry.activity.state in ("queued", "running")]
+
+    def cannot_fit(self, name, nodes):
+        if (run := self._current.get(name)) is None:
+            return False
+        most = sum(ranks_that_fit(run.problem, node.slots) for node in nodes)
+        return run.entry.activity.state == "refused" and goal_of(run.entry).options.min_ranks > most
+
+    def new_problem(self):
+        self._count += 1
+        return self._count
+
+    def problem_of(self, ref):
+        return self._runs[ref.identity].problem
+
+    @contextmanager
+    def submitting(self, number, problem_hash=None):
+        """The hash is given by a command that may create the run."""
+        self._goals_left[number] += 1
+        self._submissions[number] += 1
+        if problem_hash:
+            self._problems[problem_hash] = number
+            self._creations_left[number] += 1
+        try:
+            yield
+        except UnreachableError:
+            self._given_up.add(number)  # The run may be stored, and in no leader's queue.
+            raise
+
+    def stops(self, ref):
+        run = self._runs[ref.identity]
+        run.stops_left, run.was_steered = run.stops_left + 1, True
+
+    @contextmanager
+    def deleting(self, name):
+        if before := self._current[name]:
+            before.may_be_deleted = True
+        self._deleting[name] += 1
+        try:
+            yield
+        finally:
+            self._deleting[name] -= 1
+        self._require(not before or before.is_gone, f"{name} is there after it was deleted")
+
+    def is_told(self, ref, number, step, expected):
+        run = self._runs[ref.identity]
+        self._world.counts["step"] += 1
+        is_next = expected in (None, step.step)
+        self._require(is_next, f"a user was told step {step.step} in place of step {expected}")
+        self._require(step.step <= run.entry.steps.length, "a user was told an uncommitted step")
+        is_right = step.energy == energy_of(number, step.step - 1)
+        self._require(is_right, f"problem {number} was given {step.energy} at step {step.step}")
+
+    def has_followed(self, ref, steps, following):
+        run = self._runs[ref.identity]
+        manifest = run.entry.manifest
+        if not run.was_steered and self._submissions[run.problem] == 1:
+            last = manifest.step if manifest and manifest.converged else steps
+            self._require(following == last + 1, f"a user was told {following - 1} of {last} steps")
+
+    def audit(self):
+        for name, before in self._current.items():
+            try:
+                entry = RunView(self._ledger.run_log(name)).entry
+            except NoSuchRunError:
+                entry = None
+            except DamagedError as error:
+                return self._world.complain(str(error))
+            run = entry and self._runs.get(identity_of(entry.spec))
+            if before and run is not before:
+                self._world.counts["deletion"] += 1
+                self._require(before.may_be_deleted, f"{name} was lost, and nobody deleted it")
+                self._require(not entry, f"{name} was replaced by another run")
+                before.is_gone = True
+            if run:
+                self._require(not run.is_gone, f"the deleted run {name} is back")
+                self._changed(run, entry)
+            self._current[name] = run or (entry and self._created(name, entry))
+        return None
+
+    def _created(self, name, entry):
+        number = self._problems[entry.spec.problem]
+        self._creations_left[number] -= 1
+        self._require(self._creations_left[number] >= 0, f"{name} was created again")
+        run = _Run(name, number, self._world.now, entry, may_be_deleted=self._deleting[name] > 0)
+        self._runs[identity_of(entry.spec)] = run
+        return run
+
+    def _changed(self, run, entry):
+        before, now, name = run.entry, entry.activity, run.name
+        run.entry, was = entry, before.activity
+        self._require(entry.steps.length >= before.steps.length, f"{name} has lost steps")
+        if entry.steps.length > before.steps.length:
+            step = entry.steps.recent[-1]
+            is_right = step.energy == energy_of(run.problem, entry.steps.length - 1)
+            self._require(is_right, f"{name} has {step.energy} at step {step.step}")
+            age_s = self._world.now - run.created_at + _MOST_OVERLAP_S
+            self._require(0 <= step.seconds <= age_s, f"a step of {name} is older than the run")
+        is_restarted = was.state in _AT_REST and now.state not in _AT_REST
+        if is_restarted or now.total_steps != was.total_steps:
+            self._goals_left[run.problem] -= 1
+            what = "was restarted" if was.state == "stopped" else "was submitted again"
+            is_asked = self._goals_left[run.problem] >= 0
+            self._require(is_asked, f"{name} {what}, and nobody asked for that")
+        if now.state == "stopped" and was.state != "stopped":
+            run.stops_left -= 1
+            self._require(run.stops_left >= 0, f"{name} was stopped, and nobody asked for that")
+        self._require(now.state != "failed", f"{name} failed: {now.message}")
+
+    def _require(self, holds, problem):
+        if not holds:
+            self._world.complain(problem)
+
+
+def judge_decision(cluster, faults, message):
+    """Called with each line that qshard logs. These mistakes cost only time."""
+    if found := re.search(r"(n[0-9]) is set aside for", message):
+        hits = [kind for kind, node in faults if node == found[1]]
+        if len(hits) < 3:
+            cluster.world.complain(f"{found[1]} is in quarantine after only {hits}")
+    found = re.match("(.): the leader ended or was lost", message)
+    if found and all(kind in ("kill leader", "lost reply") for kind, _ in faults):
+        for mesh in cluster.meshes.values():
+            kept = [each for each in mesh.servers if each.kept_ranks]
+            if len(kept) == mesh.size and kept[0].launch.run == found[1]:
+                cluster.world.complain(f"the ranks of {found[1]} are alive, and not adopted")

@@ -1,0 +1,173 @@
+"""TCP between simulated hosts. qshard's own channels and frames run on top, without TLS."""
+
+import asyncio
+from collections import deque
+from random import Random
+from types import SimpleNamespace
+
+from qshard.cluster.protocol import calls
+from qshard.wire.frames import Frames
+from tests.simulation.world import Process
+
+_SOCKET = SimpleNamespace(getsockopt=lambda *_: b"")
+
+
+class Host:
+    def __init__(self, world, name, address):
+        self.world, self.name, self.address = world, name, address
+        self.is_cut_off = False
+        self.listener = None
+        """The process that has the port, and its factory of protocols."""
+        self.held = {}
+        """The ends whose packets wait for this host to be reachable."""
+
+    def reconnect(self):
+        self.is_cut_off = False
+        held, self.held = self.held, {}
+        for end in held:
+            end.flush()
+
+
+class HostProcess(Process):
+    """`hosts` has all of them, by address."""
+
+    def __init__(self, host, hosts, role):
+        super().__init__(host.world, f"{host.name} {role}")
+        self.host, self._hosts, self.ends = host, hosts, {}
+
+    def kill(self):
+        super().kill()
+        for end in list(self.ends):
+            end.abort()
+
+    def dial(self, address, protocol):
+        """None if nothing answers, as when the other process is paused before the handshake."""
+        host = self._hosts[address]
+        if host is not self.host and (host.is_cut_off or self.host.is_cut_off):
+            return None
+        if host.listener is None or host.listener[0].is_dead:
+            raise ConnectionRefusedError(f"{host.name} refused the connection")
+        server, factory = host.listener
+        if server.is_paused:
+            return None
+        ours, theirs = End(self, protocol), End(server, None)
+        ours.other, theirs.other = theirs, ours
+        server.call_soon(theirs.accept, factory)
+        return ours
+
+    async def create_server(self, factory, host, port, **_):
+        self.host.listener = self, factory
+
+    async def create_connection(self, factory, host, port, **_):
+        await asyncio.sleep(0.002)
+        protocol = factory()
+        while (end := self.dial(host, protocol)) is None:
+            await asyncio.sleep(1)
+        protocol.connection_made(end)
+        return end, protocol
+
+
+class End(asyncio.Transport):
+    """What is written arrives in order after a delay, and waits while either host is cut off."""
+
+    def __init__(self, process, protocol):
+        self.process, self.protocol, self.other = process, protocol, None
+        self._unsent, self._last_arrival, self._is_closing = deque(), 0.0, False
+        self._rng = Random(process.world.rng.getrandbits(32))
+        """Its own, so that the order in which a set of channels is written to decides nothing."""
+        process.ends[self] = None
+
+    def accept(self, factory):
+        self.protocol = factory()
+        self.protocol.connection_made(self)
+
+    def get_extra_info(self, name, default=None):
+        ends = {"sockname": self, "peername": self.other}
+        if name in ends:
+            return ends[name].process.host.address, 0
+        return _SOCKET if name == "socket" else default
+
+    def get_write_buffer_size(self):
+        return 0
+
+    def is_closing(self):
+        return self._is_closing
+
+    def write(self, data):
+        if not self._is_closing:
+            self._unsent.append(data)
+            self.flush()
+
+    def close(self):
+        if not self._is_closing:
+            self.write(None)
+            self._is_closing = True
+            del self.process.ends[self]
+            self.process.call_soon(lambda: self.protocol.connection_lost(None))
+
+    abort = close
+
+    def flush(self):
+        here, there, world = self.process.host, self.other.process.host, self.process.world
+        if here is not there and (here.is_cut_off or there.is_cut_off):
+            (here if here.is_cut_off else there).held[self] = None
+            return
+        while self._unsent:
+            arrival = world.now + 0.0002 + 0.05 * self._rng.random() ** 8
+            self._last_arrival = max(self._last_arrival, arrival)
+            other = self.other
+            other.process.arrive_at(self._last_arrival, other.receive, self._unsent.popleft())
+
+    def receive(self, data):
+        if data is None:
+            self.close()
+        elif not self._is_closing:
+            self.protocol.data_received(data)
+
+
+class ClientChannel:
+    """Stands in for `BlockingChannel`. `meddle` sees each call with its reply, and may raise."""
+
+    def __init__(self, process, address, timeout_s, meddle):
+        self._process, self._meddle = process, meddle
+        self._frames = Frames(calls.FromLeader)
+        self._waiting = self._call = None
+        self._is_lost = False
+        process.world.sleep(0.002)
+        self._end = process.dial(address, self)
+        if self._end is None:
+            process.world.sleep(timeout_s)
+            raise TimeoutError("timed out")
+
+    def send(self, message, timeout_s):
+        self._call = message
+        self._end.write(self._frames.encode(message))
+
+    def receive(self, timeout_s):
+        if not (self._frames.received or self._is_lost):
+            self._waiting = self._process.world.thread
+            timer = self._process.call_later(timeout_s, self._wake)
+            self._waiting.park()
+            timer.cancel()
+        if not self._frames.received:
+            raise ConnectionResetError("reset") if self._is_lost else TimeoutError("timed out")
+        message = self._frames.received.popleft()
+        if isinstance(message, calls.Reply):
+            self._meddle(self._call)
+        return message
+
+    def close(self):
+        self._end.close()
+
+    def data_received(self, data):
+        self._frames.feed(data)
+        self._wake()
+
+    def connection_lost(self, error):
+        self._is_lost = True
+        self._wake()
+
+    def _wake(self):
+        if thread := self._waiting:
+            self._waiting = None
+            thread.resume()

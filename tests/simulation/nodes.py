@@ -1,0 +1,121 @@
+"""A simulated cluster. Each node runs qshard's own agent, and some its own coordinator."""
+
+from types import SimpleNamespace
+
+from qshard.cluster.coordinator.main import CoordinatorProcess
+from qshard.cluster.node.agent import Agent
+from qshard.cluster.node.settings import NodeSettings
+from qshard.storage.etcd.ledger import EtcdLedger
+from qshard.wire.cluster_file import ClusterFile, Coordinator, SiteEtcd
+from tests.simulation.etcd import Line, Store
+from tests.simulation.network import Host, HostProcess
+from tests.simulation.ranks import StandInForkServer
+from tests.simulation.world import Killed
+
+PREFIX = "/qshard"
+_SUPERVISOR = SimpleNamespace(setblocking=lambda _: None)
+
+
+class Cluster:
+    """`write` makes the coordinators' writes to the ledger. `folder` stays empty."""
+
+    def __init__(self, world, folder, coordinators, slots, step_s):
+        self.world, self.folder, self.step_s = world, folder, step_s
+        self.store, self.hosts, self.meshes = Store(), {}, {}
+        self.write = lambda process, method, request: self.store.call(method, request)
+        hosts = [self.add_host(f"n{index}") for index in range(len(slots))]
+        self.file = ClusterFile(
+            secret="0" * 64,
+            data_folder=folder,
+            coordinators=tuple(
+                Coordinator(host=each.address, port=1) for each in hosts[:coordinators]
+            ),
+            ledger=SiteEtcd(endpoints=(), ca_file="", cert_file="", key_file=""),
+        )
+        self.nodes = [
+            Node(self, host, slots[index], index if index < coordinators else None)
+            for index, host in enumerate(hosts)
+        ]
+
+    def add_host(self, name):
+        host = Host(self.world, name, f"192.0.2.{len(self.hosts) + 1}")
+        self.hosts[host.address] = host
+        return host
+
+    @property
+    def leader(self):
+        """The node whose coordinator leads in the latest term."""
+        return max(self.nodes, key=lambda node: node.term)
+
+
+class Node:
+    """A machine, with the work of its supervisor: a process that ends is started again."""
+
+    def __init__(self, cluster, host, slots, index):
+        self.host, self.slots, self._cluster, self._index = host, slots, cluster, index
+        self.step_s, self.meshes = cluster.step_s, cluster.meshes
+        self.servers, self.agent, self.coordinator, self._main = {}, None, None, None
+        self.is_frozen, self._boots = False, 0
+
+    @property
+    def term(self):
+        return self._main._term if self._main and not self.coordinator.is_dead else 0
+
+    @property
+    def processes(self):
+        return [each for each in (self.agent, self.coordinator) if each and not each.is_dead]
+
+    def boot(self):
+        self._boots += 1
+        self._settings = NodeSettings(
+            cluster=self._cluster.file,
+            name=self.host.name,
+            instance=f"{self.host.name}.{self._boots}",
+            slots=self.slots,
+            coordinator=self._index,
+            folder=self._cluster.folder,
+            cores=2,
+        )
+        self._start_agent()
+        if self._index is not None:
+            self._start_coordinator()
+
+    def halt(self):
+        self._end_ranks()
+        for process in self.processes:
+            process.kill()
+
+    def restart_agent(self):
+        self._end_ranks()
+        self.agent.kill()
+        self._start_agent()
+
+    def restart_coordinator(self):
+        self.coordinator.kill()
+        self._start_coordinator()
+
+    def _end_ranks(self):
+        servers, self.servers = self.servers, {}
+        for server in servers:
+            server.end_ranks(is_noticed=not self.host.is_cut_off)
+
+    def _start(self, role, main):
+        process = HostProcess(self.host, self._cluster.hosts, role)
+        process.node = self
+        start_s = 0.2 + self._cluster.world.rng.random()
+        process.call_later(start_s, lambda: process.create_task(main.run(_SUPERVISOR)))
+        return process
+
+    def _start_agent(self):
+        self.agent = self._start("agent", Agent(self._settings, StandInForkServer))
+
+    def _start_coordinator(self):
+        def open_ledger(*_):
+            return EtcdLedger(Line(process, self._cluster.store, self._cluster.write), PREFIX)
+
+        def end_process(_):
+            self.restart_coordinator()
+            raise Killed
+
+        self._main = CoordinatorProcess(self._settings, open_ledger, end_process)
+        process = self.coordinator = self._start("coordinator", self._main)

@@ -1,0 +1,238 @@
+"""Stand-ins for the fork server, the job servers and the ranks, under the real agent.
+
+A plan is a problem's number. A step adds 1 to the parameter, and its energy tells both. So a step
+that is lost, applied twice or computed for another problem shows in every later energy.
+Shard files are reported and never written, so a run that is resumed has them to repair.
+"""
+
+import asyncio
+from collections import deque
+from functools import cache
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
+from qshard.cluster.node.job_server_monitor import JobServerMonitor
+from qshard.cluster.protocol import orders
+from qshard.optimizers.state import OptimizerState
+from qshard.rank.requests import Grow, Grown, Outcome, Report, Step
+from qshard.state.layout import Shape
+from qshard.state.ownership import Ownership, even_bounds
+from qshard.storage.state import ShardRecord, file_name
+
+_QUBITS = 12
+_STEPS_PER_ROUND = 2
+_MEMORY_BYTES = 10
+
+
+def energy_of(problem, parameter):
+    return -1000.0 * problem - parameter
+
+
+def grows(problem):
+    return problem % 4 == 0
+
+
+def plan_of(problem, round_=0):
+    return b"%d %d" % (problem, round_)
+
+
+def ranks_that_fit(problem, slots):
+    return min(slots, (_MEMORY_BYTES - 1) // _rank_bytes(problem))
+
+
+def _rank_bytes(problem):
+    return 1 + problem % 3 * 2
+
+
+def _state(point):
+    return OptimizerState(point, np.zeros((0, len(point))), ())
+
+
+@cache
+def _ownership(ranks):
+    bits = (ranks - 1).bit_length()
+    return Ownership(_QUBITS - bits, even_bounds(1 << bits, ranks))
+
+
+class Mesh:
+    """The job servers of one launch. A request begins when all have it, and ends for all."""
+
+    def __init__(self, size):
+        self.size, self.servers, self.dead_ranks = size, [], ()
+
+    def try_to_begin(self):
+        servers = self.servers
+        if self.dead_ranks:
+            for server in servers:
+                server.lose_link(self.dead_ranks)
+        elif len(servers) == self.size and all(each.is_waiting for each in servers):
+            if self.size > 1 and any(each.node.host.is_cut_off for each in servers):
+                return
+            world = servers[0].process.world
+            seconds = servers[0].node.step_s * (0.5 + world.rng.random())
+            for server in servers:
+                server.compute(seconds)
+
+
+class StandInJobServer(JobServerMonitor):
+    """The real monitor, with the process that it would fork folded into it."""
+
+    async def _run_server(self):
+        self.process, self.launch = asyncio.get_running_loop(), None
+        self.node, self._work, self._timer = self.process.node, deque(), None
+        self._failure = orders.Failed(0, "crash", "the job server was restarted")
+        self.node.servers[self] = None
+        feeding = asyncio.create_task(self._feed(self))
+        await self._released.wait()
+        feeding.cancel()
+        self.end_ranks()
+        del self.node.servers[self]
+        return self._failure
+
+    @property
+    def is_waiting(self):
+        return bool(self._work) and not self._timer
+
+    def take_activity(self):
+        return orders.JobActivity(advanced=bool(getattr(self, "_timer", None)))
+
+    def post(self, order):
+        if isinstance(order, orders.Load):
+            self._problem, self._round = map(int, order.plan.split())
+        elif isinstance(order, orders.Place):
+            self._answer_soon(self._placed(order))
+        elif isinstance(order, orders.Halt | orders.Open):
+            self.end_ranks()
+            self._hear(orders.Halt())
+            if isinstance(order, orders.Open):
+                self._count = order.count
+                self._answer_soon(orders.Opened(order.ticket, b""))
+        elif isinstance(order, orders.Launch):
+            self._start(order)
+        elif isinstance(order, orders.Work) and self.launch:
+            self._work.append(order)
+            self._mesh.try_to_begin()
+        elif isinstance(order, orders.Work):
+            self._hear(orders.Failed(order.ticket, self._failure.cause, self._failure.message))
+
+    def go_on(self):
+        if self.launch:
+            self._mesh.try_to_begin()
+
+    def compute(self, seconds):
+        self._timer = self.process.call_later(seconds, self._finish)
+
+    def lose_link(self, suspects):
+        if self._work:
+            if self._timer:
+                self._timer.cancel()
+            message = f"the link to rank {suspects[0]} was reset"
+            self._timer = self.process.call_later(0.01, self.fail, "link", message, suspects)
+
+    def fail(self, cause, message, suspects=()):
+        self._failure = orders.Failed(
+            self._work[0].ticket if self._work else 0, cause, message, suspects
+        )
+        self.end_ranks()
+        self._hear(self._failure)
+        self._hear(orders.Halt())
+
+    def end_ranks(self, is_noticed=True):
+        launch, self.launch = self.launch, None
+        if self._timer:
+            self._timer.cancel()
+        self._work, self._timer = deque(), None
+        if launch:
+            self._mesh.servers.remove(self)
+        if launch and is_noticed:
+            self._mesh.dead_ranks = self._mesh.dead_ranks or (launch.first_rank,)
+            self._mesh.try_to_begin()
+
+    def _answer_soon(self, answer):
+        self.process.call_later(0.3 * self.process.world.rng.random(), self._hear, answer)
+
+    def _placed(self, order):
+        ranks, rank_bytes = order.ranks, _rank_bytes(self._problem)
+        shape, shares = Shape(_QUBITS, True, 3), (1.0,) * ranks
+        sizes = rank_bytes, 1, 1
+        return orders.Placed(
+            order.ticket,
+            b"",
+            ranks,
+            *sizes,
+            shape,
+            _ownership(ranks),
+            (1,),
+            1 / ranks,
+            1 / ranks,
+            shares,
+        )
+
+    def _start(self, launch):
+        self.launch, self._point = launch, None
+        self._mesh = self.node.meshes.setdefault(launch.ticket, Mesh(len(launch.addresses)))
+        self._mesh.servers.append(self)
+        running = [each for each in self.node.servers if each.launch]
+        if sum(each._count for each in running) > self._settings.slots:
+            self.process.world.complain(f"{self._settings.name} has more ranks than slots")
+        if sum(each.reserved_bytes for each in running) > _MEMORY_BYTES:
+            self.process.world.complain(f"{self._settings.name} has too little memory")
+        self._hear(orders.Launched(launch.ticket, (0,) * self._count))
+
+    def _finish(self):
+        work, self._timer = self._work.popleft(), None
+        request, grown = work.request, None
+        if not isinstance(request, Step):
+            point = request.params
+        elif request.start or work.initial is not None:
+            point = request.start.point if request.start else work.initial
+        else:
+            point = self._point
+        self._point = point + 1 if isinstance(request, Step) else point
+        if isinstance(request, Grow):
+            plan, longer = (
+                plan_of(self._problem, self._round + 1),
+                np.append(request.state.point, 0),
+            )
+            grown = Grown(np.array([self._round]), 1.0, 1.0, self._round == 3, plan, _state(longer))
+        energy, first = energy_of(self._problem, point[0]), self.launch.first_rank
+        is_flat = grows(self._problem) and point[0] % _STEPS_PER_ROUND == 1
+        outcome = Outcome(
+            tuple(range(_QUBITS)), energy=energy, converged=bool(is_flat), grown=grown
+        )
+        save_as = getattr(request, "save_as", None)
+        reports = (
+            self._report(rank, outcome, save_as) for rank in range(first, first + self._count)
+        )
+        self._hear(orders.Worked(work.ticket, tuple(reports)))
+        self._mesh.try_to_begin()
+
+    def _report(self, rank, outcome, save_as):
+        ownership = _ownership(self.launch.roster.placed.ranks)
+        shards = tuple(
+            ShardRecord.of(ownership, shard, 0 if shard else int(-outcome.energy))
+            for shard in ownership.shards_of(rank)
+        )
+        if save_as:
+            shards = tuple(
+                replace(each, file=file_name(save_as, each.shard), file_hash="00" * 16)
+                for each in shards
+            )
+        block = _state(self._point[:0] if rank else self._point)
+        return Report(rank, 0, {"forward": 0.1}, shards, block, None if rank else outcome)
+
+
+class StandInForkServer(ForkServerMonitor):
+    job_monitor = StandInJobServer
+
+    async def keep_running(self):
+        loop = asyncio.get_running_loop()
+        await asyncio.sleep(loop.world.rng.random())
+        self._line = True
+        self._tell(self.heartbeat())
+        await loop.create_future()
+
+    def _memory_bytes(self):
+        return _MEMORY_BYTES

@@ -1,0 +1,123 @@
+"""One seed: a cluster, its users and its faults. Then a calm, in which everything must finish."""
+
+import gc
+import logging
+import tempfile
+import traceback
+from collections import Counter
+from contextlib import contextmanager
+from functools import partial
+from typing import NamedTuple
+
+from tests.simulation.etcd import written_key
+from tests.simulation.faults import Faults
+from tests.simulation.judge import Judge, judge_decision
+from tests.simulation.nodes import Cluster
+from tests.simulation.users import User
+from tests.simulation.world import World, on_one_core
+
+_CALM_AT_S = 50
+_LONGEST_S = 1500
+_COUNTED = {
+    "leads in term": "term",
+    "No work is lost": "adoption",
+    "paused between two steps": "loan",
+    "gave its slots": "displacement",
+    "is set aside": "quarantine",
+    "adds 1 angle": "growth",
+    "refused:": "refusal",
+}
+
+
+class Outcome(NamedTuple):
+    problems: list[str]
+    lines: list[str]
+    counts: Counter
+    seconds: float
+
+
+class _Listener(logging.Handler):
+    def __init__(self, world):
+        super().__init__()
+        self._world = world
+
+    def emit(self, record):
+        if self._world.process.is_dead:
+            return
+        self._world.note(message := record.getMessage())
+        self._world.counts.update(kind for words, kind in _COUNTED.items() if words in message)
+        self._world.on_log(message)
+        if record.exc_info:
+            self._world.complain("".join(traceback.format_exception(record.exc_info[1])[-3:]))
+
+
+def simulate(seed):
+    world = World(seed)
+    with (
+        tempfile.TemporaryDirectory(prefix="simulation-") as folder,
+        on_one_core(),
+        _isolated(world),
+    ):
+        _play(world, folder)
+    return Outcome(world.problems, world.lines, world.counts, world.now)
+
+
+@contextmanager
+def _isolated(world):
+    """The collector is off, since it would run destructors at moments that no seed decides."""
+    log, listener = logging.getLogger("qshard"), _Listener(world)
+    level, log.propagate = log.level, False
+    log.setLevel(logging.INFO)
+    log.addHandler(listener)
+    gc.disable()
+    try:
+        yield
+    finally:
+        world.close()
+        log.removeHandler(listener)
+        log.setLevel(level)
+        log.propagate = True
+        gc.enable()
+
+
+def _play(world, folder):
+    rng = world.rng
+    coordinators = rng.choice([1, 2, 2, 3])
+    slots = [rng.choice([0, 2, 2, 3]) for _ in range(coordinators)]
+    slots += [rng.choice([2, 3]) for _ in range(rng.randint(1, 2))]
+    cluster = Cluster(world, folder, coordinators, slots, rng.choice([0.3, 1, 1, 6]))
+    names = list("abcd"[: rng.choice([1, 1, 2, 4])])
+    faults, judge = Faults(cluster, _CALM_AT_S), Judge(world, cluster.store, names)
+
+    def after_write(request):
+        if b"/cluster/" not in written_key(request):
+            judge.audit()
+        faults.after_write()
+
+    cluster.store.after_write = after_write
+    world.on_log = partial(judge_decision, cluster, faults.past)
+    for node in cluster.nodes:
+        node.boot()
+    users = [User(cluster, faults, judge, names, _CALM_AT_S) for _ in range(rng.randint(2, 5))]
+
+    def is_finished():
+        return faults.is_over and all(user.is_done for user in users) and not judge.unfinished
+
+    if not world.run_until(lambda: world.problems or is_finished(), _LONGEST_S):
+        waiting = sum(not user.is_done for user in users)
+        world.complain(f"{waiting} users and the runs {judge.unfinished} wait for ever")
+    if world.problems:
+        return
+    for user in users:
+        user.client.close()
+    inspector = User(cluster, faults, judge, names, 0)
+    world.run_until(lambda: inspector.is_done, _LONGEST_S)
+    inspector.inspect()
+    if not world.run_until(lambda: world.problems or inspector.is_done, _LONGEST_S):
+        world.complain("a node stays lost or drained, or a job stays in the queue")
+
+    def is_idle():
+        return not any(server.launch for node in cluster.nodes for server in node.servers)
+
+    if not world.run_until(lambda: world.problems or is_idle(), _LONGEST_S):
+        world.complain("ranks are left that no job has")

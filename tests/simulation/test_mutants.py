@@ -1,0 +1,70 @@
+"""The simulation finds old faults by itself, in a copy of qshard whose fixes are taken out."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+import qshard
+
+_ALL_RUNS_OF_A_NAME_SHARE_ITS_STORAGE = {
+    "storage/etcd/ledger.py": {"checked_name(NESTED + identity)": "NESTED"},
+    "storage/names.py": {
+        "if identity in name.deleted:": "if not name.identity:",
+        "self._log.remove_nested(identity)  #": "pass  #",
+    },
+}
+_RECEIPTS_ARE_IGNORED = {
+    "cluster/coordinator/call_handler.py": {
+        "if not _has_receipt(receipts, call.request):\n                receipts =": (
+            "if True:\n                receipts ="
+        ),
+        "next(each for each in receipts if each.request == call.request)": (
+            "Receipt('', run.step, 0)"
+        ),
+    }
+}
+_VACANCIES_ARE_IGNORED = {
+    "storage/run.py": {"RunName(log).fill(": "vacancy = RunName(log).reserve(); RunName(log).fill("}
+}
+_EVERY_JOB_COUNTS_A_CRASH = {
+    "cluster/coordinator/job_runner.py": {"job.key, worked_at)": "job.key)"}
+}
+_LOANS_ARE_NOT_EXTENDED = {
+    "cluster/coordinator/allocation.py": {"while _extend_loans(queue):": "while False:"}
+}
+
+
+@pytest.mark.parametrize(
+    ("edits", "problem"),
+    [
+        (_ALL_RUNS_OF_A_NAME_SHARE_ITS_STORAGE, "was replaced by another run"),
+        (_RECEIPTS_ARE_IGNORED, "in place of step 1"),
+        (_RECEIPTS_ARE_IGNORED, "was restarted, and nobody asked for that"),
+        (_VACANCIES_ARE_IGNORED, "is back"),
+        pytest.param(_EVERY_JOB_COUNTS_A_CRASH, "is in quarantine after", marks=pytest.mark.slow),
+        pytest.param(_LOANS_ARE_NOT_EXTENDED, "wait for ever", marks=pytest.mark.slow),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_a_fault_is_found(tmp_path, edits, problem):
+    copy = tmp_path / "qshard"
+    shutil.copytree(Path(qshard.__file__).parent, copy, ignore=shutil.ignore_patterns("*.nb?"))
+    for name, changes in edits.items():
+        text = (copy / name).read_text()
+        for old, new in changes.items():
+            assert text.count(old) == 1, f"{name} no longer holds {old!r} once. Update this test"
+            text = text.replace(old, new)
+        (copy / name).write_text(text)
+    search = subprocess.run(
+        [sys.executable, "-m", "tests.simulation", "0", "1000", "--until", problem],
+        cwd=Path(__file__).parents[2],
+        env=os.environ | {"PYTHONPATH": str(tmp_path)},
+        stdout=subprocess.PIPE,
+        text=True,
+    )
+    print(search.stdout)
+    assert search.returncode == 1 and problem in search.stdout

@@ -1,0 +1,53 @@
+"""The real coordinators, agents and clients keep their promises under random faults."""
+
+import os
+import re
+import subprocess
+import sys
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.scenario import simulate
+
+SEEDS_PER_TEST = 25
+CHECKOUT = Path(__file__).parents[2]
+
+
+def pytest_generate_tests(metafunc):
+    if "seeds" in metafunc.fixturenames:
+        seeds = range(*metafunc.config.getoption("simulation_seeds"))
+        parts = [seeds[at : at + SEEDS_PER_TEST] for at in range(0, len(seeds), SEEDS_PER_TEST)]
+        metafunc.parametrize("seeds", parts, ids=lambda part: f"{part[0]}-{part[-1]}")
+
+
+def test_no_promise_is_broken(seeds):
+    problems = {seed: found for seed in seeds if (found := simulate(seed).problems)}
+    assert not problems, "For a seed's log, run: python -m tests.simulation SEED"
+
+
+def test_the_seeds_reach_what_they_are_meant_to():
+    wanted = {
+        *("adoption", "loan", "displacement", "quarantine", "refusal", "growth", "deletion"),
+        *("kill leader", "pause leader", "writer frozen", "cut power", "cut off machine"),
+        *("lost reply", "write unanswered", "write late", "write repeated", "evaluation"),
+    }
+    counts = Counter()
+    for seed in range(200):
+        counts += simulate(seed).counts
+        if wanted <= counts.keys():
+            break
+    assert wanted <= counts.keys()
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_a_seed_repeats_exactly_in_another_process(seed):
+    def without_random_names(text):
+        return re.sub(r"[0-9a-f]{8,}|/\S*simulation-\w+", "", text).splitlines()
+
+    command = [sys.executable, "-m", "tests.simulation", str(seed)]
+    environment = os.environ | {"PYTHONHASHSEED": str(seed)}
+    printed = subprocess.check_output(command, cwd=CHECKOUT, env=environment, text=True)
+    lines = without_random_names("\n".join(simulate(seed).lines))
+    assert len(lines) > 50 and without_random_names(printed) == lines
