@@ -4,8 +4,10 @@ from functools import cache
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import qshard
+from qshard.arithmetic.sector_molecular import SameSpinPass
 from qshard.chemistry import jordan_wigner
 from qshard.compiler.planner import make_plan
 from qshard.forecast.forecast import forecast
@@ -46,6 +48,10 @@ def test_memory_allows_for_the_scratch_of_the_sweeps(orbitals, electrons):
     plan = make_plan(problem_of(orbitals, electrons), 4, storage="sector")
     placement, threads = place(plan, 4), 64
     asked = 8 * threads * Program(plan, placement).scratch_doubles
+    # Panels are not in that figure: a sweep asks for them when it runs.
+    operator = plan.phases["hamiltonian"]
+    others = tuple(each for each in operator.passes if not isinstance(each, SameSpinPass))
+    plan = replace(plan, phases=plan.phases | {"hamiltonian": replace(operator, passes=others)})
     assert 0.4 < asked / (scratch_bytes(plan, placement.ownership, threads) + (threads << 20)) <= 1
 
 

@@ -10,7 +10,7 @@ from qshard.compiler.lowering.lower import lower
 from qshard.compiler.sector.detection import find_sector
 from qshard.model import reference
 from qshard.model.circuit import Gate
-from qshard.placement.dealing import best_splits, deal, most_shards, split
+from qshard.placement.dealing import candidate_splits, deal, most_shards, sector_ownerships, split
 from qshard.placement.sector_walk import sector_layout
 from qshard.state.layout import Shape, mask_of
 from qshard.state.sector import Sector
@@ -113,6 +113,9 @@ def test_files_load_on_any_split_and_layout(seed, tmp_path):
 def test_38_qubits_at_half_filling_are_dealt_evenly(ranks, most_gib):
     up = mask_of(range(0, 38, 2))
     shape = Shape(38, True, 0, Sector(up, up << 1, ((10, 9),)))
-    for each in best_splits(shape, [0b1111], ranks):
+    splits = candidate_splits(shape, [0b1111], ranks)
+    assert {(each.global_bits, each.global_row_bits) for each in splits} >= {(4, 4), (4, 2)}
+    for each in splits:
         assert replace(each, global_bits=0, global_row_bits=0) == shape
-        assert 2 * 8 * deal(each, ranks).most_doubles < most_gib * 2**30
+        dealt = sector_ownerships(each, [0b1111], ranks, by_size=False)
+        assert 2 * 8 * min(one.most_doubles for one in dealt) < most_gib * 2**30

@@ -11,23 +11,21 @@ from qshard.arithmetic.operations import LoweredCircuit, Operation
 from qshard.arithmetic.plan import ARITHMETIC_VERSION, Phase, Plan, Screening
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.full_planner import with_full_phases
-from qshard.compiler.gates.stages import exchanged_shards, plan_stages
 from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.pool import followed_by, plan_pool, pool_rotations, with_pool
 from qshard.compiler.sector.planner import with_sector_phases
+from qshard.compiler.splits import full_splits, promising_splits
 from qshard.compiler.storage import sector_shapes
 from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.placement.placement import cost, place
 from qshard.state.layout import MIN_SHARD_QUBITS, Layout, Shape
-from qshard.state.ownership import even_global_bits
 from qshard.state.sector import Storage
 
 MAX_QUBITS = 50
-_GREEDY_ERROR = 1.1
-_MOST_HAMILTONIAN_SAVING = 25
-"""In vectors sent: what a better split can save in H psi and in uneven shares."""
+_WORTH_MORE_SHARDS = 1.03
+"""A plan with more global bits sends more, so it must be quicker by more than this."""
 
 
 class Planner:
@@ -66,27 +64,24 @@ class Planner:
         if ranks < 1:
             raise InputError(f"the number of ranks must be at least 1, not {ranks}")
         qubits = max(self.circuit.qubits, MIN_SHARD_QUBITS)
-        return Shape(qubits, self._real, min(even_global_bits(ranks), qubits - MIN_SHARD_QUBITS))
+        return Shape(qubits, self._real, min((ranks - 1).bit_length(), qubits - MIN_SHARD_QUBITS))
 
     def shapes(self, ranks: int) -> list[Shape]:
-        """Those that are worth planning. They all store the same amplitudes."""
+        """The splits that could be planned. They all store the same amplitudes."""
         full = self.full_shape(ranks)
-        return sector_shapes(self.problem, self.circuit, full, ranks, self.storage) or [full]
+        sectors = sector_shapes(self.problem, self.circuit, full, ranks, self.storage)
+        return sectors or full_splits(full, ranks)
 
     def plan(self, ranks: int) -> Plan:
-        options = [self._plan(shape) for shape in self._promising(self.shapes(ranks))]
-        if len(options) > 1:
-            return min(options, key=lambda option: cost(option, place(option, ranks)))
-        return options[0]
-
-    def _promising(self, shapes: list[Shape]) -> list[Shape]:
-        """Leaves out a split whose gates alone send more than any Hamiltonian could make up for."""
-        if len(shapes) == 1:
-            return shapes
-        stages = (plan_stages(self._own.operations, shape, greedy=True) for shape in shapes)
-        sent = [(2 * self.vectors - 1) * exchanged_shards(each) for each in stages]
-        most = _GREEDY_ERROR * min(sent) + _MOST_HAMILTONIAN_SAVING
-        return [shape for shape, own in zip(shapes, sent, strict=True) if own <= most]
+        """The one whose step is quickest at the prices of `PLANNED`."""
+        shapes = promising_splits(self.shapes(ranks), ranks, self._own.operations, self.vectors)
+        plans = list(map(self._plan, shapes))
+        if len(plans) == 1:
+            return plans[0]
+        costs = [cost(each, place(each, ranks)) for each in plans]
+        limit = _WORTH_MORE_SHARDS * min(costs)
+        close = (k for k, each in enumerate(costs) if each <= limit)
+        return plans[min(close, key=lambda k: (shapes[k].global_bits, costs[k]))]
 
     def _make_plan(self, shape: Shape) -> Plan:
         problem, circuit = self.problem, replace(self._own, conserved=self.circuit.conserved)

@@ -12,7 +12,7 @@ from qshard.compiler.sector.density import LOCAL_ORBITALS
 from qshard.compiler.sector.detection import find_sector
 from qshard.errors import InputError
 from qshard.model.problem import Problem
-from qshard.placement.dealing import best_splits, most_shards
+from qshard.placement.dealing import candidate_splits, most_shards
 from qshard.state.layout import Shape, mask_of, members_of
 from qshard.state.sector import Sector, Storage
 
@@ -88,8 +88,8 @@ def sector_shapes(
     shape = replace(full, sector=sector, global_bits=0)
     fewest = LOCAL_ORBITALS if problem.density_matrices else _FEWEST_LOCAL_QUBITS
     tiles |= {mask_of(members_of(side.axes)[:fewest]) for side in shape.sides}
-    shapes = best_splits(shape, tiles, ranks)
-    idles_ranks = most_shards(shapes[0]) < min(ranks, 1 << full.global_bits)
+    shapes = candidate_splits(shape, tiles, ranks)
+    idles_ranks = max(map(most_shards, shapes)) < min(ranks, 1 << full.global_bits)
     if storage == "auto" and idles_ranks and full.qubits <= _MOST_SMALL_QUBITS:
         return []
     return shapes

@@ -1,6 +1,7 @@
 """How many global bits a sector gets, and which rank owns which of its unequal shards."""
 
 import heapq
+import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
@@ -16,11 +17,10 @@ _MOST_GLOBAL_BITS = 13
 """Each shard takes 24 bytes of a manifest, and a file of its own."""
 _MOST_EXTRA_BITS = 6
 """Beyond those that give each rank one shard."""
-_COST_OF_A_GLOBAL_BIT = 1.07
-"""The factor by which one more global bit lengthens a step, through further remaps."""
 _MOST_CUTTING_BITS = 2
+_MOST_PLACED_SPLITS = 3
 _WORTHWHILE_RELIEF = 0.95
-"""Cutting a few shards is tried if the fullest rank then holds less than this share as much."""
+"""More shards are tried if the busiest rank then has less than this share as much."""
 
 
 def split(shape: Shape, row_bits: int, column_bits: int) -> Shape:
@@ -40,16 +40,16 @@ def most_shards(shape: Shape) -> int:
     return len(_format_of(shape).prefixes)
 
 
-def best_splits(shape: Shape, tiles: Iterable[int], ranks: int) -> list[Shape]:
-    """For a new plan: the best that cuts both sides, and the best that cuts the rows alone.
+def candidate_splits(shape: Shape, tiles: Iterable[int], ranks: int) -> list[Shape]:
+    """For a new plan: some that cut both sides, and some that cut the rows alone.
 
     Cutting one side makes the Hamiltonian cheaper, and cutting both suits scattered gates.
     """
     tiles = list(tiles)
     columns, rows = _most_global_bits(shape, tiles)
-    options = [list(_usable(shape, rows, most, ranks, _evenest)) for most in (columns, 0)]
-    best = [min(shapes, key=lambda each: _slowness(each, ranks)) for shapes in options if shapes]
-    return list(dict.fromkeys(best)) or [finest_split(shape, tiles)]
+    options = (_usable(shape, rows, most, ranks, _evenest) for most in (columns, 0))
+    found = [each for shapes in options for each in _ever_more_even(shapes, ranks)]
+    return list(dict.fromkeys(found)) or [finest_split(shape, tiles)]
 
 
 def sector_ownerships(
@@ -60,7 +60,7 @@ def sector_ownerships(
     columns, rows = _most_global_bits(shape, tiles)
     shapes = list(_usable(shape, rows, columns, ranks, _nearest))
     shapes = shapes or [finest_split(shape, tiles)]
-    chosen = [min(shapes, key=lambda each: _slowness(each, ranks))]
+    chosen = list(_ever_more_even(shapes, ranks))[-_MOST_PLACED_SPLITS:]
     if by_size:
         chosen.append(min(shapes, key=lambda each: deal(each, ranks, by_size=True).most_doubles))
     if shape in shapes:
@@ -169,13 +169,21 @@ def _assigned(costs: Sequence[float], ranks: int) -> list[list[int]]:
     return owned
 
 
-def _slowness(shape: Shape, ranks: int) -> float:
-    """In proportion to the time of a step."""
+def busiest_share(shape: Shape, ranks: int) -> float:
+    """Of a step's arithmetic, once the shards are dealt."""
     costs = shard_costs(shape)
-    slowness = max(sum(costs[shard] for shard in shards) for shards in _assigned(costs, ranks))
-    for _ in range(shape.global_bits):  # A power could round differently on another machine.
-        slowness *= _COST_OF_A_GLOBAL_BIT
-    return slowness
+    return max(sum(costs[shard] for shard in shards) for shards in _assigned(costs, ranks))
+
+
+def _ever_more_even(shapes: Iterable[Shape], ranks: int) -> Iterator[Shape]:
+    """The first, and each later one that relieves the busiest rank."""
+    last = math.inf
+    for shape in shapes:
+        if (share := busiest_share(shape, ranks)) < _WORTHWHILE_RELIEF * last:
+            yield shape
+            last = share
+        if _WORTHWHILE_RELIEF * last * ranks <= 1:
+            return
 
 
 def _most_global_bits(shape: Shape, tiles: Iterable[int]) -> list[int]:

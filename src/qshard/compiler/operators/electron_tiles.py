@@ -28,7 +28,8 @@ from qshard.state.layout import Shape, mask_of, members_of
 _MAX_SIDE = 12
 _MAX_SAME_SPIN = 16
 _FEWEST_MIXING_MODES = 8
-_LARGE_SHARD_BITS = 26
+LARGE_SHARD_BITS = 26
+"""From here on, the tiles leave room to cut each shard into eight."""
 _HEADROOM_BITS = 3
 _HEADROOM_PENALTIES = 1.2, 1.07, 1.03, 1.0
 """By bits of headroom. A plan that can use more ranks later may be a little slower."""
@@ -116,7 +117,7 @@ def _tile_bits(shape: Shape) -> int:
         return shape.axes
     if shape.axes < 20:
         return max(shape.shard_bits - 1, min(shape.shard_bits, 12))
-    if shape.shard_bits >= _LARGE_SHARD_BITS:
+    if shape.shard_bits >= LARGE_SHARD_BITS:
         return shape.shard_bits - _HEADROOM_BITS
     return shape.axes - max(shape.global_bits + 1, 4)
 
