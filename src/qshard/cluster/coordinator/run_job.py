@@ -74,7 +74,7 @@ class RunJob(Job):
 
     async def prepare(self) -> bool:
         if not self._holds_run:
-            await self._take_run(self.activity(self.state))
+            await self._take_run(None)  # The last leader may have finished it since it was read.
         if not self._has_checked_copies:
             for fault in await self.read(Run.restore_copies, _PAGE_S * self.entry.steps.pages):
                 self.announce("repaired", f"{fault}. It was written again")
