@@ -67,7 +67,8 @@ Three cases were not obvious:
 The simulation of the leader then found that a watcher of a stopped run was
 told "interrupted" if another client resumed it during the read.
 It also found that a running job took a new goal even if the write of that goal and its receipt had failed. If somebody then
-stopped the run, the repeat restarted it. Now the run goes on with the goal in its log.
+stopped the run, the repeat restarted it. Now the run goes on with the goal in its log. And another client could start a run between its creation
+and its receipt, so that its creator missed the first steps. Whoever found no run is now told all of them.
 
 ## History
 

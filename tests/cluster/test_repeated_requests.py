@@ -187,3 +187,22 @@ def test_a_submission_whose_write_failed_changes_no_goal(standing, arm, monkeypa
         cluster.client.resume("a", ENDLESS + 1, replan=replan)
     until_step(events, step=cluster.client.status("a").step + 2)
     assert fault.firings and cluster.client.status("a").steps == ENDLESS
+
+
+def test_a_creator_is_told_the_steps_that_another_client_asked_for_first(standing, arm):
+    arm("epoch.before", "io_error")
+    cluster = standing()
+    cluster.start(0, slots=4)
+    cluster.leader()
+    leader = cluster.client._backend.leader()
+    ask = leader.ask
+
+    def ask_twice(call, kind):
+        if isinstance(call, calls.Submit):
+            with pytest.raises(ConnectionError):
+                leader.ask_once(call, kind)
+            qshard.resume("a", steps=3, cluster=cluster.path)
+        return ask(call, kind)
+
+    leader.ask = ask_twice
+    assert [step.step for step in steps_in(train(cluster.client, "a", 5))] == [1, 2, 3, 4, 5]

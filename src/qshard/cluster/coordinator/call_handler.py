@@ -188,6 +188,8 @@ class CallHandler:
                     job.inherit()
                     self.scheduler.start(job)
             await self.scheduler.store_queue()
+            if call.creation.plan:  # Another client may have started the run that this one created.
+                receipts = [Receipt(call.request, 0, 0)]
             receipt = next(each for each in receipts if each.request == call.request)
             return calls.Accepted(RunRef(name, run.identity), receipt.step, receipt.events)
 
