@@ -20,6 +20,9 @@ _ROOTS = 4
 _FIRST_SHIFT, _MOST_RAISES = 0.5, 4
 _MOST_COUPLINGS = 2_000_000
 """Bounds the work of the second-order correction, which starts from the largest determinants."""
+_NEGLIGIBLE = 1e-3
+"""Of the largest coupling out of the selected determinants."""
+_BLOCK = 2048
 
 
 class Couplings:
@@ -137,6 +140,9 @@ class SelectedCi:
         parts = [self._leaving(op, largest) for op in (self._hamiltonian, self._penalty)]
         sources, targets, values = map(np.concatenate, zip(*parts, strict=True))
         values[len(parts[0][0]) :] *= self.shift
+        sizes = abs(values) * abs(vectors).max(axis=1)[sources]
+        kept = sizes > _NEGLIGIBLE * sizes.max(initial=0)
+        sources, targets, values = sources[kept], targets[kept], values[kept]
         outside, places = np.unique(targets, return_inverse=True)
         diagonal, gains = determinant_energies(self.molecule, outside), []
         for energy, vector in zip(energies, vectors.T, strict=True):
@@ -185,8 +191,12 @@ class SelectedCi:
 
 def determinant_energies(molecule: Molecule, determinants: Ints) -> Floats:
     single, pair = diagonal_energies(molecule)
-    filled = ((determinants[:, None] >> np.arange(molecule.qubits)) & 1).astype(float)
-    return np.asarray(molecule.constant + ((filled @ pair / 2 + single) * filled).sum(axis=1))
+    energies = np.full(len(determinants), molecule.constant)
+    for first in range(0, len(determinants), _BLOCK):
+        octets = determinants[first : first + _BLOCK, None].astype("<i8").view(np.uint8)
+        filled = np.unpackbits(octets, 1, molecule.qubits, "little").astype(float)
+        energies[first : first + _BLOCK] += np.einsum("dp,dp->d", filled @ pair / 2 + single, filled)
+    return energies
 
 
 @cache
