@@ -16,7 +16,7 @@ from functools import partial
 from typing import Any
 
 import numpy as np
-from pyscf import fci, gto, lib, mcscf
+from pyscf import fci, gto, lib, mcscf, symm
 from pyscf.mcscf import avas
 
 from benchmarks import active_spaces
@@ -42,7 +42,7 @@ def prepared(space: Space, field: Any, solver: Any = None) -> Any:
 def lowest_energy(space: Space, cas: Any) -> float:
     """PySCF starts from one determinant, and can miss a lower state. This starts at random."""
     if space.symmetry is True and cas.mol.groupname in ("Dooh", "Coov"):
-        return float(cas.e_tot)  # Only the start holds the angular momentum.
+        return lowest_about_axis(space, cas)
     (one, constant), solver = cas.get_h1eff(), cas.fcisolver
     start = np.random.default_rng(0).normal(size=cas.ci.shape)
     if space.symmetry:
@@ -51,6 +51,27 @@ def lowest_energy(space: Space, cas: Any) -> float:
     start /= np.linalg.norm(start)
     found = solver.kernel(one, cas.get_h2eff(), cas.ncas, cas.nelecas, ci0=start, ecore=constant)
     return float(min(found[0], cas.e_tot))
+
+
+def lowest_about_axis(space: Space, cas: Any) -> float:
+    """PySCF does not hold the angular momentum, so it is measured in each of many roots."""
+    irrep, shape = cas.fcisolver.wfnsym, (cas.ncas, cas.nelecas)
+    if irrep is None:
+        irrep = cas.fcisolver.guess_wfnsym(*shape)
+    irrep = symm.irrep_name2id(cas.mol.groupname, irrep) if isinstance(irrep, str) else irrep
+    active = cas.mo_coeff[:, cas.ncore : cas.ncore + cas.ncas]
+    turn = active.T @ cas.mol.intor("int1e_cg_irxp")[2] @ active
+    solver = fci.direct_spin1_symm.FCI().set(nroots=16, max_cycle=2000, conv_tol=1e-11, verbose=0)
+    solver.set(orbsym=np.array(cas.fcisolver.orbsym) % 10, wfnsym=irrep % 10)
+    one, constant = cas.get_h1eff()
+    for energy, state in zip(
+        *solver.kernel(one, cas.get_h2eff(), *shape, ecore=constant), strict=True
+    ):
+        momentum = np.linalg.norm(fci.direct_nosym.contract_1e(turn, state, *shape))
+        has_spin = space.spin_squared in (None, round(fci.spin_square(state, *shape)[0], 2))
+        if has_spin and round(momentum) == abs(symm.basis.linearmole_irrep2momentum(irrep)):
+            return float(energy)
+    return float(cas.e_tot)
 
 
 def compare(space: Space, survey_size: int | None) -> dict[str, Any]:

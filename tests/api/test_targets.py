@@ -84,3 +84,11 @@ def test_the_command_takes_a_multiplicity_and_an_irrep(tmp_path):
     found = qshard_json("solve", METHYLENE, *words.split(), "--run", tmp_path / "run")[-1]
     assert found["converged"] and found["state"] == "triplet of symmetry A2"
     assert found["exact_energy"] == pytest.approx(wanted, abs=1e-6) and abs(found["error"]) < 2e-4
+
+
+def test_adapt_crosses_a_plateau_above_the_selected_ci(cluster, tmp_path):
+    """The default limits are met 8 mHa above this singlet, whose two determinants are equal."""
+    field = gto.M(atom="H 0 0 0; H 1.2 0 0; H 1.2 1.2 0; H 0 1.2 0", basis="6-31g", verbose=0).RHF()
+    cas = mcscf.CASCI(field.run(), 4, 4).run()
+    found = solve(cas, cluster, tmp_path)
+    assert found.converged and found.energy == pytest.approx(cas.e_tot, abs=1e-3)

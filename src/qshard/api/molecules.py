@@ -161,7 +161,8 @@ def solve(
                 pool = build_pool(choice.pool or usual, loaded, choice.spin_order, not aim.start)
                 log.info("The pool has %s.", counted(len(pool.parameters), "generator"))
                 if pool.parameters:  # Otherwise the reference is exact.
-                    problem = with_pool(problem, pool, choice.limits, optimizer)
+                    ceiling = None if choice.limits else aim.ceiling
+                    problem = with_pool(problem, pool, choice.limits, optimizer, ceiling=ceiling)
             problem = replace(problem, notes=notes.stored())
             events = client.train(
                 ref, problem, start, optimizer, steps or default_steps, save_state, options

@@ -28,6 +28,7 @@ def with_pool(
     limits: AdaptLimits | Fields | None,
     optimizer: OptimizerSettings,
     stored: Adaptation | None = None,
+    ceiling: float | None = None,
 ) -> Problem:
     """Limits that are not given stay as they are `stored`."""
     if not needs_gradient(optimizer):
@@ -38,7 +39,7 @@ def with_pool(
     if circuit.qubits != qubits:
         raise InputError(f"the pool has {circuit.qubits} qubits, and the circuit {qubits}")
     base = stored.limits if stored else _default_limits(problem.hamiltonian)
-    adaptation = Adaptation(circuit, completed(AdaptLimits, limits, asdict(base)))
+    adaptation = Adaptation(circuit, completed(AdaptLimits, limits, asdict(base)), ceiling)
     if not (used := {generator for generator, _ in adaptation.terms}):
         raise InputError("the pool is empty")
     if idle := set(range(len(circuit.parameters))) - used:

@@ -37,6 +37,11 @@ class Aim(NamedTuple):
     start: Ansatz | None = None
     """For ADAPT-VQE, if the reference alone may lead to another state."""
 
+    @property
+    def ceiling(self) -> float | None:
+        """An energy above which a state surely lacks chemical accuracy, or nearly so."""
+        return self.state and self.state.expectation.ceiling + CHEMICAL_ACCURACY / 2
+
 
 def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -> Aim:
     """The spin is the least that Sz allows, and the symmetry by default that of the lowest state.

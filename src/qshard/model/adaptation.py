@@ -17,6 +17,7 @@ EXCITATIONS = (
     *("fermionic_single_imag", "fermionic_double_imag"),
 )
 ROTATIONS = ("pauli_rotation", "rx", "ry", "rz", "rxx", "ryy", "rzz", "rzx")
+_PLATEAU = 1e-3
 
 
 class AdaptLimits(Struct, frozen=True):
@@ -42,11 +43,20 @@ class AdaptLimits(Struct, frozen=True):
             force_setattr(self, f"pool_{what}", float(limit))  # 0 and 0.0 make the same problem.
 
 
-class Adaptation(Struct, frozen=True, eq=False, dict=True):
+class Adaptation(Struct, frozen=True, eq=False, dict=True, omit_defaults=True):
     """Each parameter of the `pool` is a generator: the gates whose angles are multiples of it."""
 
     pool: Circuit = field(name="pool")
     limits: AdaptLimits = field(name="limits")
+    ceiling: float | None = field(name="ceiling", default=None)
+    """An energy that the wanted state is known to lie below."""
+
+    def limits_at(self, energy: float) -> AdaptLimits:
+        """Above the ceiling, small slopes mean a plateau, so they end the growth much later."""
+        if self.ceiling is None or energy <= self.ceiling:
+            return self.limits
+        gradient, gain = self.limits.pool_gradient * _PLATEAU, self.limits.pool_gain * _PLATEAU**2
+        return replace(self.limits, pool_gradient=gradient, pool_gain=gain)
 
     @cached_property
     def terms(self) -> list[tuple[int, float]]:

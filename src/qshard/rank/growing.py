@@ -25,7 +25,9 @@ def grow(request: Grow, plan: Plan, screened: Screened, largest: States) -> Grow
     model = PoolModel(adaptation, largest)
     slopes = model.slopes(screened.slopes(adaptation.pool.gates, plan.shape))
     curvatures = model.curvatures(problem.hamiltonian, screened.energy, slopes)
-    answer = Grown(*select(model, slopes, curvatures, adaptation.limits, chosen))
+    answer = Grown(
+        *select(model, slopes, curvatures, adaptation.limits_at(screened.energy), chosen)
+    )
     if not len(added := answer.generators):
         return answer
     positions = len(request.params) + np.arange(len(added))

@@ -195,7 +195,9 @@ def determinant_energies(molecule: Molecule, determinants: Ints) -> Floats:
     for first in range(0, len(determinants), _BLOCK):
         octets = determinants[first : first + _BLOCK, None].astype("<i8").view(np.uint8)
         filled = np.unpackbits(octets, 1, molecule.qubits, "little").astype(float)
-        energies[first : first + _BLOCK] += np.einsum("dp,dp->d", filled @ pair / 2 + single, filled)
+        energies[first : first + _BLOCK] += np.einsum(
+            "dp,dp->d", filled @ pair / 2 + single, filled
+        )
     return energies
 
 
