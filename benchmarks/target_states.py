@@ -11,8 +11,8 @@ import json
 import logging
 import multiprocessing
 import time
-from concurrent.futures import ProcessPoolExecutor
-from functools import partial
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor, as_completed
 from typing import Any
 
 import numpy as np
@@ -114,10 +114,13 @@ def main() -> None:
     spaces = [each for each in spaces if not options.only or each.name in options.only]
     verdicts = []
     with ProcessPoolExecutor(options.jobs, multiprocessing.get_context("spawn")) as pool:
-        for row in pool.map(partial(compare, survey_size=options.survey), spaces):
+        jobs = {pool.submit(compare, each, options.survey): each.name for each in spaces}
+        for job in as_completed(jobs):
+            failure = {"name": jobs[job], "verdict": "failed", "error": repr(job.exception())}
+            row = failure if job.exception() else job.result()
             print(json.dumps(row), flush=True)
             verdicts.append(row["verdict"])
-    print(json.dumps({each: verdicts.count(each) for each in ("right", "says so", "WRONG")}))
+    print(json.dumps(Counter(verdicts)))
 
 
 if __name__ == "__main__":
