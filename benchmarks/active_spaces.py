@@ -128,4 +128,32 @@ HELD_OUT = [
     Space("CoH Sz=0", pair("Co", "H", 1.53), 0, 0, avas=("Co 3d", "Co 4s", "H 1s"), basis="def2-svp"),
     Space("Ti2", pair("Ti", "Ti", 1.95), 8, 8, basis="def2-svp"),
 ]
+
+# Written after HELD_OUT had shown a local minimum, and the solver was changed for it.
+SECOND_HELD_OUT = [
+    Space("N2 pi", pair("N", "N", 1.35), 4, 4, symmetry=True),
+    Space("P2 pi", pair("P", "P", 2.1), 4, 4, symmetry="D2h"),
+    Space("HCN", "H 0 0 -1.07; C 0 0 0; N 0 0 1.25", 4, 4, symmetry=True),
+    Space("SiO", pair("Si", "O", 1.8), 6, 6, symmetry=True),
+    Space("CO2", "C 0 0 0; O 0 0 1.3; O 0 0 -1.3", 8, 6, symmetry=True),
+    Space("H2 dimer", "H 0 0 0; H 0 0 1.8; H 5 0 0; H 5 0 1.8", 4, 4, basis="sto-3g"),
+    Space("H4 tetrahedron", "H .7 .7 .7; H -.7 -.7 .7; H -.7 .7 -.7; H .7 -.7 -.7", 4, 4),
+    Space("Li4", "Li 0 0 0; Li 3 0 0; Li 3 3 0; Li 0 3 0", 4, 8),
+    Space("Al2 Sz=0", pair("Al", "Al", 2.6), 6, 8),
+    Space("SiC Sz=0", pair("Si", "C", 1.75), 6, 6),
+    Space("S2 2.6", pair("S", "S", 2.6), 8, 6, 2),
+    Space("C3", "C 0 0 0; C 0 0 1.4; C 0 0 -1.4", 6, 7),
+    Space("N2 2.4 (10,8)", pair("N", "N", 2.4), 10, 8),
+    Space("NO 2.0", pair("N", "O", 2.0), 7, 6, 1),
+    Space("H2O 3.0", bent("O", 2.37, 1.84), 8, 6, symmetry=True),
+    Space("C singlet", "C 0 0 0", (2, 2), 8, 2, spin_squared=0),
+    Space("N2+ 2Pi", pair("N", "N", 1.2), 5, 6, 1, 1, symmetry=True, wfnsym="E1ux"),
+    Space("CH 2Delta", pair("C", "H", 1.12), 5, 5, 1, basis="sto-3g", symmetry=True, wfnsym="E2x", spin_squared=0.75),
+    Space("CH2 5A2", bent("C", 0.99, 0.6), (5, 1), 6, 2, symmetry=True, wfnsym="A2"),
+    Space("V2", pair("V", "V", 1.77), 6, 7, basis="def2-svp"),
+    Space("Cr2 2.2", pair("Cr", "Cr", 2.2), 8, 8, basis="def2-svp", symmetry="D2h"),
+    Space("CrO", pair("Cr", "O", 1.62), 0, 0, 4, basis="def2-svp", avas=("Cr 3d", "O 2p")),
+    Space("ScO", pair("Sc", "O", 1.9), 7, 8, 1, basis="def2-svp"),
+    Space("V3+ singlet", "V 0 0 0", (1, 1), 5, 2, 3, basis="def2-svp", spin_squared=0),
+]
 # fmt: on

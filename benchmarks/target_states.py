@@ -3,7 +3,8 @@
     python -m benchmarks.target_states held-out --jobs 8 [--survey 128] [--only NAME]
 
 The goal: every energy is within 0.1 mHa or reported as not converged, and at most two are that.
-`--survey` shrinks the selected CI, so that it is as incomplete as it is in a large active space.
+`--survey` shrinks the selected CI and leaves full CI out, so that the solver knows as little as it
+does in a large active space.
 """
 
 import argparse
@@ -22,6 +23,7 @@ from pyscf.mcscf import avas
 from benchmarks import active_spaces
 from benchmarks.active_spaces import Space
 from qshard.adapters.pyscf import FciSolver
+from qshard.api import lowest_state
 from qshard.chemistry.states import survey
 
 TOLERANCE = 1e-4
@@ -79,6 +81,7 @@ def compare(space: Space, survey_size: int | None) -> dict[str, Any]:
     logging.getLogger("qshard").setLevel(logging.ERROR)
     if survey_size:
         survey.SIZES = survey_size // 4, survey_size // 2, survey_size
+        lowest_state.FULL_CI_DETERMINANTS = 0
     keys = {name: getattr(space, name) for name in ("basis", "spin", "charge", "symmetry")}
     field = gto.M(atom=space.atoms, verbose=0, **keys).RHF().run(max_cycle=200)
     field = field if field.converged else field.newton().run().undo_soscf()
@@ -105,7 +108,7 @@ def compare(space: Space, survey_size: int | None) -> dict[str, Any]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("set", choices=["tuning", "held-out"])
+    parser.add_argument("set", choices=["tuning", "held-out", "second-held-out"])
     parser.add_argument("--jobs", type=int, default=4)
     parser.add_argument("--survey", type=int)
     parser.add_argument("--only", nargs="*")

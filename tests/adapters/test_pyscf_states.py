@@ -67,6 +67,24 @@ def test_a_plateau_is_left_or_else_reported(cluster, caplog):
     assert not short.converged and "mHa too high" in caplog.text
 
 
+def test_a_local_minimum_is_left_from_a_perturbed_start(cluster):
+    """There only the excitation of all four electrons would lower the energy."""
+    atoms = "C 0 0 .7; C 0 0 -.7; H 0 0 1.76; H 0 0 -1.76"
+    solver = FciSolver(cluster=cluster, ranks=1)
+    own, inside = (each.run() for each in pair_of(atoms, 4, 4, solver, symmetry=True))
+    assert inside.converged and inside.e_tot == pytest.approx(own.e_tot, abs=1e-5)
+
+
+def test_without_an_exact_energy_the_variance_is_the_evidence(cluster, monkeypatch):
+    monkeypatch.setattr("qshard.api.lowest_state.FULL_CI_DETERMINANTS", 0)
+    monkeypatch.setattr("qshard.chemistry.states.survey.SIZES", (2, 3, 4))
+    atoms, options = "H 0 0 0; H 0 0 1; H 0 1 2; H 1 0 3", {"cluster": cluster, "ranks": 1}
+    own, inside = (each.run() for each in pair_of(atoms, 5, 4, FciSolver(**options)))
+    assert inside.converged and inside.e_tot == pytest.approx(own.e_tot, abs=1e-4)
+    short = pair_of(atoms, 5, 4, FciSolver({"max_angles": 12}, **options))[1].run()
+    assert not short.converged and "variance" in short.ci.doubt
+
+
 def test_a_scan_that_lowers_the_symmetry_gets_the_excitations_that_this_allows(cluster):
     solver = FciSolver("uccsd", cluster=cluster, ranks=1)
     scanners = [each.as_scanner() for each in pair_of("H 0 0 0; H 0 0 1", 4, 2, solver)]
@@ -110,3 +128,21 @@ def test_pyscfs_routines_take_the_state_as_their_own(name, cluster):
     solver = FciSolver(cluster=cluster, ranks=1)
     own, inside = pair_of("Li 0 0 0; H 0 0 2.2", 2, (1, 1), solver, kind)
     assert use(inside) == pytest.approx(use(own), abs=1e-5)
+
+
+def test_a_state_keeps_its_irrep_when_orbitals_change_places(cluster):
+    """The last circuit's excitations, and PySCF's `orbsym`, are then of other symmetries."""
+    solver = FciSolver(cluster=cluster, ranks=1)
+    own, inside = pair_of(WATER, 4, 4, solver, symmetry=True)
+    for each in own, inside:
+        each.fcisolver.wfnsym = "A2"
+        each.run()
+    swapped = np.array(inside.mo_coeff)
+    swapped[:, [3, 4, 5, 6]] = swapped[:, [4, 3, 6, 5]]
+    assert inside.kernel(swapped)[0] == pytest.approx(own.e_tot, abs=1e-5)
+
+
+def test_a_symmetry_is_not_ignored_for_want_of_labels(cluster):
+    inside = pair_of(WATER, 4, 4, FciSolver(cluster=cluster).set(wfnsym="B1"))[1]
+    with pytest.raises(qshard.InputError, match="symmetry=True"):
+        inside.run()

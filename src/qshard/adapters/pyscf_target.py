@@ -10,7 +10,11 @@ from pyscf import mcscf
 from qshard.chemistry import Molecule
 from qshard.chemistry.point_groups import PointGroup, Target
 from qshard.chemistry.states.pyscf_labels import fixed_multiplicity, irrep_of_wfnsym
+from qshard.chemistry.symmetry import asymmetry
 from qshard.errors import InputError
+
+_LARGEST_ASYMMETRY = 1e-3
+"""Of an integral. A solvent's grid, or a rounded geometry, breaks the symmetry by less."""
 
 
 def electrons_of(solver: Any, nelec: Any) -> tuple[int, int]:
@@ -25,10 +29,10 @@ def with_target_of(solver: Any, molecule: Molecule, earlier: Molecule | None) ->
     least = abs(molecule.electrons[0] - molecule.electrons[1]) + 1
     multiplicity = fixed_multiplicity(solver, molecule) or (least if solver.spin_penalty else None)
     if solver.orbsym is None or not len(solver.orbsym):
+        if solver.wfnsym is not None:
+            raise InputError(f"wfnsym={solver.wfnsym!r} needs a molecule with symmetry=True")
         return replace(molecule, target=Target(multiplicity))
-    if len(solver.orbsym) != molecule.orbitals:
-        raise InputError(f"orbsym has {len(solver.orbsym)} irreps for {molecule.orbitals} orbitals")
-    group = PointGroup.of(_group_name(solver), solver.orbsym)
+    group = _point_group(solver, molecule)
     if solver.wfnsym is not None:
         irrep: int | None = irrep_of_wfnsym(group, solver.wfnsym)
     elif earlier and earlier.point_group == group:
@@ -38,21 +42,30 @@ def with_target_of(solver: Any, molecule: Molecule, earlier: Molecule | None) ->
     return replace(molecule, point_group=group, target=Target(multiplicity, irrep))
 
 
-def _group_name(solver: Any) -> str:
-    """A CAS object tells a solver that it did not make its orbitals' irreps, but not their group.
-
-    So that is read from the CAS object that is calling.
-    """
-    molecule, frame = solver.mol, inspect.currentframe()
-    while frame:
-        caller, frame = frame.f_locals.get("self"), frame.f_back
-        if isinstance(caller, mcscf.casci.CASBase):
-            molecule = caller.mol
-            break
-    if molecule is not None and molecule.symmetry:
-        return str(molecule.groupname)
-    if isinstance(solver.wfnsym, str) or max(solver.wfnsym or 0, *solver.orbsym) >= 10:
+def _point_group(solver: Any, molecule: Molecule) -> PointGroup:
+    """PySCF sets `orbsym` once, so it is stale if orbitals changed places since, as in a scan."""
+    cas = _calling_cas()
+    system, choices = cas.mol if cas else solver.mol, [solver.orbsym]
+    if cas and hasattr(cas.mo_coeff, "orbsym"):
+        choices.append(cas.mo_coeff.orbsym[cas.ncore : cas.ncore + cas.ncas])
+    if system is not None and system.symmetry:
+        name = system.groupname
+    elif isinstance(solver.wfnsym, str) or max(solver.wfnsym or 0, *solver.orbsym) >= 10:
         raise InputError(
             f"the symmetry {solver.wfnsym!r} needs a point group; set the solver's mol"
         )
-    return "D2h"  # Its numbers include those of the other groups.
+    else:
+        name = "D2h"  # Its numbers include those of the other groups.
+    for irreps in choices:
+        group = PointGroup.of(name, irreps)
+        if len(irreps) == molecule.orbitals and asymmetry(molecule, group) < _LARGEST_ASYMMETRY:
+            return group
+    raise InputError("the solver's orbsym does not fit these orbitals; set it and wfnsym to None")
+
+
+def _calling_cas() -> Any:
+    """It gives a solver of another library the irreps' numbers, but not the group they are of."""
+    frame = inspect.currentframe()
+    while frame and not isinstance(frame.f_locals.get("self"), mcscf.casci.CASBase):
+        frame = frame.f_back
+    return frame and frame.f_locals["self"]

@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,25 +19,34 @@ from qshard.api.runs import trained_circuit
 from qshard.api.training import train
 from qshard.arrays import Floats
 from qshard.chemistry import Ansatz, Molecule, jordan_wigner
+from qshard.chemistry.ansatz.transfer import MolecularCircuit
 from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.fci import determinant_count, target_energy
 from qshard.chemistry.operators import spin_weight, state_penalty
 from qshard.chemistry.pools import build_pool
 from qshard.chemistry.states.evidence import TOLERATED_CONTAMINATION, Expectation
-from qshard.chemistry.states.start import START_WEIGHT, leading_ansatz, penalty_shift
+from qshard.chemistry.states.selected_ci import SelectedCi
+from qshard.chemistry.states.start import (
+    START_WEIGHT,
+    leading_ansatz,
+    penalty_shift,
+    perturbed_ansatz,
+)
 from qshard.chemistry.states.survey import DEGENERATE, Level, lowest_levels
 from qshard.chemistry.symmetry import determinant_of, label_of, symmetry_labels
 from qshard.errors import QshardError
+from qshard.model.adaptation import EXCITATIONS
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 
 TOLERANCE = 1e-5
 """In hartree."""
+FULL_CI_DETERMINANTS = 100_000
 _GRADIENT_TOLERANCE = 1e-6
 _RESPONSE_STEPS = 12
 """Between two small orbital steps, the state need only follow roughly."""
 _REFIT_STEPS = 30
 """Before ADAPT-VQE goes on, so that it adds no gates for what the old ones can do."""
-_START_WEIGHTS = START_WEIGHT, 0.99
 _MOST_LEVELS = 6
 
 
@@ -62,6 +72,13 @@ class TrainedState:
         return self.analysis.energy
 
 
+class _Goal(NamedTuple):
+    level: Level
+    expected: Expectation
+    least: float
+    """The energy that training could reach."""
+
+
 @dataclass(frozen=True)
 class StateSearch:
     """`steps` bounds each run. If `persists`, ADAPT-VQE goes on while the evidence is lacking."""
@@ -75,15 +92,15 @@ class StateSearch:
 
     def lowest(self, molecule: Molecule, earlier: TrainedState | None) -> TrainedState:
         """Each state that the survey cannot rule out is trained, `earlier`'s first."""
-        levels = lowest_levels(molecule)
-        levels.sort(key=lambda level: not (earlier and _has_symmetry_of(level, earlier)))
-        best, tried = self._reached(levels[0], earlier), 1
-        for level in levels[1:]:
-            if level.least > best.energy - TOLERANCE or (best.doubt and level.space.is_exact):
+        goals = _goals(lowest_levels(molecule))
+        goals.sort(key=lambda goal: not (earlier and _has_symmetry_of(goal.level, earlier)))
+        best, tried = self._reached(goals[0], earlier), 1
+        for goal in goals[1:]:
+            if goal.least > best.energy - TOLERANCE or (best.doubt and goal.level.space.is_exact):
                 continue
             if tried == _MOST_LEVELS:
                 return replace(best, doubt=best.doubt or "too many other states lie close to it")
-            other, tried = self._reached(level, None), tried + 1
+            other, tried = self._reached(goal, None), tried + 1
             if other.energy < best.energy - DEGENERATE:
                 best = other
         return best
@@ -109,19 +126,20 @@ class StateSearch:
         )
         return TrainedState(molecule, found.circuit, found.params, analysis, penalty)
 
-    def _reached(self, level: Level, earlier: TrainedState | None) -> TrainedState:
+    def _reached(self, goal: _Goal, earlier: TrainedState | None) -> TrainedState:
         """An incomplete survey may not have seen how low an unwanted state lies."""
+        level = goal.level
         least = self.least_spin_penalty / spin_weight(level.molecule)
         shift = max(penalty_shift(level, level.space.lowest_unwanted()), least)
-        state = self._best_attempt(level, earlier, shift)
+        state = self._best_attempt(goal, earlier, shift)
         if _is_contaminated(state) and shift < level.space.shift:
-            return self._best_attempt(level, None, level.space.shift)
+            return self._best_attempt(goal, None, level.space.shift)
         return state
 
     def _best_attempt(
-        self, level: Level, earlier: TrainedState | None, shift: float
+        self, goal: _Goal, earlier: TrainedState | None, shift: float
     ) -> TrainedState:
-        order, expected = self.ansatz.spin_order, Expectation.of(level)
+        order, (level, expected, _) = self.ansatz.spin_order, goal
         unit = state_penalty(level.molecule, axial_momentum(level.molecule), order)
         objective, ends = jordan_wigner(level.molecule, order) + shift * unit, []
         for molecule, found in self._attempts(level, objective, earlier):
@@ -141,21 +159,23 @@ class StateSearch:
         self, level: Level, objective: PauliSum, earlier: TrainedState | None
     ) -> Iterator[tuple[Molecule, Ansatz]]:
         """Trained circuits, each with the molecule that has its first determinant."""
-        earlier = earlier if earlier and _has_symmetry_of(level, earlier) else None
         if self.ansatz.name != "adapt":
             yield level.molecule, self._fixed(level.molecule, objective, earlier)
             return
-        if earlier and earlier.molecule.occupied and len(earlier.params):
+        if earlier and len(earlier.params) and _has_symmetry_of(level, earlier):
+            assert earlier.molecule.occupied
             molecule = level.molecule.with_occupation(*earlier.molecule.occupied)
             start = self._trained(objective, Ansatz(earlier.circuit, earlier.params), _REFIT_STEPS)
-            cold = leading_ansatz(level, self.ansatz.spin_order, _START_WEIGHTS[0])[1]
+            cold = leading_ansatz(level, self.ansatz.spin_order, START_WEIGHT)[1]
             if self._energy(objective, start) < self._energy(objective, cold):
                 yield from self._grown(molecule, objective, start, is_paired=False)
                 if not self.persists:
                     return
-        for weight in _START_WEIGHTS[: 1 + self.persists]:
-            molecule, start = leading_ansatz(level, self.ansatz.spin_order, weight)
-            yield from self._grown(molecule, objective, start, is_paired=not len(start.params))
+        molecule, start = leading_ansatz(level, self.ansatz.spin_order, START_WEIGHT)
+        yield from self._grown(molecule, objective, start, is_paired=not len(start.params))
+        if self.persists:
+            molecule, start = perturbed_ansatz(level, self.ansatz.spin_order)
+            yield from self._grown(molecule, objective, start, is_paired=False)
 
     def _grown(
         self, molecule: Molecule, objective: PauliSum, start: Ansatz, is_paired: bool
@@ -227,14 +247,35 @@ class StateSearch:
                 client.release(name)
 
 
+def _goals(levels: list[Level]) -> list[_Goal]:
+    """Where full CI takes seconds, it settles what would otherwise take far longer to train."""
+    if max(determinant_count(level.space.molecule) for level in levels) > FULL_CI_DETERMINANTS:
+        return [_Goal(level, Expectation.of(level), level.least) for level in levels]
+    exact: dict[SelectedCi, float] = {}
+    for level in levels:
+        if (space := level.space) not in exact:
+            exact[space] = (
+                space.roots[0].energy if space.is_exact else target_energy(level.molecule)
+            )
+    return [
+        _Goal(level, Expectation(energy, None), energy)
+        for level in levels
+        if (energy := exact[level.space]) < min(exact.values()) + DEGENERATE
+    ]
+
+
 def _is_contaminated(state: TrainedState) -> bool:
     return state.analysis.observables[0] > TOLERATED_CONTAMINATION
 
 
 def _has_symmetry_of(level: Level, state: TrainedState) -> bool:
+    """And whether its gates keep that, which they may not once the orbitals have changed."""
     new, old = level.molecule, state.molecule
     if (new.orbitals, new.electrons) != (old.orbitals, old.electrons):
         return False
-    assert new.occupied and old.occupied
-    move = determinant_of(new.occupied, new.orbitals) ^ determinant_of(old.occupied, new.orbitals)
-    return not label_of(np.array([move]), symmetry_labels(new))[0]
+    assert new.occupied and old.occupied and state.analysis.sector
+    modes = MolecularCircuit(state.circuit, state.analysis.sector.spin_order).modes
+    excitations = (gate for gate in state.circuit.gates if gate.name in EXCITATIONS)
+    moves = [sum(1 << modes[qubit] for qubit in gate.qubits) for gate in excitations]
+    first, other = (determinant_of(each, new.orbitals) for each in (new.occupied, old.occupied))
+    return not label_of(np.array([first ^ other, *moves]), symmetry_labels(new)).any()

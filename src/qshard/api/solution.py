@@ -84,8 +84,6 @@ def _doubt(
     if error is not None and error > CHEMICAL_ACCURACY:
         other = "estimate of CCSD(T)" if notes.exact_energy is None else "exact one"
         return f"its energy is {1000 * error:.3g} mHa above the {other}"
-    if notes.exact_energy is not None and error is not None and error < -CHEMICAL_ACCURACY:
-        return "its energy is below that state's, so a part of it has another spin or symmetry"
     if notes.state is None or notes.electrons is None:
         return None if error is not None else "there is no energy to compare it with"
     expected = (

@@ -40,7 +40,7 @@ class Aim(NamedTuple):
     @property
     def ceiling(self) -> float | None:
         """An energy above which a state surely lacks chemical accuracy, or nearly so."""
-        return self.state and self.state.expectation.ceiling + CHEMICAL_ACCURACY / 2
+        return self.state.expectation.ceiling + CHEMICAL_ACCURACY / 2 if self.state else None
 
 
 def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -> Aim:

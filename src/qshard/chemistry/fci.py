@@ -7,6 +7,7 @@ PySCF is quicker, and takes over where that is worth its import and it accepts t
 import math
 import time
 from collections.abc import Callable
+from functools import partial
 from itertools import combinations
 from typing import Any, TypeAlias
 
@@ -32,10 +33,14 @@ _MAX_ITERATIONS = 3000
 _RESIDUAL = 1e-7
 _PYSCF_TOLERANCE = 1e-11
 """Of the energy. Its root is that of the residual."""
+_PURITY = 1e-3
+"""The length of a state's part outside the target. Its square bounds the effect on the energy."""
 _LARGEST_SUBSPACE, _KEPT_AT_RESTART = 24, 8
 _BLOCK_DETERMINANTS = 512
 
 _Operator: TypeAlias = Callable[[Numbers], Numbers]
+_Eigenpair: TypeAlias = tuple[float, Numbers]
+_Solver: TypeAlias = Callable[[_Operator, Floats, _Operator], _Eigenpair]
 
 
 def determinant_count(molecule: Molecule) -> int:
@@ -81,19 +86,27 @@ def target_energy(molecule: Molecule) -> float:
     if not project(np.random.default_rng(0).normal(size=size)).round(6).any():
         raise InputError("the active space has no state of that spin and symmetry")
 
-    def within_target(apply: _Operator) -> _Operator:
-        """All other states get an energy above the target's."""
-        return lambda vector: project(apply(vector) - top * vector) + top * vector
+    def lowest(solve: _Solver, apply: _Operator) -> float:
+        """Projections cost more than the Hamiltonian, and the target is often lowest without."""
+        for keep in (lambda vector: vector * project.allowed), project:
+            energy, state = solve(partial(_within, keep, apply, top), diagonal, keep)
+            if np.linalg.norm(project(state) - state) < _PURITY:
+                break
+        return molecule.constant + energy
 
     try:
         if size > _QUICK_DETERMINANTS and most > MAX_DETERMINANTS:
             with single_threaded_pyscf("full CI") as pyscf:
-                apply = within_target(_pyscf_hamiltonian(pyscf, molecule))
-                return molecule.constant + _lowest_by_pyscf(pyscf, apply, diagonal, project)
-        apply = within_target(_hamiltonian(molecule, alpha, beta))
-        return molecule.constant + lowest_eigenvalue(apply, diagonal, molecule.is_complex, project)
+                return lowest(partial(_lowest_by_pyscf, pyscf), _pyscf_hamiltonian(pyscf, molecule))
+        solve = partial(_lowest_by_own, is_complex=molecule.is_complex)
+        return lowest(solve, _hamiltonian(molecule, alpha, beta))
     finally:
         progress.report(None)
+
+
+def _within(project: _Operator, apply: _Operator, top: float, vector: Numbers) -> Numbers:
+    """The operator on the vectors that `project` keeps. All others have the eigenvalue `top`."""
+    return project(apply(vector) - top * vector) + top * vector
 
 
 def _pyscf_hamiltonian(pyscf: Any, molecule: Molecule) -> _Operator:
@@ -105,11 +118,13 @@ def _pyscf_hamiltonian(pyscf: Any, molecule: Molecule) -> _Operator:
     return lambda vector: np.asarray(solver.contract_2e(absorbed, vector, *space)).ravel()
 
 
-def _lowest_by_pyscf(pyscf: Any, apply: _Operator, diagonal: Floats, project: _Operator) -> float:
+def _lowest_by_pyscf(
+    pyscf: Any, apply: _Operator, diagonal: Floats, project: _Operator
+) -> _Eigenpair:
     """Its Davidson method keeps large vectors on disk."""
     convergence = _Convergence(math.sqrt(_PYSCF_TOLERANCE))
     start, excess = project(_random_start(diagonal, 8)), diagonal - diagonal.min()
-    converged, energies, _ = pyscf.lib.davidson1(
+    converged, energies, states = pyscf.lib.davidson1(
         lambda vectors: [*map(apply, vectors)],
         start / np.linalg.norm(start),
         lambda residual, energy, _: project(
@@ -123,7 +138,7 @@ def _lowest_by_pyscf(pyscf: Any, apply: _Operator, diagonal: Floats, project: _O
     )
     if not converged[0]:
         raise QshardError("the exact energy did not converge")
-    return float(energies[0])
+    return float(energies[0]), states[0]
 
 
 def _random_start(diagonal: Floats, power: int) -> Floats:
@@ -133,18 +148,21 @@ def _random_start(diagonal: Floats, power: int) -> Floats:
     return start / np.linalg.norm(start)
 
 
-def lowest_eigenvalue(
-    apply: _Operator, diagonal: Floats, is_complex: bool = False, project: _Operator = np.asarray
-) -> float:
-    """Of the Hermitian operator that `apply` applies, and that has this `diagonal`.
+def lowest_eigenvalue(apply: _Operator, diagonal: Floats, is_complex: bool = False) -> float:
+    """Of the Hermitian operator that `apply` applies, and that has this `diagonal`."""
+    return _lowest_by_own(apply, diagonal, np.asarray, is_complex)[0]
 
-    Only the vectors that `project` keeps are searched.
-    """
+
+def _lowest_by_own(
+    apply: _Operator, diagonal: Floats, project: _Operator, is_complex: bool
+) -> _Eigenpair:
     with threadpool_limits(1, "blas"):  # Its products are too small to share out.
-        return _davidson(apply, diagonal, is_complex, project)
+        return _davidson(apply, diagonal, project, is_complex)
 
 
-def _davidson(apply: _Operator, diagonal: Floats, is_complex: bool, project: _Operator) -> float:
+def _davidson(
+    apply: _Operator, diagonal: Floats, project: _Operator, is_complex: bool
+) -> _Eigenpair:
     """The start is random and the preconditioner positive, so that no symmetry is favoured."""
     excess = diagonal - diagonal.min()
     basis, images = np.empty(
@@ -164,7 +182,7 @@ def _davidson(apply: _Operator, diagonal: Floats, is_complex: bool, project: _Op
         values, vectors = np.linalg.eigh(projected[:used, :used])
         residual = vectors[:, 0] @ images[:used] - values[0] * (vectors[:, 0] @ basis[:used])
         if (length := float(np.linalg.norm(residual))) < _RESIDUAL or used == len(diagonal):
-            return float(values[0])
+            return float(values[0]), vectors[:, 0] @ basis[:used]
         convergence.note(length)
         direction = residual / (excess + max(diagonal.min() - values[0], 0.05))
         if used == _LARGEST_SUBSPACE:

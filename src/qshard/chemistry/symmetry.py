@@ -45,14 +45,19 @@ def symmetry_labels(molecule: Molecule) -> Ints:
 
 def with_point_group(molecule: Molecule, group: PointGroup) -> Molecule:
     """The molecule stays as it is if its integrals do not have that symmetry."""
+    fits = not molecule.spinors and asymmetry(molecule, group) < _LARGEST_FORBIDDEN
+    return replace(molecule, point_group=group) if fits else molecule
+
+
+def asymmetry(molecule: Molecule, group: PointGroup) -> float:
+    """The largest integral that the group forbids."""
     irreps = np.array(group.abelian.orbitals)
     pairs = irreps[:, None] ^ irreps
     forbidden = (
         molecule.one_body[:, pairs != 0],
         molecule.two_body[:, pairs[..., None, None] != pairs],
     )
-    fits = abs(np.concatenate(forbidden, None)).max(initial=0) < _LARGEST_FORBIDDEN
-    return replace(molecule, point_group=group) if fits and not molecule.spinors else molecule
+    return float(abs(np.concatenate(forbidden, None)).max(initial=0))
 
 
 def label_of(masks: Ints, labels: Ints) -> Ints:

@@ -36,7 +36,10 @@ class Expectation(Struct, frozen=True):
         if energy - self.ceiling > tolerance:
             return f"its energy is at least {1000 * (energy - self.ceiling):.3g} mHa too high"
         if self.gaps is None:
-            return None
+            is_below = energy < self.ceiling - tolerance
+            return (
+                "its energy is too low, so a part of it has another symmetry" if is_below else None
+            )
         if variance is None:
             return "its variance is not known"
         gap = min((each for each in self.gaps if each > tolerance), default=_USUAL_GAP)

@@ -4,10 +4,13 @@ import numpy as np
 
 from qshard.chemistry.ansatz.builder import Ansatz, MolecularBuilder, excitation
 from qshard.chemistry.molecule import Molecule, SpinOrder
+from qshard.chemistry.pools import build_pool
 from qshard.chemistry.states.leading import Excitation, leading_excitations
 from qshard.chemistry.states.survey import Level, occupation_of
+from qshard.model.adaptation import Adaptation, AdaptLimits
 
-START_WEIGHT = 0.8
+START_WEIGHT, _CLOSER_WEIGHT = 0.8, 0.99
+_RANDOM_GATES, _RANDOM_ANGLE = 64, 0.05
 _CLEARANCE = 0.1
 """In hartree, between the wanted state and the lowest that a penalty raises."""
 
@@ -27,6 +30,21 @@ def leading_ansatz(level: Level, spin_order: SpinOrder, weight: float) -> tuple[
         angle = builder.parameter(f"leading{number}", amplitude)
         builder.gates.append(excitation(angle, *(qubit[mode] for mode in modes)))
     return molecule, builder.finish()
+
+
+def perturbed_ansatz(level: Level, spin_order: SpinOrder) -> tuple[Molecule, Ansatz]:
+    """For a second try: a closer start, and then random excitations by small random angles.
+
+    ADAPT-VQE can end in a local minimum where only excitations of more than two electrons would
+    help. Products of these gates are such excitations.
+    """
+    molecule, start = leading_ansatz(level, spin_order, _CLOSER_WEIGHT)
+    pool, random = build_pool("fermionic", molecule, spin_order, False), np.random.default_rng(0)
+    count = len(pool.parameters)
+    chosen = random.integers(count, size=_RANDOM_GATES if count else 0).tolist()
+    circuit = Adaptation(pool, AdaptLimits()).grown(start.circuit, chosen)
+    angles = random.normal(0, _RANDOM_ANGLE, len(chosen))
+    return molecule, Ansatz(circuit, np.append(start.params, angles))
 
 
 def penalty_shift(level: Level, unwanted: float) -> float:
