@@ -25,7 +25,7 @@ _RECEIPTS_ARE_IGNORED = {
         "next(each for each in receipts if each.request == call.request)": (
             "Receipt('', run.step, 0)"
         ),
-        "if call.creation.plan and identity_of": "if False and identity_of",
+        "receipts = [Receipt(call.request, 0, 0)]": "pass",
     }
 }
 _VACANCIES_ARE_IGNORED = {

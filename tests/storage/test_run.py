@@ -105,17 +105,6 @@ def test_a_coordinator_that_wakes_up_changes_nothing(log, at_point, missed):
     assert [record.energy for record in RunView(log).history()] == [-1.0 - k for k in range(missed)]
 
 
-def test_only_a_request_starts_a_run_that_its_last_leader_finished_meanwhile(log):
-    old, running = begun_run(log), Activity(state="running")
-    new = Run(log)
-    old.note(Activity(state="done"))
-    new.begin_epoch(running)
-    assert RunView(log).activity.state == "done"
-    new.acknowledge("resume")
-    new.begin_epoch(running)
-    assert RunView(log).activity.state == "running"
-
-
 def test_a_deposed_leader_cannot_take_a_run(log):
     create_run(log).begin_epoch(term=5)
     with pytest.raises(FencedError):

@@ -52,7 +52,6 @@ class Run(RunView):
         self._attempt_mark = UNMARKED if self.log is log else self.identity
         self._known_receipts = self.entry.receipts.length
         self._request: str | None = None
-        self._was_done = self.activity.state == "done"
         self._held_epoch: int | None = None
         self._in_doubt = True
         self._saves = 0
@@ -148,8 +147,6 @@ class Run(RunView):
             taken = self._held_epoch is not None and entry.epoch > self._held_epoch
             if (taken and not register.is_ours) or 0 < term < entry.term:
                 break
-            if entry.activity.state == "done" and not (self._was_done or self._request):
-                activity = None  # Its last coordinator has finished it since it was opened.
             # A damaged entry may have begun an epoch, whose number must not come again.
             epoch = entry.epoch + 1 + register.number - max(register.kept)
             damage = [

@@ -191,11 +191,7 @@ class CallHandler:
             if call.creation.plan:  # Another client may have started the run that this one created.
                 receipts = [Receipt(call.request, 0, 0)]
             receipt = next(each for each in receipts if each.request == call.request)
-            ref = RunRef(name, run.identity)
-            if call.creation.plan and identity_of(call.creation.spec) == run.identity:
-                # Another client may have resumed the run between its creation and this receipt.
-                return calls.Accepted(ref, 0, 0)
-            return calls.Accepted(ref, receipt.step, receipt.events)
+            return calls.Accepted(RunRef(name, run.identity), receipt.step, receipt.events)
 
     async def _queue(self, call: calls.Submit, run: Run) -> RunJob:
         """Carry out a submission that has not taken effect yet. Returns the job that has it."""
