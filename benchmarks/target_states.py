@@ -23,7 +23,6 @@ from pyscf.mcscf import avas
 from benchmarks import active_spaces
 from benchmarks.active_spaces import Space
 from qshard.adapters.pyscf import FciSolver
-from qshard.api import lowest_state
 from qshard.chemistry.states import survey
 
 TOLERANCE = 1e-4
@@ -81,7 +80,7 @@ def compare(space: Space, survey_size: int | None) -> dict[str, Any]:
     logging.getLogger("qshard").setLevel(logging.ERROR)
     if survey_size:
         survey.SIZES = survey_size // 4, survey_size // 2, survey_size
-        lowest_state.FULL_CI_DETERMINANTS = 0
+        survey.FULL_CI_DETERMINANTS = 0
     keys = {name: getattr(space, name) for name in ("basis", "spin", "charge", "symmetry")}
     field = gto.M(atom=space.atoms, verbose=0, **keys).RHF().run(max_cycle=200)
     field = field if field.converged else field.newton().run().undo_soscf()

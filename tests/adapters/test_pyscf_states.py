@@ -76,7 +76,7 @@ def test_a_local_minimum_is_left_from_a_perturbed_start(cluster):
 
 
 def test_without_an_exact_energy_the_variance_is_the_evidence(cluster, monkeypatch):
-    monkeypatch.setattr("qshard.api.lowest_state.FULL_CI_DETERMINANTS", 0)
+    monkeypatch.setattr("qshard.chemistry.states.survey.FULL_CI_DETERMINANTS", 0)
     monkeypatch.setattr("qshard.chemistry.states.survey.SIZES", (2, 3, 4))
     atoms, options = "H 0 0 0; H 0 0 1; H 0 1 2; H 1 0 3", {"cluster": cluster, "ranks": 1}
     own, inside = (each.run() for each in pair_of(atoms, 5, 4, FciSolver(**options)))

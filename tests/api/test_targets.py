@@ -1,10 +1,12 @@
 """`solve` trains for the state that was asked for, and compares with that state."""
 
 import pytest
+from msgspec.structs import replace
 from pyscf import fci, gto, mcscf
 from pyscf.tools import fcidump
 
 import qshard
+from qshard.chemistry import exact_energy
 from tests.support.commands import qshard_json
 
 METHYLENE = "C 0 0 0; H 0 0.99 0.6; H 0 -0.99 0.6"
@@ -92,3 +94,33 @@ def test_adapt_crosses_a_plateau_above_the_selected_ci(cluster, tmp_path):
     cas = mcscf.CASCI(field.run(), 4, 4).run()
     found = solve(cas, cluster, tmp_path)
     assert found.converged and found.energy == pytest.approx(cas.e_tot, abs=1e-3)
+
+
+def test_a_warm_start_from_a_lower_state_of_another_symmetry_is_not_taken(
+    cluster, tmp_path, caplog
+):
+    ground = qshard.load_molecule(METHYLENE, active_space=(4, 4), irrep="A1")
+    below = solve(ground, cluster, tmp_path / "ground")
+    options = {"warm_start": tmp_path / "ground" / "run"}
+    found = solve(ground.with_target(irrep="B1"), cluster, tmp_path, **options)
+    assert found.converged and found.energy > below.energy + 0.02
+    assert "of another symmetry. The reference" in caplog.text
+
+
+def test_full_ci_decides_between_symmetries_that_the_selected_ci_cannot(
+    cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("qshard.chemistry.states.survey.SIZES", (1, 2, 3))
+    cation = qshard.load_molecule("O 0 0 0; H 0 0.99 0.12; H 0 -0.99 0.12", charge=1, spin=1)
+    found = solve(replace(cation, occupied=None), cluster, tmp_path, steps=1)
+    assert found.exact_energy == pytest.approx(exact_energy(cation), abs=1e-7)
+
+
+def test_a_stretched_chain_beyond_the_selected_ci_is_held_to_its_spin(
+    cluster, tmp_path, monkeypatch, caplog
+):
+    monkeypatch.setattr("qshard.chemistry.states.survey.SIZES", (8, 16, 32))
+    molecule = qshard.load_molecule("; ".join(f"H 0 0 {2.5 * k}" for k in range(6)))
+    with caplog.at_level("INFO", "qshard"):
+        solve(molecule, cluster, tmp_path, steps=1)
+    assert "held by a spin penalty" in caplog.text

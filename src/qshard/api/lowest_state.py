@@ -19,29 +19,24 @@ from qshard.api.runs import trained_circuit
 from qshard.api.training import train
 from qshard.arrays import Floats
 from qshard.chemistry import Ansatz, Molecule, jordan_wigner
-from qshard.chemistry.ansatz.transfer import MolecularCircuit
 from qshard.chemistry.axial import axial_momentum
-from qshard.chemistry.fci import determinant_count, target_energy
 from qshard.chemistry.operators import spin_weight, state_penalty
 from qshard.chemistry.pools import build_pool
 from qshard.chemistry.states.evidence import TOLERATED_CONTAMINATION, Expectation
-from qshard.chemistry.states.selected_ci import SelectedCi
 from qshard.chemistry.states.start import (
     START_WEIGHT,
+    has_symmetry,
     leading_ansatz,
     penalty_shift,
     perturbed_ansatz,
 )
-from qshard.chemistry.states.survey import DEGENERATE, Level, lowest_levels
-from qshard.chemistry.symmetry import determinant_of, label_of, symmetry_labels
+from qshard.chemistry.states.survey import DEGENERATE, Level, lowest_levels, settled
 from qshard.errors import QshardError
-from qshard.model.adaptation import EXCITATIONS
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 
 TOLERANCE = 1e-5
 """In hartree."""
-FULL_CI_DETERMINANTS = 100_000
 _GRADIENT_TOLERANCE = 1e-6
 _RESPONSE_STEPS = 12
 """Between two small orbital steps, the state need only follow roughly."""
@@ -249,19 +244,10 @@ class StateSearch:
 
 def _goals(levels: list[Level]) -> list[_Goal]:
     """Where full CI takes seconds, it settles what would otherwise take far longer to train."""
-    if max(determinant_count(level.space.molecule) for level in levels) > FULL_CI_DETERMINANTS:
+    if (exact := settled(levels)) is None:
         return [_Goal(level, Expectation.of(level), level.least) for level in levels]
-    exact: dict[SelectedCi, float] = {}
-    for level in levels:
-        if (space := level.space) not in exact:
-            exact[space] = (
-                space.roots[0].energy if space.is_exact else target_energy(level.molecule)
-            )
-    return [
-        _Goal(level, Expectation(energy, None), energy)
-        for level in levels
-        if (energy := exact[level.space]) < min(exact.values()) + DEGENERATE
-    ]
+    lowest = [(level, exact[level.space]) for level in levels if level.space in exact]
+    return [_Goal(level, Expectation(energy, None), energy) for level, energy in lowest]
 
 
 def _is_contaminated(state: TrainedState) -> bool:
@@ -273,9 +259,5 @@ def _has_symmetry_of(level: Level, state: TrainedState) -> bool:
     new, old = level.molecule, state.molecule
     if (new.orbitals, new.electrons) != (old.orbitals, old.electrons):
         return False
-    assert new.occupied and old.occupied and state.analysis.sector
-    modes = MolecularCircuit(state.circuit, state.analysis.sector.spin_order).modes
-    excitations = (gate for gate in state.circuit.gates if gate.name in EXCITATIONS)
-    moves = [sum(1 << modes[qubit] for qubit in gate.qubits) for gate in excitations]
-    first, other = (determinant_of(each, new.orbitals) for each in (new.occupied, old.occupied))
-    return not label_of(np.array([first ^ other, *moves]), symmetry_labels(new)).any()
+    assert state.analysis.sector
+    return has_symmetry(state.circuit, new, state.analysis.sector.spin_order, throughout=True)

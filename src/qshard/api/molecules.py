@@ -3,6 +3,7 @@
 import os
 import shlex
 from contextlib import closing
+from functools import partial
 from pathlib import Path
 from typing import Any, Unpack
 
@@ -152,7 +153,10 @@ def solve(
             )
             start = built.params
             if warm_start is not None and grows:
-                problem, start = continued_circuit(connection, options, warm_start, problem, start)
+                fits = partial(aim.is_reached_by, spin_order=choice.spin_order)
+                problem, start = continued_circuit(
+                    connection, options, warm_start, problem, start, fits
+                )
             elif warm_start is not None:
                 starts = warm_starts(connection, warm_start, problem, start)
                 start = lowest_start(connection, options, problem, starts, cold=start)

@@ -12,8 +12,8 @@ from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.operators import spin_weight
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.states.evidence import Expectation
-from qshard.chemistry.states.start import START_WEIGHT, leading_ansatz, penalty_shift
-from qshard.chemistry.states.survey import Level, lowest_levels, state_name
+from qshard.chemistry.states.start import START_WEIGHT, has_symmetry, leading_ansatz, penalty_shift
+from qshard.chemistry.states.survey import Level, lowest_levels, settled, state_name
 from qshard.chemistry.symmetry import (
     determinant_of,
     is_of_target,
@@ -21,6 +21,7 @@ from qshard.chemistry.symmetry import (
     reference_irrep,
     symmetry_labels,
 )
+from qshard.model.circuit import Circuit
 from qshard.units import CHEMICAL_ACCURACY
 
 _LEAST_WEIGHT = 0.02
@@ -42,6 +43,12 @@ class Aim(NamedTuple):
         """An energy above which a state surely lacks chemical accuracy, or nearly so."""
         return self.state.expectation.ceiling + CHEMICAL_ACCURACY / 2 if self.state else None
 
+    def is_reached_by(self, circuit: Circuit, spin_order: SpinOrder) -> bool:
+        """Whether training may go on from a circuit, as far as its symmetry tells."""
+        if self.state is None or isinstance(self.system, SpinLattice):
+            return True
+        return has_symmetry(circuit, self.system, spin_order, self.system.target.irrep is not None)
+
 
 def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -> Aim:
     """The spin is the least that Sz allows, and the symmetry by default that of the lowest state.
@@ -57,8 +64,9 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
     wanted = replace(system, target=replace(asked, multiplicity=multiplicity))
     lowest = lowest_levels(replace(system, target=Target()))
     levels = [each for each in lowest if _is_target(each, wanted)] or lowest_levels(wanted)
-    level = next((each for each in levels if _weight(each, each, system) is not None), levels[0])
-    _report_lower(lowest[0], level, wanted, asked)
+    level = _likeliest(levels, system)
+    if others := [each for each in lowest if not _is_target(each, wanted)]:
+        _report_lower(others[0], level, wanted, asked)
 
     molecule, start = level.molecule, None
     weight, largest = _weight(level, level, system), float(abs(level.amplitudes).max() ** 2)
@@ -90,6 +98,16 @@ def aim_of_run(system: Molecule | SpinLattice, state: ChosenState | None) -> Aim
         return Aim(system)
     target = Target(state.multiplicity, system.target.irrep, keeps_reference=True)
     return Aim(replace(system, occupied=state.occupied, target=target), state)
+
+
+def _likeliest(levels: list[Level], molecule: Molecule) -> Level:
+    """Where neither full CI nor the selected one can tell, the reference's symmetry is kept."""
+    if exact := settled(levels) if len({each.space for each in levels}) > 1 else None:
+        levels = [each for each in levels if each.space in exact]
+    own = next((each for each in levels if _weight(each, each, molecule) is not None), levels[0])
+    if levels[0].estimate < own.estimate - CHEMICAL_ACCURACY and not exact:
+        log.warning("warning: a state of another symmetry may lie lower; --irrep chooses one.")
+    return own
 
 
 def _is_target(level: Level, wanted: Molecule) -> bool:

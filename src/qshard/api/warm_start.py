@@ -5,6 +5,8 @@ geometries, and an added layer need not do nothing. So several starts are made, 
 lowest energy is taken.
 """
 
+from collections.abc import Callable
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -76,7 +78,12 @@ def lowest_start(
 
 
 def continued_circuit(
-    connection: Connection, options: Options, run: FilePath, problem: Problem, cold: Floats
+    connection: Connection,
+    options: Options,
+    run: FilePath,
+    problem: Problem,
+    cold: Floats,
+    leads_to_target: Callable[[Circuit], bool],
 ) -> tuple[Problem, Floats]:
     """For ADAPT-VQE: `problem` with the trained circuit of `run`, if that is lower than its own."""
     earlier, params = connection.client.result(run_name(run))
@@ -93,7 +100,11 @@ def continued_circuit(
     if not now.spin_sites:
         circuits = [relabelled(old, each) for each in _orbital_maps(earlier, problem)]
     candidates = [(problem, cold)]
-    candidates += [(replace(problem, circuit=each), params) for each in circuits if each]
+    candidates += [
+        (replace(problem, circuit=each), params)
+        for each in circuits
+        if each and leads_to_target(each)
+    ]
     energies = [
         connection.session(each, options).request(Evaluate(start)).outcome.energy or 0.0
         for each, start in candidates
@@ -102,7 +113,10 @@ def continued_circuit(
     if best:
         log.info("The circuit grows from the %s of %s", counted(len(params), "parameter"), run)
     else:
-        log.warning("warning: the warm start is worse than the reference, which is used instead.")
+        log.warning(
+            "warning: the warm start is worse than the reference, or of another symmetry. "
+            "The reference is used instead."
+        )
     return candidates[best]
 
 

@@ -122,7 +122,9 @@ class SelectedCi:
         corrections = np.zeros(len(energies)) if self.is_exact else self._perturb(energies, vectors)
         fields = energies.tolist(), corrections.tolist(), vectors.T, is_wanted.tolist()
         earlier = [root.energy + root.correction for root in self.roots if not self.is_exact]
-        self.last_change = abs(min(earlier) - min(energies + corrections)) if earlier else 0.0
+        self.last_change = (
+            abs(min(earlier) - float(min(energies + corrections))) if earlier else 0.0
+        )
         self.roots = list(map(Root, *fields))
 
     def lowest_unwanted(self) -> float:

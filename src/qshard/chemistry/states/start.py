@@ -1,13 +1,20 @@
 """What training needs to reach a surveyed state: where to start, and which states to raise."""
 
+from functools import reduce
+from operator import xor
+
 import numpy as np
 
 from qshard.chemistry.ansatz.builder import Ansatz, MolecularBuilder, excitation
+from qshard.chemistry.ansatz.transfer import MolecularCircuit
 from qshard.chemistry.molecule import Molecule, SpinOrder
+from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.pools import build_pool
 from qshard.chemistry.states.leading import Excitation, leading_excitations
 from qshard.chemistry.states.survey import Level, occupation_of
-from qshard.model.adaptation import Adaptation, AdaptLimits
+from qshard.chemistry.symmetry import determinant_of, label_of, symmetry_labels
+from qshard.model.adaptation import EXCITATIONS, Adaptation, AdaptLimits
+from qshard.model.circuit import Circuit
 
 START_WEIGHT, _CLOSER_WEIGHT = 0.8, 0.99
 _RANDOM_GATES, _RANDOM_ANGLE = 64, 0.05
@@ -45,6 +52,19 @@ def perturbed_ansatz(level: Level, spin_order: SpinOrder) -> tuple[Molecule, Ans
     circuit = Adaptation(pool, AdaptLimits()).grown(start.circuit, chosen)
     angles = random.normal(0, _RANDOM_ANGLE, len(chosen))
     return molecule, Ansatz(circuit, np.append(start.params, angles))
+
+
+def has_symmetry(circuit: Circuit, molecule: Molecule, order: SpinOrder, throughout: bool) -> bool:
+    """Whether the circuit's first determinant has that of the molecule's reference.
+
+    If `throughout`, each of its excitations must also keep it.
+    """
+    modes = MolecularCircuit(circuit, order).modes
+    flips = [(gate.name, sum(1 << modes[qubit] for qubit in gate.qubits)) for gate in circuit.gates]
+    first = reduce(xor, (mask for name, mask in flips if name == "x"), 0)
+    moves = [first ^ determinant_of(reference_occupation(molecule), molecule.orbitals)]
+    moves += [mask for name, mask in flips if throughout and name in EXCITATIONS]
+    return not label_of(np.array(moves), symmetry_labels(molecule)).any()
 
 
 def penalty_shift(level: Level, unwanted: float) -> float:

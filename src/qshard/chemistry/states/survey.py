@@ -12,7 +12,7 @@ from threadpoolctl import threadpool_limits
 
 from qshard.arrays import Ints, Numbers
 from qshard.chemistry.axial import axial_momentum
-from qshard.chemistry.fci import strings_of
+from qshard.chemistry.fci import determinant_count, strings_of, target_energy
 from qshard.chemistry.mapping import jordan_wigner
 from qshard.chemistry.molecule import Molecule, Occupation
 from qshard.chemistry.occupation import reference_occupation
@@ -24,6 +24,7 @@ from qshard.errors import InputError
 
 SIZES = 64, 256, 1024
 """Determinants in each round. Only those symmetries go on that may still have the lowest state."""
+FULL_CI_DETERMINANTS = 100_000
 DEGENERATE = 1e-6
 _NEAR, _FAR = 0.03, 0.2
 """Margins in hartree: for a selected CI to grow, and for one to be started."""
@@ -93,6 +94,20 @@ def lowest_levels(molecule: Molecule) -> list[Level]:
     if not (levels := _contenders(_levels(spaces))):
         raise InputError(f"the active space has no {state_name(molecule)}")
     return levels
+
+
+def settled(levels: list[Level]) -> dict[SelectedCi, float] | None:
+    """Those of the levels' spaces that hold the lowest state, by full CI, and its energy in each.
+
+    None if that would take more than seconds.
+    """
+    if max(determinant_count(level.space.molecule) for level in levels) > FULL_CI_DETERMINANTS:
+        return None
+    exact = {
+        space: space.roots[0].energy if space.is_exact else target_energy(level.molecule)
+        for space, level in {level.space: level for level in levels}.items()
+    }
+    return {space: each for space, each in exact.items() if each < min(exact.values()) + DEGENERATE}
 
 
 def state_name(molecule: Molecule) -> str:
