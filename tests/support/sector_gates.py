@@ -5,7 +5,9 @@ from itertools import accumulate
 
 import numpy as np
 
+from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.operations import LoweredCircuit
+from qshard.arithmetic.sector_gates import SectorDirectPass
 from qshard.compiler.sector.detection import find_sector
 from qshard.kernels.team import Team, allocate
 from qshard.numerics.exact import zero_sums
@@ -15,7 +17,7 @@ from qshard.placement.sector_walk import sector_layout
 from qshard.state.layout import Shape, bits_of, members_of
 from qshard.state.slices import Slice
 from qshard.sweeps.sector.binding import Binding
-from qshard.sweeps.sector.gates.sweep import SectorGateSweep
+from qshard.sweeps.sector.sweep import bind_sector
 from qshard.sweeps.workspace import Workspace
 from tests.support.sectors import logical_indices
 
@@ -36,19 +38,24 @@ def bare_workspace(threads, vectors, angles, sums, rank=0):
 
 
 def run_gate_passes(passes, shape, vectors, angles, rng):
-    """`vectors` are psi, or psi and lam, as doubles by axis. Returns them, and the angles' sums."""
-    vectors, sums, passes = [each.copy() for each in vectors], zero_sums(len(angles)), list(passes)
+    """`vectors` are psi, or psi and lam, as doubles by axis. Returns them, and the angles' sums.
+
+    Nothing is dropped, and a direct pass finds all shards on one rank.
+    """
+    vectors, sums = [each.copy() for each in vectors], zero_sums(len(angles))
+    passes = [each for each in passes if not isinstance(each, DropPass)]
     while passes:
         count = int(rng.integers(1, 4))
         run, passes = passes[:count], passes[count:]
         tile = union(each.tile for each in run)
-        binding = _random_binding(rng, shape, tile, len(vectors) == 2)
+        is_direct = any(isinstance(each, SectorDirectPass) for each in run)
+        binding = _random_binding(rng, shape, tile, len(vectors) == 2, 1 if is_direct else 3)
         *_, after = accumulate(
             run, lambda now, each: each.layout_after(now), initial=binding.layout
         )
         free = units(binding.format.row_mask & ~bits_of(tile, binding.layout))
-        fixed = [bit for bit in free if rng.random() < 0.3]
-        sweep, old = SectorGateSweep(run, binding), [each.copy() for each in vectors]
+        fixed = [bit for bit in free if rng.random() < 0.3 and not is_direct]
+        sweep, old = bind_sector(run, binding), [each.copy() for each in vectors]
         for rank in range(binding.ownership.ranks):
             indices = logical_indices(binding.ownership, rank, binding.layout)
             own = [allocate(binding.ownership.doubles_of(rank)) for _ in vectors]
@@ -63,7 +70,7 @@ def run_gate_passes(passes, shape, vectors, angles, rng):
     return vectors, sums
 
 
-def _random_binding(rng, shape, tile, is_adjoint):
+def _random_binding(rng, shape, tile, is_adjoint, most_ranks):
     outside = rng.permutation(members_of(((1 << shape.qubits) - 1) & ~tile)).tolist()
     top = outside[: rng.integers(min(len(outside), 5) + 1)]
     row_bits = sum((shape.sector.row_axes >> axis) & 1 for axis in top)
@@ -71,5 +78,5 @@ def _random_binding(rng, shape, tile, is_adjoint):
     local = [axis for axis in rng.permutation(shape.qubits).tolist() if axis not in top]
     if rng.random() < 0.5:
         local.sort(key=lambda axis: not (tile >> axis) & 1)
-    ownership = deal(placed, int(rng.integers(1, min(3, most_shards(placed)) + 1)))
+    ownership = deal(placed, int(rng.integers(1, min(most_ranks, most_shards(placed)) + 1)))
     return Binding(sector_layout(placed, local + top), shape, ownership, is_adjoint)

@@ -11,7 +11,7 @@ from qshard.arithmetic.angle_combinations import Combination
 from qshard.arithmetic.gate_passes import DropPass, GatePass
 from qshard.arithmetic.operator_passes import DensityPass, HamiltonianPass
 from qshard.arithmetic.sector_density import SectorDensityPass
-from qshard.arithmetic.sector_gates import SectorGatePass
+from qshard.arithmetic.sector_gates import SectorSweepPass
 from qshard.arithmetic.sector_molecular import MolecularPass
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms
@@ -34,7 +34,7 @@ class Phase(Struct, frozen=True):
     passes: tuple[
         GatePass
         | DropPass
-        | SectorGatePass
+        | SectorSweepPass
         | HamiltonianPass
         | MolecularPass
         | DensityPass

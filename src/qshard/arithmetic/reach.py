@@ -17,7 +17,7 @@ def reached_by(flips: Iterable[int], initial: int, shape: Shape) -> tuple[Condit
     spanned, every = Basis(flips).vectors, (1 << shape.axes) - 1
     flipped = union(spanned)
     unflipped = units(every & ~flipped)
-    known = Basis([*unflipped, *_stored_parities(shape)])
+    known = Basis([*unflipped, *stored_parities(shape)])
     others = known.extend(null_space(units(flipped), spanned))
     return tuple((mask, dot(mask, initial)) for mask in (*unflipped, *others))
 
@@ -48,7 +48,7 @@ def reached_share(shape: Shape, conditions: Iterable[Condition]) -> float:
     return states / (sector.size << (len(others) + bool(fixed & shape.imaginary_mask)))
 
 
-def _stored_parities(shape: Shape) -> list[int]:
+def stored_parities(shape: Shape) -> list[int]:
     """Those that are the same for all stored amplitudes."""
     if not (sector := shape.sector):
         return []

@@ -1,9 +1,14 @@
-"""The stored pass of a forward or adjoint sweep on a sector."""
+"""The stored passes of a forward or adjoint sweep on a sector."""
+
+from typing import TypeAlias
 
 from msgspec import field
+from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import RealRotation
-from qshard.state.layout import Layout, Pass
+from qshard.arithmetic.reach import fixed_by
+from qshard.numerics.gf2 import dot, eliminate, units
+from qshard.state.layout import Layout, Parities, Pass
 
 
 class PhasedRotation(RealRotation, frozen=True, array_like=True, tag="PhasedTurn"):
@@ -37,3 +42,46 @@ class SectorGatePass(Pass, frozen=True, kw_only=True, tag="SectorGatePass"):
     def layout_after(self, layout: Layout) -> Layout:
         ordered = iter(self.order_after)
         return tuple(next(ordered) if axis in self.order_after else axis for axis in layout)
+
+
+class SectorDirectPass(Pass, frozen=True, kw_only=True, tag="SectorDirectPass"):
+    """One rotation that may flip global qubits. Ranks exchange just the amplitudes that it changes.
+
+    Each amplitude and each term of the derivative is rounded by itself, wherever its partner lies.
+    """
+
+    rotation: RealRotation = field(name="turn")
+    """Without conditions."""
+    fixed: int = field(name="fixed")
+    """Axes that include all the qubits that it flips."""
+    ones: int = field(name="ones")
+    """It acts where just these of the `fixed` axes are 1, and on the partners there."""
+
+    @property
+    def rotations(self) -> tuple[RealRotation]:
+        return (self.rotation,)
+
+    @property
+    def halves(self) -> tuple[Parities, ...]:
+        """The conditions for either member of a pair."""
+        return tuple(
+            tuple((axis, dot(axis, ones)) for axis in units(self.fixed))
+            for ones in (self.ones, self.ones ^ self.rotation.x)
+        )
+
+
+SectorSweepPass: TypeAlias = SectorGatePass | SectorDirectPass
+
+
+def as_direct_pass(rotation: RealRotation, imaginary_mask: int) -> SectorDirectPass | None:
+    """None unless its conditions tie the qubits that it flips to one pattern and its opposite."""
+    flipped = rotation.x & ~imaginary_mask
+    if not flipped or isinstance(rotation, PhasedRotation):
+        return None
+    solved, redundant = eliminate([(flipped & -flipped, 0), *rotation.conditions], -1)
+    fixed, ones, others = fixed_by((mask, value) for mask, value, _ in solved)
+    if others or flipped & ~fixed or any(value for _, value in redundant):
+        return None
+    return SectorDirectPass(
+        tile=0, rotation=replace(rotation, conditions=()), fixed=fixed, ones=ones
+    )

@@ -61,8 +61,7 @@ def plan_pool(pool: Circuit, rotations: list[Rotation], shape: Shape) -> Phase:
     operations = tuple(rotations[number] for number in order)
     if shape.sector:
         circuit = LoweredCircuit(pool.qubits, 0, operations, (), shape.real, ())
-        passes = plan_gates(circuit, shape, None, track_phases=False).adjoint
-        return Phase("adjoint", tuple(replace(each, unflipped=0) for each in passes), vectors=2)
+        return Phase("adjoint", plan_gates(circuit, shape, None, is_pool=True).adjoint, vectors=2)
     stages = backwards(plan_stages(operations, shape))
     return Phase("adjoint", plan_passes(stages, shape, adjoint=True), vectors=2)
 

@@ -15,6 +15,7 @@ NANOSECONDS = {
     "sector gate visits": 0.0103,
     "sector gate turns": 0.153,
     "sector adjoint turns": 0.392,
+    "sector direct turns": 4.0,
     "opposite spin trips": 1.3,
     "opposite spin sources": 0.243,
     "opposite spin products": 0.0267,

@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.numerics.bit_tables import bit_counts
@@ -51,8 +52,13 @@ class Routes:
 
     def to_partners(self, flip: int) -> Floats:
         """Each shard goes to the one whose prefix differs in these bits, if there is one."""
-        theirs = self._machines[self._prefixes ^ flip]
-        return self._by_rank(1.0 * ((theirs >= 0) & (theirs != self._machines[self._prefixes])))
+        return self._by_rank(1.0 * self.are_apart(flip)[self._prefixes])
+
+    def are_apart(self, flip: int) -> NDArray[np.bool_]:
+        """For each prefix, whether the shard that differs in these bits is on another machine."""
+        theirs = self._machines[np.arange(len(self._machines)) ^ flip]
+        apart: NDArray[np.bool_] = (theirs >= 0) & (theirs != self._machines)
+        return apart
 
     def remap(self, swapped: int) -> Floats:
         """A shard splits among those whose prefixes differ from its own in these bits only."""

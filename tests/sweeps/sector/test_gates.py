@@ -198,18 +198,15 @@ def test_damage_in_blocks_that_are_skipped_stays_for_the_checks(vector):
     assert np.linalg.norm(after[vector] - start) == pytest.approx(0.5, abs=1e-13)
 
 
-def test_the_first_passes_leave_the_qubits_that_start_global_alone():
+def test_qubits_that_start_global_stay_so_unless_gates_need_them():
     _, circuit, shape, _, _ = drawn("interleaved", True, 1)
     shape, top = split(shape, 1, 1), 0b11 << 10
-    free = [
-        Rotation(0b101, 1, ((0b101, 1),), 0),
-        Rotation(0b101 << 8, 1 << 8, ((0b101 << 8, 1),), 1),
-    ]
-    circuit = replace(circuit, operations=(*free[::-1], *circuit.operations))
+    others = tuple(each for each in circuit.operations if not flipped_qubits(each) & top)
+    plan = plan_gates(replace(circuit, operations=others), shape, top)
+    assert {each.global_axes for each in plan.forward} == {top}
     plan = plan_gates(circuit, shape, top)
-    assert not plan.forward[0].tile & top
-    assert all(shape.holds(each.tile) for each in plan.forward)
-    assert not plan.forward[-1].tile & plan.last_global_mask
+    assert not any(each.tile & each.global_axes for each in plan.forward)
+    assert plan.forward[-1].global_axes == plan.last_global_mask
 
 
 def test_indices_and_offsets_above_31_bits():

@@ -83,7 +83,7 @@ def stage_starts(passes: Sequence[Pass], shape: Shape) -> tuple[int, ...]:
     starts, local = [], 0
     for index, each in enumerate(passes):
         local |= each.tile
-        if not shape.holds(local):
+        if not shape.holds(local) or (index and each.global_axes != passes[index - 1].global_axes):
             starts.append(index)
             local = each.tile
     return tuple(starts)

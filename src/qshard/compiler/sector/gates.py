@@ -1,21 +1,29 @@
 """The passes that apply a circuit to a sector."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
 from typing import NamedTuple
 
 from msgspec.structs import asdict, replace
 
 from qshard.arithmetic.angle_combinations import Combination
-from qshard.arithmetic.gate_passes import RealRotation
-from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation, Sign
-from qshard.arithmetic.sector_gates import PhasedRotation, SectorGatePass
+from qshard.arithmetic.gate_passes import DropPass, RealRotation
+from qshard.arithmetic.operations import LoweredCircuit, Rotation, Sign
+from qshard.arithmetic.sector_gates import (
+    PhasedRotation,
+    SectorDirectPass,
+    SectorGatePass,
+    SectorSweepPass,
+    as_direct_pass,
+)
+from qshard.arrays import Ints
 from qshard.compiler.gates.footprints import NEEDS, WEIGHT, footprints
 from qshard.compiler.gates.pauli_frame import PauliFrame, real_rotations
-from qshard.compiler.gates.stages import Stage, plan_stages
 from qshard.compiler.gates.subset_search import search_subsets
 from qshard.compiler.sector.gate_tiles import TileLimits, tile_limits
 from qshard.compiler.sector.phase_frame import PhasedOperation, without_z_rotations
+from qshard.compiler.sector.skipping import with_drops, with_reach
+from qshard.compiler.sector.stages.segments import Segment, plan_segments
 from qshard.numerics.gf2 import union, units
 from qshard.state.layout import Shape, members_of
 
@@ -31,93 +39,104 @@ _MOST_ROTATIONS = 4096
 
 
 class GatePlan(NamedTuple):
-    forward: tuple[SectorGatePass, ...]
-    adjoint: tuple[SectorGatePass, ...]
+    forward: tuple[SectorSweepPass, ...]
+    adjoint: tuple[SectorSweepPass | DropPass, ...]
     last_global_mask: int
     """The qubits that are global after the forward sweep."""
     combinations: tuple[Combination, ...]
 
 
 def plan_gates(
-    circuit: LoweredCircuit, shape: Shape, start_global_mask: int | None, track_phases: bool = True
+    circuit: LoweredCircuit, shape: Shape, start_global_mask: int | None, is_pool: bool = False
 ) -> GatePlan:
-    """With `track_phases`, the passes may read angles beyond the circuit's own."""
-    phased, combinations = without_z_rotations(circuit, track_phases)
+    """A pool meets any state, and reads only its own angles. A circuit's passes may read more."""
+    phased, combinations = without_z_rotations(circuit, not is_pool)
     rotations = _real_rotations(phased, circuit.initial, shape)
-    operations = [_for_search(each, number, shape) for number, each in enumerate(rotations)]
-    stages = plan_stages(operations, shape, start_global_mask=start_global_mask)
+    table = footprints([_for_search(each, shape) for each in rotations])
+    table[:, NEEDS] &= ~shape.imaginary_mask
+    table[:, WEIGHT] = table[:, NEEDS] != 0
+    initial = None if is_pool else circuit.initial
+    segments = plan_segments(rotations, table, shape, initial, start_global_mask)
     flips = {each.x for each in rotations}
     free = ((1 << circuit.qubits) - 1) & ~sum(circuit.conserved) if circuit.conserved else 0
     saving = _SMALL_BLOCK_SAVING * sum(1 / (1 << len(each.conditions)) for each in rotations)
 
     @cache
-    def passes_within(limits: TileLimits) -> list[SectorGatePass]:
-        passes = _passes(stages, rotations, circuit.initial, shape, limits)
-        return [replace(each, free=free & ~each.tile) for each in passes]
+    def passes_within(limits: TileLimits) -> list[SectorSweepPass]:
+        passes = _passes(segments, rotations, table, shape, limits, free)
+        return list(passes if initial is None else _from_basis_state(passes, initial, shape))
 
     def best_limits(vectors: int) -> TileLimits:
         large, small = (tile_limits(shape, each // vectors, flips, free) for each in _BLOCK_BYTES)
-        count = len(passes_within(large))
+        count = sum(isinstance(each, SectorGatePass) for each in passes_within(large))
         # Small blocks seldom take fewer than a third more passes.
-        pays = 3 * saving > count and len(passes_within(small)) - count < saving
+        pays = 3 * saving > count and len(passes_within(small)) - len(passes_within(large)) < saving
         return small if pays else large
 
     one, two = best_limits(1), best_limits(2)
-    forward, adjoint = _ordered(passes_within(one), one), _ordered(passes_within(two)[::-1], two)
-    return GatePlan(tuple(forward), tuple(adjoint), stages[-1].global_mask, combinations)
+    forward = list(_ordered(passes_within(one), one))
+    adjoint: Sequence[SectorSweepPass | DropPass]
+    adjoint = undone = list(_ordered(passes_within(two)[::-1], two))
+    if shape.global_bits and initial is not None:
+        forward = with_reach(forward, initial, shape)
+        adjoint = list(with_drops(undone, initial, shape))
+    return GatePlan(tuple(forward), tuple(adjoint), segments[-1].global_mask, combinations)
 
 
 def _passes(
-    stages: Sequence[Stage],
+    segments: Sequence[Segment],
     rotations: Sequence[RealRotation],
-    initial: int,
+    table: Ints,
     shape: Shape,
     limits: TileLimits,
-) -> list[SectorGatePass]:
+    free: int,
+) -> Iterator[SectorSweepPass]:
     """A tile keeps the columns that it does not flip, since they lengthen its runs."""
-    passes: list[SectorGatePass] = []
-    unflipped, previous = (1 << shape.qubits) - 1, 0
-    for stage in stages:
-        table = footprints(stage.operations)
-        table[:, NEEDS] &= ~shape.imaginary_mask
-        table[:, WEIGHT] = table[:, NEEDS] != 0
-        rules = limits.rules(stage.global_mask, previous)
-        for batch in search_subsets(table, rules, _effort(shape) // len(stages)):
-            members = [
-                rotations[_number(stage.operations[row])] for row in batch.operations.tolist()
-            ]
+    flipped = previous = 0
+    for top, numbers, is_direct in segments:
+        if is_direct:
+            for number in numbers.tolist():
+                direct = as_direct_pass(rotations[number], shape.imaginary_mask)
+                assert direct
+                flipped |= direct.rotation.x
+                yield replace(direct, global_axes=top)
+            continue
+        effort = _effort(shape) * len(numbers) // max(1, len(rotations))
+        for batch in search_subsets(table[numbers], limits.rules(top, previous), effort):
+            members = [rotations[number] for number in numbers[batch.operations].tolist()]
             columns = batch.inside & limits.column_axes
             previous = columns or previous
             for first in range(0, len(members), _MOST_ROTATIONS):
                 own = tuple(members[first : first + _MOST_ROTATIONS])
-                flipped = union(each.x for each in own) & ~shape.imaginary_mask
-                tile = flipped | columns
-                spare = units(batch.inside & ~tile & ~unflipped)
-                passes.append(
-                    SectorGatePass(
-                        tile=tile | sum(spare[: max(0, _FEWEST_TILE_QUBITS - tile.bit_count())]),
-                        rotations=own,
-                        unflipped=unflipped,
-                        initial=initial & unflipped,
-                    )
-                )
-                unflipped &= ~flipped
-    return passes
+                tile = (union(each.x for each in own) & ~shape.imaginary_mask) | columns
+                spare = units(batch.inside & ~tile & flipped)
+                tile |= sum(spare[: max(0, _FEWEST_TILE_QUBITS - tile.bit_count())])
+                yield SectorGatePass(tile=tile, global_axes=top, rotations=own, free=free & ~tile)
+                flipped |= union(each.x for each in own)
 
 
-def _for_search(rotation: RealRotation, number: int, shape: Shape) -> Rotation:
-    """A rotation about its Pauli string, whose angle is its number."""
+def _from_basis_state(
+    passes: Iterable[SectorSweepPass], initial: int, shape: Shape
+) -> Iterator[SectorSweepPass]:
+    """Each acts only where the qubits that are still unflipped have their `initial` values."""
+    unflipped = (1 << shape.qubits) - 1
+    for each in passes:
+        if isinstance(each, SectorDirectPass):
+            more = unflipped & ~each.fixed
+            yield replace(each, fixed=each.fixed | more, ones=each.ones | (initial & more))
+        else:
+            yield replace(each, unflipped=unflipped, initial=initial & unflipped)
+        unflipped &= ~union(rotation.x for rotation in each.rotations)
+
+
+def _for_search(rotation: RealRotation, shape: Shape) -> Rotation:
+    """A rotation that commutes with the same others."""
     x, z, conditions = rotation.x, rotation.z, rotation.conditions
     if isinstance(rotation, PhasedRotation):
         return Rotation(
-            x | shape.imaginary_mask, z | shape.imaginary_mask, (*conditions, (x & -x, 0)), number
+            x | shape.imaginary_mask, z | shape.imaginary_mask, (*conditions, (x & -x, 0)), 0
         )
-    return Rotation(x, z, conditions, number)
-
-
-def _number(operation: Operation) -> int:
-    assert isinstance(operation, Rotation)
-    return operation.angle
+    return Rotation(x, z, conditions, 0)
 
 
 def _real_rotations(
@@ -142,7 +161,7 @@ def _effort(shape: Shape) -> int:
     return min(8 * shape.sector.size, _MOST_EFFORT)
 
 
-def _ordered(passes: Sequence[SectorGatePass], limits: TileLimits) -> Iterator[SectorGatePass]:
+def _ordered(passes: Sequence[SectorSweepPass], limits: TileLimits) -> Iterator[SectorSweepPass]:
     """Each pass writes its columns back in the order in which later passes need them.
 
     So those that it shares with the next tile lie lowest, and those that go global lie highest.

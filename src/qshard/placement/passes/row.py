@@ -6,6 +6,7 @@ from functools import cached_property
 from typing import Generic, NamedTuple, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arithmetic.plan import Phase
 from qshard.arithmetic.reach import fixed_by
@@ -67,8 +68,8 @@ class Holdings:
         weights = shares * self.matrices.doubles.astype(float)
         return np.bincount(self.matrices.owners, weights, self.ranks).astype(np.float64)
 
-    def reached(self, conditions: Parities) -> Floats:
-        """The doubles whose physical index meets them all.
+    def reached(self, conditions: Parities, among: NDArray[np.bool_] | None = None) -> Floats:
+        """The doubles whose physical index meets them all, in the shards flagged by prefix.
 
         In a sector, a parity of several local bits is taken to halve their number.
         """
@@ -85,20 +86,18 @@ class Holdings:
             shares = np.full(len(prefixes), 1 / (1 << len(solved)))
         for mask, value in on_prefixes:
             shares *= parities(prefixes & (mask >> shard_bits)) == value
+        if among is not None:
+            shares *= among[prefixes]
         if self.ownership.sector:
             return self.by_rank(shares)
         owners = self.ownership.locate(prefixes)[0]
         return np.bincount(owners, shares * (1 << shard_bits), self.ranks).astype(np.float64)
 
     def sent_shares(self, conditions: Parities) -> Floats | float:
-        """What the exchange leaves of each rank's doubles, if they are zero outside `conditions`.
-
-        A chunk that is not all zeros has a flag for each of its doubles.
-        """
+        """What the exchange leaves of each rank's doubles if they are zero outside `conditions`."""
         if not conditions:
             return 1.0
-        shares = self.reached(conditions) / self.doubles
-        return np.minimum(1.0, shares + np.minimum(shares, _FLAG_DOUBLES))
+        return squeezed(self.doubles, self.reached(conditions)) / self.doubles
 
     def _shares_with(self, fixed: int, ones: int) -> Floats:
         """Of each matrix: the amplitudes that have just `ones` among the local bits `fixed`."""
@@ -152,6 +151,11 @@ class Row(Generic[P]):
     """Those that no slice may fix. With a global one among them the pass is not sliced at all."""
     kernels: tuple[str, ...]
     """As "module:function", those that take so long to compile that other jobs skip them."""
+
+
+def squeezed(doubles: Floats, non_zero: Floats) -> Floats:
+    """What the exchange sends for so many doubles. Chunks that are not all zeros have flags."""
+    return np.minimum(doubles, non_zero + np.minimum(non_zero, _FLAG_DOUBLES * doubles))
 
 
 def sites_of(run: PassRange, phase: Phase, holdings: Holdings) -> Iterator[tuple[Pass, Site]]:

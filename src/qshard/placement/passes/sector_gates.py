@@ -1,12 +1,13 @@
-"""The row of the pass that applies gates to a sector."""
+"""The rows of the passes that apply gates to a sector."""
 
+from collections.abc import Iterator
 from itertools import accumulate
 from math import comb
 from operator import mul
 
 import numpy as np
 
-from qshard.arithmetic.sector_gates import SectorGatePass
+from qshard.arithmetic.sector_gates import SectorDirectPass, SectorGatePass
 from qshard.arrays import Floats
 from qshard.kernels.vector import LANES
 from qshard.numerics.gf2 import dot, units
@@ -18,10 +19,16 @@ from qshard.placement.passes.row import (
     Site,
     never_sliced,
     sends_nothing,
+    squeezed,
 )
+from qshard.placement.routes import Routes, Transmission
 from qshard.state.blocks import block_classes
-from qshard.state.layout import Pass, conditions_at
+from qshard.state.layout import Pass, bits_of, conditions_at
+from qshard.state.ownership import Ownership
 
+_DIRECT_ROUND_DOUBLES = 1 << 22
+"""Of a rank's vectors. A round of a direct exchange packs those of them that its gate changes."""
+_MOST_DIRECT_ROUNDS = 128
 _MOST_BITS = 32
 BINOMIALS = np.array(
     [[comb(n, k) for k in range(2 * _MOST_BITS)] for n in range(_MOST_BITS)], float
@@ -68,10 +75,44 @@ def _scratch_doubles(each: SectorGatePass, setting: PassSetting) -> int:
     return setting.threads * lanes * largest_block(each, setting)
 
 
+def direct_rounds(ownership: Ownership, vectors: int) -> int:
+    return min(_MOST_DIRECT_ROUNDS, -(-vectors * ownership.most_doubles // _DIRECT_ROUND_DOUBLES))
+
+
+def _direct_work(each: SectorDirectPass, site: Site) -> WorkCounts:
+    for half in each.halves:
+        doubles = site.holdings.reached(conditions_at(half, site.layout))
+        yield "sector direct turns", site.phase.vectors * doubles
+
+
+def _sent_directly(each: SectorDirectPass, site: Site, routes: Routes) -> Iterator[Transmission]:
+    held, ownership, vectors = site.holdings, site.ownership, site.phase.vectors
+    if flip := bits_of(each.rotation.x, site.layout) >> ownership.shard_bits:
+        apart, doubles = routes.are_apart(flip), np.zeros(held.ranks)
+        for half in each.halves:
+            both = (conditions_at(own, site.layout) for own in (half, half + each.reached))
+            doubles += squeezed(*(held.reached(conditions, apart) for conditions in both))
+        volumes = vectors * doubles / ownership.most_doubles
+        yield Transmission(volumes, routes.peers(1), direct_rounds(ownership, vectors))
+
+
+def _direct_scratch(each: SectorDirectPass, setting: PassSetting) -> int:
+    """At most, for a gate that changes all of a shard."""
+    vectors = setting.phase.vectors
+    return vectors * setting.ownership.most_doubles // direct_rounds(setting.ownership, vectors)
+
+
 GATES = Row(
     work=_work,
     sent=sends_nothing,
     scratch_doubles=_scratch_doubles,
     coupled_bits=never_sliced,
     kernels=("qshard.kernels.sector.gates.passes:run_gate_passes",),
+)
+DIRECT = Row(
+    work=_direct_work,
+    sent=_sent_directly,
+    scratch_doubles=_direct_scratch,
+    coupled_bits=never_sliced,
+    kernels=(),
 )

@@ -5,7 +5,7 @@ from typing import Any
 from qshard.arithmetic.gate_passes import DropPass, StreamPass, TilePass
 from qshard.arithmetic.operator_passes import ClearPass, DensityPass, ElectronPass, PauliPass
 from qshard.arithmetic.sector_density import SectorDensityPass
-from qshard.arithmetic.sector_gates import SectorGatePass
+from qshard.arithmetic.sector_gates import SectorDirectPass, SectorGatePass
 from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass, SameSpinPass
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.placement.passes import (
@@ -27,6 +27,7 @@ TABLE: dict[type[Pass], Row[Any]] = {
     ElectronPass: full_operators.ELECTRON,
     DensityPass: full_operators.DENSITY,
     SectorGatePass: sector_gates.GATES,
+    SectorDirectPass: sector_gates.DIRECT,
     OppositeSpinPass: sector_operators.OPPOSITE_SPIN,
     SameSpinPass: sector_operators.SAME_SPIN,
     PairPass: sector_operators.PAIR,

@@ -6,7 +6,7 @@ from typing import Any
 
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.sector_density import SectorDensityPass
-from qshard.arithmetic.sector_gates import SectorGatePass
+from qshard.arithmetic.sector_gates import SectorDirectPass, SectorGatePass
 from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass, SameSpinPass
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.state.layout import Pass
@@ -14,6 +14,7 @@ from qshard.sweeps.chain import Chain
 from qshard.sweeps.hamiltonian.sweep import ClearSweep
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.density import SectorDensitySweep
+from qshard.sweeps.sector.gates.direct import bind_direct
 from qshard.sweeps.sector.gates.sweep import SectorGateSweep
 from qshard.sweeps.sector.molecular.opposite_spins import OppositeSpinSweep
 from qshard.sweeps.sector.molecular.pairs import bind_pairs
@@ -24,6 +25,7 @@ from qshard.sweeps.workspace import Sweep
 _SWEEPS: dict[type, Callable[[Any, Binding], Sweep]] = {
     ClearPass: lambda *_: ClearSweep(),
     SectorGatePass: SectorGateSweep,
+    SectorDirectPass: bind_direct,
     OppositeSpinPass: OppositeSpinSweep,
     SameSpinPass: bind_same_spin,
     PairPass: bind_pairs,

@@ -1,0 +1,48 @@
+"""Marks what a sector's gates have reached, so that neither sweep sends the rest."""
+
+from collections.abc import Iterator, Sequence
+
+from msgspec.structs import replace
+
+from qshard.arithmetic.gate_passes import DropPass
+from qshard.arithmetic.reach import reached_by, reached_share
+from qshard.arithmetic.sector_gates import SectorDirectPass, SectorSweepPass
+from qshard.numerics.gf2 import Basis
+from qshard.placement.costs import PLANNED
+from qshard.placement.rates import NANOSECONDS
+from qshard.state.layout import Parities, Shape
+
+
+def with_reach(
+    passes: Sequence[SectorSweepPass], initial: int, shape: Shape
+) -> list[SectorSweepPass]:
+    """For a forward sweep, which makes its zeros by itself."""
+    reached = _reached(passes, initial, shape)
+    return [replace(each, reached=own) for each, own in zip(passes, reached, strict=False)]
+
+
+def with_drops(
+    passes: Sequence[SectorSweepPass], initial: int, shape: Shape
+) -> Iterator[SectorSweepPass | DropPass]:
+    """For an adjoint sweep. Before an exchange it drops what it can, if that pays for the trip."""
+    reached: Parities = ()
+    share, top = 1.0, passes[0].global_axes if passes else 0
+    for each, kept in zip(passes, reversed(_reached(passes[::-1], initial, shape)), strict=False):
+        if isinstance(each, SectorDirectPass) or each.global_axes != top:
+            sent = 1.0 if each.global_axes != top else 2 / (1 << each.rotations[0].x.bit_count())
+            left = reached_share(shape, kept)
+            if (share - left) * sent * PLANNED.sent_nanoseconds > share * NANOSECONDS["moves"]:
+                yield DropPass(tile=0, global_axes=top, reached=reached, kept=kept)
+                reached, share = kept, left
+        yield replace(each, reached=reached)
+        top = each.global_axes
+
+
+def _reached(passes: Sequence[SectorSweepPass], initial: int, shape: Shape) -> list[Parities]:
+    """Before each pass of a forward sweep, and after the last."""
+    spanned = Basis([shape.imaginary_mask])
+    found = [reached_by(spanned.vectors, initial, shape)]
+    for each in passes:
+        has_grown = found[-1] and spanned.extend({rotation.x: 0 for rotation in each.rotations})
+        found.append(reached_by(spanned.vectors, initial, shape) if has_grown else found[-1])
+    return found

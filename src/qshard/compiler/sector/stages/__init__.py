@@ -1,0 +1,1 @@
+"""Cuts a sector's circuit into remaps, direct exchanges and local runs of gates, by their price."""

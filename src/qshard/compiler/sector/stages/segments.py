@@ -1,0 +1,104 @@
+"""From a sector's rotations to the runs of them that share their global axes."""
+
+from collections.abc import Iterator, Sequence
+from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arithmetic.gate_passes import RealRotation
+from qshard.arithmetic.reach import fixed_by, reached_by, reached_share, stored_parities
+from qshard.arithmetic.sector_gates import as_direct_pass
+from qshard.arrays import Ints
+from qshard.compiler.sector.stages.graph import GateGraph
+from qshard.compiler.sector.stages.search import Prices, StageSearch
+from qshard.numerics.bit_tables import parities
+from qshard.numerics.gf2 import Basis, dot, units
+from qshard.placement.costs import PLANNED
+from qshard.placement.rates import NANOSECONDS
+from qshard.state.layout import Shape
+
+_CHUNK_GATES = 8192
+"""So many gates are searched at a time, so that time and memory grow only with their number."""
+_MOST_PARITIES = 3
+_GATES_A_PASS = 12
+_MOST_EFFORT = 1 << 29
+
+
+class Segment(NamedTuple):
+    """Rotations that flip no global axis, or else ones that each take a direct exchange."""
+
+    global_mask: int
+    rotations: Ints
+    """Their numbers, in an order in which they may act."""
+    is_direct: bool = False
+
+
+def plan_segments(
+    rotations: Sequence[RealRotation],
+    footprints: Ints,
+    shape: Shape,
+    initial: int | None,
+    start_global_mask: int | None,
+) -> list[Segment]:
+    """At least one. Without an `initial` basis state, the rotations may meet any state."""
+    if not (shape.global_bits and rotations):
+        top = sum(sum(units(side.axes)[side.local_bits :]) for side in shape.sides)
+        return [Segment(start_global_mask or top, np.arange(len(rotations)))]
+    qubits = (1 << shape.qubits) - 1
+    flips = np.array([each.x & qubits for each in rotations])
+    lasting = [] if initial is None else _lasting_parities(flips, shape)
+    breaks = flips.copy()
+    for bit, mask in enumerate(lasting, shape.qubits):
+        breaks |= parities(flips & mask) << bit
+    shares = [reached_share(shape, [(each, dot(each, initial or 0))]) for each in units(qubits)]
+    shares += [0.5] * len(lasting)
+    touched = np.array([_touched(each, shape) for each in rotations])
+
+    top, unbroken = start_global_mask or 0, 0 if initial is None else (1 << len(shares)) - 1
+    segments: list[Segment] = []
+    for first in range(0, len(rotations), _CHUNK_GATES):
+        own = slice(first, first + _CHUNK_GATES)
+        graph = GateGraph(footprints[own], flips[own], breaks[own], touched[own])
+        effort = min(_MOST_EFFORT, shape.stored_doubles // 2) * len(graph) // len(rotations)
+        search = StageSearch(graph, [shape.sides], _prices(shape), shares)
+        stages = search.cheapest(top, unbroken, effort).stages()
+        for (mask, _), alike in groupby(stages, lambda each: (each.top, each.unbroken)):
+            gates = np.sort(np.concatenate([each.gates for each in alike]))
+            for turn, numbers in enumerate(graph.rounds(gates, mask)):
+                segments += [Segment(mask, first + numbers, turn % 2 == 1)] if len(numbers) else []
+        top, unbroken = stages[-1].top, stages[-1].unbroken
+    return list(_joined(segments))
+
+
+def _joined(segments: Sequence[Segment]) -> Iterator[Segment]:
+    for (top, is_direct), alike in groupby(
+        segments, lambda each: (each.global_mask, each.is_direct)
+    ):
+        yield Segment(top, np.concatenate([each.rotations for each in alike]), is_direct)
+
+
+def _lasting_parities(flips: Ints, shape: Shape) -> list[int]:
+    """The parities of several qubits that hold for longest, in the circuit's own order."""
+    spanned = Basis(dict.fromkeys(flips.tolist())).vectors
+    found = Basis()
+    for length in range(len(spanned), max(0, len(spanned) - _MOST_PARITIES), -1):
+        fixed, _, others = fixed_by(reached_by(spanned[:length], 0, shape))
+        known = Basis([*units(fixed), *stored_parities(shape), *found.vectors])
+        found.extend(known.extend(others), _MOST_PARITIES)
+    return found.vectors
+
+
+def _touched(rotation: RealRotation, shape: Shape) -> float:
+    direct = as_direct_pass(rotation, shape.imaginary_mask)
+    return sum(reached_share(shape, half) for half in direct.halves) if direct else np.inf
+
+
+def _prices(shape: Shape) -> Prices:
+    """Each exchange also waits for its peers, and ends a pass before it is full."""
+    trip, doubles = NANOSECONDS["sector gate trips"], shape.stored_doubles >> shape.global_bits
+    peers = (1 << shape.global_bits) - 1
+    waits = (PLANNED.hop_nanoseconds + each * PLANNED.message_nanoseconds for each in (peers, 1))
+    remap, direct = (trip / 2 + each / max(1, doubles) for each in waits)
+    prices = remap + NANOSECONDS["sector remaps"], direct, trip / _GATES_A_PASS
+    return Prices(*(each / PLANNED.sent_nanoseconds for each in prices))

@@ -1,0 +1,165 @@
+"""A rotation that may flip global qubits, run by a direct exchange.
+
+It pairs the amplitudes that have one pattern in some axes with those that have the flipped one. In
+one matrix, either kind is a *half*: some rows times some columns. Two paired halves have one shape,
+and list their partners in the same order. Their owners pack them, swap them, and each rotates its
+own. A pair of halves on one rank takes the same steps without the swap, and so gets the same bits.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from functools import cache
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from qshard.arithmetic.sector_gates import SectorDirectPass
+from qshard.arrays import Floats
+from qshard.faults import fault_context
+from qshard.kernels.sector.direct.halves import TICKET_DOUBLES, pack_half, rotate_half
+from qshard.numerics.bit_tables import parities
+from qshard.numerics.exact import LIMBS, carry, zero_sums
+from qshard.numerics.gf2 import dot
+from qshard.placement.passes.sector_gates import direct_rounds
+from qshard.state.layout import bits_of
+from qshard.state.slices import WHOLE, Slice
+from qshard.state.strings import strings
+from qshard.sweeps.chain import Chain
+from qshard.sweeps.gates.factors import RotationFactors
+from qshard.sweeps.sector.binding import Binding
+from qshard.sweeps.sector.borrowing import RoundMemory, Transfer, borrow
+from qshard.sweeps.workspace import ALL_PASSES, Workspace
+
+_Name = tuple[int, int, int]
+"""A half's prefix, plane and pattern as a physical index, and its matrix's two counts."""
+
+
+class _Half(NamedTuple):
+    name: _Name
+    partner: _Name
+    peer: int
+    rows: NDArray[np.uint64]
+    row_signs: Floats
+    columns: NDArray[np.uint32]
+    column_signs: Floats
+
+    @property
+    def doubles(self) -> int:
+        return len(self.rows) * len(self.columns)
+
+    @property
+    def threads(self) -> int:
+        return 1 + self.doubles // (4 * TICKET_DOUBLES)
+
+    def in_round(self, number: int, rounds: int) -> "_Half":
+        own = slice(*(len(self.rows) * each // rounds for each in (number, number + 1)))
+        return self._replace(rows=self.rows[own], row_signs=self.row_signs[own])
+
+
+def bind_direct(passes: Sequence[SectorDirectPass], binding: Binding) -> Chain:
+    return Chain(DirectSweep(each, binding) for each in passes)
+
+
+class DirectSweep:
+    length, scratch_doubles = 1, 0
+
+    def __init__(self, each: SectorDirectPass, binding: Binding) -> None:
+        masks = each.rotation.x, each.rotation.z, each.fixed, each.ones
+        self._x, self._z, self._fixed, self._ones = (bits_of(m, binding.layout) for m in masks)
+        self._binding, self._angle = binding, each.rotation.angle
+        self._factors = RotationFactors([each.rotation], binding.is_adjoint)
+        self._vectors = 1 + binding.is_adjoint
+        self._rounds = direct_rounds(binding.ownership, self._vectors)
+
+    def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
+        assert part == WHOLE
+        halves, (factors,) = list(self._halves(work.rank)), self._factors.at(work.angles)
+        rounds = [
+            [own for half in halves if (own := half.in_round(number, self._rounds)).doubles]
+            for number in range(self._rounds)
+        ]
+        transfers = list(map(self._transfer, rounds))
+        vectors = work.psi, work.psi if work.lam is None else work.lam
+        sums = zero_sums(work.team.size, 2).reshape(-1, 2 * LIMBS)  # a cache line apart
+
+        def packed(
+            memory: RoundMemory, order: Callable[[_Half], _Name]
+        ) -> Iterator[tuple[_Half, Floats]]:
+            starts = {peer: own.start for peer, own in transfers[memory.number].lent.items()}
+            for half in sorted(rounds[memory.number], key=order):
+                start = starts[half.peer]
+                starts[half.peer] += self._vectors * half.doubles
+                yield half, memory.buffer[start : starts[half.peer]].reshape(self._vectors, -1)
+
+        def lend(memory: RoundMemory) -> None:
+            for half, room in packed(memory, lambda half: half.name):
+                for vector, target in zip(vectors, room, strict=False):
+                    arguments = vector, half.rows, half.columns, target
+                    work.team.run(pack_half, *arguments, threads=half.threads)
+
+        def rotate(memory: RoundMemory) -> None:
+            for half, partners in packed(memory, lambda half: half.partner):
+                arguments = *vectors, *half[3:], factors, partners, sums
+                work.team.run(rotate_half, *arguments, threads=half.threads)
+            carry(sums[:, :LIMBS])
+
+        fault_context(direct=1)
+        borrow(work, transfers, 0, lend, rotate)
+        fault_context(direct=0)
+        if self._binding.is_adjoint and self._angle >= 0:
+            work.angle_sums[self._angle] += sums[:, :LIMBS].sum(axis=0)
+
+    def _transfer(self, halves: Sequence[_Half]) -> Transfer:
+        doubles: Counter[int] = Counter()
+        for half in halves:
+            doubles[half.peer] += self._vectors * half.doubles
+        return Transfer.of(doubles, doubles)
+
+    def _halves(self, rank: int) -> Iterator[_Half]:
+        """Those of this rank whose partners are stored."""
+        ownership, stored = self._binding.ownership, self._binding.format
+        shard_bits, column_bits = stored.shard_bits, stored.column_bits
+        all_columns = stored.column_mask | ((1 << stored.global_column_bits) - 1) << shard_bits
+        sides = ~(all_columns | stored.imaginary_mask), all_columns
+        local, chosen = stored.row_mask | stored.column_mask, cache(_strings_with)
+        for matrix in ownership.matrices_of(rank):
+            for plane, pattern in np.ndindex(stored.planes, 2):
+                pattern = self._ones ^ (self._x & self._fixed) * pattern
+                outer = matrix.prefix << shard_bits | plane * stored.imaginary_mask
+                if (outer ^ pattern) & self._fixed & ~local:
+                    continue
+                index = outer | pattern & local
+                counts, theirs = (
+                    tuple(
+                        ones + (each & side).bit_count() - (pattern & local & side).bit_count()
+                        for ones, side in zip(matrix[2:4], sides, strict=True)
+                    )
+                    for each in (index, index ^ self._x)
+                )
+                masks = self._fixed, pattern, self._z
+                row_masks = ((each & stored.row_mask) >> column_bits for each in masks)
+                rows, row_signs = chosen(stored.row_bits, matrix.row_ones, *row_masks)
+                column_masks = (each & stored.column_mask for each in masks)
+                columns, column_signs = chosen(column_bits, matrix.column_ones, *column_masks)
+                if theirs in stored.counts and len(rows) and len(columns):
+                    shard = int(stored.shard_of_prefix[(index ^ self._x) >> shard_bits])
+                    offsets = matrix.width * (plane * matrix.height + rows.astype(np.uint64))
+                    yield _Half(
+                        (index, counts[0], counts[1]),
+                        (index ^ self._x, theirs[0], theirs[1]),
+                        ownership.owner_of(shard),
+                        matrix.offset + offsets,
+                        -row_signs if dot(self._z, outer) else row_signs,
+                        columns,
+                        column_signs,
+                    )
+
+
+def _strings_with(
+    bits: int, ones: int, fixed: int, pattern: int, z: int
+) -> tuple[NDArray[np.uint32], Floats]:
+    """The places of the strings that have this pattern, and their signs."""
+    every = strings(bits, ones)
+    places = np.flatnonzero(every & fixed == pattern)
+    return places.astype(np.uint32), 1.0 - 2.0 * parities(every[places] & z)
