@@ -7,8 +7,9 @@ from msgspec.structs import replace
 from qshard.arithmetic.gate_passes import basis_state
 from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.compiler.gates.framing import framed
+from qshard.compiler.gates.framing import FramedCircuit, followed_by
 from qshard.compiler.gates.ordering import ordered_for_remaps
+from qshard.compiler.gates.parity_stages import quietest_circuit
 from qshard.compiler.gates.stages import Stage, backwards, plan_stages, stage_starts
 from qshard.compiler.gates.tiles import plan_passes, plan_sweep
 from qshard.compiler.operators.density import DensityElements
@@ -26,17 +27,15 @@ def with_full_phases(plan: Plan, problem: Problem, circuit: LoweredCircuit, grad
         shape,
         start_global_mask=None if start is None else mask_of(start[shape.shard_bits :]),
     )
+    gates = quietest_circuit(stages, shape, circuit.initial)
     step: dict[str, Phase] = {}
     cleanup = 0.0
     if problem.hamiltonian is not None:
-        step, cleanup = _plan_step(problem, circuit, stages, shape, gradient)
-    analysis = _plan_analysis(problem, stages, shape)
+        step, cleanup = _plan_step(problem, gates, shape, gradient)
+    analysis = _plan_analysis(problem, gates.last.global_mask, shape)
     following = [each for phase in (step or analysis).values() for each in phase.passes]
     passes = plan_sweep(
-        framed(stages, shape, circuit.initial),
-        shape,
-        adjoint=False,
-        lowest=following[0].lowest if following else (),
+        gates, shape, adjoint=False, lowest=following[0].lowest if following else ()
     )
     stops, first = stage_starts(passes, shape), basis_state(passes, circuit.initial)
     forward = Phase("gates", passes, stops=stops, basis_state=first)
@@ -47,33 +46,28 @@ def with_full_phases(plan: Plan, problem: Problem, circuit: LoweredCircuit, grad
 
 
 def _plan_operator(
-    operator: PauliSum, stages: Sequence[Stage], shape: Shape
+    operator: PauliSum, entry: int, shape: Shape
 ) -> tuple[tuple[Stage, ...], Phase, float]:
     """The stages that change the basis, the operator's own phase, and its clean-up."""
-    entry = stages[-1].global_mask if stages else 0
     planned = plan_hamiltonian(operator, shape, entry_global_mask=entry)
     basis = plan_stages(planned.basis_change, shape) if planned.basis_change else ()
     return basis, Phase("operator", planned.passes, constant=operator.constant), planned.cleanup
 
 
 def _plan_step(
-    problem: Problem,
-    circuit: LoweredCircuit,
-    stages: Sequence[Stage],
-    shape: Shape,
-    gradient: bool,
+    problem: Problem, circuit: FramedCircuit, shape: Shape, gradient: bool
 ) -> tuple[dict[str, Phase], float]:
     assert problem.hamiltonian
-    basis, operator, cleanup = _plan_operator(problem.hamiltonian, stages, shape)
+    basis, operator, cleanup = _plan_operator(problem.hamiltonian, circuit.last.global_mask, shape)
     phases = {"basis": _gates(basis, shape), "hamiltonian": replace(operator, vectors=1 + gradient)}
     if gradient:
         passes = plan_sweep(
-            framed([*stages, *basis], shape, circuit.initial),
+            followed_by(circuit, basis, shape),
             shape,
             adjoint=True,
             lowest=operator.passes[-1].lowest,
         )
-        last = basis_state(passes, circuit.initial)
+        last = basis_state(passes, circuit.start)
         phases["backward"] = Phase("adjoint", passes, vectors=2, basis_state=last)
     if problem.adaptation and basis:
         undoing = plan_passes(backwards(basis), shape, adjoint=True)
@@ -81,10 +75,10 @@ def _plan_step(
     return phases, cleanup
 
 
-def _plan_analysis(problem: Problem, stages: Sequence[Stage], shape: Shape) -> dict[str, Phase]:
+def _plan_analysis(problem: Problem, entry: int, shape: Shape) -> dict[str, Phase]:
     phases = {}
     for number, observable in enumerate(problem.observables):
-        basis, operator, _ = _plan_operator(observable, stages, shape)
+        basis, operator, _ = _plan_operator(observable, entry, shape)
         phases[f"basis {number}"] = _gates(basis, shape)
         phases[f"observable {number}"] = operator
         phases[f"basis {number} undone"] = _gates(backwards(basis), shape)

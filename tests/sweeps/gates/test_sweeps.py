@@ -38,14 +38,14 @@ def steps_in(passes):
     return [step for each in passes if not each.partner for step in each.steps]
 
 
-def check(rng, shape, operations, angles, initial):
+def check(rng, shape, operations, angles, initial, frame=framed):
     """Both sweeps agree with NumPy, and give the same bits in other layouts on more threads."""
     stages = plan_stages(operations, shape)
     if initial is None:
         orders = (stages, False), (backwards(stages), True)
         sweeps = [plan_passes(order, shape, adjoint=adjoint) for order, adjoint in orders]
     else:
-        circuit = framed(stages, shape, initial)
+        circuit = frame(stages, shape, initial)
         sweeps = [plan_sweep(circuit, shape, adjoint=adjoint) for adjoint in (False, True)]
     forward, adjoint = (decode(encode(passes), tuple[GatePass, ...]) for passes in sweeps)
     if initial is None:

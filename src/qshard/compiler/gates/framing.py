@@ -3,11 +3,12 @@
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from qshard.arithmetic.gate_passes import flips_of
 from qshard.arithmetic.operations import Operation
 from qshard.compiler.gates.pauli_frame import PauliFrame, real_gates
 from qshard.compiler.gates.stages import Stage, backwards
 from qshard.compiler.gates.tile_search import StageOperations, tile_sizes
-from qshard.numerics.gf2 import units
+from qshard.numerics.gf2 import Basis, units
 from qshard.state.layout import Shape, mask_of, members_of
 
 
@@ -25,16 +26,53 @@ class FramedCircuit(NamedTuple):
 
 def framed(stages: Sequence[Stage], shape: Shape, initial: int) -> FramedCircuit:
     """The same stages, with X, CX, Z and CZ absorbed into the frame."""
+    return _absorbed(PauliFrame(shape.axes), stages, shape, initial)
+
+
+def followed_by(circuit: FramedCircuit, stages: Sequence[Stage], shape: Shape) -> FramedCircuit:
+    """The circuit with more stages at its end, in the frame of the new end."""
+    if not stages:
+        return circuit
+    frame, joint = PauliFrame(shape.axes), Stage((), circuit.last.global_mask)
+    added = _absorbed(frame, [joint, *stages], shape, circuit.start)
+    earlier = [
+        StageOperations([*map(frame.conjugate, gates)], frame.flips(local), frame.values(parities))
+        for gates, local, parities in circuit.stages
+    ]
+    return added._replace(
+        stages=added.stages[:-1] + earlier,
+        sign=added.sign * circuit.sign,
+        operations=circuit.operations + added.operations,
+    )
+
+
+def exchanged(circuit: FramedCircuit) -> float:
+    """The vectors that the forward sweep sends. Amplitudes that no gate has reached stay zero."""
+    reached, total, stages = Basis(), 0.0, circuit.stages[::-1]
+    axes = len(stages[0].local) + len(stages[0].global_parities)
+    for stage, following in zip(stages, [*stages[1:], stages[-1]], strict=True):
+        reached.extend(flips_of(stage.gates), axes)
+        parities = stage.global_parities
+        swapped = len(Basis(parities + following.global_parities)) - len(parities)
+        streamed = sum(not stage.is_local(gate) for gate in stage.gates)
+        total += streamed + (1 - 1 / (1 << swapped)) / (1 << (axes - len(reached)))
+    return total
+
+
+def _absorbed(
+    frame: PauliFrame, stages: Sequence[Stage], shape: Shape, initial: int
+) -> FramedCircuit:
     operations = [each for stage in stages for each in stage.operations]
     sizes, every = tile_sizes(shape, False, operations), (1 << shape.axes) - 1
     stages = list(_in_small_steps(backwards(stages), shape.shard_bits - sizes.lowest_bits))
-    frame, parts = PauliFrame(shape.axes), []
+    parts = []
     for stage in stages:
         mask = stage.global_mask
         gates = real_gates(
             stage.operations, frame, shape, mask, absorb=True, most_flips=sizes.new_bits
         )
-        parts.append(StageOperations(gates, frame.flips(every & ~mask), frame.values(mask)))
+        local, parities = frame.flips(units(every & ~mask)), frame.values(units(mask))
+        parts.append(StageOperations(gates, local, parities))
     # The frame has not yet spread the last stage's local axes.
     parts[0] = parts[0]._replace(local=units(every & ~stages[0].global_mask))
     return FramedCircuit(parts, *frame.apply_to(initial), stages[0], operations)

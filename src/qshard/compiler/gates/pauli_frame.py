@@ -7,6 +7,7 @@ equals CX(0,1) and then a rotation about Y0 X1, and the CX only changes the init
 
 import math
 from collections.abc import Iterable, Iterator
+from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
@@ -17,6 +18,8 @@ from qshard.arithmetic.operations import Condition, Flip, Operation, Rotation, S
 from qshard.arrays import Floats
 from qshard.numerics.gf2 import combine, dot
 from qshard.state.layout import Shape, members_of
+
+_Gate = TypeVar("_Gate", bound=stored.RealGate)
 
 
 class PauliFrame:
@@ -51,30 +54,29 @@ class PauliFrame:
         self._absorbed.append(operation)
         return True
 
-    def conjugate(self, gate: RealRotation) -> RealRotation:
-        signs, flips = pauli_image(self._z, gate.z), pauli_image(self._x, gate.x)
-        negative, x, z = pauli_product(signs, flips)
+    def conjugate(self, gate: _Gate) -> _Gate:
+        if isinstance(gate, stored.DenseBlock):
+            strings = tuple(map(self._image, gate.strings))
+            return replace(gate, strings=strings, zeros=self._conditions(gate.zeros))
+        negative, x, z = self._image((0, gate.x, gate.z))
         sin = -gate.sin if negative else gate.sin
         return replace(gate, x=x, z=z, conditions=self._conditions(gate.conditions), sin=sin)
 
-    def conjugate_matrix(
-        self, axes: list[int], matrix: Floats, is_complex: bool
-    ) -> stored.DenseBlock:
-        strings = tuple(pauli_image(self._x, axis) for axis in axes)
-        return stored.DenseBlock(
-            strings, self._conditions((axis, 0) for axis in axes), matrix, is_complex
-        )
+    def _image(self, string: stored.RealPauli) -> stored.RealPauli:
+        negative, x, z = string
+        signs = pauli_product((negative, 0, 0), pauli_image(self._z, z))
+        return pauli_product(signs, pauli_image(self._x, x))
 
     def _conditions(self, conditions: Iterable[Condition]) -> tuple[Condition, ...]:
         images = [(pauli_image(self._z, mask), value) for mask, value in conditions]
         return tuple((z, value ^ negative) for (negative, _, z), value in images)
 
-    def flips(self, axes: int) -> list[int]:
-        return [self._x[axis][1] for axis in members_of(axes)]
+    def flips(self, flips: Iterable[int]) -> list[int]:
+        return [pauli_image(self._x, flip)[1] for flip in flips]
 
-    def values(self, axes: int) -> list[int]:
-        """The functionals that read these axes, up to a constant."""
-        return [self._z[axis][2] for axis in members_of(axes)]
+    def values(self, parities: Iterable[int]) -> list[int]:
+        """The functionals that read these parities, up to a constant."""
+        return [pauli_image(self._z, parity)[2] for parity in parities]
 
     def apply_to(self, state: int) -> tuple[int, int]:
         """The basis state and the sign that the absorbed gates make of a basis state."""
@@ -159,7 +161,8 @@ def real_gates(
             axes, matrix = _real_form(operation, shape)
             if 1 < len(axes) <= most_flips and not sum(axes) & global_mask:
                 is_complex = len(axes) > len(operation.qubits)
-                gates.append(frame.conjugate_matrix(axes, matrix, is_complex))
+                strings, zeros = tuple((0, x, 0) for x in axes), tuple((x, 0) for x in axes)
+                gates.append(frame.conjugate(stored.DenseBlock(strings, zeros, matrix, is_complex)))
                 continue
         if not (absorb and frame.absorb(operation, global_mask)):
             gates += map(frame.conjugate, reversed(real_rotations(operation, shape)))

@@ -26,7 +26,7 @@ _MOST_BRANCHES = 40
 _UNIT = 1 << 20
 
 # Columns of a gate. Its Pauli strings follow as (x, z), those that flip first.
-_STRINGS, _FLIPS, _FIRST_STRING = range(3)
+_STRINGS, _FLIPS, FIRST_STRING = range(3)
 
 # Columns of a search state. It keeps its span modulo each of three subspaces.
 _SCORE, _SIGNATURE, _SUPPORT, _RANKS = range(4)
@@ -90,8 +90,8 @@ def _reduce(vector: int, rows: Ints, first: int, count: int) -> int:
 
 @inlined
 def _commute(table: Ints, one: int, other: int) -> bool:
-    for a in range(_FIRST_STRING, _FIRST_STRING + 2 * table[one, _STRINGS], 2):
-        for b in range(_FIRST_STRING, _FIRST_STRING + 2 * table[other, _STRINGS], 2):
+    for a in range(FIRST_STRING, FIRST_STRING + 2 * table[one, _STRINGS], 2):
+        for b in range(FIRST_STRING, FIRST_STRING + 2 * table[other, _STRINGS], 2):
             one_x, one_z = table[one, a], table[one, a + 1]
             if parity((one_x & table[other, b + 1]) ^ (one_z & table[other, b])):
                 return False
@@ -126,7 +126,7 @@ def _run(table: Ints, allowed: Ints, followers: Ints, state: Ints, work: Ints) -
             outside = 1 - allowed[gate]
             for flip in range(table[gate, _FLIPS]):
                 outside |= _reduce(
-                    table[gate, _FIRST_STRING + 2 * flip], state, _ROWS, state[_RANKS]
+                    table[gate, FIRST_STRING + 2 * flip], state, _ROWS, state[_RANKS]
                 )
             if outside:
                 for later in range(_WORDS):
@@ -188,7 +188,7 @@ def _search(
     for gate in range(len(table)):
         for flip in range(table[gate, _FLIPS]):
             for quotient in range(3):
-                vector = table[gate, _FIRST_STRING + 2 * flip]
+                vector = table[gate, FIRST_STRING + 2 * flip]
                 flips[gate, flip, quotient] = _reduce(vector, quotients[quotient], 0, 64)
     columns = _ROWS + 3 * (bounds[0] + MOST_BLOCK_BITS)
     beams = np.zeros((bounds[0] + 1, width, columns), np.int64)

@@ -1,0 +1,91 @@
+"""Sweeps whose shards are named by parities of qubits."""
+
+import numpy as np
+import pytest
+
+from qshard.arithmetic.gate_passes import basis_state
+from qshard.arithmetic.operations import Flip, Rotation
+from qshard.compiler.gates import parity_stages
+from qshard.compiler.gates.framing import exchanged, followed_by, framed
+from qshard.compiler.gates.parity_stages import quietest_circuit
+from qshard.compiler.gates.stages import plan_stages, stage_starts
+from qshard.compiler.gates.tiles import plan_sweep
+from qshard.state.layout import Shape
+from tests.support.gate_sweeps import KINDS, applied, as_doubles, random_operations, run_passes
+from tests.sweeps.gates.test_sweeps import check, one_at
+
+MIXES = KINDS, ("rotation", "flip", "flip", "sign"), ("large unitary", "wide", "flip")
+
+
+def ring(qubits, layers):
+    """RY and RZ on each qubit, with a ring of CX gates between the layers."""
+    operations = []
+    for layer in range(layers):
+        operations += [Flip(q, 1 << (q - 1) % qubits) for q in range(qubits) if layer]
+        for x in 1, 0:
+            first = len(operations)
+            operations += [Rotation(x << q, 1 << q, (), first + q) for q in range(qubits)]
+    return operations
+
+
+def in_parities(stages, shape, initial):
+    circuit = quietest_circuit(stages, shape, initial)
+    assert exchanged(circuit) < exchanged(framed(stages, shape, initial))
+    return circuit
+
+
+@pytest.fixture
+def any_headroom(monkeypatch):
+    monkeypatch.setattr(parity_stages, "_HEADROOM_BITS", 0)
+
+
+@pytest.mark.usefixtures("any_headroom")
+@pytest.mark.parametrize("real", [True, False])
+@pytest.mark.parametrize(("qubits", "global_bits"), [(9, 2), (11, 3), (13, 4), (14, 3)])
+@pytest.mark.parametrize("mix", range(len(MIXES)))
+def test_both_sweeps_match_numpy_and_stream_nothing(qubits, global_bits, real, mix):
+    rng = np.random.default_rng([qubits, real, mix])
+    operations = random_operations(rng, qubits, 120, real, MIXES[mix])
+    shape, initial = Shape(qubits, real, global_bits), int(rng.integers(1 << qubits))
+    passes = check(rng, shape, operations, rng.uniform(-7, 7, 120), initial, in_parities)
+    assert not any(each.partner for each in passes)
+
+
+@pytest.mark.usefixtures("any_headroom")
+@pytest.mark.parametrize("seed", range(40))
+def test_tiles_fit_and_need_no_more_remaps_than_the_stages(seed):
+    rng = np.random.default_rng(seed)
+    qubits = int(rng.integers(12, 21))
+    shape = Shape(qubits, seed % 2 == 0, int(rng.integers(2, (qubits - 3) // 2)))
+    operations = random_operations(rng, qubits, 150, shape.real, MIXES[seed % 3])
+    circuit = quietest_circuit(plan_stages(operations, shape), shape, 0)
+    for adjoint in False, True:
+        passes = plan_sweep(circuit, shape, adjoint=adjoint)
+        assert max(each.tile.bit_count() for each in passes) <= shape.shard_bits
+        assert len(stage_starts(passes, shape)) < len(circuit.stages)
+
+
+def test_a_ring_of_cx_gates_forces_no_remaps_and_no_more_passes(monkeypatch):
+    monkeypatch.setattr(parity_stages, "_WIDEST_BEAM", 1)
+    shape = Shape(38, False, 9)
+    stages = plan_stages(ring(38, 16), shape, greedy=True)
+    circuits = framed(stages, shape, 0), quietest_circuit(stages, shape, 0)
+    by_qubits, by_parities = (plan_sweep(each, shape, adjoint=False) for each in circuits)
+    assert 2 * len(stage_starts(by_parities, shape)) <= len(stage_starts(by_qubits, shape)) + 1
+    assert len(by_parities) <= len(by_qubits)
+    assert max(each.tile.bit_count() for each in by_parities) <= shape.shard_bits - 3
+
+
+@pytest.mark.usefixtures("any_headroom")
+@pytest.mark.parametrize("real", [True, False])
+def test_a_change_of_basis_can_follow(real):
+    rng, shape = np.random.default_rng(int(real)), Shape(12, real, 3)
+    operations = random_operations(rng, 12, 100, real)
+    basis, angles = random_operations(rng, 12, 60, real, ["flip", "sign"]), rng.uniform(-7, 7, 100)
+    circuit = in_parities(plan_stages(operations, shape), shape, 77)
+    longer = followed_by(circuit, plan_stages(basis, shape), shape)
+    passes = plan_sweep(longer, shape, adjoint=False)
+    start = one_at(basis_state(passes, 0), 1 << shape.axes)
+    (psi,), _ = run_passes(passes, shape, [start], angles, rng)
+    expected = applied(one_at(77, 1 << 12) + 0j, operations + basis, angles)
+    np.testing.assert_allclose(psi, as_doubles(expected, shape), atol=1e-13, rtol=0)
