@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qshard.arithmetic.gate_passes import RealGate, flips_of
+from qshard.arithmetic.gate_passes import RealGate
 from qshard.arrays import Ints
 from qshard.compiler.gates.footprints import NEEDS, PAULI_X, PAULI_Z, READS, WEIGHT
 from qshard.compiler.gates.framing import FramedCircuit, exchanged, framed
@@ -25,6 +25,7 @@ from qshard.compiler.gates.subspace_search import (
     WINDOW,
     SubspaceLimits,
     best_batches,
+    spanning_flips,
     string_table,
 )
 from qshard.compiler.gates.tile_search import StageOperations, tile_sizes
@@ -108,7 +109,9 @@ class _Search:
     def _work_left(self, path: _Path) -> tuple[int, int]:
         """Near the circuit's start, what is left to send depends on the span of the gates left."""
         left, axes = len(path.pending), self._shape.axes
-        return len(self._span(path.pending.first(left))) if left < 3 * axes else axes, left
+        if left >= 3 * axes:
+            return axes, left
+        return len(spanning_flips(self._table, path.pending.first(left))), left
 
     def _last_stages(self) -> Iterator[_Path]:
         """Hill climbing proposes sets of qubits, from each gate's first Pauli string."""
@@ -151,13 +154,9 @@ class _Search:
 
     def _local(self, path: _Path, batch: Ints) -> list[int]:
         """No pass can form parities of `unmoved` qubits, so each that a gate flips is local."""
-        local = self._span(batch, path.local)
-        moved = Basis(vector & path.unmoved for vector in local.vectors)
-        local.extend(moved.extend(units(union(moved.vectors))))
-        return local.vectors
-
-    def _span(self, rows: Ints, start: Sequence[int] = ()) -> Basis:
-        return Basis(dict.fromkeys([*start, *flips_of(self._gates_at(rows))]))
+        local = spanning_flips(self._table, batch, path.local)
+        moved = Basis(vector & path.unmoved for vector in local if vector & path.unmoved)
+        return local + moved.extend(units(union(moved.vectors)))
 
     def _gates_at(self, rows: Ints) -> list[RealGate]:
         return [self._gates[row] for row in rows.tolist()]

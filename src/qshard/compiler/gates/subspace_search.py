@@ -81,11 +81,32 @@ def best_batches(
     return [window[ran != 0] for ran in runs[:found]]
 
 
+def spanning_flips(table: Ints, rows: Ints, start: Sequence[int] = ()) -> list[int]:
+    """The independent vectors `start`, and then those of the gates' flips that widen the span."""
+    vectors = np.zeros(64, np.int64)
+    vectors[: len(start)] = start
+    found: list[int] = vectors[: _span(table[rows], vectors, len(start))].tolist()
+    return found
+
+
 @inlined
 def _reduce(vector: int, rows: Ints, first: int, count: int) -> int:
     for row in range(first, first + count):
         vector = min(vector, vector ^ rows[row])
     return vector
+
+
+@compiled
+def _span(table: Ints, vectors: Ints, count: int) -> int:
+    rows = np.zeros_like(vectors)
+    for place in range(count):
+        rows[place] = _reduce(vectors[place], rows, 0, place)
+    for gate in range(len(table)):
+        for flip in range(table[gate, _FLIPS]):
+            vectors[count] = table[gate, FIRST_STRING + 2 * flip]
+            rows[count] = _reduce(vectors[count], rows, 0, count)
+            count += rows[count] != 0
+    return count
 
 
 @inlined
