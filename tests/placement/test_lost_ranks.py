@@ -1,7 +1,10 @@
 """What a step costs on the ranks that it was planned for, on fewer, and on shared machines."""
 
+import math
+
 import pytest
 
+from qshard.compiler.gates import parity_stages
 from qshard.forecast.forecast import forecast
 from qshard.forecast.hardware import Hardware
 from qshard.placement.placement import place
@@ -13,7 +16,7 @@ def step_on(plan, ranks):
     return forecast(plan, place(plan, ranks), Hardware())
 
 
-@pytest.mark.parametrize(("family", "remaps"), [("ladder", 4), ("scramble", 21), ("excite", 65)])
+@pytest.mark.parametrize(("family", "remaps"), [("ladder", 4), ("scramble", 16), ("excite", 45)])
 def test_38_qubits_on_512_ranks(family, remaps):
     step = step_on(plan_of(family, 38, 512), 512)
     assert step.remaps["forward"] <= remaps
@@ -43,8 +46,12 @@ def test_the_busiest_survivor_holds_and_sends_little_more(family, qubits, planne
 
 
 @pytest.mark.parametrize(("together", "most"), [(2, 1.0), (8, 1.0), (32, 0.92)])
-def test_knowing_the_machines_never_sends_more_between_them(together, most):
+def test_knowing_the_machines_never_sends_more_between_them(together, most, monkeypatch):
     plan = plan_of("scramble", 38, 512)
+    if most < 1:
+        # Only stages of qubits leave some global axes unused for long enough to gain.
+        monkeypatch.setattr(parity_stages, "_LEAST_SAVING", math.inf)
+        plan = plan_of.__wrapped__("scramble", 38, 512)
 
     def leaving(placement):
         traffic = Traffic(placement.ownership, together)
