@@ -68,6 +68,28 @@ def random_pieces(rng, form, swaps):
     return [Piece(fixed, tuple(sorted(part.tolist()))) for part in parts]
 
 
+def random_square(rng, ranks):
+    while True:
+        side = int(rng.integers(1, 12))
+        ones, split = int(rng.integers(side + 1)), rng.integers(min(side, 3) + 1, size=2).tolist()
+        shape = shape_of(side, side, [(ones, ones)], *split, real=bool(rng.integers(2)))
+        if most_shards(shape) >= ranks:
+            return shape
+
+
+def mirrored_pieces(rng, form):
+    """Each is its own transposition."""
+    fixed = mask_of(
+        rng.permutation(min(form.row_bits, form.column_bits))[: rng.integers(3)].tolist()
+    )
+    values, shift = [value for value in range(fixed + 1) if not value & ~fixed], form.column_bits
+    pairs = rng.permutation(
+        [(u << shift | v, v << shift | u) for u in values for v in values if u <= v]
+    )
+    parts = np.array_split(pairs, rng.integers(len(pairs)) + 1)
+    return [Piece(fixed << shift | fixed, tuple(np.unique(part).tolist())) for part in parts]
+
+
 def expected(ownership, rank, layout, number, density):
     values = np.zeros(ownership.doubles_of(rank))
     indices = logical_indices(ownership, rank, layout)
@@ -83,6 +105,8 @@ def move_and_check(mesh, rng, shape, team, vectors, rounds):
     for _ in range(rounds):
         swaps = random_swaps(rng, form)
         pieces = random_pieces(rng, form, swaps)
+        if shape.sector.is_square and rng.random() < 0.7:
+            swaps, pieces = form.spin_swaps, mirrored_pieces(rng, form)
         finishers = [
             mesh.start_remap(vectors, swaps, ownership, team, piece, is_middle=piece is pieces[0])
             for piece in pieces
@@ -91,7 +115,7 @@ def move_and_check(mesh, rng, shape, team, vectors, rounds):
             finish()
         before = Remap(swaps, 1).layout_after(layout)
         layout = *rng.permutation(before[: form.column_bits]).tolist(), *before[form.column_bits :]
-        for piece in pieces:
+        for piece in random_pieces(rng, form, ()):
             for part in (Slice(piece.fixed, value) for value in piece.values):
                 shuffle_columns(vectors, before, layout, ownership, mesh.rank, team, part)
         for number, vector in enumerate(vectors):
@@ -100,14 +124,15 @@ def move_and_check(mesh, rng, shape, team, vectors, rounds):
 
 
 @pytest.mark.parametrize("name", TRANSPORTS)
-def test_random_remaps_and_shuffles(name, monkeypatch):
+@pytest.mark.parametrize("draw_shape", [random_shape, random_square])
+def test_random_remaps_and_shuffles(name, draw_shape, monkeypatch):
     machines, transport = TRANSPORTS[name]
     monkeypatch.setattr(mesh_module, "HUGE_PAGE_BYTES", 0)  # so that small vectors are shared too
 
     def work(mesh):
         rng, team = np.random.default_rng(len(name)), Team(2)
         for _ in range(60):
-            shape, count = random_shape(rng, mesh.ranks), int(rng.integers(1, 3))
+            shape, count = draw_shape(rng, mesh.ranks), int(rng.integers(1, 3))
             ownership = deal(shape, mesh.ranks)
             if name in ("direct", "mixed"):
                 mesh.all_gather(b"")
@@ -123,10 +148,11 @@ def test_random_remaps_and_shuffles(name, monkeypatch):
 
 
 @pytest.mark.parametrize("name", TRANSPORTS)
-def test_large_matrices(name):
+@pytest.mark.parametrize("sizes", [(12, 15, [(6, 7)], 2, 2), (14, 14, [(7, 7)], 3, 0)])
+def test_large_matrices(name, sizes):
     """They take many batches, tickets, pages and links."""
     machines, transport = TRANSPORTS[name]
-    shape = shape_of(12, 15, [(6, 7)], 2, 2)
+    shape = shape_of(*sizes)
 
     def work(mesh):
         ownership, team = deal(shape, mesh.ranks), Team(3)

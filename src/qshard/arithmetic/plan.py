@@ -112,7 +112,13 @@ class Plan(Struct, frozen=True):
 
     @property
     def tiles(self) -> set[int]:
-        return {each.tile for phase in self.phases.values() for each in phase.passes}
+        """A transposed pass needs as much room as its mirror image does in `shape`."""
+        sector = self.shape.sector
+        return {
+            sector.mirrored(each.tile) if sector and each.transposed else each.tile
+            for phase in self.phases.values()
+            for each in phase.passes
+        }
 
     @property
     def vectors(self) -> int:

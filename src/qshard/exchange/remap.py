@@ -1,6 +1,7 @@
 """Exchanging local with global bits of the index, in place."""
 
 from collections.abc import Callable, Sequence
+from functools import partial
 
 import numpy as np
 
@@ -10,9 +11,11 @@ from qshard.exchange.exchanger import Exchanger
 from qshard.exchange.primitive import addresses_of
 from qshard.exchange.schedule import Swaps, schedule_remap
 from qshard.exchange.shuffle import RUN_BITS, shuffle
-from qshard.faults import INJECTED_DAMAGE
+from qshard.exchange.spin_swap import schedule_spin_swap
+from qshard.faults import INJECTED_DAMAGE, fault_context
 from qshard.kernels.movement.blocks import ROWS_PER_TICKET, swap_blocks
 from qshard.kernels.movement.submatrices import swap_submatrices
+from qshard.kernels.movement.transposition import SCRATCH_DOUBLES, transpose_submatrices
 from qshard.kernels.team import Team
 from qshard.kernels.vector import LANE_BITS, LANES
 from qshard.state.layout import Layout, members_of
@@ -42,13 +45,22 @@ def start_remap(
     parts = [Slice(piece.fixed, value) for value in piece.values]
     for part in parts:
         shuffle(vectors, usual, lifted, bits, team, part)
-    swaps, starts = tuple((lifted[low], high) for low, high in swaps), addresses_of(vectors)
+    if lifted != usual:
+        swaps = tuple((lifted[low], high) for low, high in swaps)
+    starts = addresses_of(vectors)
     peer_starts = arena.addresses_of(vectors, ownership) if arena else None
-    exchange, own_blocks, own_rows = exchanger.schedules.get(
+    is_spin_swap = ownership.sector and swaps == ownership.sector.spin_swaps
+    schedule = schedule_spin_swap if is_spin_swap else partial(schedule_remap, swaps)
+    exchange, own_blocks, own_rows, patches = exchanger.schedules.get(
         (swaps, ownership, piece, starts.tobytes()),
-        lambda: schedule_remap(swaps, ownership, rank, piece, starts, peer_starts),
+        lambda: schedule(ownership, rank, piece, starts, peer_starts),
     )
+    if patches is not None:
+        scratch = addresses_of(list(team.scratch(SCRATCH_DOUBLES)))
+        threads = 1 + (exchange.rows + own_rows) // ROWS_PER_TICKET
+        team.run(transpose_submatrices, patches, scratch, threads=threads)
     if is_middle:
+        fault_context(spin_swap=int(patches is not None))
         exchanger.hook.expect("remap.halfway", exchange.rows)
     wait = exchanger.start_remap(exchange, team, may_block=not piece.fixed, may_time=is_middle)
     threads = 1 + own_rows // ROWS_PER_TICKET

@@ -53,7 +53,7 @@ def shard_pairs(global_mask: int, ownership: Ownership, rank: int) -> tuple[Shar
 
     The first go by peer, in XOR order, and then in an order on which the peer agrees.
     """
-    shard_format, (owners, offsets) = ownership.format, _places(ownership)
+    shard_format, (owners, offsets) = ownership.format, shard_places(ownership)
     distances = subset_table([1 << bit for bit in members_of(global_mask)])[1:]
     own = np.array(ownership.shards_of(rank))
     others = shard_format.shards_with((shard_format.prefixes_of(own)[:, None] ^ distances).ravel())
@@ -69,7 +69,7 @@ def shard_pairs(global_mask: int, ownership: Ownership, rank: int) -> tuple[Shar
 
 
 @lru_cache(4)
-def _places(ownership: Ownership) -> tuple[Ints, Ints]:
+def shard_places(ownership: Ownership) -> tuple[Ints, Ints]:
     """For each shard, its owner and its offset in the owner's vectors."""
     owners, offsets = np.zeros((2, ownership.shards), np.int64)
     for rank in range(ownership.ranks):
@@ -85,12 +85,14 @@ class RemapSchedule(NamedTuple):
     own_blocks: tuple[Ints, Ints]
     """Those that change places within this rank."""
     own_rows: int
+    patches: Ints | None = None
+    """Of a spin swap: the submatrices that are first transposed where they lie."""
 
     @property
     def nbytes(self) -> int:
         exchange = self.exchange
         tables = exchange.jobs, exchange.sources, exchange.partners, *self.own_blocks
-        return sum(table.nbytes for table in tables if table is not None)
+        return sum(table.nbytes for table in (*tables, self.patches) if table is not None)
 
 
 def schedule_remap(
@@ -113,9 +115,9 @@ def schedule_remap(
     blocks = away.blocks(0, swaps, ownership, piece)
     peers = away.peers[blocks.owners]
     jobs, words = lay_out(peers, len(starts) * blocks.doubles)
-    ours, partners = _table(blocks, starts, words), None
+    ours, partners = table_of(blocks, starts, words), None
     if peer_starts is not None:
-        partners = _table(away.blocks(1, swaps, ownership, piece), peer_starts[peers], words)
+        partners = table_of(away.blocks(1, swaps, ownership, piece), peer_starts[peers], words)
     doubles = len(starts) * len(piece.values) * ownership.stored_doubles >> piece.fixed.bit_count()
     exchange = Exchange(
         jobs,
@@ -128,7 +130,7 @@ def schedule_remap(
     )
     these, those = (within.blocks(side, swaps, ownership, piece) for side in (0, 1))
     jobs, words = lay_out(np.full(len(these.owners), rank), len(starts) * these.doubles)
-    own_blocks = _table(these, starts, words), _table(those, starts, words)
+    own_blocks = table_of(these, starts, words), table_of(those, starts, words)
     return RemapSchedule(exchange, own_blocks, int(jobs[:, 2].sum()))
 
 
@@ -146,7 +148,7 @@ def lay_out(peers: Ints, doubles: Ints) -> tuple[Ints, Ints]:
     return np.column_stack([peers[firsts], stops - rows, stops]), words
 
 
-def _table(blocks: Blocks, starts: Ints, words: Ints) -> Ints:
+def table_of(blocks: Blocks, starts: Ints, words: Ints) -> Ints:
     """As kernels take them: each block in each of the vectors."""
     addresses = blocks.offsets[:, None] + starts
     if blocks.shapes is None:

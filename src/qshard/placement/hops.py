@@ -3,7 +3,7 @@
 A remap's swaps are disjoint, so they can be made a few at a time, in place and with the same
 result. Nine bits in one hop take 511 messages. Four bits and then five take 15 + 31, and send
 nearly twice the bytes. A hop over the bits that lie inside a machine sends nothing, and leaves each
-rank with one peer on each other machine.
+rank with one peer on each other machine. A spin swap cannot be made in parts.
 """
 
 from collections.abc import Iterator, Sequence
@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.placement.costs import PLANNED, Costs
-from qshard.placement.moves import Action, Remap
+from qshard.placement.moves import Action, Remap, SpinSwap
 from qshard.placement.rates import NANOSECONDS
 from qshard.state.layout import conditions_at, mask_of
 from qshard.state.ownership import Ownership
@@ -43,13 +43,15 @@ class HopChooser:
         self._cheapest = cache(self._find_cheapest)
 
     def leaves_a_machine(self, remap: Remap) -> bool:
+        if isinstance(remap, SpinSwap):
+            return bool(self._is_far.any())
         groups = self._indices & ~mask_of(high for _, high in remap.swaps)
         _, firsts, group_of = np.unique(groups, return_index=True, return_inverse=True)
         return bool((self._homes != self._homes[firsts][group_of]).any())
 
     def split(self, actions: Sequence[Action]) -> Iterator[Action]:
         for action in actions:
-            if not isinstance(action, Remap):
+            if not isinstance(action, Remap) or isinstance(action, SpinSwap):
                 yield action
                 continue
             bits = tuple(sorted(high for _, high in action.swaps))

@@ -24,6 +24,10 @@ class Remap(Struct, frozen=True, tag=True):
         return tuple(axes)
 
 
+class SpinSwap(Remap, frozen=True, tag=True):
+    """Transpose a square sector. Its `swaps` pair every column bit with a row bit."""
+
+
 class Shuffle(Struct, frozen=True, tag=True):
     """Permute local bits."""
 

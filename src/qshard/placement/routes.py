@@ -1,5 +1,6 @@
 """How much each rank sends when shards trade with each other in a given pattern."""
 
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -73,6 +74,25 @@ class Routes:
             staying = (neighbours[home] * blocks).sum(axis=1)
             self._remaps[swapped] = self._by_rank(1 - staying / self._doubles)
         return self._remaps[swapped]
+
+    @cached_property
+    def spin_swap(self) -> Floats:
+        """The highest bits of an amplitude's row and column say which shard it goes to."""
+        stored = self._sector
+        assert stored
+        [(ones, _)], side = stored.counts, stored.row_bits + stored.global_row_bits
+        low = min(stored.row_bits, stored.column_bits)
+        highs = np.arange(1 << (side - low))
+        left = ones - bit_counts(highs)
+        strings = BINOMIALS[low][left] * (left >= 0)
+        as_rows = highs >> (stored.row_bits - low) << stored.global_column_bits
+        as_columns = highs >> (stored.column_bits - low)
+        leaving = np.zeros(len(self._machines), np.int64)
+        for row, column, height in zip(as_rows, as_columns, strings, strict=True):
+            here, there = row | as_columns, as_rows | column
+            is_far = self._machines[here] != self._machines[there]
+            np.add.at(leaving, here, stored.planes * height * strings * is_far)
+        return self._by_rank(leaving[self._prefixes] / self._doubles)
 
     def _blocks(self, swapped: int) -> tuple[Ints, Ints]:
         """Each shard's kind, and the doubles in the block that it has for a shard of each kind.

@@ -1,12 +1,13 @@
 """The moves between the passes of a sector's plan."""
 
 from collections.abc import Iterator, Sequence
+from itertools import takewhile
 
 from qshard.placement.dealing import split
 from qshard.placement.global_sets import Top, following, keep_longest
-from qshard.placement.moves import Remap, Shuffle
+from qshard.placement.moves import Remap, Shuffle, SpinSwap
 from qshard.placement.walk import LayoutWalk
-from qshard.state.layout import Layout, Pass, Shape, members_of
+from qshard.state.layout import Layout, Parities, Pass, Shape, conditions_at, members_of
 from qshard.state.sector_format import SectorFormat
 
 _LOWEST_SWAPPED_COLUMN_BIT = 7
@@ -29,21 +30,47 @@ class SectorWalk(LayoutWalk):
     def __init__(
         self, shape: Shape, shard_format: SectorFormat, passes: Sequence[Pass], start: Layout | None
     ) -> None:
-        shape = split(shape, shard_format.global_row_bits, shard_format.global_column_bits)
-        layout = start and sector_layout(shape, start)
-        stored = [each.global_axes for each in passes]
-        needs = following(stored, [each.tile for each in passes] or [0], shape.sides)
-        tops = keep_longest(needs, shape.sides, layout and layout[shape.shard_bits :])
-        assert tops is not None
+        """`start` is not transposed. Without it the layout is whatever suits the first passes."""
+        self._shape = split(shape, shard_format.global_row_bits, shard_format.global_column_bits)
+        self._format, self._column_bits = shard_format, shard_format.column_bits
+        self._passes, self._passes_done = passes, 0
+        self._is_transposed = start is None and bool(passes) and passes[0].transposed
+        layout = start and sector_layout(self._shape, start)
+        tops = self._tops_until_swap(layout)
         others = [axis for axis in range(shape.qubits) if axis not in tops[0]]
-        layout = layout or sector_layout(shape, [*others, *tops[0]])
-        super().__init__(layout, shape.shard_bits, [[top] for top in tops])
-        self._column_bits = shard_format.column_bits
+        first_shape = self._shape.oriented(self._is_transposed)
+        layout = layout or sector_layout(first_shape, [*others, *tops[0]])
+        super().__init__(layout, self._shape.shard_bits, [[top] for top in tops])
         self._next_tops = _next_tops(tops)
         if start is None and passes:
             self.layout = self._arranged(passes[0].lowest, self._next_tops[0])
 
+    def _tops_until_swap(self, layout: Layout | None) -> list[Top]:
+        """For the coming passes that run as the matrix lies now, and at least one."""
+        coming = self._passes[self._passes_done :]
+        passes = list(takewhile(lambda each: each.transposed == self._is_transposed, coming))
+        sides = self._shape.oriented(self._is_transposed).sides
+        stored = [each.global_axes for each in passes]
+        needs = following(stored, [each.tile for each in passes] or [0], sides)
+        tops = keep_longest(needs, sides, layout and layout[self._shape.shard_bits :])
+        assert tops is not None
+        return tops
+
+    def _swap_spins(self, vectors: int, reached: Parities) -> Iterator[Remap | Shuffle]:
+        """The highest columns become the global rows."""
+        assert self._format.spin_swaps
+        self._is_transposed = not self._is_transposed
+        yield from self._shuffle(self._arranged((), self._tops_until_swap(None)[0]), vectors)
+        swap = SpinSwap(self._format.spin_swaps, vectors, conditions_at(reached, self.layout))
+        self.layout = swap.layout_after(self.layout)
+        yield swap
+        tops, done = self._tops_until_swap(self.layout), self._passes_done
+        self._targets = [*self._targets[:done], *([top] for top in tops)]
+        self._next_tops[done:] = _next_tops(tops)
+
     def _moves_before(self, each: Pass, vectors: int) -> Iterator[Remap | Shuffle]:
+        if each.transposed != self._is_transposed:
+            yield from self._swap_spins(vectors, each.reached)
         (top,) = self._targets[self._passes_done]
         leaving = [bit for bit, axis in enumerate(self.layout[: self._column_bits]) if axis in top]
         good_enough = min(_LOWEST_SWAPPED_COLUMN_BIT, self._column_bits - len(leaving) - 1)

@@ -6,7 +6,7 @@ import numpy as np
 
 from qshard.arithmetic.plan import Phase
 from qshard.arrays import Floats
-from qshard.placement.moves import Action, PassRange, Remap
+from qshard.placement.moves import Action, PassRange, Remap, SpinSwap
 from qshard.placement.passes.row import Holdings, sites_of
 from qshard.placement.passes.table import row_of
 from qshard.placement.routes import Routes, Transmission
@@ -30,9 +30,10 @@ class Traffic:
     def transmissions(self, action: Action, phase: Phase) -> Iterator[Transmission]:
         if isinstance(action, Remap):
             swapped = mask_of(high for _, high in action.swaps) >> self._ownership.shard_bits
-            peers = self._routes.peers((1 << len(action.swaps)) - 1)
-            volumes = self._routes.remap(swapped) * self._holdings.sent_shares(action.reached)
-            yield Transmission(action.vectors * volumes, peers)
+            routes, shares = self._routes, self._holdings.sent_shares(action.reached)
+            volumes = routes.spin_swap if isinstance(action, SpinSwap) else routes.remap(swapped)
+            peers = routes.peers((1 << len(action.swaps)) - 1)
+            yield Transmission(action.vectors * (volumes * shares), peers)
         elif isinstance(action, PassRange):
             for each, site in sites_of(action, phase, self._holdings):
                 yield from row_of(each).sent(each, site, self._routes)

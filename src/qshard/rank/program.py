@@ -55,7 +55,8 @@ class Program:
             assert len(passes) == len(phase.passes)
             passes = for_one_shard(passes, self.plan.qubits // 2, self.plan.shape)
         if ownership.sector:
-            return bind_sector(passes, Binding(run.layout, self.plan.shape, ownership, is_adjoint))
+            shape = self.plan.shape.oriented(passes[0].transposed)
+            return bind_sector(passes, Binding(run.layout, shape, ownership, is_adjoint))
         if phase.kind == "operator":
             return bind_hamiltonian(passes, run.layout, self.plan.shape, ownership.shard_bits)
         if phase.kind == "density":

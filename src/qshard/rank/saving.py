@@ -44,7 +44,7 @@ def load_state(state: LocalState, folder: Path, stored: StoredState, start_pass:
 
 
 def run_forward_between(state: LocalState, start_pass: int, stop_pass: int | None) -> None:
-    """psi is the state before `start_pass`, in any layout."""
+    """psi is the state before `start_pass`. A sector is as the pass before that leaves it."""
     placed = state.program.placement.phases["forward"]
     runs = [
         (at, action) for at, action in enumerate(placed.actions) if isinstance(action, PassRange)
@@ -52,6 +52,8 @@ def run_forward_between(state: LocalState, start_pass: int, stop_pass: int | Non
     chosen = [(at, run) for at, run in runs if start_pass <= run.start < (stop_pass or run.stop)]
     if start_pass == 0:
         first = 0
+    elif state.ownership.sector:
+        first = 1 + max(at for at, run in runs if run.stop <= start_pass)
     else:
         first, layout = (chosen[0][0], chosen[0][1].layout) if chosen else (0, placed.layout_after)
         state.execute(moves_between(state.layout, layout, state.ownership.shard_bits))

@@ -9,6 +9,7 @@ from collections.abc import Iterable
 from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from qshard.state.sector import Sector
 
@@ -75,6 +76,14 @@ class Shape(Struct, frozen=True, omit_defaults=True):
             Side(self.sector.row_axes, self.global_row_bits),
         )
 
+    def oriented(self, transposed: bool) -> "Shape":
+        """If `transposed`, with a square sector's row axes and column axes exchanged."""
+        if not transposed:
+            return self
+        assert self.sector and self.sector.is_square
+        rows, columns = self.sector.row_axes, self.sector.column_axes
+        return replace(self, sector=Sector(columns, rows, self.sector.counts))
+
     def holds(self, qubits: int) -> bool:
         """Whether these qubits can all be local at once."""
         return all((qubits & side.axes).bit_count() <= side.local_bits for side in self.sides)
@@ -83,7 +92,7 @@ class Shape(Struct, frozen=True, omit_defaults=True):
 class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
     """One trip through the state. It fixes every rounding, in terms of axes and never of bits.
 
-    So its result has the same bits in any layout that meets `tile` and `lowest`.
+    So its result has the same bits in any layout that meets `tile`, `lowest` and `transposed`.
     """
 
     tile: int = field(name="tile")
@@ -96,6 +105,8 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
     global_axes: int = field(name="global_axes", default=0)
     """If not zero, the planned layout, outside the tile. A placement takes its global axes from
     these, and adds others only if it has more global bits. They change no result."""
+    transposed: bool = field(name="transposed", default=False)
+    """Whether it runs on a square sector's transposed matrix, whose rows are the column axes."""
     reached: Parities = field(name="reached", default=())
     """When the pass starts, its vectors are zero wherever one of these fails. The exchange leaves
     zeros out by itself, so these serve only to count what it sends."""

@@ -6,6 +6,8 @@ from typing import Literal
 
 from msgspec import Struct, field
 
+from qshard.numerics.gf2 import units
+
 Storage = Literal["auto", "full", "sector"]
 """Whether a plan stores all amplitudes, or only those of a sector."""
 
@@ -32,6 +34,17 @@ class Sector(Struct, frozen=True):
         """The number of basis states."""
         rows, columns = self.row_axes.bit_count(), self.column_axes.bit_count()
         return sum(comb(rows, k) * comb(columns, m) for k, m in self.counts)
+
+    @property
+    def is_square(self) -> bool:
+        """Whether it is one matrix whose rows and columns have the same strings."""
+        (k, m), *others = self.counts
+        return not others and k == m and self.row_axes.bit_count() == self.column_axes.bit_count()
+
+    def mirrored(self, axes: int) -> int:
+        """Of a square sector: each row axis becomes the column axis of its rank, and back."""
+        pairs = zip(units(self.row_axes), units(self.column_axes), strict=True)
+        return sum(b * bool(axes & a) + a * bool(axes & b) for a, b in pairs)
 
     def without_ones_in(self, free: int) -> "Sector":
         """The counts that the other qubits can have, if the `free` ones belong to no count."""

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import bit_counts
-from qshard.state.layout import Layout, Shape, mask_of
+from qshard.state.layout import Layout, Shape, mask_of, members_of
 from qshard.state.sector import Counts, Sector
 from qshard.state.shard_format import Blocks, Grid
 from qshard.state.slices import Piece
@@ -44,7 +44,8 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True):
     From the lowest bit up, a physical index has the local column bits, the local row bits, the
     imaginary bit if there is one, the global column bits and the global row bits. A layout keeps
     column axes at column bits and row axes at row bits. So no remap or shuffle changes a shard's
-    size, and two blocks that a remap exchanges have the same shape.
+    size, and two blocks that a remap exchanges have the same shape. A square sector may also lie
+    transposed, with all its column axes at row bits. Only the layout tells.
     """
 
     row_bits: int = field(name="row_bits")
@@ -96,6 +97,14 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True):
     def imaginary_mask(self) -> int:
         """The imaginary bit of a physical index, if there is one."""
         return (self.planes - 1) << (self.column_bits + self.row_bits)
+
+    @cached_property
+    def spin_swaps(self) -> tuple[tuple[int, int], ...] | None:
+        """Each column bit with the row bit of the same significance, if the sides are as long."""
+        first_row = self.shard_bits + self.global_column_bits
+        columns = [*range(self.column_bits), *range(self.shard_bits, first_row)]
+        rows = [*members_of(self.row_mask), *range(first_row, first_row + self.global_row_bits)]
+        return tuple(zip(columns, rows, strict=True)) if len(columns) == len(rows) else None
 
     def matrices(self, prefix: int, offset: int = 0) -> Iterator[Matrix]:
         """Those of the shard with this prefix, if it starts at `offset`."""

@@ -38,7 +38,7 @@ from qshard.kernels.movement.submatrices import (
     ADDRESS,
     HEADER_WORDS,
     SUBMATRICES,
-    list_runs,
+    list_pairs,
     swap_runs,
 )
 from qshard.numerics.jit import entry, inlined
@@ -130,8 +130,7 @@ def _swap_submatrices(
     """The runs that start in one page go together. The last may reach into the next page."""
     our_runs, their_runs, own = stack_buffer(), stack_buffer(), ours[HEADER_WORDS + ADDRESS]
     while word < stop:
-        list_runs(theirs, word, stop, their_runs)
-        count, word = list_runs(ours, word, stop, our_runs)
+        count, word = list_pairs(ours, theirs, word, stop, our_runs, their_runs)
         count -= get_run(our_runs, count - 1)[0] == 0  # padding
         first = 0
         while first < count:

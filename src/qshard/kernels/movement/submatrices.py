@@ -130,10 +130,7 @@ def _list_within(
 
 @kernel
 def list_runs(table: Ints, word: int, stop: int, runs: int) -> tuple[int, int]:
-    """List the runs from `word` to `stop`, or as many as fit. Returns their count and their end.
-
-    Two tables whose submatrices have the same shapes give runs of the same lengths.
-    """
+    """List the runs from `word` to `stop`, or as many as fit. Returns their count and their end."""
     at, count = _record_at(table, word), 0
     while word < stop and count < MOST_RUNS:
         start = table[at + START] if at < len(table) else stop
@@ -145,6 +142,28 @@ def list_runs(table: Ints, word: int, stop: int, runs: int) -> tuple[int, int]:
         if word < end:
             count, word = _list_within(table, at, word, end, runs, count)
         at += RECORD_WORDS
+    return count, word
+
+
+@kernel
+def list_pairs(
+    these: Ints, those: Ints, word: int, stop: int, our_runs: int, their_runs: int
+) -> tuple[int, int]:
+    """`list_runs` for two tables of equal sizes. Runs are cut so that they match in length."""
+    ours, theirs = stack_buffer(), stack_buffer()
+    stop = list_runs(those, word, list_runs(these, word, stop, ours)[1], theirs)[1]
+    count = this = this_left = that = that_left = 0
+    while word < stop:
+        if not this_left:
+            (this, this_left), ours = get_run(ours, 0), ours + 2
+        if not that_left:
+            (that, that_left), theirs = get_run(theirs, 0), theirs + 2
+        length = min(this_left, that_left)
+        set_run(our_runs, count, this, length)
+        set_run(their_runs, count, that, length)
+        this, this_left = this + length, this_left - length
+        that, that_left = that + length, that_left - length
+        count, word = count + 1, word + length
     return count, word
 
 
@@ -188,7 +207,6 @@ def swap_submatrices(tickets: Ints, thread: int, these: Ints, those: Ints, words
             return
         stop = min(word + WORDS_PER_TICKET, words)
         while word < stop:
-            list_runs(those, word, stop, their_runs)
-            count, word = list_runs(these, word, stop, our_runs)
+            count, word = list_pairs(these, those, word, stop, our_runs, their_runs)
             swap_runs(our_runs, their_runs, 0, count)
         finish(tickets)
