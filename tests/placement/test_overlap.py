@@ -7,7 +7,7 @@ import pytest
 
 from qshard.compiler.planner import make_plan
 from qshard.model.problem import Problem
-from qshard.placement.moves import PassRange, Remap, Shuffle
+from qshard.placement.moves import PassRange, Remap, Shuffle, SpinSwap
 from qshard.placement.overlap import LEAST_PIECE_BYTES, LEAST_TRANSFER_BYTES, overlapped
 from qshard.placement.pipeline import ComputeSlice, PipelinedRemap, SlicedWork, Task, Wait, pipeline
 from qshard.placement.placement import place
@@ -44,9 +44,13 @@ def one_by_one(instructions):
             yield from range(each.start, each.stop) if isinstance(each, PassRange) else [each]
 
 
+def fixed_by(overlap):
+    return mask_of(bit for piece in overlap.pieces for bit in members_of(piece.fixed))
+
+
 def check_every_cell(overlap):
     """Each double gets all the work once and in order, and none while it may be on the wire."""
-    bits = members_of(mask_of(overlap.before.bits + overlap.after.bits))
+    bits = members_of(mask_of(overlap.before.bits + overlap.after.bits) | fixed_by(overlap))
     cells = np.zeros(1, int)
     for bit in bits:
         cells = np.concatenate([cells, cells | 1 << bit])
@@ -122,6 +126,19 @@ def test_any_two_sides_make_a_pipeline(seed):
     for wire in 0.1, 1, 10:
         most = min(wire, sum(side.nanoseconds for side in sides))
         assert -1e-12 <= overlap.saved_nanoseconds(wire) <= most + 1e-12
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_piece_of_a_spin_swap_is_its_own_transposition(seed):
+    rng = np.random.default_rng(seed)
+    before, after = (tuple((4 + rng.permutation(4))[: rng.integers(5)].tolist()) for _ in range(2))
+    sides = side_of(rng, before, False), side_of(rng, after, True)
+    swap = SpinSwap(tuple((bit, bit + 4) for bit in range(4)), 1)
+    overlap = pipeline(swap, int(rng.integers(1, 5)), *sides)
+    check_every_cell(overlap)
+    for fixed, values in overlap.pieces:
+        assert fixed >> 4 == fixed & 15
+        assert {each >> 4 | (each & 15) << 4 for each in values} == set(values)
 
 
 def test_a_slow_wire_hides_all_but_the_first_and_the_last_slice():

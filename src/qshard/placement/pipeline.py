@@ -7,6 +7,8 @@ from qshard.placement.moves import Action, Remap
 from qshard.state.layout import mask_of, members_of
 from qshard.state.slices import Piece, Slice
 
+_MOST_BITS = 64
+
 
 class Task(NamedTuple):
     action: Action
@@ -29,6 +31,10 @@ class SlicedWork(NamedTuple):
         for bit in self.bits:
             values = [value | (one << bit) for value in values for one in (0, 1)]
         return [Slice(mask_of(self.bits), value) for value in values]
+
+    def slice_of(self, value: int) -> int:
+        """The number of the slice that holds an index."""
+        return sum((value >> bit & 1) << place for place, bit in enumerate(self.bits[::-1]))
 
     @property
     def nanoseconds(self) -> float:
@@ -89,36 +95,55 @@ def pipeline(
     The network's speed is not known here. The best moment to change over depends little on it.
     """
     work = before.nanoseconds + after.nanoseconds
-    candidates = (
-        PipelinedRemap(before, remap, after, tuple(_events(before, after, early, piece_bits)))
-        for early in range(len(before.slices) + 1)
-    )
+    fixed, cells = _cells(remap, before, after)
+
+    def changing_over(early: int) -> PipelinedRemap:
+        order = sorted(cells, key=lambda c: (0, c[0], c[1]) if c[0] < early else (1, c[1], c[0]))
+        events = _events(before, after, fixed, order, piece_bits)
+        return PipelinedRemap(before, remap, after, tuple(events))
+
+    candidates = map(changing_over, range(len(before.slices) + 1))
     return max(candidates, key=lambda each: sum(each.saved_nanoseconds(n * work) for n in (1, 2)))
 
 
-def _events(
-    before: SlicedWork, after: SlicedWork, early: int, piece_bits: int
-) -> Iterator[PipelineEvent]:
-    """A *cell* is what a slice of one side shares with one of the other."""
-    firsts, lasts = before.slices, after.slices
-    common, fixed = firsts[0].fixed & lasts[0].fixed, firsts[0].fixed | lasts[0].fixed
-    cells = [
-        (a, b)
-        for a, first in enumerate(firsts)
-        for b, last in enumerate(lasts)
-        if not (first.value ^ last.value) & common
+class _Cell(NamedTuple):
+    """What a slice of one side shares with one of the other, and what takes its place."""
+
+    ready_after: int
+    """It can be sent after this slice of the work before the remap."""
+    needed_for: int
+    """It must have arrived before this slice of the work after the remap."""
+    values: tuple[int, int]
+
+
+def _cells(remap: Remap, before: SlicedWork, after: SlicedWork) -> tuple[int, list[_Cell]]:
+    """With the bits that they fix. Only a spin swap moves slice bits, so only its cells pair up."""
+    moved = remap.layout_after(tuple(range(_MOST_BITS)))
+    bits = {*before.bits, *after.bits}
+    values = SlicedWork(tuple(bits | {moved[bit] for bit in bits}), ()).slices
+    pairs = ((value, mask_of(moved[bit] for bit in members_of(value))) for _, value in values)
+    return values[0].fixed, [
+        _Cell(max(map(before.slice_of, pair)), min(map(after.slice_of, pair)), pair)
+        for pair in pairs
+        if pair[0] <= pair[1]
     ]
-    cells.sort(key=lambda cell: (0, *cell) if cell[0] < early else (1, *cell[::-1]))
+
+
+def _events(
+    before: SlicedWork, after: SlicedWork, fixed: int, cells: list[_Cell], piece_bits: int
+) -> Iterator[PipelineEvent]:
+    """The cells are sent in this order."""
+    firsts, lasts = before.slices, after.slices
     size = max(1, len(cells) >> piece_bits)
     computed = 0
     needed: dict[int, int] = {}
     for number, start in enumerate(range(0, len(cells), size), 1):
         members = cells[start : start + size]
-        while computed <= max(a for a, _ in members):
+        while computed <= max(cell.ready_after for cell in members):
             yield from _computations(before, firsts[computed], 0)
             computed += 1
-        yield _piece(fixed, {firsts[a].value | lasts[b].value for a, b in members})
-        needed |= {b: number for _, b in members}
+        yield _piece(fixed, {value for cell in members for value in cell.values})
+        needed |= {cell.needed_for: number for cell in members}
     for b, last in enumerate(lasts):
         yield Wait(needed[b])
         yield from _computations(after, last, last.fixed)
