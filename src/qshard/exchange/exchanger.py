@@ -85,6 +85,7 @@ class Exchanger:
         sent, nanoseconds = self.cube.all_reduce(used).tolist()
         if sent:  # A remap inside the machines says nothing about the network.
             window.record(sent / nanoseconds)
+            tcp.adapt_to(1e9 * sent / nanoseconds)
 
     def _start(
         self, exchange: Exchange, team: Team | None, *, may_block: bool

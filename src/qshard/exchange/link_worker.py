@@ -19,7 +19,7 @@ from qshard.wire.tcp_info import tcp_info
 
 _LEAST_LEAD_BYTES, _MOST_LEAD_BYTES = 400 << 10, 8 << 20
 _LEAD_BYTES_PER_US = 2000
-"""Of the link's round trip. A longer lead than the network needs pushes chunks out of the cache."""
+"""Of the link's round trip."""
 _MOST_WORDS_PER_ROW = 9
 _FRAMING_WORDS = 32
 """Room for a header, a tag, the next header, and the rounding of flags."""
@@ -41,6 +41,9 @@ class LinkWorker:
         fitting_rows = (opening_bytes // 8 - _FRAMING_WORDS) // _MOST_WORDS_PER_ROW
         self.most_posted_rows = min(chunk_rows, fitting_rows)
         """So many can go before the peer is ready for them, as one chunk."""
+        self.has_short_lead = False
+        """A short lead keeps chunks in the cache. A long one keeps the wire busy while the peer's
+        thread waits for a core."""
 
     @property
     def bytes_sent(self) -> int:
@@ -77,8 +80,9 @@ class LinkWorker:
     def _begin(self, link: Link, rows: range) -> Bytes:
         self._state[loop.DESCRIPTOR : loop.ENDS] = 0
         self._state[loop.DESCRIPTOR : loop.PACKED] = link.socket.fileno(), rows.start, rows.stop
-        round_trip_us = tcp_info(link.socket).round_trip_us if len(rows) > self._chunk_rows else 0
-        lead = _LEAST_LEAD_BYTES + _LEAD_BYTES_PER_US * round_trip_us
+        lead = _MOST_LEAD_BYTES
+        if self.has_short_lead and len(rows) > self._chunk_rows:
+            lead = _LEAST_LEAD_BYTES + _LEAD_BYTES_PER_US * tcp_info(link.socket).round_trip_us
         self._state[loop.LEAD_BYTES] = min(lead, _MOST_LEAD_BYTES)
         return self._buffers[0]
 

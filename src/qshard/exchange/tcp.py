@@ -26,6 +26,8 @@ CHUNK_ROWS = 4096
 
 _FEWEST_CONNECTION_ROWS = 1 << 14
 _ROWS_PER_THREAD = 1 << 14
+_QUICK_BYTES_PER_S = 5e8
+"""Of a rank. From here on, the cores' time for each byte matters more than a gap on the wire."""
 _UNASKED_BYTES = 32 << 20
 """What all peers together may send a late rank. More would exhaust its kernel's socket memory,
 which then drops the packets of every link."""
@@ -113,6 +115,11 @@ class TcpTransport:
         if may_block:
             work(self._workers[0])
         return futures
+
+    def adapt_to(self, bytes_per_s: float) -> None:
+        """Take note of the rate that a rank has reached in a remap."""
+        for worker in self._workers:
+            worker.has_short_lead = bytes_per_s > _QUICK_BYTES_PER_S
 
     def drain(self) -> None:
         """Wait for all exchanges that were started."""

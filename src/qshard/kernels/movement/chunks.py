@@ -93,7 +93,7 @@ def _looks_sparse(spec: Ints, blocks: Ints, first: int, count: int, stage: int) 
         else:
             address = blocks[row >> bit_count(rows)] + (deposit(row, rows) ^ spec[FLIP])
         values += bit_count(lanes_with(read_row(address, strides), spec[SIGNIFICANT]))
-    return values <= 5 * _SAMPLED_ROWS
+    return values <= 7 * _SAMPLED_ROWS
 
 
 @inlined
