@@ -21,6 +21,9 @@ from qshard.state.layout import Layout, Shape
 ARITHMETIC_VERSION = 1
 """Goes up with any change that could alter a bit of what a stored plan computes."""
 
+PLANNER_VERSION = 2
+"""Version 1 made the plans of formats 1 and 2. It counted remaps, and version 2 prices bytes."""
+
 STEP_PHASES = ("forward", "basis", "hamiltonian", "backward")
 """`basis` takes the state to the basis in which the Hamiltonian is quickest. Often it is empty."""
 BRANCH_POINTS = (None, "forward", "hamiltonian")
@@ -103,6 +106,8 @@ class Plan(Struct, frozen=True):
     screening: Screening | None = field(name="screening", default=None)
     combinations: tuple[Combination, ...] = field(name="combinations", default=())
     """Further angles, numbered on from `angles`."""
+    planner_version: int = field(name="planner_version", default=1)
+    """A circuit that grows is planned again by the same rules, so that its run keeps its bits."""
 
     @property
     def chains(self) -> tuple[tuple[str, ...], ...]:

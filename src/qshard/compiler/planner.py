@@ -8,7 +8,7 @@ from functools import cache
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Operation
-from qshard.arithmetic.plan import ARITHMETIC_VERSION, Phase, Plan, Screening
+from qshard.arithmetic.plan import ARITHMETIC_VERSION, PLANNER_VERSION, Phase, Plan, Screening
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.full_planner import with_full_phases
 from qshard.compiler.lowering.conservation import conserves
@@ -110,12 +110,17 @@ def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
         added = problem.circuit.gates[len(start.circuit.gates) :]
         circuit = followed_by(lower(start.circuit), added)
     circuit = replace(circuit, conserved=screening.conserved)
-    longer = _plan_for(problem, circuit, plan.shape, plan.start_layout, gradient=True)
+    longer = _plan_for(problem, circuit, plan.shape, plan.start_layout, True, plan.planner_version)
     return _with_screening(longer, screening, plan.phases["pool"])
 
 
 def _plan_for(
-    problem: Problem, circuit: LoweredCircuit, shape: Shape, layout: Layout | None, gradient: bool
+    problem: Problem,
+    circuit: LoweredCircuit,
+    shape: Shape,
+    layout: Layout | None,
+    gradient: bool,
+    version: int = PLANNER_VERSION,
 ) -> Plan:
     plan = Plan(
         arithmetic_version=ARITHMETIC_VERSION,
@@ -127,6 +132,7 @@ def _plan_for(
         operation_count=len(circuit.operations),
         start_layout=layout,
         phases={},
+        planner_version=version,
     )
     with_phases = with_sector_phases if shape.sector else with_full_phases
     return with_phases(plan, problem, circuit, gradient)

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import asdict, replace
 
 from qshard.arithmetic.angle_combinations import Combination
@@ -19,6 +20,7 @@ from qshard.arithmetic.sector_gates import (
 from qshard.arrays import Ints
 from qshard.compiler.gates.footprints import NEEDS, WEIGHT, footprints
 from qshard.compiler.gates.pauli_frame import PauliFrame, real_rotations
+from qshard.compiler.gates.stages import Stage, plan_stages
 from qshard.compiler.gates.subset_search import search_subsets
 from qshard.compiler.sector.gate_tiles import TileLimits, tile_limits
 from qshard.compiler.sector.phase_frame import PhasedOperation, without_z_rotations
@@ -47,16 +49,29 @@ class GatePlan(NamedTuple):
 
 
 def plan_gates(
-    circuit: LoweredCircuit, shape: Shape, start_global_mask: int | None, is_pool: bool = False
+    circuit: LoweredCircuit,
+    shape: Shape,
+    start_global_mask: int | None,
+    *,
+    is_pool: bool = False,
+    by_bytes: bool = True,
 ) -> GatePlan:
-    """A pool meets any state, and reads only its own angles. A circuit's passes may read more."""
+    """A pool meets any state, and reads only its own angles. A circuit's passes may read more.
+
+    Not `by_bytes`, the plan has the fewest remaps and no other way to send less.
+    """
     phased, combinations = without_z_rotations(circuit, not is_pool)
     rotations = _real_rotations(phased, circuit.initial, shape)
-    table = footprints([_for_search(each, shape) for each in rotations])
+    operations = [_for_search(each, number, shape) for number, each in enumerate(rotations)]
+    table = footprints(operations)
     table[:, NEEDS] &= ~shape.imaginary_mask
     table[:, WEIGHT] = table[:, NEEDS] != 0
     initial = None if is_pool else circuit.initial
-    segments = plan_segments(rotations, table, shape, initial, start_global_mask)
+    if by_bytes:
+        segments = plan_segments(rotations, table, shape, initial, start_global_mask)
+    else:
+        stages = plan_stages(operations, shape, start_global_mask=start_global_mask)
+        segments = list(map(_as_segment, stages))
     flips = {each.x for each in rotations}
     free = ((1 << circuit.qubits) - 1) & ~sum(circuit.conserved) if circuit.conserved else 0
     saving = _SMALL_BLOCK_SAVING * sum(1 / (1 << len(each.conditions)) for each in rotations)
@@ -77,7 +92,7 @@ def plan_gates(
     forward = list(_ordered(passes_within(one), one))
     adjoint: Sequence[SectorSweepPass | DropPass]
     adjoint = undone = list(_ordered(passes_within(two)[::-1], two))
-    if shape.global_bits and initial is not None:
+    if by_bytes and shape.global_bits and initial is not None:
         forward = with_reach(forward, initial, shape)
         adjoint = list(with_drops(undone, initial, shape))
     return GatePlan(tuple(forward), tuple(adjoint), segments[-1].global_mask, combinations)
@@ -93,6 +108,7 @@ def _passes(
 ) -> Iterator[SectorSweepPass]:
     """A tile keeps the columns that it does not flip, since they lengthen its runs."""
     flipped = previous = 0
+    effort = _effort(shape) // max(1, sum(not each.is_direct for each in segments))
     for top, numbers, is_direct in segments:
         if is_direct:
             for number in numbers.tolist():
@@ -101,7 +117,6 @@ def _passes(
                 flipped |= direct.rotation.x
                 yield replace(direct, global_axes=top)
             continue
-        effort = _effort(shape) * len(numbers) // max(1, len(rotations))
         for batch in search_subsets(table[numbers], limits.rules(top, previous), effort):
             members = [rotations[number] for number in numbers[batch.operations].tolist()]
             columns = batch.inside & limits.column_axes
@@ -129,14 +144,19 @@ def _from_basis_state(
         unflipped &= ~union(rotation.x for rotation in each.rotations)
 
 
-def _for_search(rotation: RealRotation, shape: Shape) -> Rotation:
-    """A rotation that commutes with the same others."""
+def _as_segment(stage: Stage) -> Segment:
+    numbers = [each.angle for each in stage.operations if isinstance(each, Rotation)]
+    return Segment(stage.global_mask, np.array(numbers, np.int64))
+
+
+def _for_search(rotation: RealRotation, number: int, shape: Shape) -> Rotation:
+    """A rotation about its Pauli string, whose angle is its number."""
     x, z, conditions = rotation.x, rotation.z, rotation.conditions
     if isinstance(rotation, PhasedRotation):
         return Rotation(
-            x | shape.imaginary_mask, z | shape.imaginary_mask, (*conditions, (x & -x, 0)), 0
+            x | shape.imaginary_mask, z | shape.imaginary_mask, (*conditions, (x & -x, 0)), number
         )
-    return Rotation(x, z, conditions, 0)
+    return Rotation(x, z, conditions, number)
 
 
 def _real_rotations(

@@ -29,7 +29,7 @@ def with_sector_phases(
     """`plan` has everything but its phases."""
     shape, order = plan.shape, plan.start_layout
     start = None if order is None else mask_of(sector_layout(shape, order)[shape.shard_bits :])
-    gates = plan_gates(circuit, shape, start)
+    gates = plan_gates(circuit, shape, start, by_bytes=plan.planner_version > 1)
     flips = sorted(set(map(flipped_qubits, circuit.operations)))
 
     def plan_operator(operator: PauliSum) -> tuple[Phase, float]:
