@@ -10,7 +10,7 @@ NUMBA_CPU_NAME=haswell with NUMBA_CPU_FEATURES=+avx2,+fma,+bmi,+bmi2,+popcnt com
 import argparse
 import json
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from pathlib import Path
 from time import process_time
 from typing import NamedTuple
@@ -76,14 +76,17 @@ class AbsentPeers:
     """Stands in for the `Mesh` of a rank."""
 
     def __init__(self, rank: int) -> None:
-        self.rank, self.bytes_sent = rank, 0
+        self.rank, self.bytes_sent, self.machines = rank, 0, [0]
 
     def allocate(self, ownership: Ownership, count: int, _: Team) -> list[np.ndarray]:
         return [_made_up(allocate(ownership.doubles_of(self.rank))) for _ in range(count)]
 
-    def exchange_buffers(self, _: Team, __: object, receives: Mapping[int, np.ndarray]) -> None:
+    def exchange_buffers(
+        self, _: Team, __: object, receives: Mapping[int, np.ndarray], in_background: bool
+    ) -> Callable[[], None]:
         for buffer in receives.values():
             _made_up(buffer.reshape(-1))
+        return lambda: None
 
 
 def _made_up(values: np.ndarray) -> np.ndarray:

@@ -52,7 +52,7 @@ def sector_shape(spins, counts, *, real=True, global_bits=(0, 0)):
 
 def molecular_plan(operator, shape, vectors=2):
     """It has no gates, and the molecular passes must take the whole operator."""
-    found = plan_molecular(terms_of(operator, shape), shape, 0)
+    found = plan_molecular(terms_of(operator, shape), shape, 0, vectors=vectors)
     assert not len(found.rest)
     phases = {"forward": Phase("gates"), "hamiltonian": Phase("operator", found.passes, vectors)}
     return Plan(ARITHMETIC_VERSION, shape, shape.qubits, 0, (), 0.0, 0, None, phases)

@@ -8,6 +8,7 @@ from typing import TypeAlias
 
 import numpy as np
 from msgspec import field
+from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.numerics.components import connected_classes
@@ -41,6 +42,34 @@ class SameSpinPass(Pass, frozen=True, kw_only=True, tag="SameSpinPass"):
     """Set on an operator's first pass, before which lam holds garbage."""
 
 
+class LocalSpinPass(Pass, frozen=True, kw_only=True, tag="LocalSpinPass"):
+    """The sum of weights[:, i, j] p+ q+ s r, where pair i is p < q and pair j is r < s.
+
+    All pairs are on one side, and lie in the tile.
+    """
+
+    on_rows: bool = field(name="on_rows")
+    pairs: Ints = field(name="pairs")
+    """Each is a mask of two axes."""
+    classes: Ints = field(name="classes")
+    """Of each pair. Two classes are multiplied if any weight joins them."""
+    weights: Floats = field(name="weights")
+    overwrites: bool = field(name="overwrites", default=False)
+
+    @property
+    def joined(self) -> NDArray[np.bool_]:
+        """For each class of targets and each class of sources."""
+        targets, sources = np.nonzero(self.weights.any(axis=0))
+        joined = np.zeros((self.classes.max() + 1,) * 2, bool)
+        joined[self.classes[targets], self.classes[sources]] = True
+        return joined
+
+    @property
+    def sources(self) -> Ints:
+        """For each class, the pairs that it is multiplied with."""
+        return self.joined @ np.bincount(self.classes)
+
+
 class PairPass(Pass, frozen=True, kw_only=True, tag="PairPass"):
     """The sum of weights[:, i, j] p+ q+ s r, where pair i is p < q and pair j is r < s.
 
@@ -68,4 +97,4 @@ class PairPass(Pass, frozen=True, kw_only=True, tag="PairPass"):
         return int(sizes @ sizes) / len(self.pairs) ** 2
 
 
-MolecularPass: TypeAlias = OppositeSpinPass | SameSpinPass | PairPass
+MolecularPass: TypeAlias = OppositeSpinPass | SameSpinPass | LocalSpinPass | PairPass

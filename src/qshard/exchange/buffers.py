@@ -1,6 +1,6 @@
 """Exchanging plain buffers of any sizes, for passes that need data from other ranks."""
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
@@ -15,9 +15,13 @@ _NOTHING = np.zeros(0)
 
 
 def exchange_buffers(
-    exchanger: Exchanger, team: Team, sends: Mapping[int, Floats], receives: Mapping[int, Floats]
-) -> None:
-    """With its first two arguments bound, this is a `sweeps.workspace.BufferExchange`.
+    exchanger: Exchanger,
+    team: Team,
+    sends: Mapping[int, Floats],
+    receives: Mapping[int, Floats],
+    in_background: bool,
+) -> Callable[[], None]:
+    """See `sweeps.workspace.BufferExchange`.
 
     The shorter direction is padded with zeros, which take no room in a chunk.
     """
@@ -38,7 +42,10 @@ def exchange_buffers(
     exchange = Exchange(jobs, sources, targets, SUBMATRICES, most_peers, UNKNOWN, significant=-1)
     if peers:
         exchanger.hook.expect("stream.halfway", exchange.rows)
-    exchanger.start_remap(exchange, team, may_block=True, may_time=False)()
+    finish = exchanger.start_remap(exchange, team, may_block=not in_background, may_time=False)
+    if not in_background:
+        finish()
+    return finish
 
 
 def _table(buffers: list[Floats], words: Ints) -> Ints:

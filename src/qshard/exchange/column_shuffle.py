@@ -11,7 +11,7 @@ from qshard.exchange.table_cache import TableCache
 from qshard.kernels.movement import columns
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import deposit_bits
-from qshard.state.layout import Layout
+from qshard.state.layout import Layout, members_of
 from qshard.state.ownership import Ownership
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
@@ -35,13 +35,14 @@ def shuffle_columns(
     assert ownership.sector
     row_bits, bits = ownership.sector.row_bits, ownership.sector.column_bits
     assert before[bits:] == after[bits:], "only local columns can be shuffled"
-    assert not part.fixed & ~ownership.sector.row_mask, "a slice fixes only rows"
     origins = tuple(before.index(axis) for axis in after[:bits])
     matrices = [each for each in _matrices_of(ownership, rank) if each.width > 1]
     if before == after or not matrices:
         return
+    own = Slice(*(each & ownership.sector.column_mask for each in part))
+    assert all(origins[bit] == bit for bit in members_of(own.fixed))
     sources = {
-        ones: _sources.get((origins, ones), partial(_column_sources, origins, ones))
+        ones: _sources.get((origins, ones, own), partial(_column_sources, origins, ones, own))
         for ones in {each.column_ones for each in matrices}
     }
     rows = {ones: strings(row_bits, ones) for ones in {each.row_ones for each in matrices}}
@@ -72,7 +73,9 @@ def shuffle_columns(
     team.run(columns.permute_columns, table, scratch, fixed, value, threads=threads)
 
 
-def _column_sources(origins: tuple[int, ...], ones: int) -> Ints:
-    """The column from which each comes, if bit b comes from bit `origins[b]`."""
+def _column_sources(origins: tuple[int, ...], ones: int, part: Slice) -> Ints:
+    """The column from which each comes, if bit b comes from bit `origins[b]`, and then the runs."""
     every = strings(len(origins), ones)
-    return np.searchsorted(every, deposit_bits(every, origins))
+    ends = np.flatnonzero(np.diff(every & part.fixed == part.value, prepend=False, append=False))
+    sources = np.searchsorted(every, deposit_bits(every, origins))
+    return np.concatenate([sources, [len(ends) // 2], ends])

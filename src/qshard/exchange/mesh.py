@@ -147,10 +147,15 @@ class Mesh:
         )
 
     def exchange_buffers(
-        self, team: Team, sends: Mapping[int, Floats], receives: Mapping[int, Floats]
-    ) -> None:
+        self,
+        team: Team,
+        sends: Mapping[int, Floats],
+        receives: Mapping[int, Floats],
+        *,
+        in_background: bool = False,
+    ) -> Callable[[], None]:
         """See `sweeps.workspace.BufferExchange`."""
-        exchange_buffers(self.exchanger, team, sends, receives)
+        return exchange_buffers(self.exchanger, team, sends, receives, in_background)
 
     def reduce_scatter(self, rows: Ints, bounds: Sequence[int]) -> Ints:
         """Rank r gets the wrapping sums of everyone's `rows[bounds[r] : bounds[r + 1]]`."""

@@ -4,7 +4,7 @@ A local bit that a pass does not touch cuts it into independent halves. So the p
 remap can finish one slice of the shard first, and go on with the others while it is sent. The
 passes after it can begin on the slices that have arrived. Each side has slice bits of its own:
 those that stay untouched for longest. A pass farther from the remap leaves fewer of them alone,
-and runs on fewer and larger slices. A sector is sliced by its rows only.
+and runs on fewer and larger slices. A sector is sliced by its rows and its higher columns.
 
 This only orders work, so no bit of a result depends on it. All ranks must come to the same order.
 """
@@ -32,7 +32,8 @@ LEAST_TRANSFER_BYTES = 512 << 10
 _MOST_PIECE_BITS = 4
 _LOWEST_SLICE_BIT = 6  # shorter runs waste memory bandwidth
 _FEWEST_UNSLICED_BITS = 9  # what a shuffle needs
-_FEWEST_UNSLICED_ROW_BITS = 4
+_FEWEST_UNSLICED_SECTOR_BITS = 4
+_LOWEST_SLICE_COLUMN_BIT = 8  # a run of a row then has about 50 doubles
 
 Instruction: TypeAlias = Action | PipelinedRemap
 
@@ -43,6 +44,7 @@ class _Step(NamedTuple):
     action: Action
     touched: int
     nanoseconds: float
+    most_depth: int = _MOST_PIECE_BITS
 
 
 class _Exchange(NamedTuple):
@@ -102,7 +104,8 @@ def _exchange(remap: Remap, ownership: Ownership) -> _Exchange:
     partners = 1 << len(remap.swaps)
     if sector := ownership.sector:
         partners = min(partners * -(-ownership.shards // ownership.ranks), ownership.ranks)
-        usable, room = sector.row_mask, (sector.row_bits - _FEWEST_UNSLICED_ROW_BITS) // 2
+        usable = sector.row_mask | (sector.column_mask & (-1 << _LOWEST_SLICE_COLUMN_BIT))
+        room = (usable.bit_count() - _FEWEST_UNSLICED_SECTOR_BITS) // 2
     else:
         usable = ((1 << shard_bits) - 1) & (-1 << _LOWEST_SLICE_BIT)
         room = (shard_bits - _FEWEST_UNSLICED_BITS) // 2
@@ -127,9 +130,11 @@ def _steps(action: Action, phase: Phase, workload: Workload) -> Iterator[_Step]:
         case PassRange():
             for index, (each, site) in enumerate(sites_of(action, phase, holdings), action.start):
                 one = PassRange(index, index + 1, site.layout)
-                bits = row_of(each).coupled_bits(each, site)
-                touched = ALL_BITS if bits >> holdings.ownership.shard_bits else bits
-                yield _Step(one, touched, workload.nanoseconds(one, phase))
+                row, shard_bits = row_of(each), holdings.ownership.shard_bits
+                bits = row.coupled_bits(each, site)
+                touched = ALL_BITS if bits >> shard_bits else bits
+                depth = max(0, shard_bits - bits.bit_count() - row.lane_bits)
+                yield _Step(one, touched, workload.nanoseconds(one, phase), depth)
 
 
 def _share_out(
@@ -157,7 +162,9 @@ def _slicing(steps: list[_Step], exchange: _Exchange | None) -> tuple[tuple[int,
     free = list(accumulate(masks, int.__and__, initial=exchange.usable))[1:]
     bits = sorted(members_of(free[0]), key=lambda bit: (sum((m >> bit) & 1 for m in free), bit))
     chosen = tuple(bits[::-1][: exchange.piece_bits])
-    return chosen, [(mask & mask_of(chosen)).bit_count() for mask in free]
+    limits = accumulate((step.most_depth for step in steps), min)
+    depths = [min((m & mask_of(chosen)).bit_count(), k) for m, k in zip(free, limits, strict=True)]
+    return chosen[: depths[0]], depths
 
 
 def _hidden(steps: list[_Step], depths: list[int]) -> list[int]:
@@ -170,7 +177,7 @@ def _hidden(steps: list[_Step], depths: list[int]) -> list[int]:
 def _joined(steps: list[tuple[_Step, int]]) -> tuple[Task, ...]:
     """Consecutive passes of one depth go in one call."""
     tasks: list[Task] = []
-    for (action, _, nanoseconds), depth in steps:
+    for (action, _, nanoseconds, _), depth in steps:
         last = tasks[-1] if tasks and tasks[-1].depth == depth else None
         if last and isinstance(last.action, PassRange) and isinstance(action, PassRange):
             run = PassRange(last.action.start, action.stop, last.action.layout)

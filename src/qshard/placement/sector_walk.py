@@ -7,7 +7,15 @@ from qshard.placement.dealing import split
 from qshard.placement.global_sets import Top, following, keep_longest
 from qshard.placement.moves import Remap, Shuffle, SpinSwap
 from qshard.placement.walk import LayoutWalk
-from qshard.state.layout import Layout, Parities, Pass, Shape, conditions_at, members_of
+from qshard.state.layout import (
+    Layout,
+    Parities,
+    Pass,
+    Shape,
+    bring_lowest,
+    conditions_at,
+    members_of,
+)
 from qshard.state.sector_format import SectorFormat
 
 _LOWEST_SWAPPED_COLUMN_BIT = 7
@@ -78,8 +86,15 @@ class SectorWalk(LayoutWalk):
             yield from self._shuffle(self._arranged((), top), vectors)
         yield from self._remap(top, vectors, each.reached)
         if self.layout[: len(each.lowest)] != each.lowest:
-            arranged = self._arranged(each.lowest, self._next_tops[self._passes_done])
-            yield from self._shuffle(arranged, vectors)
+            yield from self._shuffle(self._with_lowest(each.lowest), vectors)
+
+    def _with_lowest(self, lowest: tuple[int, ...]) -> Layout:
+        """Other columns stay at their bits, where they can slice the work, unless they go next."""
+        next_top = self._next_tops[self._passes_done]
+        nearest = bring_lowest(self.layout, lowest)
+        if any(axis in next_top for axis in nearest[len(lowest) : _LOWEST_SWAPPED_COLUMN_BIT]):
+            return self._arranged(lowest, next_top)
+        return nearest
 
     def _arranged(self, lowest: tuple[int, ...], next_top: Top) -> Layout:
         """Columns in the order: `lowest`, others, and those that go global next."""

@@ -16,12 +16,16 @@ _MOST_PRIVATE_DOUBLES = 1 << 21
 """In a local panel that one thread takes alone. That is quicker, but sharing saves memory."""
 _SHARED_DOUBLES_A_THREAD = 1 << 20
 """About so much of larger local panels keeps one thread busy."""
-ROUND_DOUBLES = 12 << 20
+ROUND_DOUBLES = 9 << 20
 """In the panels or pair rows that a rank borrows in one round. It keeps 16 threads busy."""
 PAULI_ROUND_DOUBLES = 1 << 21
 """About the most that a Pauli pass borrows at once, unless single rows are longer."""
-_MOST_ROUNDS = 32
+_MOST_ROUNDS = 48
 """A large rank takes more at a time."""
+_OVERLAPPED_ROUNDS = 12
+"""The first round's way out and the last one's way back are not hidden, so rounds must be many."""
+LEAST_MESSAGE_DOUBLES = 1 << 13
+"""Rounds are not made smaller for that if each rank would then be sent less."""
 
 
 class Results(Enum):
@@ -33,9 +37,13 @@ class Results(Enum):
     """Beside the amplitudes, in as much memory again."""
 
     @property
-    def buffers(self) -> int:
-        """How often a rank holds the doubles of one round."""
+    def parts(self) -> int:
+        """How often a buffer holds the doubles of one round."""
         return 2 if self is Results.APART else 1
+
+    def buffers(self, rounds: int, overlaps: bool) -> int:
+        """While one round is computed, the next one arrives and the last one's results leave."""
+        return min(rounds, 1 if not overlaps else 3 if self is Results.IN_PLACE else 2)
 
 
 class Borrowing(NamedTuple):
@@ -44,6 +52,8 @@ class Borrowing(NamedTuple):
     ownership: Ownership
     items: int
     item_doubles: int
+    overlaps: bool
+    """Whether exchanges run beside the arithmetic, as they do between machines."""
 
     @property
     def items_a_round(self) -> int:
@@ -52,16 +62,23 @@ class Borrowing(NamedTuple):
 
     @property
     def rounds(self) -> int:
-        mean = self.ownership.stored_doubles // self.ownership.ranks
+        ranks = self.ownership.ranks
+        mean = self.ownership.stored_doubles // ranks
         doubles = max(min(ROUND_DOUBLES, 2 * mean), mean // _MOST_ROUNDS)
-        most = self.ownership.ranks * max(1, doubles // self.item_doubles)
-        return max(1, -(-self.items // most))
+        if self.overlaps:
+            share = self.items * self.item_doubles // (ranks * _OVERLAPPED_ROUNDS)
+            doubles = min(doubles, max(share, ranks * LEAST_MESSAGE_DOUBLES))
+        return max(1, -(-self.items // (ranks * max(1, doubles // self.item_doubles))))
 
     def buffer_doubles(self, results: Results) -> int:
-        """For the fullest rank, which lends more than it borrows."""
+        """For the fullest rank, which lends more than it borrows, with or without overlap."""
         ownership = self.ownership
         fullest = ownership.most_doubles * ownership.ranks / ownership.stored_doubles
-        return round(results.buffers * fullest * self.items_a_round * self.item_doubles)
+        items = max(
+            results.buffers(each.rounds, each.overlaps) * each.items_a_round
+            for each in (self._replace(overlaps=False), self._replace(overlaps=True))
+        )
+        return round(results.parts * fullest * items * self.item_doubles)
 
     def transmission(self, routes: Routes, vectors: int) -> Transmission:
         """With two vectors, as many results come back."""
@@ -69,7 +86,9 @@ class Borrowing(NamedTuple):
         return Transmission(times * routes.lent(vectors), routes.others, vectors * self.rounds)
 
 
-def borrowed_panels(ownership: Ownership, on_rows: bool, electrons: int) -> Borrowing:
+def borrowed_panels(
+    ownership: Ownership, on_rows: bool, electrons: int, overlaps: bool = True
+) -> Borrowing:
     """For the matrices that have so many electrons on the rows, or else on the columns."""
     stored = ownership.sector
     assert stored
@@ -84,12 +103,12 @@ def borrowed_panels(ownership: Ownership, on_rows: bool, electrons: int) -> Borr
         if counts[not on_rows] == electrons
         for ones in range(min(top, counts[on_rows]) + 1)
     )
-    return Borrowing(ownership, panels, PANEL_ROW * comb(sum(sides[on_rows]), electrons))
+    return Borrowing(ownership, panels, PANEL_ROW * comb(sum(sides[on_rows]), electrons), overlaps)
 
 
-def borrowed_rows(ownership: Ownership, cores: CoreClass) -> Borrowing:
+def borrowed_rows(ownership: Ownership, cores: CoreClass, overlaps: bool = True) -> Borrowing:
     """For a pair pass. An item is all the rows that hold one row core."""
-    return Borrowing(ownership, cores.row_cores, cores.doubles)
+    return Borrowing(ownership, cores.row_cores, cores.doubles, overlaps)
 
 
 def local_panels(threads: int, panel_doubles: int) -> int:

@@ -145,7 +145,7 @@ def _with_network(row: RankProbe, state: LocalState, seconds: float) -> RankProb
     buffers = allocate(most // parts * (1 + len(peers))).reshape(1 + len(peers), -1)
     buffers[:] = 1.0  # Zeros would not be sent.
 
-    def round_of(doubles: int) -> Callable[[], None]:
+    def round_of(doubles: int) -> Callable[[], object]:
         sent, *received = buffers[:, :doubles]
         parcels = dict.fromkeys(peers, sent), dict(zip(peers, received, strict=True))
         return partial(state.work.exchange_buffers, *parcels)

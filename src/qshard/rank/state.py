@@ -1,7 +1,7 @@
 """A rank's part of the state, and the phases that move it forward."""
 
-from collections.abc import Callable, Iterable, Sequence
-from functools import cache, lru_cache, partial
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from functools import cache, lru_cache
 from hashlib import sha256
 from itertools import groupby
 from typing import Any
@@ -64,9 +64,8 @@ class LocalState:
             angle_sums=zero_sums(program.combinations.angle_count),
             energy_sum=zero_sums(),
             stream=self._stream,
-            exchange_buffers=self.stopwatch.timing("exchange")(
-                partial(mesh.exchange_buffers, self.team)
-            ),
+            exchange_buffers=self._exchange_buffers,
+            overlaps=len(set(mesh.machines)) > 1,
             overflow=(len(home) << shard_bits, overflow[0].start << shard_bits)
             if overflow
             else None,
@@ -165,6 +164,19 @@ class LocalState:
         consume = self.stopwatch.timing(self.stopwatch.label)(consume)
         with self.stopwatch.timing("exchange"):
             self.mesh.stream(self.ownership, self.team, vectors, flip, tile_bits, consume)
+
+    def _exchange_buffers(
+        self,
+        sends: Mapping[int, Floats],
+        receives: Mapping[int, Floats],
+        *,
+        in_background: bool = False,
+    ) -> Callable[[], None]:
+        """A `BufferExchange` that charges its start and its wait to the exchange."""
+        fault_context(overlapped=int(in_background))
+        timed = self.stopwatch.timing("exchange")
+        start = timed(self.mesh.exchange_buffers)
+        return timed(start(self.team, sends, receives, in_background=in_background))
 
     @property
     def _live(self) -> list[Floats]:

@@ -31,19 +31,31 @@ class Stream(Protocol):
 
 
 class BufferExchange(Protocol):
-    def __call__(self, sends: Mapping[int, Floats], receives: Mapping[int, Floats]) -> None:
+    def __call__(
+        self,
+        sends: Mapping[int, Floats],
+        receives: Mapping[int, Floats],
+        *,
+        in_background: bool = False,
+    ) -> Callable[[], None]:
         """Give each rank in `sends` its buffer, and fill each in `receives` from that rank.
 
         Buffers are contiguous, and both ends know their sizes. The two for one peer may start at
         the same place, and no others overlap. A rank may name itself. All ranks call this equally
         often, also with nothing to exchange. It uses the team.
+
+        `in_background`, TCP goes on until the function that is returned has been called. Till
+        then, leave the buffers alone, and start only other exchanges of this kind.
         """
 
 
-def _copy_own_buffer(sends: Mapping[int, Floats], receives: Mapping[int, Floats]) -> None:
+def _copy_own_buffer(
+    sends: Mapping[int, Floats], receives: Mapping[int, Floats], *, in_background: bool = False
+) -> Callable[[], None]:
     """The `BufferExchange` of a rank that is alone."""
     for rank, buffer in receives.items():
         buffer.reshape(-1)[:] = sends[rank].reshape(-1)
+    return lambda: None
 
 
 @dataclass
@@ -78,6 +90,8 @@ class Workspace:
     rank: int = 0
     """Sweeps of a sector ask the ownership what this rank's vectors hold."""
     exchange_buffers: BufferExchange = _copy_own_buffer
+    overlaps: bool = False
+    """Whether some ranks are reached by TCP, so that exchanges can run beside the arithmetic."""
 
     def index_at(self, offset: int) -> int:
         if self.overflow and offset >= self.overflow[0]:

@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass
 from qshard.arithmetic.sector_paulis import SectorPauliPass
@@ -14,6 +15,7 @@ from qshard.numerics.exact import to_float
 from qshard.placement.dealing import deal
 from qshard.placement.moves import Remap
 from qshard.placement.placement import _place, most_ranks
+from qshard.placement.traffic import Traffic
 from tests.support.integrals import expected_lam, molecular_plan, random_operator, sector_shape
 from tests.support.operators import random_molecule, random_paulis
 from tests.support.sectors import (
@@ -30,14 +32,32 @@ def wide_molecule():
     return jordan_wigner(random_molecule(np.random.default_rng(0), 19))
 
 
-@pytest.mark.parametrize(("global_bits", "layouts"), [((0, 0), 1), ((5, 0), 3), ((4, 4), 9)])
-def test_38_qubits_take_few_layouts_and_a_small_plan(wide_molecule, global_bits, layouts):
+@pytest.mark.parametrize(
+    ("global_bits", "layouts", "vectors", "ranks"),
+    [
+        ((0, 0), 1, 0, 4),
+        ((4, 0), 3, 6.65, 64),
+        ((5, 0), 3, 6.85, 128),
+        ((2, 2), 5, 8.6, 64),
+        ((3, 2), 5, 8.8, 64),
+        ((4, 4), 9, 20.2, 1024),
+    ],
+)
+def test_38_qubits_take_a_short_closed_tour_and_a_small_plan(
+    wide_molecule, global_bits, layouts, vectors, ranks
+):
     shape = sector_shape(spin_qubits(19), [(10, 9)], global_bits=global_bits)
-    plan = molecular_plan(wide_molecule, shape)
-    actions = _place(plan, deal(shape, 1), 0).phases["hamiltonian"].actions
-    assert sum(isinstance(action, Remap) for action in actions) == layouts - 1
+    plan, ownership = molecular_plan(wide_molecule, shape), deal(shape, 1 << sum(global_bits))
+    placement = _place(replace(plan, start_layout=tuple(range(38))), ownership, 0)
+    placed, phase = placement.phases["hamiltonian"], plan.phases["hamiltonian"]
+    home = set(placement.start_layout[ownership.shard_bits :])
+    assert set(placed.layout_after[ownership.shard_bits :]) == home
+    remaps = [action for action in placed.actions if isinstance(action, Remap)]
+    assert [each.vectors for each in remaps] == [1, *[2] * (layouts - 1)][: layouts * (layouts > 1)]
+    sent = sum(Traffic(ownership).sent(action, phase).sum() for action in placed.actions)
+    assert sent * ownership.most_doubles <= vectors * ownership.stored_doubles
     assert len(encode(plan)) < 2 << 20
-    assert most_ranks(plan) >= 4 << sum(global_bits)
+    assert most_ranks(plan) >= ranks
 
 
 def test_a_dilute_molecule_needs_no_remap_and_fits_any_rank_count(wide_molecule):

@@ -28,23 +28,30 @@ _FEWEST_LOCAL_BITS = 4
 """A side with more keeps one out of its tiles, so that twice the ranks can run the plan."""
 
 
-def plan_paulis(terms: Terms, shape: Shape, entry_global_mask: int) -> tuple[SectorPauliPass, ...]:
+def plan_paulis(
+    terms: Terms, shape: Shape, entry_global_mask: int, closed: bool = False
+) -> tuple[SectorPauliPass, ...]:
+    """If the tour is `closed`, the entry's layout comes last, and otherwise first."""
     assert shape.sector
     left = terms[can_stay(terms.x, shape.sector)]
     cut_sides = sum(side.axes for side in shape.sides if side.global_bits)
     passes: list[SectorPauliPass] = []
-    away, crossing = entry_global_mask, np.unique(left.x[left.x & entry_global_mask != 0])
+    crossing = np.unique(left.x[left.x & entry_global_mask != 0])
     while len(crossing) > _FLIPS_FOR_A_REMAP:
         following = _quietest_axes(crossing, shape, 0)
         gained = np.count_nonzero(crossing & following == 0)
         if gained <= max(_FLIPS_FOR_A_REMAP, len(crossing) >> _LEAST_SHARE_BITS):
             break
-        for mask in [following] if passes else [_quietest_axes(left.x, shape, away), following]:
+        home = [] if passes else [_quietest_axes(left.x, shape, entry_global_mask)]
+        for mask in *home, following:
             taken, left = left[left.x & mask == 0], left[left.x & mask != 0]
-            passes.append(SectorPauliPass(tile=cut_sides & ~mask, terms=taken))
-        away, crossing = following, np.unique(left.x)
+            passes.append(SectorPauliPass(tile=cut_sides & ~mask, global_axes=mask, terms=taken))
+        crossing = np.unique(left.x)
+    passes = passes[::-1] if closed else passes
+    last = passes[-1].global_axes if passes and not closed else entry_global_mask
     for is_remote in False, True:
-        passes.append(SectorPauliPass(tile=0, terms=left[(left.x & away != 0) == is_remote]))
+        own = left[(left.x & last != 0) == is_remote]
+        passes.append(SectorPauliPass(tile=0, global_axes=last * (len(passes) > 1), terms=own))
     return tuple(each for each in passes if len(each.terms))
 
 

@@ -32,28 +32,33 @@ def with_sector_phases(
     gates = plan_gates(circuit, shape, start, by_bytes=plan.planner_version > 1)
     flips = sorted(set(map(flipped_qubits, circuit.operations)))
 
-    def plan_operator(operator: PauliSum) -> tuple[Phase, float]:
-        """The phase, and the weight of the rounding residue that it leaves out."""
+    def plan_operator(operator: PauliSum, entry: int, vectors: int) -> tuple[Phase, float]:
+        """The phase, and the weight of the rounding residue that it leaves out.
+
+        With two vectors it ends in the layout of the `entry`, where the adjoint sweep begins.
+        """
         terms = without_symmetry_noise(terms_of(operator, shape), shape, _flips(gates, problem))
-        molecular = plan_molecular(terms, shape, gates.last_global_mask, flips)
-        passes = *molecular.passes, *plan_paulis(molecular.rest, shape, molecular.last_global_mask)
-        clear = () if molecular.passes else (ClearPass(tile=passes[0].tile if passes else 0),)
-        return Phase("operator", (*clear, *passes), constant=operator.constant), molecular.cleanup
+        molecular = plan_molecular(terms, shape, entry, flips, vectors)
+        paulis = plan_paulis(molecular.rest, shape, molecular.last_global_mask)
+        first = paulis[0] if paulis else ClearPass(tile=0)
+        passes = molecular.passes or (ClearPass(tile=first.tile, global_axes=first.global_axes),)
+        phase = Phase("operator", (*passes, *paulis), vectors, constant=operator.constant)
+        return phase, molecular.cleanup
 
     stops, cleanup = stage_starts(gates.forward, shape), 0.0
     step = {"forward": Phase("gates", gates.forward, stops=stops, basis_state=circuit.initial)}
     if problem.hamiltonian is not None:
-        operator, cleanup = plan_operator(problem.hamiltonian)
+        operator, cleanup = plan_operator(problem.hamiltonian, gates.last_global_mask, 1 + gradient)
         if gradient and shape.sector:
             leaving = leaving_terms(terms_of(problem.hamiltonian, shape), shape.sector)
             operator = replace(operator, leaving=leaving)
-        step |= {"basis": Phase("gates"), "hamiltonian": replace(operator, vectors=1 + gradient)}
+        step |= {"basis": Phase("gates"), "hamiltonian": operator}
         if gradient:
             step["backward"] = Phase("adjoint", gates.adjoint, 2, basis_state=circuit.initial)
-    analysis = {
-        f"observable {number}": plan_operator(observable)[0]
-        for number, observable in enumerate(problem.observables)
-    }
+    analysis, entry = {}, gates.last_global_mask
+    for number, observable in enumerate(problem.observables):
+        analysis[f"observable {number}"] = phase = plan_operator(observable, entry, 1)[0]
+        entry = phase.passes[-1].global_axes or entry
     if spins := problem.density_matrices:
         passes = plan_density(problem.circuit.qubits // 2, shape, gates.last_global_mask)
         analysis["density"] = Phase("density", passes, spin_order=spins)

@@ -9,19 +9,28 @@ from qshard.kernels.team import finish, take
 from qshard.numerics.jit import entry, inlined
 
 ADDRESS, HEIGHT, WIDTH, SOURCES, ROW_STRINGS, ROWS_PER_TICKET, STOP_TICKET, MATRIX_WORDS = range(8)
-"""A matrix. `SOURCES` is the address of a list of the column from which each column comes."""
+"""A matrix. `SOURCES` is the address of a list of the column from which each column comes.
+
+The list is followed by a number of runs of columns, and then by the first column and the end of
+each. Only those columns are permuted, among themselves.
+"""
 
 
 @inlined
 def _permute_row(row: int, width: int, sources: int, copy: int, next_row: int) -> None:
-    copy_run(row, copy, width, row)
-    whole = width & -8
-    for first in range(0, whole, 8):
-        prefetch_line(next_row + first)
-        for column in range(first, first + 8):
+    runs = range(sources + width + 1, sources + width + 1 + 2 * read_word(sources + width), 2)
+    for run in runs:
+        start, stop = read_word(run), read_word(run + 1)
+        copy_run(row + start, copy + start, stop - start, row + start)
+    for run in runs:
+        start, stop = read_word(run), read_word(run + 1)
+        whole = start + ((stop - start) & -8)
+        for first in range(start, whole, 8):
+            prefetch_line(next_row + first)
+            for column in range(first, first + 8):
+                write_word(row + column, read_word(copy + read_word(sources + column)))
+        for column in range(whole, stop):
             write_word(row + column, read_word(copy + read_word(sources + column)))
-    for column in range(whole, width):
-        write_word(row + column, read_word(copy + read_word(sources + column)))
 
 
 @entry("void(i8[::1], i8, i8[:, ::1], i8[::1], i8, i8)")

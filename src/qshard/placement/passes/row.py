@@ -140,7 +140,7 @@ class PassSetting(NamedTuple):
 
 @dataclass(frozen=True, kw_only=True)
 class Row(Generic[P]):
-    """All that planning knows about one kind of pass. No column has a default."""
+    """All that planning knows about one kind of pass."""
 
     work: Callable[[P, Site], WorkCounts]
     sent: Callable[[P, Site, Routes], Iterable[Transmission]]
@@ -151,6 +151,8 @@ class Row(Generic[P]):
     """Those that no slice may fix. With a global one among them the pass is not sliced at all."""
     kernels: tuple[str, ...]
     """As "module:function", those that take so long to compile that other jobs skip them."""
+    lane_bits: int = 0
+    """A slice leaves so many other bits free as well, or the kernel's lanes would stay empty."""
 
 
 def squeezed(doubles: Floats, non_zero: Floats) -> Floats:

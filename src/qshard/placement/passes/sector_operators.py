@@ -1,16 +1,24 @@
 """The rows of the passes that apply an operator to a sector, or measure it."""
 
 from collections.abc import Iterator
+from math import comb
 
 import numpy as np
 
 from qshard.arithmetic.pair_cores import core_classes
-from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass, SameSpinPass
+from qshard.arithmetic.sector_molecular import (
+    LocalSpinPass,
+    OppositeSpinPass,
+    PairPass,
+    SameSpinPass,
+)
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arrays import Floats, Ints
 from qshard.kernels.hamiltonian.multiply import ROW
+from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.placement.costs import WorkCounts
 from qshard.placement.passes.row import (
+    ALL_BITS,
     PassSetting,
     Row,
     Site,
@@ -48,6 +56,10 @@ def _links(excitations: Ints, bits: int, ones: Ints) -> Floats:
     hops = int(np.count_nonzero(excitations[:, 0] != excitations[:, 1]))
     links: Floats = hops * ones * (bits - ones) / max(1, bits * (bits - 1))
     return links + (hops < len(excitations))
+
+
+def _tile_bits(each: OppositeSpinPass, site: Site) -> int:
+    return bits_of(each.tile, site.layout)
 
 
 def _opposite_spin_scratch(each: OppositeSpinPass, setting: PassSetting) -> int:
@@ -106,6 +118,33 @@ def _same_spin_scratch(each: SameSpinPass, setting: PassSetting) -> int:
     return 2 * panel * local_panels(setting.threads, panel)
 
 
+def _same_spin_bits(each: SameSpinPass | LocalSpinPass, site: Site) -> int:
+    """The rows are the lanes of a pass within the columns, unless it borrows panels."""
+    is_streamed = isinstance(each, SameSpinPass) and _streamed_bits(each, site.ownership)
+    return ALL_BITS if each.on_rows or is_streamed else site.holdings.stored.column_mask
+
+
+def _local_spin_work(each: LocalSpinPass, site: Site) -> WorkCounts:
+    """The counts are those of a mean string of the side."""
+    held, stored = site.holdings, site.holdings.stored
+    orbitals = stored.shape_in(site.layout).sides[each.on_rows].axes.bit_count()
+    electrons = stored.counts[0][not each.on_rows]
+    members = comb(electrons, 2) * len(each.pairs) / comb(orbitals, 2)
+    sources = int(each.sources[each.classes].sum()) / len(each.pairs)
+    free = comb(orbitals - electrons + 2, 2) / comb(orbitals, 2)
+    yield "local spin trips", held.doubles
+    yield "local spin members", members * held.doubles
+    yield "local spin products", members * sources * free * len(each.weights) * held.doubles
+
+
+def _local_spin_scratch(each: LocalSpinPass, setting: PassSetting) -> int:
+    stored = setting.ownership.sector
+    assert stored
+    bits = stored.row_bits if each.on_rows else stored.column_bits
+    panel = PANEL_ROW * comb(bits, min(bits // 2, stored.counts[0][not each.on_rows]))
+    return 2 * panel * local_panels(setting.threads, panel)
+
+
 def _pair_work(each: PairPass, site: Site) -> WorkCounts:
     """Row cores are dealt out evenly to all ranks."""
     held = site.holdings
@@ -155,22 +194,34 @@ def _pauli_sent(each: SectorPauliPass, site: Site, routes: Routes) -> Iterator[T
 
 
 def _flipped_bits(each: SectorPauliPass, site: Site) -> int:
-    return bits_of(int(np.bitwise_or.reduce(each.terms.x)), site.layout)
+    """And all columns, which the kernel cannot slice."""
+    flipped = bits_of(int(np.bitwise_or.reduce(each.terms.x)), site.layout)
+    return flipped | site.holdings.stored.column_mask
 
 
 OPPOSITE_SPIN = Row(
     work=_opposite_spin_work,
     sent=sends_nothing,
     scratch_doubles=_opposite_spin_scratch,
-    coupled_bits=never_sliced,
+    coupled_bits=_tile_bits,
     kernels=("qshard.kernels.sector.molecular.opposite_spins:apply_opposite_spins",),
+    lane_bits=9,
 )
 SAME_SPIN = Row(
     work=_same_spin_work,
     sent=_same_spin_sent,
     scratch_doubles=_same_spin_scratch,
-    coupled_bits=never_sliced,
+    coupled_bits=_same_spin_bits,
     kernels=("qshard.kernels.sector.molecular.same_spin:apply_same_spin",),
+    lane_bits=9,
+)
+LOCAL_SPIN = Row(
+    work=_local_spin_work,
+    sent=sends_nothing,
+    scratch_doubles=_local_spin_scratch,
+    coupled_bits=_same_spin_bits,
+    kernels=SAME_SPIN.kernels,
+    lane_bits=SAME_SPIN.lane_bits,
 )
 PAIR = Row(
     work=_pair_work,

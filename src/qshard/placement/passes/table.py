@@ -6,7 +6,12 @@ from qshard.arithmetic.gate_passes import DropPass, StreamPass, TilePass
 from qshard.arithmetic.operator_passes import ClearPass, DensityPass, ElectronPass, PauliPass
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arithmetic.sector_gates import SectorDirectPass, SectorGatePass
-from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass, SameSpinPass
+from qshard.arithmetic.sector_molecular import (
+    LocalSpinPass,
+    OppositeSpinPass,
+    PairPass,
+    SameSpinPass,
+)
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.placement.passes import (
     dropping,
@@ -30,6 +35,7 @@ TABLE: dict[type[Pass], Row[Any]] = {
     SectorDirectPass: sector_gates.DIRECT,
     OppositeSpinPass: sector_operators.OPPOSITE_SPIN,
     SameSpinPass: sector_operators.SAME_SPIN,
+    LocalSpinPass: sector_operators.LOCAL_SPIN,
     PairPass: sector_operators.PAIR,
     SectorPauliPass: sector_operators.PAULI,
     SectorDensityPass: sector_operators.DENSITY,

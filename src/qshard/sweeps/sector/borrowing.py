@@ -5,6 +5,7 @@ borrows, and computes. If there are results, they return the same way. What a ro
 which order results are added, is up to the pass.
 """
 
+from collections import deque
 from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
@@ -68,29 +69,39 @@ def borrow(
 
     `lend` fills the lent parts, and `compute` finds the borrowed ones. With `take_back`, `compute`
     leaves a result for each borrowed double, and `take_back` finds one for each lent double.
-    Each stage gets the rounds in order, but may run a round ahead of the next stage.
+    Each stage gets the rounds in order. Between machines it runs a round ahead of the next stage,
+    so that both exchanges travel while a round is computed.
     """
     doubles = max((each.doubles for each in transfers), default=0) + PADDING_DOUBLES
     doubles += -doubles % (_BUFFER_STEP_DOUBLES if doubles > _BUFFER_STEP_DOUBLES else LANES)
     apart = doubles * (results is Results.APART)
-    scratches, (buffer,) = team_memory(work.team, scratch_doubles, 1, results.buffers * doubles)
+    count = results.buffers(len(transfers), work.overlaps)
+    scratches, buffers = team_memory(work.team, scratch_doubles, count, results.parts * doubles)
+    rounds = [RoundMemory(k, scratches, buffers[k % count], apart) for k in range(len(transfers))]
+    lead = int(count > 1)
 
-    def exchange(buffer: Floats, sends: dict[int, slice], receives: dict[int, slice]) -> None:
-        work.exchange_buffers(
-            *(
-                {peer: buffer[part] for peer, part in parts.items() if peer != work.rank}
-                for parts in (sends, receives)
-            )
+    def exchange(buffer: Floats, *by_peer: dict[int, slice]) -> Callable[[], None]:
+        sends, receives = (
+            {peer: buffer[part] for peer, part in parts.items() if peer != work.rank}
+            for parts in by_peer
         )
+        return work.exchange_buffers(sends, receives, in_background=lead > 0)
 
-    for number, transfer in enumerate(transfers):
-        each = RoundMemory(number, scratches, buffer, apart)
-        lend(each)
-        exchange(buffer, transfer.lent, transfer.borrowed)
-        compute(each)
-        if take_back:
-            exchange(buffer[apart:], transfer.borrowed, transfer.lent)
-            take_back(each)
+    arrivals, returns = deque[Callable[[], None]](), deque[Callable[[], None]]()
+    for number in range(-lead, len(rounds) + lead):
+        if (coming := number + lead) < len(rounds):
+            lend(rounds[coming])
+            lent, borrowed, _ = transfers[coming]
+            arrivals.append(exchange(rounds[coming].buffer, lent, borrowed))
+        if 0 <= number < len(rounds):
+            arrivals.popleft()()
+            compute(rounds[number])
+            if take_back:
+                lent, borrowed, _ = transfers[number]
+                returns.append(exchange(rounds[number].buffer[apart:], borrowed, lent))
+        if take_back and number >= lead:
+            returns.popleft()()
+            take_back(rounds[number - lead])
 
 
 class TeamMemory(NamedTuple):

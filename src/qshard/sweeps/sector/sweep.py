@@ -7,7 +7,12 @@ from typing import Any
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arithmetic.sector_gates import SectorDirectPass, SectorGatePass
-from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass, SameSpinPass
+from qshard.arithmetic.sector_molecular import (
+    LocalSpinPass,
+    OppositeSpinPass,
+    PairPass,
+    SameSpinPass,
+)
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.state.layout import Pass
 from qshard.sweeps.chain import Chain
@@ -28,6 +33,7 @@ _SWEEPS: dict[type, Callable[[Any, Binding], Sweep]] = {
     SectorDirectPass: bind_direct,
     OppositeSpinPass: OppositeSpinSweep,
     SameSpinPass: bind_same_spin,
+    LocalSpinPass: bind_same_spin,
     PairPass: bind_pairs,
     SectorPauliPass: SectorPauliSweep.of,
     SectorDensityPass: SectorDensitySweep,

@@ -1,19 +1,23 @@
-"""Blocks of orbitals that hold every excitation of one side, grouped into layouts."""
+"""Blocks of orbitals that hold every excitation of one side, and their pairs at each stop."""
 
-from collections.abc import Iterator
-from itertools import islice
-from typing import NamedTuple
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from itertools import combinations, product
+from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
 from qshard.arrays import Ints
 from qshard.compiler.operators.covering import covering_design
 from qshard.numerics.bit_tables import bit_counts
+from qshard.numerics.gf2 import union
 from qshard.state.layout import Side, mask_of, members_of
 
 MOST_ORBITALS = 12
 """In a block. The kernel's buffers hold a line of C(12, 6) strings."""
 _FEWEST_ORBITALS = 2
+_MOST_STOPS_TO_COMBINE = 9
+_MOST_AVOIDED_STOPS = 3
 
 
 class ExcitationBlock(NamedTuple):
@@ -22,31 +26,55 @@ class ExcitationBlock(NamedTuple):
     axes: int
     orbitals: Ints
     """Of each excitation, as a mask of one or two axes."""
+    pairs: int
+    """So many of those have two."""
+
+    @classmethod
+    def of(cls, orbitals: Ints) -> "ExcitationBlock":
+        pairs = int(np.count_nonzero(bit_counts(orbitals) == 2))
+        return cls(int(np.bitwise_or.reduce(orbitals)), orbitals, pairs)
+
+    def split(self, axes: int) -> tuple["ExcitationBlock", "ExcitationBlock"]:
+        """The excitations that avoid these axes, and the others."""
+        avoids = self.orbitals & axes == 0
+        return self.of(self.orbitals[avoids]), self.of(self.orbitals[~avoids])
 
 
-Covering = list[list[ExcitationBlock]]
-"""The blocks of each layout. Together they fit the side's local bits."""
+Covering: TypeAlias = list[ExcitationBlock]
+BlockPair: TypeAlias = tuple[ExcitationBlock, ExcitationBlock]
+"""Of the columns, and of the rows. It makes one pass."""
 
 
-def coverings(orbitals: Ints, side: Side, entry_global_mask: int) -> Iterator[Covering]:
-    """Candidates with blocks of each useful size. `orbitals` are distinct masks."""
+def coverings(orbitals: Ints, side: Side, stops: Sequence[int]) -> Iterator[Covering]:
+    """Candidates with blocks of each useful size. `orbitals` are distinct masks.
+
+    In some, every block avoids one of the `stops`, or two or three, so that few need to be cut.
+    """
     count = int(np.bitwise_or.reduce(orbitals)).bit_count()
     largest = min(count, side.local_bits, MOST_ORBITALS)
     smallest = min(largest, max(_FEWEST_ORBITALS, (count + 2) // 3))
-    for size in range(smallest, largest + 1):
-        if 2 * count + 2 < 3 * size < 3 * count:
-            continue  # Three blocks of two thirds of the orbitals do as well.
-        designs = [_grouped(_design(orbitals, size), side.local_bits)]
-        if size < side.local_bits < count:
-            outer = _shared_out(orbitals, _design(orbitals, side.local_bits))
-            designs.append([_design(each.orbitals, size) for each in outer])
-        for design in designs:
-            design.sort(key=lambda blocks: (_union(blocks) & entry_global_mask).bit_count())
-            yield _covering(orbitals, design)
+    own = list(dict.fromkeys(stop & side.axes for stop in stops))
+    most = min(_MOST_AVOIDED_STOPS, len(own) - 2) if len(own) <= _MOST_STOPS_TO_COMBINE else 1
+    seen = set()
+    for avoided in range(max(0, most) + 1):
+        shares = list(_shares(orbitals, own, avoided))
+        for size in range(smallest, largest + 1):
+            if 2 * count + 2 < 3 * size < 3 * count:
+                continue  # Three blocks of two thirds of the orbitals do as well.
+            design = tuple(block for share in shares for block in _design(share, size))
+            if design not in seen:
+                seen.add(design)
+                yield _covering(orbitals, design)
 
 
-def _union(blocks: list[int]) -> int:
-    return int(np.bitwise_or.reduce(blocks))
+def _shares(orbitals: Ints, stops: list[int], avoided: int) -> Iterator[Ints]:
+    """Few sets of the excitations, each of which avoids so many stops, or as many as it can."""
+    for count in range(avoided, -1, -1):
+        options = np.array([union(chosen) for chosen in combinations(stops, count)])
+        while (avoids := orbitals & options[:, None] == 0).any():
+            best = avoids[avoids.sum(axis=1).argmax()]
+            yield orbitals[best]
+            orbitals = orbitals[~best]
 
 
 def _design(orbitals: Ints, size: int) -> list[int]:
@@ -57,49 +85,67 @@ def _design(orbitals: Ints, size: int) -> list[int]:
     return blocks + [mask_of(alone[first : first + size]) for first in range(0, len(alone), size)]
 
 
-def _grouped(blocks: list[int], local_bits: int) -> list[list[int]]:
-    """Each layout takes the block that adds the fewest axes, for as long as one fits."""
-    layouts: list[list[int]] = []
-    while blocks:
-        layouts.append([blocks.pop(0)])
-        while blocks:
-            nearest = min(blocks, key=lambda block: _union([block, *layouts[-1]]).bit_count())
-            if _union([nearest, *layouts[-1]]).bit_count() > local_bits:
-                break
-            blocks.remove(nearest)
-            layouts[-1].append(nearest)
-    return layouts
-
-
-def _shared_out(orbitals: Ints, blocks: list[int]) -> list[ExcitationBlock]:
-    """Without the blocks that get nothing."""
-    shares = []
-    for block in blocks:
-        inside = orbitals & ~block == 0
-        if inside.any():
-            shares.append(
-                ExcitationBlock(int(np.bitwise_or.reduce(orbitals[inside])), orbitals[inside])
-            )
-        orbitals = orbitals[~inside]
-    return shares
-
-
-def _covering(orbitals: Ints, design: list[list[int]]) -> Covering:
+def _covering(orbitals: Ints, blocks: Sequence[int]) -> Covering:
     """A block's number operators cost as much as one excitation, so few blocks get them all."""
-    blocks = [block for layout in design for block in layout]
     holds = np.array([orbitals & ~block == 0 for block in blocks])
     holders, waiting = holds.argmax(axis=0), bit_counts(orbitals) == 1
     while waiting.any():
         fullest = (holds & waiting).sum(axis=1).argmax()
         holders[holds[fullest] & waiting] = fullest
         waiting &= ~holds[fullest]
-    shares = (orbitals[holders == number] for number in range(len(blocks)))
-    layouts = [
-        [
-            ExcitationBlock(int(np.bitwise_or.reduce(own)), own)
-            for own in islice(shares, len(each))
-            if len(own)
-        ]
-        for each in design
-    ]
-    return [layout for layout in layouts if layout]
+    return [ExcitationBlock.of(orbitals[holders == number]) for number in np.unique(holders)]
+
+
+def avoided_stops(block: ExcitationBlock, stops: Sequence[int]) -> int:
+    """As a mask of their numbers."""
+    return sum(1 << number for number, stop in enumerate(stops) if not block.axes & stop)
+
+
+def pairs_by_stop(columns: Covering, rows: Covering, stops: Sequence[int]) -> list[list[BlockPair]]:
+    """In the order of their passes. Each block of columns costs a shuffle, so it gets few stops."""
+    by_columns = defaultdict(list)
+    for whole in product(columns, rows):
+        for pair in _cut(*whole, stops):
+            by_columns[pair[0].axes].append(pair)
+    found: list[dict[int, list[BlockPair]]] = [{} for _ in stops]
+    for axes, left in by_columns.items():
+        while left:
+            held = [[k for k in left if not (axes | k[1].axes) & stop] for stop in stops]
+            loads = [sum(map(len, each.values())) for each in found]
+            best = max(range(len(stops)), key=lambda stop: (len(held[stop]), -loads[stop]))
+            found[best][axes] = held[best]
+            left = [each for each in left if (axes | each[1].axes) & stops[best]]
+    return list(_in_order(found))
+
+
+def _cut(
+    column: ExcitationBlock, row: ExcitationBlock, stops: Sequence[int]
+) -> Iterator[BlockPair]:
+    """Parts that each avoid a stop. Products that avoid none have no weight, and are left out."""
+    if not (column.axes and row.axes):
+        return
+    if avoided_stops(column, stops) & avoided_stops(row, stops):
+        yield column, row
+        return
+    counts = [(each.orbitals & np.array(stops)[:, None] == 0).sum(axis=1) for each in (column, row)]
+    held = counts[0] * counts[1] * np.where(counts[0] == len(column.orbitals), 2, 1)
+    if held.any():
+        stop = stops[held.argmax()]
+        (column, other_columns), (own_rows, other_rows) = column.split(stop), row.split(stop)
+        yield column, own_rows
+        yield from _cut(column, other_rows, stops)
+        yield from _cut(other_columns, row, stops)
+
+
+def _in_order(by_stop: list[dict[int, list[BlockPair]]]) -> Iterator[list[BlockPair]]:
+    """Each block of columns is followed by the one that it has most in common with.
+
+    That saves a shuffle at a remap, and leaves the same columns free for slices.
+    """
+    last = 0
+    for left in by_stop:
+        pairs = []
+        while left:
+            last = min(left, key=lambda axes: (axes ^ last).bit_count() if last else 0)
+            pairs += left.pop(last)
+        yield pairs

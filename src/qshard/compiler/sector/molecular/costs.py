@@ -1,21 +1,26 @@
-"""The predicted time of opposite-spin passes, in core-nanoseconds for each amplitude.
+"""The predicted time of molecular passes and moves, in core-nanoseconds for each amplitude.
 
 It uses only correctly rounded operations, so every machine chooses the same plan.
 """
 
 import math
+from collections.abc import Iterable, Sequence
+from functools import cache, lru_cache
+from itertools import pairwise
 from math import comb
 from typing import NamedTuple
 
 import numpy as np
 
+from qshard.arithmetic.sector_molecular import LocalSpinPass
 from qshard.arrays import Floats
-from qshard.compiler.sector.molecular.blocks import Covering, ExcitationBlock
+from qshard.compiler.operators.tours import vectors_sent
+from qshard.compiler.sector.molecular.blocks import BlockPair, ExcitationBlock
 from qshard.kernels.hamiltonian.multiply import ROW
-from qshard.numerics.bit_tables import bit_counts
+from qshard.placement.costs import PLANNED
+from qshard.placement.rates import NANOSECONDS
 from qshard.state.layout import Shape, Side
 
-MULTIPLY_ADD_NS = 0.024
 _COPY_NS = 2.2
 """To gather an amplitude and add its result to lam."""
 _SOURCE_NS = 0.07
@@ -27,12 +32,17 @@ _FAR_TARGET_NS = 0.015
 _CACHED_BLOCK_ROWS = 8_000, 24_000
 _CACHED_LINE_ROWS = 300
 _LINE_NS = 12.0
-_SHUFFLE_NS = 2.0
-_REMAP_NS = 12.0
+_REMAP_CALL_NS = 100_000
 _SHUFFLE_CALL_NS = 100_000
 _PASS_CALL_NS = 5_000
 _MOST_BLOCK_ROWS = 120_000
 """15 MiB of scratch memory for each thread."""
+
+
+class _BlockSizes(NamedTuple):
+    orbitals: int
+    pairs: int
+    has_numbers: bool
 
 
 class SideCounts(NamedTuple):
@@ -58,21 +68,52 @@ class SectorCostModel:
             shape.sector.counts, key=lambda k: comb(rows, k[0]) * comb(columns, k[1])
         )[::-1]
         """Of the columns, and of the rows."""
+        self._amplitudes = math.prod(
+            comb(side.local_bits, _local_ones(side, electrons))
+            for side, electrons in zip(shape.sides, self.electrons, strict=True)
+        )
+        self._of_sizes = cache(self._find_nanoseconds)
 
-    def nanoseconds(self, columns: Covering, rows: Covering) -> float:
-        counts = [
-            [_counts(block, side, electrons) for layout in covering for block in layout]
-            for covering, side, electrons in zip(
-                (columns, rows), self._shape.sides, self.electrons, strict=True
-            )
-        ]
-        first = counts[0][0], counts[1][0]
-        amplitudes = math.prod(math.fsum(each.strings * each.lanes) for each in first)
-        total = math.fsum(self._pass(row, column) for column in counts[0] for row in counts[1])
-        shuffles = (len(counts[0]) - 1) * len(rows)
-        total += shuffles * _SHUFFLE_CALL_NS + len(counts[0]) * len(counts[1]) * _PASS_CALL_NS
-        remaps = len(columns) * len(rows) - 1
-        return total / amplitudes + shuffles * _SHUFFLE_NS + remaps * _REMAP_NS
+    def of_pairs(self, pairs: Iterable[BlockPair]) -> float:
+        return math.fsum(self._of_sizes(*map(_sizes, pair)) for pair in pairs)
+
+    def of_moves(self, by_stop: Sequence[Sequence[BlockPair]], vectors: int) -> float:
+        """The shuffles that bring each block of columns to the lowest bits."""
+        columns = [column.axes for pairs in by_stop for column, _ in pairs]
+        shuffles = sum(old != new for old, new in pairwise(columns))
+        each = vectors * NANOSECONDS["sector shuffles"] + _SHUFFLE_CALL_NS / self._amplitudes
+        return shuffles * each
+
+    def of_tour(self, stops: Sequence[int], home: int, vectors: int) -> float:
+        """With two vectors, both must end at `home`."""
+        stops = [*stops, home] if vectors == 2 else stops
+        each = PLANNED.sent_nanoseconds + NANOSECONDS["sector remaps"]
+        legs = sum(old != new for old, new in pairwise([home, *stops]))
+        return vectors_sent(stops, home, vectors) * each + legs * _REMAP_CALL_NS / self._amplitudes
+
+    def of_panels(self, vectors: int) -> float:
+        """What borrowing adds to the passes within each spin."""
+        return math.fsum(
+            NANOSECONDS["streamed panels"]
+            + PLANNED.remap_nanoseconds(vectors, self._shape.global_bits)
+            + vectors * _REMAP_CALL_NS / self._amplitudes
+            for side in self._shape.sides
+            if side.global_bits
+        )
+
+    def of_local_spins(self, passes: Iterable[LocalSpinPass]) -> float:
+        """What they take beside the products, which are the same as with panels."""
+        total = 0.0
+        for each in passes:
+            orbitals = self._shape.sides[each.on_rows].axes.bit_count()
+            members = comb(self.electrons[each.on_rows], 2) * len(each.pairs) / comb(orbitals, 2)
+            total += NANOSECONDS["local spin trips"] + members * NANOSECONDS["local spin members"]
+            total += _SHUFFLE_CALL_NS / self._amplitudes
+        return total
+
+    def _find_nanoseconds(self, *sizes: _BlockSizes) -> float:
+        column, row = map(_counts, sizes, self._shape.sides, self.electrons)
+        return (self._pass(row, column) + _PASS_CALL_NS) / self._amplitudes
 
     def _pass(self, row: SideCounts, column: SideCounts) -> float:
         lanes_at_once = ROW if self._shape.real else ROW // 2
@@ -84,23 +125,32 @@ class SectorCostModel:
         is_far = sum(1 - np.minimum(1, rows / block_rows) for rows in _CACHED_BLOCK_ROWS)
         is_long = 1 - np.minimum(1, _CACHED_LINE_ROWS / column.strings)
         chunks = np.maximum(sources / 10, np.minimum(sources, self._classes))
+        product_ns = NANOSECONDS["opposite spin products"]
         each = (
             _COPY_NS
             + _LINE_NS / column.strings
-            + sources * (targets * MULTIPLY_ADD_NS + _SOURCE_NS + _FAR_SOURCE_NS * is_far)
+            + sources * (targets * product_ns + _SOURCE_NS + _FAR_SOURCE_NS * is_far)
             + chunks * targets * (_TARGET_NS + _FAR_TARGET_NS * is_long)
         )
         return math.fsum((lanes * block_rows * each * (sources * targets > 0)).ravel())
 
 
-def _counts(block: ExcitationBlock, side: Side, electrons: int) -> SideCounts:
-    size, orbitals = block.axes.bit_count(), side.axes.bit_count()
-    local = (2 * electrons * side.local_bits + orbitals) // (2 * orbitals)
+def _sizes(block: ExcitationBlock) -> _BlockSizes:
+    return _BlockSizes(block.axes.bit_count(), block.pairs, block.pairs < len(block.orbitals))
+
+
+def _local_ones(side: Side, electrons: int) -> int:
+    orbitals = side.axes.bit_count()
+    return (2 * electrons * side.local_bits + orbitals) // max(1, 2 * orbitals)
+
+
+@lru_cache(1024)
+def _counts(block: _BlockSizes, side: Side, electrons: int) -> SideCounts:
+    (size, pairs, has_numbers), local = block, _local_ones(side, electrons)
     ones = np.arange(min(size, local) + 1)
-    pairs = int((bit_counts(block.orbitals) == 2).sum())
     links = 2 * pairs * ones * (size - ones) / max(1, size * (size - 1))
     return SideCounts(
         np.array([comb(size, k) for k in ones.tolist()], float),
         np.array([comb(side.local_bits - size, local - k) for k in ones.tolist()], float),
-        links + (pairs < len(block.orbitals)) * (ones > 0),
+        links + has_numbers * (ones > 0),
     )

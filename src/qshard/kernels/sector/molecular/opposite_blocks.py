@@ -43,11 +43,25 @@ def count_lanes(
     tables: OppositeSpinTables, pass_row: Ints, shape: Ints, matrix: Ints, fixed: int, value: int
 ) -> tuple[int, int]:
     """The matrix's row strings and column strings outside the tile, within the slice."""
-    row_bits = tables.format[at.ROW_BITS] - pass_row[at.ROW_SIZE] - bit_count(fixed)
-    row_ones = matrix[at.MATRIX_ROW_ONES] - shape[at.ROW_ONES] - bit_count(value)
-    column_bits = tables.format[at.COLUMN_BITS] - pass_row[at.COLUMN_SIZE]
+    (rows, row_ones), (columns, column_ones) = _outside(
+        tables, pass_row, shape, matrix, fixed, value
+    )
+    return _choose(tables, bit_count(rows), row_ones), _choose(
+        tables, bit_count(columns), column_ones
+    )
+
+
+@inlined
+def _outside(
+    tables: OppositeSpinTables, pass_row: Ints, shape: Ints, matrix: Ints, fixed: int, value: int
+) -> tuple[tuple[int, int], tuple[int, int]]:
+    """For the rows and the columns: the bits in which lanes differ, and how many ones they hold."""
+    bits = tables.format[at.COLUMN_BITS]
+    rows = ((1 << tables.format[at.ROW_BITS]) - 1) & ~pass_row[at.ROW_TILE] & ~(fixed >> bits)
+    columns = ((1 << bits) - (1 << pass_row[at.COLUMN_SIZE])) & ~fixed
+    row_ones = matrix[at.MATRIX_ROW_ONES] - shape[at.ROW_ONES] - bit_count(value >> bits)
     column_ones = matrix[at.MATRIX_COLUMN_ONES] - shape[at.COLUMN_ONES]
-    return _choose(tables, row_bits, row_ones), _choose(tables, column_bits, column_ones)
+    return (rows, row_ones), (columns, column_ones - bit_count(value & ((1 << bits) - 1)))
 
 
 @kernel
@@ -64,19 +78,21 @@ def find_lanes(
     """From lane `first` on, through all matrices. Returns how many there are in each plane."""
     lanes, size = scratch.lanes, pass_row[at.COLUMN_SIZE]
     column_bits, room = tables.format[at.COLUMN_BITS], ROW // tables.format[at.PLANES]
-    free_rows = ((1 << tables.format[at.ROW_BITS]) - 1) & ~pass_row[at.ROW_TILE] & ~fixed
-    free_columns = (1 << column_bits) - (1 << size)
     axes = pass_row[at.AXES : at.AXES + size + pass_row[at.ROW_SIZE]]
     lanes.odd[:] = 0
     live = 0
     for matrix in matrices:
         rows, columns = count_lanes(tables, pass_row, shape, matrix, fixed, value)
-        row_ones = matrix[at.MATRIX_ROW_ONES] - shape[at.ROW_ONES] - bit_count(value)
-        column_ones = matrix[at.MATRIX_COLUMN_ONES] - shape[at.COLUMN_ONES]
+        (free_rows, row_ones), (free_columns, column_ones) = _outside(
+            tables, pass_row, shape, matrix, fixed, value
+        )
         while first < rows * columns and live < room:
             row, column = divmod(first, columns)
-            row = value | unrank(tables.binomials, free_rows, bit_count(free_rows), row_ones, row)
-            column = unrank(tables.binomials, free_columns, column_bits - size, column_ones, column)
+            row = unrank(tables.binomials, free_rows, bit_count(free_rows), row_ones, row)
+            column = unrank(
+                tables.binomials, free_columns, bit_count(free_columns), column_ones, column
+            )
+            row, column = row | (value >> column_bits), column | (value & ((1 << column_bits) - 1))
             base = matrix[at.OFFSET] + _rank(tables, column | ((1 << shape[at.COLUMN_ONES]) - 1))
             occupied = combine(tables.format[at.BIT_AXES :], (row << column_bits) | column)
             for lane in range(live, ROW, room):

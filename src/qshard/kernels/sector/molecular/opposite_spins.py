@@ -46,7 +46,7 @@ def apply_opposite_spins(
 ) -> None:
     """lam may be empty. Threads share a block that has more than `ticket_work` multiply-adds.
 
-    The slice, `fixed` and `value`, is given in local row bits.
+    The slice, `fixed` and `value`, is given in local bits.
     """
     tables, scratch = OppositeSpinTables(*arrays), _scratch_in(scratches[thread])
     room = ROW // tables.format[at.PLANES]

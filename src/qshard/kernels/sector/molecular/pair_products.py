@@ -78,7 +78,7 @@ class _ProductEmitter:
         return [[builder.load(total) for total in own_sums] for own_sums in sums]
 
 
-@instruction(types.void, *[ARRAY] * 7, *[types.int64] * 7)
+@instruction(types.void, *[ARRAY] * 7, *[types.int64] * 8)
 def multiply_pairs(
     builder: Any,
     x: Any,
@@ -94,12 +94,13 @@ def multiply_pairs(
     end: Any,
     first_target: Any,
     targets: Any,
+    first_odd_target: Any,
     is_imaginary: Any,
 ) -> None:
     """y[target] += weights[target, source] * x[source], for some `targets` of the `members`.
 
-    Members from `middle` on are odd, and count negative as sources and as targets. `weights` has
-    `pairs` columns, and may stand for i times itself. Each result also goes into `energy`, times
+    Sources from `middle` on are odd, and count negative, as odd targets do. `weights` has `pairs`
+    columns, and may stand for i times itself. Each result also goes into `energy`, times
     x[target]. Meanwhile half a row of `ahead` is prefetched for each of the `coming` members.
     """
     emitter = _ProductEmitter(builder, x, members, [first, middle, end], ahead, coming)
@@ -119,7 +120,7 @@ def multiply_pairs(
                 shift, negates = (turn, zero) if vector < 2 else (builder.neg(turn), is_imaginary)
                 own_energy = emitter.load(energy, zero, vector)
                 for index, total in zip(indices, sums, strict=True):
-                    is_odd = builder.zext(builder.icmp_signed(">=", index, middle), _I64)
+                    is_odd = builder.zext(builder.icmp_signed(">=", index, first_odd_target), _I64)
                     total = _negated(builder, total, builder.xor(is_odd, negates))
                     place = builder.add(emitter.member(index)[0], shift)
                     own_energy = emitter.fma(total, emitter.load(x, place, vector), own_energy)

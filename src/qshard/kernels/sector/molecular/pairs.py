@@ -260,6 +260,7 @@ def _multiply(tables: PairTables, scratch: _PairScratch, batch: int) -> None:
                     count,
                     target,
                     targets,
+                    count,
                     part,
                 )
                 calls += 1

@@ -6,7 +6,7 @@ They apply the signs of the mode order with the panel's side first.
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.bits import trailing_zeros
+from qshard.kernels.bits import bit_count, deposit, trailing_zeros
 from qshard.kernels.sector.molecular import same_tables as at
 from qshard.kernels.sector.molecular.lanes import (
     combine,
@@ -22,7 +22,7 @@ from qshard.kernels.sector.molecular.same_tables import SameSpinTables
 from qshard.kernels.vector import LANES, load, negate_lanes, prefetch, splat, store
 from qshard.numerics.jit import inlined, kernel
 
-WORDS = 64
+WORDS = 96
 """The integers of scratch memory that a copy needs."""
 _BATCH = 64
 SPARE_DOUBLES = _BATCH * PANEL_ROW
@@ -42,19 +42,36 @@ def _vector_of(tables: SameSpinTables, piece: Ints, vector: int) -> tuple[int, i
 
 
 @inlined
-def _find_signs(tables: SameSpinTables, piece: Ints, first: int, odd: Ints) -> tuple[int, int]:
-    """The side's string number `first`, and the lanes in which it changes sign."""
-    bits, other_bits = tables.format[at.BITS], tables.format[at.OTHER_BITS]
-    every, ones = (1 << other_bits) - 1, piece[at.OTHER_ONES]
-    other = unrank(tables.binomials, every, other_bits, ones, piece[at.FIRST_LANE])
+def _find_signs(
+    tables: SameSpinTables, piece: Ints, first: int, odd: Ints, numbers: Ints
+) -> tuple[int, int]:
+    """The side's string number `first`, and the lanes in which it changes sign.
+
+    `numbers` gets that of each lane's string of the other side.
+    """
+    bits, fixed, value = tables.format[at.BITS], tables.format[at.FIXED], tables.format[at.VALUE]
+    free = ((1 << tables.format[at.OTHER_BITS]) - 1) & ~fixed
+    free_bits, ones = bit_count(free), piece[at.OTHER_ONES] - bit_count(value)
+    within = unrank(tables.binomials, (1 << free_bits) - 1, free_bits, ones, piece[at.FIRST_LANE])
     planes = 1 if tables.format[at.PLANES] == 1 else 1 | (1 << (PANEL_ROW // 2))
     odd[:] = 0
     for lane in range(piece[at.LIVE]):
+        other = value | deposit(within, free) if fixed else within
+        numbers[lane] = _number_of(tables, other) if fixed else piece[at.FIRST_LANE] + lane
         occupied = piece[at.OTHER_PREFIX] | combine(tables.other_masks, other)
         note_signs(odd, tables.axes, occupied, planes << lane)
-        other = next_string(other)
+        within = next_string(within)
     string = unrank(tables.binomials, (1 << bits) - 1, bits, piece[at.ONES], first)
     return string, combine(odd, string | (piece[at.PREFIX] << bits))
+
+
+@inlined
+def _number_of(tables: SameSpinTables, string: int) -> int:
+    number = 0
+    for ones in range(1, bit_count(string) + 1):
+        number += tables.binomials[trailing_zeros(string), ones]
+        string &= string - 1
+    return number
 
 
 @inlined
@@ -68,14 +85,13 @@ def _advance(odd: Ints, string: int, signs: int) -> tuple[int, int]:
 
 
 @inlined
-def _find_starts(tables: SameSpinTables, piece: Ints, starts: Ints) -> None:
+def _find_starts(tables: SameSpinTables, piece: Ints, numbers: Ints, starts: Ints) -> None:
     """Of each lane's row of the matrix. An idle lane repeats another."""
     for vector in range(PANEL_ROW // LANES):
         offset, first, live = _vector_of(tables, piece, vector)
         for lane in range(LANES):
-            starts[vector * LANES + lane] = (
-                offset + (first + lane * (lane < live)) * piece[at.WIDTH]
-            )
+            row = numbers[first - piece[at.FIRST_LANE] + lane * (lane < live)]
+            starts[vector * LANES + lane] = offset + row * piece[at.WIDTH]
 
 
 @inlined
@@ -99,9 +115,9 @@ def gather_piece(
     first, end = _bounds(tables, piece, chunk)
     if first >= end:
         return
-    odd, starts, width = words[:PANEL_ROW], words[PANEL_ROW:WORDS], piece[at.WIDTH]
-    string, signs = _find_signs(tables, piece, first, odd)
-    _find_starts(tables, piece, starts)
+    odd, starts, numbers = words[:PANEL_ROW], words[PANEL_ROW:], words[2 * PANEL_ROW :]
+    (string, signs), width = _find_signs(tables, piece, first, odd, numbers), piece[at.WIDTH]
+    _find_starts(tables, piece, numbers, starts)
     x = buffer[piece[at.SOURCE] :]
     for batch in range(first, end, _BATCH):
         count = min(_BATCH, end - batch)
@@ -144,9 +160,9 @@ def scatter_piece(
     first, end = _bounds(tables, piece, chunk)
     if first >= end:
         return
-    odd, starts, width = words[:PANEL_ROW], words[PANEL_ROW:WORDS], piece[at.WIDTH]
-    string, signs = _find_signs(tables, piece, first, odd)
-    _find_starts(tables, piece, starts)
+    odd, starts, numbers = words[:PANEL_ROW], words[PANEL_ROW:], words[2 * PANEL_ROW :]
+    (string, signs), width = _find_signs(tables, piece, first, odd, numbers), piece[at.WIDTH]
+    _find_starts(tables, piece, numbers, starts)
     y, adds = buffer[piece[at.SOURCE] :], not tables.format[at.OVERWRITES]
     for batch in range(first, end, _BATCH):
         count = min(_BATCH, end - batch)

@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.arrays import Floats, Ints
+from qshard.kernels.bits import deposit
 from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES, close_totals
 from qshard.kernels.sector.molecular import same_tables as at
 from qshard.kernels.sector.molecular.lanes import add_lanes, next_string
@@ -26,12 +27,18 @@ from qshard.kernels.sector.molecular.same_pieces import (
 )
 from qshard.kernels.sector.molecular.same_tables import SameSpinTables
 from qshard.kernels.team import fetch_add, finish, take, wait_for, wait_until
+from qshard.kernels.vector import LANES, load, store
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.jit import entry, inlined, kernel
 
 _MOST_PAIRS = 480
-_LIST = 2 * _MOST_PAIRS * (MEMBER + 1)
-"""Room for the even and odd members of every class, and then for where each of those ends."""
+_COPIES = 2 * _MOST_PAIRS
+"""A list has room for the even and odd members of every class, and from here on for copies."""
+_ENDS = MEMBER * (_COPIES + at.MOST_SOURCES) + LANES
+"""For each class, where its even members end, and its odd ones."""
+_SOURCES = _ENDS + 2 * _MOST_PAIRS
+"""For each class, where its sources start, where the odd ones do, and where they end."""
+_LIST = _SOURCES + 3 * _MOST_PAIRS
 _WORDS_AT = TOTALS_DOUBLES
 _LISTS_AT = _WORDS_AT + 2 * WORDS
 _SUMS_AT = _LISTS_AT + 2 * _LIST
@@ -153,17 +160,21 @@ def _multiply(
     y, starts, pairs = x[results:], tables.class_starts, tables.weights.shape[2]
     words, lists, energy = scratch.words, scratch.lists, scratch.sums
     core, own, coming = group[at.FIRST_CORE], lists[:_LIST], lists[_LIST:]
+    tile_orbitals = tables.format[at.TILE]
+    is_whole = tile_orbitals & (tile_orbitals + 1) == 0
     for step in range(group[at.CORES] + 1):
         if step < group[at.CORES]:
-            _list_members(tables, core, panel, words, coming)
+            occupied = group[at.SPECTATORS] | (core if is_whole else deposit(core, tile_orbitals))
+            _list_members(tables, occupied, panel, words, coming)
+            _list_sources(tables, coming)
             core = next_string(core)
         for number in range(len(starts) if step else 0):
-            middle, ends = starts[number], 2 * _MOST_PAIRS * MEMBER + 2 * number
-            first, end = own[ends] + 1, own[ends + 1]
-            target, tiles = first, (end - first + MAX_TARGETS - 1) // MAX_TARGETS
+            first, middle, end = own[_SOURCES + 3 * number :][:3]
+            target, stop = own[_ENDS + 2 * number] + 1, own[_ENDS + 2 * number + 1]
+            tiles = (stop - target + MAX_TARGETS - 1) // MAX_TARGETS if first < end else 0
             for tile in range(tiles):
-                targets = min(MAX_TARGETS, (end - target + 1) >> (tile == tiles - 2))
-                targets = min(targets, end - target)
+                targets = min(MAX_TARGETS, (stop - target + 1) >> (tile == tiles - 2))
+                targets = min(targets, stop - target)
                 ahead = x[((tile >> 1) & 1) * results + (tile & 1) * (PANEL_ROW // 2) :]
                 for part in range(len(tables.weights)):
                     weights = tables.weights[part]
@@ -181,6 +192,7 @@ def _multiply(
                         end,
                         target,
                         targets,
+                        starts[number],
                         part,
                     )
                 target += targets
@@ -197,7 +209,7 @@ def _list_members(
     Adding the core's empty orbitals number i and j, which are p and q, gives the sign
     (-1)^(i + j + p + q). The weights include p + q, and i + j makes a member even or odd.
     """
-    ends, binomials = members[2 * _MOST_PAIRS * MEMBER :], tables.binomials
+    ends, binomials = members[_ENDS:], tables.binomials
     for number in range(len(tables.class_starts)):
         ends[2 * number] = tables.class_starts[number] - 1
         ends[2 * number + 1] = tables.class_starts[number]
@@ -206,7 +218,7 @@ def _list_members(
             _append(tables, panel, members, string, string, 0)
         return
     # A member's rank is the sum of one part that depends on p and one that depends on q.
-    orbitals, lower, upper = words[:32], words[32:64], words[64:96]
+    orbitals, lower, upper, empties_below = words[:32], words[32:64], words[64:96], words[96:]
     below = between = above = ones = empty = 0
     for orbital in range(tables.format[at.ORBITALS]):
         row, is_full = binomials[np.uint64(orbital)], (core >> orbital) & 1
@@ -214,19 +226,50 @@ def _list_members(
         orbitals[np.uint64(empty)] = orbital
         lower[np.uint64(empty)] = below + first - between
         upper[np.uint64(empty)] = between + second - above
+        empties_below[np.uint64(empty)] = orbital - ones
         below, between = below + is_full * first, between + is_full * second
-        above, ones, empty = above + is_full * third, ones + is_full, empty + 1 - is_full
+        above, ones = above + is_full * third, ones + is_full
+        empty += ((tables.format[at.TILE] & ~core) >> orbital) & 1
     for j in range(1, empty):
         rank, pair = above + upper[j], (orbitals[j] * (orbitals[j] - 1)) >> 1
         for i in range(j):
-            _append(tables, panel, members, rank + lower[i], pair + orbitals[i], (i + j) & 1)
+            is_odd = (empties_below[i] + empties_below[j]) & 1
+            _append(tables, panel, members, rank + lower[i], pair + orbitals[i], is_odd)
+
+
+@inlined
+def _list_sources(tables: SameSpinTables, members: Ints) -> None:
+    """Those that are in several classes are copied together: the even ones, and then the odd."""
+    end, starts, ends = _COPIES, tables.class_starts, members[_ENDS:]
+    for number, row in enumerate(tables.class_sources):
+        bounds = members[_SOURCES + 3 * number :]
+        if row[0] == 1:
+            only = row[1]
+            bounds[0], bounds[1], bounds[2] = ends[2 * only] + 1, starts[only], ends[2 * only + 1]
+            continue
+        bounds[0] = end
+        for other in row[1 : 1 + row[0] * (ends[2 * number] + 1 < ends[2 * number + 1])]:
+            end = _copy_members(members, ends[2 * other] + 1, starts[other], end)
+        bounds[1] = end
+        for other in row[1 : 1 + row[0] * (ends[2 * number] + 1 < ends[2 * number + 1])]:
+            end = _copy_members(members, starts[other], ends[2 * other + 1], end)
+        bounds[2] = end
+
+
+@inlined
+def _copy_members(members: Ints, first: int, stop: int, to: int) -> int:
+    """Four at a time, so that few branches depend on the count. Returns where the copies end."""
+    doubles = members.view(np.float64)
+    for place in range(0, MEMBER * (stop - first), LANES):
+        store(doubles, MEMBER * to + place, load(doubles, MEMBER * first + place))
+    return to + stop - first
 
 
 @inlined
 def _append(
     tables: SameSpinTables, panel: Ints, members: Ints, rank: int, pair: int, is_odd: int
 ) -> None:
-    end = np.uint64(2 * _MOST_PAIRS * MEMBER + 2 * tables.pair_classes[np.uint64(pair)] + is_odd)
+    end = np.uint64(_ENDS + 2 * tables.pair_classes[np.uint64(pair)] + is_odd)
     index, place = members[end], tables.places[np.uint64(rank)]
     members[end] = index + 2 * is_odd - 1
     start = panel[np.uint64(place & ((1 << at.PREFIX_BITS) - 1))]

@@ -7,7 +7,8 @@
 | Round | The panels that are in memory together |
 | Core | A string with two electrons fewer. Its *members* are the strings that hold it |
 | Group | The cores that agree in all but the lowest orbitals. One thread takes it, in one panel |
-| Class | Pairs of orbitals that have weights only with each other, as symmetry makes them |
+| Class | Pairs of orbitals that are multiplied with the same other pairs, their *sources* |
+| Tile | The orbitals that the pass moves electrons among. The others are *spectators* |
 """
 
 from typing import NamedTuple
@@ -19,13 +20,19 @@ GATHER, MULTIPLY, SCATTER = range(3)
 
 STRINGS_A_TICKET = 1024
 PREFIX_BITS = 16
+MOST_SOURCES = 2048
+"""Of all classes together."""
 
 # Entries of `format`. The side has local BITS, and CHUNKS tickets hold its largest piece.
 ON_ROWS, PLANES, ORBITALS, ELECTRONS, BITS, OTHER_BITS, CHUNKS, OVERWRITES = range(8)
+# The TILE is a mask of orbitals. Lanes count only the other side's strings that have VALUE in the
+# local bits FIXED, which only the rows may have.
+TILE, FIXED, VALUE, FORMAT_WORDS = range(8, 12)
 
 # Columns of `groups`, in the order in which their results are added. A group's first core is
-# followed by those that have its electrons elsewhere in the lowest orbitals.
-FIRST_CORE, CORES, FIRST_EARLIER, END_EARLIER = range(4)
+# followed by those that have its electrons elsewhere in the lowest orbitals. It is given in the
+# bits of the tile, and SPECTATORS is a mask of orbitals.
+FIRST_CORE, CORES, FIRST_EARLIER, END_EARLIER, SPECTATORS = range(5)
 
 # Columns of `rounds`.
 FIRST_PIECE, END_PIECE, FIRST_PANEL, END_PANEL = range(4)
@@ -51,6 +58,8 @@ class SameSpinTables(NamedTuple):
     pair_classes: Ints
     class_starts: Ints
     """Where the list of a core's members has room for each class's even and odd ones."""
+    class_sources: Ints
+    """For each class: how many classes its sources are in, and then those."""
     weights: Floats
     rounds: Ints
     pieces: Ints
@@ -60,5 +69,5 @@ class SameSpinTables(NamedTuple):
 
 TABLES_TYPE = (
     "Tuple((i8[::1], i8[::1], i8[::1], i8[:, ::1], i8[::1], i8[:, ::1], i8[::1], i8[::1], i8[::1],"
-    " f8[:, :, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1]))"
+    " i8[:, ::1], f8[:, :, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1]))"
 )

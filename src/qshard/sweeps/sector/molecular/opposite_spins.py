@@ -36,7 +36,6 @@ class OppositeSpinSweep:
         by_pass = [int(each * (len(work.psi) >> part.bits)) for each in self._work[passes]]
         threads = min(1 + sum(by_pass) // WORK_FOR_A_THREAD, work.team.size)
         ticket_work = 1 + sum(by_pass) // (len(by_pass) * threads * _TICKETS_A_THREAD)
-        column_bits = self._binding.format.column_bits
         work.team.run(
             apply_opposite_spins,
             work.team.scratch(self.scratch_doubles),
@@ -45,8 +44,8 @@ class OppositeSpinSweep:
             ticket_work if threads > 1 else 1 << 62,
             work.psi,
             work.psi[:0] if work.lam is None else work.lam,
-            part.fixed >> column_bits,
-            part.value >> column_bits,
+            part.fixed,
+            part.value,
             work.energy_sum,
             work.lam_sum,
             threads=threads,

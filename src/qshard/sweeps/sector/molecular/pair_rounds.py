@@ -71,10 +71,10 @@ class JobDealer:
         earlier[order[1:]] = follows * (1 + order[:-1] // added.shape[1])
         return Jobs(cores, added, starts, earlier.reshape(added.shape))
 
-    def rounds(self, rank: int) -> list[PairRound]:
+    def rounds(self, rank: int, overlaps: bool) -> list[PairRound]:
         ownership, jobs = self._binding.ownership, self._cores.row_cores
         ranks = ownership.ranks
-        step = ranks * borrowed_rows(ownership, self._cores).items_a_round
+        step = ranks * borrowed_rows(ownership, self._cores, overlaps).items_a_round
         pieces = self._pieces(rank, lambda jobs, owners: (jobs % ranks == rank) | (owners == rank))
         pieces = pieces[np.argsort(pieces[:, _JOB], kind="stable")]
         firsts = range(0, jobs, step)

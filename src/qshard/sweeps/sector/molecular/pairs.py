@@ -59,7 +59,7 @@ class _PairProduct:
 
     def run(self, work: Workspace) -> None:
         if self._local_jobs is None:
-            self._stream(work, self._rounds(work.rank))
+            self._stream(work, self._rounds(work.rank, work.overlaps))
         else:
             scratches = work.team.scratch(self.scratch_doubles)
             self._multiply(work, scratches, self._local_jobs, work.psi, work.lam)

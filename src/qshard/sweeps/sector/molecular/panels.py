@@ -12,8 +12,10 @@ from qshard.arrays import Ints
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.kernels.sector.molecular.same_tables import PREFIX_BITS
 from qshard.numerics.bit_tables import deposit_bits
+from qshard.placement.streaming import Borrowing, borrowed_panels
 from qshard.state.layout import mask_of, members_of
 from qshard.state.sector_format import Matrix
+from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.borrowing import Transfer
@@ -79,32 +81,38 @@ class PanelSchedule(NamedTuple):
 class PanelDealer:
     """Deals out the panels of the matrices that have a given number of electrons on one side.
 
-    If that side has no global bits, each panel stays with its owner. Otherwise they go to all
-    ranks in turn, in an order that takes about the same share of every shard in each round.
+    If that side has no global bits, or a panel holds only one `prefix` of it, each panel stays with
+    its owner. Otherwise they go to all ranks in turn, in an order that takes about the same share
+    of every shard in each round.
     """
 
-    def __init__(self, binding: Binding, on_rows: bool, electrons: int) -> None:
+    def __init__(
+        self, binding: Binding, on_rows: bool, electrons: int, prefix: int | None = None
+    ) -> None:
         sides = bound_sides(binding)
         self._binding, self._on_rows, self._electrons = binding, on_rows, electrons
         self._side, self._other = sides[on_rows], sides[not on_rows]
-        self._prefixes = self._side.prefixes(electrons)
-        self.is_streamed = bool(self._side.global_axes) and binding.ownership.ranks > 1
-        orbitals = len(self._side.local_axes) + len(self._side.global_axes)
-        self.panel_doubles = PANEL_ROW * comb(orbitals, electrons)
+        self._prefixes = self._side.prefixes(electrons) if prefix is None else [prefix]
+        is_spread = prefix is None and bool(self._side.global_axes)
+        self.is_streamed = is_spread and binding.ownership.ranks > 1
+        self.panel_doubles = sum(map(self._doubles, self._prefixes))
+        self.longest_piece = max(map(self._doubles, self._prefixes)) // PANEL_ROW
 
-    def schedule(self, rank: int, panels_a_round: int) -> PanelSchedule:
+    def borrowing(self, overlaps: bool) -> Borrowing:
+        return borrowed_panels(self._binding.ownership, self._on_rows, self._electrons, overlaps)
+
+    def schedule(self, rank: int, panels_a_round: int, part: Slice = WHOLE) -> PanelSchedule:
+        """The slice is given in the local bits of the other side."""
         ownership = self._binding.ownership
         owners = np.repeat(np.arange(ownership.ranks), np.diff(ownership.bounds))
         self._owners = owners[self._binding.format.shard_of_prefix].tolist()
         self._matrices: dict[tuple[int, int], list[Matrix]] = defaultdict(list)
         for each in ownership.matrices_of(rank):
-            ones, other_ones = self._ones(each)
-            if ones + self._side.prefix_of(each).bit_count() == self._electrons:
+            (ones, other_ones), prefix = self._ones(each), self._side.prefix_of(each)
+            if ones + prefix.bit_count() == self._electrons and prefix in self._prefixes:
                 self._matrices[self._other.prefix_of(each), other_ones].append(each)
-        panels = self._panels()
+        panels = self._panels(part)
         workers = range(ownership.ranks) if self.is_streamed else [rank]
-        if not self.is_streamed:
-            panels = [each for each in panels if each[:2] in self._matrices]
         count = -(-len(panels) // (len(workers) * panels_a_round))
         step = len(workers) * -(-len(panels) // (len(workers) * max(1, count)))
         rounds, pieces, starts, transfers = [], list[tuple[int, ...]](), list[list[int]](), []
@@ -128,16 +136,19 @@ class PanelDealer:
             return matrix.row_ones, matrix.column_ones
         return matrix.column_ones, matrix.row_ones
 
-    def _panels(self) -> list[_Panel]:
+    def _panels(self, part: Slice) -> list[_Panel]:
         shard_format, room = self._binding.format, PANEL_ROW // self._binding.format.planes
         counts = shard_format.counts if self._on_rows else [k[::-1] for k in shard_format.counts]
+        free_bits = len(self._other.local_axes) - part.bits
         panels = [
             ((first + room / 2) / lanes, _Panel(prefix, ones, first, min(room, lanes - first)))
             for own, other in counts
             if own == self._electrons
             for prefix in self._other.prefixes(other)
             for ones in [other - prefix.bit_count()]
-            for lanes in [comb(len(self._other.local_axes), ones)]
+            if self.is_streamed or (prefix, ones) in self._matrices
+            if ones >= part.value.bit_count()
+            for lanes in [comb(free_bits, ones - part.value.bit_count())]
             for first in range(0, lanes, room)
         ]
         return [panel for _, panel in sorted(panels)]

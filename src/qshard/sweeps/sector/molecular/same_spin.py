@@ -1,16 +1,19 @@
 """The kernel calls and exchanges that apply all terms within one spin."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache
 from math import ceil, comb
 
 import numpy as np
 
-from qshard.arithmetic.sector_molecular import SameSpinPass
+from qshard.arithmetic.sector_molecular import LocalSpinPass, SameSpinPass
+from qshard.arrays import Ints
 from qshard.kernels.sector.molecular import same_tables as at
 from qshard.kernels.sector.molecular.same_spin import SCRATCH_DOUBLES, apply_same_spin
 from qshard.kernels.state.sums import clear
-from qshard.placement.streaming import Results, borrowed_panels, local_panels
+from qshard.numerics.bit_tables import deposit_bits
+from qshard.placement.streaming import Results, local_panels
+from qshard.state.layout import bits_of, mask_of, members_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.sector.binding import Binding
@@ -18,7 +21,14 @@ from qshard.sweeps.sector.borrowing import RoundMemory, TeamMemory, borrow, team
 from qshard.sweeps.sector.molecular.opposite_spins import WORK_FOR_A_THREAD
 from qshard.sweeps.sector.molecular.opposite_tables import BINOMIALS
 from qshard.sweeps.sector.molecular.panels import PanelDealer, PanelSchedule, bound_sides
-from qshard.sweeps.sector.molecular.same_tables import order_cores, weights_of
+from qshard.sweeps.sector.molecular.same_tables import (
+    CoreOrder,
+    Weights,
+    local_weights_of,
+    order_cores,
+    order_cores_beside,
+    weights_of,
+)
 from qshard.sweeps.workspace import ALL_PASSES, Sweep, Workspace
 
 _GROUPS_A_THREAD = 1.5
@@ -27,73 +37,103 @@ _LEAST_BUSY = 0.8
 """Threads take whole streamed panels only if that keeps this share of them busy."""
 
 
-def bind_same_spin(passes: Sequence[SameSpinPass], binding: Binding) -> Sweep:
+def bind_same_spin(passes: Sequence[SameSpinPass | LocalSpinPass], binding: Binding) -> Sweep:
     return Chain(SameSpinSweep(each, binding) for each in passes)
 
 
 class SameSpinSweep:
-    """One same-spin pass, bound to a layout. It is never sliced."""
+    """One pass within one spin, bound to a layout. If that is the columns', rows can slice it."""
 
     length = 1
     scratch_doubles = SCRATCH_DOUBLES
 
-    def __init__(self, each: SameSpinPass, binding: Binding) -> None:
-        counts = sorted({pair[not each.on_rows] for pair in binding.format.counts})
-        self._products = [_Product(each, binding, electrons) for electrons in counts]
+    def __init__(self, each: SameSpinPass | LocalSpinPass, binding: Binding) -> None:
+        self._column_bits = binding.format.column_bits
+        self._products = [
+            product
+            for electrons in sorted({pair[not each.on_rows] for pair in binding.format.counts})
+            for product in _products(each, binding, electrons)
+        ]
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
-        assert part == WHOLE
+        rows = Slice(part.fixed >> self._column_bits, part.value >> self._column_bits)
+        assert rows.bits == part.bits
         for product in self._products:
-            product.run(work)
+            product.run(work, rows)
+
+
+def _products(
+    each: SameSpinPass | LocalSpinPass, binding: Binding, electrons: int
+) -> Iterator["_Product"]:
+    """A local pass has one for each prefix of its side, whose axes are all spectators."""
+    side, other = bound_sides(binding)[:: -1 if each.on_rows else 1]
+    axes, header = sorted(side.local_axes + side.global_axes), np.zeros(at.FORMAT_WORDS, np.int64)
+    header[at.ON_ROWS], header[at.PLANES] = each.on_rows, binding.format.planes
+    header[at.ORBITALS], header[at.ELECTRONS] = len(axes), electrons
+    header[at.BITS], header[at.OTHER_BITS] = len(side.local_axes), len(other.local_axes)
+    header[at.OVERWRITES], header[at.TILE] = each.overwrites, (1 << len(axes)) - 1
+    strings = (
+        np.array(side.local_axes + side.global_axes, np.int64),
+        1 << np.array(other.local_axes, np.int64),
+        BINOMIALS,
+        side.places(electrons),
+    )
+    if isinstance(each, SameSpinPass):
+        dealer, order = (
+            PanelDealer(binding, each.on_rows, electrons),
+            order_cores(len(axes), electrons),
+        )
+        yield _Product(header, strings, order, weights_of(each, electrons), dealer)
+        return
+    header[at.TILE] = tile = bits_of(int(np.bitwise_or.reduce(each.pairs)), tuple(axes))
+    local = [axes.index(axis) for axis in side.local_axes if not (tile >> axes.index(axis)) & 1]
+    spectators, weights = (
+        deposit_bits(np.arange(1 << len(local)), local),
+        local_weights_of(each, axes),
+    )
+    for prefix in side.prefixes(electrons):
+        top = mask_of(axes.index(side.global_axes[bit]) for bit in members_of(prefix))
+        order = order_cores_beside(tile, spectators | top, electrons)
+        dealer = PanelDealer(binding, each.on_rows, electrons, prefix)
+        yield _Product(header, strings, order, weights, dealer)
 
 
 class _Product:
-    """The pass on the matrices that have one number of electrons on its side."""
+    """The pass on the panels of one dealer."""
 
-    def __init__(self, each: SameSpinPass, binding: Binding, electrons: int) -> None:
-        sides = bound_sides(binding)
-        side, other = sides[each.on_rows], sides[not each.on_rows]
-        orbitals, bits = each.one_body.shape[1], len(side.local_axes)
-        weights, order = weights_of(each, electrons), order_cores(orbitals, electrons)
-        longest = max(comb(bits, electrons - k.bit_count()) for k in side.prefixes(electrons))
-        header = np.zeros(8, np.int64)
-        header[at.ON_ROWS], header[at.PLANES] = each.on_rows, binding.format.planes
-        header[at.ORBITALS], header[at.ELECTRONS] = orbitals, electrons
-        header[at.BITS], header[at.OTHER_BITS] = bits, len(other.local_axes)
-        header[at.CHUNKS] = -(-longest // at.STRINGS_A_TICKET)
-        header[at.OVERWRITES] = each.overwrites
-        self._tables = (
-            header,
-            np.array(side.local_axes + side.global_axes, np.int64),
-            1 << np.array(other.local_axes, np.int64),
-            BINOMIALS,
-            side.places(electrons),
-            order.groups,
-            order.earlier,
-            weights.pair_classes,
-            weights.class_starts,
-            weights.values,
-        )
-        self._order, self._dealer = order, PanelDealer(binding, each.on_rows, electrons)
-        self._borrowing = borrowed_panels(binding.ownership, each.on_rows, electrons)
-        self._schedule = cache(self._dealer.schedule)
+    def __init__(
+        self,
+        header: Ints,
+        strings: tuple[Ints, ...],
+        order: CoreOrder,
+        weights: Weights,
+        dealer: PanelDealer,
+    ) -> None:
+        self._header, self._order, self._dealer = header.copy(), order, dealer
+        self._header[at.CHUNKS] = -(-dealer.longest_piece // at.STRINGS_A_TICKET)
+        self._tables = *strings, order.groups, order.earlier, *weights
+        self._schedule = cache(dealer.schedule)
+        orbitals, electrons = header[[at.ORBITALS, at.ELECTRONS]].tolist()
         products = comb(electrons, 2) * comb(orbitals - electrons + 2, 2) * len(weights.values)
-        self._panel_work = int(self._dealer.panel_doubles * (40 + products * weights.density))
+        self._panel_work = int(dealer.panel_doubles * (40 + products * weights.density))
 
-    def run(self, work: Workspace) -> None:
+    def run(self, work: Workspace, part: Slice) -> None:
         size, panel_doubles = work.team.size, self._dealer.panel_doubles
         together = 0 if size == 1 else ceil(_GROUPS_A_THREAD * size / self._order.parallelism)
         if self._dealer.is_streamed:
-            panels = self._borrowing.items_a_round
+            assert part == WHOLE
+            panels = self._dealer.borrowing(work.overlaps).items_a_round
             self._stream(work, self._schedule(work.rank, panels), together)
             return
         panels = local_panels(size, panel_doubles)
         is_private = panels == size
-        schedule = self._schedule(work.rank, 1 if is_private else panels)
+        schedule = self._schedule(work.rank, 1 if is_private else panels, part)
+        if not len(schedule.rounds):
+            return
         results = schedule.most_panels * panel_doubles
         memory = team_memory(work.team, SCRATCH_DOUBLES, size if is_private else 1, 2 * results)
         stages = at.GATHER, at.MULTIPLY if work.lam is None else at.SCATTER
-        self._call(work, schedule, memory, results, 0 if is_private else together, stages)
+        self._call(work, schedule, memory, results, 0 if is_private else together, stages, part)
 
     def _stream(self, work: Workspace, schedule: PanelSchedule, together: int) -> None:
         size, panels = work.team.size, schedule.most_panels
@@ -128,14 +168,16 @@ class _Product:
         results: int,
         together: int,
         stages: tuple[int, int],
+        part: Slice = WHOLE,
     ) -> None:
         """From the first of the `stages` to the last, in each round."""
-        panels = schedule.most_panels
+        panels, header = schedule.most_panels, self._header.copy()
+        header[[at.FIXED, at.VALUE]] = part
         multiply_adds = len(schedule.rounds) * panels * self._panel_work
         work.team.run(
             apply_same_spin,
             memory.scratches,
-            (*self._tables, schedule.rounds, schedule.pieces, schedule.panels),
+            (header, *self._tables, schedule.rounds, schedule.pieces, schedule.panels),
             memory.buffers,
             results,
             np.zeros((panels, len(self._order.groups)), np.int64),

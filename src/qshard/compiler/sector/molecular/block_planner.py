@@ -1,0 +1,181 @@
+"""A molecule's passes by blocks of orbitals, along the quickest tour of layouts."""
+
+from collections.abc import Iterator, Sequence
+from heapq import nsmallest
+from itertools import product
+from operator import itemgetter
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.arithmetic.operator_passes import ClearPass
+from qshard.arithmetic.sector_molecular import (
+    LocalSpinPass,
+    MolecularPass,
+    OppositeSpinPass,
+    SameSpinPass,
+)
+from qshard.arrays import Floats, Ints
+from qshard.compiler.sector.molecular.blocks import (
+    BlockPair,
+    Covering,
+    avoided_stops,
+    coverings,
+    pairs_by_stop,
+)
+from qshard.compiler.sector.molecular.costs import SectorCostModel
+from qshard.compiler.sector.molecular.integrals import Integrals
+from qshard.compiler.sector.molecular.same_spin import SpinTerms
+from qshard.compiler.sector.molecular.stops import MolecularTour, molecular_tours
+from qshard.numerics.gf2 import union
+from qshard.state.layout import Shape, mask_of, members_of
+
+_HEADROOM_PENALTIES = 4.0, 1.15, 1.05, 1.0
+"""By the local bits that no tile needs. A plan that can use more ranks may be a little slower."""
+_CUT_SHARE = 1.0
+"""About so much is added to the time of a pair of blocks that must be cut."""
+_OPTIONS_TO_CUT = 12
+
+
+class PlannedTour(NamedTuple):
+    """What each stop of a tour applies."""
+
+    nanoseconds: float
+    tour: MolecularTour
+    pairs: list[list[BlockPair]]
+    spins: list[Sequence[SameSpinPass | LocalSpinPass | None]]
+    """For the columns and for the rows: the pass at each stop."""
+
+    @property
+    def last_stop(self) -> int:
+        used = zip(self.tour.stops, self.pairs, *self.spins, strict=True)
+        return [int(stop) for stop, *work in used if any(work)][-1]
+
+
+class BlockPlanner:
+    """For the terms between the spins, and the passes within each spin that go with them."""
+
+    def __init__(
+        self, integrals: Integrals, shape: Shape, spins: Sequence[SameSpinPass], vectors: int
+    ) -> None:
+        self._integrals, self._shape, self._spins, self._vectors = integrals, shape, spins, vectors
+        columns, rows = (
+            np.array(list(product(members_of(side.axes), repeat=2)), np.int64).reshape(-1, 2)
+            for side in shape.sides
+        )
+        in_rows, in_columns = np.nonzero(self._weights(rows, columns).any(axis=0))
+        self._axes = np.unique(_orbitals(rows)[in_rows] | _orbitals(columns)[in_columns])
+        self._columns, self._rows = columns[np.unique(in_columns)], rows[np.unique(in_rows)]
+        density = max(1, len(in_rows)) / max(1, len(self._rows) * len(self._columns))
+        self.costs = SectorCostModel(shape, density, len(integrals.one_body))
+
+    @property
+    def has_terms(self) -> bool:
+        return len(self._axes) > 0
+
+    def quickest(self, entry_global_mask: int) -> PlannedTour:
+        shape, home = self._shape, self._home(entry_global_mask)
+        assert shape.sector
+        terms, (counts, *others) = [], shape.sector.counts
+        if not others and min(counts) >= 2 and all(side.global_bits for side in shape.sides):
+            terms = [SpinTerms(each, shape, counts[not each.on_rows]) for each in self._spins]
+        same = np.concatenate([each.axes for each in terms]) if terms else None
+        tours = molecular_tours(self._axes, same, shape, home, closed=self._vectors == 2)
+        return min((self._plan(tour, terms, home) for tour in tours), key=itemgetter(0))
+
+    def passes(self, planned: PlannedTour) -> list[MolecularPass | ClearPass]:
+        """The pass within the rows cannot be sliced, so it stays away from the remaps."""
+        found: list[MolecularPass | ClearPass] = []
+        for stop, pairs, column, row in zip(
+            planned.tour.widened, planned.pairs, *planned.spins, strict=True
+        ):
+            opposite = [each for pair in pairs for each in self._opposite_spin_pass(pair)]
+            middle = len(opposite) // 2
+            own = [column, *opposite[:middle], row, *opposite[middle:]]
+            passes: list[MolecularPass | ClearPass] = [each for each in own if each]
+            if not found:  # The moves that the first block needs come while lam is not in use.
+                first = replace(column, overwrites=True) if column else ClearPass(tile=0)
+                lowest = opposite[0].lowest if opposite else ()
+                first = replace(first, tile=first.tile | mask_of(lowest), lowest=lowest)
+                passes = [first, *passes[bool(column) :]] if passes else []
+            free = stop & ~union(each.tile for each in passes)
+            found += [replace(each, global_axes=free) for each in passes]
+        return found
+
+    def _home(self, entry_global_mask: int) -> int:
+        """The entry's global axes, filled up with the highest ones if it leaves a choice."""
+        return mask_of(
+            axis
+            for side in self._shape.sides
+            for axis in sorted(members_of(side.axes), key=lambda k: (entry_global_mask >> k) & 1)[
+                side.local_bits :
+            ]
+        )
+
+    def _plan(self, tour: MolecularTour, terms: Sequence[SpinTerms], home: int) -> PlannedTour:
+        spins: list[Sequence[SameSpinPass | LocalSpinPass | None]]
+        if tour.holds_spins:  # Most of one spin is done in the first stops, and of the other last.
+            local = list(terms[0].passes(tour.widened)), list(terms[1].passes(tour.widened[::-1]))
+            spins = [local[0], local[1][::-1]]
+            time = self.costs.of_local_spins(each for side in local for each in side if each)
+        else:
+            nothing = [None] * (len(tour.stops) - 1)
+            spins = [[self._spins[0], *nothing], [*nothing, self._spins[1]]]
+            time = self.costs.of_panels(self._vectors)
+        blocks_time, pairs = self._quickest_pairs(tour)
+        used = [stop for stop, *work in zip(tour.stops, pairs, *spins, strict=True) if any(work)]
+        time += blocks_time + self.costs.of_tour(used, home, self._vectors)
+        return PlannedTour(time, tour, pairs, spins)
+
+    def _quickest_pairs(self, tour: MolecularTour) -> tuple[float, list[list[BlockPair]]]:
+        """Only the options that look best before their blocks are cut to fit the stops are cut."""
+        stops = tour.widened if tour.holds_spins else tour.stops
+
+        def estimate(option: tuple[Covering, Covering]) -> float:
+            columns, rows = ([(k, avoided_stops(k, stops)) for k in each] for each in option)
+            misfits = [(c, r) for c, of_c in columns for r, of_r in rows if not of_c & of_r]
+            time = self.costs.of_pairs(product(*option)) + _CUT_SHARE * self.costs.of_pairs(misfits)
+            return time * self._penalty(option)
+
+        def planned(option: tuple[Covering, Covering]) -> tuple[float, list[list[BlockPair]]]:
+            by_stop = pairs_by_stop(*option, stops)
+            time = self.costs.of_pairs(pair for pairs in by_stop for pair in pairs)
+            time += self.costs.of_moves(by_stop, self._vectors)
+            return time * self._penalty(option), by_stop
+
+        columns, rows = (
+            coverings(np.unique(_orbitals(each)), side, tour.widened)
+            for each, side in zip((self._columns, self._rows), self._shape.sides, strict=True)
+        )
+        options = product(columns, rows)
+        return min(map(planned, nsmallest(_OPTIONS_TO_CUT, options, estimate)), key=itemgetter(0))
+
+    def _penalty(self, option: Sequence[Covering]) -> float:
+        widest = sum(max(block.axes.bit_count() for block in each) for each in option)
+        headroom = self._shape.qubits - self._shape.global_bits - widest
+        return _HEADROOM_PENALTIES[min(headroom, len(_HEADROOM_PENALTIES) - 1)]
+
+    def _opposite_spin_pass(self, pair: BlockPair) -> Iterator[OppositeSpinPass]:
+        """Unless it has no weights."""
+        column, row = pair
+        rows = self._rows[np.isin(_orbitals(self._rows), row.orbitals)]
+        columns = self._columns[np.isin(_orbitals(self._columns), column.orbitals)]
+        if (weights := self._weights(rows, columns)).any():
+            yield OppositeSpinPass(
+                tile=row.axes | column.axes,
+                lowest=members_of(column.axes),
+                row_excitations=rows,
+                column_excitations=columns,
+                weights=weights,
+            )
+
+    def _weights(self, rows: Ints, columns: Ints) -> Floats:
+        """p+ r q+ s is p+ q+ s r, if p and r are on one side and q and s on the other."""
+        (p, r), (q, s) = rows.T[:, :, None], columns.T
+        return np.ascontiguousarray(self._integrals.two_body[:, p, q, r, s])
+
+
+def _orbitals(excitations: Ints) -> Ints:
+    masks: Ints = np.bitwise_or.reduce(1 << excitations, axis=1)
+    return masks

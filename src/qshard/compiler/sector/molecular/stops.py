@@ -1,0 +1,67 @@
+"""The tours that are worth trying for a molecule's terms on a sector."""
+
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arrays import Ints
+from qshard.compiler.operators.tours import find_tour
+from qshard.numerics.gf2 import union
+from qshard.state.layout import Shape, members_of
+
+_LOCAL_BITS_OF_A_TERM = 4
+
+
+class MolecularTour(NamedTuple):
+    """The global axes of each stop."""
+
+    stops: list[int]
+    widened: list[int]
+    """With the axes that no stop needs shared out. Other rank counts may make those global."""
+    holds_spins: bool
+    """Whether it also holds the terms within each spin, so that no panel is borrowed."""
+
+
+def molecular_tours(
+    opposite: Ints, same: Ints | None, shape: Shape, home: int, closed: bool
+) -> Iterator[MolecularTour]:
+    """For the axes of the terms between the spins, and of those within one if a tour may hold them.
+
+    With global bits on one side, panels send less than the two further stops that would replace
+    them. With many on both, the product of a tour of each side is the shortest that is found.
+    """
+    columns, rows = (
+        find_tour(opposite & side.axes, [side], home & side.axes, closed=False)
+        for side in shape.sides
+    )
+    product = [c | r for k, c in enumerate(columns) for r in rows[:: -1 if k % 2 else 1]]
+    tours = [(product[:: -1 if closed else 1], opposite)]
+    if len(columns) > 1 and len(rows) > 1 and _has_room(shape, 3, 2):
+        joint = find_tour(opposite, shape.sides, home, closed=closed)
+        tours += [(joint, opposite)] if len(joint) < len(product) else []
+        if same is not None and _has_room(shape, 3.5, _LOCAL_BITS_OF_A_TERM):
+            every = np.concatenate([opposite, same])
+            tours.append((find_tour(every, shape.sides, home, closed=closed), every))
+    for stops, terms in tours:
+        yield MolecularTour(stops, _widened(stops, terms, shape), terms is not opposite)
+
+
+def _has_room(shape: Shape, times: float, local_bits: int) -> bool:
+    """Whether each side has so many times its global bits. With fewer, a search is in vain."""
+    return all(
+        times * side.global_bits <= side.axes.bit_count() and side.local_bits >= local_bits
+        for side in shape.sides
+    )
+
+
+def _widened(stops: Sequence[int], terms: Ints, shape: Shape) -> list[int]:
+    """Stops that agree on a side get the same axes there, if every term then still avoids one."""
+    widened = np.array(stops)
+    for side in shape.sides:
+        for axis in members_of(side.axes & ~union(stops)) if side.global_bits else ():
+            own = widened & side.axes
+            trial = widened | ((own == min(own.tolist(), key=int.bit_count)) << axis)
+            if (terms[:, None] & trial == 0).any(axis=1).all():
+                widened = trial
+    return [int(each) for each in widened]
