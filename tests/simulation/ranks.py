@@ -15,8 +15,10 @@ from msgspec.structs import replace
 from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
 from qshard.cluster.node.job_server_monitor import JobServerMonitor
 from qshard.cluster.protocol import orders
+from qshard.forecast.measured import RankProbe
 from qshard.optimizers.state import OptimizerState
-from qshard.rank.requests import Grow, Grown, Outcome, Report, Step
+from qshard.rank.queries import Values
+from qshard.rank.requests import Grow, Grown, Outcome, Probe, Report, Step
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.state import ShardRecord, file_name
@@ -184,6 +186,9 @@ class StandInJobServer(JobServerMonitor):
     def _finish(self):
         work, self._timer = self._work.popleft(), None
         request, grown = work.request, None
+        if isinstance(request, Probe):
+            self._answer_probe(work.ticket)
+            return
         if not isinstance(request, Step):
             point = request.params
         elif request.start or work.initial is not None:
@@ -207,6 +212,14 @@ class StandInJobServer(JobServerMonitor):
             self._report(rank, outcome, save_as) for rank in range(first, first + self._count)
         )
         self._hear(orders.Worked(work.ticket, tuple(reports)))
+        self._mesh.try_to_begin()
+
+    def _answer_probe(self, ticket):
+        rows = np.array([RankProbe(machine, 1, 1, 1e9, 1, 1, 1e-5, 1e-4) for machine in (0, 1)])
+        ranks = range(self.launch.first_rank, self.launch.first_rank + self._count)
+        outcome = Outcome(answers=(Values(rows),))
+        reports = (Report(rank, 0, {}, outcome=None if rank else outcome) for rank in ranks)
+        self._hear(orders.Worked(ticket, tuple(reports)))
         self._mesh.try_to_begin()
 
     def _report(self, rank, outcome, save_as):

@@ -53,7 +53,7 @@ class HardwareOptions:
     memory_gib: Annotated[
         float | None, _machines("Of one machine.", "4 a core, or with --ranks enough")
     ] = None
-    network_gbit: Annotated[float | None, _machines("Gbit/s that one machine sends.", 100)] = None
+    network_gbit: Annotated[float | None, _machines("Gbit/s that one machine sends.", 25)] = None
     round_trip_ms: Annotated[float | None, _machines("Between two idle machines.", 0.1)] = None
     core_speed: Annotated[
         float | None, _machines("Relative to the manual's reference core.", 1)

@@ -19,13 +19,11 @@ from qshard.compiler.splits import full_splits, promising_splits
 from qshard.compiler.storage import sector_shapes
 from qshard.errors import InputError
 from qshard.model.problem import Problem
-from qshard.placement.placement import cost, place
+from qshard.placement.placement import place, quickest
 from qshard.state.layout import MIN_SHARD_QUBITS, Layout, Shape
 from qshard.state.sector import Storage
 
 MAX_QUBITS = 50
-_WORTH_MORE_SHARDS = 1.03
-"""A plan with more global bits sends more, so it must be quicker by more than this."""
 
 
 class Planner:
@@ -78,10 +76,7 @@ class Planner:
         plans = list(map(self._plan, shapes))
         if len(plans) == 1:
             return plans[0]
-        costs = [cost(each, place(each, ranks)) for each in plans]
-        limit = _WORTH_MORE_SHARDS * min(costs)
-        close = (k for k, each in enumerate(costs) if each <= limit)
-        return plans[min(close, key=lambda k: (shapes[k].global_bits, costs[k]))]
+        return plans[quickest([(each, place(each, ranks)) for each in plans])]
 
     def _make_plan(self, shape: Shape) -> Plan:
         problem, circuit = self.problem, replace(self._own, conserved=self.circuit.conserved)

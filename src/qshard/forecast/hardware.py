@@ -3,7 +3,7 @@
 from msgspec import Struct
 
 from qshard.errors import InputError
-from qshard.placement.costs import Costs
+from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs
 
 
 class Hardware(Struct, frozen=True):
@@ -13,7 +13,7 @@ class Hardware(Struct, frozen=True):
     ranks_per_machine: int = 1
     memory_bytes: int | None = None
     """Of one machine."""
-    network_bytes_per_s: float = 12.5e9
+    network_bytes_per_s: float = PLANNED_BYTES_PER_S
     """What one machine sends in an all-to-all with plain sockets."""
     core_speed: float = 1.0
     """Relative to the core that the model was fitted on; see docs/reference/capacity.md."""
@@ -42,6 +42,9 @@ class Hardware(Struct, frozen=True):
 
     @property
     def costs(self) -> Costs:
+        """Unless a network is described or measured, a job is placed as it was planned."""
+        if self.network_bytes_per_s == PLANNED_BYTES_PER_S:
+            return PLANNED
         together = self.ranks_per_machine
         cores = together * self.cores_for_each(together) * self.core_speed
         return Costs.of_machine(cores, self.network_bytes_per_s, self.core_s_per_byte)

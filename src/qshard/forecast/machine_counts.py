@@ -23,7 +23,9 @@ def fitting_forecast(plan: Plan, ranks: int, hardware: Hardware, steps: int | No
     """As on a cluster, which gives up speed for more even shares if memory is short."""
     for max_doubles in None, 1:
         together = hardware.ranks_per_machine
-        placement = place(plan, ranks, max_doubles=max_doubles, ranks_per_machine=together)
+        placement = place(
+            plan, ranks, max_doubles=max_doubles, ranks_per_machine=together, costs=hardware.costs
+        )
         if (found := forecast(plan, placement, hardware, steps)).fits is not False:
             break
     return found

@@ -3,7 +3,7 @@
 Clients and coordinators import this, so it loads no planner.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from qshard.forecast.hardware import Hardware
@@ -37,5 +37,7 @@ def halvings(ranks: int, least: int) -> Iterator[int]:
         yield (ranks := max(least, 1 << ((ranks - 1).bit_length() - 1)))
 
 
-def is_as_quick(seconds: float, quickest_s: float) -> bool:
-    return seconds <= _TOLERATED_SLOWDOWN * quickest_s
+def fewest_as_quick(seconds: Mapping[int, float]) -> int:
+    """Given the time of a step for some numbers of ranks."""
+    longest_s = _TOLERATED_SLOWDOWN * min(seconds.values())
+    return min(ranks for ranks, each in seconds.items() if each <= longest_s)

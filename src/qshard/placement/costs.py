@@ -39,7 +39,8 @@ class Costs(Struct, frozen=True):
         return vectors * self.sent_nanoseconds * (1 - 1 / (1 << swapped_bits))
 
 
-PLANNED = Costs.of_machine(cores=16, bytes_per_s=25e9 / 8)
+PLANNED_BYTES_PER_S = 25e9 / 8
+PLANNED = Costs.of_machine(cores=16, bytes_per_s=PLANNED_BYTES_PER_S)
 """What every plan is made for, whatever the real network, so that runs started alike are equal."""
 
 

@@ -3,7 +3,8 @@
 A placement only moves bytes. It is made again whenever the rank count changes.
 """
 
-from collections.abc import Iterator
+import math
+from collections.abc import Iterator, Sequence
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -19,6 +20,7 @@ from qshard.state.layout import MIN_SHARD_QUBITS, Layout
 from qshard.state.ownership import Ownership, even_bounds
 
 _MAX_EXTRA_GLOBAL_BITS = 3
+_WORTH_MORE_SHARDS = 1.03
 
 
 class Placement(Struct, frozen=True):
@@ -52,20 +54,28 @@ def place(
     """The quickest placement on `ranks` ranks, or on as many of them as the plan can use.
 
     If it can, it gives no rank more than `max_doubles` of one vector. Ranks are taken to fill
-    the machines in order, `ranks_per_machine` on each.
+    the machines in order, `ranks_per_machine` on each. If one machine holds them all, they are
+    placed as they were planned, and send what `plan` says by default.
     """
+    if ranks_per_machine >= ranks:
+        ranks_per_machine, costs = 1, PLANNED
     candidates = [
         replace(placement, costs=costs)
         for ownership in ownerships(plan, ranks, by_size=max_doubles is not None)
         for placement in _placements(plan, ownership, ranks_per_machine)
     ]
+    room = max(max_doubles or math.inf, min(each.ownership.most_doubles for each in candidates))
+    fitting = [each for each in candidates if each.ownership.most_doubles <= room]
+    if len(fitting) == 1:
+        return fitting[0]
+    return fitting[quickest([(plan, each) for each in fitting], ranks_per_machine)]
 
-    def badness(placement: Placement) -> tuple[int, float]:
-        doubles = placement.ownership.most_doubles
-        excess = max(0, doubles - (max_doubles or doubles))
-        return excess, cost(plan, placement, ranks_per_machine)
 
-    return candidates[0] if len(candidates) == 1 else min(candidates, key=badness)
+def quickest(options: Sequence[tuple[Plan, Placement]], ranks_per_machine: int = 1) -> int:
+    """Its index. More shards send more, so they must gain more than the error of an estimate."""
+    costs = [cost(plan, placement, ranks_per_machine) for plan, placement in options]
+    close = (k for k, each in enumerate(costs) if each <= _WORTH_MORE_SHARDS * min(costs))
+    return min(close, key=lambda k: (options[k][1].ownership.global_bits, costs[k]))
 
 
 def ownerships(plan: Plan, ranks: int, *, by_size: bool) -> list[Ownership]:

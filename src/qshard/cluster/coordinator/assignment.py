@@ -3,11 +3,12 @@
 import heapq
 import math
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import NamedTuple
 
 from qshard.cluster.protocol.orders import Placed
 from qshard.errors import RefusedError
-from qshard.forecast.machines import halvings, is_as_quick
+from qshard.forecast.machines import fewest_as_quick, halvings
 
 
 class Offer(NamedTuple):
@@ -70,18 +71,13 @@ async def assign(
 async def fewest_that_help(
     most: Assignment, least: int, assign_up_to: Callable[[int], Awaitable[Assignment]]
 ) -> Assignment:
-    """Halve the ranks while they fit, and the forecast for a step stays about as short."""
-    chosen, quickest_s = most, most.placed.seconds
-    for ranks in halvings(most.placed.ranks, least):
-        try:
+    """Halve the ranks while they fit. On a slow network two may be worse than both one and four."""
+    options = {most.placed.ranks: most}
+    with suppress(RefusedError):
+        for ranks in halvings(most.placed.ranks, least):
             fewer = await assign_up_to(ranks)
-        except RefusedError:
-            break
-        if not is_as_quick(fewer.placed.seconds, quickest_s):
-            break
-        chosen = fewer._replace(offered=most.offered, is_enough=True)
-        quickest_s = min(quickest_s, fewer.placed.seconds)
-    return chosen
+            options[ranks] = fewer._replace(offered=most.offered, is_enough=True)
+    return options[fewest_as_quick({k: each.placed.seconds for k, each in options.items()})]
 
 
 def spread(capacities: Sequence[int], ranks: int) -> list[int]:

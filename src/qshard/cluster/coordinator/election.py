@@ -14,6 +14,7 @@ from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth, Quarantine
 from qshard.cluster.protocol.orders import KeepAlive
 from qshard.errors import QshardError
+from qshard.forecast.measured import Speeds
 from qshard.storage.ledger import FencedError, Log, UnavailableError
 from qshard.storage.register import Register
 from qshard.wire import clock
@@ -40,6 +41,9 @@ class Lease(Struct, frozen=True):
     drained: tuple[str, ...] = field(name="drained", default=())
     requests: tuple[str, ...] = field(name="requests", default=())
     """The latest drains and lifts, so that a repeat changes nothing."""
+    speeds: Speeds | None = field(name="speeds", default=None)
+    measured_at: float = field(name="measured_at", default=0.0)
+    """In seconds since 1970."""
 
 
 class Election:

@@ -14,6 +14,7 @@ from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Event, Notice, NoticeKind, Result, RunState
 from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError
+from qshard.forecast.measured import Speeds
 from qshard.progress import Progress
 from qshard.wire import clock
 
@@ -59,6 +60,8 @@ class Job:
         self.most_wanted = 0
         self.helpful_ranks = 0
         """The most ranks that the forecast has found to be of use."""
+        self.speeds: Speeds | None = None
+        """Those by which it was last sized."""
         self.causes: list[orders.Cause] = []
         """Of the attempts that failed since the last progress."""
         self.recent_failures: deque[str] = deque(maxlen=_REPRODUCED_AFTER)
@@ -95,6 +98,10 @@ class Job:
     def repeats_its_failure(self) -> bool:
         recent = self.recent_failures
         return len(recent) == _REPRODUCED_AFTER and len(set(recent)) == 1
+
+    @property
+    def chooses_ranks(self) -> bool:
+        return self.options.ranks_by_forecast and not self.options.ranks
 
     def limit_on(self, machine: Machine) -> str | None:
         return self.limited.get(machine.hello.instance)

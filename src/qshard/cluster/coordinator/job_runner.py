@@ -248,6 +248,11 @@ class JobRunner:
         job.announce("adopted", "a new leader goes on with the last one's ranks. No work is lost")
 
     async def _launch(self, job: Job) -> None:
+        while not await self._try_launch(job):
+            pass
+
+    async def _try_launch(self, job: Job) -> bool:
+        """False if the ranks served only to measure the cluster."""
         self.halt()
         sizing, counts = await self.reservation.acquire(job)
         found, options = sizing.assignment, job.options
@@ -261,7 +266,8 @@ class JobRunner:
         self._room_at_launch = self._free_room(set()) if may_grow else None
         self._quarantined_at_launch = set(self._health.quarantined(clock.now()))
         began_at, epoch = clock.now(), await job.begin_epoch()
-        if sizing.notice:
+        is_trial = self._sizer.speeds.is_trial(job, group)
+        if sizing.notice and not is_trial:
             job.announce(*sizing.notice)
         links = self._health.doubtful_links
         by_name, goal = {m.name: count for m, count in in_order.items()}, sizing.most_ranks
@@ -269,11 +275,15 @@ class JobRunner:
             by_name, replace(found.placed, placement=b""), goal, may_grow, sizing.notice
         )
         await group.launch(job.load, job.run, epoch, options, found.threads, links, roster)
+        if is_trial:
+            await self._sizer.speeds.measure(job, group)
+            return False
         self._stragglers.launched(clock.now() - began_at)
         if self._scale_up.plan_hash != job.load.plan_hash:
             self._scale_up = ScaleUpPolicy(job.load.plan_hash)
         self._scale_up.launched(ranks, group.placed.cost, began_at, clock.now())
         self._announce_start(job, group)
+        return True
 
     async def _announce_compiling(self, job: Job) -> None:
         names: list[str] = []

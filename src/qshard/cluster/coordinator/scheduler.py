@@ -16,6 +16,7 @@ from qshard.cluster.coordinator.job_runner import JobRunner, SharedByJobs
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.sizing import Sizer
+from qshard.cluster.coordinator.speeds import ClusterSpeeds
 from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol.events import RunState
@@ -49,7 +50,7 @@ class Scheduler:
         self.changing = asyncio.Lock()
         """Held while a run is submitted, stopped or deleted."""
         self._allocator = Allocator(membership, self.health)
-        sizer = Sizer(settings, membership, self.health)
+        sizer = Sizer(settings, membership, self.health, ClusterSpeeds(election))
         self._shared = SharedByJobs(settings, membership, self.health, sizer, self._allocator)
         self._tasks: dict[Job, asyncio.Task[None]] = {}
         self._fatal: asyncio.Future[None] = asyncio.get_running_loop().create_future()

@@ -15,6 +15,7 @@ from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.rank_group import await_setup, listing
+from qshard.cluster.coordinator.speeds import ClusterSpeeds
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import NoticeKind
@@ -42,9 +43,15 @@ class Sizing(NamedTuple):
 class Sizer:
     """Sizes jobs for the whole cluster, as if each were alone, or for the room that is left."""
 
-    def __init__(self, settings: NodeSettings, membership: Membership, health: NodeHealth) -> None:
+    def __init__(
+        self,
+        settings: NodeSettings,
+        membership: Membership,
+        health: NodeHealth,
+        speeds: ClusterSpeeds,
+    ) -> None:
         self._private, self._timeouts = settings.private, settings.cluster.timeouts
-        self._membership, self._health = membership, health
+        self._membership, self._health, self.speeds = membership, health, speeds
         self._placements: dict[tuple[object, ...], orders.Placed] = {}
         self._placing = asyncio.Semaphore(_PLACEMENTS_AT_ONCE)
 
@@ -121,12 +128,14 @@ class Sizer:
         return False
 
     async def _choose(self, job: Job) -> Sizing:
-        ready, options = self._membership.having("ready"), job.options
+        ready = self._membership.having("ready")
         if not ready and (broken := self._membership.having("broken")):
             names = listing(machine.name for machine in broken)
             raise QshardError(f"the kernels do not load on {names}. The node's log says why")
         wanted = job.most_wanted = job.wanted(self._usable_slots())
-        forecast = options.ranks_by_forecast and not options.ranks and wanted > job.helpful_ranks
+        if (speeds := self.speeds.for_sizing(job)) != job.speeds:
+            job.speeds, job.helpful_ranks = speeds, 0
+        forecast = job.chooses_ranks and wanted > job.helpful_ranks
         limited = {each.name for each in ready if job.limit_on(each)}
         ready.sort(key=lambda machine: int(self._health.strikes(machine.name)))
         for suspects in self._health.exclusions(clock.now(), job.key):
@@ -181,11 +190,12 @@ class Sizer:
         together: int,
     ) -> orders.Placed:
         """A job server does it, so that no search ever blocks the leader."""
-        key = job.load.plan_hash, forecast, ranks, threads, tight, together
+        key = job.load.plan_hash, forecast, ranks, threads, tight, together, job.speeds
         placed = job.placements.get(key) or self._placements.get(key)
         if placed is None:
             async with nullcontext() if job.has_started or job.is_request else self._placing:
-                order = orders.Place(0, ranks, threads, tight, together, forecast, job=job.key)
+                fields = ranks, threads, tight, together, forecast, job.speeds
+                order = orders.Place(0, *fields, job=job.key)
                 placed = self._placements.get(key) or await self._ask(job, machines, order)
         for cache in job.placements, self._placements:
             cache.pop(key, None)

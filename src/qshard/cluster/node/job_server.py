@@ -118,8 +118,11 @@ class JobServer:
     def _place(self, order: orders.Place) -> orders.Placed:
         plan = _decode_plan(self._plan)
         together, most = order.ranks_per_machine, 1 if order.tight else None
-        placement = place(plan, order.ranks, max_doubles=most, ranks_per_machine=together)
         forward, hardware = plan.phases["forward"], Hardware(order.threads, together)
+        hardware = order.speeds.applied_to(hardware) if order.speeds else hardware
+        placement = place(
+            plan, order.ranks, max_doubles=most, ranks_per_machine=together, costs=hardware.costs
+        )
         return orders.Placed(
             order.ticket,
             codec.encode(placement),

@@ -13,6 +13,7 @@ from qshard.storage.manifest import Process as Process
 NoticeKind: TypeAlias = Literal[
     "queued",  # other jobs have the slots or memory
     "compiling",  # a machine has no cached kernels yet; this is not kept in a run's history
+    "measured",  # the speeds of the cores and the network; this is not kept either
     "paused",  # a request runs between two steps
     "displaced",  # a job that is ahead in the queue takes the slots
     "started",  # an epoch began

@@ -11,6 +11,7 @@ from msgspec import Struct
 from qshard.arrays import Floats
 from qshard.cluster.protocol.events import NoticeKind
 from qshard.cluster.protocol.options import Transport
+from qshard.forecast.measured import Speeds
 from qshard.progress import Progress
 from qshard.rank.requests import Report, Request
 from qshard.state.layout import Shape
@@ -92,6 +93,8 @@ class Place(_JobMessage, frozen=True):
     """Prefer the least memory to the least time."""
     ranks_per_machine: int = 1
     forecast: bool = False
+    speeds: Speeds | None = None
+    """None if the cluster was never measured."""
 
 
 class Open(_JobMessage, frozen=True):

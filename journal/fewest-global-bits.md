@@ -1,0 +1,96 @@
+# One table of costs, and the fewest global bits
+
+## Problem
+
+On separate machines, exchange was 60 to 90% of a step, and the planner could not see it. It took as many global bits as
+evened out the ranks, at a flat 7% for each bit: 128 shards for 31 ranks, and 4,096 for 511. A byte had seven prices in
+seven files, from 4 to 17 core-nanoseconds a double, where 25 Gbit/s on 16 cores makes it 45. A new kind of pass had to
+be entered in five files, and if it was forgotten in three of them it silently cost one trip, no bytes and no memory.
+
+All volumes here are *vectors*: the bytes that all ranks send in a step, over the bytes of one stored state. They are
+counted by the placement at 38 qubits (`python -m benchmarks.traffic`), before tours, direct exchanges or skipped zeros.
+
+## The table
+
+`placement/passes/table.py` has a row for each kind of pass, with no default in any column, and a test compares its keys
+with the passes that a plan can store. Moving to it changed no forecast of `uccsd-38`, `uccsd-38-water` or `ladder-38`.
+
+| Option | Why not, or why |
+| --- | --- |
+| Methods on the pass types | Those are the stored format, and lie below ownerships and routes in the layers |
+| A class for each kind | As safe, and twice the lines |
+| Rows of functions, with kernels named by strings | Chosen. Strings keep the client from importing every kernel |
+
+The sweeps' own table stays apart, since `sweeps` lies above `placement`. A missing entry there was never silent.
+
+## The price by itself
+
+A higher price cannot help without other candidates: `uccsd-38` on 31 ranks was offered only splits of
+7 + 0 and 4 + 3 bits, of which it took the better at either price, and `ladder-38` on 511 had one candidate.
+
+The price is fixed, and not the cluster's. With a measured price, two runs started alike would round differently.
+
+## Sectors
+
+Every split with up to two bits more than the fewest was planned. Cost is the placement's estimate for 16 cores and
+25 Gbit/s with no overlap, in seconds.
+
+| Workload, ranks | Row + column bits | Fullest rank over the mean | Vectors | Cost |
+| --- | --- | --- | --- | --- |
+| `uccsd`, 31 | **5 + 0** | 1.15 | **27.5** | **40.1** |
+| | 6 + 0 | 1.15 | 39.0 | 50.6 |
+| | 7 + 0 | 1.01 | 52.2 | 58.8 |
+| | 3 + 2 | 1.27 | 34.8 | 49.2 |
+| | 4 + 3, as before | 1.09 | 37.9 | 47.6 |
+| `uccsd-mp2`, 31 | 5 + 0 | 1.15 | 125.7 | 139.5 |
+| | **3 + 2** | 1.27 | **94.5** | **118.6** |
+| | 4 + 3, as before | 1.09 | 121.1 | 129.6 |
+| `uccsd-nature`, 24 | 5 + 0 | 1.56 | 25.9 | 68.9 |
+| | **6 + 0** | 1.11 | 34.7 | **64.9** |
+| `uccsd`, 64 | **3 + 3** | 1.24 | **35.7** | 23.8 |
+| | 4 + 3, as before | 1.10 | 38.9 | 23.7 |
+| water, 16 | 5 + 0 | 2.75 | 20.1 | 1.44 |
+| | **4 + 4** | 1.07 | 31.5 | **1.03** |
+
+So "always the fewest" would be wrong: on 24 ranks one more bit pays, and a dilute sector needs four more. Planning every
+split takes minutes, though. `compiler/splits.py` estimates each from a greedy stage search and the dealt loads, and at most
+four are planned. A finer split must then win by 3%. That is within the error of the estimate, and most real networks are
+slower than the planned one, as the row for 64 ranks would show.
+
+## Full vectors
+
+The placement can cut a plan's shards into eight, and then only the overflow shards travel more. We expected that to win
+always. It wins just below a power of two, and loses where a quarter of the shards overflow.
+
+| Workload, ranks | Fewest bits: vectors, busiest link, cost | Even bits, as before |
+| --- | --- | --- |
+| `ladder-38`, 384 | 33.0, 39.5, 126 | **28.1, 31.9, 111** |
+| 480 | **30.6, 35.6, 95** | 37.0, 40.1, 101 |
+| 511 | **26.8, 37.8, 90** | 36.8, 42.4, 99 |
+| 600 | **28.3, 33.1, 73** | 37.6, 39.3, 80 |
+| 900 | 35.7, 44.3, 58 | 38.1, 42.5, 56 |
+| 1,000 | **30.4, 40.7, 49** | 45.3, 51.7, 59 |
+| `ladder-28`, 7 | 22.0, 26.6, 4.1 | **20.2, 22.2, 3.7** |
+| 31 | **25.7, 33.7, 1.09** | 32.1, 35.7, 1.18 |
+
+Both are therefore planned, unless the ranks are within a sixteenth of a power of two.
+
+## The gain by itself
+
+| Workload | Ranks | Before | After |
+| --- | --- | --- | --- |
+| `ladder` | 511, 1,000 | 36.8, 45.3 | 26.8, 30.4 |
+| `scramble` | 511, 1,000 | 93.9, 107.9 | 76.6, 83.6 |
+| `su2-linear` | 511, 1,000 | 25.2, 33.3 | 17.8, 20.9 |
+| `su2-circular` | 511, 1,000 | 85.0, 96.0 | 71.7, 78.9 |
+| `uccsd` | 31, 64 | 37.5, 38.5 | 27.5, 35.7 |
+| `uccsd-nature` | 31, 64 | 48.1, 48.6 | 26.2, 35.8 |
+| `uccsd-pennylane` | 31, 64 | 47.3, 48.7 | 40.0, 44.3 |
+| `uccsd-mp2` | 31, 64 | 119.8, 122.7 | 94.5, 105.3 |
+| `lucj` | 31, 64 | 40.4, 39.3 | 26.1, 34.2 |
+| `fabric` | 31, 64 | 38.4, 39.3 | 31.1, 39.6 |
+| `hva` | 31, 64 | 63.7, 64.8 | 56.2, 54.2 |
+
+Nothing changes on 16 or 512 ranks. The later column is about 1.5% higher for a sector than it would have been: a remap's
+blocks were taken to be in proportion to the shards that they go to, and are now counted exactly.
+The price is memory. The fullest of 31 ranks holds 15 to 27% more than the mean, where it held 1 to 9%. If that does not fit, the placement still cuts finer.

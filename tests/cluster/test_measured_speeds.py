@@ -1,0 +1,71 @@
+"""A cluster measures its own speeds once, remembers them, and chooses the ranks by them."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from qshard.api.probing import speed_problem
+from qshard.cluster.coordinator.election import Lease
+from qshard.cluster.protocol.options import Options
+from qshard.forecast.measured import speeds_at
+from qshard.storage.backends import open_ledger
+from qshard.storage.register import Register
+from tests.support.clusters import ADAM, fingerprint, said, steps_in
+
+SLOW_CORES = 0.05
+
+
+@cache
+def problem():
+    found = speed_problem(20)
+    return found, np.linspace(0.1, 1, len(found.circuit.parameters))
+
+
+def train(cluster, run):
+    return list(cluster.client.train(run, *problem(), ADAM, 2, "never", Options(threads=1)))
+
+
+def change_lease(cluster, **fields):
+    """While no coordinator runs. It returns the lease as it was."""
+    register = Register(open_ledger(cluster.file, lambda: None).cluster_log("leader"), Lease)
+    lease = register.load()
+    register.store(replace(lease, **fields))
+    return lease
+
+
+def restart(cluster, **fields):
+    cluster.kill(0, 1)
+    lease = change_lease(cluster, **fields)
+    cluster.start(0, 1, cores=1)
+    return lease
+
+
+def test_speeds_are_measured_once_and_steer_the_ranks_but_no_bit(standing):
+    cluster = standing()
+    cluster.start(0, 1, cores=1)
+    first = train(cluster, "first")
+    assert len(said(first, "measured")) == len(said(first, "started")) == 1
+    assert not said(train(cluster, "second"), "measured")
+
+    for gbit_s, ranks in (0.001, 1), (100, 2):
+        lease = restart(cluster, speeds=speeds_at(gbit_s, SLOW_CORES))
+        events = train(cluster, f"on-{ranks}")
+        assert lease.speeds.core_speed > 0 and not said(events, "measured")
+        assert [each.active_ranks for each in steps_in(events)] == [ranks, ranks]
+        assert fingerprint(cluster.client, f"on-{ranks}") == fingerprint(cluster.client, "first")
+
+    restart(cluster, speeds=speeds_at(0.001), measured_at=lease.measured_at - 7200)
+    assert said(train(cluster, "later"), "measured")
+
+
+@pytest.mark.parametrize("point", ["rank.request", "stream.halfway"])
+def test_a_rank_that_dies_in_the_probe_costs_only_time(standing, arm, point):
+    cluster = standing()
+    cluster.start(0, 1, cores=1)
+    fault = arm(point, "kill", request="probe", rank=1)
+    events = train(cluster, "hit")
+    assert len(fault.firings) == len(said(events, "failed")) == len(said(events, "measured")) == 1
+    train(cluster, "spared")
+    assert fingerprint(cluster.client, "hit") == fingerprint(cluster.client, "spared")
