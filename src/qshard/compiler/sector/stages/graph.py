@@ -4,7 +4,7 @@ A *constraint* is a parity that holds until a gate breaks it: a qubit keeps its 
 the excitation level stays even. Constraint k is bit k of a mask, and the qubits come first.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from functools import cache
 
 import numpy as np
@@ -13,30 +13,30 @@ from qshard.arrays import Floats, Ints
 from qshard.compiler.gates.footprints import FLIPS, PAULI_X, PAULI_Z, READS
 from qshard.kernels.bits import parity
 from qshard.numerics.gf2 import units
-from qshard.numerics.jit import entry
+from qshard.numerics.jit import compiled, entry
 
 _USUAL_PREDECESSORS = 16
 _CONE_SIZES = 1, 2, 3, 4, 6
 _CONE_BEAM = 4
-_DIAGONAL_WEIGHT = 1 / 64
+_LEAST_WEIGHT = 1 / 64
 
 
 class GateGraph:
     """Consecutive gates, from their `footprints` and the constraints that each `breaks`.
 
+    Only `flips` of axes that may be global are given, and a gate without any has little weight.
     `touched` is the share of amplitudes that a direct exchange for each sends, or infinity.
     """
 
     def __init__(self, footprints: Ints, flips: Ints, breaks: Ints, touched: Floats) -> None:
         self.flips, self.breaks, self.touched = flips, breaks, touched
-        self.weights = np.where(flips, 1.0, _DIAGONAL_WEIGHT)
-        self.starts, self._needs = np.zeros(len(flips) + 1, np.int64), breaks.copy()
+        self.weights = np.where(flips, 1.0, _LEAST_WEIGHT)
+        self.starts = np.zeros(len(flips) + 1, np.int64)
         ancestors = np.zeros((len(flips), -(-len(flips) // 64)), np.int64)
         self.edges = np.empty(_USUAL_PREDECESSORS * len(flips), np.int64)
-        while not _find_edges(footprints, ancestors, self.starts, self.edges, self._needs):
+        while not _find_edges(footprints, ancestors, self.starts, self.edges):
             self.edges = np.empty(4 * len(self.edges), np.int64)
-        self._kinds, kind_of = np.unique(self._needs, return_inverse=True)
-        self._kind_weights = np.bincount(kind_of, self.weights).astype(np.float64)
+        self._needs = _inherited(self.starts, self.edges, breaks, np.arange(len(flips)))
         self.cones = cache(self._find_cones)
 
     def __len__(self) -> int:
@@ -54,33 +54,55 @@ class GateGraph:
             levels[gate] = level | 1 if crosses else level + level % 2
         return [gates[levels[gates] == level] for level in range(levels.max(initial=0) + 1)]
 
+    def idlest(self, pending: Ints, choices: Sequence[int], count: int) -> list[int]:
+        """Sets of one axis from each of `choices`, without which most `pending` gates can run."""
+        needs = _inherited(self.starts, self.edges, self.flips, pending)
+        *_, (masks, _) = _heaviest(needs, self.weights[pending], choices, count)
+        return masks
+
     def _find_cones(self, unbroken: int) -> list[tuple[int, float]]:
         """For several sizes, the constraints to keep whose cone is heaviest, and its weight."""
-        found, beam = [], [0]
-        for size in range(1, 1 + max(_CONE_SIZES)):
-            wider = sorted({kept | more for kept in beam for more in units(unbroken & ~kept)})
-            if not wider:
-                break
-            weights = _weights_within(wider, self._kinds, self._kind_weights)
-            order = np.argsort(-weights, kind="stable")[:_CONE_BEAM]
-            beam = [wider[place] for place in order]
-            if size in _CONE_SIZES:
-                found.append((beam[0], float(weights[order[0]])))
-        return found
+        choices = [unbroken] * min(unbroken.bit_count(), max(_CONE_SIZES))
+        found = enumerate(_heaviest(self._needs, self.weights, choices, _CONE_BEAM), 1)
+        return [(masks[0], weight) for size, (masks, weight) in found if size in _CONE_SIZES]
 
 
-def _weights_within(kept: Sequence[int], needs: Ints, weights: Floats) -> Floats:
-    """The weights are multiples of a power of two, so any order of adding gives the same sum."""
-    sums: Floats = (np.array(kept)[:, None] & needs == 0) @ weights
-    return sums
+def _heaviest(
+    needs: Ints, weights: Floats, choices: Sequence[int], width: int
+) -> Iterator[tuple[list[int], float]]:
+    """A beam search for masks that the most weight does not need, with a bit more at each step.
 
-
-@entry("b1(i8[:, ::1], i8[:, ::1], i8[::1], i8[::1], i8[::1])")
-def _find_edges(table: Ints, ancestors: Ints, starts: Ints, edges: Ints, needs: Ints) -> bool:
-    """List each gate's predecessors, but for those that others imply. False if they do not fit.
-
-    A gate's `needs` also get those of its predecessors.
+    The weights are multiples of a power of two, so any order of adding gives the same sums.
     """
+    kinds, kind_of = np.unique(needs, return_inverse=True)
+    sums, beam = np.bincount(kind_of, weights, len(kinds)), np.zeros(1, np.int64)
+    for allowed in choices:
+        bits = np.array(units(allowed))
+        is_free = beam[:, None] & kinds == 0
+        left = np.flatnonzero(is_free.any(axis=0))
+        kinds, sums = kinds[left], sums[left]
+        gains = (is_free[:, left] * sums) @ (kinds[:, None] & bits == 0)
+        is_new = beam[:, None] & bits == 0
+        wider, firsts = np.unique((beam[:, None] | bits)[is_new], return_index=True)
+        gains = gains[is_new][firsts]
+        beam = wider[np.argsort(-gains, kind="stable")[:width]]
+        yield beam.tolist(), float(gains.max())
+
+
+@compiled
+def _inherited(starts: Ints, edges: Ints, masks: Ints, gates: Ints) -> Ints:
+    """For each of these gates, the union of its mask and those of its ancestors among them."""
+    unions = np.zeros(len(masks), np.int64)
+    for gate in gates:
+        unions[gate] = masks[gate]
+        for edge in range(starts[gate], starts[gate + 1]):
+            unions[gate] |= unions[edges[edge]]
+    return unions[gates]
+
+
+@entry("b1(i8[:, ::1], i8[:, ::1], i8[::1], i8[::1])")
+def _find_edges(table: Ints, ancestors: Ints, starts: Ints, edges: Ints) -> bool:
+    """List each gate's predecessors, but for those that others imply. False if they do not fit."""
     count = 0
     for gate in range(len(table)):
         x, z = table[gate, PAULI_X], table[gate, PAULI_Z]
@@ -96,7 +118,6 @@ def _find_edges(table: Ints, ancestors: Ints, starts: Ints, edges: Ints, needs: 
                 if count == len(edges):
                     return False
                 edges[count], count = other, count + 1
-                needs[gate] |= needs[other]
                 implied[other >> 6] |= 1 << (other & 63)
                 for word in range(1 + (other >> 6)):
                     implied[word] |= ancestors[other, word]

@@ -19,20 +19,21 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.compiler.sector.stages import climbing as c
 from qshard.compiler.sector.stages.graph import GateGraph
-from qshard.numerics.gf2 import units
+from qshard.numerics.gf2 import union, units
 from qshard.state.layout import Side
 
-_GRAIN = 0.25
+_GRAIN = 0.125
 """Plans whose prices differ by less are taken in order of the gates that they have run."""
 _SMALLEST_STATE = 5
 """After so many halvings, a remap's price is its trip through memory."""
 _RATES = 0.3, 0.6, 1.0, 1.0, 1.5
 _MOST_DIRECT = 0, 6, 20, c.MOST_DIRECTS
 _DEAREST = 0.15, 0.3, 0.6
-_FEWEST_CLIMBS, _MOST_CLIMBS, _WIDEST_BEAM = 3, 24, 12
+_FEWEST_CLIMBS, _MOST_CLIMBS, _WIDEST_BEAM = 3, 60, 16
 _WORK_PER_CLIMB = 8000
 """What the Python around one climb costs, in gates looked at."""
-_FIRST_GATES = 512
+_WORK_PER_START = 50_000
+_FEWEST_IDLEST = 8
 
 
 class Prices(NamedTuple):
@@ -125,12 +126,15 @@ class StageSearch:
         cones = [] if is_plain else graph.cones(path.unbroken)
         options = [0, *(kept for kept, weight in cones if weight > path.weight)]
         found, ran = np.zeros(c.MOST_DIRECTS + 1), np.zeros(len(graph), np.int64)
+        climbs = max(_FEWEST_CLIMBS, climbs // math.isqrt(len(options) + 2))
         for kept in options:
             pending, waits = graph.within(kept), np.zeros(len(graph), np.int64)
             pending = pending[~is_done[pending]]
-            latest = _by_first_use(graph.flips[pending[:_FIRST_GATES]], len(self._shares))
-            for attempt in range(max(_FEWEST_CLIMBS, climbs // math.isqrt(len(options) + 2))):
-                rule, prices = self._rule(path, kept, latest, attempt, is_plain)
+            self._work += _WORK_PER_START
+            for top, allowed, rows in self._starts(path, kept, pending, climbs):
+                most = 0 if is_plain else self._random.choice(_MOST_DIRECT)
+                rule = np.array([path.top, path.unbroken, kept, rows, allowed, most, top])
+                prices = self._drawn_prices(kept)
                 arguments = self._arrays, pending, rule, prices, waits, found
                 self._work += _WORK_PER_CLIMB + c.climb(*arguments)
                 length, signature, unbroken = c.run_stage(*arguments, ran)
@@ -146,33 +150,41 @@ class StageSearch:
                         path,
                     )
 
-    def _rule(
-        self, path: Path, kept: int, latest: Sequence[int], attempt: int, is_plain: bool
-    ) -> tuple[Ints, Floats]:
-        """The first attempt starts from the axes needed `latest`, so it runs the next gate."""
-        choose, top, allowed = self._random.choice, 0, 0
-        sides = self._splits[attempt % len(self._splits)]
-        attempt //= len(self._splits)
-        for axes, bits in sides:
-            own = [axis for axis in latest if axis & axes]
-            if (axes & ~kept).bit_count() >= bits:
-                own = [axis for axis in own if not axis & kept]
-            allowed |= sum(own)
-            if attempt % 4 == 1:
-                own.sort(key=lambda axis: not axis & path.top)
-            elif attempt:
-                spread = len(own) * (1 if attempt % 4 != 3 else 8)
-                own.sort(key=lambda axis: self._random.random() * spread + latest.index(axis))
-            top |= sum(own[:bits])
-        most = 0 if is_plain else choose(_MOST_DIRECT)
-        prices = self._prices.copy()
+    def _starts(
+        self, path: Path, kept: int, pending: Ints, climbs: int
+    ) -> Iterator[tuple[int, int, int]]:
+        """Global axes to climb from, the axes that may replace them, and the row axes.
+
+        Free climbs mostly end at one optimum, so the others may only keep axes global.
+        """
+        for sides in self._splits:
+            choices = [
+                axes & ~kept if (axes & ~kept).bit_count() >= bits else axes
+                for axes, bits in sides
+                for _ in range(bits)
+            ]
+            allowed, rows = union(choices), sides[1].axes
+            idlest = self._graph.idlest(pending, choices, max(_FEWEST_IDLEST, climbs))
+            for number in range(climbs):
+                top = self._random.choice(idlest) if number else idlest[0]
+                match number % 5:
+                    case 0:
+                        yield top, allowed, rows
+                    case 1:
+                        yield self._nearest(choices, path.top), allowed, rows
+                    case _:
+                        yield top, top | (path.top & allowed), rows
+
+    def _nearest(self, choices: Sequence[int], before: int) -> int:
+        """The global axes `before`, with others at random for those that are no choice."""
+        top = 0
+        for axes in choices:
+            top |= self._random.choice(units(axes & ~top & before or axes & ~top))
+        return top
+
+    def _drawn_prices(self, kept: int) -> Floats:
+        prices, choose = self._prices.copy(), self._random.choice
         live = math.prod(self._shares[each.bit_length() - 1] for each in units(kept))
         prices[c.RATE] = self._rate * choose(_RATES) / (live + prices[c.REMAP_PRICE])
         prices[c.DEAREST] = choose(_DEAREST)
-        return np.array([path.top, path.unbroken, kept, sides[1].axes, allowed, most, top]), prices
-
-
-def _by_first_use(flips: Ints, axes: int) -> list[int]:
-    """The axes as masks, the one that these gates flip last first."""
-    unused = np.count_nonzero(~np.bitwise_or.accumulate(flips)[:, None] >> np.arange(axes) & 1, 0)
-    return [1 << axis for axis in np.argsort(-unused, kind="stable").tolist()]
+        return prices

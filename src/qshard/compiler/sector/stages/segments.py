@@ -13,7 +13,7 @@ from qshard.arrays import Ints
 from qshard.compiler.sector.stages.graph import GateGraph
 from qshard.compiler.sector.stages.search import Prices, StageSearch
 from qshard.numerics.bit_tables import parities
-from qshard.numerics.gf2 import Basis, dot, units
+from qshard.numerics.gf2 import Basis, dot, union, units
 from qshard.placement.costs import PLANNED
 from qshard.placement.rates import NANOSECONDS
 from qshard.state.layout import Shape
@@ -22,7 +22,7 @@ _CHUNK_GATES = 8192
 """So many gates are searched at a time, so that time and memory grow only with their number."""
 _MOST_PARITIES = 3
 _GATES_A_PASS = 12
-_MOST_EFFORT = 1 << 29
+_MOST_EFFORT = 1 << 30
 
 
 class Segment(NamedTuple):
@@ -56,10 +56,11 @@ def plan_segments(
     touched = np.array([_touched(each, shape) for each in rotations])
 
     top, unbroken = start_global_mask or 0, 0 if initial is None else (1 << len(shares)) - 1
+    cut = union(side.axes for side in shape.sides if side.global_bits)
     segments: list[Segment] = []
     for first in range(0, len(rotations), _CHUNK_GATES):
         own = slice(first, first + _CHUNK_GATES)
-        graph = GateGraph(footprints[own], flips[own], breaks[own], touched[own])
+        graph = GateGraph(footprints[own], flips[own] & cut, breaks[own], touched[own])
         effort = min(_MOST_EFFORT, shape.stored_doubles // 2) * len(graph) // len(rotations)
         search = StageSearch(graph, [shape.sides], _prices(shape), shares)
         stages = search.cheapest(top, unbroken, effort).stages()
