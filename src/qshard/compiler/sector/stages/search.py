@@ -42,6 +42,8 @@ class Prices(NamedTuple):
     remap: float
     direct: float
     gate: float
+    spin_swap: float = 0.0
+    """Beyond a remap's."""
 
 
 class Path(NamedTuple):
@@ -66,7 +68,10 @@ class Path(NamedTuple):
 
 
 class StageSearch:
-    """Each stage takes one of the `splits`. `shares` has the states that meet each constraint."""
+    """Each stage takes one of the `splits`. `shares` has the states that meet each constraint.
+
+    A second split is the first one transposed. A plan that ends in it pays for swapping back.
+    """
 
     def __init__(
         self,
@@ -79,7 +84,9 @@ class StageSearch:
         self._arrays = (
             graph.starts, graph.edges, graph.flips, graph.breaks, graph.weights, graph.touched
         )  # fmt: skip
-        self._prices = np.array([0.0, 0.0, *prices, *shares])
+        self._prices = np.array([0.0, 0.0, prices.remap, prices.direct, prices.gate, *shares])
+        self._swap_price = prices.spin_swap
+        self._usual = sum(side.axes for side in splits[0] if side.global_bits)
         self._random, self._work = Random(0), 0
         self._weight, self._rate = float(graph.weights.sum()), 1.0
 
@@ -139,9 +146,11 @@ class StageSearch:
                 self._work += _WORK_PER_CLIMB + c.climb(*arguments)
                 length, signature, unbroken = c.run_stage(*arguments, ran)
                 if length:
+                    weight = path.weight + float(found[c.WEIGHT])
+                    swaps = self._price_of_swaps(path.top, int(rule[c.TOP]), weight)
                     yield Path(
-                        path.price + float(found[c.PRICE]),
-                        path.weight + float(found[c.WEIGHT]),
+                        path.price + float(found[c.PRICE]) + swaps,
+                        weight,
                         (path.signature + signature) % (1 << 64),
                         int(rule[c.TOP]),
                         unbroken,
@@ -149,6 +158,11 @@ class StageSearch:
                         ran[:length].copy(),
                         path,
                     )
+
+    def _price_of_swaps(self, before: int, top: int, weight: float) -> float:
+        is_transposed = not top & self._usual
+        price = self._swap_price * bool(before and is_transposed == bool(before & self._usual))
+        return price + (1 + self._swap_price) * (is_transposed and weight == self._weight)
 
     def _starts(
         self, path: Path, kept: int, pending: Ints, climbs: int
@@ -171,15 +185,17 @@ class StageSearch:
                     case 0:
                         yield top, allowed, rows
                     case 1:
-                        yield self._nearest(choices, path.top), allowed, rows
+                        needed = int(self._graph.flips[pending[0]])
+                        yield self._nearest(choices, path.top, needed), allowed, rows
                     case _:
                         yield top, top | (path.top & allowed), rows
 
-    def _nearest(self, choices: Sequence[int], before: int) -> int:
-        """The global axes `before`, with others at random for those that are no choice."""
+    def _nearest(self, choices: Sequence[int], before: int, needed: int) -> int:
+        """The axes `before`, with random ones for those `needed`, so that the next gate can run."""
         top = 0
         for axes in choices:
-            top |= self._random.choice(units(axes & ~top & before or axes & ~top))
+            free = axes & ~top & ~needed or axes & ~top
+            top |= self._random.choice(units(free & before or free))
         return top
 
     def _drawn_prices(self, kept: int) -> Floats:

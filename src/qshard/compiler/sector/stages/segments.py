@@ -101,5 +101,5 @@ def _prices(shape: Shape) -> Prices:
     peers = (1 << shape.global_bits) - 1
     waits = (PLANNED.hop_nanoseconds + each * PLANNED.message_nanoseconds for each in (peers, 1))
     remap, direct = (trip / 2 + each / max(1, doubles) for each in waits)
-    prices = remap + NANOSECONDS["sector remaps"], direct, trip / _GATES_A_PASS
+    prices = remap + NANOSECONDS["sector remaps"], direct, trip / _GATES_A_PASS, 0.0
     return Prices(*(each / PLANNED.sent_nanoseconds for each in prices))
