@@ -19,11 +19,13 @@ from qshard.model.problem import Problem
 from qshard.placement import hops, overlap
 from qshard.placement.costs import PLANNED
 from qshard.placement.moves import PassRange
+from qshard.placement.passes.table import TABLE
 from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.state import LocalState
 from tests.support import random_problems as random
 from tests.support.molecules import random_molecule
 from tests.support.ranks import DEADLINE_S, run_ranks, state_digest
+from tests.support.sectors import conserving_circuit, spin_qubits
 
 QUBITS = 18
 KINDS = {
@@ -34,6 +36,8 @@ KINDS = {
     "packed": {"ElectronPass"},
     "uccsd": {"TilePass", "ElectronPass"},
     "lucj": {"TilePass"},
+    "real sector": {"SectorGatePass"},
+    "complex sector": {"SectorGatePass"},
 }
 """With what each must run in slices."""
 
@@ -43,6 +47,11 @@ def planned(kind, seed=0):
     """Plans for many ranks have small tiles, which leave bits for slices on a few ranks."""
     rng = np.random.default_rng([seed, len(kind)])
     molecule = random_molecule(rng, QUBITS // 2, (1, 2))
+    if kind.endswith("sector"):
+        real = kind == "real sector"
+        circuit = conserving_circuit(rng, spin_qubits(11), [5, 3], 60, 9, real)
+        problem = Problem(circuit, random.random_pauli_sum(rng, 22, 30, real, 4))
+        return make_plan(problem, 8, storage="sector"), random.random_params(rng, circuit)
     if kind in ("real", "complex", "lucj", "wide"):
         weight = QUBITS if kind == "wide" else 5
         hamiltonian = random.random_pauli_sum(rng, QUBITS, 30, kind == "real", weight)
@@ -82,7 +91,7 @@ def tiny_pieces(monkeypatch):
 @pytest.fixture
 def sliced(monkeypatch):
     """Gives the kinds of work that some rank has done on a slice."""
-    names = sorted({"ClearPass", "Shuffle", "Remap"}.union(*KINDS.values()))
+    names = ["Shuffle", "Remap", "SpinSwap", *(kind.__name__ for kind in TABLE)]
     seen, compute = multiprocessing.RawArray("b", len(names)), LocalState._compute
 
     def noting(self, action, phase, part):

@@ -6,6 +6,9 @@ from typing import NamedTuple
 
 from qshard.state.sector import Counts, Sector
 
+ADJACENT_COLUMNS = (1 << 11) - 1
+"""Blocks that differ only in these bits share cache lines, so a thread takes them in turn."""
+
 
 class BlockClass(NamedTuple):
     """Blocks of one shape. The qubits outside the tile are their spectators."""

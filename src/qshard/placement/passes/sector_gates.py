@@ -22,7 +22,7 @@ from qshard.placement.passes.row import (
     squeezed,
 )
 from qshard.placement.routes import Routes, Transmission
-from qshard.state.blocks import block_classes
+from qshard.state.blocks import ADJACENT_COLUMNS, block_classes
 from qshard.state.layout import Pass, bits_of, conditions_at
 from qshard.state.ownership import Ownership
 
@@ -102,11 +102,15 @@ def _direct_scratch(each: SectorDirectPass, setting: PassSetting) -> int:
     return vectors * setting.ownership.most_doubles // direct_rounds(setting.ownership, vectors)
 
 
+def _coupled_bits(each: SectorGatePass, site: Site) -> int:
+    return bits_of(each.tile, site.layout) | (site.holdings.stored.column_mask & ADJACENT_COLUMNS)
+
+
 GATES = Row(
     work=_work,
     sent=sends_nothing,
     scratch_doubles=_scratch_doubles,
-    coupled_bits=never_sliced,
+    coupled_bits=_coupled_bits,
     kernels=("qshard.kernels.sector.gates.passes:run_gate_passes",),
 )
 DIRECT = Row(

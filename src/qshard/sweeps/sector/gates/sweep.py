@@ -28,7 +28,7 @@ from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import bit_counts
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.gf2 import units
-from qshard.state.blocks import block_classes
+from qshard.state.blocks import ADJACENT_COLUMNS, block_classes
 from qshard.state.layout import Layout, bits_of, members_of
 from qshard.state.ownership import Ownership
 from qshard.state.slices import WHOLE, Slice
@@ -39,8 +39,6 @@ from qshard.sweeps.sector.gates.pairs import RotationTables, TileSide
 from qshard.sweeps.tables import GrowingTable
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
-_ADJACENT_BITS = 11
-"""Blocks that differ only in so many of the lowest bits should follow each other."""
 _LANE_SPECTATORS = 9
 """With fewer local spectators, many lanes stay empty."""
 _MOST_BLOCKS, _SPARE_DOUBLES = 4, 3 << 15
@@ -140,7 +138,7 @@ class SectorGateSweep:
         busy |= bits_of(each.free, layout)
         if not each.tile & self._sector.column_axes:
             return []
-        return units(stored.column_mask & ~busy & ((1 << _ADJACENT_BITS) - 1))[: max(0, spare)]
+        return units(stored.column_mask & ~busy & ADJACENT_COLUMNS)[: max(0, spare)]
 
     def _add_classes(self, free: int, rows: int, columns: int) -> tuple[int, int]:
         if (free, rows, columns) not in self._classes_of:
