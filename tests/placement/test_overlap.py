@@ -7,6 +7,7 @@ import pytest
 
 from qshard.compiler.planner import make_plan
 from qshard.model.problem import Problem
+from qshard.placement.costs import Costs
 from qshard.placement.moves import PassRange, Remap, Shuffle, SpinSwap
 from qshard.placement.overlap import LEAST_PIECE_BYTES, LEAST_TRANSFER_BYTES, overlapped
 from qshard.placement.pipeline import ComputeSlice, PipelinedRemap, SlicedWork, Task, Wait, pipeline
@@ -97,6 +98,18 @@ def test_pieces_and_transfers_stay_large():
             size = 8 * remap.vectors * len(values) << placement.ownership.shard_bits
             assert size >> fixed.bit_count() >= LEAST_PIECE_BYTES
             assert size >> fixed.bit_count() + len(remap.swaps) >= LEAST_TRANSFER_BYTES
+
+
+def test_a_slow_link_gets_smaller_pieces():
+    plan = plan_of(24, 8)
+    placement = place(plan, 8)
+
+    def most_pieces(gbit_s):
+        costs, actions = Costs.of_machine(1, gbit_s * 1e9 / 8), placement.phases["backward"].actions
+        found = overlapped(plan, "backward", actions, placement.ownership, None, costs)
+        return max(len(getattr(each, "pieces", [each])) for each in found)
+
+    assert most_pieces(100) == most_pieces(25) < most_pieces(10) < most_pieces(1) == 16
 
 
 def test_small_remaps_and_those_inside_a_machine_go_whole():

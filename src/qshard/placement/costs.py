@@ -15,6 +15,7 @@ from qshard.placement.rates import NANOSECONDS
 
 NETWORK_EFFICIENCY = 0.9
 """The share of the plain sockets' rate that a step gets."""
+PLANNED_BYTES_PER_S = 25e9 / 8
 
 WorkCounts: TypeAlias = Iterable[tuple[str, Floats]]
 """Kinds of work, each with the number of doubles that it is done for on each rank."""
@@ -28,18 +29,20 @@ class Costs(Struct, frozen=True):
     message_nanoseconds: float = 40e3
     hop_nanoseconds: float = 400e3
     """To start a remap, and to wait for its last peer."""
+    bytes_per_s: float = PLANNED_BYTES_PER_S
+    """Of the link. The slower it is, the smaller are the pieces that are worth their start."""
 
     @classmethod
     def of_machine(cls, cores: float, bytes_per_s: float, core_s_per_byte: float = 0) -> "Costs":
         """Its link holds up all its cores, unless they cannot even keep the link busy."""
-        return cls(8e9 * max(cores / (NETWORK_EFFICIENCY * bytes_per_s), core_s_per_byte))
+        core_s = max(cores / (NETWORK_EFFICIENCY * bytes_per_s), core_s_per_byte)
+        return cls(8e9 * core_s, bytes_per_s=bytes_per_s)
 
     def remap_nanoseconds(self, vectors: int, swapped_bits: int) -> float:
         """On the wire, for each double of one vector. One part in 2^swapped_bits stays."""
         return vectors * self.sent_nanoseconds * (1 - 1 / (1 << swapped_bits))
 
 
-PLANNED_BYTES_PER_S = 25e9 / 8
 PLANNED = Costs.of_machine(cores=16, bytes_per_s=PLANNED_BYTES_PER_S)
 """What every plan is made for, whatever the real network, so that runs started alike are equal."""
 

@@ -14,7 +14,7 @@ from itertools import accumulate, chain, pairwise
 from typing import NamedTuple, TypeAlias
 
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.placement.costs import PLANNED, Costs
+from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs
 from qshard.placement.hops import HopChooser
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle
 from qshard.placement.passes.row import ALL_BITS, sites_of
@@ -25,9 +25,9 @@ from qshard.state.layout import mask_of, members_of
 from qshard.state.ownership import Ownership
 
 LEAST_PIECE_BYTES = 16 << 20
-"""Of a rank's vectors. Each piece ends with a wait for the slowest peer."""
+"""Of a rank's vectors, at the planned rate. On a slower link it shrinks, down to a sixteenth."""
 LEAST_TRANSFER_BYTES = 512 << 10
-"""On the wire to one peer, in one piece."""
+"""On the wire to one peer, in one piece. It shrinks likewise, down to a quarter."""
 
 _MOST_PIECE_BITS = 4
 _LOWEST_SLICE_BIT = 6  # shorter runs waste memory bandwidth
@@ -72,7 +72,7 @@ def overlapped(
     hops = HopChooser(ownership, machines, costs)
     actions = list(hops.split(actions))
     far = {
-        at: _exchange(action, ownership)
+        at: _exchange(action, ownership, costs)
         for at, action in enumerate(actions)
         if isinstance(action, Remap) and hops.leaves_a_machine(action)
     }
@@ -99,7 +99,7 @@ def overlapped(
     return instructions
 
 
-def _exchange(remap: Remap, ownership: Ownership) -> _Exchange:
+def _exchange(remap: Remap, ownership: Ownership, costs: Costs) -> _Exchange:
     rank_bytes, shard_bits = 8 * remap.vectors * ownership.most_doubles, ownership.shard_bits
     partners = 1 << len(remap.swaps)
     if sector := ownership.sector:
@@ -109,8 +109,11 @@ def _exchange(remap: Remap, ownership: Ownership) -> _Exchange:
     else:
         usable = ((1 << shard_bits) - 1) & (-1 << _LOWEST_SLICE_BIT)
         room = (shard_bits - _FEWEST_UNSLICED_BITS) // 2
-    transfer_bytes = rank_bytes // partners
-    pieces = min(rank_bytes // LEAST_PIECE_BYTES, transfer_bytes // LEAST_TRANSFER_BYTES)
+    slowness = max(1, int(PLANNED_BYTES_PER_S / costs.bytes_per_s))
+    pieces = min(
+        rank_bytes * min(slowness, 16) // LEAST_PIECE_BYTES,
+        rank_bytes * min(slowness, 4) // partners // LEAST_TRANSFER_BYTES,
+    )
     piece_bits = max(0, min(pieces.bit_length() - 1, _MOST_PIECE_BITS, room))
     return _Exchange(remap, piece_bits, usable & ~_swapped(remap))
 

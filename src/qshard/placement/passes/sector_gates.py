@@ -112,6 +112,7 @@ GATES = Row(
     scratch_doubles=_scratch_doubles,
     coupled_bits=_coupled_bits,
     kernels=("qshard.kernels.sector.gates.passes:run_gate_passes",),
+    lane_bits=4,  # beside the adjacent columns
 )
 DIRECT = Row(
     work=_direct_work,
