@@ -103,10 +103,11 @@ def run_passes(passes, shape, doubles, rng, *, ranks=1, threads=1, with_lam=True
     while passes:
         before, layout = layout, random_layout(rng, passes[0], shape, shard_bits)
         psi, lam = rearranged(psi, before, layout), rearranged(lam, before, layout)
-        run = []
+        run, first = [], layout
         while passes and _fits(passes[0], layout, shard_bits):
             run.append(passes.pop(0))
-        sweep = bind_hamiltonian(run, layout, shape, shard_bits)
+            layout = run[-1].layout_after(layout)
+        sweep = bind_hamiltonian(run, first, shape, shard_bits)
         for start, stop in pairwise(bounds):
             part = lam[start:stop] if with_lam else None
             stream = stream_from(psi, start, stop - start)
@@ -139,9 +140,9 @@ def random_molecule(rng, orbitals, *, restricted=True, irreps=1):
     return Molecule.from_integrals(0.0, one, two, (orbitals // 2, orbitals // 2))
 
 
-def check_against_numpy(operator, shape, rng, *, ranks=1, state=None):
+def check_against_numpy(operator, shape, rng, *, ranks=1, state=None, home=0, tour="closed"):
     """The plan must give the right result, with the same bits however it is placed."""
-    plan = plan_hamiltonian(operator, shape)
+    plan = plan_hamiltonian(operator, shape, entry_global_mask=home, tour=tour)
     if state is None:
         state = random_state(rng, shape.qubits, shape.real)
     moved = np.arange(len(state))

@@ -5,14 +5,34 @@ from typing import TypeAlias
 from msgspec import field
 
 from qshard.arithmetic.terms import Correlators, Doubles, Hops, Moves, Terms
-from qshard.state.layout import Pass, mask_of
+from qshard.state.layout import Layout, Pass, bring_lowest, mask_of
 
 ROW_BITS = 4
 """An electron pass works on rows of 16 lanes, which differ only in axes that it does not flip."""
 
+Frame: TypeAlias = tuple[int, ...]
+"""For each axis, the qubits whose parity it holds."""
+
 
 class ClearPass(Pass, frozen=True, kw_only=True, tag="ClearPass"):
     """A pass that zeroes lam. It has the next pass's tile, so that remaps come before it."""
+
+
+class FramePass(Pass, frozen=True, kw_only=True, tag="FramePass"):
+    """A pass that only moves amplitudes, so that axes of its tile come to hold other parities.
+
+    An operator's phase starts and ends with each qubit on its own axis.
+    """
+
+    parities: tuple[int, ...] = field(name="parities")
+    """For each axis, the axes whose parity becomes its value."""
+    lanes: tuple[int, ...] = field(name="lanes")
+    """Axes of the tile, which it brings to the lowest bits on the way."""
+    moves_lam: bool = field(name="moves_lam")
+    """False until a pass has created lam."""
+
+    def layout_after(self, layout: Layout) -> Layout:
+        return bring_lowest(layout, self.lanes)
 
 
 class PauliPass(Pass, frozen=True, kw_only=True, tag="PauliPass"):
@@ -44,6 +64,10 @@ class ElectronPass(Pass, frozen=True, kw_only=True, tag="ElectronPass"):
     overwrites: bool = field(name="overwrites", default=False)
     imaginary: Moves | None = field(name="imaginary", default=None)
     """Further excitations, times i. The imaginary axis is then the first of `lowest`."""
+    frame: Frame = field(name="frame", default=())
+    """If given, the sides and the excitations name modes, and these are not the axes."""
+    modes: int = field(name="modes", default=0)
+    """With a frame, those of both sides."""
 
     @property
     def parts(self) -> tuple[Moves, ...]:
@@ -55,7 +79,7 @@ class ElectronPass(Pass, frozen=True, kw_only=True, tag="ElectronPass"):
 
     @property
     def side_b(self) -> int:
-        return self.tile & ~self.side_a & ~mask_of(self.lowest)
+        return (self.modes or self.tile & ~mask_of(self.lowest)) & ~self.side_a
 
 
 class DensityPass(Pass, frozen=True, kw_only=True, tag="DensityPass"):
@@ -64,4 +88,4 @@ class DensityPass(Pass, frozen=True, kw_only=True, tag="DensityPass"):
     correlators: Correlators
 
 
-HamiltonianPass: TypeAlias = ClearPass | PauliPass | ElectronPass
+HamiltonianPass: TypeAlias = ClearPass | FramePass | PauliPass | ElectronPass

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from qshard import codec
-from qshard.arithmetic.operator_passes import ElectronPass, PauliPass
+from qshard.arithmetic.operator_passes import ElectronPass, FramePass, PauliPass
 from qshard.chemistry import jordan_wigner
 from qshard.compiler.operators.covering import covering_design
 from qshard.compiler.operators.planner import HamiltonianPlan, plan_hamiltonian
@@ -18,19 +18,48 @@ def molecule_of(orbitals, spin_order="interleaved"):
     return jordan_wigner(random_molecule(np.random.default_rng(0), orbitals), spin_order)
 
 
-@pytest.mark.parametrize(("spin_order", "real"), [("interleaved", True), ("blocked", False)])
-def test_38_qubits_on_512_ranks_need_7_layouts(spin_order, real):
-    shape, start = Shape(38, real, 9), tuple(range(29, 38))
-    plan = plan_hamiltonian(molecule_of(19, spin_order), shape, entry_global_mask=mask_of(start))
-    assert all(isinstance(each, ElectronPass) for each in plan.passes)
-    assert plan.cleanup <= 1e-12
-    assert max(each.tile.bit_count() for each in plan.passes) <= shape.shard_bits - 3
+def legs_of(passes, shape, start):
+    """The share of a vector in each remap, from the global qubits `start` and back to them."""
+    needs = [each.tile | shape.imaginary_mask for each in passes]
+    needs.append(((1 << shape.axes) - 1) & ~mask_of(start))
+    stored = [each.global_axes for each in passes] + [0]
+    tops = choose_global_sets(needs, shape.axes, shape.global_bits, 0, start, stored)
+    tops = [set(start), *(set(each[-1]) for each in tops)]
+    return [1 - 0.5 ** len(a - b) for a, b in pairwise(tops) if a != b]
 
-    needs = [each.tile for each in plan.passes]
-    tops = [set(each[-1]) for each in choose_global_sets(needs, shape.axes, 9, 0, start)]
-    volumes = [1 - 0.5 ** len(a - b) for a, b in pairwise([set(start), *tops, set(start)])]
-    assert len(set(map(frozenset, tops))) == 7
-    assert volumes[0] + 2 * sum(volumes[1:]) <= 15
+
+@pytest.mark.parametrize(
+    ("qubits", "global_bits", "spin_order", "real", "most_sent", "most_passes"),
+    [
+        (38, 9, "interleaved", True, 8.9, 55),
+        (38, 9, "blocked", False, 8.9, 55),
+        (38, 10, "interleaved", True, 10.5, 55),
+        (24, 1, "interleaved", True, 1.5, 12),
+        (24, 2, "blocked", True, 2.25, 14),
+    ],
+)
+def test_a_closed_tour_sends_little(qubits, global_bits, spin_order, real, most_sent, most_passes):
+    shape, start = Shape(qubits, real, global_bits), tuple(range(qubits - global_bits, qubits))
+    operator = molecule_of(qubits // 2, spin_order)
+    plan = plan_hamiltonian(operator, shape, entry_global_mask=mask_of(start), tour="closed")
+    assert {type(each) for each in plan.passes} == {ElectronPass, FramePass}
+    assert sum(isinstance(each, ElectronPass) for each in plan.passes) <= most_passes
+    assert plan.cleanup <= 1e-12
+    assert qubits < 38 or max(each.tile.bit_count() for each in plan.passes) <= shape.shard_bits - 3
+    first, *others = legs_of(plan.passes, shape, start)
+    assert first + 2 * sum(others) <= most_sent
+
+
+def test_an_open_tour_has_the_same_passes_and_starts_at_home():
+    bonds = [(a, b) for a in range(18) for b in range(a)]
+    operator, home = PauliSum.from_terms([(1.0, f"X{a} X{b}") for a, b in bonds]), 0b1111 << 14
+    closed, opened = (
+        plan_hamiltonian(operator, Shape(18, True, 4), entry_global_mask=home, tour=tour).passes
+        for tour in ("closed", "open")
+    )
+    assert sorted(each.tile for each in closed) == sorted(each.tile for each in opened)
+    assert closed[0].tile & home and not closed[-1].tile & home
+    assert opened[-1].tile & home and not opened[0].tile & home
 
 
 @pytest.mark.parametrize(
@@ -38,12 +67,15 @@ def test_38_qubits_on_512_ranks_need_7_layouts(spin_order, real):
     [(16, 1, 2), (20, 1, 4), (24, 3, 4), (30, 8, 9), (34, 6, 9)],
 )
 def test_plans_leave_room_for_more_shards(qubits, global_bits, most_bits):
-    plan = plan_hamiltonian(molecule_of(qubits // 2), Shape(qubits, True, global_bits))
+    shape = Shape(qubits, True, global_bits)
+    plan = plan_hamiltonian(molecule_of(qubits // 2), shape, tour="closed")
     assert max(each.tile.bit_count() for each in plan.passes) <= qubits - most_bits
 
 
 def test_a_plan_is_deterministic_and_can_be_stored():
-    first, second = (plan_hamiltonian(molecule_of(9), Shape(18, False, 2)) for _ in range(2))
+    first, second = (
+        plan_hamiltonian(molecule_of(11), Shape(22, False, 3), tour="closed") for _ in range(2)
+    )
     stored = codec.encode(first)
     assert stored == codec.encode(second) == codec.encode(codec.decode(stored, HamiltonianPlan))
 

@@ -26,14 +26,14 @@ from qshard.numerics.bit_tables import bit_counts
 from qshard.state.layout import Shape, mask_of, members_of
 
 _MAX_SIDE = 12
-_MAX_SAME_SPIN = 16
+MAX_SAME_SPIN = 16
 _FEWEST_MIXING_MODES = 8
 LARGE_SHARD_BITS = 26
 """From here on, the tiles leave room to cut each shard into eight."""
 _HEADROOM_BITS = 3
 _HEADROOM_PENALTIES = 1.2, 1.07, 1.03, 1.0
 """By bits of headroom. A plan that can use more ranks later may be a little slower."""
-_FINALISTS = 8
+FINALISTS = 8
 
 
 class _Covering(NamedTuple):
@@ -53,11 +53,11 @@ def plan_electron_tiles(
     other, split = sorted([modes & ~found.spin_up, modes & found.spin_up], key=int.bit_count)
     idle = ((1 << shape.qubits) - 1) & ~modes
     needed = max(0, shape.global_bits - idle.bit_count())
-    room = _room(costs)
-    if min(other.bit_count() - needed, room // 2) < 3:
+    room = room_of(costs)
+    if not has_room([split, other], costs):
         return None
     split_tiles, other_tiles = (
-        _same_spin_tiles(own, covering_design(own.x, min(room, _MAX_SAME_SPIN)))
+        same_spin_tiles(own, covering_design(own.x, min(room, MAX_SAME_SPIN)))
         for spin in (split, other)
         for own in [found.doubles[found.doubles.x & ~spin == 0]]
     )
@@ -74,7 +74,7 @@ def plan_electron_tiles(
 
     pairs = [np.unique((flips & spin)[bit_counts(flips & spin) == 2]) for spin in (split, other)]
     coverings = _coverings(pairs[0], pairs[1], split.bit_count() - needed, needed, costs)
-    finalists = sorted(coverings, key=lambda option: option.cycles)[:_FINALISTS]
+    finalists = sorted(coverings, key=lambda option: option.cycles)[:FINALISTS]
     return min(map(ordered, finalists), key=lambda option: option[0])[1]
 
 
@@ -82,14 +82,14 @@ def plan_mixing_tiles(
     found: Excitations, costs: CostModel, entry_global_mask: int
 ) -> list[PlacedTile] | None:
     """The same for excitations that keep only the total count. Their hops get tiles of one side."""
-    shape, room = costs.shape, _room(costs)
+    shape, room = costs.shape, room_of(costs)
     if room < _FEWEST_MIXING_MODES:
         return None
     doubles, flips, layouts = found.doubles, found.flips, []
     for outer in _design_of_neighbours(flips, shape.qubits - shape.global_bits):
         inside, flips = flips[flips & ~outer == 0], flips[flips & ~outer != 0]
         own, doubles = doubles[doubles.x & ~outer == 0], doubles[doubles.x & ~outer != 0]
-        tiles = _same_spin_tiles(own, _design_of_neighbours(own.x, min(room, _MAX_SAME_SPIN)))
+        tiles = same_spin_tiles(own, _design_of_neighbours(own.x, min(room, MAX_SAME_SPIN)))
         sides = covering_design(inside[bit_counts(inside) <= 2], min(room, _MAX_SIDE))
         spare = ((1 << shape.qubits) - 1) & ~outer
         layouts.append(LayoutTiles(spare, tiles + [SidedTile(0, side) for side in sides]))
@@ -105,7 +105,20 @@ def _design_of_neighbours(sets: Ints, size: int) -> list[int]:
     return [3 * block & used for block in covering_design(points, size // 2)]
 
 
-def _room(costs: CostModel) -> int:
+def has_room(spins: list[int], costs: CostModel) -> bool:
+    """Whether three modes of each spin stay local, even if all global ones have that spin."""
+    shape, sizes = costs.shape, [spin.bit_count() for spin in spins]
+    needed = max(0, shape.global_bits - (shape.qubits - sum(sizes)))
+    return min(min(sizes) - needed, room_of(costs) // 2) >= 3
+
+
+def penalty(modes: int, costs: CostModel) -> float:
+    """The factor on the time of tiles with so many modes, for the ranks that they rule out."""
+    headroom = costs.shape.shard_bits - modes - (0 if costs.packed else ROW_BITS)
+    return _HEADROOM_PENALTIES[min(headroom, _HEADROOM_BITS)]
+
+
+def room_of(costs: CostModel) -> int:
     """The bits for both sides. Packed lanes may lie in the headroom, and go idle as it is used."""
     bits = _tile_bits(costs.shape)
     return min(bits, costs.shape.shard_bits - ROW_BITS) if costs.packed else bits - ROW_BITS
@@ -126,32 +139,29 @@ def _coverings(
     split_pairs: Ints, other_pairs: Ints, local: int, global_bits: int, costs: CostModel
 ) -> Iterator[_Covering]:
     """A candidate for each choice of block sizes."""
-    room = _room(costs)
-    for split_size in _sizes(split_pairs, min(local, room - 3)):
+    room = room_of(costs)
+    for split_size in side_sizes(split_pairs, min(local, room - 3)):
         for local_size in sorted({local, split_size}) if global_bits else [local]:
-            outers = _share_out(split_pairs, local_size)
-            shares = [(outer, _share_out(pairs, split_size)) for outer, pairs in outers]
-            for other_size in _sizes(other_pairs, room - split_size):
-                blocks = _share_out(other_pairs, other_size)
+            outers = share_out(split_pairs, local_size)
+            shares = [(outer, share_out(pairs, split_size)) for outer, pairs in outers]
+            for other_size in side_sizes(other_pairs, room - split_size):
+                blocks = share_out(other_pairs, other_size)
                 cycles = len(shares) * remap_cycles(global_bits)
                 layouts = []
                 for outer, inner in shares:
-                    timed = [_oriented(one, two, costs) for one in inner for two in blocks]
+                    timed = [oriented(one, two, costs) for one in inner for two in blocks]
                     cycles += sum(time for time, _ in timed)
                     layouts.append((outer, [tile for _, tile in timed]))
-                headroom = costs.shape.shard_bits - split_size - other_size
-                headroom -= 0 if costs.packed else ROW_BITS
-                penalty = _HEADROOM_PENALTIES[min(headroom, _HEADROOM_BITS)]
-                yield _Covering(cycles * penalty, layouts)
+                yield _Covering(cycles * penalty(split_size + other_size, costs), layouts)
 
 
-def _sizes(pairs: Ints, most: int) -> range:
+def side_sizes(pairs: Ints, most: int) -> range:
     modes = int(np.bitwise_or.reduce(pairs)).bit_count()
     largest = max(2, min(modes, most, _MAX_SIDE))
     return range(min(largest, max(3, (modes + 2) // 3)), largest + 1)
 
 
-def _share_out(sets: Ints, size: int) -> list[tuple[int, Ints]]:
+def share_out(sets: Ints, size: int) -> list[tuple[int, Ints]]:
     """Blocks that cover the sets, each with those that no earlier block holds."""
     shares = []
     for block in covering_design(sets, size) or [0]:
@@ -160,7 +170,7 @@ def _share_out(sets: Ints, size: int) -> list[tuple[int, Ints]]:
     return shares
 
 
-def _oriented(
+def oriented(
     first: tuple[int, Ints], second: tuple[int, Ints], costs: CostModel
 ) -> tuple[float, SidedTile]:
     """The tile and its time. Side A is the smaller block, since the kernel is slower there."""
@@ -169,7 +179,7 @@ def _oriented(
     return costs.cycles(tile, len(on_a), len(on_b)), tile
 
 
-def _same_spin_tiles(doubles: Doubles, blocks: list[int]) -> list[SidedTile]:
+def same_spin_tiles(doubles: Doubles, blocks: list[int]) -> list[SidedTile]:
     tiles = []
     for block in blocks:
         inside = doubles.x & ~block == 0

@@ -2,21 +2,30 @@
 
 from collections.abc import Iterator
 from itertools import groupby
-from typing import NamedTuple
+from typing import Literal, NamedTuple, TypeAlias
 
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import Flip
-from qshard.arithmetic.operator_passes import ClearPass, ElectronPass, HamiltonianPass, PauliPass
+from qshard.arithmetic.operator_passes import (
+    ClearPass,
+    ElectronPass,
+    FramePass,
+    HamiltonianPass,
+    PauliPass,
+)
 from qshard.arithmetic.terms import Moves, Terms, terms_of
+from qshard.compiler.gates.stages import plan_stages
 from qshard.compiler.operators import flip_tiles
 from qshard.compiler.operators.electron_costs import CostModel
 from qshard.compiler.operators.electron_tiles import plan_electron_tiles, plan_mixing_tiles
+from qshard.compiler.operators.electron_tours import plan_electron_tour
 from qshard.compiler.operators.encodings import to_jordan_wigner
 from qshard.compiler.operators.excitations import Excitations, find_excitations, usual_spins
 from qshard.compiler.operators.flip_tiles import FlipGroup, fill_layout, plan_groups
+from qshard.compiler.operators.parity_frames import ParityAxes, in_parity_frames
 from qshard.compiler.operators.tile_order import PlacedTile
 from qshard.model.pauli import PauliSum
 from qshard.state.layout import Shape, mask_of, members_of
@@ -27,6 +36,11 @@ _MOST_PACKED_SHARD_BITS = 17
 _FEWEST_AXES = 13
 _DOUBLES_A_QUBIT = 6
 """With fewer axes or double excitations, as in S^2 or a lattice, Pauli passes are quicker."""
+
+Tour: TypeAlias = Literal["closed", "open", "none"]
+"""A closed tour ends in the layout that it is entered from, which suits an adjoint sweep. An open
+one has the same passes, and starts there if it can. The first version of the planner made none."""
+_Applying: TypeAlias = FramePass | PauliPass | ElectronPass
 
 
 class HamiltonianPlan(Struct, frozen=True):
@@ -44,22 +58,46 @@ class _Share(NamedTuple):
 
     found: Excitations
     tiles: list[PlacedTile]
+    away: int = 0
+    """So many of the tiles lie at stops that the placement must keep to."""
+    parities: ParityAxes | None = None
+
+
+class _Visit(NamedTuple):
+    """A tile's global axes and lanes, and its pass if any excitation is left for it."""
+
+    global_mask: int
+    lowest: tuple[int, ...]
+    passes: list[ElectronPass]
 
 
 def plan_hamiltonian(
-    operator: PauliSum, shape: Shape, *, entry_global_mask: int = 0
+    operator: PauliSum, shape: Shape, *, entry_global_mask: int = 0, tour: Tour = "none"
 ) -> HamiltonianPlan:
     """Passes for all terms but the constant. They start with `entry_global_mask` global."""
     basis_change, terms = to_jordan_wigner(terms_of(operator, shape), shape)
+    is_tour = tour != "none" and shape.global_bits > 0
+    if basis_change and is_tour:
+        entry_global_mask = plan_stages(basis_change, shape)[-1].global_mask
     entry = flip_tiles.global_set((1 << shape.qubits) - 1, shape, entry_global_mask)
-    if shares := list(_shares(terms, shape, entry)):
-        passes = _clearing_lam(list(_molecular_passes(shares, shape)))
-        return HamiltonianPlan(passes, basis_change, sum(each.found.cleanup for each in shares))
-    groups = plan_groups(terms, shape, entry, flip_tiles.lowest_outside(entry, shape))
-    return HamiltonianPlan(_clearing_lam([*_pauli_passes(groups)]), basis_change)
+    passes: list[_Applying]
+    if shares := list(_shares(terms, shape, entry, is_tour)):
+        passes = list(_molecular_passes(shares, shape))
+    else:
+        lowest = flip_tiles.lowest_outside(entry, shape)
+        passes = [*_pauli_passes(plan_groups(terms, shape, entry, lowest))]
+    if is_tour and not any(each.parities for each in shares):
+        passes.sort(key=lambda each: _runs_at(each, entry) == (tour == "closed"))
+    cleanup = sum((each.found.cleanup for each in shares), 0.0)
+    return HamiltonianPlan(_clearing_lam(passes), basis_change, cleanup)
 
 
-def _shares(terms: Terms, shape: Shape, entry: int) -> Iterator[_Share]:
+def _runs_at(each: _Applying, home: int) -> bool:
+    """A pass that streams from another rank at home keeps its place among those that are away."""
+    return not each.global_axes and not (each.tile | each.partner) & home
+
+
+def _shares(terms: Terms, shape: Shape, entry: int, is_tour: bool) -> Iterator[_Share]:
     """The excitations that keep each spin's count, and then those that keep only the total.
 
     If the second kind has more doubles, it takes in the first.
@@ -71,9 +109,9 @@ def _shares(terms: Terms, shape: Shape, entry: int) -> Iterator[_Share]:
     found = find_excitations(terms, shape, usual_spins(terms))
     mixing = find_excitations(found.rest, shape, [0])
     is_dense = len(found.doubles) > max(fewest, len(mixing.doubles))
-    if is_dense and (tiles := plan_electron_tiles(found, costs, entry)):
-        yield _Share(found, tiles)
-        entry = tiles[-1].global_mask
+    if is_dense and (share := _spin_share(found, costs, entry, is_tour)):
+        yield share
+        entry = share.tiles[-1].global_mask if not share.parities else entry
     elif len(mixing.doubles) > fewest:
         mixing = find_excitations(terms, shape, [0])
     else:
@@ -82,38 +120,60 @@ def _shares(terms: Terms, shape: Shape, entry: int) -> Iterator[_Share]:
         yield _Share(mixing, tiles)
 
 
-def _clearing_lam(passes: list[PauliPass | ElectronPass]) -> tuple[HamiltonianPass, ...]:
-    if passes and len(passes[0].lowest) > 1:
-        return replace(passes[0], overwrites=True), *passes[1:]
-    return ClearPass(tile=passes[0].tile if passes else 0), *passes
+def _spin_share(found: Excitations, costs: CostModel, entry: int, is_tour: bool) -> _Share | None:
+    if is_tour and (tour := plan_electron_tour(found, costs, entry)):
+        return _Share(found, tour.away + tour.at_home, len(tour.away), tour.parities)
+    tiles = plan_electron_tiles(found, costs, entry)
+    return _Share(found, tiles) if tiles else None
 
 
-def _molecular_passes(shares: list[_Share], shape: Shape) -> Iterator[PauliPass | ElectronPass]:
-    """Each layout also takes the other terms that it is the first to hold."""
-    rest = shares[-1].found.rest
-    work = (
-        each
-        for found, tiles in shares
-        for each in zip(tiles, *(_by_tile(part, tiles) for part in found.parts), strict=True)
-    )
-    for global_mask, layout in groupby(work, lambda each: each[0].global_mask):
-        for (_, lowest, tile), real, *others in layout:
-            imaginary = next(filter(len, others), None)
-            lanes = lowest or (members_of(shape.imaginary_mask) if imaginary else ())
-            if real or imaginary:
-                yield ElectronPass(
-                    tile=tile.mask | mask_of(lanes),
-                    lowest=lanes,
-                    side_a=tile.side_a,
-                    one_spin=tile.one_spin,
-                    doubles=real.doubles,
-                    hops=real.hops,
-                    imaginary=imaginary,
-                )
-        lowest = lowest or flip_tiles.lowest_outside(global_mask, shape)
+def _clearing_lam(passes: list[_Applying]) -> tuple[HamiltonianPass, ...]:
+    for place, first in enumerate(passes):
+        if isinstance(first, FramePass):
+            continue
+        if len(first.lowest) > 1:
+            return *passes[:place], replace(first, overwrites=True), *passes[place + 1 :]
+        return ClearPass(tile=first.tile, global_axes=first.global_axes), *passes
+    return (ClearPass(tile=0),)
+
+
+def _molecular_passes(shares: list[_Share], shape: Shape) -> Iterator[_Applying]:
+    """Each layout of plain qubits also takes the other terms that it is the first to hold."""
+    rest, visits = shares[-1].found.rest, list[_Visit]()
+    for share in shares:
+        own = list(_visits(share, shape))
+        if share.parities:
+            away = [each for visit in own[: share.away] for each in visit.passes]
+            home = share.parities.home
+            own = own[share.away :] or [_Visit(home, flip_tiles.lowest_outside(home, shape), [])]
+            yield from in_parity_frames(away, share.parities, own[0].lowest)
+        visits += own
+    for global_mask, layout in groupby(visits, lambda each: each.global_mask):
+        for visit in layout:
+            yield from visit.passes
+        lowest = visit.lowest or flip_tiles.lowest_outside(global_mask, shape)
         groups, rest = fill_layout(rest, shape, global_mask, lowest, len(rest))
         yield from _pauli_passes(groups)
     yield from _pauli_passes(plan_groups(rest, shape, global_mask, lowest))
+
+
+def _visits(share: _Share, shape: Shape) -> Iterator[_Visit]:
+    moves = (_by_tile(part, share.tiles) for part in share.found.parts)
+    for number, (placed, real, *others) in enumerate(zip(share.tiles, *moves, strict=True)):
+        global_mask, lowest, tile = placed
+        imaginary = next(filter(len, others), None)
+        lanes = lowest or (members_of(shape.imaginary_mask) if imaginary else ())
+        each = ElectronPass(
+            tile=tile.mask | mask_of(lanes),
+            lowest=lanes,
+            global_axes=global_mask if number < share.away else 0,
+            side_a=tile.side_a,
+            one_spin=tile.one_spin,
+            doubles=real.doubles,
+            hops=real.hops,
+            imaginary=imaginary,
+        )
+        yield _Visit(global_mask, lowest, [each] if real or imaginary else [])
 
 
 def _by_tile(moves: Moves, placed: list[PlacedTile]) -> Iterator[Moves]:

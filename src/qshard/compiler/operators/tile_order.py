@@ -1,6 +1,6 @@
 """The order of a molecule's tiles, and the global axes and lanes that each runs with."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from qshard.arithmetic.operator_passes import ROW_BITS
@@ -25,6 +25,8 @@ class LayoutTiles(NamedTuple):
 
     spare: int
     tiles: list[SidedTile]
+    parities: Sequence[int] = ()
+    """The spins whose parities are global as well. Each takes one more mode if lanes have it."""
 
 
 class PlacedTile(NamedTuple):
@@ -42,23 +44,24 @@ def order_tiles(
     layouts = [each for each in layouts if each.tiles]
     first = max(layouts, key=lambda each: (each.spare & global_mask).bit_count())
     layouts.sort(key=lambda each: each is not first)
-    global_masks = []
-    for layout in layouts:
+    for number, layout in enumerate(layouts):
         global_mask = global_set(layout.spare, shape, global_mask)
-        global_masks.append(global_mask)
-    busy = [
-        [tile.mask | global_mask for tile in layout.tiles]
-        for layout, global_mask in zip(layouts, global_masks, strict=True)
-    ]
+        layouts[number] = layout._replace(spare=global_mask)
+    return place_tiles(layouts, shape, packed)
+
+
+def place_tiles(layouts: list[LayoutTiles], shape: Shape, packed: bool) -> Iterator[PlacedTile]:
+    """The layouts in this order, each with all of `spare` global. The lanes change seldom."""
+    layouts = [each for each in layouts if each.tiles]
+    busy = [[tile.mask | layout.spare for tile in layout.tiles] for layout in layouts]
     lanes = -1
-    for layout, global_mask, ahead in zip(layouts, global_masks, [*busy[1:], []], strict=True):
-        tiles = layout.tiles
+    for (global_mask, tiles, parities), ahead in zip(layouts, [*busy[1:], []], strict=False):
         if packed:
             yield from (PlacedTile(global_mask, (), tile) for tile in tiles)
         while tiles and not packed:
             here = [tile.mask | global_mask for tile in tiles]
-            if not _served(lanes, here):
-                lanes = _best_lanes(here, ahead, shape)
+            if not _served(lanes, here) or _lane_bits(lanes, parities) != ROW_BITS:
+                lanes = _best_lanes(here, ahead, shape, parities)
             lowest = *members_of(shape.imaginary_mask), *members_of(lanes & ~shape.imaginary_mask)
             yield from (
                 PlacedTile(global_mask, lowest, tile) for tile in tiles if not tile.mask & lanes
@@ -66,22 +69,28 @@ def order_tiles(
             tiles = [tile for tile in tiles if tile.mask & lanes]
 
 
-def _best_lanes(here: list[int], ahead: list[int], shape: Shape) -> int:
+def _best_lanes(here: list[int], ahead: list[int], shape: Shape, parities: Sequence[int]) -> int:
     """The lanes that keep off the most masks. Those that also suit the next layout come last."""
 
     def merit(lanes: int) -> tuple[int, int]:
         served = _served(lanes, here)
         return served, _served(lanes, ahead) * (1 if served == len(here) else -1)
 
+    def progress(lanes: int) -> tuple[int, int, int]:
+        return _served(lanes, here), _lane_bits(lanes, parities), _served(lanes, ahead)
+
     options = []
     for seed in here:
         lanes = shape.imaginary_mask
-        while lanes.bit_count() < ROW_BITS:
+        while _lane_bits(lanes, parities) < ROW_BITS:
             free = members_of(mask_of(range(shape.qubits)) & ~seed & ~lanes)
-            wider = (lanes | (1 << axis) for axis in free)
-            lanes = max(wider, key=lambda each: (_served(each, here), _served(each, ahead)))
+            lanes = max((lanes | (1 << axis) for axis in free), key=progress)
         options.append(lanes)
     return max(options, key=merit)
+
+
+def _lane_bits(modes: int, parities: Sequence[int]) -> int:
+    return modes.bit_count() - sum(bool(modes & spin) for spin in parities)
 
 
 def _served(lanes: int, masks: list[int]) -> int:

@@ -1,6 +1,6 @@
 """The rows of the passes that apply an operator to the full vector, or measure it."""
 
-from qshard.arithmetic.operator_passes import ClearPass, ElectronPass, PauliPass
+from qshard.arithmetic.operator_passes import ClearPass, ElectronPass, FramePass, PauliPass
 from qshard.placement.costs import WorkCounts
 from qshard.placement.passes.full_gates import paired_trip, sent_to_partner, tile_bits
 from qshard.placement.passes.row import (
@@ -17,6 +17,10 @@ from qshard.placement.passes.row import (
 def _bits_of_clearing(each: ClearPass, site: Site) -> int:
     """The first slice of a full vector clears lam for all."""
     return ALL_BITS if site.ownership.sector else 0
+
+
+def _frame_work(each: FramePass, site: Site) -> WorkCounts:
+    yield "gate trips", (site.phase.vectors if each.moves_lam else 1) * site.holdings.doubles
 
 
 def _pauli_work(each: PauliPass, site: Site) -> WorkCounts:
@@ -36,6 +40,13 @@ CLEAR = Row(
     scratch_doubles=usual_scratch,
     coupled_bits=_bits_of_clearing,
     kernels=(),
+)
+FRAME = Row(
+    work=_frame_work,
+    sent=sends_nothing,
+    scratch_doubles=usual_scratch,
+    coupled_bits=tile_bits,
+    kernels=("qshard.kernels.gates.passes:run_passes",),
 )
 PAULI = Row(
     work=_pauli_work,

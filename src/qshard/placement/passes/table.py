@@ -3,7 +3,13 @@
 from typing import Any
 
 from qshard.arithmetic.gate_passes import DropPass, StreamPass, TilePass
-from qshard.arithmetic.operator_passes import ClearPass, DensityPass, ElectronPass, PauliPass
+from qshard.arithmetic.operator_passes import (
+    ClearPass,
+    DensityPass,
+    ElectronPass,
+    FramePass,
+    PauliPass,
+)
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arithmetic.sector_gates import SectorDirectPass, SectorGatePass
 from qshard.arithmetic.sector_molecular import (
@@ -28,6 +34,7 @@ TABLE: dict[type[Pass], Row[Any]] = {
     StreamPass: full_gates.STREAM,
     DropPass: dropping.DROP,
     ClearPass: full_operators.CLEAR,
+    FramePass: full_operators.FRAME,
     PauliPass: full_operators.PAULI,
     ElectronPass: full_operators.ELECTRON,
     DensityPass: full_operators.DENSITY,

@@ -4,7 +4,7 @@ from qshard.arithmetic.operator_passes import ElectronPass
 from qshard.arrays import Ints
 from qshard.compiler.operators.products import SideModes
 from qshard.numerics.bit_tables import deposit_bits
-from qshard.numerics.gf2 import union
+from qshard.numerics.gf2 import Basis, union, units
 from qshard.state.layout import Layout, bits_of, members_of
 
 _SPARE_BITS = 60, 61
@@ -19,7 +19,9 @@ class ModeBits:
     """
 
     def __init__(self, each: ElectronPass, layout: Layout) -> None:
-        masks = [bits_of(1 << axis, layout) for axis in range(len(layout))]
+        modes = units((1 << len(layout)) - 1)
+        frame = Basis(each.frame or modes)
+        masks = [bits_of(frame.coordinates(mode), layout) for mode in modes]
         sides = members_of(each.side_a | each.side_b)
         self.outer = tuple(mode for mode in range(len(layout)) if mode not in sides)
         self.outer_bits = [masks[mode] for mode in self.outer]

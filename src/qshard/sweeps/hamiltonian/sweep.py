@@ -1,15 +1,22 @@
 """Bind an operator's passes to a layout."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from itertools import groupby
-from typing import Any
+from typing import Any, cast
 
-from qshard.arithmetic.operator_passes import ClearPass, ElectronPass, HamiltonianPass, PauliPass
+from qshard.arithmetic.operator_passes import (
+    ClearPass,
+    ElectronPass,
+    FramePass,
+    HamiltonianPass,
+    PauliPass,
+)
 from qshard.kernels.state.sums import clear
 from qshard.state.layout import Layout, Shape
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.hamiltonian.electrons import ElectronSweep
+from qshard.sweeps.hamiltonian.frames import FrameSweep
 from qshard.sweeps.hamiltonian.paulis import PauliSweep
 from qshard.sweeps.workspace import ALL_PASSES, Sweep, Workspace
 
@@ -37,5 +44,12 @@ def bind_hamiltonian(
     passes: Sequence[HamiltonianPass], layout: Layout, shape: Shape, shard_bits: int
 ) -> Sweep:
     """The sweep adds to `energy_sum` and, if there is a lam, to it and `lam_sum`."""
-    runs = groupby(passes, type)
-    return Chain([_SWEEPS[kind](list(run), layout, shard_bits) for kind, run in runs])
+    sweeps: list[Sweep] = []
+    for kind, run in groupby(passes, type):
+        if kind is not FramePass:
+            sweeps.append(_SWEEPS[kind](list(run), layout, shard_bits))
+            continue
+        for each in cast(Iterator[FramePass], run):
+            sweeps.append(FrameSweep(each, layout, shard_bits))
+            layout = each.layout_after(layout)
+    return Chain(sweeps)

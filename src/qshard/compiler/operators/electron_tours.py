@@ -1,0 +1,167 @@
+"""Chooses a closed tour of layouts for a molecule's excitations, and the tiles of each stop.
+
+No excitation changes the parity of either spin's electrons. So those parities can be two of the
+global bits at every stop, which leaves fewer global qubits, and needs fewer stops.
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arithmetic.terms import Doubles
+from qshard.arrays import Ints
+from qshard.compiler.operators import electron_tiles as tiles
+from qshard.compiler.operators.covering import covering_design
+from qshard.compiler.operators.electron_costs import SHUFFLE_CYCLES, CostModel, remap_cycles
+from qshard.compiler.operators.excitations import Excitations
+from qshard.compiler.operators.parity_frames import ParityAxes, choose_parity_axes
+from qshard.compiler.operators.spin_tours import rearranged
+from qshard.compiler.operators.tile_order import LayoutTiles, PlacedTile, SidedTile, place_tiles
+from qshard.compiler.operators.tours import find_tour
+from qshard.numerics.bit_tables import bit_counts
+from qshard.state.layout import Side, mask_of
+
+_CHOICES_A_SIZE = 3
+
+
+class ElectronTour(NamedTuple):
+    """Tiles in order. With `parities`, those of the stops before the last count as `away`."""
+
+    cycles: float
+    away: list[PlacedTile]
+    at_home: list[PlacedTile]
+    parities: ParityAxes | None
+
+
+class _Blocking(NamedTuple):
+    """The tiles of both spins at one stop, their time, and the most modes in one."""
+
+    cycles: float
+    modes: int
+    tiles: list[SidedTile]
+
+
+def plan_electron_tour(found: Excitations, costs: CostModel, home: int) -> ElectronTour | None:
+    """The quickest that ends with `home` global, or None if shards are too small."""
+    shape, modes = costs.shape, int(np.bitwise_or.reduce(found.flips))
+    spins = sorted([modes & found.spin_up, modes & ~found.spin_up], key=int.bit_count)[::-1]
+    if not tiles.has_room(spins, costs):
+        return None
+
+    def toured(parities: list[int]) -> ElectronTour | None:
+        side = Side((1 << shape.qubits) - 1, shape.global_bits - len(parities))
+        stops = find_tour(found.flips, [side], home)[:-1]
+        stops = (stops and rearranged(stops, spins, len(parities), home)) or stops
+        return _tiled(found, spins, stops, parities, home, costs)
+
+    options = [toured([])]
+    # Other terms may flip a parity, so they must all be able to run at home.
+    if modes & home and not costs.packed and not (found.rest.x & home).any():
+        options.append(toured(spins[: shape.global_bits]))
+    return min(filter(None, options), key=lambda option: option.cycles, default=None)
+
+
+def _tiled(
+    found: Excitations,
+    spins: list[int],
+    stops: list[int],
+    parities: list[int],
+    home: int,
+    costs: CostModel,
+) -> ElectronTour | None:
+    masks = [*stops, home]
+    two_spins = list(_two_spin_options(found.flips, spins, masks, costs))
+    one_spin = _one_spin_tiles(found.doubles, spins, masks, costs)
+    used = [mask for mask, *work in zip(stops, two_spins, one_spin, strict=False) if any(work)]
+    axes = choose_parity_axes(parities, used, home, costs.shape) if parities else None
+    if parities and not axes:
+        return None
+    own = mask_of(axes.axes) if axes else 0
+    legs = [(a & ~b).bit_count() for a, b in pairwise([home, *(own | each for each in used), home])]
+    sent = sum(map(remap_cycles, legs)) - remap_cycles(legs[0]) / 2
+
+    def ordered(chosen: Sequence[_Blocking]) -> ElectronTour:
+        layouts = [
+            LayoutTiles(mask, both.tiles + same, parities if number < len(stops) else ())
+            for number, (mask, both, same) in enumerate(zip(masks, chosen, one_spin, strict=True))
+        ]
+        placed = list(place_tiles(layouts, costs.shape, costs.packed))
+        shuffles = sum(before.lowest != after.lowest for before, after in pairwise(placed))
+        trips = shuffles + bool(parities) * (len(used) + 1) + sum(map(len, one_spin))
+        away = len(placed) - len(layouts[-1].tiles)
+        return ElectronTour(
+            cycles(chosen) + SHUFFLE_CYCLES * trips, placed[:away], placed[away:], axes
+        )
+
+    def cycles(chosen: Sequence[_Blocking]) -> float:
+        factor = tiles.penalty(max(each.modes for each in chosen), costs)
+        return factor * (sent + sum(each.cycles for each in chosen))
+
+    finalists = sorted(_choices(two_spins), key=cycles)[: tiles.FINALISTS]
+    return min(map(ordered, finalists), key=lambda option: option.cycles)
+
+
+def _choices(options: list[list[_Blocking]]) -> Iterator[Sequence[_Blocking]]:
+    """For each limit on a tile's modes: the quickest at every stop, the second quickest, and on."""
+    options = [each or [_Blocking(0.0, 0, [])] for each in options]
+    for most in sorted({option.modes for each in options for option in each}):
+        fitting = [[option for option in each if option.modes <= most] for each in options]
+        for place in range(_CHOICES_A_SIZE * all(fitting)):
+            yield [each[min(place, len(each) - 1)] for each in fitting]
+
+
+def _two_spin_options(
+    flips: Ints, spins: list[int], masks: Sequence[int], costs: CostModel
+) -> Iterator[list[_Blocking]]:
+    """For each stop, ways to tile what it is the first to hold, quickest first.
+
+    A hop counts as a pair of one spin that meets an empty pair of the other.
+    """
+    flips = np.unique(flips)
+    flips = flips[(bit_counts(flips & spins[0]) == 2) | (bit_counts(flips & spins[1]) == 2)]
+    for mask in masks:
+        own, flips = flips[flips & mask == 0], flips[flips & mask != 0]
+        options = [
+            option
+            for one, other in (spins, spins[::-1])
+            for option in (_blockings(own & one, own & other, costs) if len(own) else ())
+        ]
+        yield sorted({each[:2]: each for each in options}.values(), key=lambda each: each[:2])
+
+
+def _blockings(ones: Ints, others: Ints, costs: CostModel) -> Iterator[_Blocking]:
+    """Blocks that cover one spin's pairs, and for each, blocks for the pairs that it meets."""
+    room = tiles.room_of(costs)
+    pairs, numbers = np.unique(ones, return_inverse=True)
+    partners, partner_numbers = np.unique(others, return_inverse=True)
+    meets = np.zeros((len(pairs), len(partners)), bool)
+    meets[numbers, partner_numbers] = True
+    for size in tiles.side_sizes(pairs, room - 3):
+        blocks = tiles.share_out(pairs, size)
+        met = [partners[meets[np.searchsorted(pairs, own)].any(axis=0)] for _, own in blocks]
+        for other_size in tiles.side_sizes(partners, room - size):
+            timed = [
+                tiles.oriented(one, two, costs)
+                for one, own in zip(blocks, met, strict=True)
+                for two in tiles.share_out(own, other_size)
+            ]
+            modes = max(tile.mask.bit_count() for _, tile in timed)
+            yield _Blocking(sum(time for time, _ in timed), modes, [tile for _, tile in timed])
+
+
+def _one_spin_tiles(
+    doubles: Doubles, spins: list[int], masks: Sequence[int], costs: CostModel
+) -> list[list[SidedTile]]:
+    """For each stop. The one that holds the most of a spin's excitations takes all that it can."""
+    found: list[list[SidedTile]] = [[] for _ in masks]
+    size = min(tiles.room_of(costs), tiles.MAX_SAME_SPIN)
+    for spin in spins:
+        left = doubles[doubles.x & ~spin == 0]
+        while len(left):
+            held = [left.x & mask == 0 for mask in masks]
+            best = int(np.argmax(np.count_nonzero(held, axis=1)))
+            own, left = left[held[best]], left[~held[best]]
+            found[best] += tiles.same_spin_tiles(own, covering_design(own.x, size))
+    return found
