@@ -238,6 +238,7 @@ class Scheduler:
         if job.state != "refused":
             job.announce("refused", f"{refusal}. The run goes on when enough ranks are back")
             job.state = "refused"
+        if isinstance(job, TrainingJob) and job.entry.activity.state != "refused":
             with suppress(UnavailableError):
                 await job.enter("refused", str(refusal))
         if changes == self._membership.changes:
