@@ -27,7 +27,7 @@ out in the rest.
 
 Before runs had identities and requests had receipts, 33 of the first 100 seeds failed. All but one were the known
 faults or their relatives: a replaced run, a missing problem, missed steps, a restarted run, a deleted run that came back.
-The other was a mistake in the stand-in ranks. After those fixes it found five more faults, all since fixed:
+The other was a mistake in the stand-in ranks. After those fixes it found six more faults, all since fixed:
 
 | Fault | How often |
 | --- | --- |
@@ -36,6 +36,7 @@ The other was a mistake in the stand-in ranks. After those fixes it found five m
 | A running job took a new goal whose write had failed, so the repeat restarted the run after a stop | 2 of 4,000 |
 | A run's creator missed the first steps if another client resumed the run before the creator's repeat | 6 of 10,000 |
 | A takeover marked a run as queued after the old leader's late write had finished it | 2 of 10,000 |
+| After the fix for that, a refusal whose first write failed was never recorded | 1 of about 6,000 |
 
 So the 250 seeds of CI guard against gross mistakes, and a change to the leader deserves the 10,000.
 
@@ -53,7 +54,7 @@ With a fix taken out, the first seed that shows the fault is:
 | Counting a crash once | A quarantine after one crash | 18 |
 | Extending loans | Runs and requests wait for each other | 105 |
 
-Not one seed found an overbooked machine or a hang in the unchanged allocation.
+No seed found an overbooked machine, or a hang in the allocation as it is.
 
 ## A claim's states
 
