@@ -63,10 +63,11 @@ def plan_of(shape, phases, analysis=()):
     )
 
 
-def pauli_plan(operator, shape):
+def pauli_plan(operator, shape, closed=False):
     """Every term goes to the Pauli passes."""
     terms = terms_of(operator, shape)
-    passes = ClearPass(tile=0), *plan_paulis(terms, shape, global_mask_of(shape))
+    paulis = plan_paulis(terms, shape, global_mask_of(shape), closed)
+    passes = ClearPass(tile=0, global_axes=paulis[0].global_axes if paulis else 0), *paulis
     leaving = leaving_terms(terms, shape.sector)
     return plan_of(shape, {"hamiltonian": Phase("operator", passes, 2, leaving=leaving)})
 

@@ -2,13 +2,15 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+import qshard
+from qshard.api.pools import with_pool
 from qshard.arithmetic.sector_molecular import OppositeSpinPass, PairPass
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import terms_of
 from qshard.chemistry import jordan_wigner
 from qshard.chemistry.mapping import from_ladder_terms
 from qshard.codec import encode
-from qshard.compiler.planner import make_plan
+from qshard.compiler.planner import grown_plan, make_plan
 from qshard.compiler.sector.molecular.planner import plan_molecular
 from qshard.model.problem import Problem
 from qshard.numerics.exact import to_float
@@ -25,6 +27,7 @@ from tests.support.sectors import (
     run_phase,
     spin_qubits,
 )
+from tests.sweeps.sector.test_molecular import choose_kernel
 
 
 @pytest.fixture(scope="module")
@@ -92,3 +95,19 @@ def test_other_terms_go_to_pauli_passes_beside_the_molecule(real, conserves_spin
     lam = expected_lam(operator, psi, in_sector(plan.shape.sector))
     np.testing.assert_allclose(found["lam"], lam, atol=1e-12, rtol=0)
     assert to_float(found["energy_sum"]) == pytest.approx(np.vdot(psi, lam).real, abs=1e-12)
+
+
+def test_a_stored_run_that_grows_keeps_its_blocks(monkeypatch):
+    choose_kernel(monkeypatch, "blocks")
+    molecule = qshard.bundled_molecule("lih")
+    problem = Problem(qshard.build_ansatz("adapt", molecule).circuit, jordan_wigner(molecule))
+    pool = qshard.build_pool("fermionic", molecule)
+    problem = with_pool(problem, pool, None, qshard.OptimizerSettings("lbfgs"))
+    plan = make_plan(problem, 2, storage="sector")
+    phase = plan.phases["hamiltonian"]
+    assert OppositeSpinPass in map(type, phase.passes)
+    other = replace(phase, passes=(phase.passes[0], *phase.passes[:0:-1]))
+    for version in 1, 2:
+        stored = replace(plan, planner_version=version, phases=plan.phases | {"hamiltonian": other})
+        grown = grown_plan(stored, problem, [0, 5]).phases["hamiltonian"]
+        assert (encode(grown) == encode(other)) == (version == 1)

@@ -13,13 +13,15 @@ from qshard.compiler.sector.leaving import leaving_terms
 from qshard.model import reference
 from qshard.model.pauli import PauliSum
 from qshard.numerics.exact import to_float
+from qshard.placement.dealing import deal
 from qshard.placement.moves import Remap
-from qshard.placement.placement import most_ranks, place
+from qshard.placement.placement import _place, most_ranks, place
 from qshard.rank import outside_sector
 from qshard.state.layout import Shape, mask_of
 from qshard.state.sector import Sector
 from qshard.state.slices import Slice
 from qshard.sweeps.sector import pauli_rounds
+from tests.support.integrals import expected_lam, sector_shape
 from tests.support.random_problems import random_pauli_sum
 from tests.support.sector_operators import (
     heisenberg,
@@ -28,7 +30,7 @@ from tests.support.sector_operators import (
     random_shape,
     run_on_state,
 )
-from tests.support.sectors import in_sector, random_sector_state, run_phase
+from tests.support.sectors import in_sector, random_sector_state, run_phase, spin_qubits
 
 
 def random_operator(rng, shape):
@@ -136,3 +138,17 @@ def test_terms_that_cancel_outside_the_sector_do_not_leave_it():
     assert leaving_flips(chain, total) == set()
     assert leaving_flips(chain, spins) == {0b11000}
     assert leaving_flips(chain + lone, total) == {0b1010}
+
+
+def test_a_closed_tour_of_a_lattice_takes_two_remaps_and_ends_where_it_began():
+    rng, spins = np.random.default_rng(0), spin_qubits(9)
+    shape = sector_shape(spins, [(4, 5)], global_bits=(2, 2))
+    operator = heisenberg([(q, (q + 2) % 18) for q in range(18)])
+    plan, psi = pauli_plan(operator, shape, closed=True), random_sector_state(rng, shape)
+    placement = _place(plan, deal(shape, 3), 0)
+    phase, top = placement.phases["hamiltonian"], slice(shape.shard_bits, None)
+    assert [each.vectors for each in phase.actions if isinstance(each, Remap)] == [1, 2]
+    assert set(phase.layout_after[top]) == set(placement.start_layout[top])
+    lam = run_phase(plan, "hamiltonian", psi, 3, placement=placement)["lam"]
+    wanted = expected_lam(operator, psi, in_sector(shape.sector))
+    np.testing.assert_allclose(lam, wanted, atol=1e-12, rtol=0)

@@ -49,9 +49,10 @@ def plan_paulis(
         crossing = np.unique(left.x)
     passes = passes[::-1] if closed else passes
     last = passes[-1].global_axes if passes and not closed else entry_global_mask
+    stored = last if passes else 0
     for is_remote in False, True:
         own = left[(left.x & last != 0) == is_remote]
-        passes.append(SectorPauliPass(tile=0, global_axes=last * (len(passes) > 1), terms=own))
+        passes.append(SectorPauliPass(tile=0, global_axes=stored, terms=own))
     return tuple(each for each in passes if len(each.terms))
 
 

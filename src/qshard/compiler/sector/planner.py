@@ -39,7 +39,8 @@ def with_sector_phases(
         """
         terms = without_symmetry_noise(terms_of(operator, shape), shape, _flips(gates, problem))
         molecular = plan_molecular(terms, shape, entry, flips, vectors)
-        paulis = plan_paulis(molecular.rest, shape, molecular.last_global_mask)
+        is_closed = vectors == 2 and plan.planner_version > 1
+        paulis = plan_paulis(molecular.rest, shape, molecular.last_global_mask, is_closed)
         first = paulis[0] if paulis else ClearPass(tile=0)
         passes = molecular.passes or (ClearPass(tile=first.tile, global_axes=first.global_axes),)
         phase = Phase("operator", (*passes, *paulis), vectors, constant=operator.constant)
