@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import basis_state
 from qshard.arithmetic.operations import LoweredCircuit
+from qshard.arithmetic.operator_passes import FramePass
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.gates.framing import FramedCircuit, followed_by
 from qshard.compiler.gates.ordering import ordered_for_remaps
@@ -13,7 +14,7 @@ from qshard.compiler.gates.parity_stages import quietest_circuit
 from qshard.compiler.gates.stages import Stage, backwards, plan_stages, stage_starts
 from qshard.compiler.gates.tiles import plan_passes, plan_sweep
 from qshard.compiler.operators.density import DensityElements
-from qshard.compiler.operators.planner import plan_hamiltonian
+from qshard.compiler.operators.planner import Tour, plan_hamiltonian
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.state.layout import Shape, mask_of
@@ -31,8 +32,8 @@ def with_full_phases(plan: Plan, problem: Problem, circuit: LoweredCircuit, grad
     step: dict[str, Phase] = {}
     cleanup = 0.0
     if problem.hamiltonian is not None:
-        step, cleanup = _plan_step(problem, gates, shape, gradient)
-    analysis = _plan_analysis(problem, gates.last.global_mask, shape)
+        step, cleanup = _plan_step(plan, problem, gates, gradient)
+    analysis = _plan_analysis(problem, gates.last.global_mask, plan)
     following = [each for phase in (step or analysis).values() for each in phase.passes]
     passes = plan_sweep(
         gates, shape, adjoint=False, lowest=following[0].lowest if following else ()
@@ -46,26 +47,30 @@ def with_full_phases(plan: Plan, problem: Problem, circuit: LoweredCircuit, grad
 
 
 def _plan_operator(
-    operator: PauliSum, entry: int, shape: Shape
+    operator: PauliSum, entry: int, plan: Plan, gradient: bool = False
 ) -> tuple[tuple[Stage, ...], Phase, float]:
     """The stages that change the basis, the operator's own phase, and its clean-up."""
-    planned = plan_hamiltonian(operator, shape, entry_global_mask=entry)
+    shape = plan.shape
+    tour: Tour = "none" if plan.planner_version == 1 else "closed" if gradient else "open"
+    planned = plan_hamiltonian(operator, shape, entry_global_mask=entry, tour=tour)
     basis = plan_stages(planned.basis_change, shape) if planned.basis_change else ()
     return basis, Phase("operator", planned.passes, constant=operator.constant), planned.cleanup
 
 
 def _plan_step(
-    problem: Problem, circuit: FramedCircuit, shape: Shape, gradient: bool
+    plan: Plan, problem: Problem, circuit: FramedCircuit, gradient: bool
 ) -> tuple[dict[str, Phase], float]:
     assert problem.hamiltonian
-    basis, operator, cleanup = _plan_operator(problem.hamiltonian, circuit.last.global_mask, shape)
+    shape, home = plan.shape, circuit.last.global_mask
+    basis, operator, cleanup = _plan_operator(problem.hamiltonian, home, plan, gradient)
     phases = {"basis": _gates(basis, shape), "hamiltonian": replace(operator, vectors=1 + gradient)}
     if gradient:
+        before = operator.passes[-1]
         passes = plan_sweep(
             followed_by(circuit, basis, shape),
             shape,
             adjoint=True,
-            lowest=operator.passes[-1].lowest,
+            lowest=before.lanes if isinstance(before, FramePass) else before.lowest,
         )
         last = basis_state(passes, circuit.start)
         phases["backward"] = Phase("adjoint", passes, vectors=2, basis_state=last)
@@ -75,10 +80,10 @@ def _plan_step(
     return phases, cleanup
 
 
-def _plan_analysis(problem: Problem, entry: int, shape: Shape) -> dict[str, Phase]:
-    phases = {}
+def _plan_analysis(problem: Problem, entry: int, plan: Plan) -> dict[str, Phase]:
+    shape, phases = plan.shape, {}
     for number, observable in enumerate(problem.observables):
-        basis, operator, _ = _plan_operator(observable, entry, shape)
+        basis, operator, _ = _plan_operator(observable, entry, plan)
         phases[f"basis {number}"] = _gates(basis, shape)
         phases[f"observable {number}"] = operator
         phases[f"basis {number} undone"] = _gates(backwards(basis), shape)

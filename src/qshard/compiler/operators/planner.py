@@ -72,7 +72,7 @@ class _Visit(NamedTuple):
 
 
 def plan_hamiltonian(
-    operator: PauliSum, shape: Shape, *, entry_global_mask: int = 0, tour: Tour = "none"
+    operator: PauliSum, shape: Shape, *, entry_global_mask: int = 0, tour: Tour = "closed"
 ) -> HamiltonianPlan:
     """Passes for all terms but the constant. They start with `entry_global_mask` global."""
     basis_change, terms = to_jordan_wigner(terms_of(operator, shape), shape)
