@@ -7,7 +7,7 @@ from pathlib import Path
 
 import pytest
 
-from qshard.storage.directory import DirectoryLedger, DirectoryLog
+from qshard.storage.directory import DirectoryLedger, DirectoryLog, RunFolder
 from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.names import RunList
 from qshard.storage.view import RunView
@@ -158,3 +158,11 @@ def test_the_copy_of_a_deleted_entry_keeps_its_step_and_its_number(tmp_path):
     assert RunList(ledger).names() == ["run"] and not run.log.append(2, b"rival")
     assert RunView(log).verify()[-1] == f"{run.log.locate(2)} is missing, but its copy is intact"
     assert commit_step(begun_run(log)).step == 2
+
+
+def test_a_folder_that_a_crash_left_with_an_empty_log_takes_its_first_entry(tmp_path):
+    (tmp_path / "log").mkdir()
+    log = RunFolder(tmp_path)
+    assert log.entries() == {}
+    assert log.append(0, b"first")
+    assert RunFolder(tmp_path).entries() == {0: b"first"}

@@ -17,7 +17,7 @@ CircuitFile: TypeAlias = Annotated[Path, Argument(help="OpenQASM 2 or 3.")]
 HAMILTONIAN = Argument(help="An operator or an FCIDUMP, gzipped or not.")
 HamiltonianFile: TypeAlias = Annotated[Path, HAMILTONIAN]
 _RUN_HELP = "A directory, or with --cluster a name in that cluster's ledger."
-RunName: TypeAlias = Annotated[str, Argument(help=_RUN_HELP)]
+RunArgument: TypeAlias = Annotated[str, Argument(help=_RUN_HELP)]
 RunOption: TypeAlias = Annotated[str, Option(help=_RUN_HELP)]
 ParamsFile: TypeAlias = Annotated[
     Path | None,

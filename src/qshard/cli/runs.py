@@ -9,7 +9,7 @@ from msgspec.structs import asdict
 from typer import Option
 
 import qshard
-from qshard.cli.options import ClusterOption, Json, RunName
+from qshard.cli.options import ClusterOption, Json, RunArgument
 from qshard.cli.output import print_csv, print_json, print_table, say, write_files
 from qshard.cli.progress import StepDisplay
 from qshard.errors import QshardError
@@ -22,7 +22,7 @@ if TYPE_CHECKING:
 
 
 def status(
-    run: RunName,
+    run: RunArgument,
     watch: Annotated[bool, Option("--watch", help="First follow the run until it ends.")] = False,
     params: Annotated[
         bool, Option("--params", help="Print only the parameters, as --params reads them.")
@@ -49,7 +49,7 @@ def status(
 
 
 def history(
-    run: RunName,
+    run: RunArgument,
     format: Annotated[Literal["csv", "jsonl"], Option(help="One row or line each.")] = "csv",
     notices: Annotated[
         bool, Option("--notices", help="List failures and recoveries instead of steps.")
@@ -67,7 +67,7 @@ def history(
 
 
 def report(
-    run: RunName,
+    run: RunArgument,
     output: Annotated[
         Path | None, Option("--output", "-o", help="By default, the run's name with .html, here.")
     ] = None,
@@ -83,7 +83,7 @@ def report(
 
 
 def export(
-    run: RunName,
+    run: RunArgument,
     output: Annotated[Path, Option("--output", "-o", help="The folder to write to.")],
     force: Annotated[bool, Option("--force", help="Overwrite files that differ.")] = False,
     json: Json = False,
@@ -108,7 +108,7 @@ def export(
 
 
 def verify(
-    run: RunName,
+    run: RunArgument,
     repair: Annotated[bool, Option("--repair", help="Recompute what is damaged.")] = False,
     json: Json = False,
     cluster: ClusterOption = None,
@@ -127,14 +127,14 @@ def verify(
     (say if json else print)(f"{'Repaired' if verdict.repaired else 'Intact'}. {stored}")
 
 
-def stop(run: RunName, json: Json = False, cluster: ClusterOption = None) -> None:
+def stop(run: RunArgument, json: Json = False, cluster: ClusterOption = None) -> None:
     """Stop a run at its last saved step."""
     with _found(run, cluster) as (connection, found):
         qshard.stop(found, cluster=connection)
         _show_status(qshard.status(found, cluster=connection), json)
 
 
-def delete(run: RunName, cluster: ClusterOption = None) -> None:
+def delete(run: RunArgument, cluster: ClusterOption = None) -> None:
     """Remove a run from a standing cluster for good, with its history and amplitudes."""
     qshard.delete(run, cluster=cluster)
     say(f"Deleted {run}.")

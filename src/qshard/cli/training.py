@@ -18,7 +18,7 @@ from qshard.cli.options import (
     ParamsFile,
     PenaltyOptions,
     ResourceOptions,
-    RunName,
+    RunArgument,
     RunOption,
     RunSpinOrder,
     SaveStateOption,
@@ -66,7 +66,7 @@ def train(
 
 
 def resume(
-    run: RunName,
+    run: RunArgument,
     *,
     steps: Annotated[int | None, STEPS] = None,
     replan: Annotated[

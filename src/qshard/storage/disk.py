@@ -26,7 +26,7 @@ def make_folder(folder: Path, mode: int = 0o777) -> None:
         folder.mkdir(mode, exist_ok=True)
     except FileExistsError:
         raise OSError(errno.ENOTDIR, os.strerror(errno.ENOTDIR), str(folder)) from None
-    sync_folder(folder.parent)
+    sync_folder(folder.resolve().parent)
 
 
 def sync_ancestors(folder: Path) -> None:

@@ -36,6 +36,8 @@ class UnreachableError(QshardError):
 
 
 class Clock(Protocol):
+    """What a client needs of the `time` module."""
+
     def monotonic(self) -> float: ...
 
     def sleep(self, seconds: float, /) -> None: ...

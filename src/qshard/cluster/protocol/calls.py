@@ -245,8 +245,8 @@ class Error(_ClientMessage, frozen=True):
 
 
 Reading: TypeAlias = Describe | FetchObject | FetchHistory
-_Change: TypeAlias = Submit | Stop | Remark | Delete | Drain | Lift | Shutdown
-Call: TypeAlias = Reading | _Change | Identify | Watch | Verify | Compute | Simulate | Survey
+_ChangingCall: TypeAlias = Submit | Stop | Remark | Delete | Drain | Lift | Shutdown
+Call: TypeAlias = Reading | _ChangingCall | Identify | Watch | Verify | Compute | Simulate | Survey
 _Stored: TypeAlias = Description | Identified | Blob | History
 Reply: TypeAlias = _Stored | Accepted | Done | PlanWanted | Verdict | Result | ClusterStatus
 FromLeader: TypeAlias = Reply | Error | Standby | KeepAlive | Event | Progress
