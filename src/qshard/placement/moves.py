@@ -44,7 +44,7 @@ class PassRange(Struct, frozen=True, tag=True):
     layout: Layout
 
 
-Action: TypeAlias = Remap | Shuffle | PassRange
+Action: TypeAlias = Remap | SpinSwap | Shuffle | PassRange
 
 
 def moves_between(layout: Layout, target: Layout, shard_bits: int) -> Iterator[Remap | Shuffle]:

@@ -16,13 +16,14 @@ from typing import NamedTuple, TypeAlias
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs
 from qshard.placement.hops import HopChooser
-from qshard.placement.moves import Action, PassRange, Remap, Shuffle
+from qshard.placement.moves import Action, PassRange, Remap, Shuffle, SpinSwap
 from qshard.placement.passes.row import ALL_BITS, sites_of
 from qshard.placement.passes.table import row_of
 from qshard.placement.pipeline import PipelinedRemap, SlicedWork, Task, pipeline
 from qshard.placement.timing import Workload
 from qshard.state.layout import mask_of, members_of
 from qshard.state.ownership import Ownership
+from qshard.state.sector_format import SectorFormat
 
 LEAST_PIECE_BYTES = 16 << 20
 """Of a rank's vectors, at the planned rate. On a slower link it shrinks, down to a sixteenth."""
@@ -115,11 +116,20 @@ def _exchange(remap: Remap, ownership: Ownership, costs: Costs) -> _Exchange:
         rank_bytes * min(slowness, 4) // partners // LEAST_TRANSFER_BYTES,
     )
     piece_bits = max(0, min(pieces.bit_length() - 1, _MOST_PIECE_BITS, room))
+    if sector and isinstance(remap, SpinSwap):
+        return _Exchange(remap, piece_bits, _spin_swap_slices(sector))
     return _Exchange(remap, piece_bits, usable & ~_swapped(remap))
 
 
+def _spin_swap_slices(sector: SectorFormat) -> int:
+    """The highest rows, since a piece also fixes the columns that take their places."""
+    end = min(sector.row_bits, sector.column_bits)
+    first = max(end - _MOST_PIECE_BITS, min(_LOWEST_SLICE_BIT, end // 2))
+    return mask_of(range(first, end)) << sector.column_bits
+
+
 def _swapped(remap: Remap) -> int:
-    return mask_of(low for low, _ in remap.swaps)
+    return mask_of(chain.from_iterable(remap.swaps))
 
 
 def _steps(action: Action, phase: Phase, workload: Workload) -> Iterator[_Step]:

@@ -36,6 +36,10 @@ class TileLimits(NamedTuple):
     shuffles: bool
     """Whether those must be at the lowest bits, even if that takes a shuffle."""
 
+    def oriented(self, transposed: bool) -> "TileLimits":
+        exchanged = self._replace(row_axes=self.column_axes, column_axes=self.row_axes)
+        return exchanged if transposed else self
+
     def rules(self, global_mask: int, previous: int) -> list[SubsetRules]:
         """For a stage, after a tile with the column axes `previous`."""
         local = (self.row_axes | self.column_axes) & ~global_mask

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
@@ -26,6 +27,7 @@ from qshard.compiler.sector.gate_tiles import TileLimits, tile_limits
 from qshard.compiler.sector.phase_frame import PhasedOperation, without_z_rotations
 from qshard.compiler.sector.skipping import with_drops, with_reach
 from qshard.compiler.sector.stages.segments import Segment, plan_segments
+from qshard.compiler.sector.stages.spin_swaps import is_transposed
 from qshard.numerics.gf2 import union, units
 from qshard.state.layout import Shape, members_of
 
@@ -110,23 +112,32 @@ def _passes(
     flipped = previous = 0
     effort = _effort(shape) // max(1, sum(not each.is_direct for each in segments))
     for top, numbers, is_direct in segments:
+        transposed = is_transposed(top, shape)
+        sides = limits.oriented(transposed)
+        previous &= sides.column_axes
         if is_direct:
             for number in numbers.tolist():
                 direct = as_direct_pass(rotations[number], shape.imaginary_mask)
                 assert direct
                 flipped |= direct.rotation.x
-                yield replace(direct, global_axes=top)
+                yield replace(direct, global_axes=top, transposed=transposed)
             continue
-        for batch in search_subsets(table[numbers], limits.rules(top, previous), effort):
+        for batch in search_subsets(table[numbers], sides.rules(top, previous), effort):
             members = [rotations[number] for number in numbers[batch.operations].tolist()]
-            columns = batch.inside & limits.column_axes
+            columns = batch.inside & sides.column_axes
             previous = columns or previous
             for first in range(0, len(members), _MOST_ROTATIONS):
                 own = tuple(members[first : first + _MOST_ROTATIONS])
                 tile = (union(each.x for each in own) & ~shape.imaginary_mask) | columns
                 spare = units(batch.inside & ~tile & flipped)
                 tile |= sum(spare[: max(0, _FEWEST_TILE_QUBITS - tile.bit_count())])
-                yield SectorGatePass(tile=tile, global_axes=top, rotations=own, free=free & ~tile)
+                yield SectorGatePass(
+                    tile=tile,
+                    global_axes=top,
+                    transposed=transposed,
+                    rotations=own,
+                    free=free & ~tile,
+                )
                 flipped |= union(each.x for each in own)
 
 
@@ -182,6 +193,13 @@ def _effort(shape: Shape) -> int:
 
 
 def _ordered(passes: Sequence[SectorSweepPass], limits: TileLimits) -> Iterator[SectorSweepPass]:
+    for transposed, alike in groupby(passes, lambda each: each.transposed):
+        yield from _with_column_orders(list(alike), limits.oriented(transposed))
+
+
+def _with_column_orders(
+    passes: Sequence[SectorSweepPass], limits: TileLimits
+) -> Iterator[SectorSweepPass]:
     """Each pass writes its columns back in the order in which later passes need them.
 
     So those that it shares with the next tile lie lowest, and those that go global lie highest.

@@ -1,6 +1,7 @@
 """The phases of a plan that stores one sector."""
 
 from collections.abc import Iterator
+from itertools import compress, count, pairwise
 
 from msgspec.structs import replace
 
@@ -9,7 +10,6 @@ from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.arithmetic.terms import terms_of
 from qshard.compiler.gates.footprints import flipped_qubits
-from qshard.compiler.gates.stages import stage_starts
 from qshard.compiler.pool import pool_rotations
 from qshard.compiler.sector.density import plan_density
 from qshard.compiler.sector.gates import GatePlan, plan_gates
@@ -46,7 +46,8 @@ def with_sector_phases(
         phase = Phase("operator", (*passes, *paulis), vectors, constant=operator.constant)
         return phase, molecular.cleanup
 
-    stops, cleanup = stage_starts(gates.forward, shape), 0.0
+    changes = (a.global_axes != b.global_axes for a, b in pairwise(gates.forward))
+    stops, cleanup = tuple(compress(count(1), changes)), 0.0
     step = {"forward": Phase("gates", gates.forward, stops=stops, basis_state=circuit.initial)}
     if problem.hamiltonian is not None:
         operator, cleanup = plan_operator(problem.hamiltonian, gates.last_global_mask, 1 + gradient)

@@ -27,15 +27,18 @@ def with_drops(
     """For an adjoint sweep. Before an exchange it drops what it can, if that pays for the trip."""
     reached: Parities = ()
     share, top = 1.0, passes[0].global_axes if passes else 0
+    transposed = False
     for each, kept in zip(passes, reversed(_reached(passes[::-1], initial, shape)), strict=False):
         if isinstance(each, SectorDirectPass) or each.global_axes != top:
             sent = 1.0 if each.global_axes != top else 2 / (1 << each.rotations[0].x.bit_count())
             left = reached_share(shape, kept)
             if (share - left) * sent * PLANNED.sent_nanoseconds > share * NANOSECONDS["moves"]:
-                yield DropPass(tile=0, global_axes=top, reached=reached, kept=kept)
+                yield DropPass(
+                    tile=0, global_axes=top, transposed=transposed, reached=reached, kept=kept
+                )
                 reached, share = kept, left
         yield replace(each, reached=reached)
-        top = each.global_axes
+        top, transposed = each.global_axes, each.transposed
 
 
 def _reached(passes: Sequence[SectorSweepPass], initial: int, shape: Shape) -> list[Parities]:

@@ -12,6 +12,11 @@ from qshard.arithmetic.sector_gates import as_direct_pass
 from qshard.arrays import Ints
 from qshard.compiler.sector.stages.graph import GateGraph
 from qshard.compiler.sector.stages.search import Prices, StageSearch
+from qshard.compiler.sector.stages.spin_swaps import (
+    can_swap_spins,
+    is_transposed,
+    put_off_until_swaps,
+)
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.gf2 import Basis, dot, union, units
 from qshard.placement.costs import PLANNED
@@ -41,7 +46,10 @@ def plan_segments(
     initial: int | None,
     start_global_mask: int | None,
 ) -> list[Segment]:
-    """At least one. Without an `initial` basis state, the rotations may meet any state."""
+    """At least one, and the last is not transposed.
+
+    Without an `initial` basis state, the rotations may meet any state.
+    """
     if not (shape.global_bits and rotations):
         top = sum(sum(units(side.axes)[side.local_bits :]) for side in shape.sides)
         return [Segment(start_global_mask or top, np.arange(len(rotations)))]
@@ -56,20 +64,36 @@ def plan_segments(
     touched = np.array([_touched(each, shape) for each in rotations])
 
     top, unbroken = start_global_mask or 0, 0 if initial is None else (1 << len(shares)) - 1
-    cut = union(side.axes for side in shape.sides if side.global_bits)
+    choices = [[shape.sides]]
+    if initial is not None and can_swap_spins(shape):
+        choices.append([shape.sides, shape.oriented(True).sides])
     segments: list[Segment] = []
     for first in range(0, len(rotations), _CHUNK_GATES):
         own = slice(first, first + _CHUNK_GATES)
-        graph = GateGraph(footprints[own], flips[own] & cut, breaks[own], touched[own])
-        effort = min(_MOST_EFFORT, shape.stored_doubles // 2) * len(graph) // len(rotations)
-        search = StageSearch(graph, [shape.sides], _prices(shape), shares)
-        stages = search.cheapest(top, unbroken, effort).stages()
+        effort = min(_MOST_EFFORT, shape.stored_doubles // 2) * len(flips[own]) // len(rotations)
+        found = []
+        for splits in choices:
+            cut = union(side.axes for sides in splits for side in sides if side.global_bits)
+            graph = GateGraph(footprints[own], flips[own] & cut, breaks[own], touched[own])
+            search = StageSearch(graph, splits, _prices(shape), shares)
+            found.append((search.cheapest(top, unbroken, effort), graph))
+        path, graph = min(found, key=lambda each: each[0].price)
+        stages = put_off_until_swaps(path.stages(), graph, flips[own], shape)
         for (mask, _), alike in groupby(stages, lambda each: (each.top, each.unbroken)):
             gates = np.sort(np.concatenate([each.gates for each in alike]))
             for turn, numbers in enumerate(graph.rounds(gates, mask)):
                 segments += [Segment(mask, first + numbers, turn % 2 == 1)] if len(numbers) else []
         top, unbroken = stages[-1].top, stages[-1].unbroken
+    if is_transposed(segments[-1].global_mask, shape):
+        segments[-1:] = _ending_untransposed(segments[-1], flips, shape)
     return list(_joined(segments))
+
+
+def _ending_untransposed(last: Segment, flips: Ints, shape: Shape) -> list[Segment]:
+    """All that follows the circuit takes the rows to be those of the `shape`."""
+    rows, others, final = shape.sides[1], last.rotations[:-1], last.rotations[-1:]
+    top = sum(units(rows.axes & ~int(flips[final[0]]))[-rows.global_bits :])
+    return [last._replace(rotations=others)] * bool(len(others)) + [Segment(top, final)]
 
 
 def _joined(segments: Sequence[Segment]) -> Iterator[Segment]:
@@ -101,5 +125,6 @@ def _prices(shape: Shape) -> Prices:
     peers = (1 << shape.global_bits) - 1
     waits = (PLANNED.hop_nanoseconds + each * PLANNED.message_nanoseconds for each in (peers, 1))
     remap, direct = (trip / 2 + each / max(1, doubles) for each in waits)
-    prices = remap + NANOSECONDS["sector remaps"], direct, trip / _GATES_A_PASS, 0.0
+    swap = NANOSECONDS["moves"] + 2 * NANOSECONDS["sector shuffles"]
+    prices = remap + NANOSECONDS["sector remaps"], direct, trip / _GATES_A_PASS, swap
     return Prices(*(each / PLANNED.sent_nanoseconds for each in prices))
