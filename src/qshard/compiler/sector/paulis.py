@@ -42,7 +42,9 @@ def plan_paulis(
         gained = np.count_nonzero(crossing & following == 0)
         if gained <= max(_FLIPS_FOR_A_REMAP, len(crossing) >> _LEAST_SHARE_BITS):
             break
-        home = [] if passes else [_quietest_axes(left.x, shape, entry_global_mask)]
+        # A closed tour gets its spare axes where they leave no term for a third layout.
+        avoided = left.x[left.x & following != 0] if closed else left.x
+        home = [] if passes else [_quietest_axes(avoided, shape, entry_global_mask)]
         for mask in *home, following:
             taken, left = left[left.x & mask == 0], left[left.x & mask != 0]
             passes.append(SectorPauliPass(tile=cut_sides & ~mask, global_axes=mask, terms=taken))
