@@ -81,6 +81,9 @@ def _scripts() -> dict[str, Trial]:
     found["script/ranks/local/in-place"] = partial(
         scripts.on_one_machine, faults=scripts.IN_SWAPS, workload="wide"
     )
+    found["script/drops/local/tcp"] = partial(
+        scripts.on_one_machine, faults=processes.IN_DROPS, transport="tcp", workload="wide"
+    )
     found["script/overlap/local/tcp"] = partial(
         scripts.in_small_pieces, faults=processes.IN_OVERLAPS
     )

@@ -39,6 +39,13 @@ def _anywhere(point: str, action: FaultAction, times: int, scene: Scene) -> None
     scene.trip(point, action, times)
 
 
+def _damage_what_is_dropped(vector: str, scene: Scene) -> None:
+    """It cannot change the gradient there, but it may be all that is left of earlier damage."""
+    complaints = scene.complaints()
+    scene.trip("memory.dropped", "damage", vector=vector)
+    scene.lab.wait_until("the damage is reported", lambda: scene.complaints() > complaints)
+
+
 def _kill_during_recovery(point: str, scene: Scene) -> None:
     with scene.armed(point, "kill"):
         scene.trip("rank.request", "kill")
@@ -139,6 +146,12 @@ IN_STREAMS = (
     Fault("damage-stream", partial(_in_a_rank, "stream.halfway", "damage")),
 )
 """For plans with terms that are too wide for any layout."""
+
+IN_DROPS = (
+    Fault("kill-in-drop", partial(_anywhere, "memory.dropped", "kill", 1)),
+    *(Fault(f"damage-dropped-{v}", partial(_damage_what_is_dropped, v)) for v in ("psi", "lam")),
+)
+"""For plans whose adjoint sweep drops what the remaining gates cannot reach."""
 
 _in_an_overlap = partial(_in_a_rank, overlapped=1)
 IN_OVERLAPS = (

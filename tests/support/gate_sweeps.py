@@ -2,12 +2,16 @@
 
 import numpy as np
 
+from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.operations import Flip, Rotation, Sign, Unitary
 from qshard.compiler.gates.stages import Stage
 from qshard.kernels.team import Team, allocate
+from qshard.numerics.bit_tables import parities
 from qshard.numerics.exact import to_floats, zero_sums
 from qshard.numerics.gf2 import union
 from qshard.state.layout import mask_of, members_of
+from qshard.state.ownership import Ownership
+from qshard.sweeps.dropping import DropSweep
 from qshard.sweeps.gates.sweep import bind_gates
 from qshard.sweeps.workspace import Workspace
 from tests.support.lowered import apply_operation
@@ -113,7 +117,7 @@ def random_layout(rng, lowest, tile, shard_bits, axes):
 def _random_runs(passes, rng):
     runs = []
     for before, each in zip([None, *passes], passes, strict=False):
-        follows = before and before.lowest == each.lowest
+        follows = before and before.lowest == each.lowest and before.tile and each.tile
         if follows and not each.partner and not before.partner and rng.random() < 0.6:
             runs[-1].append(each)
         else:
@@ -137,7 +141,12 @@ def run_passes(passes, shape, vectors, angles, rng, threads=1):
         after = [allocate(len(index)) for _ in vectors]
         for source, target in zip(before, after, strict=True):
             target[:] = source
-        sweep = bind_gates(run, layout, shard_bits, len(vectors) == 2)
+        for mask, value in run[0].reached:
+            assert not any(vector[parities(index & mask) != value].any() for vector in vectors)
+        if isinstance(run[0], DropPass):
+            sweep = DropSweep(run[0], layout, Ownership(shard_bits, (0, len(index) >> shard_bits)))
+        else:
+            sweep = bind_gates(run, layout, shard_bits, len(vectors) == 2)
         cut = int(rng.integers(len(index) >> shard_bits)) << shard_bits
         for first, end in [(0, cut), (cut, len(index))][not cut :]:
 

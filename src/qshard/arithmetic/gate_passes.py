@@ -146,7 +146,7 @@ def pauli_image(strings: Sequence[RealPauli], axes: int) -> RealPauli:
     return total
 
 
-def basis_state(passes: Sequence[GatePass], initial: int) -> int:
+def basis_state(passes: Sequence[Pass], initial: int) -> int:
     """Where a forward sweep planned for `initial` wants its 1.0, and an adjoint sweep leaves it.
 
     It differs from `initial` because Clifford gates act on it in advance. It is a mask of axes.

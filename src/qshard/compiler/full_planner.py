@@ -8,10 +8,17 @@ from qshard.arithmetic.gate_passes import basis_state
 from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arithmetic.operator_passes import FramePass
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.compiler.gates.framing import FramedCircuit, followed_by
+from qshard.compiler.gates.framing import FramedCircuit, followed_by, framed
 from qshard.compiler.gates.ordering import ordered_for_remaps
 from qshard.compiler.gates.parity_stages import quietest_circuit
-from qshard.compiler.gates.stages import Stage, backwards, plan_stages, stage_starts
+from qshard.compiler.gates.spreading import spread
+from qshard.compiler.gates.stages import (
+    Stage,
+    backwards,
+    plan_stages,
+    stage_starts,
+    stages_with_opening,
+)
 from qshard.compiler.gates.tiles import plan_passes, plan_sweep
 from qshard.compiler.operators.density import DensityElements
 from qshard.compiler.operators.planner import Tour, plan_hamiltonian
@@ -19,18 +26,45 @@ from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.state.layout import Shape, mask_of
 
+_HEADROOM_BITS = 2
+
 
 def with_full_phases(plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool) -> Plan:
     """`plan` has everything but its phases."""
+    # Only the finished passes show on how many axes their tiles lie.
+    options = []
+    for gates in _circuits_by_cost(plan, circuit):
+        options.append(_with_phases(plan, problem, gates, gradient))
+        if _headroom(options[-1]) >= _HEADROOM_BITS:
+            break
+    return ordered_for_remaps(max(options, key=_headroom))
+
+
+def _circuits_by_cost(plan: Plan, circuit: LoweredCircuit) -> list[FramedCircuit]:
+    """The cheapest first. The last has plain stages of qubits, whose tiles always fit a shard."""
+    operations, initial = circuit.operations, circuit.initial
     shape, start = plan.shape, plan.start_layout
-    stages = plan_stages(
-        circuit.operations,
-        shape,
-        start_global_mask=None if start is None else mask_of(start[shape.shard_bits :]),
-    )
-    gates = quietest_circuit(stages, shape, circuit.initial)
+    mask = None if start is None else mask_of(start[shape.shard_bits :])
+    stages = plan_stages(operations, shape, start_global_mask=mask)
+    if plan.planner_version == 1:
+        return [framed(stages, shape, initial)]
+    opened = stages_with_opening(operations, shape) if len(stages) > 1 else ()
+    forms = [framed(each, shape, initial) for each in (stages, opened) if each]
+    by_qubits = spread(forms, shape)
+    found = quietest_circuit(by_qubits, shape, initial), by_qubits, forms[0]
+    return list({id(each.stages): each for each in found}.values())
+
+
+def _headroom(plan: Plan) -> int:
+    """How often the sweeps allow shards to be halved."""
+    sweeps = (plan.phases[name] for name in ("forward", "backward") if name in plan.phases)
+    tiles = (each.tile for sweep in sweeps for each in sweep.passes)
+    return plan.shape.shard_bits - max(map(int.bit_count, tiles))
+
+
+def _with_phases(plan: Plan, problem: Problem, gates: FramedCircuit, gradient: bool) -> Plan:
     step: dict[str, Phase] = {}
-    cleanup = 0.0
+    shape, cleanup = plan.shape, 0.0
     if problem.hamiltonian is not None:
         step, cleanup = _plan_step(plan, problem, gates, gradient)
     analysis = _plan_analysis(problem, gates.last.global_mask, plan)
@@ -38,12 +72,10 @@ def with_full_phases(plan: Plan, problem: Problem, circuit: LoweredCircuit, grad
     passes = plan_sweep(
         gates, shape, adjoint=False, lowest=following[0].lowest if following else ()
     )
-    stops, first = stage_starts(passes, shape), basis_state(passes, circuit.initial)
+    stops, first = stage_starts(passes, shape), basis_state(passes, gates.start)
     forward = Phase("gates", passes, stops=stops, basis_state=first)
     phases = {"forward": forward} | step | analysis
-    return ordered_for_remaps(
-        replace(plan, phases=phases, analysis=tuple(analysis), cleanup=cleanup)
-    )
+    return replace(plan, phases=phases, analysis=tuple(analysis), cleanup=cleanup)
 
 
 def _plan_operator(
@@ -71,6 +103,7 @@ def _plan_step(
             shape,
             adjoint=True,
             lowest=before.lanes if isinstance(before, FramePass) else before.lowest,
+            drops=plan.planner_version > 1,
         )
         last = basis_state(passes, circuit.start)
         phases["backward"] = Phase("adjoint", passes, vectors=2, basis_state=last)

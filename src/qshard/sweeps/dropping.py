@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from qshard import faults
 from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.operations import Condition
 from qshard.arithmetic.reach import fixed_by
@@ -42,8 +43,14 @@ class DropSweep:
             runs = np.flatnonzero(np.diff(is_column, prepend=False, append=False)).reshape(-1, 2)
             row_keys, column_keys = _keys(grid._replace(rows=grid.rows[rows]), self._kept)
             rows_a_ticket = -(-TICKET_DOUBLES // len(grid.columns))
-            for vector, total in zip((work.psi, work.lam), totals, strict=True):
+            for name, vector, total in zip(
+                ("psi", "lam"), (work.psi, work.lam), totals, strict=True
+            ):
                 assert vector is not None
+                if faults.is_enabled():
+                    for row in np.flatnonzero(row_keys != column_keys[runs[0, 0]])[:1]:
+                        dropped = vector[grid.offset + rows[row] * len(column_keys) + runs[0, 0] :]
+                        faults.memory_fault_point("memory.dropped", dropped[:1], vector=name)
                 work.team.run(
                     drop_from_grid,
                     vector[grid.offset :],

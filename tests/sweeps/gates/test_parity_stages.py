@@ -6,8 +6,9 @@ import pytest
 from qshard.arithmetic.gate_passes import basis_state
 from qshard.arithmetic.operations import Flip, Rotation
 from qshard.compiler.gates import parity_stages
-from qshard.compiler.gates.framing import exchanged, followed_by, framed
+from qshard.compiler.gates.framing import followed_by, framed
 from qshard.compiler.gates.parity_stages import quietest_circuit
+from qshard.compiler.gates.stage_costs import sweep_cost
 from qshard.compiler.gates.stages import plan_stages, stage_starts
 from qshard.compiler.gates.tiles import plan_sweep
 from qshard.state.layout import Shape
@@ -29,17 +30,11 @@ def ring(qubits, layers):
 
 
 def in_parities(stages, shape, initial):
-    circuit = quietest_circuit(stages, shape, initial)
-    assert exchanged(circuit) < exchanged(framed(stages, shape, initial))
+    circuit = quietest_circuit(framed(stages, shape, initial), shape, initial)
+    assert sweep_cost(circuit) < sweep_cost(framed(stages, shape, initial))
     return circuit
 
 
-@pytest.fixture
-def any_headroom(monkeypatch):
-    monkeypatch.setattr(parity_stages, "_HEADROOM_BITS", 0)
-
-
-@pytest.mark.usefixtures("any_headroom")
 @pytest.mark.parametrize("real", [True, False])
 @pytest.mark.parametrize(("qubits", "global_bits"), [(9, 2), (11, 3), (13, 4), (14, 3)])
 @pytest.mark.parametrize("mix", range(len(MIXES)))
@@ -51,14 +46,13 @@ def test_both_sweeps_match_numpy_and_stream_nothing(qubits, global_bits, real, m
     assert not any(each.partner for each in passes)
 
 
-@pytest.mark.usefixtures("any_headroom")
 @pytest.mark.parametrize("seed", range(40))
 def test_tiles_fit_and_need_no_more_remaps_than_the_stages(seed):
     rng = np.random.default_rng(seed)
     qubits = int(rng.integers(12, 21))
     shape = Shape(qubits, seed % 2 == 0, int(rng.integers(2, (qubits - 3) // 2)))
     operations = random_operations(rng, qubits, 150, shape.real, MIXES[seed % 3])
-    circuit = quietest_circuit(plan_stages(operations, shape), shape, 0)
+    circuit = quietest_circuit(framed(plan_stages(operations, shape), shape, 0), shape, 0)
     for adjoint in False, True:
         passes = plan_sweep(circuit, shape, adjoint=adjoint)
         assert max(each.tile.bit_count() for each in passes) <= shape.shard_bits
@@ -69,14 +63,13 @@ def test_a_ring_of_cx_gates_forces_no_remaps_and_no_more_passes(monkeypatch):
     monkeypatch.setattr(parity_stages, "_WIDEST_BEAM", 1)
     shape = Shape(38, False, 9)
     stages = plan_stages(ring(38, 16), shape, greedy=True)
-    circuits = framed(stages, shape, 0), quietest_circuit(stages, shape, 0)
+    circuits = framed(stages, shape, 0), in_parities(stages, shape, 0)
     by_qubits, by_parities = (plan_sweep(each, shape, adjoint=False) for each in circuits)
     assert 2 * len(stage_starts(by_parities, shape)) <= len(stage_starts(by_qubits, shape)) + 1
     assert len(by_parities) <= len(by_qubits)
     assert max(each.tile.bit_count() for each in by_parities) <= shape.shard_bits - 3
 
 
-@pytest.mark.usefixtures("any_headroom")
 @pytest.mark.parametrize("real", [True, False])
 def test_a_change_of_basis_can_follow(real):
     rng, shape = np.random.default_rng(int(real)), Shape(12, real, 3)

@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from qshard.arithmetic.gate_passes import DenseBlock, GatePass, SubtileGroups, basis_state
+from qshard.arithmetic.gate_passes import DenseBlock, DropPass, GatePass, SubtileGroups, basis_state
 from qshard.codec import decode, encode
 from qshard.compiler.gates import tile_steps
 from qshard.compiler.gates.framing import framed
@@ -35,7 +35,7 @@ def one_at(index, length):
 
 
 def steps_in(passes):
-    return [step for each in passes if not each.partner for step in each.steps]
+    return [step for each in passes for step in getattr(each, "steps", ())]
 
 
 def check(rng, shape, operations, angles, initial, frame=framed):
@@ -47,7 +47,9 @@ def check(rng, shape, operations, angles, initial, frame=framed):
     else:
         circuit = frame(stages, shape, initial)
         sweeps = [plan_sweep(circuit, shape, adjoint=adjoint) for adjoint in (False, True)]
-    forward, adjoint = (decode(encode(passes), tuple[GatePass, ...]) for passes in sweeps)
+    forward, adjoint = (
+        decode(encode(passes), tuple[GatePass | DropPass, ...]) for passes in sweeps
+    )
     if initial is None:
         state = random_state(rng, shape)
         start = end = as_doubles(state, shape)

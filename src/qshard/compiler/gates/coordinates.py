@@ -20,16 +20,18 @@ def make_passes(
     axes: int,
     register_bits: int,
     start: int | None,
-) -> tuple[list[GatePass], Basis]:
-    """Passes from the end of the circuit back to `start`, and the vectors that the axes hold there.
+) -> tuple[list[GatePass], list[Basis]]:
+    """Passes from the end of the circuit back to `start`, and the vectors that the axes hold.
 
-    Without a `start` the axes stay what they are.
+    Those are given before each pass and after the last. Without a `start` they never change.
     """
     memory, low = Basis(units((1 << axes) - 1)), mask_of(lowest)
     passes: list[GatePass] = []
-    tiles_ahead = _spans_ahead([scheduled.tile for scheduled in schedule])
-    flips_ahead = _spans_ahead([flips_of(scheduled.gates) for scheduled in schedule])
+    memories = []
+    tiles_ahead = spans_ahead([scheduled.tile for scheduled in schedule])
+    flips_ahead = spans_ahead([flips_of(scheduled.gates) for scheduled in schedule])
     for scheduled, upcoming, flips in zip(schedule, tiles_ahead, flips_ahead, strict=True):
+        memories.append(memory)
         if not scheduled.tile:
             rotation = in_basis(scheduled.gates[0], memory)
             assert isinstance(rotation, RealRotation)
@@ -56,10 +58,10 @@ def make_passes(
                 live=() if start is None else _live(after, scheduled.tile + flips, start),
             )
         )
-    return passes, memory
+    return passes, [*memories, memory]
 
 
-def _spans_ahead(groups: list[list[int]]) -> list[list[int]]:
+def spans_ahead(groups: list[list[int]]) -> list[list[int]]:
     """For each group, a basis of those after it, in the order of first use."""
     spans: list[list[int]] = [[]]
     for group in reversed(groups[1:]):

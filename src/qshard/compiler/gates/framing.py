@@ -3,12 +3,11 @@
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
-from qshard.arithmetic.gate_passes import flips_of
 from qshard.arithmetic.operations import Operation
 from qshard.compiler.gates.pauli_frame import PauliFrame, real_gates
 from qshard.compiler.gates.stages import Stage, backwards
 from qshard.compiler.gates.tile_search import StageOperations, tile_sizes
-from qshard.numerics.gf2 import Basis, units
+from qshard.numerics.gf2 import units
 from qshard.state.layout import Shape, mask_of, members_of
 
 
@@ -44,19 +43,6 @@ def followed_by(circuit: FramedCircuit, stages: Sequence[Stage], shape: Shape) -
         sign=added.sign * circuit.sign,
         operations=circuit.operations + added.operations,
     )
-
-
-def exchanged(circuit: FramedCircuit) -> float:
-    """The vectors that the forward sweep sends. Amplitudes that no gate has reached stay zero."""
-    reached, total, stages = Basis(), 0.0, circuit.stages[::-1]
-    axes = len(stages[0].local) + len(stages[0].global_parities)
-    for stage, following in zip(stages, [*stages[1:], stages[-1]], strict=True):
-        reached.extend(flips_of(stage.gates), axes)
-        parities = stage.global_parities
-        swapped = len(Basis(parities + following.global_parities)) - len(parities)
-        streamed = sum(not stage.is_local(gate) for gate in stage.gates)
-        total += streamed + (1 - 1 / (1 << swapped)) / (1 << (axes - len(reached)))
-    return total
 
 
 def _absorbed(

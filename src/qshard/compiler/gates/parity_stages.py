@@ -5,7 +5,7 @@ same search proposes it. So a CX never ends a stage, and a rotation of any width
 dimension. The search starts at the circuit's end, where the global axes must be qubits.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from heapq import nsmallest
 from math import isqrt
 from typing import NamedTuple
@@ -15,9 +15,11 @@ import numpy as np
 from qshard.arithmetic.gate_passes import RealGate
 from qshard.arrays import Ints
 from qshard.compiler.gates.footprints import NEEDS, PAULI_X, PAULI_Z, READS, WEIGHT
-from qshard.compiler.gates.framing import FramedCircuit, exchanged, framed
+from qshard.compiler.gates.framing import FramedCircuit, framed
 from qshard.compiler.gates.hill_climbing import SCRATCH_LENGTH, climb
 from qshard.compiler.gates.pending import Pending
+from qshard.compiler.gates.spreading import spread
+from qshard.compiler.gates.stage_costs import sweep_cost
 from qshard.compiler.gates.stages import Stage
 from qshard.compiler.gates.subset_search import SubsetRules
 from qshard.compiler.gates.subspace_search import (
@@ -29,14 +31,12 @@ from qshard.compiler.gates.subspace_search import (
     string_table,
 )
 from qshard.compiler.gates.tile_search import StageOperations, tile_sizes
-from qshard.compiler.gates.tiles import plan_sweep
 from qshard.kernels.gates.tables import MOST_BLOCK_BITS
 from qshard.numerics.gf2 import Basis, null_space, union, units
 from qshard.state.layout import Shape
 
 _LEAST_SAVING = 0.2
 """In vectors sent by a sweep."""
-_HEADROOM_BITS = 2
 _GREEDY_ERROR = 1.3
 _WIDEST_BEAM = 16
 _SUBSPACES_A_PATH = 8
@@ -56,29 +56,19 @@ class _Path(NamedTuple):
     later: "_Path | None"
 
 
-def quietest_circuit(stages: Sequence[Stage], shape: Shape, initial: int) -> FramedCircuit:
-    """The circuit in these stages, or in stages of parities if those send less."""
-    given = framed(stages, shape, initial)
-    most = exchanged(given) - _LEAST_SAVING
+def quietest_circuit(given: FramedCircuit, shape: Shape, initial: int) -> FramedCircuit:
+    """The circuit as it is given, or in stages of parities if those send less."""
+    most = sweep_cost(given) - _LEAST_SAVING
     # The lowest bits stay in place during a remap, which may change all global ones.
     staying = max(MOST_BLOCK_BITS, tile_sizes(shape, False, given.operations).lowest_bits)
     if most <= 0 or shape.global_bits + staying > shape.shard_bits:
         return given
     search = _Search(framed([Stage(tuple(given.operations), 0)], shape, initial), shape)
-    best = search.run(1)
+    best = spread([search.run(1)], shape)
     width = min(_WIDEST_BEAM, isqrt(_effort(shape) // len(best.stages)))
-    if width > 1 and exchanged(best) < _GREEDY_ERROR * most + 1:
-        best = min(best, search.run(width), key=exchanged)
-    if exchanged(best) >= most:
-        return given
-    headroom = _headroom(best, shape)
-    return best if headroom >= _HEADROOM_BITS or headroom >= _headroom(given, shape) else given
-
-
-def _headroom(circuit: FramedCircuit, shape: Shape) -> int:
-    """How often shards can be halved. Tiles that are not spanned by axes take more of them."""
-    passes = plan_sweep(circuit, shape, adjoint=False)
-    return shape.shard_bits - max(each.tile.bit_count() for each in passes)
+    if width > 1 and sweep_cost(best) < _GREEDY_ERROR * most + 1:
+        best = min(best, spread([search.run(width)], shape), key=sweep_cost)
+    return best if sweep_cost(best) < most else given
 
 
 def _effort(shape: Shape) -> int:
@@ -100,7 +90,7 @@ class _Search:
         while all(path.pending for path in beam):
             options = (each for path in beam for each in self._earlier_stages(path, width))
             beam = [*map(self._completed, self._best(options, width))]
-        return min((self._circuit_of(path) for path in beam if not path.pending), key=exchanged)
+        return min((self._circuit_of(path) for path in beam if not path.pending), key=sweep_cost)
 
     def _best(self, options: Iterator[_Path], width: int) -> list[_Path]:
         distinct = {path.pending.front.tobytes(): path for path in options}

@@ -1,5 +1,6 @@
 """Cuts a circuit into stages, each of which runs without any exchange between shards."""
 
+import math
 from collections.abc import Sequence
 from itertools import pairwise
 
@@ -7,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from qshard.arithmetic.operations import Flip, Operation
+from qshard.arrays import Ints
 from qshard.compiler.gates.footprints import NEEDS, WEIGHT, footprints
 from qshard.compiler.gates.pending import Pending
 from qshard.compiler.gates.subset_search import (
@@ -21,6 +23,7 @@ from qshard.state.layout import Pass, Shape, mask_of, members_of
 LANE_QUBITS = 3
 """Local qubits that an operation must leave alone, for the kernels' vector lanes."""
 _FLIPS_PER_ROTATION = 1000
+_UNFLIPPED_QUBITS = 6, 4, 3, 2
 
 
 class Stage(Struct, frozen=True):
@@ -45,33 +48,49 @@ def plan_stages(
     if not shape.global_bits:
         return (Stage(tuple(operations), 0),)
     qubits, local_count = (1 << shape.qubits) - 1, shape.qubits - shape.global_bits
-    table = footprints(operations, shape.axes if shape.sector else local_count - LANE_QUBITS)
-    table[:, NEEDS] &= qubits
-    table[:, WEIGHT] = table[:, NEEDS] != 0
-    pending, opening, start = Pending.all_of(len(table)), [], 0
+    tables = _tables(operations, shape)
+    table, pending, opening, start = tables[0], Pending.all_of(len(operations)), [], 0
     if start_global_mask is not None:
         start = qubits & ~start_global_mask
         opening.append(Batch(start, runnable(table, pending, start)))
         pending = pending.without(opening[0].operations)
-    rules, tables, options = SubsetRules(local_count, qubits, previous=start), [table], []
+    rules, options = SubsetRules(local_count, qubits, previous=start), []
     if shape.sector:
         columns, rows = shape.sides
         rules = rules._replace(
             rows=rows.axes, most_rows=rows.local_bits, most_columns=columns.local_bits
         )
-    if any(flips := [isinstance(operation, Flip) for operation in operations]):
-        # Counting every CX makes the search favour dense CX layers over the critical path.
-        tables.append(table.copy())
-        tables[1][:, WEIGHT] *= np.where(flips, 1, _FLIPS_PER_ROTATION)
     effort = 0 if greedy else _effort(shape) // len(tables)
     for weighted in tables:
         batches = opening + search_subsets(weighted, rules, effort, pending)
-        batches = batches or [Batch(0, np.arange(0))]
-        used = [int(np.bitwise_or.reduce(table[batch.operations, NEEDS])) for batch in batches]
-        used[0] |= start
-        members = ([operations[index] for index in batch.operations.tolist()] for batch in batches)
-        options.append(tuple(map(Stage, map(tuple, members), _global_masks(used, shape))))
+        options.append(
+            _stages_of(batches or [Batch(0, np.arange(0))], operations, table, shape, start)
+        )
     return min(options, key=lambda stages: (len(stages), exchanged_shards(stages)))
+
+
+def stages_with_opening(operations: Sequence[Operation], shape: Shape) -> tuple[Stage, ...]:
+    """For the full vector: stages of which the first only leaves a few qubits unflipped, or none.
+
+    Those are its `global_mask`. Its remaps are nearly free once `spreading.spread` has cut it up.
+    """
+    qubits, table = (1 << shape.qubits) - 1, _tables(operations, shape)[-1]
+    rules, effort = SubsetRules(shape.qubits - shape.global_bits, qubits), _effort(shape) // 32
+    least, best = math.inf, tuple[Stage, ...]()
+    for count in _UNFLIPPED_QUBITS:
+        if count > shape.global_bits + LANE_QUBITS:
+            continue
+        first = rules._replace(size=shape.qubits - count)
+        if len(batches := search_subsets(table, rules, effort, first=first)) < 2:
+            continue
+        unflipped = qubits & ~batches[0].inside
+        later = _stages_of(batches[1:], operations, table, shape, unflipped & batches[1].inside)
+        # One remap follows the opening, and about one more lies inside it.
+        sent = exchanged_shards(later) + 2 / (1 << (unflipped & ~later[0].global_mask).bit_count())
+        if sent < least:
+            opening = tuple(operations[index] for index in batches[0].operations.tolist())
+            least, best = sent, (Stage(opening, unflipped), *later)
+    return best
 
 
 def backwards(stages: Sequence[Stage]) -> list[Stage]:
@@ -92,6 +111,30 @@ def stage_starts(passes: Sequence[Pass], shape: Shape) -> tuple[int, ...]:
 def exchanged_shards(stages: Sequence[Stage]) -> float:
     """What each rank sends in the remaps between these stages, in units of its shard."""
     return sum(traffic(before.global_mask, after.global_mask) for before, after in pairwise(stages))
+
+
+def _tables(operations: Sequence[Operation], shape: Shape) -> list[Ints]:
+    """Footprints in which every operation that needs a qubit counts, and in which rotations do."""
+    local_count = shape.qubits - shape.global_bits
+    table = footprints(operations, shape.axes if shape.sector else local_count - LANE_QUBITS)
+    table[:, NEEDS] &= (1 << shape.qubits) - 1
+    table[:, WEIGHT] = table[:, NEEDS] != 0
+    if not any(flips := [isinstance(operation, Flip) for operation in operations]):
+        return [table]
+    # Counting every CX makes the search favour dense CX layers over the critical path.
+    weighted = table.copy()
+    weighted[:, WEIGHT] *= np.where(flips, 1, _FLIPS_PER_ROTATION)
+    return [table, weighted]
+
+
+def _stages_of(
+    batches: Sequence[Batch], operations: Sequence[Operation], table: Ints, shape: Shape, start: int
+) -> tuple[Stage, ...]:
+    """The qubits `start` are local in the first."""
+    used = [int(np.bitwise_or.reduce(table[batch.operations, NEEDS])) for batch in batches]
+    used[0] |= start
+    members = ([operations[index] for index in batch.operations.tolist()] for batch in batches)
+    return tuple(map(Stage, map(tuple, members), _global_masks(used, shape)))
 
 
 def _effort(shape: Shape) -> int:

@@ -93,22 +93,23 @@ def search_subsets(
     rules: SubsetRules | list[SubsetRules],
     effort: int = 0,
     pending: Pending | None = None,
+    first: SubsetRules | None = None,
 ) -> list[Batch]:
     """Few batches that together run every row (of `pending`) of a table of `footprints`.
 
     Beyond a first greedy search, about `effort` operations are looked at; each takes some 3 ns.
     Every row's needs must fit in a set, beside the forced qubits. Given several rules, each set
-    follows one of them, and the first must suit every row.
+    follows one of them, and the first must suit every row. The first set may have rules of its own.
     """
     rules = rules if isinstance(rules, list) else [rules]
     pending = Pending.all_of(len(table)) if pending is None else pending
     scratch = np.zeros(SCRATCH_LENGTH, np.int64)
-    best = _search(table, pending, rules, 1, _ATTEMPTS, scratch)
+    best = _search(table, pending, rules, first, 1, _ATTEMPTS, scratch)
     climbs = _ATTEMPTS * effort // max(1, int(scratch[WORK]))
     if len(best) > 2 and climbs >= 2 * _ATTEMPTS:
         attempts = min(_MOST_ATTEMPTS, max(_ATTEMPTS, isqrt(climbs // 4)))
         width = min(_WIDEST_BEAM, climbs // attempts)
-        wide = _search(table, pending, rules, width, attempts, scratch)
+        wide = _search(table, pending, rules, first, width, attempts, scratch)
         best = min(best, wide, key=lambda paths: (len(paths), paths[-1].traffic))
     batches = []
     for path in best[1:]:
@@ -126,17 +127,20 @@ def _search(
     table: Ints,
     pending: Pending,
     rules: Sequence[SubsetRules],
+    first: SubsetRules | None,
     width: int,
     attempts: int,
     scratch: Ints,
 ) -> list[_SubsetPath]:
     beam = [(_SubsetPath(rules[0].previous, rules[0].previous), pending)]
+    now = [first] if first else rules
     while all(left for _, left in beam):
         options = [
             (option, left)
             for path, left in beam
-            for option in _options(table, path, left, rules, attempts, scratch)
+            for option in _options(table, path, left, now, attempts, scratch)
         ]
+        now = rules
         options.sort(key=lambda option: (-option[0].gain, option[0].traffic))
         distinct: dict[int, tuple[_SubsetPath, Pending]] = {}
         for path, left in options:

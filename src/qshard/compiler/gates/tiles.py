@@ -5,12 +5,13 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
-from qshard.arithmetic.gate_passes import GatePass, TilePass, reversed_pass
+from qshard.arithmetic.gate_passes import DropPass, GatePass, TilePass, reversed_pass
 from qshard.compiler.gates.coordinates import make_passes
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.gates.framing import FramedCircuit
 from qshard.compiler.gates.light_cone import split_off_light_cone
 from qshard.compiler.gates.pauli_frame import PauliFrame, real_gates
+from qshard.compiler.gates.reaching import Reach
 from qshard.compiler.gates.stages import Stage, backwards
 from qshard.compiler.gates.tile_search import StageOperations, TileSearch, TileSizes, tile_sizes
 from qshard.numerics.gf2 import units
@@ -18,28 +19,37 @@ from qshard.state.layout import Shape, members_of
 
 
 def plan_sweep(
-    circuit: FramedCircuit, shape: Shape, *, adjoint: bool, lowest: Sequence[int] = ()
-) -> tuple[GatePass, ...]:
+    circuit: FramedCircuit,
+    shape: Shape,
+    *,
+    adjoint: bool,
+    lowest: Sequence[int] = (),
+    drops: bool = True,
+) -> tuple[GatePass | DropPass, ...]:
     """Passes that run the circuit from its basis state, or if `adjoint` undo it.
 
     They need no more remaps than its stages, but between the two ends their axes are not the
     qubits: see `basis_state`. `lowest` is what the pass beyond its end has at the lowest bits.
+    Without `drops` the passes know nothing of what the gates have reached.
     """
     sizes, parts = tile_sizes(shape, adjoint, circuit.operations), circuit.stages
     lowest = _lowest(circuit.last, shape, sizes.lowest_bits, lowest)
     search = TileSearch([1 << axis for axis in lowest], sizes, movable=True)
-    schedule = []
-    for part, following in pairwise(parts):
-        schedule += search.schedule_stage(part, following.global_parities)
-    for part in split_off_light_cone(parts[-1], shape.axes, sizes):
-        schedule += search.schedule_stage(part, [])
+    stages = [search.schedule_stage(part, then.global_parities) for part, then in pairwise(parts)]
+    cone = split_off_light_cone(parts[-1], shape.axes, sizes)
+    stages.append([each for part in cone for each in search.schedule_stage(part, [])])
+    schedule = [each for stage in stages for each in stage]
     if not schedule or not schedule[-1].tile:
-        schedule.append(search.empty_tile(parts[-1].local))
-    passes, memory = make_passes(schedule, lowest, shape.axes, sizes.register_bits, circuit.start)
+        stages[-1].append(search.empty_tile(parts[-1].local))
+        schedule.append(stages[-1][-1])
+    passes, memories = make_passes(schedule, lowest, shape.axes, sizes.register_bits, circuit.start)
     first = passes.pop()
     assert isinstance(first, TilePass)
-    first = replace(first, sign=circuit.sign, start=memory.coordinates(circuit.start))
-    return _directed([*passes, first], adjoint)
+    passes.append(replace(first, sign=circuit.sign, start=memories[-1].coordinates(circuit.start)))
+    if not (shape.global_bits and drops):
+        return _directed(passes, adjoint)
+    reach = Reach(circuit, stages, memories, shape)
+    return tuple(reach.adjoint(passes)) if adjoint else _directed([*reach.forward(passes)], False)
 
 
 def plan_passes(stages: Sequence[Stage], shape: Shape, *, adjoint: bool) -> tuple[GatePass, ...]:

@@ -1,0 +1,106 @@
+"""Steps on the full vector that send only what the gates have reached, on real ranks."""
+
+import numpy as np
+import pytest
+
+from qshard.arithmetic.gate_passes import DropPass
+from qshard.compiler.gates import stage_costs
+from qshard.compiler.planner import make_plan
+from qshard.formats import read_circuit, read_hamiltonian
+from qshard.model.problem import Problem
+from qshard.placement.placement import place
+from qshard.placement.traffic import Traffic
+from qshard.rank.queries import Amplitudes
+from qshard.rank.requests import Evaluate, Prepare
+from qshard.storage.state import StoredState
+from tests.oracle import oracle
+from tests.support.ranks import outcome_of, run_ranks, state_digest
+
+
+@pytest.fixture(autouse=True)
+def as_if_large(monkeypatch):
+    monkeypatch.setattr(stage_costs, "_overhead_nanoseconds", lambda *_: 0.0)
+
+
+def chain(folder, qubits, layers, is_real):
+    """The problem, angles of which the first layer's and a few others are 0, and the oracle's."""
+    rng, ops = np.random.default_rng([qubits, layers, is_real]), []
+    for layer in range(layers):
+        names = rng.choice(["ry"] if is_real else ["ry", "rx"], qubits)
+        ops += [
+            oracle.Op(name, [q], [f"t{(layer * qubits + q) % 10}"]) for q, name in enumerate(names)
+        ]
+        for name, first in ("cx", 0), ("cx", 1), ("cz", 0):
+            ops += [oracle.Op(name, [q, q + 1]) for q in range(first, qubits - 1, 2)]
+    params = rng.uniform(-3, 3, 10) * (np.arange(10) % 4 > 0)
+    flips = (sum(1 << int(q) for q in rng.choice(qubits, k % 3, replace=False)) for k in range(24))
+    terms = {(x, int(rng.integers(1, 1 << qubits)) & ~x): rng.normal() for x in flips}
+    terms |= {(0, 1 << q): rng.normal() for q in range(qubits)}
+    circuit, operator = oracle.write_problem(folder, ops, qubits, len(params), terms)
+    return Problem(read_circuit(circuit), read_hamiltonian(operator)), params, (ops, terms)
+
+
+def drops_in(plan):
+    return [each for each in plan.phases["backward"].passes if isinstance(each, DropPass)]
+
+
+@pytest.mark.parametrize(
+    ("planned", "others", "is_real"),
+    [(2, [1], True), (3, [2], False), (8, [1, 3, 7], True), (31, [8], False), (64, [31], True)],
+)
+def test_answers_are_right_and_have_the_same_bits_on_other_ranks(
+    planned, others, is_real, tmp_path
+):
+    qubits = 18 if planned > 8 else 15
+    problem, params, (ops, terms) = chain(tmp_path, qubits, 6, is_real)
+    layout = np.random.default_rng(planned).permutation(qubits).tolist() if planned % 2 else None
+    plan = make_plan(problem, planned, layout)
+    assert drops_in(plan)
+    found, *rest = (outcome_of(plan, n, Evaluate(params, True, True)) for n in (planned, *others))
+    state, energy, gradient = oracle.solve(ops, qubits, params, terms)
+    variance = np.linalg.norm(oracle.times_operator(terms, state)) ** 2 - energy**2
+    np.testing.assert_allclose(
+        [found.energy, found.variance], [energy, variance], atol=1e-10, rtol=0
+    )
+    np.testing.assert_allclose(found.gradient, gradient, atol=1e-10, rtol=0)
+    assert abs(gradient[params == 0]).min() > 1e-4
+    for each in rest:
+        assert each.energy == found.energy
+        assert each.gradient.tobytes() == found.gradient.tobytes()
+
+
+def test_ranks_send_what_is_counted_and_share_the_first_gates(tmp_path):
+    problem, params, _ = chain(tmp_path, 22, 6, True)
+    diagonal = read_hamiltonian(oracle.write_problem(tmp_path, [], 22, 0, {(0, 5): 1.0})[1])
+    plan = make_plan(Problem(problem.circuit, diagonal), 4)
+    placement = place(plan, 4)
+    traffic, shard_bytes = Traffic(placement.ownership), 8 << 20
+    counted = sum(
+        traffic.sent(action, plan.phases[name])
+        for name, placed in placement.phases.items()
+        for action in placed.actions
+    )
+    (reports,) = run_ranks(plan, 4, [Evaluate(params + 0.1, True)], transport="tcp")
+    sent = np.array([report.bytes_sent for report in reports]) / shard_bytes
+    assert 0 < sent.max() < 0.3
+    np.testing.assert_allclose(sent, counted, atol=0.05)
+
+
+def test_a_simulation_goes_on_from_each_early_stop_on_other_ranks(tmp_path):
+    problem, params, _ = chain(tmp_path, 15, 12, True)
+    plan, queries = make_plan(Problem(problem.circuit), 8), (Amplitudes(np.arange(1 << 15)),)
+    forward, (whole,) = plan.phases["forward"], run_ranks(plan, 8, [Prepare(params, None, queries)])
+    stops = [stop for stop in forward.stops if forward.passes[stop].reached]
+    assert stops
+    for stop, ranks in zip(stops, (3, 8, 1, 5), strict=False):
+        first = Prepare(params, save_as=f"until-{stop}", stop_pass=stop)
+        (reports,) = run_ranks(plan, 8, [first], folder=tmp_path)
+        records = [shard for report in reports for shard in report.shards]
+        layout, ownership = reports[0].outcome.layout, place(plan, 8).ownership
+        stored = StoredState.from_records(plan.shape, layout, ownership, records)
+        (resumed,) = run_ranks(
+            plan, ranks, [Prepare(params, None, queries, stop, stored)], folder=tmp_path
+        )
+        assert state_digest(resumed) == state_digest(whole)
+        found, wanted = (each[0].outcome.answers[0].amplitudes for each in (resumed, whole))
+        assert found.tobytes() == wanted.tobytes()
