@@ -16,10 +16,10 @@ def step_on(plan, ranks):
     return forecast(plan, place(plan, ranks), Hardware())
 
 
-@pytest.mark.parametrize(("family", "remaps"), [("ladder", 4), ("scramble", 16), ("excite", 45)])
-def test_38_qubits_on_512_ranks(family, remaps):
+@pytest.mark.parametrize(("family", "sent"), [("ladder", 2.2), ("scramble", 15), ("excite", 14.5)])
+def test_38_qubits_on_512_ranks(family, sent):
     step = step_on(plan_of(family, 38, 512), 512)
-    assert step.remaps["forward"] <= remaps
+    assert step.exchanged_shards["forward"] <= sent
     assert step.exchanged_shards["hamiltonian"] <= 15
     assert family != "ladder" or step.busiest_exchanged_shards <= 27
 

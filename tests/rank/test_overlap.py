@@ -164,15 +164,18 @@ def test_a_piece_may_move_at_any_time_until_it_is_awaited(kind, wire, monkeypatc
 
 
 def test_passes_run_while_a_piece_is_on_the_wire(monkeypatch):
-    """A link worker stops in the first piece until a whole slice has been computed beside it."""
+    """A link worker stops in the first piece until a whole slice has been computed beside it.
+
+    That is in the first remap of a dense state. Earlier ones have next to nothing to hide.
+    """
     started, on_the_wire, computed = (threading.Event() for _ in range(3))
-    start, serve, compute = Mesh.start_remap, LinkWorker.serve, LocalState._compute
+    start, serve, compute = LocalState._start, LinkWorker.serve, LocalState._compute
     proofs = multiprocessing.RawArray("b", 4)
 
-    def noting_start(self, vectors, swaps, ownership, team, piece, is_middle):
-        if piece.fixed:
+    def noting_start(self, remap, piece, is_middle):
+        if piece.fixed and not remap.reached:
             started.set()
-        return start(self, vectors, swaps, ownership, team, piece, is_middle=is_middle)
+        return start(self, remap, piece, is_middle)
 
     def held_serve(*arguments):
         if started.is_set():
@@ -187,7 +190,7 @@ def test_passes_run_while_a_piece_is_on_the_wire(monkeypatch):
             proofs[self.mesh.rank] = 1
             computed.set()
 
-    monkeypatch.setattr(Mesh, "start_remap", noting_start)
+    monkeypatch.setattr(LocalState, "_start", noting_start)
     monkeypatch.setattr(LinkWorker, "serve", held_serve)
     monkeypatch.setattr(LocalState, "_compute", noting_compute)
     assert fingerprint("real", 0, 4, transport="tcp") == plain("real")
