@@ -30,6 +30,7 @@ from qshard.model.problem import Problem
 from qshard.numerics.gf2 import Basis, eliminate, restrict
 from qshard.numerics.jit import load_entries
 from qshard.placement.moves import Action, PassRange, Remap
+from qshard.placement.passes.row import single_passes
 from qshard.placement.placement import place
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.timing import Workload
@@ -127,10 +128,7 @@ class LoneRank:
     def _one_by_one(self, name: str) -> Iterator[Action]:
         for action in self.placement.phases[name].actions:
             if isinstance(action, PassRange):
-                layout = action.layout
-                for number in range(action.start, action.stop):
-                    yield PassRange(number, number + 1, layout)
-                    layout = self.plan.phases[name].passes[number].layout_after(layout)
+                yield from single_passes(action, self.plan.phases[name])
             elif not isinstance(action, Remap):
                 yield action
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 from qshard.forecast.hardware import Hardware
 
-_TOLERATED_SLOWDOWN = 1.1
+_TOLERATED_SLOWDOWN = 1.05
 """Further ranks must shorten a step by more than this to be worth their failures."""
 
 

@@ -5,8 +5,9 @@ from typing import NamedTuple
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.forecast.hardware import Hardware
 from qshard.placement.costs import NETWORK_EFFICIENCY
-from qshard.placement.moves import Action, Remap
+from qshard.placement.moves import Action, PassRange, Remap
 from qshard.placement.overlap import overlapped
+from qshard.placement.passes.row import single_passes
 from qshard.placement.pipeline import PipelinedRemap
 from qshard.placement.placement import Placement
 from qshard.placement.rates import NANOSECONDS
@@ -36,11 +37,15 @@ def step_time(plan: Plan, placement: Placement, hardware: Hardware) -> StepTime:
         for each in overlapped(plan, name, actions, ownership, machines, placement.costs):
             if isinstance(each, PipelinedRemap):
                 exchange_s += wire.exposed_s(each, phase)
+            elif isinstance(each, PassRange) and ownership.sector:
+                exchange_s += sum(
+                    wire.borrowing_s(one, phase) for one in single_passes(each, phase)
+                )
             else:
                 exchange_s += wire.cost(each, phase, 1).seconds
     rounds = _COLLECTIVES * machines[-1].bit_length()
     return StepTime(
-        1e-9 * Workload(plan, ownership).step_nanoseconds(placement.phases) / wire.cores,
+        1e-9 * wire.workload.step_nanoseconds(placement.phases) / wire.cores,
         exchange_s,
         _COORDINATION_S
         + _COORDINATION_PER_RANK_S * (ownership.ranks - 1)
@@ -62,6 +67,7 @@ class _Wire:
         together = min(hardware.ranks_per_machine, ownership.ranks)
         self.cores = hardware.cores_for_each(together) * hardware.core_speed
         self._traffic = Traffic(ownership, hardware.ranks_per_machine)
+        self.workload = Workload(plan, ownership)
         self._doubles = ownership.most_doubles
         self._rank_bytes = 8 * self._doubles
         self._bytes_per_s = NETWORK_EFFICIENCY * hardware.network_bytes_per_s / together
@@ -84,6 +90,15 @@ class _Wire:
                 seconds += max(sent / self._bytes_per_s, bytes_s) + max(latency_s, messages_s)
                 processor_s += bytes_s + messages_s / self.cores * hardware.core_speed
         return _WireCost(seconds, processor_s)
+
+    def borrowing_s(self, one: PassRange, phase: Phase) -> float:
+        """A sector's pass computes one round while others travel, but for the first and last."""
+        wire_s, processor_s = self.cost(one, phase, 1)
+        if not wire_s:
+            return 0.0
+        rounds = max(each.rounds for each in self._traffic.transmissions(one, phase))
+        work_s = 1e-9 * self._doubles * self.workload.nanoseconds(one, phase) / self.cores
+        return wire_s - min(wire_s - processor_s, work_s) * max(0.0, 1 - phase.vectors / rounds)
 
     def exposed_s(self, overlap: PipelinedRemap, phase: Phase) -> float:
         """Passes get on only while the cores are not busy sending."""

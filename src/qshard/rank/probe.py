@@ -19,7 +19,7 @@ from qshard.forecast.measured import RankProbe
 from qshard.kernels.team import allocate
 from qshard.numerics.exact import zero_sums
 from qshard.placement.moves import PassRange, Shuffle
-from qshard.placement.passes.row import sites_of
+from qshard.placement.passes.row import single_passes
 from qshard.placement.placement import place
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.timing import Workload
@@ -126,8 +126,7 @@ def _local_passes(state: LocalState) -> Iterator[tuple[str, PassRange, float]]:
     for name in plan.chains[0]:
         phase, actions = plan.phases[name], state.program.placement.phases[name].actions
         for run in (each for each in actions if isinstance(each, PassRange)):
-            for index, (_, site) in enumerate(sites_of(run, phase, workload.holdings), run.start):
-                one = PassRange(index, index + 1, site.layout)
+            for one in single_passes(run, phase):
                 counts = workload.of_action(one, phase)
                 own_ns = sum(NANOSECONDS[kind] * each[state.mesh.rank] for kind, each in counts)
                 if own_ns and not any(traffic.transmissions(one, phase)):

@@ -160,11 +160,16 @@ def squeezed(doubles: Floats, non_zero: Floats) -> Floats:
     return np.minimum(doubles, non_zero + np.minimum(non_zero, _FLAG_DOUBLES * doubles))
 
 
-def sites_of(run: PassRange, phase: Phase, holdings: Holdings) -> Iterator[tuple[Pass, Site]]:
+def single_passes(run: PassRange, phase: Phase) -> Iterator[PassRange]:
     layout = run.layout
-    for each in phase.passes[run.start : run.stop]:
-        yield each, Site(phase, layout, holdings)
-        layout = each.layout_after(layout)
+    for index in range(run.start, run.stop):
+        yield PassRange(index, index + 1, layout)
+        layout = phase.passes[index].layout_after(layout)
+
+
+def sites_of(run: PassRange, phase: Phase, holdings: Holdings) -> Iterator[tuple[Pass, Site]]:
+    for one in single_passes(run, phase):
+        yield phase.passes[one.start], Site(phase, one.layout, holdings)
 
 
 def one_trip(each: Pass, site: Site) -> WorkCounts:
