@@ -1,4 +1,5 @@
-from itertools import combinations, pairwise
+from itertools import accumulate, combinations, groupby, pairwise
+from operator import or_
 
 import numpy as np
 import pytest
@@ -48,6 +49,17 @@ def test_a_closed_tour_sends_little(qubits, global_bits, spin_order, real, most_
     assert qubits < 38 or max(each.tile.bit_count() for each in plan.passes) <= shape.shard_bits - 3
     first, *others = legs_of(plan.passes, shape, start)
     assert first + 2 * sum(others) <= most_sent
+
+
+def test_half_of_a_large_tours_passes_can_run_in_slices_beside_a_remap():
+    shape, home = Shape(38, True, 9), 511 << 29
+    passes = plan_hamiltonian(molecule_of(19), shape, entry_global_mask=home).passes
+    passes, sliced = [each for each in passes if isinstance(each, ElectronPass)], 0
+    for stop, run in groupby(passes, lambda each: each.global_axes or home):
+        tiles = [each.tile | stop for each in run]
+        ends = (accumulate(order, or_) for order in (tiles, tiles[::-1]))
+        sliced += min(len(tiles), sum(used.bit_count() <= 35 for end in ends for used in end))
+    assert 2 * sliced >= len(passes)
 
 
 def test_an_open_tour_has_the_same_passes_and_starts_at_home():

@@ -5,7 +5,7 @@ import pytest
 
 from qshard.arithmetic.operator_passes import ElectronPass, FramePass
 from qshard.chemistry import jordan_wigner
-from qshard.compiler.operators import planner
+from qshard.compiler.operators import electron_tiles, electron_tours, planner
 from qshard.model.pauli import PauliSum
 from qshard.state.layout import Shape, mask_of
 from tests.support.integrals import random_operator
@@ -53,3 +53,10 @@ def test_idle_qubits_and_terms_that_flip_a_parity():
     operator = jordan_wigner(random_molecule(rng, 7)) + others
     plan = check_against_numpy(operator, Shape(15, True, 3), rng, ranks=5, home=0b111 << 10)
     assert any(isinstance(each, FramePass) for each in plan.passes)
+
+
+def test_tiles_in_the_order_that_large_shards_get_for_overlap(monkeypatch):
+    monkeypatch.setattr(electron_tours, "_SLICED_BITS", 0)
+    monkeypatch.setattr(electron_tiles, "LARGE_SHARD_BITS", 0)
+    rng = np.random.default_rng(4)
+    checked(jordan_wigner(random_molecule(rng, 8, irreps=2)), Shape(16, True, 3), rng, 8)

@@ -18,12 +18,20 @@ from qshard.compiler.operators.electron_costs import SHUFFLE_CYCLES, CostModel, 
 from qshard.compiler.operators.excitations import Excitations
 from qshard.compiler.operators.parity_frames import ParityAxes, choose_parity_axes
 from qshard.compiler.operators.spin_tours import rearranged
-from qshard.compiler.operators.tile_order import LayoutTiles, PlacedTile, SidedTile, place_tiles
+from qshard.compiler.operators.tile_order import (
+    LayoutTiles,
+    PlacedTile,
+    SidedTile,
+    for_overlap,
+    place_tiles,
+)
 from qshard.compiler.operators.tours import find_tour
 from qshard.numerics.bit_tables import bit_counts
 from qshard.state.layout import Side, mask_of
 
 _CHOICES_A_SIZE = 3
+_SLICED_BITS = 5
+"""With fewer global bits or small shards, more changes of lanes cost what the overlap gains."""
 
 
 class ElectronTour(NamedTuple):
@@ -82,12 +90,16 @@ def _tiled(
     legs = [(a & ~b).bit_count() for a, b in pairwise([home, *(own | each for each in used), home])]
     sent = sum(map(remap_cycles, legs)) - remap_cycles(legs[0]) / 2
 
+    shape = costs.shape
+    is_sliced = shape.global_bits >= _SLICED_BITS and shape.shard_bits >= tiles.LARGE_SHARD_BITS
+
     def ordered(chosen: Sequence[_Blocking]) -> ElectronTour:
         layouts = [
             LayoutTiles(mask, both.tiles + same, parities if number < len(stops) else ())
             for number, (mask, both, same) in enumerate(zip(masks, chosen, one_spin, strict=True))
         ]
-        placed = list(place_tiles(layouts, costs.shape, costs.packed))
+        parts = list(for_overlap(layouts, home, shape)) if is_sliced else layouts
+        placed = list(place_tiles(parts, shape, costs.packed))
         shuffles = sum(before.lowest != after.lowest for before, after in pairwise(placed))
         trips = shuffles + bool(parities) * (len(used) + 1) + sum(map(len, one_spin))
         away = len(placed) - len(layouts[-1].tiles)

@@ -1,11 +1,17 @@
 """The order of a molecule's tiles, and the global axes and lanes that each runs with."""
 
 from collections.abc import Iterator, Sequence
+from itertools import combinations
 from typing import NamedTuple
+
+import numpy as np
 
 from qshard.arithmetic.operator_passes import ROW_BITS
 from qshard.compiler.operators.flip_tiles import global_set
+from qshard.numerics.gf2 import units
 from qshard.state.layout import Shape, mask_of, members_of
+
+_SLICE_BITS = 3
 
 
 class SidedTile(NamedTuple):
@@ -27,6 +33,8 @@ class LayoutTiles(NamedTuple):
     tiles: list[SidedTile]
     parities: Sequence[int] = ()
     """The spins whose parities are global as well. Each takes one more mode if lanes have it."""
+    slices: int = 0
+    """Local modes that are in no tile, and that the lanes must leave alone too."""
 
 
 class PlacedTile(NamedTuple):
@@ -53,13 +61,15 @@ def order_tiles(
 def place_tiles(layouts: list[LayoutTiles], shape: Shape, packed: bool) -> Iterator[PlacedTile]:
     """The layouts in this order, each with all of `spare` global. The lanes change seldom."""
     layouts = [each for each in layouts if each.tiles]
-    busy = [[tile.mask | layout.spare for tile in layout.tiles] for layout in layouts]
+    busy = [[tile.mask | each.spare | each.slices for tile in each.tiles] for each in layouts]
     lanes = -1
-    for (global_mask, tiles, parities), ahead in zip(layouts, [*busy[1:], []], strict=False):
+    for (global_mask, tiles, parities, slices), ahead in zip(
+        layouts, [*busy[1:], []], strict=False
+    ):
         if packed:
             yield from (PlacedTile(global_mask, (), tile) for tile in tiles)
         while tiles and not packed:
-            here = [tile.mask | global_mask for tile in tiles]
+            here = [tile.mask | global_mask | slices for tile in tiles]
             if not _served(lanes, here) or _lane_bits(lanes, parities) != ROW_BITS:
                 lanes = _best_lanes(here, ahead, shape, parities)
             lowest = *members_of(shape.imaginary_mask), *members_of(lanes & ~shape.imaginary_mask)
@@ -67,6 +77,34 @@ def place_tiles(layouts: list[LayoutTiles], shape: Shape, packed: bool) -> Itera
                 PlacedTile(global_mask, lowest, tile) for tile in tiles if not tile.mask & lanes
             )
             tiles = [tile for tile in tiles if tile.mask & lanes]
+
+
+def for_overlap(layouts: list[LayoutTiles], home: int, shape: Shape) -> Iterator[LayoutTiles]:
+    """Each stop of a tour in three parts, of which the first and the last can run in slices.
+
+    Passes hide a remap only for as long as they all leave the same local axes alone.
+    """
+    masks = [home, *(layout.spare for layout in layouts), home]
+    for before, layout, after in zip(masks, layouts, masks[2:], strict=False):
+        opening = _sliceable(layout, layout.tiles, before, shape)
+        left = [tile for tile in layout.tiles if tile not in opening.tiles]
+        closing = _sliceable(layout, left, after, shape)
+        yield opening
+        yield layout._replace(tiles=[tile for tile in left if tile not in closing.tiles])
+        yield closing
+
+
+def _sliceable(
+    layout: LayoutTiles, tiles: list[SidedTile], swapped: int, shape: Shape
+) -> LayoutTiles:
+    """The most tiles that leave some modes alone, which the remap does not swap either."""
+    room = shape.shard_bits - ROW_BITS - _SLICE_BITS
+    tiles = [tile for tile in tiles if tile.mask.bit_count() <= room]
+    free = units(((1 << shape.qubits) - 1) & ~layout.spare & ~swapped)
+    choices = np.array([*map(sum, combinations(free, _SLICE_BITS)), -1])
+    masks = np.array([tile.mask for tile in tiles], np.int64)
+    slices = int(choices[np.count_nonzero(choices[:, None] & masks == 0, axis=1).argmax()])
+    return layout._replace(tiles=[tile for tile in tiles if not tile.mask & slices], slices=slices)
 
 
 def _best_lanes(here: list[int], ahead: list[int], shape: Shape, parities: Sequence[int]) -> int:
