@@ -27,7 +27,7 @@ out in the rest.
 
 Before runs had identities and requests had receipts, 33 of the first 100 seeds failed. All but one were the known
 faults or their relatives: a replaced run, a missing problem, missed steps, a restarted run, a deleted run that came back.
-The other was a mistake in the stand-in ranks. After those fixes it found six more faults, all since fixed:
+The other was a mistake in the stand-in ranks. After those fixes it found seven more faults, all since fixed:
 
 | Fault | How often |
 | --- | --- |
@@ -37,6 +37,7 @@ The other was a mistake in the stand-in ranks. After those fixes it found six mo
 | A run's creator missed the first steps if another client resumed the run before the creator's repeat | 6 of 10,000 |
 | A takeover marked a run as queued after the old leader's late write had finished it | 2 of 10,000 |
 | After the fix for that, a refusal whose first write failed was never recorded | 1 of about 6,000 |
+| One crash led to a quarantine, if another machine was lost between its broken link and its silence | 1 of 10,000 |
 
 So the 250 seeds of CI guard against gross mistakes, and a change to the leader deserves the 10,000.
 

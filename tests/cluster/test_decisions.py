@@ -139,6 +139,13 @@ def test_crashes_of_three_jobs_that_worked_in_between_count_three_times():
     assert list(map(len, news)) == [0, 0, 1]
 
 
+def test_a_crash_counts_once_though_another_machine_is_lost_between_its_two_signs():
+    health, group = NodeHealth(100), {"a", "b", "c"}
+    health.failed(Failure("link", "reset", ("a", "b")), group, 0)
+    assert not any(health.failed(Failure("crash", "lost", (name,)), group, 1) for name in "cb")
+    assert [health.strikes(name) for name in "abc"] == [0, 1, 1]
+
+
 def test_a_broken_link_is_remembered_once_whichever_end_reports_it():
     health = NodeHealth(100)
     for ends in ("b", "a"), ("a", "b"), ("a",):

@@ -139,7 +139,9 @@ class NodeHealth:
             # A machine that has failed also explains its broken links, and the wait for it.
             if counted and (not culprits or failure.cause in ("link", "stall")):
                 return []
-        self._just_blamed = ()
+        # Another machine's crash leaves open whether one of those was dying.
+        if failure.cause != "crash" or set(culprits) & set(blamed):
+            self._just_blamed = ()
         if failure.cause in ("link", "stall") and len(culprits) <= 2:
             self._just_blamed = culprits
         if failure.cause == "link" and len(ends := tuple(sorted(culprits))) == 2:
