@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Operation
 from qshard.arithmetic.plan import ARITHMETIC_VERSION, PLANNER_VERSION, Phase, Plan, Screening
-from qshard.arithmetic.sector_molecular import OppositeSpinPass
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.full_planner import with_full_phases
 from qshard.compiler.lowering.conservation import conserves
@@ -107,10 +106,6 @@ def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
         circuit = followed_by(lower(start.circuit), added)
     circuit = replace(circuit, conserved=screening.conserved)
     longer = _plan_for(problem, circuit, plan.shape, plan.start_layout, True, plan.planner_version)
-    stored, new = (each.phases["hamiltonian"] for each in (plan, longer))
-    if plan.planner_version == 1 and OppositeSpinPass in map(type, stored.passes + new.passes):
-        # Its blocks were chosen by rules that are gone. Those that it has fit any circuit.
-        longer = replace(longer, phases=longer.phases | {"hamiltonian": stored})
     return _with_screening(longer, screening, plan.phases["pool"])
 
 

@@ -111,8 +111,13 @@ def borrowed_rows(ownership: Ownership, cores: CoreClass, overlaps: bool = True)
     return Borrowing(ownership, cores.row_cores, cores.doubles, overlaps)
 
 
+def is_shared_panel(panel_doubles: int) -> bool:
+    """Whether a local panel is too large for each thread to have its own."""
+    return panel_doubles > _MOST_PRIVATE_DOUBLES
+
+
 def local_panels(threads: int, panel_doubles: int) -> int:
     """In memory at a time, if the side has no global bits. That is one for each thread at most."""
-    if panel_doubles <= _MOST_PRIVATE_DOUBLES:
+    if not is_shared_panel(panel_doubles):
         return threads
     return -(-threads * _SHARED_DOUBLES_A_THREAD // panel_doubles)

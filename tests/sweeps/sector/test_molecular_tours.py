@@ -140,6 +140,7 @@ def test_passes_run_in_slices_beside_the_remaps(name, wire, monkeypatch):
     columns = (1 << plan.shape.sides[0].local_bits) - 1
     assert all(fixed)
     assert name == "complex" or (fixed[0] & columns and fixed[1] & columns)
+    assert name != "long columns" or (fixed[2] & columns and fixed[2] & ~columns)
 
 
 @pytest.mark.parametrize("kind", [SameSpinPass, PairPass, SectorPauliPass])

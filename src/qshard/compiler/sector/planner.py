@@ -38,7 +38,7 @@ def with_sector_phases(
         With two vectors it ends in the layout of the `entry`, where the adjoint sweep begins.
         """
         terms = without_symmetry_noise(terms_of(operator, shape), shape, _flips(gates, problem))
-        molecular = plan_molecular(terms, shape, entry, flips, vectors)
+        molecular = plan_molecular(terms, shape, entry, flips, vectors, plan.planner_version)
         is_closed = vectors == 2 and plan.planner_version > 1
         paulis = plan_paulis(molecular.rest, shape, molecular.last_global_mask, is_closed)
         first = paulis[0] if paulis else ClearPass(tile=0)

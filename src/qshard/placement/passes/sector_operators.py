@@ -119,9 +119,10 @@ def _same_spin_scratch(each: SameSpinPass, setting: PassSetting) -> int:
 
 
 def _same_spin_bits(each: SameSpinPass | LocalSpinPass, site: Site) -> int:
-    """The rows are the lanes of a pass within the columns, unless it borrows panels."""
-    is_streamed = isinstance(each, SameSpinPass) and _streamed_bits(each, site.ownership)
-    return ALL_BITS if each.on_rows or is_streamed else site.holdings.stored.column_mask
+    """Those of its side, unless it borrows panels."""
+    if isinstance(each, SameSpinPass) and _streamed_bits(each, site.ownership):
+        return ALL_BITS
+    return site.holdings.stored.row_mask if each.on_rows else site.holdings.stored.column_mask
 
 
 def _local_spin_work(each: LocalSpinPass, site: Site) -> WorkCounts:
@@ -134,7 +135,7 @@ def _local_spin_work(each: LocalSpinPass, site: Site) -> WorkCounts:
     free = comb(orbitals - electrons + 2, 2) / comb(orbitals, 2)
     yield "local spin trips", held.doubles
     yield "local spin members", members * held.doubles
-    yield "local spin products", members * sources * free * len(each.weights) * held.doubles
+    yield "same spin products", members * sources * free * len(each.weights) * held.doubles
 
 
 def _local_spin_scratch(each: LocalSpinPass, setting: PassSetting) -> int:

@@ -1,6 +1,6 @@
 """A molecule's passes by blocks of orbitals, along the quickest tour of layouts."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from heapq import nsmallest
 from itertools import product
 from operator import itemgetter
@@ -13,10 +13,8 @@ from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.sector_molecular import (
     LocalSpinPass,
     MolecularPass,
-    OppositeSpinPass,
     SameSpinPass,
 )
-from qshard.arrays import Floats, Ints
 from qshard.compiler.sector.molecular.blocks import (
     BlockPair,
     Covering,
@@ -24,15 +22,13 @@ from qshard.compiler.sector.molecular.blocks import (
     coverings,
     pairs_by_stop,
 )
-from qshard.compiler.sector.molecular.costs import SectorCostModel
-from qshard.compiler.sector.molecular.integrals import Integrals
+from qshard.compiler.sector.molecular.costs import SectorCostModel, headroom_penalty
+from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
 from qshard.compiler.sector.molecular.same_spin import SpinTerms
 from qshard.compiler.sector.molecular.stops import MolecularTour, molecular_tours
 from qshard.numerics.gf2 import union
 from qshard.state.layout import Shape, mask_of, members_of
 
-_HEADROOM_PENALTIES = 4.0, 1.15, 1.05, 1.0
-"""By the local bits that no tile needs. A plan that can use more ranks may be a little slower."""
 _CUT_SHARE = 1.0
 """About so much is added to the time of a pair of blocks that must be cut."""
 _OPTIONS_TO_CUT = 12
@@ -53,26 +49,27 @@ class PlannedTour(NamedTuple):
         return [int(stop) for stop, *work in used if any(work)][-1]
 
 
-class BlockPlanner:
+def tour_passes(
+    terms: OppositeTerms,
+    spins: Sequence[SameSpinPass],
+    shape: Shape,
+    entry_global_mask: int,
+    vectors: int,
+) -> tuple[float, list[MolecularPass | ClearPass], int]:
+    """The time beyond that of the `spins` with panels, all passes, and the last global axes."""
+    planner = _BlockPlanner(terms, spins, shape, vectors)
+    tour = planner.quickest(entry_global_mask)
+    return tour.nanoseconds - planner.costs.of_panels(vectors), planner.passes(tour), tour.last_stop
+
+
+class _BlockPlanner:
     """For the terms between the spins, and the passes within each spin that go with them."""
 
     def __init__(
-        self, integrals: Integrals, shape: Shape, spins: Sequence[SameSpinPass], vectors: int
+        self, terms: OppositeTerms, spins: Sequence[SameSpinPass], shape: Shape, vectors: int
     ) -> None:
-        self._integrals, self._shape, self._spins, self._vectors = integrals, shape, spins, vectors
-        columns, rows = (
-            np.array(list(product(members_of(side.axes), repeat=2)), np.int64).reshape(-1, 2)
-            for side in shape.sides
-        )
-        in_rows, in_columns = np.nonzero(self._weights(rows, columns).any(axis=0))
-        self._axes = np.unique(_orbitals(rows)[in_rows] | _orbitals(columns)[in_columns])
-        self._columns, self._rows = columns[np.unique(in_columns)], rows[np.unique(in_rows)]
-        density = max(1, len(in_rows)) / max(1, len(self._rows) * len(self._columns))
-        self.costs = SectorCostModel(shape, density, len(integrals.one_body))
-
-    @property
-    def has_terms(self) -> bool:
-        return len(self._axes) > 0
+        self._terms, self._shape, self._spins, self._vectors = terms, shape, spins, vectors
+        self.costs = SectorCostModel(shape, terms.density, terms.parts)
 
     def quickest(self, entry_global_mask: int) -> PlannedTour:
         shape, home = self._shape, self._home(entry_global_mask)
@@ -81,17 +78,20 @@ class BlockPlanner:
         if not others and min(counts) >= 2 and all(side.global_bits for side in shape.sides):
             terms = [SpinTerms(each, shape, counts[not each.on_rows]) for each in self._spins]
         same = np.concatenate([each.axes for each in terms]) if terms else None
-        tours = molecular_tours(self._axes, same, shape, home, closed=self._vectors == 2)
+        tours = molecular_tours(self._terms.axes, same, shape, home, closed=self._vectors == 2)
         return min((self._plan(tour, terms, home) for tour in tours), key=itemgetter(0))
 
     def passes(self, planned: PlannedTour) -> list[MolecularPass | ClearPass]:
-        """The pass within the rows cannot be sliced, so it stays away from the remaps."""
+        """Rows slice the pass within the columns, and the last blocks share free columns.
+
+        So those lie next to the remaps. Borrowed panels overlap by themselves, and lie between.
+        """
         found: list[MolecularPass | ClearPass] = []
         for stop, pairs, column, row in zip(
             planned.tour.widened, planned.pairs, *planned.spins, strict=True
         ):
-            opposite = [each for pair in pairs for each in self._opposite_spin_pass(pair)]
-            middle = len(opposite) // 2
+            opposite = [each for pair in pairs for each in self._terms.passes(pair)]
+            middle = len(opposite) if isinstance(row, LocalSpinPass) else len(opposite) // 2
             own = [column, *opposite[:middle], row, *opposite[middle:]]
             passes: list[MolecularPass | ClearPass] = [each for each in own if each]
             if not found:  # The moves that the first block needs come while lam is not in use.
@@ -136,46 +136,17 @@ class BlockPlanner:
             columns, rows = ([(k, avoided_stops(k, stops)) for k in each] for each in option)
             misfits = [(c, r) for c, of_c in columns for r, of_r in rows if not of_c & of_r]
             time = self.costs.of_pairs(product(*option)) + _CUT_SHARE * self.costs.of_pairs(misfits)
-            return time * self._penalty(option)
+            return time * headroom_penalty(option, self._shape)
 
         def planned(option: tuple[Covering, Covering]) -> tuple[float, list[list[BlockPair]]]:
             by_stop = pairs_by_stop(*option, stops)
             time = self.costs.of_pairs(pair for pairs in by_stop for pair in pairs)
             time += self.costs.of_moves(by_stop, self._vectors)
-            return time * self._penalty(option), by_stop
+            return time * headroom_penalty(option, self._shape), by_stop
 
         columns, rows = (
-            coverings(np.unique(_orbitals(each)), side, tour.widened)
-            for each, side in zip((self._columns, self._rows), self._shape.sides, strict=True)
+            coverings(each, side, tour.widened)
+            for each, side in zip(self._terms.orbitals, self._shape.sides, strict=True)
         )
         options = product(columns, rows)
         return min(map(planned, nsmallest(_OPTIONS_TO_CUT, options, estimate)), key=itemgetter(0))
-
-    def _penalty(self, option: Sequence[Covering]) -> float:
-        widest = sum(max(block.axes.bit_count() for block in each) for each in option)
-        headroom = self._shape.qubits - self._shape.global_bits - widest
-        return _HEADROOM_PENALTIES[min(headroom, len(_HEADROOM_PENALTIES) - 1)]
-
-    def _opposite_spin_pass(self, pair: BlockPair) -> Iterator[OppositeSpinPass]:
-        """Unless it has no weights."""
-        column, row = pair
-        rows = self._rows[np.isin(_orbitals(self._rows), row.orbitals)]
-        columns = self._columns[np.isin(_orbitals(self._columns), column.orbitals)]
-        if (weights := self._weights(rows, columns)).any():
-            yield OppositeSpinPass(
-                tile=row.axes | column.axes,
-                lowest=members_of(column.axes),
-                row_excitations=rows,
-                column_excitations=columns,
-                weights=weights,
-            )
-
-    def _weights(self, rows: Ints, columns: Ints) -> Floats:
-        """p+ r q+ s is p+ q+ s r, if p and r are on one side and q and s on the other."""
-        (p, r), (q, s) = rows.T[:, :, None], columns.T
-        return np.ascontiguousarray(self._integrals.two_body[:, p, q, r, s])
-
-
-def _orbitals(excitations: Ints) -> Ints:
-    masks: Ints = np.bitwise_or.reduce(1 << excitations, axis=1)
-    return masks

@@ -50,21 +50,24 @@ def coverings(orbitals: Ints, side: Side, stops: Sequence[int]) -> Iterator[Cove
 
     In some, every block avoids one of the `stops`, or two or three, so that few need to be cut.
     """
-    count = int(np.bitwise_or.reduce(orbitals)).bit_count()
-    largest = min(count, side.local_bits, MOST_ORBITALS)
-    smallest = min(largest, max(_FEWEST_ORBITALS, (count + 2) // 3))
     own = list(dict.fromkeys(stop & side.axes for stop in stops))
     most = min(_MOST_AVOIDED_STOPS, len(own) - 2) if len(own) <= _MOST_STOPS_TO_COMBINE else 1
     seen = set()
     for avoided in range(max(0, most) + 1):
         shares = list(_shares(orbitals, own, avoided))
-        for size in range(smallest, largest + 1):
-            if 2 * count + 2 < 3 * size < 3 * count:
-                continue  # Three blocks of two thirds of the orbitals do as well.
-            design = tuple(block for share in shares for block in _design(share, size))
-            if design not in seen:
-                seen.add(design)
-                yield _covering(orbitals, design)
+        for size in useful_sizes(orbitals, side):
+            blocks = tuple(block for share in shares for block in design(share, size))
+            if blocks not in seen:
+                seen.add(blocks)
+                yield [each for each in shared_out(orbitals, blocks) if each.axes]
+
+
+def useful_sizes(orbitals: Ints, side: Side) -> list[int]:
+    """Not those above two thirds of the orbitals, unless all: three blocks are needed anyway."""
+    count = int(np.bitwise_or.reduce(orbitals)).bit_count()
+    largest = min(count, side.local_bits, MOST_ORBITALS)
+    smallest = min(largest, max(_FEWEST_ORBITALS, (count + 2) // 3))
+    return [k for k in range(smallest, largest + 1) if not 2 * count + 2 < 3 * k < 3 * count]
 
 
 def _shares(orbitals: Ints, stops: list[int], avoided: int) -> Iterator[Ints]:
@@ -77,7 +80,7 @@ def _shares(orbitals: Ints, stops: list[int], avoided: int) -> Iterator[Ints]:
             orbitals = orbitals[~best]
 
 
-def _design(orbitals: Ints, size: int) -> list[int]:
+def design(orbitals: Ints, size: int) -> list[int]:
     """Orbitals that are in no pair get blocks of their own."""
     pairs = orbitals[bit_counts(orbitals) == 2]
     alone = members_of(int(np.bitwise_or.reduce(orbitals) & ~np.bitwise_or.reduce(pairs)))
@@ -85,15 +88,15 @@ def _design(orbitals: Ints, size: int) -> list[int]:
     return blocks + [mask_of(alone[first : first + size]) for first in range(0, len(alone), size)]
 
 
-def _covering(orbitals: Ints, blocks: Sequence[int]) -> Covering:
-    """A block's number operators cost as much as one excitation, so few blocks get them all."""
+def shared_out(orbitals: Ints, blocks: Sequence[int]) -> Covering:
+    """A block may get nothing. Its number operators cost one excitation, so few get them all."""
     holds = np.array([orbitals & ~block == 0 for block in blocks])
     holders, waiting = holds.argmax(axis=0), bit_counts(orbitals) == 1
     while waiting.any():
         fullest = (holds & waiting).sum(axis=1).argmax()
         holders[holds[fullest] & waiting] = fullest
         waiting &= ~holds[fullest]
-    return [ExcitationBlock.of(orbitals[holders == number]) for number in np.unique(holders)]
+    return [ExcitationBlock.of(orbitals[holders == number]) for number in range(len(blocks))]
 
 
 def avoided_stops(block: ExcitationBlock, stops: Sequence[int]) -> int:

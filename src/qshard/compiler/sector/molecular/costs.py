@@ -15,7 +15,7 @@ import numpy as np
 from qshard.arithmetic.sector_molecular import LocalSpinPass
 from qshard.arrays import Floats
 from qshard.compiler.operators.tours import vectors_sent
-from qshard.compiler.sector.molecular.blocks import BlockPair, ExcitationBlock
+from qshard.compiler.sector.molecular.blocks import BlockPair, Covering, ExcitationBlock
 from qshard.kernels.hamiltonian.multiply import ROW
 from qshard.placement.costs import PLANNED
 from qshard.placement.rates import NANOSECONDS
@@ -35,6 +35,8 @@ _LINE_NS = 12.0
 _REMAP_CALL_NS = 100_000
 _SHUFFLE_CALL_NS = 100_000
 _PASS_CALL_NS = 5_000
+_HEADROOM_PENALTIES = 4.0, 1.15, 1.05, 1.0
+"""By the local bits that no tile needs. A plan that can use more ranks may be a little slower."""
 _MOST_BLOCK_ROWS = 120_000
 """15 MiB of scratch memory for each thread."""
 
@@ -58,8 +60,11 @@ class SideCounts(NamedTuple):
 class SectorCostModel:
     """Looks at a typical shard of the sector's largest matrix."""
 
-    def __init__(self, shape: Shape, density: float, parts: int = 1) -> None:
+    def __init__(
+        self, shape: Shape, density: float, parts: int = 1, product_ns: float | None = None
+    ) -> None:
         """`density` is the share of the integrals that are not zero. Complex ones have 2 parts."""
+        self._product_ns = product_ns or NANOSECONDS["opposite spin products"]
         assert shape.sector
         self._parts = parts
         self._shape, self._classes = shape, min(1 / density, 8.0)
@@ -68,20 +73,24 @@ class SectorCostModel:
             shape.sector.counts, key=lambda k: comb(rows, k[0]) * comb(columns, k[1])
         )[::-1]
         """Of the columns, and of the rows."""
-        self._amplitudes = math.prod(
+        self.amplitudes = math.prod(
             comb(side.local_bits, _local_ones(side, electrons))
             for side, electrons in zip(shape.sides, self.electrons, strict=True)
         )
         self._of_sizes = cache(self._find_nanoseconds)
 
+    def on_a_shard(self, pair: BlockPair) -> float:
+        """For all its amplitudes, and without the call."""
+        return self._of_sizes(*map(_sizes, pair))
+
     def of_pairs(self, pairs: Iterable[BlockPair]) -> float:
-        return math.fsum(self._of_sizes(*map(_sizes, pair)) for pair in pairs)
+        return math.fsum(self.on_a_shard(pair) + _PASS_CALL_NS for pair in pairs) / self.amplitudes
 
     def of_moves(self, by_stop: Sequence[Sequence[BlockPair]], vectors: int) -> float:
         """The shuffles that bring each block of columns to the lowest bits."""
         columns = [column.axes for pairs in by_stop for column, _ in pairs]
         shuffles = sum(old != new for old, new in pairwise(columns))
-        each = vectors * NANOSECONDS["sector shuffles"] + _SHUFFLE_CALL_NS / self._amplitudes
+        each = vectors * NANOSECONDS["sector shuffles"] + _SHUFFLE_CALL_NS / self.amplitudes
         return shuffles * each
 
     def of_tour(self, stops: Sequence[int], home: int, vectors: int) -> float:
@@ -89,14 +98,14 @@ class SectorCostModel:
         stops = [*stops, home] if vectors == 2 else stops
         each = PLANNED.sent_nanoseconds + NANOSECONDS["sector remaps"]
         legs = sum(old != new for old, new in pairwise([home, *stops]))
-        return vectors_sent(stops, home, vectors) * each + legs * _REMAP_CALL_NS / self._amplitudes
+        return vectors_sent(stops, home, vectors) * each + legs * _REMAP_CALL_NS / self.amplitudes
 
     def of_panels(self, vectors: int) -> float:
         """What borrowing adds to the passes within each spin."""
         return math.fsum(
             NANOSECONDS["streamed panels"]
             + PLANNED.remap_nanoseconds(vectors, self._shape.global_bits)
-            + vectors * _REMAP_CALL_NS / self._amplitudes
+            + vectors * _REMAP_CALL_NS / self.amplitudes
             for side in self._shape.sides
             if side.global_bits
         )
@@ -108,12 +117,12 @@ class SectorCostModel:
             orbitals = self._shape.sides[each.on_rows].axes.bit_count()
             members = comb(self.electrons[each.on_rows], 2) * len(each.pairs) / comb(orbitals, 2)
             total += NANOSECONDS["local spin trips"] + members * NANOSECONDS["local spin members"]
-            total += _SHUFFLE_CALL_NS / self._amplitudes
+            total += _SHUFFLE_CALL_NS / self.amplitudes
         return total
 
     def _find_nanoseconds(self, *sizes: _BlockSizes) -> float:
         column, row = map(_counts, sizes, self._shape.sides, self.electrons)
-        return (self._pass(row, column) + _PASS_CALL_NS) / self._amplitudes
+        return self._pass(row, column)
 
     def _pass(self, row: SideCounts, column: SideCounts) -> float:
         lanes_at_once = ROW if self._shape.real else ROW // 2
@@ -125,14 +134,19 @@ class SectorCostModel:
         is_far = sum(1 - np.minimum(1, rows / block_rows) for rows in _CACHED_BLOCK_ROWS)
         is_long = 1 - np.minimum(1, _CACHED_LINE_ROWS / column.strings)
         chunks = np.maximum(sources / 10, np.minimum(sources, self._classes))
-        product_ns = NANOSECONDS["opposite spin products"]
         each = (
             _COPY_NS
             + _LINE_NS / column.strings
-            + sources * (targets * product_ns + _SOURCE_NS + _FAR_SOURCE_NS * is_far)
+            + sources * (targets * self._product_ns + _SOURCE_NS + _FAR_SOURCE_NS * is_far)
             + chunks * targets * (_TARGET_NS + _FAR_TARGET_NS * is_long)
         )
         return math.fsum((lanes * block_rows * each * (sources * targets > 0)).ravel())
+
+
+def headroom_penalty(coverings: Iterable[Covering], shape: Shape) -> float:
+    widest = sum(max(block.axes.bit_count() for block in each) for each in coverings)
+    headroom = shape.qubits - shape.global_bits - widest
+    return _HEADROOM_PENALTIES[min(headroom, len(_HEADROOM_PENALTIES) - 1)]
 
 
 def _sizes(block: ExcitationBlock) -> _BlockSizes:

@@ -1,6 +1,7 @@
 """Chooses the passes for an operator's one- and two-electron terms, or leaves them to others."""
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
+from functools import partial
 from math import comb
 from typing import NamedTuple
 
@@ -8,15 +9,19 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.operator_passes import ClearPass
-from qshard.arithmetic.sector_molecular import MolecularPass
+from qshard.arithmetic.plan import PLANNER_VERSION
+from qshard.arithmetic.sector_molecular import MolecularPass, PairPass, SameSpinPass
 from qshard.arithmetic.terms import Terms
-from qshard.compiler.sector.molecular.block_planner import BlockPlanner
+from qshard.compiler.sector.molecular import version_1
+from qshard.compiler.sector.molecular.block_planner import tour_passes
 from qshard.compiler.sector.molecular.costs import SectorCostModel
-from qshard.compiler.sector.molecular.integrals import integrals_of
+from qshard.compiler.sector.molecular.integrals import Integrals, integrals_of
+from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
 from qshard.compiler.sector.molecular.pairs import (
     all_pairs,
     opposite_spin_pairs,
     pair_nanoseconds,
+    pair_prices,
     with_symmetry,
 )
 from qshard.compiler.sector.molecular.same_spin import same_spin_pass
@@ -44,6 +49,11 @@ class MolecularPlan(NamedTuple):
 
 _Option = tuple[float, MolecularPlan]
 """With its predicted core-nanoseconds for each stored double."""
+_Pricing = Callable[[PairPass], tuple[float, PairPass]]
+_Blocks = Callable[
+    [OppositeTerms, Sequence[SameSpinPass], Shape, int],
+    tuple[float, Sequence[MolecularPass | ClearPass], int],
+]
 
 
 def plan_molecular(
@@ -52,15 +62,27 @@ def plan_molecular(
     entry_global_mask: int,
     circuit_flips: Collection[int] = (),
     vectors: int = 2,
+    version: int = PLANNER_VERSION,
 ) -> MolecularPlan:
     """The quickest of three: passes for each spin, one pass for all modes, or none at all.
 
     With two vectors the passes end in the layout of the entry, where the adjoint sweep begins.
     """
     options = [(0.0, MolecularPlan((), terms, 0.0, entry_global_mask))]
-    if _product_nanoseconds(shape) < _pauli_nanoseconds(terms, shape):
-        options += _by_spin(terms, shape, entry_global_mask, circuit_flips, vectors)
-        options += _mixing_spins(terms, shape, entry_global_mask, circuit_flips)
+    is_first = version == 1
+    prices = version_1.pair_prices(shape) if is_first else pair_prices(shape)
+    product_ns = version_1.PRODUCT_NS if is_first else NANOSECONDS["opposite spin products"]
+
+    def priced(pairs: PairPass) -> tuple[float, PairPass]:
+        pairs = with_symmetry(pairs, shape, circuit_flips, prices)
+        return pair_nanoseconds(pairs, shape, prices), pairs
+
+    if (time := _product_nanoseconds(shape, product_ns)) < _pauli_nanoseconds(terms, shape):
+        integrals = integrals_of(terms, shape, shape.sides[1].axes)
+        blocks = version_1.block_passes if is_first else partial(tour_passes, vectors=vectors)
+        plan = _by_spin(integrals, shape, entry_global_mask, priced, blocks)
+        options.append((time * len(integrals.one_body), plan))
+        options += _mixing_spins(terms, shape, entry_global_mask, priced)
     return min(options, key=lambda each: each[0] + _pauli_nanoseconds(each[1].rest, shape))[1]
 
 
@@ -71,38 +93,34 @@ def _pauli_nanoseconds(terms: Terms, shape: Shape) -> float:
     return _PAULI_FLIP_NS * len(np.unique(staying)) + setup
 
 
-def _product_nanoseconds(shape: Shape) -> float:
+def _product_nanoseconds(shape: Shape, product_ns: float) -> float:
     """About what dense products over all excitations of each spin take."""
     singles, doubles = 1, 0
     for side, electrons in zip(shape.sides, SectorCostModel(shape, 1.0).electrons, strict=True):
         empty = side.axes.bit_count() - electrons
         singles *= 1 + electrons * empty
         doubles += comb(electrons, 2) * comb(empty + 2, 2)
-    products = 2 * NANOSECONDS["opposite spin products"] * (singles + doubles)
-    return products + _EXTRA_CALLS_NS / shape.stored_doubles
+    return 2 * product_ns * (singles + doubles) + _EXTRA_CALLS_NS / shape.stored_doubles
 
 
 def _by_spin(
-    terms: Terms, shape: Shape, entry_global_mask: int, circuit_flips: Collection[int], vectors: int
-) -> Iterator[_Option]:
-    integrals = integrals_of(terms, shape, shape.sides[1].axes)
+    integrals: Integrals, shape: Shape, entry_global_mask: int, priced: _Pricing, blocks: _Blocks
+) -> MolecularPlan:
     spins = [same_spin_pass(integrals, shape, on_rows=each) for each in (False, True)]
-    passes: Sequence[MolecularPass | ClearPass] = replace(spins[0], overwrites=True), spins[1]
-    last_global_mask = entry_global_mask
-    blocks = BlockPlanner(integrals, shape, spins, vectors)
-    if blocks.has_terms:
-        tour = blocks.quickest(entry_global_mask)
-        pairs = with_symmetry(opposite_spin_pairs(integrals, shape), shape, circuit_flips)
-        if pair_nanoseconds(pairs, shape) + blocks.costs.of_panels(vectors) < tour.nanoseconds:
-            passes = *passes, pairs
+    passes: list[MolecularPass | ClearPass] = [replace(spins[0], overwrites=True), spins[1]]
+    terms, last_global_mask = OppositeTerms(integrals, shape), entry_global_mask
+    if len(terms.axes):
+        time, pairs = priced(opposite_spin_pairs(integrals, shape))
+        blocks_time, by_blocks, after_blocks = blocks(terms, spins, shape, entry_global_mask)
+        if time < blocks_time:
+            passes.append(pairs)
         else:
-            passes, last_global_mask = blocks.passes(tour), tour.last_stop
-    plan = MolecularPlan(tuple(passes), integrals.rest, integrals.cleanup, last_global_mask)
-    yield _product_nanoseconds(shape) * len(integrals.one_body), plan
+            passes, last_global_mask = list(by_blocks), after_blocks
+    return MolecularPlan(tuple(passes), integrals.rest, integrals.cleanup, last_global_mask)
 
 
 def _mixing_spins(
-    terms: Terms, shape: Shape, entry_global_mask: int, circuit_flips: Collection[int]
+    terms: Terms, shape: Shape, entry_global_mask: int, priced: _Pricing
 ) -> Iterator[_Option]:
     """If the sector fixes only the total count, as it does with spin-orbit coupling."""
     assert shape.sector
@@ -111,7 +129,7 @@ def _mixing_spins(
         integrals = integrals_of(terms, shape, 0)
         pairs = all_pairs(integrals, electrons)
         if len(pairs.pairs):
-            pairs = with_symmetry(pairs, shape, circuit_flips)
+            time, pairs = priced(pairs)
             passes = ClearPass(tile=0), pairs
             plan = MolecularPlan(passes, integrals.rest, integrals.cleanup, entry_global_mask)
-            yield pair_nanoseconds(pairs, shape), plan
+            yield time, plan

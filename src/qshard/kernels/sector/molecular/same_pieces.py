@@ -34,11 +34,13 @@ def _vector_of(tables: SameSpinTables, piece: Ints, vector: int) -> tuple[int, i
     """The offset of the vector's plane, its first lane, and how many of its lanes are in use."""
     plane, lane = divmod(vector * LANES, PANEL_ROW // tables.format[at.PLANES])
     live = max(0, min(LANES, piece[at.LIVE] - lane))
-    return (
-        piece[at.OFFSET] + plane * piece[at.PLANE],
-        piece[at.FIRST_LANE] + lane * (live > 0),
-        live,
-    )
+    return piece[at.OFFSET] + plane * piece[at.PLANE], lane * (live > 0), live
+
+
+@inlined
+def _is_one_run(numbers: Ints, first: int, live: int) -> bool:
+    """Only a slice leaves gaps between the lanes' strings."""
+    return live == 0 or bool(numbers[first + live - 1] - numbers[first] == live - 1)
 
 
 @inlined
@@ -90,7 +92,7 @@ def _find_starts(tables: SameSpinTables, piece: Ints, numbers: Ints, starts: Int
     for vector in range(PANEL_ROW // LANES):
         offset, first, live = _vector_of(tables, piece, vector)
         for lane in range(LANES):
-            row = numbers[first - piece[at.FIRST_LANE] + lane * (lane < live)]
+            row = numbers[first + lane * (lane < live)]
             starts[vector * LANES + lane] = offset + row * piece[at.WIDTH]
 
 
@@ -123,11 +125,14 @@ def gather_piece(
         count = min(_BATCH, end - batch)
         for vector in range(PANEL_ROW // LANES):
             if tables.format[at.ON_ROWS]:
-                offset, lane, _ = _vector_of(tables, piece, vector)
+                offset, lane, live = _vector_of(tables, piece, vector)
+                singly = 0 if _is_one_run(numbers, lane, live) else live
                 for row in range(count):
-                    place = offset + (batch + row) * width + lane
-                    prefetch(psi, place + _BATCH * width + LANES - 1)
-                    store(spare, PANEL_ROW * row + LANES * vector, load(psi, place))
+                    start, held = offset + (batch + row) * width, PANEL_ROW * row + LANES * vector
+                    prefetch(psi, start + numbers[lane] + _BATCH * width + LANES - 1)
+                    store(spare, held, load(psi, start + numbers[lane]))
+                    for each in range(singly):
+                        spare[held + each] = psi[start + numbers[lane + each]]
                 continue
             own = starts[LANES * vector :]
             for row in range(0, count, LANES):
@@ -180,7 +185,12 @@ def scatter_piece(
                     lam[batch:], starts[LANES * vector :], count, rows, PANEL_ROW, live, adds
                 )
                 continue
+            singly = 0 if _is_one_run(numbers, lane, live) else live
             for row in range(count):
-                place, value = offset + (batch + row) * width + lane, load(rows, PANEL_ROW * row)
+                start, value = offset + (batch + row) * width, load(rows, PANEL_ROW * row)
+                place, lanes = start + numbers[lane], (1 << (live - singly)) - 1
                 prefetch(lam, place + _BATCH * width + LANES - 1)
-                store_some(lam, place, (1 << live) - 1, load(lam, place) + value if adds else value)
+                store_some(lam, place, lanes, load(lam, place) + value if adds else value)
+                for each in range(singly):
+                    place, single = start + numbers[lane + each], rows[PANEL_ROW * row + each]
+                    lam[place] = lam[place] + single if adds else single

@@ -26,7 +26,7 @@ MOST_SOURCES = 2048
 # Entries of `format`. The side has local BITS, and CHUNKS tickets hold its largest piece.
 ON_ROWS, PLANES, ORBITALS, ELECTRONS, BITS, OTHER_BITS, CHUNKS, OVERWRITES = range(8)
 # The TILE is a mask of orbitals. Lanes count only the other side's strings that have VALUE in the
-# local bits FIXED, which only the rows may have.
+# local bits FIXED.
 TILE, FIXED, VALUE, FORMAT_WORDS = range(8, 12)
 
 # Columns of `groups`, in the order in which their results are added. A group's first core is

@@ -12,7 +12,7 @@ from qshard.kernels.sector.molecular import same_tables as at
 from qshard.kernels.sector.molecular.same_spin import SCRATCH_DOUBLES, apply_same_spin
 from qshard.kernels.state.sums import clear
 from qshard.numerics.bit_tables import deposit_bits
-from qshard.placement.streaming import Results, local_panels
+from qshard.placement.streaming import Results, is_shared_panel, local_panels
 from qshard.state.layout import bits_of, mask_of, members_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.chain import Chain
@@ -42,13 +42,13 @@ def bind_same_spin(passes: Sequence[SameSpinPass | LocalSpinPass], binding: Bind
 
 
 class SameSpinSweep:
-    """One pass within one spin, bound to a layout. If that is the columns', rows can slice it."""
+    """One pass within one spin, bound to a layout. The other side's bits can slice it."""
 
     length = 1
     scratch_doubles = SCRATCH_DOUBLES
 
     def __init__(self, each: SameSpinPass | LocalSpinPass, binding: Binding) -> None:
-        self._column_bits = binding.format.column_bits
+        self._other_shift = 0 if each.on_rows else binding.format.column_bits
         self._products = [
             product
             for electrons in sorted({pair[not each.on_rows] for pair in binding.format.counts})
@@ -56,10 +56,9 @@ class SameSpinSweep:
         ]
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
-        rows = Slice(part.fixed >> self._column_bits, part.value >> self._column_bits)
-        assert rows.bits == part.bits
+        lanes = Slice(part.fixed >> self._other_shift, part.value >> self._other_shift)
         for product in self._products:
-            product.run(work, rows)
+            product.run(work, lanes)
 
 
 def _products(
@@ -93,8 +92,9 @@ def _products(
     )
     for prefix in side.prefixes(electrons):
         top = mask_of(axes.index(side.global_axes[bit]) for bit in members_of(prefix))
-        order = order_cores_beside(tile, spectators | top, electrons)
         dealer = PanelDealer(binding, each.on_rows, electrons, prefix)
+        is_shared = is_shared_panel(dealer.panel_doubles)
+        order = order_cores_beside(tile, spectators | top, electrons, is_shared)
         yield _Product(header, strings, order, weights, dealer)
 
 

@@ -83,28 +83,22 @@ class CoreOrder(NamedTuple):
 
 
 @lru_cache(64)
-def order_cores(orbitals: int, electrons: int) -> CoreOrder:
-    """Groups with no member in common get the same colour, and go side by side.
+def order_cores(orbitals: int, electrons: int, *, for_cache: bool = False) -> CoreOrder:
+    """The order fixes the rounding, so it depends on nothing but the arguments.
 
-    The order fixes the rounding, so it depends on nothing but these two numbers.
+    Groups with no member in common go side by side, so that threads can share a panel. Or,
+    `for_cache`, they follow a Gray code, so that each has many members of the one before it.
     """
     low, ones = min(orbitals, _LOW_ORBITALS), max(0, electrons - 2)
     highs = np.arange(1 << (orbitals - low))
+    highs = highs ^ (highs >> 1) if for_cache else highs
     highs = highs[(ones - low <= bit_counts(highs)) & (bit_counts(highs) <= ones)].tolist()
     cores = {high: comb(low, ones - high.bit_count()) for high in highs}
     every = (1 << (orbitals - low)) - 1
     reached = {high: _high_parts(high, every) for high in highs}
-    colours, used = {}, dict.fromkeys((part for parts in reached.values() for part in parts), 0)
-    for high in sorted(highs, key=lambda high: -cores[high]):
-        taken = 0
-        for part in reached[high]:
-            taken |= used[part]
-        colours[high] = ~taken & (taken + 1)
-        for part in reached[high]:
-            used[part] |= colours[high]
     groups, earlier, finished = [], list[int](), list[int]()
     last: dict[int, int] = {}
-    for number, high in enumerate(sorted(colours, key=colours.__getitem__)):
+    for number, high in enumerate(highs if for_cache else _by_colour(cores, reached)):
         before = sorted({last[part] for part in reached[high] if part in last})
         last |= dict.fromkeys(reached[high], number)
         first_core = (high << low) | ((1 << (ones - high.bit_count())) - 1)
@@ -115,15 +109,32 @@ def order_cores(orbitals: int, electrons: int) -> CoreOrder:
     return CoreOrder(np.array(groups), np.array(earlier, np.int64), parallelism)
 
 
-def order_cores_beside(tile: int, spectators: Ints, electrons: int) -> CoreOrder:
-    """For the tile's orbitals, with each of these strings of the others. Those never meet."""
+def _by_colour(cores: dict[int, int], reached: dict[int, list[int]]) -> list[int]:
+    """Groups of one colour have no member in common."""
+    colours, used = {}, dict.fromkeys((part for parts in reached.values() for part in parts), 0)
+    for high in sorted(cores, key=lambda high: -cores[high]):
+        taken = 0
+        for part in reached[high]:
+            taken |= used[part]
+        colours[high] = ~taken & (taken + 1)
+        for part in reached[high]:
+            used[part] |= colours[high]
+    return sorted(colours, key=colours.__getitem__)
+
+
+def order_cores_beside(tile: int, spectators: Ints, electrons: int, is_shared: bool) -> CoreOrder:
+    """For the tile's orbitals, with each of these strings of the others.
+
+    Those have no member in common, so they take turns if threads share a panel.
+    """
     size, ones = tile.bit_count(), electrons - bit_counts(spectators)
     usable = (ones >= 2) & (ones <= size)
-    orders = [order_cores(size, count) for count in ones[usable].tolist()]
+    orders = [order_cores(size, count, for_cache=True) for count in ones[usable].tolist()]
     if not orders:
         return CoreOrder(np.zeros((0, SPECTATORS + 1), np.int64), np.zeros(0, np.int64), 1.0)
     lengths = [len(each.groups) for each in orders]
-    turns = np.argsort(np.concatenate([np.arange(each) for each in lengths]), kind="stable")
+    places = np.concatenate([np.arange(each) for each in lengths])
+    turns = np.argsort(places * is_shared, kind="stable")
     firsts = np.cumsum([0, *lengths])
     earlier = [each.earlier + first for each, first in zip(orders, firsts, strict=False)]
     groups = np.concatenate([each.groups for each in orders])
