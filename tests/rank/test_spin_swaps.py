@@ -14,11 +14,14 @@ from qshard.chemistry import build_ansatz, jordan_wigner
 from qshard.compiler.planner import Planner, make_plan
 from qshard.compiler.sector.stages import segments
 from qshard.model import reference
+from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.placement import overlap
 from qshard.placement import placement as placing
 from qshard.placement.costs import Costs
 from qshard.placement.dealing import deal, split
-from qshard.placement.moves import SpinSwap
+from qshard.placement.moves import Remap, SpinSwap
+from qshard.placement.pipeline import PipelinedRemap
 from qshard.placement.placement import place
 from qshard.placement.traffic import Traffic
 from qshard.rank.program import Program
@@ -31,6 +34,8 @@ from tests.support.molecules import random_molecule
 from tests.support.random_problems import random_pauli_sum
 from tests.support.ranks import outcome_of, run_ranks, state_digest
 from tests.support.sectors import conserving_circuit, spin_qubits
+
+HOPS = PauliSum.from_terms([(1 + k / 7, f"X{k} X{k + 2}") for k in range(16)])
 
 
 @pytest.fixture(autouse=True)
@@ -82,6 +87,31 @@ def test_answers_are_those_of_the_full_vector_with_the_same_bits_on_any_ranks(ki
     assert found[1] == pytest.approx(wanted, abs=1e-10)
     for ranks, options in (1, {"threads": 3}), (2, {}), (3, {"transport": "tcp"}), (7, {}):
         assert answers(plan, ranks, params, **options)[1:].tobytes() == found[1:].tobytes()
+
+
+@pytest.mark.parametrize("machines", [(1, 1, 1), (2, 2)])
+def test_swaps_in_pieces_change_no_bit(machines, monkeypatch):
+    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
+    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    problem, params = problem_of("lucj", 9, (4, 4))
+    plan, ranks = plan_with_global_rows(Problem(problem.circuit, HOPS), 2), sum(machines)
+    placement = place(plan, ranks)
+    for name in "forward", "backward":
+        work = overlap.overlapped(plan, name, placement.phases[name].actions, placement.ownership)
+        sliced = [each for each in work if isinstance(each, PipelinedRemap)]
+        assert any(isinstance(each.remap, SpinSwap) and len(each.pieces) > 2 for each in sliced)
+    found = answers(plan, ranks, params, threads=2, machines=machines)
+    assert found[1:].tobytes() == answers(plan, 1, params)[1:].tobytes()
+
+
+def test_a_last_stage_within_one_spin_ends_where_the_hamiltonian_begins():
+    plan = plan_with_global_rows(problem_of("lucj", 12, (6, 6))[0], 2)
+    phases = place(plan, 4).phases
+    remaps = [each for each in phases["hamiltonian"].actions if isinstance(each, Remap)]
+    assert remaps
+    assert all(each.vectors == 2 for each in remaps)
+    assert len(swaps_in(place(plan, 4), "backward")) == 3
+    assert not any(type(each) is Remap for each in phases["backward"].actions)
 
 
 @pytest.mark.parametrize("bits", [(0, 1), (1, 1), (2, 1), (1, 0)])

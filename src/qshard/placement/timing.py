@@ -10,7 +10,7 @@ import numpy as np
 
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.placement.costs import WorkCounts, longest_nanoseconds
-from qshard.placement.moves import Action, PassRange, Remap
+from qshard.placement.moves import Action, PassRange, Remap, SpinSwap
 from qshard.placement.passes.row import Holdings, sites_of
 from qshard.placement.passes.table import row_of
 from qshard.placement.walk import PlacedPhase
@@ -54,6 +54,9 @@ class Workload:
         return longest_nanoseconds(self.of_action(action, phase)) / float(self._doubles.max())
 
     def of_action(self, action: Action, phase: Phase) -> WorkCounts:
+        if isinstance(action, SpinSwap):
+            doubles = action.vectors * self._doubles
+            return [("sector shuffles", doubles), ("sector remaps", doubles)]
         if not isinstance(action, PassRange):
             sector_kind = "sector remaps" if isinstance(action, Remap) else "sector shuffles"
             return [(sector_kind if self._sector else "moves", action.vectors * self._doubles)]

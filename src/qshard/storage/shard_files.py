@@ -111,8 +111,8 @@ def read_grids(
 ) -> None:
     """Fill these grids of `vector`, which have logical indices, from a stored sector.
 
-    Its sides are the same in every layout and for every number of shards, so each stored grid
-    shares a submatrix with each wanted one. Files are checked as by `read_range`.
+    Their rows must be of the same side as the stored rows. Then each stored grid shares a submatrix
+    with each wanted one, in any layout and split. Files are checked as by `read_range`.
     """
     faults = []
     for record in state.records():

@@ -100,6 +100,20 @@ def plan_gates(
     return GatePlan(tuple(forward), tuple(adjoint), segments[-1].global_mask, combinations)
 
 
+def ending_with(
+    forward: Sequence[SectorSweepPass], global_axes: int
+) -> tuple[SectorSweepPass, ...]:
+    """Its last stage takes these global axes if it can, which saves the remap to them."""
+    ends = (k for k, each in enumerate(forward, 1) if each.global_axes != forward[-1].global_axes)
+    start = max(ends, default=0)
+    if not (start and global_axes) or any(
+        not isinstance(each, SectorGatePass) or (each.tile | each.unflipped) & global_axes
+        for each in forward[start:]
+    ):
+        return tuple(forward)
+    return *forward[:start], *(replace(each, global_axes=global_axes) for each in forward[start:])
+
+
 def _passes(
     segments: Sequence[Segment],
     rotations: Sequence[RealRotation],

@@ -12,7 +12,7 @@ from qshard.arithmetic.terms import terms_of
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.pool import pool_rotations
 from qshard.compiler.sector.density import plan_density
-from qshard.compiler.sector.gates import GatePlan, plan_gates
+from qshard.compiler.sector.gates import GatePlan, ending_with, plan_gates
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.compiler.sector.molecular.planner import plan_molecular
 from qshard.compiler.sector.paulis import plan_paulis
@@ -56,6 +56,8 @@ def with_sector_phases(
             operator = replace(operator, leaving=leaving)
         step |= {"basis": Phase("gates"), "hamiltonian": operator}
         if gradient:
+            forward = ending_with(gates.forward, operator.passes[0].global_axes)
+            step["forward"] = replace(step["forward"], passes=forward)
             step["backward"] = Phase("adjoint", gates.adjoint, 2, basis_state=circuit.initial)
     analysis, entry = {}, gates.last_global_mask
     for number, observable in enumerate(problem.observables):
