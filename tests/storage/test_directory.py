@@ -48,8 +48,36 @@ def test_a_writer_whose_folder_was_removed_leaves_a_new_run_there_alone(tmp_path
     new = begun_run(DirectoryLog(tmp_path / "run"), problem=b"corrected")
     with pytest.raises(FencedError if retrying else UnavailableError):
         old.begin_epoch() if retrying else commit_step(old)
+    with pytest.raises(FencedError):
+        old.begin_epoch()
     commit_step(new)
     assert RunView(DirectoryLog(tmp_path / "run")).verify() == []
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+@pytest.mark.parametrize("point", ["commit.before", "ledger.writing", "ledger.placing"])
+def test_a_writer_whose_folder_was_replaced_by_a_backup_leaves_that_alone(
+    tmp_path, at_point, point, is_moved
+):
+    """The backup has the same identity, and goes on otherwise until its log is as long."""
+    commit_step(begun_run(RunFolder(folder := tmp_path / "run")), energy=0.0)
+    shutil.copytree(folder, tmp_path / "backup")
+    commit_step(old := begun_run(RunFolder(folder)), energy=1.0)
+
+    def restore():
+        folder.rename(tmp_path / "elsewhere") if is_moved else shutil.rmtree(folder)
+        (tmp_path / "backup").rename(folder)
+        commit_step(begun_run(RunFolder(folder)), energy=2.0)
+
+    at_point(point, restore)
+    has_lost_its_draft = point == "ledger.placing" and not is_moved
+    with pytest.raises(FencedError if has_lost_its_draft else UnavailableError):
+        for _ in range(2):  # A write under way may still reach the folder that was moved.
+            commit_step(old, energy=1.0)
+    with pytest.raises(FencedError, match="deleted"):
+        old.begin_epoch()
+    view = RunView(RunFolder(folder))
+    assert [step.energy for step in view.history()] == [0.0, 2.0] and not view.verify()
 
 
 def test_folders_that_others_made_for_a_run_are_synced(tmp_path, monkeypatch):
@@ -85,8 +113,11 @@ def test_disk_use_grows_only_by_the_history(tmp_path):
     for _ in range(2):
         for _ in range(320):
             commit_step(run)
-        sizes.append(sum(path.stat().st_size for path in tmp_path.rglob("*") if path.is_file()))
-    assert sizes[1] - sizes[0] < 320 * 100 * 2  # Each page is stored twice.
+        files = {path: path.stat().st_size for path in tmp_path.rglob("*") if path.is_file()}
+        for copy in tmp_path.rglob("steps-*.copy"):
+            assert files.pop(copy) == files[copy.with_suffix("")]
+        sizes.append(sum(files.values()))
+    assert sizes[1] - sizes[0] < 320 * 100
 
 
 def test_drafts_of_dead_writers_are_removed_and_other_files_ignored(tmp_path):

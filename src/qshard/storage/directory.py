@@ -8,6 +8,7 @@ import shutil
 import weakref
 from contextlib import suppress
 from pathlib import Path
+from typing import Self
 
 from qshard.faults import fault_point
 from qshard.storage.disk import (
@@ -142,8 +143,8 @@ class DirectoryLog:
     def discard_objects(self) -> None:
         _remove_folder(self._objects)
 
-    def nested(self, identity: str) -> "DirectoryLog":
-        return DirectoryLog(self._folder / checked_name(NESTED + identity))
+    def nested(self, identity: str) -> Self:
+        return type(self)(self._folder / checked_name(NESTED + identity))
 
     def nested_identities(self) -> list[str]:
         with disk_access("list", self._folder):
@@ -195,16 +196,32 @@ class RunFolder(DirectoryLog):
     """The log of a name that is a user's folder, which may be removed and made again at any time.
 
     It keeps the folders that it first reads open, and reaches its files only through them. So
-    nothing that it writes or removes later is in another folder of the same name.
+    nothing that it writes or removes later is in another folder of the same name. That also holds
+    for its nested logs, since a copy that is put in the folder's place has the same identity.
     """
 
+    def append(self, number: int, data: bytes) -> bool:
+        if self._has_left():
+            raise UnavailableError(f"cannot write {self.locate(number)}: its folder has gone")
+        return super().append(number, data)
+
     def entries(self) -> dict[int, bytes]:
+        if self._has_left():
+            return {}
         if self._entries.parent == self._folder:
             with disk_access("read", self._folder), suppress(FileNotFoundError, NotADirectoryError):
                 folder = self._keep_open(self._folder)
                 self._entries, self._objects = self._keep_open(folder / "log"), folder / "objects"
                 self._objects = self._keep_open(self._objects)
         return super().entries()
+
+    def _has_left(self) -> bool:
+        """A run that was moved ends, because its ranks write their files by the old path."""
+        if self._entries.parent == self._folder:
+            return False
+        with disk_access("read", self._folder), suppress(FileNotFoundError, NotADirectoryError):
+            return not self._entries.samefile(self._folder / "log")
+        return True
 
     def _keep_open(self, folder: Path) -> Path:
         descriptor = os.open(folder, os.O_PATH | os.O_DIRECTORY)
