@@ -19,6 +19,8 @@ ATOMS = [("Li", (0.0, 0.0, 0.0)), ("H", (0.0, 2e-6, 1.6))]
         "Li 0 0 0 0 0 0.1\nH 0 2.0D-06 1.6 0 0 -0.1\n",
         "2\n0 1\nLi 0 0 0 # the metal\nH,0,2e-6,1.6\n\n",
         "2\n0 1 LiH, gradient in Eh/bohr\nLi(1) 0 0 0\nH(2) 0 2e-6 1.6\n",
+        "2\ngeometry: E = -7.86 a.u., energy in au, dipole (a.u.)\nLi 0 0 0\nH 0 2e-6 1.6\n",
+        "2\nPM6 geometry pm3 absorbs at 300 nm, saved at 3 pm\nLi 0 0 0\nH 0 2e-6 1.6\n",
         "0,1\nLi(Fragment=1) 0 0 0\nH(Fragment=2) 0 2e-6 R\n\nR=1.6\n",
         "* xyz 0 1\nLi 0 0 0\nH 0 2e-6 1.6\n*\n",
         "0 1  # singlet\nLi 0 0 0\nH 0 2e-6 1.6\nunits angstrom\nsymmetry c1\nno_com\n",
@@ -34,7 +36,8 @@ def test_ghost_atoms(ghost):
 
 
 @pytest.mark.parametrize(
-    "comment", ["1 2", "spin=2", "Bohr radii", "the anion", "triplet He", "He 1 2"]
+    "comment",
+    ["1 2", "spin=2", "Bohr radii", "the anion", "triplet He", "He 1 2", "E=-2.9 units=au"],
 )
 def test_a_comment_that_may_matter_is_pointed_out(comment, caplog):
     parse_geometry(f"1\n{comment}\nHe 0 0 0")
@@ -52,6 +55,8 @@ def test_a_comment_that_may_matter_is_pointed_out(comment, caplog):
         ("Charge: +1, Spin multiplicity: 2", 1, 1),
         ("cation with charge 1 mult 2", 1, 1),
         ("chrg=-1 uhf=3", -1, 3),
+        ('{"charge": -1, "multiplicity": 2}', -1, 1),
+        ("{'mult': 4, 'charge': 1}", 1, 3),
         ("1,3-butadiene", None, None),
         ("10 10 10", None, None),
     ],
@@ -62,7 +67,18 @@ def test_charge_and_multiplicity_in_the_comment(comment, charge, spin, caplog):
 
 
 @pytest.mark.parametrize(
-    "start", ["2 au\n0 1 HH", "2\nin Bohr", "2 bohr\nunits=bohr", "units bohr", "0 1\nunit au"]
+    "start",
+    [
+        "2 au\n0 1 HH",
+        "2\nin Bohr",
+        "2 bohr\nunits=bohr",
+        "units bohr",
+        "0 1\nunit au",
+        "2\ncoordinates in a.u.",
+        "2\nHH geometry (atomic units)",
+        "2\nunits=au",
+        "2\n(a.u.)",
+    ],
 )
 def test_positions_in_bohr(start):
     atoms = parse_geometry(f"{start}\nH 0 0 0\nH 0 0 1.4").atoms
@@ -97,6 +113,9 @@ def test_a_linear_z_matrix(dummy):
         ('1\nLattice="2 0 0 0 2 0 0 0 2"\nHe 0 0 0', "periodic"),
         ("1\nProperties=species:S:1:mass:R:1:pos:R:3\nHe 4 0 0 0", "Properties"),
         ("2\n\nF 9.0 0 0 0\nH 1.0 0 0 0.9", "nuclear charges"),
+        ("2\n\nF 0 0.0 0.0 0.0\nH -1 0.0 0.3 0.9", "frozen atoms"),
+        ("1\nunits=nm\nHe 0 0 0", "are in nm"),
+        ("1\nHe, coordinates in picometres\nHe 0 0 0", "are in picometres"),
         ("Xe 0 0 0; H 0 0 1; H 0 0 1e-5", "atoms 1 and 3 are in the same place"),
         ("0.5 1 1 1 1\n-1.0 1 1 0 0", "FCIDUMP, it lacks its header"),
         ("O; H 1 1; H 1 1", "not a line of a Z-matrix"),

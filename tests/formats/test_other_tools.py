@@ -182,6 +182,15 @@ def test_forms_of_the_same_parameters(saved, content):
     assert read_params(saved(content), NAMES).tolist() == VALUES
 
 
+@pytest.mark.parametrize("delimiter", [" ", ",", "\t"])
+def test_the_header_that_numpy_writes_names_the_values(tmp_path, delimiter):
+    path, header = tmp_path / "values", "a run\n" + delimiter.join(NAMES[::-1])
+    np.savetxt(path, [VALUES[::-1]], delimiter=delimiter, header=header)
+    assert read_params(path, NAMES).tolist() == VALUES
+    np.savetxt(path, VALUES[::-1], header=header)
+    assert read_params(path, NAMES).tolist() == VALUES
+
+
 def test_a_first_value_of_zero_is_no_header(saved):
     assert read_params(saved("0\n0.5\n1.5\n"), NAMES).tolist() == [0, 0.5, 1.5]
 

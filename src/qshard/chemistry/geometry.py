@@ -19,13 +19,18 @@ _SYMBOL = re.compile(r"(?:(?:ghost|x)[-_:])?[a-z]+\d*|\d{1,3}", re.IGNORECASE)
 _GHOST = re.compile(r"^(?:@(\w+)|gh\((\w+)\)|(\w+)(?::|-bq))$", re.IGNORECASE)
 _FRAGMENT = re.compile(r"\((?:fragment=)?\d+\)", re.IGNORECASE)
 _NUMBER = re.compile(r"([+-]?(?:\d+\.?\d*|\.\d+))(?:(?:[ed]|\*\^)([+-]?\d{1,2}))?", re.IGNORECASE)
-_COMMENT_KEY = re.compile(r'(\w+)(?:\s*[=:]\s*|\s+(?=[+-]?\d))(?:"([^"]*)"|([^\s,;()]+))')
+_COMMENT_KEY = re.compile(r'(\w+)(?:["\']?\s*[=:]\s*|\s+(?=[+-]?\d))(?:"([^"]*)"|([^\s,;(){}]+))')
 _CHARGE_KEYS = ("charge", "chrg", "chg", "total_charge", "net_charge", "molecular_charge")
 _MULTIPLICITY_KEYS = ("multiplicity", "mult", "spin_multiplicity", "molecular_multiplicity")
 _STATE = r"([+-]?\d{1,2})(?:\.0*)?[\s,]+([1-9]\d?)(?:\.0*)?"
 """A charge and a multiplicity."""
 _STATE_WORD = re.compile(r"\b(?:(?:doubl|tripl|quart|quint|sext|sept)et|(?:di)?(?:cat|an)ion)\b")
 _BOHR = r"(?:bohrs?|au|a\.u\.)"
+_LENGTHS = r"\b(?:coord(?:inate)?s?|geometry|positions?|lengths?|distances?)"
+_ATOMIC_UNITS = r"(?:au\b|a\.u\b|atomic units)(?![*^/])"
+_OTHER_UNIT = re.compile(
+    rf"(?i)(?:\bunits?|{_LENGTHS}|^\s*(?=in ))\W*(?:in )?(nm|pm|(?:nano|pico)met\w+)\b"
+)
 _BOHR_ANGSTROM = 0.52917721092
 """As in PySCF."""
 _SETTING = re.compile(
@@ -135,6 +140,8 @@ def _parse_xyz(count: int, comment: str, entries: list[str]) -> Geometry:
             if several
             else f"the geometry should have {count} atoms, but has {min(found, len(entries))}"
         )
+    if unit := _OTHER_UNIT.search(comment):
+        raise InputError(f"the XYZ file's positions are in {unit[1]}; give ångström or bohr")
     charge, spin = _charge_and_spin(comment)
     atoms = [_atom(entry, _xyz_columns(entry)) for entry in entries[:count]]
     if all(len(entry.split()) == 5 for entry in entries[:count]) and all(
@@ -142,17 +149,20 @@ def _parse_xyz(count: int, comment: str, entries: list[str]) -> Geometry:
         for symbol, (x, _, _) in atoms
     ):
         raise InputError("the second column seems to hold nuclear charges; give 'H x y z'")
+    if all(re.fullmatch(r"\S+\s+(?:0|-1)(?:\s+\S*\.\S*){3}", entry) for entry in entries[:count]):
+        raise InputError("the second column seems to mark frozen atoms; give 'H x y z'")
     geometry = Geometry(atoms, charge, spin)
     return _from_bohr(geometry) if _in_bohr(comment) else geometry
 
 
 def _in_bohr(comment: str) -> bool:
     """Not where the unit may be that of an energy or a gradient."""
-    return bool(
-        re.search(
-            r"(?i)\bunits?[\s=:\"]+bohr|^\s*bohrs?\s*$|(?:\bin |[(\[])bohrs?\b(?![*^/])", comment
-        )
+    spellings = (
+        r"\bunits?[\s=:\"']+bohr|^\s*bohrs?\s*$|(?:\bin |[(\[])bohrs?\b(?![*^/])",
+        rf"{_LENGTHS}\W+(?:are )?(?:in )?(?:bohrs?\b|{_ATOMIC_UNITS})",
+        rf"^\W*(?:units?\W+|in )?{_ATOMIC_UNITS}\W*$",
     )
+    return any(re.search(each, comment, re.IGNORECASE) for each in spellings)
 
 
 def _xyz_columns(entry: str) -> str:
@@ -208,7 +218,7 @@ def _charge_and_spin(comment: str) -> tuple[int | None, int | None]:
         or (charge is None and keys.keys() & {"q", *_CHARGE_KEYS})
         or any((charge if "ion" in x else multiplicity) is None for x in _STATE_WORD.findall(text))
         or (charge is None and re.search(r"(?:^|\s)(?!0\s+1$)[+-]?\d\s+[1-9]$", text))
-        or (re.search(r"(?<!/)\bbohr", text) and not _in_bohr(text))
+        or (re.search(rf"(?<!/)\bbohr|\bunits?\W+{_ATOMIC_UNITS}", text) and not _in_bohr(text))
     ):
         log.warning(
             "warning: of the XYZ file's comment %s only charge=, multiplicity= and units=bohr are "

@@ -131,7 +131,7 @@ def _text_values(text: str, path: FilePath, names: Sequence[str] | None) -> Any:
         return _json_values(text, path)
     if content is not None:
         raise InputError(f"{path} holds {content}, but parameter values are needed")
-    text = _NUMPY_SCALAR.sub(r"\1", without_comments(text))
+    text = _NUMPY_SCALAR.sub(r"\1", without_comments(_with_header_uncommented(text, names)))
     if printed := _PRINTED_LIST.fullmatch(text):
         return _listed_values(printed["list"], 1 + text.count("\n", 0, printed.start("list")), path)
     if printed := _PRINTED_DICTIONARY.fullmatch(text):
@@ -146,7 +146,19 @@ def _text_values(text: str, path: FilePath, names: Sequence[str] | None) -> Any:
         return _by_name(
             [(match[1], _numbers(match[2], k, path)[0]) for (k, _), match in pairs], path
         )
-    return _table_values(lines, path)
+    return _table_values(lines, path, names)
+
+
+def _with_header_uncommented(text: str, names: Sequence[str] | None) -> str:
+    """NumPy's `savetxt` writes the names of the values as a comment above them."""
+    lines = text.split("\n")
+    for place, line in enumerate(lines):
+        if without_comments(line).strip():
+            break
+        words = [word.strip("\"'") for word in _SEPARATOR.split(line.strip("#,; \t\r"))]
+        if names and words != [*names] and sorted(words) == sorted(names):
+            lines[place] = " ".join(words)
+    return "\n".join(lines)
 
 
 def _without_labels(
@@ -187,21 +199,23 @@ def _counted(count: int, first: int = 0) -> list[str]:
     return [str(first + k) for k in range(count)]
 
 
-def _table_values(lines: list[tuple[int, str]], path: FilePath) -> Any:
+def _table_values(lines: list[tuple[int, str]], path: FilePath, names: Sequence[str] | None) -> Any:
     """One column or one row. It may have a header, and a column may have its rows numbered."""
     header = [word.strip("\"'") for word in _SEPARATOR.split(lines[0][1]) if word] if lines else []
     has_header = len(lines) > 1 and all(map(_is_name, header))
     lines = lines[has_header:]
     rows = [_row(line, number, path) for number, line in lines]
-    if has_header and len(rows) == 1 and len(header) == len(rows[0]) > 1:
-        return _by_name(list(zip(header, rows[0], strict=True)), path)
+    values = [value for row in rows for value in row]
+    is_column = len(rows) == len(values) and sorted(header) == sorted(names or ())
+    if has_header and (len(rows) == 1 or is_column) and len(header) == len(values) > 1:
+        return _by_name(list(zip(header, values, strict=True)), path)
     if len(rows) > 1 and all(row[:-1] == [place] for place, row in enumerate(rows)) and has_header:
         return [value for _, value in rows]
     for (number, _), row in zip(lines, rows, strict=True):
         if len(row) > 1 and len(rows) > 1:
             cause = f"this row has {len(row)} values, and a table has no one order"
             raise located(path, number, f"{cause}; give one column or one row")
-    return [value for row in rows for value in row]
+    return values
 
 
 def _is_name(word: str) -> bool:
