@@ -24,19 +24,30 @@ from qshard.cluster.coordinator.claim import (
     sequence,
 )
 
+_SPEED_STEP = 1.1
+"""Machines that differ by less count as equally quick."""
+_WORTH_A_MOVE = 1.5
+"""A job that starts new ranks leaves a machine of its own that is so slow, if it can."""
+
 
 def in_order(claims: Iterable[Claim]) -> list[Claim]:
     return sorted(claims, key=lambda claim: (-claim.priority, claim.number))
 
 
 def allocate(
-    claims: Iterable[Claim], capacity: Mapping[str, Offer], strikes: Mapping[str, int]
+    claims: Iterable[Claim],
+    capacity: Mapping[str, Offer],
+    strikes: Mapping[str, int],
+    slowness: Mapping[str, float] = {},
 ) -> None:
-    """Grant what can be granted, and mark who must make room. Spares stand in for `strikes`."""
+    """Grant what can be granted, and mark who must make room.
+
+    Spares stand in for machines that have `strikes`, and then for the slowest.
+    """
     queue = in_order(claims)
-    _AllocationPass(queue, capacity, strikes).run()
+    _AllocationPass(queue, capacity, strikes, slowness).run()
     while _extend_loans(queue):
-        _AllocationPass(queue, capacity, strikes).run()
+        _AllocationPass(queue, capacity, strikes, slowness).run()
 
 
 def _extend_loans(queue: list[Claim]) -> bool:
@@ -60,11 +71,16 @@ class _AllocationPass:
     """One trip through the queue, with the room that is left for the jobs not yet visited."""
 
     def __init__(
-        self, claims: list[Claim], capacity: Mapping[str, Offer], strikes: Mapping[str, int]
+        self,
+        claims: list[Claim],
+        capacity: Mapping[str, Offer],
+        strikes: Mapping[str, int],
+        slowness: Mapping[str, float],
     ) -> None:
         self._claims, self._names = claims, list(capacity)
         self._index = {name: index for index, name in enumerate(capacity)}
         self._strikes = np.array([strikes.get(name, 0) for name in capacity], np.int64)
+        self._log_slowness = np.log([slowness.get(name, 1.0) for name in capacity])
         rows = [(each.slots, each.memory_bytes) for each in capacity.values()]
         self._capacity = np.array(rows, np.int64).reshape(-1, 2).T
         self._nothing = np.zeros_like(self._capacity)
@@ -204,10 +220,12 @@ class _AllocationPass:
         return ranks
 
     def _spread(self, claim: Claim, demand: Demand, room: Ints) -> dict[str, int]:
-        """First on the machines with the fewest strikes, then on its own, then on the emptiest."""
+        """By fewest strikes and not being slow. Then its own, the emptiest and the quickest."""
         is_new = self._held.get(claim, self._nothing)[SLOTS] == 0
         in_use = (self._capacity - room + self._sum(self._idle))[SLOTS]
-        order = np.lexsort((in_use, is_new, self._strikes))
+        slow = np.floor(self._log_slowness / math.log(_WORTH_A_MOVE)).clip(0)
+        steps = np.trunc(self._log_slowness / math.log(_SPEED_STEP))
+        order = np.lexsort((steps, in_use, is_new, slow, self._strikes))
         counts = np.zeros(len(order), np.int64)
         counts[order] = spread(self._ranks_in(demand, room)[order].tolist(), demand.ranks)
         return {self._names[index]: int(counts[index]) for index in np.flatnonzero(counts)}

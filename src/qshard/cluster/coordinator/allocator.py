@@ -37,7 +37,9 @@ class Allocator:
             for claim in self.claims:
                 claim.size_again()
         capacity = {each.name: offer_of(each) for each in self._membership.having("ready")}
-        allocate(self.claims, capacity, {n: int(self._health.strikes(n)) for n in capacity})
+        strikes = {name: int(self._health.strikes(name)) for name in capacity}
+        slowness = {name: self._health.speeds.slowness(name, clock.now()) for name in capacity}
+        allocate(self.claims, capacity, strikes, slowness)
         for callback in list(self.claims.values()):
             callback()
 

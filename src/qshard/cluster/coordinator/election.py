@@ -10,6 +10,7 @@ from typing import TypeVar
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from qshard.cluster.coordinator.machine_speeds import StoredSpeed
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth, Quarantine
 from qshard.cluster.protocol.orders import KeepAlive
@@ -44,6 +45,7 @@ class Lease(Struct, frozen=True):
     speeds: Speeds | None = field(name="speeds", default=None)
     measured_at: float = field(name="measured_at", default=0.0)
     """In seconds since 1970."""
+    machines: tuple[StoredSpeed, ...] = field(name="machines", default=())
 
 
 class Election:
@@ -140,7 +142,8 @@ class LedgerElection(Election):
         renewed_at = clock.now()
         while not self._rivals or clock.now() - renewed_at < limit_s:
             await asyncio.sleep(self._timeouts.heartbeat_s)
-            self.lease = replace(self.lease, quarantines=health.quarantines(clock.now()))
+            quarantines, speeds = health.quarantines(clock.now()), health.speeds.stored(clock.now())
+            self.lease = replace(self.lease, quarantines=quarantines, machines=speeds)
             try:
                 async with asyncio.timeout(least_s):
                     await self.set_queue(self.lease.queue)

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from msgspec import Struct, field
 
 from qshard.cluster.coordinator.failure import Failure
-from qshard.cluster.coordinator.pace import Pace
+from qshard.cluster.coordinator.machine_speeds import MachineSpeeds
 
 _STRIKES = {"crash": 1.0, "resource": 1.0, "link": 1.5, "stall": 1.5}
 _STRIKES_OUT = 2.5
@@ -47,8 +47,7 @@ class NodeHealth:
     def __init__(self, set_aside_s: float) -> None:
         self.doubtful_links: deque[tuple[str, ...]] = deque(maxlen=_REMEMBERED_LINKS)
         """The two ends of each that broke lately."""
-        self.paces: dict[str, Pace] = {}
-        """Each machine's latest, from any job."""
+        self.speeds = MachineSpeeds()
         self._slow: dict[str, Mapping[str, str]] = {}
         self._set_aside_s = set_aside_s
         self._strikes: dict[str, float] = {}
@@ -72,8 +71,7 @@ class NodeHealth:
         """The machines that hold some job up, with the reason."""
         return {name: reason for each in self._slow.values() for name, reason in each.items()}
 
-    def measured(self, job: str, paces: Mapping[str, Pace], slow: Mapping[str, str]) -> None:
-        self.paces |= paces
+    def held_up(self, job: str, slow: Mapping[str, str]) -> None:
         self._slow[job] = slow
 
     def slowed(self, name: str, reason: str, least_s: float, now: float) -> str:
@@ -200,6 +198,7 @@ class NodeHealth:
         """On an operator's word that the machine is sound, its whole record is cleared."""
         for record in self._quarantined, self._times_quarantined, self._strikes, self._corruptions:
             record.pop(name, None)
+        self.speeds.forget(name)
 
     def _strike(self, name: str, failure: Failure, now: float) -> bool:
         self._last_failed[name] = now

@@ -40,6 +40,7 @@ class Scheduler:
         self._membership, self._election = membership, election
         self.health = NodeHealth(self._timeouts.set_aside_s)
         self.health.inherit(election.lease.quarantines, clock.now())
+        self.health.speeds.inherit(election.lease.machines, clock.now())
         membership.drained = set(election.lease.drained)
         self.on_removal: Callable[[str], None] = lambda _: None
         """Is given the run of each job that leaves the queue."""

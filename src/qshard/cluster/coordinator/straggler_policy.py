@@ -1,5 +1,6 @@
 """Watching a job's steps for slow machines, naming them, and setting them aside when that pays."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Set
 
@@ -44,7 +45,10 @@ class StragglerPolicy:
         if len(group.counts) < 2 or (sample := self._sample(group)) is None:
             return False
         found = self._detector.observe(sample)
-        self._health.measured(job.key, sample.paces, found.reasons if found else {})
+        for name, (cores, link, *_) in sample.paces.items():
+            link = math.nan if link == 1 else link
+            self._health.speeds.record(name, cores, link, sample.step_s, clock.now())
+        self._health.held_up(job.key, found.reasons if found else {})
         if found is None:
             return False
         slow = found.reasons.keys()

@@ -130,8 +130,10 @@ class Surveyor:
                 reserved[machine] += group.placed.machine_bytes + count * group.placed.rank_bytes
         health = self._scheduler.health
         quarantined, slow = health.quarantined(clock.now()), health.slow
-        speeds = {name: 1 / pace.arithmetic_slowness for name, pace in health.paces.items()}
-        link_speeds = {name: 1 / pace.link_slowness for name, pace in health.paces.items()}
+        measured = filter(health.speeds.__contains__, self._membership.machines)
+        figures = {name: health.speeds.of(name, clock.now()) for name in measured}
+        speeds = {name: 1 / arithmetic for name, (arithmetic, _) in figures.items()}
+        link_speeds = {name: 1 / link for name, (_, link) in figures.items()}
         return tuple(
             NodeStatus(
                 name=each.name,
