@@ -1,6 +1,8 @@
 """Whole steps whose gates and Hamiltonian both name shards by parities, on real processes."""
 
 from functools import cache
+from itertools import count
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -9,14 +11,19 @@ from qshard.arithmetic.operator_passes import FramePass
 from qshard.chemistry import jordan_wigner
 from qshard.compiler.operators import planner
 from qshard.compiler.planner import make_plan
+from qshard.errors import CorruptionError
 from qshard.model import reference
 from qshard.model.builder import CircuitBuilder
 from qshard.model.problem import Problem
 from qshard.placement.moves import Remap
 from qshard.placement.placement import place
+from qshard.rank.program import Program
 from qshard.rank.queries import AllAmplitudes, DensityMatrices, Expectations
 from qshard.rank.requests import Evaluate, Prepare
+from qshard.rank.worker import Worker
 from qshard.storage.state import StoredState
+from qshard.sweeps.hamiltonian.frames import FrameSweep
+from tests.support.meshes import run_on_mesh
 from tests.support.operators import apply_plainly, random_molecule
 from tests.support.ranks import outcome_of, run_ranks, state_digest
 
@@ -106,3 +113,28 @@ def test_a_state_saved_between_stages_of_parities_goes_on_with_other_ranks(tmp_p
         rest = Prepare(params, None, (AllAmplitudes(),), stop, stored)
         (found,) = run_ranks(plan, 5, [rest], folder=tmp_path)[0][0].outcome.answers
         np.testing.assert_allclose(found.values, state, atol=ATOL, rtol=0)
+
+
+@pytest.mark.parametrize(("vector", "gradient"), [("psi", True), ("lam", True), ("psi", False)])
+def test_damage_after_any_change_of_frame_is_detected(vector, gradient):
+    problem, params, *_ = solved(True)
+    plan = make_plan(problem, 8)
+    program = Program(plan, place(plan, 1))
+    frames = [each for each in plan.phases["hamiltonian"].passes if isinstance(each, FramePass)]
+    chosen = [at for at, each in enumerate(frames) if each.moves_lam or vector == "psi"]
+    assert len(chosen) > 2
+
+    def serve(mesh):
+        worker, run = Worker(program, mesh, 1, Path()), FrameSweep.run
+        for damaged in chosen:
+            numbers = count()
+
+            def run_and_damage(self, work, *rest, numbers=numbers, damaged=damaged):
+                run(self, work, *rest)
+                getattr(work, vector)[777] += 1e-8 * (next(numbers) == damaged)
+
+            FrameSweep.run = run_and_damage
+            with pytest.raises(CorruptionError):
+                worker.handle(Evaluate(params, gradient))
+
+    run_on_mesh(serve, [1], threads=1, deadline_s=600)

@@ -61,7 +61,7 @@ def plan_electron_tour(found: Excitations, costs: CostModel, home: int) -> Elect
     def toured(parities: list[int]) -> ElectronTour | None:
         side = Side((1 << shape.qubits) - 1, shape.global_bits - len(parities))
         stops = find_tour(found.flips, [side], home)[:-1]
-        stops = (stops and rearranged(stops, spins, len(parities), home)) or stops
+        stops = rearranged(stops, spins, len(parities), home)
         return _tiled(found, spins, stops, parities, home, costs)
 
     options = [toured([])]

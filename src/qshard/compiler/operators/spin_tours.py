@@ -16,31 +16,31 @@ from qshard.kernels.bits import bit_count, trailing_zeros
 from qshard.numerics.jit import inlined, kernel
 from qshard.state.layout import mask_of, members_of
 
-_MOST_STOPS = 6
+_MOST_STOPS = 7
 _MOVES = 20_000
 _HOTTEST = 0.2
 _MIXING_COST = 0.03
 """In vectors sent, for each qubit of a stop's rarer spin."""
 
 
-def rearranged(
-    stops: Sequence[int], spins: Sequence[int], parities: int, home: int
-) -> list[int] | None:
-    """As many stops of the same size, which have so many `parities` beside, if any are found."""
-    modes = spins[0] | spins[1]
-    idle = stops[0] & ~modes
-    size = stops[0].bit_count() - idle.bit_count()
-    members = [members_of(spin) for spin in spins]
-    if len(stops) > _MOST_STOPS or not 0 < size <= min(map(len, members)):
-        return None
-    found = []
-    for seed in range(2 * len(stops) + 2):
-        guess = [mask_of(members[place < seed // 2][:size]) for place in range(len(stops))]
-        tour = np.array([home, *(stop | idle for stop in guess)], np.int64)
-        best, unions = tour.copy(), np.zeros(1 << len(tour), np.int64)
-        cost = _anneal(tour, spins[0], spins[1], parities, seed, best, unions)
-        found += [(cost, best[1:].tolist())] if cost < math.inf else []
-    return min(found)[1] if found else None
+def rearranged(stops: list[int], spins: Sequence[int], parities: int, home: int) -> list[int]:
+    """At most as many stops of the same size, which have so many `parities` beside."""
+    idle = stops[0] & ~(spins[0] | spins[1]) if stops else 0
+    size = (stops[0] & ~idle).bit_count() if stops else 0
+    if not 0 < size <= min(spin.bit_count() for spin in spins):
+        return stops
+    guesses = [idle | mask_of(members_of(spin)[:size]) for spin in spins]
+    for count in range(min(len(stops), _MOST_STOPS), 1, -1):
+        found = []
+        for seed in range(2 * count + 2):
+            tour = np.array([home, *(guesses[place < seed // 2] for place in range(count))])
+            best, unions = tour.copy(), np.zeros(1 << len(tour), np.int64)
+            cost = _anneal(tour, spins[0], spins[1], parities, seed, best, unions)
+            found.append((cost, best[1:].tolist()))
+        if min(found)[0] == math.inf:
+            break
+        stops = min(found)[1]
+    return stops
 
 
 @inlined
