@@ -24,7 +24,10 @@ stop. They gain most on 2 and 4 ranks, where one stop holds everything.
 | With parities | 50 | 16,121 | 18 |
 | And ordered for overlap | 50 | 16,148 | 30 |
 
-MEASURED
+Measured with `benchmarks.shard_time` on 8 cores of a busy machine, one step each after a warm-up, H's passes and all shuffles took 2.8 s before and 2.7 s now for `ladder-32` on 64 ranks.
+For `ladder-28` they took 3.5 and 2.9 s on 2 ranks, and 0.71 and 0.80 s on 8. The unchanged sweeps varied by as much, so this shows only that the arithmetic is about what it was.
+
+With two-electron spin-orbit coupling, the tour has no parities. It sends 8.7 instead of 13.7 at 26 qubits on 32 ranks, in 43 passes instead of 36, and 8.4 instead of 9.8 at 24 on 16.
 
 ## How the kernel sees a parity
 

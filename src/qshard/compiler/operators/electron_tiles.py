@@ -24,8 +24,9 @@ from qshard.compiler.operators.electron_costs import SHUFFLE_CYCLES, CostModel, 
 from qshard.compiler.operators.excitations import Excitations
 from qshard.compiler.operators.products import products_of
 from qshard.compiler.operators.tile_order import LayoutTiles, PlacedTile, SidedTile, order_tiles
+from qshard.compiler.operators.tours import find_tour
 from qshard.numerics.bit_tables import bit_counts
-from qshard.state.layout import Shape, mask_of, members_of
+from qshard.state.layout import Shape, Side, mask_of, members_of
 
 _MAX_SIDE = 12
 MAX_SAME_SPIN = 16
@@ -81,20 +82,24 @@ def plan_electron_tiles(
 
 
 def plan_mixing_tiles(
-    found: Excitations, costs: CostModel, entry_global_mask: int
+    found: Excitations, costs: CostModel, entry_global_mask: int, is_tour: bool
 ) -> list[PlacedTile] | None:
     """The same for excitations that keep only the total count. Their hops get tiles of one side."""
     shape, room = costs.shape, room_of(costs)
     if room < _FEWEST_MIXING_MODES:
         return None
     doubles, flips, layouts = found.doubles, found.flips, []
-    for outer in _design_of_neighbours(flips, shape.qubits - shape.global_bits):
+    qubits = (1 << shape.qubits) - 1
+    outers = _design_of_neighbours(flips, shape.qubits - shape.global_bits)
+    if is_tour:
+        tour = find_tour(flips, [Side(qubits, shape.global_bits)], entry_global_mask)
+        outers = [qubits & ~stop for stop in tour] if len(tour) <= len(outers) else outers
+    for outer in outers:
         inside, flips = flips[flips & ~outer == 0], flips[flips & ~outer != 0]
         own, doubles = doubles[doubles.x & ~outer == 0], doubles[doubles.x & ~outer != 0]
         tiles = same_spin_tiles(own, _design_of_neighbours(own.x, min(room, MAX_SAME_SPIN)))
         sides = covering_design(inside[bit_counts(inside) <= 2], min(room, _MAX_SIDE))
-        spare = ((1 << shape.qubits) - 1) & ~outer
-        layouts.append(LayoutTiles(spare, tiles + [SidedTile(0, side) for side in sides]))
+        layouts.append(LayoutTiles(qubits & ~outer, tiles + [SidedTile(0, side) for side in sides]))
     return list(order_tiles(layouts, shape, entry_global_mask, costs.packed))
 
 

@@ -93,7 +93,6 @@ def plan_hamiltonian(
 
 
 def _runs_at(each: _Applying, home: int) -> bool:
-    """A pass that streams from another rank at home keeps its place among those that are away."""
     return not each.global_axes and not (each.tile | each.partner) & home
 
 
@@ -116,7 +115,7 @@ def _shares(terms: Terms, shape: Shape, entry: int, is_tour: bool) -> Iterator[_
         mixing = find_excitations(terms, shape, [0])
     else:
         return
-    if len(mixing.flips) > fewest and (tiles := plan_mixing_tiles(mixing, costs, entry)):
+    if len(mixing.flips) > fewest and (tiles := plan_mixing_tiles(mixing, costs, entry, is_tour)):
         yield _Share(mixing, tiles)
 
 
