@@ -1,10 +1,13 @@
 """What a way of cutting a circuit into stages costs a step, if only reached amplitudes are sent."""
 
+import numpy as np
+
 from qshard.arithmetic.gate_passes import flips_of
 from qshard.compiler.gates.framing import FramedCircuit
 from qshard.compiler.gates.tile_search import StageOperations
 from qshard.numerics.gf2 import Basis, restrict
 from qshard.placement.costs import PLANNED
+from qshard.placement.passes.row import squeezed
 from qshard.placement.rates import NANOSECONDS
 
 _VECTORS = 3
@@ -42,7 +45,8 @@ def sweep_cost(circuit: FramedCircuit) -> float:
         later = stages[max(0, number - 1)]
         if swapped := len(Basis(stage.global_parities + later.global_parities)) - global_bits:
             busiest, mean = max(map(fullest_shard, (stage, later))), 1 / (1 << axes - len(reached))
-            total += PLANNED.remap_nanoseconds(_VECTORS, swapped) * (busiest + mean) / 2
+            shares = squeezed(np.ones(2), np.array([busiest, mean]))
+            total += PLANNED.remap_nanoseconds(_VECTORS, swapped) * float(shares.mean())
             total += _overhead_nanoseconds(swapped, shard_bits)
     return total / whole
 

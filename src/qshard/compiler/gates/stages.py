@@ -23,7 +23,7 @@ from qshard.state.layout import Pass, Shape, mask_of, members_of
 LANE_QUBITS = 3
 """Local qubits that an operation must leave alone, for the kernels' vector lanes."""
 _FLIPS_PER_ROTATION = 1000
-_UNFLIPPED_QUBITS = 6, 4, 3, 2
+_UNFLIPPED_QUBITS = 8, 6, 4, 3, 2
 
 
 class Stage(Struct, frozen=True):

@@ -10,6 +10,8 @@ from qshard.arithmetic.gate_passes import (
     TilePass,
 )
 from qshard.arithmetic.slicing import touched_bits
+from qshard.arrays import Floats
+from qshard.numerics.gf2 import Basis, restrict
 from qshard.placement.costs import WorkCounts
 from qshard.placement.passes.row import Row, Site, never_sliced, sends_nothing, usual_scratch
 from qshard.placement.routes import Routes, Transmission
@@ -30,9 +32,18 @@ def sent_to_partner(each: Pass, site: Site, routes: Routes) -> Iterator[Transmis
 
 
 def _tile_work(each: TilePass, site: Site) -> WorkCounts:
-    vectors, live = site.phase.vectors, site.holdings.doubles / (1 << len(each.live))
+    vectors, live = site.phase.vectors, _live_doubles(each, site)
     yield "gate trips", vectors * live
     yield "adjoint turns" if vectors == 2 else "turns", sum(map(_rotations, each.steps)) * live
+
+
+def _live_doubles(each: TilePass, site: Site) -> Floats:
+    """By rank. Where a global axis is not reached yet, some ranks have all the work."""
+    if not each.live:
+        return site.holdings.doubles
+    coordinates = Basis(each.source).coordinates
+    by_bit = [coordinates(1 << axis) for axis in site.layout]
+    return site.holdings.reached(tuple((restrict(m, by_bit), value) for m, value in each.live))
 
 
 def _rotations(step: object) -> float:
