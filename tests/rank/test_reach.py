@@ -2,16 +2,23 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
+import qshard
+from qshard import codec
+from qshard.api.pools import with_pool
 from qshard.arithmetic.gate_passes import DropPass
 from qshard.compiler.gates import stage_costs
-from qshard.compiler.planner import make_plan
+from qshard.compiler.planner import grown_plan, make_plan
 from qshard.formats import read_circuit, read_hamiltonian
 from qshard.model.problem import Problem
+from qshard.optimizers.update import initial_state
+from qshard.placement.moves import PassRange
 from qshard.placement.placement import place
+from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
 from qshard.rank.queries import Amplitudes
-from qshard.rank.requests import Evaluate, Prepare
+from qshard.rank.requests import Evaluate, Grow, Prepare
 from qshard.storage.state import StoredState
 from tests.oracle import oracle
 from tests.support.ranks import outcome_of, run_ranks, state_digest
@@ -104,3 +111,34 @@ def test_a_simulation_goes_on_from_each_early_stop_on_other_ranks(tmp_path):
         assert state_digest(resumed) == state_digest(whole)
         found, wanted = (each[0].outcome.answers[0].amplitudes for each in (resumed, whole))
         assert found.tobytes() == wanted.tobytes()
+
+
+def test_a_pool_meets_the_whole_state_and_a_grown_plan_keeps_its_rules(tmp_path):
+    start, params, _ = chain(tmp_path, 14, 6, True)
+    pool = qshard.build_pool("qubit-excitation", qshard.heisenberg(14))
+    settings = qshard.OptimizerSettings("lbfgs")
+    problem, none = with_pool(start, pool, None, settings), np.zeros(0, np.int64)
+    grow = Grow(params, codec.encode(problem), none, settings, initial_state(settings, params))
+    plan = make_plan(problem, 4)
+    found, wanted = (
+        outcome_of(plan, 4, grow).grown,
+        outcome_of(make_plan(problem, 1), 1, grow).grown,
+    )
+    assert drops_in(plan) and wanted.pool_gradient > 0.1
+    assert found.pool_gradient == pytest.approx(wanted.pool_gradient, abs=1e-10)
+    generators = found.generators.tolist()
+    assert drops_in(grown_plan(plan, problem, generators))
+    assert not drops_in(grown_plan(replace(plan, planner_version=1), problem, generators))
+
+
+def test_one_rank_starts_and_all_share_the_opening_as_the_forecast_counts(tmp_path):
+    plan = make_plan(Problem(chain(tmp_path, 26, 12, True)[0].circuit), 16)
+    placement, forward = place(plan, 16), plan.phases["forward"]
+    workload = Workload(plan, placement.ownership)
+    first, *others = (
+        sum(counts for kind, counts in workload.of_action(each, forward) if kind == "gate trips")
+        for each in placement.phases["forward"].actions
+        if isinstance(each, PassRange) and forward.passes[each.stop - 1].reached
+    )
+    assert np.count_nonzero(first) == 1 and first.max() < 2**22 / 16
+    assert others and all(0 < each.max() <= 2 * each.mean() for each in others)
