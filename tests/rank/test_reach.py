@@ -10,8 +10,10 @@ from qshard.api.pools import with_pool
 from qshard.arithmetic.gate_passes import DropPass
 from qshard.compiler.gates import stage_costs
 from qshard.compiler.planner import grown_plan, make_plan
+from qshard.errors import CorruptionError
 from qshard.formats import read_circuit, read_hamiltonian
 from qshard.model.problem import Problem
+from qshard.numerics.bit_tables import parities
 from qshard.optimizers.update import initial_state
 from qshard.placement.moves import PassRange
 from qshard.placement.placement import place
@@ -20,6 +22,7 @@ from qshard.placement.traffic import Traffic
 from qshard.rank.queries import Amplitudes
 from qshard.rank.requests import Evaluate, Grow, Prepare
 from qshard.storage.state import StoredState
+from qshard.sweeps.dropping import DropSweep
 from tests.oracle import oracle
 from tests.support.ranks import outcome_of, run_ranks, state_digest
 
@@ -142,3 +145,19 @@ def test_one_rank_starts_and_all_share_the_opening_as_the_forecast_counts(tmp_pa
     )
     assert np.count_nonzero(first) == 1 and first.max() < 2**22 / 16
     assert others and all(0 < each.max() <= 2 * each.mean() for each in others)
+
+
+@pytest.mark.parametrize(("vector", "damage"), [("psi", 2e-10), ("lam", 1e-3)])
+def test_damage_to_what_is_dropped_is_detected(vector, damage, tmp_path, monkeypatch):
+    problem, params, _ = chain(tmp_path, 14, 6, True)
+    plan, run = make_plan(problem, 4), DropSweep.run
+
+    def damage_and_run(self, work, *arguments):
+        mask, value = self._kept[0]
+        outside = np.flatnonzero(parities(np.arange(len(work.psi)) & mask) != value)[-1]
+        getattr(work, vector)[outside] += damage
+        run(self, work, *arguments)
+
+    monkeypatch.setattr(DropSweep, "run", damage_and_run)
+    with pytest.raises(CorruptionError, match="after the adjoint"):
+        outcome_of(plan, 1, Evaluate(params, True))
