@@ -11,8 +11,15 @@ import numpy as np
 
 from qshard.arithmetic.gate_passes import RealGate, flips_of
 from qshard.compiler.gates.framing import FramedCircuit
+from qshard.compiler.gates.pending import Pending
 from qshard.compiler.gates.stage_costs import sweep_cost
-from qshard.compiler.gates.subspace_search import WINDOW, SubspaceLimits, best_batches, string_table
+from qshard.compiler.gates.subspace_search import (
+    WINDOW,
+    SubspaceLimits,
+    best_batches,
+    spanning_flips,
+    string_table,
+)
 from qshard.compiler.gates.tile_search import StageOperations, tile_sizes
 from qshard.kernels.gates.tables import MOST_BLOCK_BITS
 from qshard.numerics.gf2 import Basis, null_space, units
@@ -73,17 +80,15 @@ def _ways_to_start(
 
 def _latest_gates(gates: list[RealGate], rank: int) -> tuple[list[RealGate], list[RealGate]]:
     """Many gates that can run last and whose flips span at most `rank` dimensions, and the rest."""
-    latest: list[RealGate] = []
-    while gates:
-        span, rows = Basis(flips_of(latest)).vectors, np.arange(min(len(gates), WINDOW))
-        limits, table = SubspaceLimits(rank, span, rank - len(span)), string_table(gates[:WINDOW])
-        found = best_batches(table, rows, np.ones_like(rows), limits, 1 if latest else _BEAM)
-        if not found:
+    table, pending = string_table(gates), Pending.all_of(len(gates))
+    latest, span, allowed = list[RealGate](), list[int](), np.ones(len(gates), np.int64)
+    while pending:
+        limits, beam = SubspaceLimits(rank, span, rank - len(span)), 1 if latest else _BEAM
+        if not (found := best_batches(table, pending.first(WINDOW), allowed, limits, beam)):
             break
-        chosen = set(found[0].tolist())
-        latest += [gates[row] for row in sorted(chosen)]
-        gates = [gate for row, gate in enumerate(gates) if row not in chosen]
-    return latest, gates
+        latest += [gates[row] for row in found[0].tolist()]
+        span, pending = spanning_flips(table, found[0], span), pending.without(found[0])
+    return latest, [gates[row] for row in pending.first(len(pending)).tolist()]
 
 
 def _stage(
