@@ -52,6 +52,8 @@ Committed steps on 8 network namespaces with one core each and links of 1 Gbit/s
 At 24 qubits these circuits are 50 and 25 layers deep, so the first remap is a small part of a step. Steps varied by up to 14%, so this shows the drops' gain and not the spreading's,
 which needs many ranks. Without a slow link, `ladder-26` on 2 and 8 ranks varied by 40% between runs, and showed no difference beyond that.
 
+On 8 ranks over TCP, `ladder-26` and `su2-linear-26` sent 15.8 and 8.1 vectors a step, just as counted.
+
 ## One price for all stages
 
 Stages were compared by their number, and then by all ranks' bytes. `sweep_cost` now takes the mean of that and the busiest link, as the placement does. It adds two trips through
