@@ -136,7 +136,7 @@ def test_passes_run_in_slices_beside_the_remaps(name, wire, monkeypatch):
 
     wanted = bits_of(run(plan, psi, (0, 0), 1))
     monkeypatch.setattr(LocalState, "_compute", noting)
-    assert bits_of(run(plan, psi, CASES[name][2], 3, threads=2, transport="tcp")) == wanted
+    assert bits_of(run(plan, psi, CASES[name][2], 3, threads=3, transport="tcp")) == wanted
     columns = (1 << plan.shape.sides[0].local_bits) - 1
     assert all(fixed)
     assert name == "complex" or (fixed[0] & columns and fixed[1] & columns)

@@ -222,7 +222,7 @@ LOCAL_SPIN = Row(
     scratch_doubles=_local_spin_scratch,
     coupled_bits=_same_spin_bits,
     kernels=SAME_SPIN.kernels,
-    lane_bits=SAME_SPIN.lane_bits,
+    lane_bits=11,  # Its threads cannot share a panel, so each needs one.
 )
 PAIR = Row(
     work=_pair_work,

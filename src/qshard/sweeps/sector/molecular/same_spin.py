@@ -128,8 +128,10 @@ class _Product:
         panels = local_panels(size, panel_doubles)
         is_private = panels == size
         schedule = self._schedule(work.rank, 1 if is_private else panels, part)
-        if not len(schedule.rounds):
+        if not (count := len(schedule.rounds)):
             return
+        if is_private and part != WHOLE and 2 * count < size:  # Most threads would be idle.
+            is_private, schedule = False, self._schedule(work.rank, count, part)
         results = schedule.most_panels * panel_doubles
         memory = team_memory(work.team, SCRATCH_DOUBLES, size if is_private else 1, 2 * results)
         stages = at.GATHER, at.MULTIPLY if work.lam is None else at.SCATTER
