@@ -15,6 +15,7 @@ from qshard.numerics.bit_tables import deposit_bits
 from qshard.placement.streaming import Results, is_shared_panel, local_panels
 from qshard.state.layout import bits_of, mask_of, members_of
 from qshard.state.slices import WHOLE, Slice
+from qshard.state.strings import strings
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.borrowing import RoundMemory, TeamMemory, borrow, team_memory
@@ -71,7 +72,7 @@ def _products(
     header[at.ORBITALS], header[at.ELECTRONS] = len(axes), electrons
     header[at.BITS], header[at.OTHER_BITS] = len(side.local_axes), len(other.local_axes)
     header[at.OVERWRITES], header[at.TILE] = each.overwrites, (1 << len(axes)) - 1
-    strings = (
+    tables = (
         np.array(side.local_axes + side.global_axes, np.int64),
         1 << np.array(other.local_axes, np.int64),
         BINOMIALS,
@@ -82,20 +83,19 @@ def _products(
             PanelDealer(binding, each.on_rows, electrons),
             order_cores(len(axes), electrons),
         )
-        yield _Product(header, strings, order, weights_of(each, electrons), dealer)
+        yield _Product(header, tables, order, weights_of(each, electrons), dealer)
         return
     header[at.TILE] = tile = bits_of(int(np.bitwise_or.reduce(each.pairs)), tuple(axes))
     local = [axes.index(axis) for axis in side.local_axes if not (tile >> axes.index(axis)) & 1]
-    spectators, weights = (
-        deposit_bits(np.arange(1 << len(local)), local),
-        local_weights_of(each, axes),
-    )
+    counts = range(min(len(local), electrons - 2) + 1)
+    spectators = deposit_bits(np.concatenate([strings(len(local), k) for k in counts]), local)
+    weights = local_weights_of(each, axes)
     for prefix in side.prefixes(electrons):
         top = mask_of(axes.index(side.global_axes[bit]) for bit in members_of(prefix))
         dealer = PanelDealer(binding, each.on_rows, electrons, prefix)
         is_shared = is_shared_panel(dealer.panel_doubles)
         order = order_cores_beside(tile, spectators | top, electrons, is_shared)
-        yield _Product(header, strings, order, weights, dealer)
+        yield _Product(header, tables, order, weights, dealer)
 
 
 class _Product:
@@ -104,14 +104,14 @@ class _Product:
     def __init__(
         self,
         header: Ints,
-        strings: tuple[Ints, ...],
+        tables: tuple[Ints, ...],
         order: CoreOrder,
         weights: Weights,
         dealer: PanelDealer,
     ) -> None:
         self._header, self._order, self._dealer = header.copy(), order, dealer
         self._header[at.CHUNKS] = -(-dealer.longest_piece // at.STRINGS_A_TICKET)
-        self._tables = *strings, order.groups, order.earlier, *weights
+        self._tables = *tables, order.groups, order.earlier, *weights
         self._schedule = cache(dealer.schedule)
         orbitals, electrons = header[[at.ORBITALS, at.ELECTRONS]].tolist()
         products = comb(electrons, 2) * comb(orbitals - electrons + 2, 2) * len(weights.values)
