@@ -10,11 +10,9 @@ import subprocess
 import sys
 from contextlib import closing
 from pathlib import Path
-from statistics import median
 from time import perf_counter, process_time
 
 import numpy as np
-from msgspec.structs import replace
 
 from benchmarks.limited_links import Network
 from benchmarks.shard_time import problem_in
@@ -106,7 +104,7 @@ def main(folder, bits, repeats, *rates):
             runs = [{each: step(ranks, each) for each in VARIANTS} for _ in range(int(repeats))]
             assert len({run[each][4] for run in runs for each in list(VARIANTS)[1:]}) == 1
             for each in VARIANTS:
-                seconds, cpu, sent, vectors, _ = map(median, zip(*(k[each] for k in runs)))
+                seconds, cpu, sent, vectors, _ = np.median([k[each] for k in runs], axis=0)
                 wire = 8e-6 * sent / (mbit or np.inf)
                 row = f"{vectors:.1f} vectors | {seconds:.2f} s | cpu {cpu:.2f} | wire {wire:.2f}"
                 print(bits, f"{mbit} Mbit/s", each, row, sep=" | ", flush=True)
