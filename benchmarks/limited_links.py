@@ -25,6 +25,8 @@ import psutil
 from faultlab.rig.sandbox import Sandbox
 from tests.support.programs import require_programs
 
+HEAD = "head"
+"""The coordinator's machine. Its link has no limit."""
 _FIRST_PORT = 7340
 _OWN_INSTALLATION = {"PYTHONPATH": ""}
 
@@ -34,7 +36,7 @@ class Network:
         """Machines get `cores` each, in turn, of those that this process may use."""
         self.sandbox, self.cores = sandbox, cores
         self.names = [f"m{number}" for number in range(machines)]
-        for name in self.names:
+        for name in HEAD, *self.names:
             sandbox.add_machine(name)
         usable = sorted(os.sched_getaffinity(0))
         self.cores_of = {
@@ -64,23 +66,24 @@ class Network:
 
 
 class Cluster:
-    """Its coordinator has no slots, and runs on the hub."""
+    """Its coordinator has no slots."""
 
     def __init__(self, network, python, folder, port):
         self.network, self.python, self.file = network, python, folder / f"{port}.toml"
-        hub = network.sandbox.addresses["m0"].removesuffix("1") + "254"
+        host = network.sandbox.addresses[HEAD]
         places = "--data-folder", folder / f"{port}", "--ledger-folder", folder / f"ledger-{port}"
-        init = "cluster", "init", "--hosts", hub, "--port", port, "--ledger", "directory", *places
+        init = "cluster", "init", "--hosts", host, "--port", port, "--ledger", "directory", *places
         assert self.start(*init, stderr=subprocess.DEVNULL).wait() == 0
         with (folder / f"{port}.log").open("ab") as log:
-            self.start("node", "--name", "hub", "--slots", 0, stderr=log)
+            self.start("node", "--name", HEAD, "--slots", 0, machine=HEAD, stderr=log)
             for name in network.names:
                 self.start("node", "--name", name, "--slots", 1, machine=name, stderr=log)
         while len(self.nodes()) <= len(network.names):
             pass
 
     def start(self, *arguments, machine="hub", **options):
-        pinned = ["taskset", "-c", self.network.cores_of[machine]] if machine != "hub" else []
+        cores = self.network.cores_of.get(machine)
+        pinned = ["taskset", "-c", cores] if cores else []
         command = *pinned, self.python, "-m", "qshard", *arguments, "--cluster", self.file
         return self.network.sandbox.spawn(command, machine, _OWN_INSTALLATION, **options)
 
@@ -91,10 +94,8 @@ class Cluster:
     def train(self, workload, run, steps, options):
         """Each step's own report, with the kernel's counts."""
         network, sandbox = self.network, self.network.sandbox
-        operator = next(each for each in _OPERATORS if (workload / each).exists())
-        files = workload / "circuit.qasm", workload / operator, "--params", workload / "params.txt"
         fixed = ["--save-state", "never", "--json", "--optimizer", "sgd"]
-        command = "train", *files, "--run", run, "--steps", steps + 2, *fixed, *options
+        command = "train", *files_of(workload), "--run", run, "--steps", steps + 2, *fixed, *options
         client = self.start(*command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         reports, before, processes = [], None, None
         for line in client.stdout:
@@ -113,7 +114,10 @@ class Cluster:
         return reports
 
 
-_OPERATORS = "FCIDUMP", "FCIDUMP.gz", "hamiltonian.txt.gz", "hamiltonian.txt"
+def files_of(workload):
+    names = "FCIDUMP", "FCIDUMP.gz", "hamiltonian.txt.gz", "hamiltonian.txt"
+    operator = next(workload / each for each in names if (workload / each).exists())
+    return workload / "circuit.qasm", operator, "--params", workload / "params.txt"
 
 
 def summary(reports, mbit_s):

@@ -9,6 +9,7 @@ from qshard.cluster.protocol import calls
 from qshard.wire.frames import Frames
 from tests.simulation.world import Process
 
+COORDINATOR_PORT = 1
 _SOCKET = SimpleNamespace(getsockopt=lambda *_: b"")
 
 
@@ -16,8 +17,8 @@ class Host:
     def __init__(self, world, name, address):
         self.world, self.name, self.address = world, name, address
         self.is_cut_off = False
-        self.listener = None
-        """The process that has the port, and its factory of protocols."""
+        self.listeners = {}
+        """By port: the process that has it, and its factory of protocols."""
         self.held = {}
         """The ends whose packets wait for this host to be reachable."""
 
@@ -40,14 +41,14 @@ class HostProcess(Process):
         for end in list(self.ends):
             end.abort()
 
-    def dial(self, address, protocol):
+    def dial(self, address, protocol, port=COORDINATOR_PORT):
         """None if nothing answers, as when the other process is paused before the handshake."""
         host = self._hosts[address]
         if host is not self.host and (host.is_cut_off or self.host.is_cut_off):
             return None
-        if host.listener is None or host.listener[0].is_dead:
+        server, factory = host.listeners.get(port, (None, None))
+        if server is None or server.is_dead:
             raise ConnectionRefusedError(f"{host.name} refused the connection")
-        server, factory = host.listener
         if server.is_paused:
             return None
         ours, theirs = End(self, protocol), End(server, None)
@@ -56,12 +57,14 @@ class HostProcess(Process):
         return ours
 
     async def create_server(self, factory, host, port, **_):
-        self.host.listener = self, factory
+        port = port or COORDINATOR_PORT + 1
+        self.host.listeners[port] = self, factory
+        return SimpleNamespace(sockets=[SimpleNamespace(getsockname=lambda: (host, port))])
 
     async def create_connection(self, factory, host, port, **_):
         await asyncio.sleep(0.002)
         protocol = factory()
-        while (end := self.dial(host, protocol)) is None:
+        while (end := self.dial(host, protocol, port)) is None:
             await asyncio.sleep(1)
         protocol.connection_made(end)
         return end, protocol

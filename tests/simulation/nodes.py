@@ -8,7 +8,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SiteEtcd
 from tests.simulation.etcd import Line, Store
-from tests.simulation.network import Host, HostProcess
+from tests.simulation.network import COORDINATOR_PORT, Host, HostProcess
 from tests.simulation.ranks import StandInForkServer
 from tests.simulation.world import Killed
 
@@ -27,8 +27,10 @@ class Cluster:
         self.file = ClusterFile(
             secret="0" * 64,
             data_folder=folder,
+            listen="0.0.0.0",
             coordinators=tuple(
-                Coordinator(host=each.address, port=1) for each in hosts[:coordinators]
+                Coordinator(host=each.address, port=COORDINATOR_PORT)
+                for each in hosts[:coordinators]
             ),
             ledger=SiteEtcd(endpoints=(), ca_file="", cert_file="", key_file=""),
         )

@@ -37,7 +37,8 @@ def grows(problem):
 
 
 def plan_of(problem, round_=0):
-    return b"%d %d" % (problem, round_)
+    """Some are so large that machines pass them on."""
+    return (b"%d %d" % (problem, round_)).ljust(17_000 * (problem % 2))
 
 
 def ranks_that_fit(problem, slots):

@@ -33,6 +33,7 @@ _TERM_IS_OVER = 75
 _FROM_AGENTS = (
     orders.KeepAlive
     | orders.StillAlive
+    | orders.Relayed
     | orders.Welcome
     | orders.Hello
     | orders.Heartbeat
@@ -181,6 +182,9 @@ class CoordinatorProcess:
             await self._serve_agent(channel, first)
         elif isinstance(first, orders.StillAlive):
             self._heard_at[first.name] = clock.now()
+        elif isinstance(first, orders.Relayed):
+            if self._leading:
+                await self._leading[0].large_orders.serve(channel, first)
         elif isinstance(first, Challenge):
             if self._proof:
                 await self._proof.answer(first, channel)

@@ -6,7 +6,7 @@ import math
 import re
 import secrets
 from collections import defaultdict
-from collections.abc import Callable, Container, Iterable
+from collections.abc import Callable, Container, Iterable, Mapping
 from contextlib import suppress
 from functools import cache
 from typing import Any, NoReturn
@@ -16,13 +16,18 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.cluster.coordinator.silence import Silence
+from qshard.cluster.node.relay import OrderStore
 from qshard.cluster.protocol import orders
 from qshard.storage.ledger import FencedError
 from qshard.wire import clock
 from qshard.wire.channel import Channel
 from qshard.wire.cluster_file import Timeouts
 
-_UPLOADS_AT_ONCE = 16
+_LARGE_BYTES, _LARGE_TOTAL_BYTES = 2 << 10, 64 << 10
+"""An order is large if it has both: by itself, and in all its copies. The steps that are ordered
+ahead are not, so a job has only one large order of each kind on its way."""
+_ROOTS, _BRANCHES = 2, 4
+"""So many machines get a large order from the leader, and so many from each other machine."""
 
 log = logging.getLogger(__name__)
 
@@ -114,6 +119,7 @@ class Membership:
         """The names of machines that an operator keeps free of jobs."""
         self.is_known_job: Callable[[str], bool] = lambda _: False
         """A machine that joins is told to release the others."""
+        self.large_orders = OrderStore(timeouts)
         self._servers: defaultdict[str, set[Machine]] = defaultdict(set)
         self._timeouts = timeouts
         self._unsettled_at = self.changed_at = clock.now()
@@ -136,22 +142,36 @@ class Membership:
             each for each in machines if each.hello.slots and each.heartbeat.readiness == readiness
         ]
 
-    async def upload(self, job: str, load: orders.Load, machines: Iterable[Machine]) -> None:
-        """Give the plan to those that lack it, a few at a time, to bound the leader's memory."""
+    def upload(self, job: str, load: orders.Load, machines: Iterable[Machine]) -> None:
+        """Give the plan to those that lack it."""
         lacking = [machine for machine in machines if machine.plans.get(job) != load.plan_hash]
-        encoded = codec.encode(replace(load, job=job)) if lacking else b""
+        for machine in lacking:
+            machine.plans[job] = load.plan_hash
+            self._servers[job].add(machine)
+        if lacking:
+            self.broadcast(replace(load, job=job), lacking)
 
-        async def serve() -> None:
-            while lacking:
-                machine = lacking.pop()
-                machine.plans[job] = load.plan_hash
-                self._servers[job].add(machine)
-                try:
-                    await machine.channel.send(encoded, self._timeouts.setup_s)
-                except OSError:
-                    machine.drop("the machine is lost (it does not take the plan)")
-
-        await asyncio.gather(*(serve() for _ in range(min(_UPLOADS_AT_ONCE, len(lacking)))))
+    def broadcast(
+        self,
+        order: orders.JobOrder,
+        machines: Iterable[Machine],
+        own: Mapping[Machine, dict[str, Any]] | None = None,
+    ) -> None:
+        """Give them the order, each with its `own` fields. A large one goes down a tree of them."""
+        encoded, machines, own = codec.encode(order), list(machines), own or {}
+        is_large = len(encoded) > max(_LARGE_BYTES, _LARGE_TOTAL_BYTES // len(machines))
+        tree = [each for each in machines if each.hello.relay and is_large]
+        if tree:
+            relayed = orders.Relayed(
+                type(order).__name__, codec.content_hash(encoded), job=order.job
+            )
+            self.large_orders.keep(relayed, encoded)
+        for place, machine in enumerate(tree):
+            source = tree[(place - _ROOTS) // _BRANCHES].hello.relay if place >= _ROOTS else None
+            machine.channel.post(replace(relayed, source=source, own=own.get(machine, {})))
+        for machine in machines:
+            if not (machine.hello.relay and is_large):
+                machine.channel.post(replace(order, **own[machine]) if machine in own else encoded)
 
     def servers_of(self, job: str) -> set[Machine]:
         return self._servers.get(job, set())
@@ -164,6 +184,8 @@ class Membership:
             else:
                 del machine.plans[job]
                 machine.channel.post(orders.Release(job=job))
+        if job not in self._servers:
+            self.large_orders.forget(job)
 
     async def await_change(self, timeout_s: float) -> None:
         with suppress(TimeoutError):

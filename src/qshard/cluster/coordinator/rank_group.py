@@ -10,7 +10,6 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from qshard import codec
 from qshard.arrays import Floats
 from qshard.cluster.coordinator.failure import Failure, diagnose, holding_up
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
@@ -114,39 +113,35 @@ class RankGroup:
         doubtful_links: Iterable[tuple[str, ...]],
         roster: orders.Roster,
     ) -> None:
-        await self._membership.upload(self.job, load, self._machines)
+        membership, placed = self._membership, self.placed
+        membership.upload(self.job, load, self._machines)
         opening = Round(self._machines, self.job)
-        for machine, count in self.counts.items():
-            order = orders.Open(
-                opening.ticket,
-                self.placed.placement,
-                count,
-                threads=options.threads or min(most_threads, max(1, machine.hello.cores // count)),
-                shares_cores=options.threads is None,
-                memory_bytes=self.placed.machine_bytes + count * self.placed.rank_bytes,
-                job=self.job,
-            )
-            machine.channel.post(order)
+        shares_cores = options.threads is None
+        order = orders.Open(opening.ticket, placed.placement, 0, 0, shares_cores, job=self.job)
+        shares = {
+            each: {
+                "count": count,
+                "threads": options.threads or min(most_threads, max(1, each.hello.cores // count)),
+                "memory_bytes": placed.machine_bytes + count * placed.rank_bytes,
+            }
+            for each, count in self.counts.items()
+        }
+        membership.broadcast(order, self._machines, shares)
         addresses = tuple(each.addresses for each in await self._set_up(opening))
         forking = Round(self._machines, self.job)
         firsts = {each.name: rank for each, rank in zip(self.counts, self._bounds, strict=False)}
         links = [ends for ends in doubtful_links if firsts.keys() >= set(ends)]
-        for machine in self._machines:
-            probes = tuple(firsts[callee] for caller, callee in links if caller == machine.name)
-            first = firsts[machine.name]
-            machine.channel.post(
-                orders.Launch(
-                    forking.ticket,
-                    run,
-                    epoch,
-                    first,
-                    addresses,
-                    options.transport,
-                    roster,
-                    probes,
-                    job=self.job,
-                )
-            )
+        places = {
+            each: {
+                "first_rank": firsts[each.name],
+                "probes": tuple(firsts[callee] for caller, callee in links if caller == each.name),
+            }
+            for each in self._machines
+        }
+        launch = orders.Launch(
+            forking.ticket, run, epoch, 0, addresses, options.transport, roster, job=self.job
+        )
+        membership.broadcast(launch, self._machines, places)
         pids = (each.pids for each in await self._set_up(forking))
         self.pids = dict(zip(self._machines, pids, strict=True))
 
@@ -211,10 +206,8 @@ class RankGroup:
     def _wait_for(self, round_: Round) -> None:
         self._membership.in_flight[self.job], self._began_at = round_, round_.began_at
 
-    def _broadcast(self, order: orders.Order) -> None:
-        encoded = codec.encode(order)
-        for machine in self._machines:
-            machine.channel.post(encoded)
+    def _broadcast(self, order: orders.JobOrder) -> None:
+        self._membership.broadcast(order, self._machines)
 
     def _machine_of(self, rank: int) -> Machine:
         return self._machines[bisect_right(self._bounds, rank) - 1]

@@ -210,7 +210,7 @@ class Sizer:
             return strikes, job.key not in machine.plans, len(machine.plans)
 
         machine = min(machines, key=load_on)
-        await self._membership.upload(job.key, job.load, [machine])
+        self._membership.upload(job.key, job.load, [machine])
         round_ = Round([machine])
         machine.channel.post(replace(order, ticket=round_.ticket))
         await await_setup(round_, self._timeouts)

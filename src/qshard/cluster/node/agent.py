@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from qshard.cluster.etcd import witness
 from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
+from qshard.cluster.node.relay import Relay
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
@@ -49,6 +50,7 @@ class Agent:
         self._settings = settings
         self._timeouts = settings.cluster.timeouts
         self._fork_server = monitor(settings, self._tell_leader)
+        self._relay, self._address = Relay(settings, self._pass_to_job), ""
         self._channels: set[Channel[orders.Order]] = set()
         self._leader: Channel[orders.Order] | None = None
         self._term = self._dead_term = 0
@@ -65,6 +67,8 @@ class Agent:
 
     async def run(self, supervisor: socket.socket) -> int:
         """The exit code. 0 asks the supervisor to end the node."""
+        if self._settings.slots and not self._settings.private:
+            await self._relay.open_port()
         jobs = [
             *([self._fork_server.keep_running()] if self._settings.slots else []),
             *map(self._follow, self._settings.cluster.coordinators),
@@ -130,11 +134,11 @@ class Agent:
                 if isinstance(order, orders.Shutdown):
                     self._shutdown.set()
                 elif isinstance(order, orders.Welcome):
-                    self._turn_to(channel, order.term)
+                    self._turn_to(channel, order.term, address)
                     self._leading, self._leaders_machine = coordinator, order.name
                 elif channel is self._leader:
                     self._heard_leader_at = clock.now()
-                    self._obey(order, address)
+                    self._obey(order, coordinator)
                 elif isinstance(order, orders.KeepAlive) and order.silences:
                     self._standby_silences = order.silences
         channel.abort()
@@ -148,6 +152,7 @@ class Agent:
 
     def _halt_unless_adoptable(self) -> None:
         """Ranks that train go on, until a leader adopts them or halts them."""
+        self._relay.drop_all()
         self._fork_server.halt_all(
             but=() if self._settings.private else self._fork_server.kept_ranks
         )
@@ -161,7 +166,7 @@ class Agent:
         is_here = ipaddress.ip_address(channel.local_host).is_loopback
         return coordinator.host if is_here else channel.local_host
 
-    def _turn_to(self, channel: Channel[orders.Order], term: int) -> None:
+    def _turn_to(self, channel: Channel[orders.Order], term: int, address: str) -> None:
         if self._leader and term < self._term:
             raise ConnectionError("this leader has been replaced")
         if self._leader:
@@ -171,7 +176,7 @@ class Agent:
         self._halt_unless_adoptable()
         kept_ranks = self._fork_server.kept_ranks_at(self._heard_leader_at)
         self._leader, self._term, self._dead_term = channel, term, 0
-        self._heard_leader_at = clock.now()
+        self._heard_leader_at, self._address = clock.now(), address
         node, servers = self._settings, self._fork_server
         hello = orders.Hello(
             name=node.name,
@@ -183,15 +188,19 @@ class Agent:
             heartbeat=servers.heartbeat(),
             is_coordinator=node.coordinator is not None,
             kept_ranks=kept_ranks,
+            relay=(address, self._relay.port) if self._relay.port else None,
         )
         channel.post(hello)
         log.info("follows the leader of term %d at %s", term, channel.peer_host)
 
-    def _obey(self, order: orders.Order, address: str) -> None:
+    def _pass_to_job(self, order: orders.JobOrder | orders.Release) -> None:
         if isinstance(order, orders.Open):
-            order = replace(order, address=address)
-        if isinstance(order, orders.JobOrder | orders.Release):
-            self._fork_server.order(order)
+            order = replace(order, address=self._address)
+        self._fork_server.order(order)
+
+    def _obey(self, order: orders.Order, leader: Coordinator) -> None:
+        if isinstance(order, orders.JobOrder | orders.Release | orders.Relayed):
+            self._relay.take(order, (leader.host, leader.port))
         elif isinstance(order, orders.Record):
             self._position = order.position
             self._in_background(self._record_position(order.ticket))
@@ -249,7 +258,9 @@ class Agent:
             await asyncio.sleep(self._timeouts.heartbeat_s)
             if self._leader:
                 heartbeat = self._fork_server.heartbeat()
-                self._leader.post(replace(heartbeat, standby_silences=self._standby_silences))
+                fetching = dict.fromkeys(self._relay.jobs_that_wait, orders.JobActivity(busy=True))
+                jobs, silences = heartbeat.jobs | fetching, self._standby_silences
+                self._leader.post(replace(heartbeat, jobs=jobs, standby_silences=silences))
             elif clock.now() - self._heard_leader_at > LONGEST_TIMEOUT_S:
                 for job in self._fork_server.kept_ranks:
                     self._fork_server.order(orders.Halt(job=job))

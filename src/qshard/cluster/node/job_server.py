@@ -37,8 +37,6 @@ from qshard.placement.dealing import work_shares
 from qshard.placement.placement import Placement, cost, place
 from qshard.rank.program import Program
 
-_PORTS_PER_SLOT = 4
-
 
 class JobServer:
     """Carries out one job's orders on one machine, until the agent kills it."""
@@ -147,10 +145,7 @@ class JobServer:
         program = _build_program(self._plan, order.placement)
         unused = unused_kernels(program.plan, program.placement.ownership.ranks)
         load_entries(unused, partial(self._agent.send, orders.Compiling()))
-        first = self._settings.rank_port
-        count = _PORTS_PER_SLOT * self._settings.slots
-        ports = range(first, min(first + count, 1 << 16)) if first else None
-        bind = self._settings.cluster.listen
+        bind, ports = self._settings.cluster.listen, self._settings.rank_ports
         is_alone = self._settings.private and order.count == 1
         if self._vector_file is None and not is_alone and arena.is_supported():
             self._vector_file = open_memory_file()

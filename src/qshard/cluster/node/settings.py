@@ -6,6 +6,8 @@ from msgspec import Struct
 
 from qshard.wire.cluster_file import ClusterFile
 
+_PORTS_PER_SLOT = 4
+
 
 class NodeSettings(Struct, frozen=True, kw_only=True):
     """What each process of a node is told when it starts."""
@@ -28,6 +30,13 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
     @property
     def etcd_folder(self) -> Path:
         return Path(self.folder, "etcd")
+
+    @property
+    def rank_ports(self) -> range | None:
+        """The agent has the last of them. None leaves the choice to the system."""
+        if not (first := self.rank_port):
+            return None
+        return range(first, min(first + _PORTS_PER_SLOT * self.slots, 1 << 16))
 
     def shard_folder(self, run: str) -> Path:
         if self.private:

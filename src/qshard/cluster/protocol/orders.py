@@ -23,6 +23,8 @@ from qshard.storage.state import StoredState
 LABEL = "control"
 NEVER_HEARD = 255
 
+Endpoint: TypeAlias = tuple[str, int]
+"""A host and a port."""
 Readiness: TypeAlias = Literal["loading", "ready", "broken"]
 Cause: TypeAlias = Literal[
     "crash", "link", "stall", "corruption", "resource", "limit", "stored", "input", "defect"
@@ -167,6 +169,23 @@ class LimitThreads(_JobMessage, frozen=True):
     threads: int
 
 
+class Relayed(_JobMessage, frozen=True):
+    """Fetch the order with this hash, and obey it in this one's place. It is also the request."""
+
+    kind: str
+    digest: str
+    source: Endpoint | None = None
+    """The machine that is to have it first. None is the leader."""
+    own: dict[str, int | tuple[int, ...]] = {}
+    """The fields in which this machine's order differs."""
+
+
+class Content(_NodeMessage, frozen=True):
+    """Answers `Relayed`, on the connection that was opened for it."""
+
+    encoded: bytes
+
+
 class Forked(_NodeMessage, frozen=True):
     """From the fork server to its agent: a job server is running."""
 
@@ -276,6 +295,8 @@ class Hello(_NodeMessage, frozen=True):
     is_coordinator: bool = False
     kept_ranks: dict[str, KeptRanks] = {}
     """By job. The leader adopts them or halts them."""
+    relay: Endpoint | None = None
+    """Where it passes large orders on. A machine without one is sent its orders whole."""
 
 
 class Placed(_NodeMessage, frozen=True):
@@ -349,5 +370,5 @@ class Failed(_NodeMessage, frozen=True):
 
 JobOrder: TypeAlias = Load | Place | Open | Launch | Work | Halt | LimitThreads
 _FileOrder: TypeAlias = Check | CollectGarbage | ListRuns | Record
-Order: TypeAlias = JobOrder | Release | _FileOrder | KeepAlive | Welcome | Shutdown
+Order: TypeAlias = JobOrder | Relayed | Release | _FileOrder | KeepAlive | Welcome | Shutdown
 NodeAnswer: TypeAlias = Placed | Opened | Launched | Worked | Checked | Listed | Failed
