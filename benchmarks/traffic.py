@@ -88,7 +88,7 @@ def row_of(measure: bool, folder: Path, ranks: int) -> list[str]:
     planning_s, found = time.perf_counter() - began, forecast(plan, placement, _HARDWARE)
     ownership, busiest = placement.ownership, busiest_link(plan, placement)
     vector_bytes, sector = 8 * ownership.stored_doubles, ownership.sector
-    fullest = ownership.most_doubles * ownership.ranks / ownership.stored_doubles
+    fullest = ownership.fullest_share
     rate = NETWORK_EFFICIENCY * _HARDWARE.network_bytes_per_s
     wire_s, compute_s = 8 * ownership.most_doubles * busiest / rate, found.compute_seconds
     family, _, qubits = folder.name.rpartition("-")

@@ -1,6 +1,6 @@
 """The forecast for a sector counts what its ranks really send, hold and compute."""
 
-from functools import cache
+from functools import cache, partial
 
 import numpy as np
 import pytest
@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 import qshard
 from qshard.arithmetic.sector_molecular import SameSpinPass
-from qshard.chemistry import jordan_wigner
+from qshard.chemistry import build_ansatz, jordan_wigner
 from qshard.compiler.planner import make_plan
 from qshard.forecast.forecast import forecast
 from qshard.forecast.hardware import Hardware
@@ -35,12 +35,30 @@ def planned(problem, **keywords):
     return qshard.plan(problem.circuit, problem.hamiltonian, storage="sector", **keywords)
 
 
-@pytest.mark.parametrize("ranks", [2, 5])
-def test_the_bytes_are_those_that_ranks_send(ranks):
-    problem, params = problem_of(11, (5, 6), 400), np.linspace(0.3, 1, 5)
+def symmetric_problem():
+    """Gates and terms keep the parity of the odd orbitals, so half of the state stays zero."""
+    molecule, odd = random_molecule(np.random.default_rng(1), 12, (6, 6)), np.arange(12) % 2
+    pairs = odd[:, None] ^ odd
+    one_body = molecule.one_body * (pairs == 0)
+    two_body = molecule.two_body * (pairs[:, :, None, None] == pairs)
+    molecule = replace(molecule, one_body=one_body, two_body=two_body)
+    return Problem(build_ansatz("uccsd", molecule).circuit, jordan_wigner(molecule))
+
+
+@pytest.mark.parametrize(
+    ("problem", "ranks"),
+    [
+        (partial(problem_of, 12, (5, 6), 400), 2),
+        (partial(problem_of, 12, (6, 6), 400), 5),
+        (symmetric_problem, 4),
+    ],
+)
+def test_the_bytes_are_those_that_ranks_send(problem, ranks):
+    problem = problem()
+    params = np.linspace(0.3, 1, len(problem.circuit.parameters))
     where = {"ranks": ranks, "threads": 1, "storage": "sector", "transport": "tcp"}
     found = qshard.evaluate(problem.circuit, problem.hamiltonian, params, gradient=True, **where)
-    assert 0.7 < found.bytes_sent / planned(problem, ranks=ranks).bytes_sent < 1.15
+    assert found.bytes_sent == pytest.approx(planned(problem, ranks=ranks).bytes_sent, rel=0.05)
 
 
 @pytest.mark.parametrize(("orbitals", "electrons"), [(16, (8, 8)), (19, (5, 5))])

@@ -170,7 +170,7 @@ def _print_forecast(
         ("memory per rank", size(found.memory_per_rank_bytes)),
         ("memory per machine", size(found.memory_per_machine_bytes)),
         ("disk per save", size(found.disk_per_save_bytes)),
-        ("sent per step", f"at most {size(found.bytes_sent)} by all ranks"),
+        ("sent per step", f"about {size(found.bytes_sent)} by all ranks"),
         (
             "time per step",
             f"about {duration(found.step_seconds)}: {duration(found.compute_seconds)} computing, "

@@ -19,9 +19,9 @@ from qshard.state.ownership import even_global_bits
 
 _STEP_NANOSECONDS = 800
 """The arithmetic for each double of a typical sector."""
-_OPERATOR_VECTORS = 8, 12
+_OPERATOR_VECTORS = 7, 9
 """What a molecule's H psi sends if only the rows are cut, and if both sides are."""
-_CLOSE, _HOPELESS = 1.1, 1.5
+_CLOSE, _HOPELESS = 1.2, 1.5
 """Estimates are good between splits that cut the same sides, and rough between the others."""
 _FEW_OVERFLOW_SHARDS = 15 / 16
 

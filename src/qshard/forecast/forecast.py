@@ -37,12 +37,12 @@ class Forecast(Struct, frozen=True):
     remaps: dict[str, int]
     """Those that send data between ranks."""
     exchanged_shards: dict[str, float]
-    """What the average rank sends, in units of its part of one vector, if nothing is zero."""
+    """What the average rank sends, in units of its part of one vector."""
     busiest_exchanged_shards: float
     """The same in a whole step for the rank that sends most. It differs if loads are uneven."""
     hamiltonian_layouts: int
     bytes_sent: int
-    """By all ranks in one step, if nothing is zero."""
+    """By all ranks in one step. Zeros that the plan proves are not sent."""
     memory_per_rank_bytes: int
     """For the fullest rank alone on a machine, with all that the machine needs beside it."""
     memory_per_machine_bytes: int
@@ -77,7 +77,7 @@ def forecast(
     exchanged = dict.fromkeys(labels, 0.0)
     layouts = set()
     sent = np.zeros(ownership.ranks)
-    unevenness = ownership.most_doubles * ownership.ranks / ownership.stored_doubles
+    unevenness = ownership.fullest_share
     for name in (name for name in STEP_PHASES if name in plan.phases):
         phase = plan.phases[name]
         label = "forward" if name == "forward" else "hamiltonian"

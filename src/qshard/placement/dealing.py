@@ -18,7 +18,7 @@ _MOST_GLOBAL_BITS = 13
 _MOST_EXTRA_BITS = 6
 """Beyond those that give each rank one shard."""
 _MOST_CUTTING_BITS = 2
-_MOST_PLACED_SPLITS = 3
+_MOST_FINER_SPLITS = 3
 _WORTHWHILE_RELIEF = 0.95
 """More shards are tried if the busiest rank then has less than this share as much."""
 
@@ -60,7 +60,8 @@ def sector_ownerships(
     columns, rows = _most_global_bits(shape, tiles)
     shapes = list(_usable(shape, rows, columns, ranks, _nearest))
     shapes = shapes or [finest_split(shape, tiles)]
-    chosen = list(_ever_more_even(shapes, ranks))[-_MOST_PLACED_SPLITS:]
+    coarsest, *others = _ever_more_even(shapes, ranks)
+    chosen = [coarsest, *others[-_MOST_FINER_SPLITS:]]
     if by_size:
         chosen.append(min(shapes, key=lambda each: deal(each, ranks, by_size=True).most_doubles))
     if shape in shapes:

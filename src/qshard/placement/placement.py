@@ -20,7 +20,9 @@ from qshard.state.layout import MIN_SHARD_QUBITS, Layout
 from qshard.state.ownership import Ownership, even_bounds
 
 _MAX_EXTRA_GLOBAL_BITS = 3
-_WORTH_MORE_SHARDS = 1.03
+_MOST_GIVEN_UP = 1.1
+_MOST_SHARE = 1.4
+"""No saving in bytes is worth more memory than this on the fullest rank, beside the mean."""
 
 
 class Placement(Struct, frozen=True):
@@ -72,10 +74,14 @@ def place(
 
 
 def quickest(options: Sequence[tuple[Plan, Placement]], ranks_per_machine: int = 1) -> int:
-    """Its index. More shards send more, so they must gain more than the error of an estimate."""
-    costs = [cost(plan, placement, ranks_per_machine) for plan, placement in options]
-    close = (k for k, each in enumerate(costs) if each <= _WORTH_MORE_SHARDS * min(costs))
-    return min(close, key=lambda k: (options[k][1].ownership.global_bits, costs[k]))
+    """Its index. A little time is given up for a larger saving in bytes.
+
+    Most networks are slower than the planned one, and all machines share them.
+    """
+    even = [k for k, (_, each) in enumerate(options) if each.ownership.fullest_share <= _MOST_SHARE]
+    estimates = {k: _estimate(*options[k], ranks_per_machine) for k in even or range(len(options))}
+    limit = _MOST_GIVEN_UP * min(nanoseconds for nanoseconds, _ in estimates.values())
+    return min((ns * sent, ns, k) for k, (ns, sent) in estimates.items() if ns <= limit)[2]
 
 
 def ownerships(plan: Plan, ranks: int, *, by_size: bool) -> list[Ownership]:
@@ -110,17 +116,27 @@ def _placements(plan: Plan, ownership: Ownership, ranks_per_machine: int) -> Ite
 
 
 def cost(plan: Plan, placement: Placement, ranks_per_machine: int = 1) -> float:
-    """In proportion to a step's time. The busiest rank holds all up, but all share the network."""
-    traffic, sent = Traffic(placement.ownership, ranks_per_machine), 0.0
+    """In proportion to a step's time."""
+    return _estimate(plan, placement, ranks_per_machine)[0]
+
+
+def _estimate(plan: Plan, placement: Placement, ranks_per_machine: int) -> tuple[float, float]:
+    """Nanoseconds with no overlap, and the doubles sent.
+
+    The busiest rank holds all up, but all share the network.
+    """
+    traffic, busiest, mean = Traffic(placement.ownership, ranks_per_machine), 0.0, 0.0
     seldom = plan.screening.phases if plan.screening else ()
     phases = {name: placed for name, placed in placement.phases.items() if name not in seldom}
     for name, placed in phases.items():
         for action in placed.actions:
             volumes = traffic.sent(action, plan.phases[name])
-            sent += float(volumes.max() + volumes.mean()) / 2
+            busiest, mean = busiest + float(volumes.max()), mean + float(volumes.mean())
     computed = Workload(plan, placement.ownership).nanoseconds_of(phases)
-    total = computed + placement.costs.sent_nanoseconds * sent * placement.ownership.most_doubles
-    return float(f"{total:.6g}")  # Plans are chosen by it, so no last digit may break a tie.
+    doubles = placement.ownership.most_doubles
+    total = computed + placement.costs.sent_nanoseconds * (busiest + mean) / 2 * doubles
+    # Plans are chosen by these, so no last digit may break a tie.
+    return float(f"{total:.6g}"), float(f"{mean * doubles:.6g}")
 
 
 def _place(plan: Plan, ownership: Ownership, inner_bits: int) -> Placement | None:

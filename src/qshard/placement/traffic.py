@@ -10,7 +10,7 @@ from qshard.placement.moves import Action, PassRange, Remap, SpinSwap
 from qshard.placement.passes.row import Holdings, sites_of
 from qshard.placement.passes.table import row_of
 from qshard.placement.routes import Routes, Transmission
-from qshard.state.layout import mask_of
+from qshard.state.layout import conditions_at, mask_of
 from qshard.state.ownership import Ownership
 
 
@@ -36,4 +36,8 @@ class Traffic:
             yield Transmission(action.vectors * (volumes * shares), peers)
         elif isinstance(action, PassRange):
             for each, site in sites_of(action, phase, self._holdings):
-                yield from row_of(each).sent(each, site, self._routes)
+                for sent in row_of(each).sent(each, site, self._routes):
+                    # A gate's row knows which half it sends, and so counts the zeros itself.
+                    reached = each.reached if phase.kind == "operator" else ()
+                    shares = self._holdings.sent_shares(conditions_at(reached, site.layout))
+                    yield sent._replace(volumes=sent.volumes * shares)

@@ -51,6 +51,11 @@ class Ownership(Struct, frozen=True, omit_defaults=True):
     def most_doubles(self) -> int:
         return max(map(self.doubles_of, range(self.ranks)))
 
+    @property
+    def fullest_share(self) -> float:
+        """What the fullest rank holds, in units of the mean."""
+        return self.most_doubles * self.ranks / self.stored_doubles
+
     def doubles_of(self, rank: int) -> int:
         """The length of each of the rank's vectors."""
         start = self.format.start

@@ -3,11 +3,13 @@
 from collections.abc import Iterator
 from itertools import compress, count, pairwise
 
+import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase, Plan
+from qshard.arithmetic.reach import reached_by
 from qshard.arithmetic.terms import terms_of
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.pool import pool_rotations
@@ -43,7 +45,12 @@ def with_sector_phases(
         paulis = plan_paulis(molecular.rest, shape, molecular.last_global_mask, is_closed)
         first = paulis[0] if paulis else ClearPass(tile=0)
         passes = molecular.passes or (ClearPass(tile=first.tile, global_axes=first.global_axes),)
-        phase = Phase("operator", (*passes, *paulis), vectors, constant=operator.constant)
+        every = (*passes, *paulis)
+        if shape.global_bits:  # Under a symmetry of gates and terms, psi and lam are mostly zeros.
+            moves = {*_flips(gates, problem), *np.unique(terms.x).tolist()}
+            reached = reached_by([*sorted(moves), shape.imaginary_mask], circuit.initial, shape)
+            every = tuple(replace(each, reached=reached) for each in every)
+        phase = Phase("operator", every, vectors, constant=operator.constant)
         return phase, molecular.cleanup
 
     changes = (a.global_axes != b.global_axes for a, b in pairwise(gates.forward))
