@@ -22,6 +22,7 @@ from statistics import geometric_mean, median
 
 import psutil
 
+from benchmarks.recipe import Recipe
 from faultlab.rig.sandbox import Sandbox
 from tests.support.programs import require_programs
 
@@ -117,7 +118,9 @@ class Cluster:
 def files_of(workload):
     names = "FCIDUMP", "FCIDUMP.gz", "hamiltonian.txt.gz", "hamiltonian.txt"
     operator = next(workload / each for each in names if (workload / each).exists())
-    return workload / "circuit.qasm", operator, "--params", workload / "params.txt"
+    is_blocked = (workload / "recipe.json").exists() and Recipe.load(workload).blocked
+    order = "--spin-order", "blocked" if is_blocked else "interleaved"
+    return workload / "circuit.qasm", operator, "--params", workload / "params.txt", *order
 
 
 def summary(reports, mbit_s):

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from tests.compat import runs
+from tests.compat.test_specification import stored_doubles
 from tests.support.commands import qshard, qshard_json
 
 each_training = pytest.mark.parametrize("name", runs.TRAININGS)
@@ -94,7 +95,8 @@ def test_a_run_that_is_planned_anew_keeps_its_past_and_goes_on_closely(name, tmp
 @pytest.mark.parametrize("name", ["real-adam", "complex-sgd", "sector-adam", "sector-phases"])
 def test_repair_computes_the_stored_amplitudes_again(name, tmp_path):
     def amplitudes():
-        return [path.read_bytes() for path in sorted(run.glob("shards/*/*.shard"))]
+        """In the qubits' order, since a later release may cut the state into other shards."""
+        return stored_doubles(run).tobytes()
 
     run = copy_of(name, tmp_path)
     stored = amplitudes()
