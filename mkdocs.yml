@@ -63,6 +63,7 @@ nav:
       - internals/architecture.md
       - internals/lowering.md
       - internals/remapping.md
+      - internals/sector-sweeps.md
       - internals/gate-kernels.md
       - internals/hamiltonian.md
       - internals/exchange.md

@@ -19,7 +19,7 @@ Storage: TypeAlias = Literal["full", "sector"]
 
 ELECTRON_WORKLOADS = "sector-electrons", "dense-electrons"
 
-_CHAINS = {"wide": 20, "crowd": 26}
+_CHAINS = {"wide": 20, "excitations": 20, "crowd": 26}
 
 
 @dataclass(frozen=True, eq=False)
@@ -62,6 +62,7 @@ def workload(name: str, storage: Storage = "full") -> Workload:
     """`ladder`, `complex` and `conserving` are on water. `wide` and `crowd` are on spin chains.
 
     `wide` has shards of 2 MiB on 4 ranks, which they swap in place. `crowd` keeps 256 ranks busy.
+    `excitations` is `wide` with a circuit for which a sector takes direct exchanges.
 
     Water is too small for electron passes, so `sector-electrons` and `dense-electrons` are on a
     larger molecule. The first keeps its electron counts.
@@ -85,7 +86,8 @@ def workload(name: str, storage: Storage = "full") -> Workload:
         distances, depth = ((2, 4, 6), 4) if storage == "sector" else ((1,), 2)
         pairs = [(k, k + distance) for distance in distances for k in range(qubits - distance)]
         bonds = [(1 + k / 7, f"{p}{k} {p}{m}") for k, m in pairs for p in "XZ"]
-        return Workload(name, layers(qubits, ["ry"] * depth), PauliSum.from_terms(bonds))
+        circuit = _excitations(qubits) if name == "excitations" else layers(qubits, ["ry"] * depth)
+        return Workload(name, circuit, PauliSum.from_terms(bonds))
     water = formats.bundled_molecule("h2o")
     circuits = {
         "ladder": lambda: layers(water.qubits, ["ry", "ry", "ry"]),
@@ -117,6 +119,19 @@ def molecule_without_symmetry(orbitals: int = 7, electrons: tuple[int, int] = (3
     one_body = matrices[0] / 4 + np.diag(np.arange(orbitals) - orbitals)
     two_body = np.einsum("kpq,krs->pqrs", matrices[1:], matrices[1:])
     return Molecule.from_integrals(0.0, one_body, two_body, electrons)
+
+
+def _excitations(qubits: int) -> Circuit:
+    """Doubles from the filled half to the empty one. Few flip the first or the last orbital."""
+    builder, rng, half = CircuitBuilder(qubits), np.random.default_rng(0), qubits // 2
+    for qubit in range(half):
+        builder.x(qubit)
+    for number, orbitals in enumerate(rng.integers(1, half // 2, size=(96, 4))):
+        if number % 12 == 6:
+            orbitals[number // 12 % 4] = 0
+        on = 2 * orbitals * [1, 1, -1, -1] + [0, 1, qubits - 2, qubits - 1]
+        builder.add("double_excitation", on.tolist(), [builder.parameter()])
+    return builder.build()
 
 
 def _layers(qubits: int, rotations: list[str]) -> Circuit:

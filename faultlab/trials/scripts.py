@@ -48,11 +48,11 @@ def on_one_machine(
     lab.observe_nothing_left("the run")
 
 
-def in_small_pieces(lab: Lab, faults: Sequence[Fault]) -> None:
+def in_small_pieces(lab: Lab, faults: Sequence[Fault], workload: str = "wide") -> None:
     """A small state overlaps its remaps as a large one does. The reference run does not."""
     edits = {"PIECE_BYTES = 16 << 20": "PIECE_BYTES = 1", "BYTES = 512 << 10": "BYTES = 1"}
     edit_product(lab, "placement/overlap.py", edits)
-    on_one_machine(lab, faults, "tcp", "wide")
+    on_one_machine(lab, faults, "tcp", workload)
 
 
 def on_a_cluster(

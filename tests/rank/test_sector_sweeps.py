@@ -1,5 +1,6 @@
 """Direct exchanges and dropped parts give the reference's answers, with the same bits anywhere."""
 
+import multiprocessing
 from pathlib import Path
 
 import numpy as np
@@ -14,17 +15,19 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
 from qshard.model.gates import IMAGINARY
 from qshard.model.problem import Problem
+from qshard.placement import overlap
 from qshard.placement.costs import Costs
 from qshard.placement.passes import sector_gates
 from qshard.placement.placement import place
 from qshard.placement.traffic import Traffic
+from qshard.rank.background import BackgroundPasses
 from qshard.rank.program import Program
 from qshard.rank.requests import Evaluate
 from qshard.rank.worker import Worker
 from qshard.state.layout import conditions_at
 from tests.support.meshes import run_on_mesh
 from tests.support.random_problems import random_pauli_sum
-from tests.support.ranks import run_ranks
+from tests.support.ranks import outcome_of, run_ranks
 from tests.support.sectors import conserving_circuit, logical_indices, spin_qubits
 
 
@@ -86,6 +89,30 @@ def test_answers_are_those_of_the_full_vector_with_the_same_bits_on_any_ranks(ki
         assert answers(plan, ranks, **options)[1:].tobytes() == found[1:].tobytes()
 
 
+@pytest.mark.parametrize("kind", ["real", "complex"])
+def test_direct_exchanges_in_pieces_beside_passes_change_no_bit(kind, monkeypatch):
+    monkeypatch.setattr(sector_gates, "_DIRECT_ROUND_DOUBLES", 1 << 13)
+    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
+    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    rng = np.random.default_rng(1)
+    circuit = doubles_then_singles(rng, 11, 5, 100, ("", IMAGINARY * (kind == "complex")))
+    plan = make_plan(Problem(circuit, random_pauli_sum(rng, 22, 30)), 16, storage="sector")
+    request = Evaluate(rng.uniform(-1, 1, len(circuit.parameters)), True)
+    in_pieces, start = multiprocessing.RawValue("i"), BackgroundPasses.start
+
+    def counting(self, sweep, work, run, piece):
+        in_pieces.value += piece.fixed > 0
+        return start(self, sweep, work, run, piece)
+
+    monkeypatch.setattr(BackgroundPasses, "start", counting)
+    wanted = outcome_of(plan, 1, request)
+    for machines in (1, 1, 1), (2, 2), (1,) * 8:
+        found = outcome_of(plan, sum(machines), request, threads=2, machines=machines)
+        assert found.energy == wanted.energy
+        assert found.gradient.tobytes() == wanted.gradient.tobytes()
+    assert in_pieces.value
+
+
 def test_the_sweeps_send_what_the_placement_counts(monkeypatch):
     """So few gates leave more zeros than their span proves. The adjoint is given dense vectors."""
     monkeypatch.setattr(sector_gates, "_DIRECT_ROUND_DOUBLES", 1 << 22)
@@ -113,7 +140,7 @@ def test_the_sweeps_send_what_the_placement_counts(monkeypatch):
             traffic.sent(each, plan.phases[phase]) for each in placement.phases[phase].actions
         )
         counted = 8 * placement.ownership.most_doubles * sum(volumes).sum()
-        assert least < sum(each[phase] for each in by_rank) / counted < 1.1
+        assert least < sum(each[phase] for each in by_rank) / counted < 1.05
 
 
 @pytest.mark.parametrize("is_before", [True, False])

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.placement.costs import PLANNED, Costs
+from qshard.placement.direct_runs import Travelling
 from qshard.placement.moves import Action, Remap, SpinSwap
 from qshard.placement.rates import NANOSECONDS
 from qshard.state.layout import conditions_at, mask_of
@@ -42,7 +43,7 @@ class HopChooser:
         self._unmoved = tuple(range(ownership.shard_bits + ownership.global_bits))
         self._cheapest = cache(self._find_cheapest)
 
-    def leaves_a_machine(self, remap: Remap) -> bool:
+    def leaves_a_machine(self, remap: Travelling) -> bool:
         if isinstance(remap, SpinSwap):
             return bool(self._is_far.any())
         groups = self._indices & ~mask_of(high for _, high in remap.swaps)

@@ -15,6 +15,7 @@ from typing import NamedTuple, TypeAlias
 
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs
+from qshard.placement.direct_runs import DirectRun, Travelling, with_direct_runs
 from qshard.placement.hops import HopChooser
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle, SpinSwap
 from qshard.placement.passes.row import ALL_BITS, sites_of
@@ -31,6 +32,7 @@ LEAST_TRANSFER_BYTES = 512 << 10
 """On the wire to one peer, in one piece. It shrinks likewise, down to a quarter."""
 
 _MOST_PIECE_BITS = 4
+_MOST_DIRECT_PIECE_BITS = 2  # each slice lists its rows and columns anew
 _LOWEST_SLICE_BIT = 6  # shorter runs waste memory bandwidth
 _FEWEST_UNSLICED_BITS = 9  # what a shuffle needs
 _FEWEST_UNSLICED_SECTOR_BITS = 4
@@ -49,9 +51,9 @@ class _Step(NamedTuple):
 
 
 class _Exchange(NamedTuple):
-    """A remap that leaves a machine. Any other is just work, as a shuffle is."""
+    """A remap or a direct run that leaves a machine. Any other is just work, as a shuffle is."""
 
-    remap: Remap
+    remap: Travelling
     piece_bits: int
     """It may go in as many as 2^piece_bits pieces."""
     usable: int
@@ -71,11 +73,11 @@ def overlapped(
     `machines` has each rank's machine, and by default each has its own.
     """
     hops = HopChooser(ownership, machines, costs)
-    actions = list(hops.split(actions))
+    actions = list(with_direct_runs(hops.split(actions), plan.phases[phase]))
     far = {
         at: _exchange(action, ownership, costs)
         for at, action in enumerate(actions)
-        if isinstance(action, Remap) and hops.leaves_a_machine(action)
+        if isinstance(action, Travelling) and hops.leaves_a_machine(action)
     }
     exchanges = list(far.values())
     if not any(exchange.piece_bits for exchange in exchanges):
@@ -100,7 +102,7 @@ def overlapped(
     return instructions
 
 
-def _exchange(remap: Remap, ownership: Ownership, costs: Costs) -> _Exchange:
+def _exchange(remap: Travelling, ownership: Ownership, costs: Costs) -> _Exchange:
     rank_bytes, shard_bits = 8 * remap.vectors * ownership.most_doubles, ownership.shard_bits
     partners = 1 << len(remap.swaps)
     if sector := ownership.sector:
@@ -115,7 +117,8 @@ def _exchange(remap: Remap, ownership: Ownership, costs: Costs) -> _Exchange:
         rank_bytes * min(slowness, 16) // LEAST_PIECE_BYTES,
         rank_bytes * min(slowness, 4) // partners // LEAST_TRANSFER_BYTES,
     )
-    piece_bits = max(0, min(pieces.bit_length() - 1, _MOST_PIECE_BITS, room))
+    most_bits = _MOST_PIECE_BITS if isinstance(remap, Remap) else _MOST_DIRECT_PIECE_BITS
+    piece_bits = max(0, min(pieces.bit_length() - 1, most_bits, room))
     if sector and isinstance(remap, SpinSwap):
         return _Exchange(remap, piece_bits, _spin_swap_slices(sector))
     return _Exchange(remap, piece_bits, usable & ~_swapped(remap))
@@ -128,7 +131,7 @@ def _spin_swap_slices(sector: SectorFormat) -> int:
     return mask_of(range(first, end)) << sector.column_bits
 
 
-def _swapped(remap: Remap) -> int:
+def _swapped(remap: Travelling) -> int:
     return mask_of(chain.from_iterable(remap.swaps))
 
 
@@ -171,7 +174,9 @@ def _slicing(steps: list[_Step], exchange: _Exchange | None) -> tuple[tuple[int,
     """For steps in order from the exchange: the slice bits, and how many of them each can use."""
     if not (exchange and steps):
         return (), [0] * len(steps)
-    masks = (~step.touched for step in steps)
+    # Ranks number their exchanges as they start them, so only one thread may start any.
+    is_direct = isinstance(exchange.remap, DirectRun)
+    masks = (0 if is_direct and isinstance(s.action, Remap) else ~s.touched for s in steps)
     free = list(accumulate(masks, int.__and__, initial=exchange.usable))[1:]
     bits = sorted(members_of(free[0]), key=lambda bit: (sum((m >> bit) & 1 for m in free), bit))
     chosen = tuple(bits[::-1][: exchange.piece_bits])

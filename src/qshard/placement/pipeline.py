@@ -3,7 +3,8 @@
 from collections.abc import Iterator
 from typing import NamedTuple, TypeAlias
 
-from qshard.placement.moves import Action, Remap
+from qshard.placement.direct_runs import Travelling
+from qshard.placement.moves import Action
 from qshard.state.layout import mask_of, members_of
 from qshard.state.slices import Piece, Slice
 
@@ -59,7 +60,7 @@ class PipelinedRemap(NamedTuple):
     """Stands for the tasks `before`, the `remap`, and the tasks `after`."""
 
     before: SlicedWork
-    remap: Remap
+    remap: Travelling
     after: SlicedWork
     events: tuple[PipelineEvent, ...]
 
@@ -88,7 +89,7 @@ class PipelinedRemap(NamedTuple):
 
 
 def pipeline(
-    remap: Remap, piece_bits: int, before: SlicedWork, after: SlicedWork
+    remap: Travelling, piece_bits: int, before: SlicedWork, after: SlicedWork
 ) -> PipelinedRemap:
     """The wire first follows the slices before the remap, and then leads the slices after it.
 
@@ -116,7 +117,7 @@ class _Cell(NamedTuple):
     values: tuple[int, int]
 
 
-def _cells(remap: Remap, before: SlicedWork, after: SlicedWork) -> tuple[int, list[_Cell]]:
+def _cells(remap: Travelling, before: SlicedWork, after: SlicedWork) -> tuple[int, list[_Cell]]:
     """With the bits that they fix. Only a spin swap moves slice bits, so only its cells pair up."""
     moved = remap.layout_after(tuple(range(_MOST_BITS)))
     bits = {*before.bits, *after.bits}

@@ -1,7 +1,7 @@
 """A rank's part of the state, and the phases that move it forward."""
 
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import cache, lru_cache
+from functools import cache, cached_property, lru_cache
 from hashlib import sha256
 from itertools import groupby
 from typing import Any
@@ -18,9 +18,11 @@ from qshard.kernels.state.digest import COARSE_BITS, FINE_BITS, KEY_MULTIPLIER, 
 from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.exact import zero_sums
+from qshard.placement.direct_runs import Travelling
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle
 from qshard.placement.overlap import Instruction, overlapped
 from qshard.placement.pipeline import ComputeSlice, PipelinedRemap, Wait
+from qshard.rank.background import BackgroundPasses
 from qshard.rank.program import Program
 from qshard.rank.progress import Timeline
 from qshard.rank.stopwatch import Stopwatch
@@ -146,7 +148,7 @@ class LocalState:
                     self._compute(task.action, phase, part)
                 case Piece():
                     with self.stopwatch.timing("exchange"):
-                        finishers.append(self._start(overlap.remap, event, event is middle))
+                        finishers.append(self._send(overlap.remap, phase, event, event is middle))
                 case Wait(pieces):
                     with self.stopwatch.timing("exchange"):
                         for finish in finishers[finished:pieces]:
@@ -181,6 +183,17 @@ class LocalState:
     @property
     def _live(self) -> list[Floats]:
         return self._vectors[: 1 if self.work.lam is None else 2]
+
+    @cached_property
+    def _background(self) -> BackgroundPasses:
+        return BackgroundPasses(self.mesh, self.team.size)
+
+    def _send(
+        self, exchange: Travelling, phase: str, piece: Piece, is_middle: bool
+    ) -> Callable[[], None]:
+        if isinstance(exchange, Remap):
+            return self._start(exchange, piece, is_middle)
+        return self._background.start(self.program.sweeps[phase], self.work, exchange, piece)
 
     def _start(self, remap: Remap, piece: Piece, is_middle: bool) -> Callable[[], None]:
         vectors = self._live[: remap.vectors]

@@ -28,7 +28,7 @@ from qshard.state.ownership import Ownership
 
 _DIRECT_ROUND_DOUBLES = 1 << 22
 """Of a rank's vectors. A round of a direct exchange packs those of them that its gate changes."""
-_MOST_DIRECT_ROUNDS = 128
+_MOST_DIRECT_ROUNDS = 512
 _MOST_BITS = 32
 BINOMIALS = np.array(
     [[comb(n, k) for k in range(2 * _MOST_BITS)] for n in range(_MOST_BITS)], float
@@ -97,9 +97,9 @@ def _sent_directly(each: SectorDirectPass, site: Site, routes: Routes) -> Iterat
 
 
 def _direct_scratch(each: SectorDirectPass, setting: PassSetting) -> int:
-    """At most, for a gate that changes all of a shard."""
-    vectors = setting.phase.vectors
-    return vectors * setting.ownership.most_doubles // direct_rounds(setting.ownership, vectors)
+    """At most, for a gate that changes all of a shard: two rounds, on each of two teams."""
+    ownership, vectors = setting.ownership, setting.phase.vectors
+    return 4 * vectors * ownership.most_doubles // direct_rounds(ownership, vectors)
 
 
 def _coupled_bits(each: SectorGatePass, site: Site) -> int:

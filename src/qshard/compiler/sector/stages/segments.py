@@ -70,7 +70,7 @@ def plan_segments(
     segments: list[Segment] = []
     for first in range(0, len(rotations), _CHUNK_GATES):
         own = slice(first, first + _CHUNK_GATES)
-        effort = min(_MOST_EFFORT, shape.stored_doubles // 2) * len(flips[own]) // len(rotations)
+        effort = min(_MOST_EFFORT, 4 * shape.stored_doubles) * len(flips[own]) // len(rotations)
         found = []
         for splits in choices:
             cut = union(side.axes for sides in splits for side in sides if side.global_bits)

@@ -73,11 +73,13 @@ class DirectSweep:
         self._rounds = direct_rounds(binding.ownership, self._vectors)
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
-        assert part == WHOLE
-        halves, (factors,) = list(self._halves(work.rank)), self._factors.at(work.angles)
+        if (part.value ^ self._ones) & part.fixed & self._fixed:
+            return
+        halves, (factors,) = list(self._halves(work.rank, part)), self._factors.at(work.angles)
+        count = -(-self._rounds >> part.bits)
         rounds = [
-            [own for half in halves if (own := half.in_round(number, self._rounds)).doubles]
-            for number in range(self._rounds)
+            [own for half in halves if (own := half.in_round(number, count)).doubles]
+            for number in range(count)
         ]
         transfers = list(map(self._transfer, rounds))
         vectors = work.psi, work.psi if work.lam is None else work.lam
@@ -116,7 +118,7 @@ class DirectSweep:
             doubles[half.peer] += self._vectors * half.doubles
         return Transfer.of(doubles, doubles)
 
-    def _halves(self, rank: int) -> Iterator[_Half]:
+    def _halves(self, rank: int, part: Slice) -> Iterator[_Half]:
         """Those of this rank whose partners are stored."""
         ownership, stored = self._binding.ownership, self._binding.format
         shard_bits, column_bits = stored.shard_bits, stored.column_bits
@@ -125,7 +127,7 @@ class DirectSweep:
         local, chosen = stored.row_mask | stored.column_mask, cache(_strings_with)
         for matrix in ownership.matrices_of(rank):
             for plane, pattern in np.ndindex(stored.planes, 2):
-                pattern = self._ones ^ (self._x & self._fixed) * pattern
+                pattern = part.value | self._ones ^ (self._x & self._fixed) * pattern
                 outer = matrix.prefix << shard_bits | plane * stored.imaginary_mask
                 if (outer ^ pattern) & self._fixed & ~local:
                     continue
@@ -137,7 +139,7 @@ class DirectSweep:
                     )
                     for each in (index, index ^ self._x)
                 )
-                masks = self._fixed, pattern, self._z
+                masks = self._fixed | part.fixed, pattern, self._z
                 row_masks = ((each & stored.row_mask) >> column_bits for each in masks)
                 rows, row_signs = chosen(stored.row_bits, matrix.row_ones, *row_masks)
                 column_masks = (each & stored.column_mask for each in masks)
