@@ -13,6 +13,7 @@ from faultlab.rig.cluster import Setup
 from faultlab.rig.lab import Lab
 from faultlab.rig.workloads import ELECTRON_WORKLOADS, Storage
 from faultlab.trials import (
+    direct,
     endurance,
     files,
     growing,
@@ -65,6 +66,9 @@ def _scripts() -> dict[str, Trial]:
             found[f"script/{group}/local/{transport}"] = partial(
                 scripts.on_one_machine, faults=faults, transport=transport
             )
+        found[f"script/direct/local/{transport}"] = partial(
+            direct.on_a_sector, faults=direct.IN_DIRECT_EXCHANGES, transport=transport
+        )
         found[f"script/streams/local/{transport}"] = partial(
             scripts.on_one_machine,
             faults=processes.IN_STREAMS,

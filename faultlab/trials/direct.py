@@ -27,8 +27,7 @@ IN_DIRECT_EXCHANGES = (
 
 
 def on_a_sector(lab: Lab, faults: Sequence[Fault], transport: str) -> None:
-    """Over TCP, the exchanges go in pieces beside passes. Those of the reference run do not."""
-    lab.storage = "sector"
+    """Over TCP, some exchanges go in pieces beside passes. Those of the reference run do not."""
     if transport == "tcp":
         scripts.in_small_pieces(lab, faults, "excitations")
     else:

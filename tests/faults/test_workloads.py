@@ -8,6 +8,7 @@ from faultlab.rig.workloads import workload
 from qshard.compiler.planner import make_plan
 from qshard.model.problem import Problem
 from qshard.placement import overlap
+from qshard.placement.direct_runs import DirectRun
 from qshard.placement.pipeline import PipelinedRemap
 from qshard.placement.placement import place
 from tests.compat.runs import plan_features, stored_object
@@ -24,6 +25,8 @@ REQUIRED = {
     ("sector", "complex"): SECTOR | {"complex PairPass"},
     ("sector", "dense-electrons"): SECTOR | {"real OppositeSpinPass", "real SameSpinPass"},
     ("sector", "wide"): SECTOR | {"real SectorPauliPass"},
+    ("sector", "excitations"): SECTOR
+    | {"SectorDirectPass in gates", "SectorDirectPass in adjoint"},
 }
 
 
@@ -45,3 +48,13 @@ def test_the_wide_workload_can_overlap_a_remap_in_every_phase(storage, monkeypat
     for phase in "forward", "hamiltonian", "backward":
         work = overlap.overlapped(plan, phase, placed.phases[phase].actions, placed.ownership)
         assert any(isinstance(each, PipelinedRemap) for each in work), phase
+
+
+def test_the_excitations_overlap_a_direct_exchange(monkeypatch):
+    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
+    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    own = workload("excitations", "sector")
+    plan = make_plan(Problem(own.circuit, own.hamiltonian), Job.ranks, storage="sector")
+    placed = place(plan, Job.ranks)
+    work = overlap.overlapped(plan, "backward", placed.phases["backward"].actions, placed.ownership)
+    assert any(isinstance(getattr(each, "remap", None), DirectRun) for each in work)
