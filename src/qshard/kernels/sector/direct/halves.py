@@ -1,15 +1,18 @@
 """Packing and rotating a *half*: one member of each pair, as some rows and columns of a matrix.
 
 `rows` are offsets in the vectors, and `columns` offsets in a row. A packed half is stored row by
-row, psi's first. Its partner is packed in the same order.
+row, psi's first. Its partner is packed in the same order. The processor cannot foresee such
+scattered reads, so each one prefetches its place in the next row.
 """
 
 from qshard.arrays import Floats, Ints
+from qshard.kernels.sector.direct.exact_batches import BATCH_TERMS, accumulate_batch
 from qshard.kernels.team import finish, take
-from qshard.numerics.exact import accumulate
+from qshard.kernels.vector import LANES, prefetch
 from qshard.numerics.jit import entry, inlined
 
-TICKET_DOUBLES = 1 << 13
+TICKET_DOUBLES = 1 << 14
+SCRATCH_DOUBLES = BATCH_TERMS + LANES
 COS, SIN, SLOPE_WEIGHT = range(3)
 
 
@@ -20,33 +23,48 @@ def _next_rows(tickets: Ints, rows: Ints, columns: Ints) -> tuple[int, int]:
     return first, min(first + height, len(rows))
 
 
-@entry("void(i8[::1], i8, f8[::1], u8[::1], u4[::1], f8[::1])")
+@inlined
+def _lines(vector: Floats, rows: Ints, row: int) -> tuple[Floats, Floats]:
+    return vector[rows[row] :], vector[rows[min(row + 1, len(rows) - 1)] :]
+
+
+@entry("void(i8[::1], i8, f8[::1], i8[::1], u4[::1], f8[::1])")
 def pack_half(
     tickets: Ints, thread: int, vector: Floats, rows: Ints, columns: Ints, packed: Floats
 ) -> None:
     first, stop = _next_rows(tickets, rows, columns)
     while first < stop:
         for row in range(first, stop):
-            line, target = vector[rows[row] :], packed[row * len(columns) :]
+            (line, later), target = _lines(vector, rows, row), packed[row * len(columns) :]
             for column in range(len(columns)):
                 target[column] = line[columns[column]]
+                prefetch(later, columns[column])
         finish(tickets)
         first, stop = _next_rows(tickets, rows, columns)
 
 
 @inlined
-def _rotate_row(
-    line: Floats, columns: Ints, signs: Floats, cos: float, sin: float, partners: Floats
+def _rotate_line(
+    lines: tuple[Floats, Floats],
+    columns: Ints,
+    signs: Floats,
+    cos: float,
+    sin: float,
+    partners: Floats,
+    before: Floats,
 ) -> None:
     """Adding zero clears a zero's sign, so that the exchange can leave it out."""
+    line, later = lines
     for column in range(len(columns)):
         place = columns[column]
-        line[place] = cos * line[place] + sin * signs[column] * partners[column] + 0.0
+        before[column] = value = line[place]
+        line[place] = cos * value + sin * signs[column] * partners[column] + 0.0
+        prefetch(later, place)
 
 
 @entry(
-    "void(i8[::1], i8, f8[::1], f8[::1], u8[::1], f8[::1], u4[::1], f8[::1], f8[::1], f8[:, ::1],"
-    " i8[:, ::1])"
+    "void(i8[::1], i8, f8[::1], f8[::1], i8[::1], f8[::1], u4[::1], f8[::1], f8[::1], f8[:, ::1],"
+    " f8[:, ::1], i8[:, ::1])"
 )
 def rotate_half(
     tickets: Ints,
@@ -59,21 +77,24 @@ def rotate_half(
     column_signs: Floats,
     factors: Floats,
     partners: Floats,
+    scratches: Floats,
     sums: Ints,
 ) -> None:
     """With two rows of `partners` lam is rotated too, and `sums[thread]` gets each term."""
-    first, stop = _next_rows(tickets, rows, columns)
+    (first, stop), terms = _next_rows(tickets, rows, columns), scratches[thread]
     while first < stop:
         for row in range(first, stop):
-            at, sin = row * len(columns), row_signs[row] * factors[SIN]
-            theirs = partners[0, at:]
-            _rotate_row(psi[rows[row] :], columns, column_signs, factors[COS], sin, theirs)
-            if len(partners) == 1:
-                continue
-            line, weight = lam[rows[row] :], row_signs[row] * factors[SLOPE_WEIGHT]
-            for column in range(len(columns)):
-                term = line[columns[column]] * theirs[column]
-                accumulate(sums[thread], weight * column_signs[column] * term)
-            _rotate_row(line, columns, column_signs, factors[COS], sin, partners[1, at:])
+            sin, weight = row_signs[row] * factors[SIN], row_signs[row] * factors[SLOPE_WEIGHT]
+            for start in range(0, len(columns), BATCH_TERMS):
+                own, signs = columns[start : start + BATCH_TERMS], column_signs[start:]
+                at = row * len(columns) + start
+                for number in range(len(partners)):
+                    lines = _lines(lam if number else psi, rows, row)
+                    _rotate_line(lines, own, signs, factors[COS], sin, partners[number, at:], terms)
+                if len(partners) == 2:
+                    theirs = partners[0, at:]
+                    for column in range(len(own)):
+                        terms[column] = weight * signs[column] * (terms[column] * theirs[column])
+                    accumulate_batch(sums[thread], terms, len(own))
         finish(tickets)
         first, stop = _next_rows(tickets, rows, columns)

@@ -15,9 +15,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qshard.arithmetic.sector_gates import SectorDirectPass
-from qshard.arrays import Floats
+from qshard.arrays import Floats, Ints
 from qshard.faults import fault_context
-from qshard.kernels.sector.direct.halves import TICKET_DOUBLES, pack_half, rotate_half
+from qshard.kernels.sector.direct.halves import (
+    SCRATCH_DOUBLES,
+    TICKET_DOUBLES,
+    pack_half,
+    rotate_half,
+)
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.exact import LIMBS, carry, zero_sums
 from qshard.numerics.gf2 import dot
@@ -39,7 +44,7 @@ class _Half(NamedTuple):
     name: _Name
     partner: _Name
     peer: int
-    rows: NDArray[np.uint64]
+    rows: Ints
     row_signs: Floats
     columns: NDArray[np.uint32]
     column_signs: Floats
@@ -50,7 +55,7 @@ class _Half(NamedTuple):
 
     @property
     def threads(self) -> int:
-        return 1 + self.doubles // (4 * TICKET_DOUBLES)
+        return 1 + self.doubles // TICKET_DOUBLES
 
     def in_round(self, number: int, rounds: int) -> "_Half":
         own = slice(*(len(self.rows) * each // rounds for each in (number, number + 1)))
@@ -62,7 +67,7 @@ def bind_direct(passes: Sequence[SectorDirectPass], binding: Binding) -> Chain:
 
 
 class DirectSweep:
-    length, scratch_doubles = 1, 0
+    length, scratch_doubles = 1, SCRATCH_DOUBLES
 
     def __init__(self, each: SectorDirectPass, binding: Binding) -> None:
         masks = each.rotation.x, each.rotation.z, each.fixed, each.ones
@@ -102,12 +107,12 @@ class DirectSweep:
 
         def rotate(memory: RoundMemory) -> None:
             for half, partners in packed(memory, lambda half: half.partner):
-                arguments = *vectors, *half[3:], factors, partners, sums
+                arguments = *vectors, *half[3:], factors, partners, memory.scratches, sums
                 work.team.run(rotate_half, *arguments, threads=half.threads)
             carry(sums[:, :LIMBS])
 
         fault_context(direct=1)
-        borrow(work, transfers, 0, lend, rotate)
+        borrow(work, transfers, SCRATCH_DOUBLES, lend, rotate)
         fault_context(direct=0)
         if self._binding.is_adjoint and self._angle >= 0:
             work.angle_sums[self._angle] += sums[:, :LIMBS].sum(axis=0)
@@ -146,7 +151,7 @@ class DirectSweep:
                 columns, column_signs = chosen(column_bits, matrix.column_ones, *column_masks)
                 if theirs in stored.counts and len(rows) and len(columns):
                     shard = int(stored.shard_of_prefix[(index ^ self._x) >> shard_bits])
-                    offsets = matrix.width * (plane * matrix.height + rows.astype(np.uint64))
+                    offsets = matrix.width * (plane * matrix.height + rows.astype(np.int64))
                     yield _Half(
                         (index, counts[0], counts[1]),
                         (index ^ self._x, theirs[0], theirs[1]),
