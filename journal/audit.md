@@ -389,3 +389,38 @@ The naming of slow links is only partly mended. With one machine's ranks stopped
 Not checked: separate machines, a real power cut, full ledger disks, promises 3, 14 and 16, the order in which
 priorities run, and the real memory of ranks that keep their pages. A leader that sleeps just before it discards
 an old round's plan can still remove that plan from a later run with the same name and problem.
+
+## Fourth audit: names, repeated requests and target states
+
+A new recorder used the public Python functions on four nodes with three coordinators, on each ledger. Two clients each owned a
+name, and trained, read, deleted and reused it. Two more fought over one name, which a fifth kept stopping and deleting. The jobs
+were two on the full vector, one on a sector, and ADAPT-VQE. A third of the replies to changes were dropped. Each step that a client
+was told had to have the undisturbed run's bits, and at the end no file of any run could be left.
+
+| Six records of 80 to 150 s, four of them after the fixes | |
+| --- | --- |
+| Leaders frozen or killed, nodes down or frozen, ranks stopped briefly | 131 |
+| Lost replies; damaged histories | 1,059; 119 |
+| Trainings asked for; deletions asked for; steps told | 1,310; 448; 24,819 |
+| Violations | 0 |
+
+Runs of 0.2.0 resumed with their bits, and were deleted with a node down and replaced, on both ledgers.
+
+| What broke | Cause | Fix |
+| --- | --- | --- |
+| A sleeping command replaced the committed steps of a backup that had been put in its folder's place. 0.2.0 refused that | Identities replaced the check of the previous entry, but a copy has the same identity. Only the name's log was held open, and the run's own was reached by its path | The run's own folders are held open too |
+| Values under the `#` header of NumPy's `savetxt` went to the wrong parameters | The names were skipped as a comment | A comment that lists the circuit's parameters is the header |
+| XYZ files with "coordinates in a.u.", `units=nm`, a charge in JSON, or a flag before the position were misread in silence | The comment's spellings were unknown, and the flag was taken for x | They are read, or refused |
+
+L-BFGS claimed no false convergence on 20 problems, with scales from 1e-30 to 1e9, large constants and penalties, and stretched
+angles; SciPy's BFGS went on from each result. `FciSolver` was within 0.01 mHa on 11 molecules and 9 Hubbard rings. For a quartet of H3 it was
+PySCF's `fix_spin_` that ended 0.96 hartree high, so the comparison is with Sz = 3/2.
+
+| Change to a fault test since 0.2.0 | As strict? |
+| --- | --- |
+| The disk bound was doubled for the pages' copies | No: all other growth got twice the room. The earlier bound is back, and each copy must have its page's size |
+| A writer whose folder was removed may get `UnavailableError` | Not quite. Its next epoch must now be fenced, as in the two tests of late pages |
+| A repair is compared in the qubits' order, not file by file | For the amplitudes. It again demands that no other attempt's files stay |
+| The deleted log, whose late deletion moved to `test_names`; `of_run=1`; the mutants; the silent leader; the drained machine; `tests/compat` | Yes |
+
+Not checked: separate machines, partitions, power cuts, full disks, damaged pages in etcd, and active spaces above six orbitals.

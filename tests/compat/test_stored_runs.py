@@ -96,6 +96,7 @@ def test_a_run_that_is_planned_anew_keeps_its_past_and_goes_on_closely(name, tmp
 def test_repair_computes_the_stored_amplitudes_again(name, tmp_path):
     def amplitudes():
         """In the qubits' order, since a later release may cut the state into other shards."""
+        assert len([*run.glob("shards/*")]) == 1
         return stored_doubles(run).tobytes()
 
     run = copy_of(name, tmp_path)
