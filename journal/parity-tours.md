@@ -85,6 +85,9 @@ axes alone, lanes included. H's time by the forecast, in nanoseconds for each do
 On 1,000 ranks the gain is of another kind: inner bits change less often, so overflow shards travel less. The order is used from five global bits and
 shards of 2²⁶ doubles. These are forecasts; we did not time it on a cluster.
 
+After a loss, on 511 ranks, the busiest link then carried just over 1.5 times its former load, which is the bound that the tests hold. The tiles in the middle of a stop are now grouped
+in the same way. H's remaps fell from 25 to 19, and its busiest link from 13.4 vectors to 12.4. The phase went from 1,329 to 1,270 on 511 ranks, but from 894 to 933 on 512.
+
 ## What stays
 
 The old layouts remain for growing circuits whose runs began in formats 1 and 2, which must be planned as they were. The same code plans one rank, so its passes did not change.

@@ -80,17 +80,22 @@ def place_tiles(layouts: list[LayoutTiles], shape: Shape, packed: bool) -> Itera
 
 
 def for_overlap(layouts: list[LayoutTiles], home: int, shape: Shape) -> Iterator[LayoutTiles]:
-    """Each stop of a tour in three parts, of which the first and the last can run in slices.
+    """Each stop of a tour in parts whose tiles leave the same local axes alone, where they can.
 
-    Passes hide a remap only for as long as they all leave the same local axes alone.
+    The first and the last part can then run in slices beside a remap. After the loss of a rank,
+    the inner bits need to change only between parts.
     """
     masks = [home, *(layout.spare for layout in layouts), home]
     for before, layout, after in zip(masks, layouts, masks[2:], strict=False):
         opening = _sliceable(layout, layout.tiles, before, shape)
         left = [tile for tile in layout.tiles if tile not in opening.tiles]
         closing = _sliceable(layout, left, after, shape)
-        yield opening
-        yield layout._replace(tiles=[tile for tile in left if tile not in closing.tiles])
+        part, left = opening, [tile for tile in left if tile not in closing.tiles]
+        while len(part.tiles) > 1 or part is opening:
+            yield part
+            part = _sliceable(layout, left, 0, shape)
+            left = [tile for tile in left if tile not in part.tiles]
+        yield layout._replace(tiles=part.tiles + left)
         yield closing
 
 
