@@ -8,10 +8,12 @@ import numpy as np
 import pytest
 from msgspec.structs import astuple
 
+from qshard import OptimizerSettings, build_pool
 from qshard.adapters.ffsim import to_ansatz
+from qshard.api.pools import with_pool
 from qshard.arithmetic.sector_gates import SectorDirectPass
 from qshard.chemistry import build_ansatz, jordan_wigner
-from qshard.compiler.planner import Planner, make_plan
+from qshard.compiler.planner import Planner, grown_plan, make_plan
 from qshard.compiler.sector.stages import segments
 from qshard.model import reference
 from qshard.model.pauli import PauliSum
@@ -29,6 +31,7 @@ from qshard.rank.queries import AllAmplitudes, DensityMatrices, Expectations, Ma
 from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.worker import Worker
 from qshard.storage.state import StoredState
+from tests.rank.test_screening import slopes_on
 from tests.support.meshes import run_on_mesh
 from tests.support.molecules import random_molecule
 from tests.support.random_problems import random_pauli_sum
@@ -144,6 +147,40 @@ def test_lucj_gives_the_state_of_ffsim(ranks):
     signs = (-1) ** (up * (down.cumsum(axis=1) - down)).sum(axis=1)
     found = signs * found.values[(up + 2 * down) @ 4 ** np.arange(orbitals)]
     assert min(abs(found - wanted).max(), abs(found + wanted).max()) < 1e-10
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("ranks", [31, 64])
+def test_many_ranks_in_a_random_layout(ranks):
+    problem, params = problem_of("lucj", 11, (5, 5))
+    problem, layout = Problem(problem.circuit, HOPS), np.random.default_rng(ranks).permutation(22)
+    plan = plan_with_global_rows(problem, (ranks - 1).bit_length(), layout.tolist())
+    assert place(plan, ranks).ownership.ranks == ranks
+    assert swaps_in(place(plan, ranks), "backward")
+    found = answers(plan, ranks, params)
+    np.testing.assert_allclose(found, answers(make_plan(problem, 1), 1, params), 0, 1e-10)
+    wanted = reference.expectation(problem.circuit, HOPS, params)
+    assert found[1] == pytest.approx(wanted, abs=1e-10)
+    assert answers(plan, ranks - 1, params)[1:].tobytes() == found[1:].tobytes()
+
+
+@pytest.mark.parametrize("pool", ["fermionic", "qubit-excitation"])
+def test_a_pool_is_measured_after_a_circuit_that_swaps(pool):
+    rng = np.random.default_rng(2)
+    molecule = random_molecule(rng, 6, (3, 3))
+    start = Problem(build_ansatz("lucj", molecule).circuit, jordan_wigner(molecule, "interleaved"))
+    problem = with_pool(start, build_pool(pool, molecule), None, OptimizerSettings("lbfgs"))
+    count = len(problem.adaptation.pool.parameters)
+    chosen = rng.integers(count, size=6).tolist()
+    plan = grown_plan(plan_with_global_rows(problem, 1), problem, chosen)
+    assert swaps_in(place(plan, 2), "forward")
+    params = rng.uniform(-1, 1, plan.parameter_count)
+    alone, shared = (slopes_on(plan, ranks, problem, params) for ranks in (1, 2))
+    assert alone.tobytes() == shared.tobytes()
+    whole, zeros = problem.grown([*chosen, *range(count)]).circuit, np.zeros(count)
+    _, wanted = reference.energy_and_gradient(whole, start.hamiltonian, np.append(params, zeros))
+    owners, factors = map(np.array, zip(*problem.adaptation.terms, strict=True))
+    np.testing.assert_allclose(np.bincount(owners, factors * alone), wanted[-count:], 0, 1e-10)
 
 
 def test_a_simulation_is_saved_transposed_and_goes_on_with_other_ranks(tmp_path):
