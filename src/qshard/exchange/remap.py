@@ -36,7 +36,7 @@ def start_remap(
     """Start to remap one piece, and return the function that finishes it.
 
     Neither touches anything outside the piece. Of a remap's pieces only the middle one has the
-    fault point, and may be timed.
+    fault point, and may be timed. The `swaps` may be a square sector's `spin_swaps`.
     """
     bits, rank = ownership.shard_bits, exchanger.rank
     assert all(len(vector) == ownership.doubles_of(rank) for vector in vectors)

@@ -55,7 +55,7 @@ class SectorWalk(LayoutWalk):
 
     def _tops_until_swap(self, layout: Layout | None) -> list[Top]:
         """For the coming passes that run as the matrix lies now, and at least one."""
-        coming = self._passes[self._passes_done :]
+        coming = (self._passes[at] for at in range(self._passes_done, len(self._passes)))
         passes = list(takewhile(lambda each: each.transposed == self._is_transposed, coming))
         sides = self._shape.oriented(self._is_transposed).sides
         stored = [each.global_axes for each in passes]
@@ -73,7 +73,7 @@ class SectorWalk(LayoutWalk):
         self.layout = swap.layout_after(self.layout)
         yield swap
         tops, done = self._tops_until_swap(self.layout), self._passes_done
-        self._targets = [*self._targets[:done], *([top] for top in tops)]
+        self._targets[done:] = ([top] for top in tops)
         self._next_tops[done:] = _next_tops(tops)
 
     def _moves_before(self, each: Pass, vectors: int) -> Iterator[Remap | Shuffle]:

@@ -33,7 +33,7 @@ class LayoutWalk:
     `targets` lists for each pass the global axes to go through before it, one remap apart.
     """
 
-    def __init__(self, layout: Layout, shard_bits: int, targets: Sequence[list[Top]]) -> None:
+    def __init__(self, layout: Layout, shard_bits: int, targets: list[list[Top]]) -> None:
         self.layout = layout
         self._shard_bits = shard_bits
         self._targets = targets
