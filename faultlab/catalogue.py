@@ -13,7 +13,6 @@ from faultlab.rig.cluster import Setup
 from faultlab.rig.lab import Lab
 from faultlab.rig.workloads import ELECTRON_WORKLOADS, Storage
 from faultlab.trials import (
-    direct,
     endurance,
     files,
     growing,
@@ -21,6 +20,7 @@ from faultlab.trials import (
     long_steps,
     restarts,
     scripts,
+    sector_exchanges,
     sharing,
     slow_machines,
     soak,
@@ -66,9 +66,10 @@ def _scripts() -> dict[str, Trial]:
             found[f"script/{group}/local/{transport}"] = partial(
                 scripts.on_one_machine, faults=faults, transport=transport
             )
-        found[f"script/direct/local/{transport}"] = partial(
-            direct.on_a_sector, faults=direct.IN_DIRECT_EXCHANGES, transport=transport
-        )
+        for group, (workload, faults) in sector_exchanges.SCRIPTS.items():
+            found[f"script/{group}/local/{transport}"] = partial(
+                sector_exchanges.on_a_sector, faults=faults, transport=transport, workload=workload
+            )
         found[f"script/streams/local/{transport}"] = partial(
             scripts.on_one_machine,
             faults=processes.IN_STREAMS,

@@ -65,7 +65,17 @@ Two further changes came with it.
 - **The forward sweep ends on H's first stop** if its last stage can, as one that touches only columns always can. That saves the leg that psi took alone, which is
   one vector of the gains above. The adjoint still starts where H ends.
 
-LINKS
+Measured, for `lucj-28` on 8 network namespaces of one core each, with links of 1 Gbit/s (`benchmarks.limited_links`, one run of two steps each, on a
+busy machine). All three energies had the same digits.
+
+| | Vectors sent | Wire, s | Processor, s | Step, s |
+| --- | --- | --- | --- | --- |
+| The release, d89085f | 21.1 | 4.2 | 2.3 | 6.8 |
+| Without swaps | 17.3 | 3.5 | 2.6 | 5.3 |
+| With swaps | 10.7 | 2.1 | 2.0 | 3.6 |
+
+The counts had been 17.5 and 10.7. Our first run showed no gain at all, because it read the molecule with interleaved spins while the circuit has them
+blocked. That is another problem, in which only the total count is stored, and the sector is not square.
 
 ## Cost
 

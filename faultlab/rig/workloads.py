@@ -19,7 +19,7 @@ Storage: TypeAlias = Literal["full", "sector"]
 
 ELECTRON_WORKLOADS = "sector-electrons", "dense-electrons"
 
-_CHAINS = {"wide": 20, "excitations": 20, "crowd": 26}
+_CHAINS = {"wide": 20, "excitations": 20, "lucj": 16, "crowd": 26}
 
 
 @dataclass(frozen=True, eq=False)
@@ -62,7 +62,8 @@ def workload(name: str, storage: Storage = "full") -> Workload:
     """`ladder`, `complex` and `conserving` are on water. `wide` and `crowd` are on spin chains.
 
     `wide` has shards of 2 MiB on 4 ranks, which they swap in place. `crowd` keeps 256 ranks busy.
-    `excitations` is `wide` with a circuit for which a sector takes direct exchanges.
+    `excitations` is `wide` with a circuit for which a sector takes direct exchanges, and
+    `lucj` a shorter chain with one for which it swaps spins.
 
     Water is too small for electron passes, so `sector-electrons` and `dense-electrons` are on a
     larger molecule. The first keeps its electron counts.
@@ -87,6 +88,8 @@ def workload(name: str, storage: Storage = "full") -> Workload:
         pairs = [(k, k + distance) for distance in distances for k in range(qubits - distance)]
         bonds = [(1 + k / 7, f"{p}{k} {p}{m}") for k, m in pairs for p in "XZ"]
         circuit = _excitations(qubits) if name == "excitations" else layers(qubits, ["ry"] * depth)
+        if name == "lucj":
+            circuit = build_ansatz(name, molecule_without_symmetry(qubits // 2, (4, 4))).circuit
         return Workload(name, circuit, PauliSum.from_terms(bonds))
     water = formats.bundled_molecule("h2o")
     circuits = {

@@ -9,6 +9,7 @@ from qshard.compiler.planner import make_plan
 from qshard.model.problem import Problem
 from qshard.placement import overlap
 from qshard.placement.direct_runs import DirectRun
+from qshard.placement.moves import SpinSwap
 from qshard.placement.pipeline import PipelinedRemap
 from qshard.placement.placement import place
 from tests.compat.runs import plan_features, stored_object
@@ -58,3 +59,14 @@ def test_the_excitations_overlap_a_direct_exchange(monkeypatch):
     placed = place(plan, Job.ranks)
     work = overlap.overlapped(plan, "backward", placed.phases["backward"].actions, placed.ownership)
     assert any(isinstance(getattr(each, "remap", None), DirectRun) for each in work)
+
+
+def test_lucj_overlaps_a_spin_swap_in_both_sweeps(monkeypatch):
+    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
+    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    own = workload("lucj", "sector")
+    plan = make_plan(Problem(own.circuit, own.hamiltonian), Job.ranks, storage="sector")
+    placed = place(plan, Job.ranks)
+    for phase in "forward", "backward":
+        work = overlap.overlapped(plan, phase, placed.phases[phase].actions, placed.ownership)
+        assert any(isinstance(getattr(each, "remap", None), SpinSwap) for each in work), phase
