@@ -56,15 +56,17 @@ On 8 ranks over TCP, `ladder-26` and `su2-linear-26` sent 15.8 and 8.1 vectors a
 
 ## One price for all stages
 
-Stages were compared by their number, and then by all ranks' bytes. `sweep_cost` now takes the mean of that and the busiest link, as the placement does. It adds two trips through
+Stages were compared by their number, and then by all ranks' bytes. `sweep_cost` now counts the busiest link. It adds two trips through
 memory and the waits for each remap, and credits gates that run on part of a shard. Small states therefore keep their plain stages.
 
 This reversed one choice. `excite-38` as a full vector keeps both spins' parities, and stages of parities found 45 remaps instead of 59 by making those two global.
-But then three ranks in four hold only zeros. With 59 remaps of a quarter each, the forward sweep sends 13.7 vectors.
+But then three ranks in four hold only zeros. With 59 remaps of a quarter each, the busiest link carries 15.2 vectors forwards instead of 45.
+At first we priced the mean of the busiest link and the average one. That kept `excite-26` on two of 8 ranks, with 60.6 vectors on their links in a step instead of 45.0.
 
 ## What went wrong
 
 - **The placement undid it.** It sees only tiles, and Belady's rule makes global the axes that are needed last: the unreached ones. So early passes store their `global_axes`.
+  A conserved parity is never reached, so then all passes must. We missed that while we looked at the total alone: `excite-38` had 167 vectors on the busiest link, and has 54.
 - **A skipped tile moves nothing.** The adjoint skips tiles outside the span, while the pass changes what the axes mean. What lam still holds there ends outside the span that was last
   kept. A later drop reads only the rows in which it expects something, so what it missed would have depended on the layout. Each such pass now widens `reached` by its tile,
   and the tests assert the zeros that every pass claims.

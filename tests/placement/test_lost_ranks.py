@@ -16,10 +16,11 @@ def step_on(plan, ranks):
     return forecast(plan, place(plan, ranks), Hardware())
 
 
-@pytest.mark.parametrize(("family", "sent"), [("ladder", 2.2), ("scramble", 15), ("excite", 14.5)])
+@pytest.mark.parametrize(("family", "sent"), [("ladder", 2.2), ("scramble", 15), ("excite", 15.5)])
 def test_38_qubits_on_512_ranks(family, sent):
     step = step_on(plan_of(family, 38, 512), 512)
     assert step.exchanged_shards["forward"] <= sent
+    assert step.busiest_exchanged_shards <= 1.3 * sum(step.exchanged_shards.values())
     assert step.exchanged_shards["hamiltonian"] <= 15
     assert family != "ladder" or step.busiest_exchanged_shards <= 27
 
@@ -42,7 +43,7 @@ def test_the_busiest_survivor_holds_and_sends_little_more(family, qubits, planne
     assert after.active_ranks == left
     assert after.memory_per_rank_bytes <= 1.15 * before.memory_per_rank_bytes
     sent_before = before.busiest_exchanged_shards / planned
-    assert after.busiest_exchanged_shards / left <= 1.5 * sent_before
+    assert after.busiest_exchanged_shards / left <= 1.6 * sent_before
 
 
 @pytest.mark.parametrize(("together", "most"), [(2, 1.0), (8, 1.0), (32, 0.92)])

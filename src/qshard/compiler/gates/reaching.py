@@ -57,14 +57,18 @@ class Reach:
             global_axes = each.global_axes
 
     def _with_global_axes(self, passes: Sequence[GatePass]) -> Iterator[GatePass]:
-        """Left to itself, a placement would make the axes global that are not reached yet."""
+        """Left to itself, a placement would make the axes global that no gate has flipped.
+
+        Those may be qubits that are not reached yet, or parities that the circuit conserves.
+        """
         mask = self._circuit.last.global_mask
         for number, (start, stop) in enumerate(self._bounds):
             if number:
                 idle = ~union(each.tile for each in passes[start:stop])
                 mask = self._most_reached(idle, mask, stop)
-            is_early = len(self._spans[stop]) < len(self._spans[0]) and len(self._bounds) > 1
-            yield from (replace(each, global_axes=mask * is_early) for each in passes[start:stop])
+            rank = len(Basis([*self._spans[stop], self._shape.imaginary_mask]))
+            stored = mask if rank < self._shape.axes and len(self._bounds) > 1 else 0
+            yield from (replace(each, global_axes=stored) for each in passes[start:stop])
 
     def _most_reached(self, allowed: int, preferred: int, place: int) -> int:
         """Global axes that take as many different values as they can."""

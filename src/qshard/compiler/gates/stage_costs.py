@@ -22,8 +22,7 @@ _GATES_A_PASS = 60
 def sweep_cost(circuit: FramedCircuit) -> float:
     """In units of a remap that sends everything.
 
-    Remaps count by the mean of the busiest link and the average one, as in `placement.cost`. Gates
-    that run on less than a whole shard count as a saving.
+    Remaps count by their busiest link. Gates that run on less than a whole shard are a saving.
     """
     stages = circuit.stages
     shard_bits, global_bits = len(stages[0].local), len(stages[0].global_parities)
@@ -44,9 +43,8 @@ def sweep_cost(circuit: FramedCircuit) -> float:
         total -= gate * len(stage.gates) * (1 - fullest_shard(stage))
         later = stages[max(0, number - 1)]
         if swapped := len(Basis(stage.global_parities + later.global_parities)) - global_bits:
-            busiest, mean = max(map(fullest_shard, (stage, later))), 1 / (1 << axes - len(reached))
-            shares = squeezed(np.ones(2), np.array([busiest, mean]))
-            total += PLANNED.remap_nanoseconds(_VECTORS, swapped) * float(shares.mean())
+            busiest = squeezed(np.ones(1), np.array([max(map(fullest_shard, (stage, later)))]))
+            total += PLANNED.remap_nanoseconds(_VECTORS, swapped) * busiest.item()
             total += _overhead_nanoseconds(swapped, shard_bits)
     return total / whole
 
