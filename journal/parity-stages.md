@@ -46,6 +46,9 @@ Counting gates was the wrong measure at the circuit's start: 58 gates fit one st
 
 A step takes each remap three times, so this alone saves 30 vectors of `su2-circular` and 18 of `scramble`.
 
+`excite` keeps its stages of qubits after all. It conserves both spins' parities, and the search makes those global. A quarter of the ranks then hold all that is not zero,
+whereas stages of qubits spread it evenly. Counting the busiest link too, the planner prices the two at 25.6 and 17.1 remaps.
+
 **Both searches stay.** Every plan by qubits is also one by parities, but the subspace search does not find it for
 `su2-linear`. It grows a span one gate at a time, and misses the light cone that hill climbing over sets finds. The cheaper plan is taken.
 
