@@ -111,7 +111,7 @@ async def obey(line, coordinator, index, machine, traffic):
                 machine.plans.pop(order.job, None)
             case orders.Place():
                 sizes = order.ranks, 1, 1, 1, SHAPE, ownership_of(order.ranks), (1,)
-                placed = orders.Placed(order.ticket, bytes(50_000), *sizes, shares=(1,) * sizes[0])
+                placed = orders.Placed(order.ticket, bytes(50_000), *sizes)
                 line.post(placed)
             case orders.Open():
                 line.post(orders.Opened(order.ticket, bytes(40)))

@@ -21,6 +21,7 @@ from faultlab.rig.jobs import Job, compile_kernels
 from faultlab.rig.lab import Lab
 from faultlab.rig.workloads import Storage
 from faultlab.trials import long_steps, slow_machines
+from tests.support.programs import require_programs
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, no_args_is_help=True)
 
@@ -52,6 +53,40 @@ def slow(
         slow_machines.judge(
             found, lambda claim, holds: print("met:" if holds else "MISSED:", claim)
         )
+
+
+@app.command()
+def seeded(
+    workload: Path,
+    part: slow_machines.Part,
+    first_seed: int = 0,
+    seeds: int = 10,
+    even: bool = False,
+    mbit_s: float = 0,
+    times_slower: int | None = None,
+    latest_s: float = 0,
+    steps: int = 3,
+    storage: Storage = "full",
+) -> None:
+    """Short runs in which a machine that the seed draws turns slow, after one without a fault."""
+    with tempfile.TemporaryDirectory() as folder, Lab(Path(folder), storage) as lab:
+        compile_kernels(lab)
+        cluster, found = Cluster(lab, slow_machines.WITH_A_SPARE), []
+        for seed in range(first_seed - 1, first_seed + seeds):
+            job = FolderJob(f"run{seed + 1}", str(workload), save_state="never")
+            times = times_slower if found else 1
+            fault = seed, part, even, mbit_s, times, latest_s, steps
+            job = replace(job, cluster=cluster.file)
+            found.append(one := slow_machines.slow_from_seed(cluster, job, *fault))
+            lost = (sum(one.seconds) - sum(found[0].seconds)) / min(found[0].seconds)
+            print(f"{seed}: {one.fault}. Set aside: {one.set_aside}.", end=" ")
+            print(f"Steps took {one.seconds} s, and {lost:.2f} were lost", flush=True)
+        cluster.shut_down()
+        wrong = sum(each.blames_a_sound_machine for each in found) + bool(found[0].set_aside)
+        is_identical = all(each.energies == found[0].energies for each in found)
+        print(f"{wrong} runs set a sound machine aside. Energies are bit-identical: {is_identical}")
+        raise typer.Exit(bool(wrong) or not is_identical)
+    raise typer.Exit(1)
 
 
 @app.command()
@@ -89,4 +124,5 @@ def _checked_run(workload: Path, setup: Setup, storage: Storage) -> Iterator[tup
 
 
 if __name__ == "__main__":
+    require_programs("ip", "nft")
     app()

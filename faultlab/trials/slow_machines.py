@@ -3,6 +3,7 @@
 import time
 from collections.abc import Callable
 from contextlib import ExitStack
+from random import Random
 from statistics import median
 from typing import Literal, NamedTuple, TypeAlias
 
@@ -75,6 +76,62 @@ def slow_down(
     slow = [row for row in later if last_slow is None or row["step"] <= last_slow] or later
     after_s = _median_s(later[-steps:])
     return Slowdown(victims, before_s, _median_s(slow), after_s, len(slow), notices)
+
+
+class SeededSlowdown(NamedTuple):
+    """A short run, during which one machine was slow or all were."""
+
+    fault: str
+    victims: list[str]
+    set_aside: list[str]
+    seconds: list[float]
+    """Of each step."""
+    energies: list[float]
+
+    @property
+    def blames_a_sound_machine(self) -> bool:
+        return not set(self.set_aside) <= set(self.victims if len(self.victims) == 1 else ())
+
+
+def slow_from_seed(
+    cluster: Cluster,
+    job: Job,
+    seed: int,
+    part: Part,
+    is_even: bool,
+    mbit_s: float,
+    times_slower: int | None = None,
+    latest_s: float = 0,
+    steps: int = 3,
+) -> SeededSlowdown:
+    """The seed draws the machine, `times_slower` if it is None, and a moment up to `latest_s`.
+
+    The cluster first forgets all speeds, so that the job takes the first machines.
+    """
+    lab, rng, cores = cluster.lab, Random(seed), give_each_worker_a_core(cluster)
+    victims = cluster.names if is_even else [rng.choice(cluster.names[:RANKS])]
+    times, after_s = times_slower or rng.randint(2, 6), rng.uniform(0, latest_s)
+    for name in cluster.names:
+        lab.run("cluster", "lift", name, "--cluster", cluster.file)
+        if mbit_s:
+            shape(cluster, name, mbit_s)
+    trainer = job.train(lab, steps)
+    lab.sleep(after_s)
+    with ExitStack() as stack:
+        for name in victims:
+            if part == "cores":
+                stack.enter_context(crowded(cluster, cores[name], times))
+            else:
+                shape(cluster, name, mbit_s / times, _CONGESTED_QUEUE_MS if is_even else 20)
+        trainer.wait()
+    found = job.outcome(lab)
+    return SeededSlowdown(
+        f"{part} of {', '.join(victims)} {times} times slower after {after_s:.1f} s",
+        victims,
+        [each["message"].split()[0] for each in found.notices if each["kind"] == "set_aside"],
+        [round(row["seconds"], 2) for row in found.steps],
+        [row["energy"] for row in found.steps],
+    )
 
 
 def judge(found: Slowdown, observe: Callable[[str, bool], None]) -> None:

@@ -1,10 +1,14 @@
 """The busiest rank's work over the mean, for three ways to deal a sector's shards."""
 
+from importlib import import_module
+
 import numpy as np
 
-from qshard.placement.dealing import deal, shard_costs, split, work_shares
+from qshard.placement.dealing import deal, shard_costs, split
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector
+
+work_shares = import_module("journal.slow-machines.work_shares").work_shares
 
 
 def in_turn(costs, ranks):

@@ -5,6 +5,7 @@ python -m journal.slow-machines.sector_shares ORBITALS ELECTRON_PAIRS RANKS...
 
 import sys
 import time
+from importlib import import_module
 
 import numpy as np
 
@@ -12,11 +13,12 @@ from qshard.chemistry import Molecule, build_ansatz, jordan_wigner
 from qshard.compiler.planner import make_plan
 from qshard.model.problem import Problem
 from qshard.numerics.jit import load_entries
-from qshard.placement.dealing import work_shares
 from qshard.placement.placement import place
 from qshard.rank import stopwatch
 from qshard.rank.requests import Evaluate
 from tests.support.ranks import run_ranks
+
+work_shares = import_module("journal.slow-machines.work_shares").work_shares
 
 
 def main(orbitals, pairs, *rank_counts):

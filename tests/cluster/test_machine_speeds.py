@@ -53,4 +53,4 @@ def test_a_job_without_traffic_or_a_short_disturbance_changes_little():
     speeds = MachineSpeeds()
     speeds.record("node0", 1.0, 3.0, 300, now=0)
     speeds.record("node0", 4.0, math.nan, 3, now=0)
-    assert speeds.of("node0", 0) == pytest.approx((1.0, 3.0), abs=0.02)
+    assert speeds.of("node0", 0) == pytest.approx((1.0, 3.0), rel=0.02)

@@ -70,6 +70,24 @@ def test_a_slow_machine_is_named_and_a_spare_takes_its_place(standing, has_spare
     assert [step.energy for step in steps_in(train(client, "b", len(energies)))] == energies
 
 
+def test_a_long_step_is_started_again_with_a_spare(standing):
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0, 1, 2)
+    client, problem = cluster.client, small_problem(23, 3000)
+    options = Options(ranks=2, min_ranks=2, threads=1)
+    events = client.train("a", *problem, ADAM, 1, "never", options)
+    seen = until(events, lambda event: said([event], "started"))
+    slow = client.status("a").ranks[-1]
+    with throttled(descendant(slow.pid), stop_s=0.05):
+        seen += list(events)
+    (message,) = said(seen, "set_aside")
+    assert message.startswith(slow.host) and "The step starts again" in message
+    (step,) = steps_in(seen)
+    (twin,) = steps_in(client.train("b", *problem, ADAM, 1, "never", options))
+    assert (step.energy, step.gradient_norm, step.retries) == (twin.energy, twin.gradient_norm, 0)
+    assert slow.host not in said(seen, "started")[-1]
+
+
 def test_short_stops_make_a_rank_slow_and_not_paused(standing):
     cluster = standing()
     cluster.start(0, 1)

@@ -1,151 +1,197 @@
-"""Naming slow machines from their ranks' reports, and deciding to go on without them."""
+"""Naming slow machines from their heartbeats, and deciding to go on without them."""
 
 import numpy as np
 import pytest
 
-from qshard.cluster.coordinator.pace import PaceMeter
-from qshard.cluster.coordinator.stragglers import Sample, StragglerDetector, Stragglers
-from qshard.rank.requests import Report
-
-GIGABYTE = 10**9
+from qshard.cluster.coordinator.stragglers import Replacement
+from tests.support.gauges import USUAL_BYTES_PER_S, Watch
 
 
-def sample(arithmetic_s, link_s=None, shares=None, counts=None, loads=None):
-    """`link_s[a, b]` is the time for a gigabyte from rank a to rank b. All wait for the last."""
-    ranks = len(arithmetic_s)
-    link_s = np.ones((ranks, ranks)) if link_s is None else link_s
-    step_s = max(arithmetic_s) + link_s.max()
-    counts = {f"n{index}": count for index, count in enumerate(counts or [1] * ranks)}
-    meter = PaceMeter(counts, shares or [1 / ranks] * ranks)
-    meter.add(
-        [
-            Report(
-                rank,
-                0,
-                {"forward": seconds, "exchange": step_s - seconds},
-                sending=np.array(
-                    [(b, GIGABYTE, 1e6 * link_s[rank, b]) for b in range(ranks) if b != rank], int
-                ).reshape(-1, 3),
-            )
-            for rank, seconds in enumerate(arithmetic_s)
-        ],
-        loads,
-    )
-    return Sample(meter.seconds, meter.paces())
+def computing(seconds, due_s=None, steps=10, watch=None, exchange_s=0):
+    """Steps in which each machine computes for so long, in short passes, and then all wait."""
+    seconds = np.array(seconds, float)
+    watch = watch or Watch(len(seconds), step_s=seconds.min() + exchange_s)
+    due_s = np.ones(len(seconds)) if due_s is None else np.array(due_s)
+    for _ in range(steps):
+        for second in range(int(np.ceil(seconds.max())) + exchange_s):
+            passes_s = np.clip(seconds - second, 0, 1)
+            watch.second(passes_s, due_s * passes_s / seconds)
+    return watch
 
 
-def verdicts(samples, detector=None):
-    return list(map((detector or StragglerDetector()).observe, samples))
+def sending(link_s, seconds=60, watch=None, **others):
+    """Remaps far shorter than a second. `link_s[a, b]` is the time that equal bytes take."""
+    watch, far = watch or Watch(len(link_s)), 1 - np.eye(len(link_s))
+    for _ in range(seconds):
+        watch.second(sent=1e7 * far, sending_s=far * link_s / link_s.max(), **others)
+    return watch
+
+
+def reasons(watch):
+    return {name: straggler.reason for name, (_, straggler) in watch.blamed.items()}
 
 
 @pytest.mark.parametrize("machines", [2, 3, 4, 64])
-def test_slow_arithmetic_is_named_in_the_third_step(machines):
-    *early, found = verdicts([sample([10] * (machines - 1) + [30])] * 3)
-    assert early == [None, None]
-    reason = "its arithmetic is 3.0 times slower than the others'"
-    assert found == Stragglers({f"n{machines - 1}": reason}, 31, 11)
+def test_slow_arithmetic_is_named_inside_the_first_step(machines):
+    watch = computing([10] * (machines - 1) + [40], steps=1)
+    name = f"n{machines - 1}"
+    assert reasons(watch) == {name: "its arithmetic is 4.0 times slower than the others'"}
+    assert watch.blamed[name][0] < 15
+
+
+def test_a_machine_is_judged_by_passes_that_take_minutes():
+    watch = Watch(4, step_s=600)
+    for second in range(1, 1200):
+        is_ending = np.array([second % 300 == 60] * 3 + [second % 300 == 0])
+        watch.second(is_ending * np.array([60, 60, 60, 300]), is_ending * 60)
+    assert watch.blamed.keys() == {"n3"} and watch.blamed["n3"][0] == 600
+    assert watch.blamed["n3"][1].delay == pytest.approx(0.8, abs=0.1)
 
 
 @pytest.mark.parametrize("machines", [3, 4, 64])
 @pytest.mark.parametrize("directions", ["out", "in", "in and out"])
 def test_a_slow_link_is_told_from_those_that_wait_for_it(machines, directions):
-    link_s = np.full((machines, machines), 10.0)
-    link_s[1, :] *= 3 if "out" in directions else 1
-    link_s[:, 1] *= 3 if "in" in directions else 1
+    link_s = np.ones((machines, machines))
+    link_s[1, :] *= 4 if "out" in directions else 1
+    link_s[:, 1] *= 4 if "in" in directions else 1
     np.fill_diagonal(link_s, 0)
-    found = verdicts([sample([5] * machines, link_s)] * 3)[-1]
-    assert found.reasons == {"n1": "its link is 3.0 times slower than the others'"}
-    assert (found.step_s, found.healthy_step_s) == pytest.approx((35, 15))
+    watch = sending(link_s)
+    assert reasons(watch) == {"n1": "its link is 4.0 times slower than the others'"}
+    assert watch.blamed["n1"][0] < watch.step_s
 
 
 def test_the_acknowledgements_of_quick_steps_accuse_no_link():
     """These are the times of three equal machines, in steps of 20 ms."""
     link_s = np.array([[0, 0.024, 0.024], [0.02, 0, 0.007], [0.02, 0.007, 0]])
-    assert not any(verdicts([sample([0.005] * 3, link_s)] * 30))
+    assert not sending(link_s, watch=Watch(3, step_s=0.02), requests=50).blamed
 
 
 @pytest.mark.parametrize("shares", [(3, 2, 2, 2), (1, 2, 2, 2)], ids=["late", "early"])
 def test_data_that_waits_for_a_larger_shard_accuses_no_link(shares):
-    arithmetic_s = 5.0 * np.array(shares)
-    link_s = 1 + np.maximum(0, arithmetic_s[None, :] - arithmetic_s[:, None])
-    assert not any(verdicts([sample(arithmetic_s.tolist(), link_s, shares)] * 30))
+    passes_s = 0.3 * np.array(shares)
+    link_s = 0.05 + np.maximum(0, passes_s[None, :] - passes_s[:, None])
+    assert not sending(link_s, passes_s=passes_s, due_s=passes_s).blamed
 
 
 def test_jobs_that_share_all_machines_excuse_none():
-    loads = dict.fromkeys(["n0", "n1", "n2"], 3)
-    assert verdicts([sample([10, 10, 30], loads=loads)] * 3)[-1].reasons.keys() == {"n2"}
+    assert computing([10, 10, 30], watch=Watch(3, loads=[3, 3, 3])).blamed.keys() == {"n2"}
 
 
 def test_a_machine_that_adds_nothing_is_not_named_beside_one_that_does():
-    link_s = np.full((4, 4), 10.0)
-    link_s[1, :] = link_s[:, 1] = 30
-    found = verdicts([sample([0.3, 0.3, 0.1, 0.1, 0.1], np.pad(link_s, (0, 1), "edge"))] * 3)[-1]
-    assert found.reasons == {"n1": "its link is 3.0 times slower than the others'"}
-
-
-@pytest.mark.parametrize(("hamiltonian_s", "slowness"), [(1, 1), (3, 3)])
-def test_a_machine_is_as_slow_as_its_best_phase(hamiltonian_s, slowness):
-    meter = PaceMeter({"n0": 1, "n1": 1, "n2": 1}, [1 / 3] * 3)
-    own = {"forward": 4, "hamiltonian": hamiltonian_s, "backward": 9}
-    others = {"forward": 1, "hamiltonian": 1, "backward": 2}
-    meter.add([Report(rank, 0, each) for rank, each in enumerate([own, others, others])])
-    assert meter.paces()["n0"].arithmetic_slowness == pytest.approx(slowness)
+    link_s = np.ones((5, 5))
+    link_s[1, :] = link_s[:, 1] = 4
+    watch = sending(link_s, passes_s=np.array([0.06, 0.06, 0.02, 0.02, 0.02]), due_s=0.02)
+    assert reasons(watch) == {"n1": "its link is 4.0 times slower than the others'"}
 
 
 def test_two_slow_machines_do_not_excuse_each_other():
-    assert verdicts([sample([10, 30, 10, 29])] * 3)[-1].reasons.keys() == {"n1", "n3"}
+    assert computing([10, 30, 10, 29]).blamed.keys() == {"n1", "n3"}
 
 
-def test_one_better_step_does_not_start_the_count_again():
-    assert verdicts([sample([10, 10, seconds]) for seconds in (30, 15, 30)])[-1]
+def test_one_better_second_does_not_start_the_count_again():
+    watch = Watch(3, step_s=1)
+    for slowness in 2.5, 2.5, 1, 2.5, 2.5, 2.5:
+        watch.second(np.array([0.4, 0.4, 0.4 * slowness]), 0.4)
+    assert watch.blamed.keys() == {"n2"}
 
 
 def test_a_smaller_slowness_needs_more_steps():
-    found = verdicts([sample([10, 10, 14])] * 12)
-    assert not any(found[:-1]) and found[-1].reasons.keys() == {"n2"}
+    watch = computing([10, 10, 14], steps=4)
+    assert not watch.blamed
+    assert computing([10, 10, 14], steps=2, watch=watch).blamed.keys() == {"n2"}
 
 
 @pytest.mark.parametrize(
-    "steps",
+    "watch",
     [
-        pytest.param([sample([10, 10, 30], shares=[0.2, 0.2, 0.6])], id="a larger share"),
-        pytest.param([sample([10, 10, 9], shares=[0.45, 0.45, 0.1])], id="holds nobody up"),
-        pytest.param([sample([10, 10, 20, 20], counts=[1, 1, 2])], id="more ranks"),
-        pytest.param([sample([10, 10, 30], loads={"n2": 3})], id="another job's ranks"),
-        pytest.param([sample([1, 1, 3], np.full((3, 3), 100))], id="a small part of the step"),
-        pytest.param([sample([10, 10, 30])] * 2 + [sample([10] * 3)], id="now and then"),
-        pytest.param([sample([1, 1], np.array([[0, 30], [10, 0]]))], id="either end of one link"),
+        pytest.param(lambda: computing([10, 10, 30], [1, 1, 3]), id="a larger share"),
+        pytest.param(lambda: computing([10, 10, 9], [4.5, 4.5, 1]), id="holds nobody up"),
+        pytest.param(lambda: computing([5, 5, 10], watch=Watch(3, 5, [1, 1, 2])), id="more ranks"),
+        pytest.param(lambda: computing([1, 1, 3], exchange_s=100), id="a small part of the step"),
+        pytest.param(lambda: sending(np.array([[0, 9.0], [1, 0]])), id="either end of one link"),
     ],
 )
-def test_nobody_is_named_for(steps):
-    assert not any(verdicts(steps * 30))
+def test_nobody_is_named_for(watch):
+    assert not watch().blamed
+
+
+def test_nobody_is_named_for_a_short_disturbance_of_a_long_step():
+    watch = Watch(4, step_s=600)
+    for second in range(1200):
+        watch.second(np.ones(4), np.array([1, 1, 1, 0.1 if second % 100 < 30 else 1]))
+    assert not watch.blamed
 
 
 @pytest.mark.parametrize("machines", [4, 16])
 def test_nobody_is_named_for_noise_or_congestion(machines):
-    rng = np.random.default_rng(machines)
-    steps = [
-        sample(
-            (rng.uniform(5, 30) * rng.lognormal(0, 0.2, machines)).tolist(),
-            rng.uniform(5, 100) * rng.lognormal(0, 0.3, (machines, machines)),
-        )
-        for _ in range(500)
-    ]
-    assert not any(verdicts(steps))
+    rng, watch = np.random.default_rng(machines), Watch(machines, step_s=1)
+    for _ in range(500):
+        passes_s = rng.uniform(0.05, 0.3) * rng.lognormal(0, 0.2, machines)
+        link_s = rng.lognormal(0, 0.3, (machines, machines))
+        sent = rng.uniform(1e6, 2e7) * (1 - np.eye(machines))
+        watch.second(passes_s, 0.1, sent, link_s * (sent > 0))
+    assert not watch.blamed and not watch.meter.slow_pairs
 
 
-@pytest.mark.parametrize(("next_s", "steps"), [(10, 3), (30, 12)])
-def test_a_replacement_that_gains_nothing_makes_the_next_one_wait(next_s, steps):
-    detector, slow = StragglerDetector(), sample([10, 10, 30])
-    detector.left_out(verdicts([slow] * 3, detector)[-1])
-    detector.begin_epoch()
-    assert not any(verdicts([sample([next_s] * 3)] * 3, detector))
-    assert [*map(bool, verdicts([slow] * steps, detector))] == [False] * (steps - 1) + [True]
+def ordinary_links(seed, machines=512):
+    """They range from 0.43 to 1.59 times the usual rate, and waver from second to second."""
+    rng = np.random.default_rng(seed)
+    rates = rng.lognormal(0, 0.25, machines).clip(0.43, 1.59)
+    return rates, lambda: rng.lognormal(0, 0.2, machines)
+
+
+def test_among_512_uneven_links_only_the_faulty_ones_are_named_inside_the_first_remap():
+    (rates, noise), watch = ordinary_links(0), Watch(512, step_s=200)
+    rates[[7, 300, 301]] = 0.1, 0.12, 0.15
+    seconds = watch.remap(rates, 2e6, noise=noise)
+    assert watch.blamed.keys() == {"n7", "n300", "n301"}
+    assert max(second for second, _ in watch.blamed.values()) < seconds
+
+
+def test_the_tail_of_an_ordinary_spread_is_not_named():
+    (rates, noise), watch = ordinary_links(1), Watch(512, step_s=30)
+    for _ in range(4):
+        watch.remap(rates, 2e6, noise=noise)
+    assert not watch.blamed and not watch.meter.slow_pairs
+
+
+def test_a_machine_that_is_due_to_send_or_receive_far_more_is_not_named():
+    watch, rates = Watch(64, step_s=10), np.ones(64)
+    from_one = np.zeros((64, 64))
+    from_one[0] = 2e7
+    for pair_bytes in (from_one, 2e6, 2e6 + from_one + from_one.T, from_one.T) * 3:
+        watch.remap(rates, pair_bytes)
+    assert not watch.blamed
+
+
+def test_a_slow_pair_is_named_and_neither_of_its_machines():
+    watch, pair_rates = Watch(16, step_s=10), np.full((16, 16), np.inf)
+    pair_rates[3, 9] = pair_rates[9, 3] = USUAL_BYTES_PER_S / 80
+    for _ in range(3):
+        watch.remap(np.ones(16), 2e7, pair_rates)
+    assert watch.meter.slow_pairs.keys() == {(3, 9)} and not watch.blamed
+    watch.remap(np.ones(16), 2e7)
+    assert not watch.meter.slow_pairs
 
 
 @pytest.mark.parametrize(
     ("ranks_left", "steps_left", "pays"),
     [(1, 100, True), (1, 1, False), (63 / 64, 100, True), (1 / 2, 100, False), (0, 100, False)],
 )
-def test_when_it_pays(ranks_left, steps_left, pays):
-    assert Stragglers({}, 50, 20).is_worth_leaving_out(ranks_left, steps_left, 30) == pays
+def test_when_it_pays_after_the_step(ranks_left, steps_left, pays):
+    assert Replacement.of(20, [0.6], 1, ranks_left, 30).pays_after_the_step(steps_left) == pays
+
+
+@pytest.mark.parametrize(
+    ("delays", "share_done", "steps_left", "pays"),
+    [
+        pytest.param([0.8], 0.1, 9, True, id="early"),
+        pytest.param([0.8], 0.8, 9, False, id="late"),
+        pytest.param([0.8], 0.7, 9, True, id="a spare is due anyway"),
+        pytest.param([0.8], 0.7, 0, False, id="the spare would serve only this step"),
+        pytest.param([0.8, 0.79], 0.1, 9, False, id="another as slow would stay"),
+    ],
+)
+def test_when_it_pays_to_start_the_step_again(delays, share_done, steps_left, pays):
+    replacement = Replacement.of(600, delays, 1, 1, launch_s=20)
+    assert replacement.pays_at_once(share_done, steps_left, is_first=False) == pays

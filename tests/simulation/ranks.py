@@ -158,7 +158,7 @@ class StandInJobServer(JobServerMonitor):
 
     def _placed(self, order):
         ranks, rank_bytes = order.ranks, _rank_bytes(self._problem)
-        shape, shares = Shape(_QUBITS, True, 3), (1.0,) * ranks
+        shape = Shape(_QUBITS, True, 3)
         sizes = rank_bytes, 1, 1
         return orders.Placed(
             order.ticket,
@@ -170,7 +170,6 @@ class StandInJobServer(JobServerMonitor):
             (1,),
             1 / ranks,
             1 / ranks,
-            shares,
         )
 
     def _start(self, launch):

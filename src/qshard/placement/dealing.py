@@ -118,16 +118,6 @@ def shard_costs(shape: Shape) -> tuple[float, ...]:
     return tuple((a / all_sizes + b / all_pairs) / 2 for a, b in zip(sizes, pairs, strict=True))
 
 
-def work_shares(shape: Shape, ownership: Ownership) -> tuple[float, ...]:
-    """Each rank's share of a step's arithmetic, for a state of either storage."""
-    shards = [ownership.shards_of(rank) for rank in range(ownership.ranks)]
-    if not (stored := ownership.sector):
-        return tuple(len(each) / ownership.shards for each in shards)
-    shape = split(shape, stored.global_row_bits, stored.global_column_bits)
-    costs = dict(zip(_format_of(shape).prefixes, shard_costs(shape), strict=True))
-    return tuple(sum(costs[stored.prefixes[shard]] for shard in each) for each in shards)
-
-
 _format_of = lru_cache(64)(SectorFormat.of)
 
 

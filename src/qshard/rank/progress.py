@@ -7,19 +7,21 @@ Then 3 + 6 s of computing are left. If 2 of 10 GB have taken 20 s, 80 s of excha
 """
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from functools import cached_property
 from itertools import pairwise
 from typing import NamedTuple
 
 from qshard.optimizers.settings import needs_gradient
-from qshard.placement.moves import Remap
+from qshard.placement.moves import PassRange, Remap
 from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
 from qshard.progress import Progress
 from qshard.rank.program import Program
 from qshard.rank.queries import DensityMatrices, Expectations
 from qshard.rank.requests import Evaluate, Prepare, Request, Step
+from qshard.state.slices import Slice
 
 PHASES = "forward", "save", "hamiltonian", "backward", "observables", "density matrices"
 """As users are told."""
@@ -59,6 +61,9 @@ class Timeline:
         self.entered: tuple[tuple[str, Usage], ...] = ()
         self.phase_s: float | None = None
         """How long the last of them will compute, if its own pace shows that."""
+        self.requests = 0
+        self.passes: dict[tuple[str, PassRange], tuple[float, float]] = {}
+        """Over all requests: how often each range of a phase has run, and its computing time."""
 
     def now(self) -> Usage:
         exchange_s, bytes_sent = self._exchanged()
@@ -66,6 +71,13 @@ class Timeline:
 
     def enter(self, phase: str) -> None:
         self.entered, self.phase_s = (*self.entered, (phase, self.now())), None
+
+    @contextmanager
+    def computing(self, phase: str, run: PassRange, part: Slice) -> Iterator[None]:
+        began_s = self.now().compute_s
+        yield
+        times, seconds = self.passes.get((phase, run), (0.0, 0.0))
+        self.passes[phase, run] = times + 0.5**part.bits, seconds + self.now().compute_s - began_s
 
     def mark(self, share: float) -> None:
         """So much of the current phase is done."""
@@ -84,6 +96,7 @@ class ProgressEstimator:
 
     def begin(self, request: Request) -> None:
         self._timeline.entered, self._share, self._request = (), 0.0, request
+        self._timeline.requests += 1
 
     def end(self) -> None:
         request, self._request = self._request, None

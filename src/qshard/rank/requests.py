@@ -114,5 +114,3 @@ class Report(Struct, frozen=True):
     optimizer: OptimizerState | None = None
     """This rank's block after the update. `even_bounds` gives the blocks."""
     outcome: Outcome | None = None
-    sending: Ints | None = None
-    """Over TCP. A row for each peer: its rank, the bytes, and the microseconds that they took."""

@@ -218,7 +218,8 @@ class LocalState:
                     self._run_passes(phase, first, last := min(first + length, stop), part)
                     self.timeline.mark(last / count)
             case PassRange(start, stop):
-                self._run_passes(phase, start, stop, part)
+                with self.timeline.computing(phase, action, part):
+                    self._run_passes(phase, start, stop, part)
 
     def _run_passes(self, phase: str, start: int, stop: int, part: Slice) -> None:
         sweep = self.program.sweeps[phase]

@@ -73,7 +73,6 @@ class Worker:
             shards=self._shards,
             optimizer=as_reported(block, self._mesh.rank) if block else None,
             outcome=outcome if self._mesh.rank == 0 else None,
-            sending=self._mesh.links.lap() if self._mesh.links else None,
         )
 
     def _step(self, request: Step) -> Outcome:

@@ -4,7 +4,7 @@ import socket
 import struct
 from typing import NamedTuple
 
-_FIELDS = struct.Struct("=52xI12xI48xQ40xQQ")
+_FIELDS = struct.Struct("=52xI12xI48xQQ32xQQ")
 
 
 class TcpInfo(NamedTuple):
@@ -12,6 +12,7 @@ class TcpInfo(NamedTuple):
     """Since data last arrived, whether or not the process has read it."""
     round_trip_us: int
     bytes_acknowledged: int
+    bytes_received: int
     busy_us: int
     """For how long there has been data to deliver, in all."""
     receiver_limited_us: int

@@ -16,7 +16,7 @@ from qshard.cluster.coordinator.failure import DigestMismatchError, Failure
 from qshard.cluster.coordinator.job import Job, Reason
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
-from qshard.cluster.coordinator.rank_group import RankGroup, RestartOnMoreRanks, listing
+from qshard.cluster.coordinator.rank_group import RankGroup, RestartOnOtherRanks, listing
 from qshard.cluster.coordinator.reservation import Reservation
 from qshard.cluster.coordinator.scale_up import ScaleUpPolicy
 from qshard.cluster.coordinator.sizing import Sizer
@@ -79,7 +79,9 @@ class JobRunner:
         self._quarantined_at_launch: set[str] = set()
         self._scale_up = ScaleUpPolicy("")
         self._allocator = shared.allocator
-        self._stragglers = StragglerPolicy(shared.health, shared.allocator, self._ranks_without)
+        self._stragglers = StragglerPolicy(
+            shared.health, shared.allocator, self._ranks_without, self._timeouts.heartbeat_s
+        )
 
     @property
     def has_usable_ranks(self) -> bool:
@@ -101,6 +103,7 @@ class JobRunner:
                         announcing.cancel()
                 assert self.group
                 has_ranks, job.state = True, "running"
+                self.group.should_restart = partial(self._should_restart, job)
                 self.group.patience = 1 << min(job.causes.count("stall"), 4)
                 reason = await job.work(self.group, partial(self._reason_to_leave, job))
                 if reason is Reason.DONE:
@@ -109,7 +112,7 @@ class JobRunner:
                 log.info("%s ends its ranks: %s", job.run, reason.value)
                 self.halt()
                 await self.reservation.make_room(job)
-            except RestartOnMoreRanks:
+            except RestartOnOtherRanks:
                 self.halt()
             except AttemptError as error:
                 if isinstance(error, Failure) and error.cause == "defect" and not has_ranks:
@@ -156,11 +159,13 @@ class JobRunner:
         return self._scale_up.is_due(self._possible_ranks(job, set()), gather_s, clock.now())
 
     def _should_restart(self, job: Job) -> bool:
-        """Whether so many more ranks have come that starting this step again would be quicker.
+        """Whether this step would end sooner on more ranks that have come, or without slow ones.
 
         No work is given up for a machine whose quarantine has merely ended.
         """
         assert self.group
+        if self._stragglers.should_restart(job, self.group):
+            return True
         possible = self._possible_ranks(job, self._quarantined_at_launch)
         return possible > self.group.ranks and self._scale_up.is_urgent(possible, self.group.work_s)
 
@@ -240,7 +245,7 @@ class JobRunner:
         job.most_wanted = max(job.most_wanted, roster.most_ranks)
         self._room_at_launch = (self.group.ranks, 0) if roster.may_grow else None
         self._scale_up.launched(self.group.ranks, roster.placed.cost, now, now)
-        self._stragglers.launched(0.0)
+        self._stragglers.launched(list(counts), 0.0)
         if kept.steps[0].step > job.step:  # The last leader recorded nothing of this launch.
             if roster.notice:
                 job.announce(*roster.notice)
@@ -259,7 +264,6 @@ class JobRunner:
         in_order = {m: counts[m] for m in self._membership.machines.values() if m in counts}
         group = RankGroup(self.key, in_order, found.placed, self._membership, self._timeouts)
         self.group, self._is_outdated = group, False
-        group.should_restart = partial(self._should_restart, job)
         ranks = group.ranks
         may_grow = found.offered < 2 * ranks if found.is_enough else found.offered == ranks
         may_grow &= ranks != options.ranks
@@ -278,7 +282,7 @@ class JobRunner:
         if is_trial:
             await self._sizer.speeds.measure(job, group)
             return False
-        self._stragglers.launched(clock.now() - began_at)
+        self._stragglers.launched(list(in_order), clock.now() - began_at)
         if self._scale_up.plan_hash != job.load.plan_hash:
             self._scale_up = ScaleUpPolicy(job.load.plan_hash)
         self._scale_up.launched(ranks, group.placed.cost, began_at, clock.now())

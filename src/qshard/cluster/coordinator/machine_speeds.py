@@ -10,6 +10,8 @@ _HALF_LIFE_S = 2 * 3600.0
 """Of a figure's logarithm. A machine that was five times slow counts as usual after ten hours."""
 _AVERAGED_S = 300.0
 """A figure is the mean of about so many of the latest seconds of measurement."""
+_PRESUMED_S = 5.0
+"""A new machine counts as measured at the usual speed for so long, so one sample decides little."""
 _MOST_STORED = 128
 """The lease is written at every heartbeat, so it holds only those furthest from the usual."""
 
@@ -24,12 +26,12 @@ class StoredSpeed(Struct, frozen=True, array_like=True):
 
 class _Figure(NamedTuple):
     log_slowness: float = 0.0
-    measured_s: float = 0.0
+    measured_s: float = _PRESUMED_S
     at: float = 0.0
 
     def faded(self, now: float) -> "_Figure":
         left = 0.5 ** (max(0.0, now - self.at) / _HALF_LIFE_S)
-        return _Figure(left * self.log_slowness, left * self.measured_s, now)
+        return _Figure(left * self.log_slowness, max(left * self.measured_s, _PRESUMED_S), now)
 
     def with_sample(self, slowness: float, seconds: float, now: float) -> "_Figure":
         old = self.faded(now)
@@ -69,6 +71,15 @@ class MachineSpeeds:
             old[1].with_sample(link, seconds, now),
         )
 
+    def found_slow(self, name: str, is_link: bool, slowness: float, now: float) -> None:
+        """It has turned so slow, whatever it was before."""
+        cores, link = self._figures.get(name, (_Figure(), _Figure()))
+        figure = _Figure(math.log(slowness), at=now)
+        self._figures[name] = (cores, figure) if is_link else (figure, link)
+
+    def slower_than(self, slowness: float, now: float) -> set[str]:
+        return {name for name in self._figures if self.slowness(name, now) > slowness}
+
     def forget(self, name: str) -> None:
         self._figures.pop(name, None)
 
@@ -81,4 +92,5 @@ class MachineSpeeds:
 
     def inherit(self, stored: Iterable[StoredSpeed], now: float) -> None:
         for each in stored:
-            self.record(each.name, each.arithmetic / 100, each.link / 100, _AVERAGED_S / 10, now)
+            cores, link = (_Figure(math.log(p / 100), at=now) for p in (each.arithmetic, each.link))
+            self._figures[each.name] = cores, link

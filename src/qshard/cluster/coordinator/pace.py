@@ -1,135 +1,144 @@
-"""How quickly each machine computes and sends, compared with the others. Pure."""
+"""How quickly each machine computes and sends, compared with the others, from heartbeats. Pure."""
 
-from collections.abc import Mapping, Sequence
+import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Floats
-from qshard.rank.requests import Report
+from qshard.cluster.protocol.gauge import STEPS_PER_DOUBLING, Gauge, Totals
 
-_ARITHMETIC_PHASES = "forward", "hamiltonian", "backward"
-_LEAST_PHASE = 0.05
-"""A phase with a smaller share of the arithmetic is too short to compare."""
-_FEWEST_BYTES = 1 << 20
-"""Less traffic than this measures latency, not a link's rate."""
+_LEAST_BUSY_S = 0.02
+"""In a sample."""
 _LEAST_TRANSFER_S = 0.1
 """In a request. Below this, the time is mostly that of delayed acknowledgements, 40 ms each."""
 _SKEW_WITHIN_PHASES = 0.1
 """Of the arithmetic: how far apart even equal machines reach their exchanges."""
 _MOST_SKEW = 0.2
 """Of the time in exchange. With less, skew cannot make one direction of a link look slow."""
+_EXPLAINS_ITS_LINKS = 2.0
+"""A machine whose links are this slow says nothing about those at their other ends."""
+_SLOW_PAIR, _SLOW_PAIR_SAMPLES = 4.0, 8
+"""A pair is slow if its link is so much slower than either end's others, so often in a row."""
 
 
-class Pace(NamedTuple):
-    """Of one machine. A *slowness* is its time for the same work, where the others take 1."""
+class Sample(NamedTuple):
+    """About a second of a job. Columns are machines, and two rows are arithmetic and link."""
 
-    arithmetic_slowness: float
-    link_slowness: float
-    """1 if there is too little traffic to tell, or there are only two machines."""
-    arithmetic_s: float
-    """Of its slowest rank, in one request."""
-    transfer_s: float
-    """At most this much of a request waited for its link."""
+    seconds: Floats
+    slowness: Floats
+    """A machine's time for the same work, where the others take 1. NaN where it did not show."""
+    busy_s: Floats
+    """In passes that have ended, and waiting for its link at most."""
 
 
 class PaceMeter:
-    """Adds up the reports of some requests.
+    """Turns the gauges of one rank group into samples.
 
-    `counts` gives each machine's ranks in order, and `shares` each rank's share of the arithmetic.
+    Each machine is compared with the latest that the others showed, since they are idle while
+    they wait for a slow one. A gauge that comes after more than `longest_gap_s` is no sample.
     """
 
-    def __init__(self, counts: Mapping[str, int], shares: Sequence[float]) -> None:
-        self.requests = 0
-        self._names, self._counts = list(counts), np.array(list(counts.values()))
-        self._machine_of = np.repeat(np.arange(len(counts)), self._counts)
-        self._firsts = np.cumsum(self._counts) - self._counts
-        self._shares = np.array(shares)
-        self._seconds = np.zeros((len(shares), 3))
-        """For each rank: arithmetic, exchange and all phases."""
-        self._phase_seconds = np.zeros((len(shares), len(_ARITHMETIC_PHASES)))
-        self._loads = self._counts
-        self._traffic = np.zeros((2, len(counts), 2))
-        """From and to each machine: bytes, and microseconds of sending."""
+    def __init__(self, machines: int, longest_gap_s: float) -> None:
+        self._longest_gap_s = longest_gap_s
+        self._totals = np.zeros((machines, len(Totals._fields)))
+        self._usual_passes = np.full(machines, np.nan)
+        self._usual_links = np.full((2, 2, machines), np.nan)
+        """Outwards and inwards: the time for a byte on one connection, and all bytes a second."""
+        self._pair_samples = np.zeros((machines, machines), np.uint8)
+        self._pair_slowness: dict[tuple[int, int], float] = {}
 
     @property
-    def seconds(self) -> float:
-        """Of all the requests."""
-        return float(self._seconds[:, 2].max())
+    def slow_pairs(self) -> dict[tuple[int, int], float]:
+        """Two machines whose link to each other is slow though their others are not."""
+        pairs = self._pair_slowness.items()
+        return {pair: each for pair, each in pairs if self._pair_samples[pair]}
 
-    def add(self, reports: Sequence[Report], loads: Mapping[str, int] | None = None) -> None:
-        """`loads` counts the ranks of all jobs on each machine, if there are other jobs."""
-        self.requests += 1
-        if loads:
-            self._loads = np.maximum(self._loads, [loads.get(name, 0) for name in self._names])
-        phases = [[each.seconds.get(name, 0.0) for name in _ARITHMETIC_PHASES] for each in reports]
-        self._phase_seconds += phases
-        self._seconds += [
-            (sum(own), report.seconds.get("exchange", 0.0), sum(report.seconds.values()))
-            for own, report in zip(phases, reports, strict=True)
-        ]
-        for report in reports:
-            if report.sending is not None:
-                sender, receivers = (
-                    self._machine_of[r] for r in (report.rank, report.sending[:, 0])
-                )
-                is_far = receivers != sender
-                self._traffic[0, sender] += report.sending[is_far, 1:].sum(axis=0)
-                np.add.at(self._traffic[1], receivers[is_far], report.sending[is_far, 1:])
-
-    def paces(self) -> dict[str, Pace]:
-        arithmetic_s, exchange_s, _ = np.maximum.reduceat(self._seconds, self._firsts).T
+    def sample(self, gauges: Sequence[Gauge | None], loads: Floats) -> Sample:
+        """`loads` counts the ranks of all jobs on each machine."""
+        before, self._totals = self._totals, self._totals.copy()
+        times = np.zeros(self._pair_samples.shape, np.uint8)
+        for index, gauge in enumerate(gauges):
+            if gauge and gauge.totals.age_s > before[index, 0]:
+                self._totals[index] = gauge.totals
+                times[index] = np.frombuffer(gauge.link_times, np.uint8)
+        added = self._totals - before
+        is_stale = added[:, 0] > self._longest_gap_s
+        added[is_stale], times[is_stale] = 0, 0
+        seconds, requests, passes_s, due_s, exchange_s, sending_s, *moved = added.T
         # Ranks share a machine's cores and link, so more of them excuse a longer time.
-        crowding = np.maximum(1.0, self._loads / _median_of_others(self._loads.astype(float)))
-        arithmetic = self._arithmetic_slowness() / crowding
-        sending_s = self._traffic[:, :, 1].max(axis=0) / 1e6
+        crowding = np.maximum(1.0, loads / median_of_others(loads))
+        arithmetic = self._arithmetic(passes_s, due_s) / crowding
         transfer_s = np.minimum(exchange_s, sending_s)
-        skew_s = abs(arithmetic_s - _median_of_others(arithmetic_s))
-        is_skewed = skew_s + _SKEW_WITHIN_PHASES * arithmetic_s > _MOST_SKEW * exchange_s
+        out, in_ = self._links(times, _ratio(np.array(moved), seconds), crowding)
         # Data waits for a machine that is late, so its link looks slow inwards and quick outwards.
         # An early machine's looks the reverse. Only a slow link is slow both ways.
-        both_ways = self._link_slowness()
-        link = np.where(is_skewed, both_ways.min(axis=0), both_ways.max(axis=0)) / crowding
-        link[transfer_s < _LEAST_TRANSFER_S * self.requests] = 1.0
-        columns = arithmetic, link, arithmetic_s / self.requests, transfer_s / self.requests
-        rows = np.column_stack(columns).tolist()
-        return {name: Pace(*row) for name, row in zip(self._names, rows, strict=True)}
+        waiting = _ratio(exchange_s, seconds)
+        skew = abs(waiting - median_of_others(waiting)) + _SKEW_WITHIN_PHASES * (1 - waiting)
+        link = np.where(skew <= _MOST_SKEW * waiting, np.fmax(out, in_), np.minimum(out, in_))
+        link[transfer_s < np.maximum(_LEAST_BUSY_S, _LEAST_TRANSFER_S * (requests - 1))] = np.nan
+        return Sample(seconds, np.array([arithmetic, link]), np.array([passes_s, transfer_s]))
 
-    def _arithmetic_slowness(self) -> Floats:
-        """That of its best phase. A slow machine is slow in all, and uneven work seldom is.
+    def _arithmetic(self, passes_s: Floats, due_s: Floats) -> Floats:
+        per_due = _ratio(passes_s, due_s)
+        np.copyto(self._usual_passes, per_due, where=per_due > 0)
+        per_due[passes_s < _LEAST_BUSY_S] = np.nan
+        return per_due / median_of_others(self._usual_passes)
 
-        For example, passes skip shards that are still zero, so rank 0's forward phase is long.
-        """
-        seconds = np.add.reduceat(self._phase_seconds, self._firsts)
-        per_share = seconds / np.add.reduceat(self._shares, self._firsts)[:, None]
-        usual = np.median(per_share, axis=0)
-        phases = per_share.T[usual >= _LEAST_PHASE * usual.sum()]
-        best: Floats = np.min([_ratio(each, _median_of_others(each)) for each in phases], axis=0)
-        return best
+    def _links(self, times: NDArray[np.uint8], bytes_per_s: Floats, crowding: Floats) -> Floats:
+        """A row for each direction. A machine is as slow as most of its links, of two at least."""
+        slowness = np.empty_like(bytes_per_s)
+        for way, own in enumerate((times, times.T)):
+            usual, middle = self._usual_links[way], _middle_times(own)
+            latest = np.where(np.isnan(middle), usual[0], middle)
+            is_slow = middle > _EXPLAINS_ITS_LINKS * median_of_others(latest)
+            if is_slow.any():
+                middle = np.where(is_slow, _middle_times(own * ~is_slow), middle)
+            np.copyto(usual, [middle, bytes_per_s[way]], where=~np.isnan(middle))
+            # One that had more to move divided its link among more connections.
+            load = np.fmax(crowding, _ratio(bytes_per_s[way], median_of_others(usual[1])))
+            slowness[way] = middle / median_of_others(usual[0]) / load
+        self._count_slow_pairs(times)
+        return slowness
 
-    def _link_slowness(self) -> Floats:
-        """A link is slow for both its ends, so compare a machine's links with those that avoid it.
+    def _count_slow_pairs(self, times: NDArray[np.uint8]) -> None:
+        senders, receivers = np.nonzero(times)
+        outwards, inwards = self._usual_links[:, 0]
+        usual = np.maximum(outwards[senders], inwards[receivers])
+        slowness = np.exp2(times[senders, receivers] / STEPS_PER_DOUBLING) / usual
+        counts = np.minimum(self._pair_samples[senders, receivers] + 1, _SLOW_PAIR_SAMPLES)
+        self._pair_samples[senders, receivers] = counts = counts * (slowness >= _SLOW_PAIR)
+        for at in np.flatnonzero(counts == _SLOW_PAIR_SAMPLES):
+            pair = int(senders[at]), int(receivers[at])
+            if self._pair_samples[pair[::-1]] == _SLOW_PAIR_SAMPLES and pair[0] < pair[1]:
+                self._pair_slowness[pair] = float(slowness[at])
 
-        There is a row for each direction.
-        """
-        own = self._traffic
-        avoiding = own[0].sum(axis=0) - own.sum(axis=0)
-        slowness = _ratio(own[..., 1] * avoiding[:, 0], own[..., 0] * avoiding[:, 1])
-        is_measured = np.minimum(own[..., 0], avoiding[:, 0]) >= _FEWEST_BYTES
-        return np.where(is_measured, slowness, 1.0)
+
+def _middle_times(times: NDArray[np.uint8]) -> Floats:
+    """The median of each row's timed links. Of two in the middle it takes the quicker."""
+    counts = np.count_nonzero(times, axis=1)
+    places = np.minimum(len(times) - counts + (counts - 1) // 2, len(times) - 1)
+    middle = np.sort(times, kind="stable")[np.arange(len(times)), places]
+    return np.where(counts >= 2, np.exp2(middle / STEPS_PER_DOUBLING), np.nan)
 
 
 def _ratio(values: Floats, references: Floats) -> Floats:
-    """1 where either is 0, so that a slowness is never 0."""
-    is_known = (values > 0) & (references > 0)
-    ratios: Floats = np.divide(values, references, out=np.ones_like(values), where=is_known)
+    """NaN where the reference is 0."""
+    unknown = np.full(values.shape, np.nan)
+    ratios: Floats = np.divide(values, references, out=unknown, where=references > 0)
     return ratios
 
 
-def _median_of_others(values: Floats) -> Floats:
-    """For each value. Of two in the middle it takes the larger, which accuses fewer machines."""
-    if len(values) == 1:
-        return values
-    lower, upper = np.sort(values)[(len(values) - 1) // 2 :][:2]
+def median_of_others(values: Floats) -> Floats:
+    """For each value. Of two in the middle it takes the larger, which accuses fewer machines.
+
+    NaN stands for an unknown value, and is the answer unless most are known.
+    """
+    known = np.sort(values[~np.isnan(values)])
+    if 2 * len(known) <= len(values) or len(known) < 2:
+        return np.full(len(values), math.nan)
+    lower, upper = known[(len(known) - 1) // 2 :][:2]
     medians: Floats = np.where(values <= lower, upper, lower)
     return medians

@@ -28,8 +28,8 @@ _BUSY_PATIENCE = 40
 """Ranks that compute without making progress get this many times longer than idle ones."""
 
 
-class RestartOnMoreRanks(Exception):
-    """So many machines have come that starting again is quicker than finishing."""
+class RestartOnOtherRanks(Exception):
+    """Starting again on more machines, or without a slow one, is quicker than finishing."""
 
 
 @dataclass(frozen=True)
@@ -75,7 +75,6 @@ class RankGroup:
         """From the start of the request that was last waited for to its last progress."""
         self.worked_at = clock.now()
         """No machine of the group had failed by then."""
-        self.last_reports: list[Report] = []
         self.should_restart: Callable[[], bool] = lambda: False
         self._membership, self._timeouts = membership, timeouts
         self._machines = list(counts)
@@ -179,10 +178,9 @@ class RankGroup:
             if stalled_s >= limit_s and clock.now() - advanced_at >= patience_s:
                 raise self._stall(round_, patience_s)
             if self.should_restart():
-                raise RestartOnMoreRanks
+                raise RestartOnOtherRanks
         self.worked_s = self.worked_s if round_.failures else self.work_s
-        self.last_reports = [one for each in await self._answers(round_) for one in each.reports]
-        return Reports(self.last_reports)
+        return Reports([one for each in await self._answers(round_) for one in each.reports])
 
     async def ask(self, request: Request) -> Reports:
         return await self.finish(self.begin(request))

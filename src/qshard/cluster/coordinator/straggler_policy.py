@@ -1,22 +1,41 @@
-"""Watching a job's steps for slow machines, naming them, and setting them aside when that pays."""
+"""Watching a job's heartbeats for slow machines, naming them, and replacing them when that pays."""
 
 import math
 from collections import Counter
-from collections.abc import Callable, Set
+from collections.abc import Callable, Sequence, Set
+from typing import NamedTuple
+
+import numpy as np
 
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.claim import ClaimState
 from qshard.cluster.coordinator.job import Job
+from qshard.cluster.coordinator.membership import Machine
 from qshard.cluster.coordinator.node_health import NodeHealth
-from qshard.cluster.coordinator.pace import PaceMeter
+from qshard.cluster.coordinator.pace import PaceMeter, Sample
 from qshard.cluster.coordinator.rank_group import RankGroup
-from qshard.cluster.coordinator.stragglers import Sample, StragglerDetector, Stragglers
+from qshard.cluster.coordinator.stragglers import Replacement, Straggler, StragglerDetector
+from qshard.cluster.protocol.gauge import SAMPLE_S, Gauge
 from qshard.wire import clock
 
-_SAMPLE_S = 1.0
-"""Shorter steps are added up, since one of them says more about the scheduler than the machine."""
+_LONGEST_GAP = 5
+"""In samples or heartbeats."""
 _QUARANTINE_STEPS = 100
-"""Trying a slow machine again costs about ten steps, so it is left out for many more."""
+"""Trying a slow machine again costs about a step, so it is left out for many more."""
+_MOST_RESTARTS = 2
+"""Of one step."""
+_CAUTION_HALF_LIFE = 20
+"""In steps. Each replacement doubles the evidence that the next one needs."""
+_MOST_NAMED_PAIRS = 8
+
+
+class _Verdict(NamedTuple):
+    """`left_out` are the stragglers that the `replacement` goes on without."""
+
+    slow: list[Straggler]
+    left_out: list[Straggler]
+    replacement: Replacement
+    healthy_s: float
 
 
 class StragglerPolicy:
@@ -27,56 +46,116 @@ class StragglerPolicy:
         health: NodeHealth,
         allocator: Allocator,
         possible_ranks: Callable[[Job, Set[str]], int],
+        heartbeat_s: float,
     ) -> None:
         self._health, self._allocator, self._possible_ranks = health, allocator, possible_ranks
-        self._detector = StragglerDetector()
-        self._meter: PaceMeter | None = None
+        self._longest_gap_s = _LONGEST_GAP * max(SAMPLE_S, heartbeat_s)
         self._named: set[str] = set()
-        self._requests = 0
-        self._launch_s = 0.0
+        self._named_pairs: set[tuple[str, str]] = set()
+        self._requests = self._restarts = 0
+        self._caution = 1.0
+        self._healthy_s: float | None = None
+        """What the last request would have taken without stragglers."""
+        self.launched([], 0.0)
 
-    def launched(self, launch_s: float) -> None:
-        self._detector.begin_epoch()
-        self._meter, self._launch_s = None, launch_s
+    def launched(self, machines: Sequence[Machine], launch_s: float) -> None:
+        self._names, self._launch_s = [machine.name for machine in machines], launch_s
+        self._meter = PaceMeter(len(machines), self._longest_gap_s)
+        self._detector, self._sampled_at = StragglerDetector(self._names), clock.now()
+        self._suspects: list[Straggler] = []
+
+    def should_restart(self, job: Job, group: RankGroup) -> bool:
+        """Call at every heartbeat of a request. True if it has machines that are now set aside."""
+        if not self._look(job, group) or not self._suspects:
+            return False
+        done_s = group.work_s - self._suspects[0].lost_s(group.work_s)
+        healthy_s = self._healthy_s or self._projected_s(job, group) * done_s / group.work_s
+        if not (verdict := self._judge(job, group, max(healthy_s, done_s))):
+            return False
+        steps_left, plan = self._steps_left(job), verdict.replacement
+        is_first = job.is_request or not job.step
+        pays = plan.pays_at_once(done_s / verdict.healthy_s, steps_left, is_first)
+        pays &= self._restarts < _MOST_RESTARTS
+        self._name(job, verdict, pays or plan.pays_after_the_step(steps_left))
+        if pays:
+            self._restarts += 1
+            self._set_aside(job, verdict, ". The step starts again, which ends it sooner")
+        return pays
 
     def should_move(self, job: Job, group: RankGroup) -> bool:
         """Call after each request. True if the group has machines that are now set aside."""
-        self._requests += 1
-        if len(group.counts) < 2 or (sample := self._sample(group)) is None:
+        self._requests, self._restarts = self._requests + 1, 0
+        self._caution **= 0.5 ** (1 / _CAUTION_HALF_LIFE)
+        is_new = self._look(job, group)
+        lost_s = self._suspects[0].lost_s(group.worked_s) if self._suspects else 0.0
+        self._healthy_s = group.worked_s - lost_s
+        if not (is_new or group.worked_s >= SAMPLE_S):
             return False
-        found = self._detector.observe(sample)
-        for name, (cores, link, *_) in sample.paces.items():
-            link = math.nan if link == 1 else link
-            self._health.speeds.record(name, cores, link, sample.step_s, clock.now())
-        self._health.held_up(job.key, found.reasons if found else {})
-        if found is None:
+        if not (verdict := self._judge(job, group, self._healthy_s)):
             return False
-        slow = found.reasons.keys()
-        # A client that sends requests is expected to send as many again.
-        steps_left = self._requests if job.is_request else job.steps_left
-        ranks_left = self._possible_ranks(job, slow) / group.ranks
-        pays = found.is_worth_leaving_out(ranks_left, steps_left, self._launch_s)
-        self._name(job, found, pays)
+        pays = verdict.replacement.pays_after_the_step(self._steps_left(job))
+        self._name(job, verdict, pays)
         if pays:
-            self._detector.left_out(found)
-            least_s, now = _QUARANTINE_STEPS * found.healthy_step_s, clock.now()
-            for name in sorted(slow):
-                job.announce(
-                    "set_aside", self._health.slowed(name, found.reasons[name], least_s, now)
-                )
-            self._named -= slow
+            self._set_aside(job, verdict)
         return pays
 
-    def _sample(self, group: RankGroup) -> Sample | None:
-        if self._meter is None:
-            counts = {machine.name: count for machine, count in group.counts.items()}
-            self._meter = PaceMeter(counts, group.placed.shares)
-        meter = self._meter
-        meter.add(group.last_reports, self._loads())
-        if meter.seconds < _SAMPLE_S:
+    def _steps_left(self, job: Job) -> int:
+        """A client that sends requests is expected to send as many again."""
+        return self._requests if job.is_request else job.steps_left
+
+    def _projected_s(self, job: Job, group: RankGroup) -> float:
+        """The request's whole time at its pace so far. Infinite if rank 0 has no estimate."""
+        activity = next(iter(group.counts)).heartbeat.jobs.get(job.key)
+        left_s = activity.progress.left_s if activity and activity.progress else None
+        return math.inf if left_s is None else group.work_s + left_s
+
+    def _look(self, job: Job, group: RankGroup) -> bool:
+        """Take a sample if one is due."""
+        if len(group.counts) < 2 or clock.now() - self._sampled_at < 0.9 * SAMPLE_S:
+            return False
+        self._sampled_at, loads = clock.now(), self._loads()
+        gauges = [_gauge_of(machine, job.key, pids) for machine, pids in group.pids.items()]
+        counts = [max(count, loads[machine.name]) for machine, count in group.counts.items()]
+        sample = self._meter.sample(gauges, np.array(counts, float))
+        self._remember(sample)
+        self._name_pairs(job)
+        self._suspects = self._detector.observe(sample)
+        if not self._suspects:
+            self._health.held_up(job.key, {})
+        return True
+
+    def _remember(self, sample: Sample) -> None:
+        now, columns = clock.now(), (*sample.slowness.tolist(), sample.seconds.tolist())
+        for index in np.flatnonzero(~np.isnan(sample.slowness).all(axis=0)):
+            cores, link, seconds = (each[index] for each in columns)
+            self._health.speeds.record(self._names[index], cores, link, seconds, now)
+
+    def _judge(self, job: Job, group: RankGroup, healthy_s: float) -> _Verdict | None:
+        proven: dict[str, Straggler] = {}
+        for each in self._suspects:
+            if each.is_proven(healthy_s, self._caution):
+                proven.setdefault(each.name, each)
+        self._health.held_up(job.key, {name: each.reason for name, each in proven.items()})
+        if not (slow := list(proven.values())):
             return None
-        self._meter = None
-        return Sample(meter.seconds / meter.requests, meter.paces())
+        # A spare that is known to be about as slow is no replacement.
+        useless = self._health.speeds.slower_than(math.sqrt(slow[0].slowness), clock.now())
+        useless -= group.names
+        delays, options = [each.delay for each in slow], []
+        for count in range(1, len(slow) + 1):
+            ranks = self._possible_ranks(job, useless | {each.name for each in slow[:count]})
+            plan = Replacement.of(healthy_s, delays, count, ranks / group.ranks, self._launch_s)
+            options.append(_Verdict(slow, slow[:count], plan, healthy_s))
+        return min(options, key=lambda each: each.replacement.after_s)
+
+    def _set_aside(self, job: Job, verdict: _Verdict, sequel: str = "") -> None:
+        self._caution *= 2
+        least_s, now = _QUARANTINE_STEPS * verdict.healthy_s, clock.now()
+        for each in verdict.left_out:
+            self._health.speeds.found_slow(each.name, each.part == "link", each.slowness, now)
+            message = self._health.slowed(each.name, each.reason, least_s, now)
+            job.announce("set_aside", message + sequel)
+            self._named.discard(each.name)
 
     def _loads(self) -> Counter[str]:
         """The ranks of all jobs that are at work, on each machine."""
@@ -86,12 +165,32 @@ class StragglerPolicy:
                 loads.update(claim.counts)
         return loads
 
-    def _name(self, job: Job, found: Stragglers, pays: bool) -> None:
-        for name in sorted(found.reasons.keys() - self._named):
-            self._named.add(name)
+    def _name(self, job: Job, verdict: _Verdict, pays: bool) -> None:
+        for each in verdict.slow:
+            if each.name in self._named:
+                continue
+            self._named.add(each.name)
+            stays = not (pays and each in verdict.left_out)
             job.announce(
                 "slow",
-                f"{name} holds the others up: {found.reasons[name]}. A step takes "
-                f"{found.step_s:.3g} s, and could take {found.healthy_step_s:.3g} s"
-                + ("" if pays else ". It stays, since going on without it would gain too little"),
+                f"{each.name} holds the others up: {each.reason}. A step takes "
+                f"{verdict.replacement.step_s:.3g} s, and could take {verdict.healthy_s:.3g} s"
+                + (". It stays, since going on without it would gain too little" if stays else ""),
             )
+
+    def _name_pairs(self, job: Job) -> None:
+        for (first, second), slowness in self._meter.slow_pairs.items():
+            pair = self._names[first], self._names[second]
+            if pair not in self._named_pairs and len(self._named_pairs) < _MOST_NAMED_PAIRS:
+                self._named_pairs.add(pair)
+                job.announce(
+                    "slow",
+                    f"the link between {pair[0]} and {pair[1]} is {slowness:.1f} times slower "
+                    "than their other links. Draining either machine avoids it",
+                )
+
+
+def _gauge_of(machine: Machine, job: str, pids: tuple[int, ...]) -> Gauge | None:
+    """None while the heartbeat is still about the launch before."""
+    activity = machine.heartbeat.jobs.get(job)
+    return activity.gauge if activity and activity.gauge and activity.gauge.pid in pids else None

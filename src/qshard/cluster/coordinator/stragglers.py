@@ -1,122 +1,174 @@
 """Which machines hold a job up, and whether going on without them pays. Pure."""
 
-from collections import deque
-from collections.abc import Mapping
-from itertools import islice, takewhile
-from statistics import median
+import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
-from qshard.cluster.coordinator.pace import Pace
+import numpy as np
 
-_EVIDENCE = (1.8, 3), (1.3, 12)
-"""A machine is slow when its median slowness over so many samples is such, and none is under its
-square root."""
-_LINK_TOLERANCE = 1.2
+from qshard.arrays import Floats
+from qshard.cluster.coordinator.pace import Sample, median_of_others
+
+
+class _Evidence(NamedTuple):
+    """What shows a machine to be slow, and not merely disturbed for a moment."""
+
+    slowness: float
+    samples: int
+    lost_s: float
+    lost_steps: float
+
+
+_EVIDENCE = _Evidence(3, 2, 1.5, 0.25), _Evidence(1.8, 4, 3, 0.5), _Evidence(1.3, 30, 10, 2)
+"""Any one is enough. A machine must have cost the job both the seconds and the steps."""
+_TOLERANCE = np.array([[1.0], [1.2]])
 """TCP shares a congested network unevenly, so a link must be this much slower again."""
+_PARTS = "arithmetic", "link"
+_RECOVERED_SAMPLES = 3
+_SPREADS, _FEWEST_FOR_A_SPREAD = 4, 8
+"""Among so many machines or more, a slow one lies so many standard deviations from the median."""
+_DEVIATION_PER_MEDIAN = 1.4826
+_AVERAGED_SAMPLES = 30
 _LEAST_GAIN = 0.1
-"""The share of a step that is worth a notice, and a new epoch."""
+"""The share of a step that is worth a notice, a new epoch, or a new start."""
 _COST_OF_UNEVEN_RANKS = 1.35
 """Measured for 63 ranks against 64, whose shards are equal and need fewer remaps."""
-_FUTILE_FACTOR = 4
-_MOST_SAMPLES = 1024
+_FORWARD_SHARE = 0.5
+"""Of a step, at most. A machine that is new to the job first repeats a forward pass."""
 
 
-class Sample(NamedTuple):
-    """The mean of one or more consecutive steps."""
+class Straggler(NamedTuple):
+    """A machine that has been slow for a while."""
+
+    name: str
+    part: str
+    slowness: float
+    delay: float
+    """The share of that while in which the job would not have waited for another machine."""
+    slow_for_s: float
+    evidence: _Evidence
+
+    @property
+    def reason(self) -> str:
+        return f"its {self.part} is {self.slowness:.1f} times slower than the others'"
+
+    def lost_s(self, within_s: float = math.inf) -> float:
+        """Of the latest seconds."""
+        return self.delay * min(self.slow_for_s, within_s)
+
+    def is_proven(self, healthy_step_s: float, caution: float) -> bool:
+        least_s = max(self.evidence.lost_s, self.evidence.lost_steps * healthy_step_s)
+        return self.lost_s() >= caution * least_s
+
+
+class Replacement(NamedTuple):
+    """Going on without the slowest of a job's stragglers."""
 
     step_s: float
-    paces: Mapping[str, Pace]
+    """With them."""
+    after_s: float
+    """Without them."""
+    launch_s: float
 
-
-class Stragglers(NamedTuple):
-    """The slow machines of a rank group."""
-
-    reasons: dict[str, str]
-    """By name."""
-    step_s: float
-    healthy_step_s: float
-    """What a step would take if they were as quick as the others."""
-
-    def is_worth_leaving_out(self, ranks_left: float, steps_left: int, restart_s: float) -> bool:
-        """`ranks_left` is the share of today's ranks that the other machines could run."""
-        if ranks_left <= 0:
-            return False
-        after_s = self.healthy_step_s
+    @classmethod
+    def of(
+        cls,
+        healthy_s: float,
+        delays: Sequence[float],
+        count: int,
+        ranks_left: float,
+        launch_s: float,
+    ) -> "Replacement":
+        """Of the first `count`. `ranks_left` is the share of the ranks that others could run."""
+        after_s = healthy_s / (1 - max(delays[count:], default=0.0))
         if ranks_left < 1:
-            after_s *= _COST_OF_UNEVEN_RANKS / ranks_left
-        gain_s = self.step_s - after_s
-        # A machine that is new to the job first repeats a forward pass, under half of a step.
-        return gain_s >= _LEAST_GAIN * self.step_s and gain_s * steps_left > restart_s + after_s / 2
+            after_s *= _COST_OF_UNEVEN_RANKS / ranks_left if ranks_left else math.inf
+        return cls(healthy_s / (1 - delays[0]), after_s, launch_s)
+
+    def pays_after_the_step(self, steps_left: int) -> bool:
+        gain_s = self.step_s - self.after_s
+        cost_s = self.launch_s + _FORWARD_SHARE * self.after_s
+        return gain_s >= _LEAST_GAIN * self.step_s and gain_s * steps_left > cost_s
+
+    def pays_at_once(self, share_done: float, steps_left: int, is_first: bool) -> bool:
+        """Whether the step ends sooner if it is started again. A first has no state to repeat."""
+        again_s = self.launch_s + self.after_s
+        if not (is_first or self.pays_after_the_step(steps_left)):
+            again_s += _FORWARD_SHARE * self.after_s
+        return (1 - share_done) * self.step_s > (1 + _LEAST_GAIN) * again_s
+
+
+class _Spell:
+    """For each part of each machine, the samples since it turned as slow as `evidence` asks."""
+
+    def __init__(self, evidence: _Evidence, machines: int) -> None:
+        self.evidence, self._least = evidence, _TOLERANCE * math.sqrt(evidence.slowness)
+        self._sums = np.zeros((7, 2, machines))
+
+    def add(self, sample: Sample, usual_busy_s: Floats) -> None:
+        count, better, timed_s, due_s, busy_s, others_s, seconds = self._sums
+        is_timed, is_slow = ~np.isnan(sample.slowness), sample.slowness >= self._least
+        count += is_slow
+        better[:] = (better + is_timed) * ~is_slow
+        timed_s += sample.busy_s * is_timed
+        due_s += np.nan_to_num(sample.busy_s / sample.slowness)
+        busy_s += sample.busy_s
+        others_s[0] += usual_busy_s
+        seconds[:] = np.maximum(seconds + sample.seconds, busy_s)  # A long pass counts at its end.
+        is_over = (better >= _RECOVERED_SAMPLES) | (timed_s < self._least * due_s)
+        self._sums[:, is_over | (count == 0)] = 0
+
+    @property
+    def slowness(self) -> Floats:
+        """0 where the evidence is short."""
+        count, _, timed_s, due_s, *_ = self._sums
+        is_known = count >= self.evidence.samples
+        found = np.divide(timed_s, due_s, out=np.zeros_like(due_s), where=is_known)
+        return np.where(found >= _TOLERANCE * self.evidence.slowness, found, 0.0)
+
+    def delay_and_seconds(self, part: int, machine: int, excess: float) -> tuple[float, float]:
+        """One with little to do may be slow and delay nobody."""
+        busy_s, others_s, seconds = self._sums[4:, part, machine].tolist()
+        return (busy_s - max(busy_s / excess, others_s)) / seconds, seconds
 
 
 class StragglerDetector:
-    """Follows one job's samples through its epochs."""
+    """Follows the samples of one rank group."""
 
-    def __init__(self) -> None:
-        self._samples: deque[Sample] = deque()
-        """Of this epoch, the newest first."""
-        self._caution = 1
-        """Multiplies the samples that are needed. It grows when a replacement gains nothing."""
-        self._promised_s: float | None = None
+    def __init__(self, names: Sequence[str]) -> None:
+        self._names = names
+        self._spells = [_Spell(each, len(names)) for each in _EVIDENCE]
+        self._means, self._counts = np.zeros((2, 2, len(names)))
+        """Of the logarithm of each slowness, and the samples in them."""
 
-    def begin_epoch(self) -> None:
-        self._samples.clear()
+    def observe(self, sample: Sample) -> list[Straggler]:
+        """The worst first. A machine is listed for each kind of evidence that it has given."""
+        is_timed = ~np.isnan(sample.slowness)
+        self._counts = np.minimum(self._counts + is_timed, _AVERAGED_SAMPLES)
+        change = np.nan_to_num(np.log(sample.slowness) - self._means)
+        self._means += change / np.maximum(self._counts, 1)
+        usual_busy_s = median_of_others(sample.busy_s[0])
+        for spell in self._spells:
+            spell.add(sample, usual_busy_s)
+        slowness = np.array([spell.slowness for spell in self._spells])
+        slowness[slowness < self._ordinary_limit()] = 0
+        # Without the slow machines, the slowest of the others would set the pace.
+        others = np.where(slowness.any(axis=0), 0.0, self._means * (self._counts > 1))
+        next_slowest = np.exp(others.max(axis=1).clip(0))
+        found = []
+        for kind, part, machine in np.argwhere(slowness).tolist():
+            spell, own = self._spells[kind], float(slowness[kind, part, machine])
+            delay, seconds = spell.delay_and_seconds(part, machine, own / next_slowest[part])
+            if delay >= _LEAST_GAIN:
+                name = self._names[machine]
+                found.append(Straggler(name, _PARTS[part], own, delay, seconds, spell.evidence))
+        return sorted(found, key=lambda each: -each.delay)
 
-    def left_out(self, stragglers: Stragglers) -> None:
-        """The next epoch will show whether they were the cause."""
-        self._promised_s = (1 - _LEAST_GAIN / 2) * stragglers.step_s
-
-    def observe(self, sample: Sample) -> Stragglers | None:
-        self._samples.appendleft(sample)
-        if len(self._samples) > min(self._caution * _EVIDENCE[-1][1], _MOST_SAMPLES):
-            self._samples.pop()
-        recent = list(islice(self._samples, _EVIDENCE[0][1]))
-        if len(recent) < _EVIDENCE[0][1]:
-            return None
-        step_s = median(each.step_s for each in recent)
-        if self._promised_s is not None:
-            self._caution *= _FUTILE_FACTOR if step_s > self._promised_s else 1
-            self._promised_s = None
-        computing = {name for name in sample.paces if self._is_slow(name, 0, 1.0)}
-        sending = {name for name in sample.paces if self._is_slow(name, 1, _LINK_TOLERANCE)}
-        if not (computing or sending):
-            return None
-        paces = {
-            name: Pace(*map(median, zip(*(each.paces[name] for each in recent), strict=True)))
-            for name in sample.paces
-        }
-        by_cores, by_link = _arithmetic_delays_s(paces, computing), _link_delays_s(paces, sending)
-        reasons = {}
-        for name, pace in paces.items():
-            cores_s, link_s = by_cores.get(name, 0.0), by_link.get(name, 0.0)
-            if cores_s + link_s >= _LEAST_GAIN * step_s:
-                part = f"arithmetic is {pace.arithmetic_slowness:.1f}"
-                part = part if cores_s >= link_s else f"link is {pace.link_slowness:.1f}"
-                reasons[name] = f"its {part} times slower than the others'"
-        if not reasons:
-            return None
-        delay_s = sum(max(each.get(name, 0.0) for name in reasons) for each in (by_cores, by_link))
-        return Stragglers(reasons, step_s, max(step_s - delay_s, 0.0))
-
-    def _is_slow(self, name: str, measure: int, tolerance: float) -> bool:
-        """`measure` is the place of a slowness in `Pace`."""
-        for slowness, count in _EVIDENCE:
-            count = min(count * self._caution, _MOST_SAMPLES)
-            least, recent = tolerance * slowness**0.5, islice(self._samples, count)
-            found = list(takewhile(least.__le__, (each.paces[name][measure] for each in recent)))
-            if len(found) == count and median(found) >= tolerance * slowness:
-                return True
-        return False
-
-
-def _arithmetic_delays_s(paces: Mapping[str, Pace], slow: set[str]) -> dict[str, float]:
-    """What each adds to a step. One with little to do may be slow and add nothing."""
-    healthy_s = max(
-        pace.arithmetic_s / (pace.arithmetic_slowness if name in slow else 1)
-        for name, pace in paces.items()
-    )
-    return {name: max(0.0, paces[name].arithmetic_s - healthy_s) for name in slow}
-
-
-def _link_delays_s(paces: Mapping[str, Pace], slow: set[str]) -> dict[str, float]:
-    return {name: paces[name].transfer_s * (1 - 1 / paces[name].link_slowness) for name in slow}
+    def _ordinary_limit(self) -> Floats:
+        """For each part, the slowness up to which a machine is only the tail of the spread."""
+        limits = np.ones((2, 1))
+        for part, (means, counts) in enumerate(zip(self._means, self._counts, strict=True)):
+            if len(known := means[counts > 0]) >= _FEWEST_FOR_A_SPREAD:
+                deviation = _DEVIATION_PER_MEDIAN * np.median(abs(known - np.median(known)))
+                limits[part] = math.exp(_SPREADS * deviation)
+        return limits

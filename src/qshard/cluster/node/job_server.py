@@ -33,7 +33,6 @@ from qshard.forecast.memory import MACHINE_BYTES, Memory
 from qshard.forecast.step_time import step_time
 from qshard.memory_file import open_memory_file
 from qshard.numerics.jit import load_entries
-from qshard.placement.dealing import work_shares
 from qshard.placement.placement import Placement, cost, place
 from qshard.rank.program import Program
 
@@ -133,7 +132,6 @@ class JobServer:
             (*forward.stops, len(forward.passes)),
             cost(plan, placement, ranks_per_machine=together),
             sum(step_time(plan, placement, hardware)) if order.forecast else 0.0,
-            work_shares(plan.shape, placement.ownership),
         )
 
     def _open(self, order: orders.Open) -> orders.Opened:

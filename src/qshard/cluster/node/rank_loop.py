@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
+from qshard.cluster.node.gauges import Gauges
 from qshard.cluster.node.limits import lasting_cause
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.settings import NodeSettings
@@ -20,6 +21,7 @@ from qshard.exchange.mesh import Mesh
 from qshard.exchange.metered_links import MeteredLinks
 from qshard.faults import fault_context, fault_point
 from qshard.optimizers.update import initial_state
+from qshard.rank.due_work import DueWork
 from qshard.rank.program import Program
 from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import Step
@@ -49,7 +51,9 @@ class RankSetup:
     """Shared with the job server: when each slot last got data from each machine of the roster."""
 
 
-def run_rank(setup: RankSetup, slot: int, server: Pipe[orders.Work], progress: Ints) -> None:
+def run_rank(
+    setup: RankSetup, slot: int, server: Pipe[orders.Work], progress: Ints, gauges: Gauges
+) -> None:
     launch, cluster = setup.launch, setup.settings.cluster
     rank, ticket = launch.first_rank + slot, launch.ticket
     fault_context(rank=rank, epoch=launch.epoch)
@@ -77,6 +81,8 @@ def run_rank(setup: RankSetup, slot: int, server: Pipe[orders.Work], progress: I
         if mesh.links and len(launch.roster.counts) > 1:
             listen = mesh.links, launch.roster, setup.heard_at[slot], cluster.timeouts.silence_s / 4
             threading.Thread(target=_show_peers_heard, args=listen, daemon=True).start()
+            measure = slot, worker.timeline, DueWork(setup.program, rank), mesh.links
+            threading.Thread(target=gauges.keep_writing, args=measure, daemon=True).start()
         while True:
             for work in server.read():
                 ticket, request = work.ticket, work.request

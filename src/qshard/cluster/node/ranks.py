@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.cluster.node.children import describe_exit, is_working
 from qshard.cluster.node.forking import fork_all
+from qshard.cluster.node.gauges import Gauges
 from qshard.cluster.node.limits import ForkError
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.rank_loop import PROGRESS_WORDS, RankSetup, run_rank
@@ -35,6 +36,7 @@ class LocalRanks:
         shared = mmap.mmap(-1, 8 * PROGRESS_WORDS * count)
         self._shared_progress = np.frombuffer(shared, np.int64).reshape(count, PROGRESS_WORDS)
         self._progress = np.zeros(count, np.int64)
+        self._gauges = Gauges(list(setup.launch.roster.counts.values()), count)
         self._tickets: deque[int] = deque()
         """Of unanswered requests. Only a lone rank is ever given a second one."""
         self._reports: dict[int, Report] = {}
@@ -58,9 +60,8 @@ class LocalRanks:
                 self._selector.register(ours, selectors.EVENT_READ, slot)
 
             def main(slot: int) -> None:
-                run_rank(
-                    self._setup, slot, Pipe(lines[slot], orders.Work), self._shared_progress[slot]
-                )
+                server = Pipe[orders.Work](lines[slot], orders.Work)
+                run_rank(self._setup, slot, server, self._shared_progress[slot], self._gauges)
 
             pids = fork_all(lines, [inherited, *(pipe.socket for pipe in self._pipes)], main)
         self._pids = {slot: pid for slot, pid in enumerate(pids) if pid}
@@ -105,9 +106,11 @@ class LocalRanks:
         progress = self._shared_progress[:, 0].copy()
         advanced = self._heard or bool((progress != self._progress).any())
         self._progress, self._heard = progress, False
-        silences = self._peer_silences()
+        activity = orders.JobActivity(
+            advanced, peer_silences=self._peer_silences(), gauge=self._gauges.read(self.pids[0])
+        )
         if advanced or not self._tickets:
-            return orders.JobActivity(advanced=advanced, peer_silences=silences)
+            return activity
         pending = [slot for slot in self._pids if slot not in self._reports]
         first = self._setup.launch.first_rank
         waits = {
@@ -118,7 +121,7 @@ class LocalRanks:
         computing = {slot: self._pids[slot] for slot in pending if not waits[first + slot]}
         runnable = {s for s, pid in computing.items() if pid in interrupted or is_working(pid)}
         busy, self._runnable = bool(runnable & self._runnable), runnable
-        return orders.JobActivity(busy=busy, waits=tuple(waits.items()), peer_silences=silences)
+        return replace(activity, busy=busy, waits=tuple(waits.items()))
 
     def kill(self) -> None:
         """Returns when no rank can write to shared memory any more."""

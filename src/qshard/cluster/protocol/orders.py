@@ -10,6 +10,7 @@ from msgspec import Struct
 
 from qshard.arrays import Floats
 from qshard.cluster.protocol.events import NoticeKind
+from qshard.cluster.protocol.gauge import Gauge
 from qshard.cluster.protocol.options import Transport
 from qshard.forecast.measured import Speeds
 from qshard.progress import Progress
@@ -238,6 +239,7 @@ class JobActivity(_NodeMessage, frozen=True):
     """From the machine of rank 0."""
     peer_silences: bytes = b""
     """For each machine of the roster: heartbeats since data came from it, or `NEVER_HEARD`."""
+    gauge: Gauge | None = None
 
 
 class Compiling(_NodeMessage, frozen=True):
@@ -318,8 +320,6 @@ class Placed(_NodeMessage, frozen=True):
     """In proportion to a step's time."""
     seconds: float = 0.0
     """The forecast for a step, if it was asked for."""
-    shares: tuple[float, ...] = ()
-    """Each rank's share of the arithmetic."""
 
 
 class Opened(_NodeMessage, frozen=True):

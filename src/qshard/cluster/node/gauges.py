@@ -1,0 +1,80 @@
+"""How a machine's ranks measure their speed while they work, and their job server reads it."""
+
+import mmap
+import time
+from collections.abc import Sequence
+
+import numpy as np
+
+from qshard.arrays import Floats
+from qshard.cluster.protocol.gauge import (
+    QUICKEST_S_PER_BYTE,
+    SAMPLE_S,
+    STEPS_PER_DOUBLING,
+    Gauge,
+    Totals,
+)
+from qshard.exchange.metered_links import MeteredLinks
+from qshard.rank.due_work import DueWork
+from qshard.rank.progress import Timeline
+
+_FEWEST_BYTES = 1 << 17
+"""Less traffic measures latency, unless it has taken half of a sample."""
+
+
+class Gauges:
+    """Memory that the ranks of one launch share with their job server.
+
+    `counts` has the ranks of each machine of the roster, and `slots` those of this one.
+    """
+
+    def __init__(self, counts: Sequence[int], slots: int) -> None:
+        self._machine_of = np.repeat(np.arange(len(counts)), counts)
+        self._totals = _shared(slots, len(Totals._fields))
+        self._links = _shared(slots, 2, len(counts))
+        """To each machine: bytes, and the seconds that they took."""
+        self._reported = np.zeros((2, len(counts)))
+        self._launched_at = self._read_at = time.monotonic()
+        self._gauge: Gauge | None = None
+
+    def keep_writing(
+        self, slot: int, timeline: Timeline, work: DueWork, links: MeteredLinks
+    ) -> None:
+        """In a thread of the rank."""
+        machines = self._links.shape[2]
+        while True:
+            time.sleep(SAMPLE_S / 3)
+            peers, *counters = links.traffic().T
+            to = self._machine_of[peers]
+            rows = np.array([np.bincount(to, each, machines) for each in counters], float)
+            rows[:, self._machine_of[timeline.rank]] = 0
+            sent, received, microseconds = rows
+            age_s, exchange_s = time.monotonic() - self._launched_at, timeline.now().exchange_s
+            self._links[slot] = sent, microseconds / 1e6
+            self._totals[slot] = Totals(
+                age_s,
+                timeline.requests,
+                *work.spent_and_due_s(timeline.passes.copy()),
+                exchange_s,
+                microseconds.sum() / 1e6,
+                sent.sum() * len(self._totals),
+                received.sum() * len(self._totals),
+            )
+
+    def read(self, pid: int) -> Gauge | None:
+        """The latest sample."""
+        if time.monotonic() - self._read_at >= 0.9 * SAMPLE_S:
+            self._read_at, links = time.monotonic(), self._links.sum(axis=0)
+            sent, seconds = links - self._reported
+            is_timed = (sent >= _FEWEST_BYTES) | ((sent > 0) & (seconds >= SAMPLE_S / 2))
+            is_timed &= seconds > 0
+            self._reported[:, is_timed] = links[:, is_timed]
+            doublings = np.log2(seconds[is_timed] / sent[is_timed] / QUICKEST_S_PER_BYTE)
+            times = np.zeros(len(sent), np.uint8)
+            times[is_timed] = np.rint(STEPS_PER_DOUBLING * doublings).clip(1, 255)
+            self._gauge = Gauge(pid, Totals(*self._totals.mean(axis=0).tolist()), times.tobytes())
+        return self._gauge
+
+
+def _shared(*shape: int) -> Floats:
+    return np.frombuffer(mmap.mmap(-1, 8 * int(np.prod(shape)))).reshape(shape)

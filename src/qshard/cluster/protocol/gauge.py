@@ -1,0 +1,37 @@
+"""What a machine's heartbeat says of the speed of one job's ranks."""
+
+from typing import NamedTuple
+
+from msgspec import Struct
+
+SAMPLE_S = 1.0
+"""Between readings. Less says more about the scheduler than about the machine."""
+STEPS_PER_DOUBLING = 8
+QUICKEST_S_PER_BYTE = 2.0**-36
+
+
+class Totals(NamedTuple):
+    """Since the launch. Bytes are those of all the machine's ranks, and the rest is their mean."""
+
+    age_s: float
+    requests: float
+    passes_s: float
+    """Computing, in the passes that most ranks have a fair part of."""
+    due_s: float
+    """What the forecast gives for this machine's own part of those, on one core."""
+    exchange_s: float
+    sending_s: float
+    """For which there was data to deliver, summed over the connections."""
+    bytes_sent: float
+    bytes_received: float
+
+
+class Gauge(Struct, frozen=True, array_like=True):
+    """A reading replaces the last one, so a heartbeat that is missed loses only a sample."""
+
+    pid: int
+    """Of the first rank, which tells one launch from another."""
+    totals: Totals
+    link_times: bytes
+    """For each machine of the roster, the time that a byte to it took in the last sample: in
+    `STEPS_PER_DOUBLING` above `QUICKEST_S_PER_BYTE`, or 0 if too little was sent to tell."""
