@@ -1,6 +1,6 @@
 """H psi alone, with its way back, on namespaces with limited links. The variants alternate.
 
-python -m journal.sector-tour.measure WORKLOAD ROWS,COLUMNS REPEATS MBIT_PER_S...
+python -m journal.sector-tour.measure WORKLOAD ROWS,COLUMNS REPEATS MBIT_PER_S
 
 Each rank has one core and one shard. Variants of one plan must give the same energy bits.
 """
@@ -13,6 +13,7 @@ from pathlib import Path
 from time import perf_counter, process_time
 
 import numpy as np
+from msgspec.structs import replace
 
 from benchmarks.limited_links import Network
 from benchmarks.shard_time import problem_in
@@ -25,6 +26,7 @@ from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.mesh import Mesh
 from qshard.numerics.exact import carry, to_float
 from qshard.numerics.jit import load_entries
+from qshard.placement.costs import Costs
 from qshard.placement.dealing import deal
 from qshard.placement.placement import _place
 from qshard.rank.program import Program
@@ -44,7 +46,7 @@ VARIANTS = {
 }
 
 
-def be_rank(folder, bits, rank, *hosts):
+def be_rank(folder, bits, mbit, rank, *hosts):
     load_entries()
     rank, problem = int(rank), problem_in(Path(folder))
     orbitals = problem.circuit.qubits // 2
@@ -56,7 +58,9 @@ def be_rank(folder, bits, rank, *hosts):
     for version in 1, 2:
         passes = *plan_molecular(terms, shape, home, version=version).passes, way_back
         plan = plan_of(shape, {"hamiltonian": Phase("operator", passes, 2)})
-        programs[version] = Program(plan, _place(plan, deal(shape, len(hosts)), 0))
+        costs = Costs.of_machine(1, int(mbit) * 1e6 / 8)
+        placement = replace(_place(plan, deal(shape, len(hosts)), 0), costs=costs)
+        programs[version] = Program(plan, placement)
     fabric = Fabric(1, hosts[rank], ports=range(PORT, PORT + 1), threads=1)
     mesh = Mesh(fabric, rank, [Address(host, PORT, host, 0) for host in hosts], 1, bytes(32))
     state = LocalState(programs[2], mesh, 1)
@@ -86,28 +90,27 @@ def step(ranks, variant):
     return *rows[:, :3].max(axis=0), rows[:, 3].sum(), rows[0, 4]
 
 
-def main(folder, bits, repeats, *rates):
+def main(folder, bits, repeats, mbit):
     require_programs("ip", "nft")
     with closing(Sandbox()) as sandbox:
         network = Network(sandbox, 1 << sum(map(int, bits.split(","))), 1)
         pipes, ranks = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}, []
         for rank, name in enumerate(network.names):
             command = ["taskset", "-c", network.cores_of[name], sys.executable, __file__, "rank"]
-            command += [folder, bits, rank, *sandbox.addresses.values()]
+            command += [folder, bits, mbit, rank, *sandbox.addresses.values()]
             ranks.append(sandbox.spawn(command, name, **pipes))
         for rank in ranks:
             json.loads(rank.stdout.readline())
         for variant in "version 1", "tour, both":
             step(ranks, variant)
-        for mbit in map(int, rates):
-            network.limit(mbit)
-            runs = [{each: step(ranks, each) for each in VARIANTS} for _ in range(int(repeats))]
-            assert len({run[each][4] for run in runs for each in list(VARIANTS)[1:]}) == 1
-            for each in VARIANTS:
-                seconds, cpu, sent, vectors, _ = np.median([k[each] for k in runs], axis=0)
-                wire = 8e-6 * sent / (mbit or np.inf)
-                row = f"{vectors:.1f} vectors | {seconds:.2f} s | cpu {cpu:.2f} | wire {wire:.2f}"
-                print(bits, f"{mbit} Mbit/s", each, row, sep=" | ", flush=True)
+        network.limit(int(mbit))
+        runs = [{each: step(ranks, each) for each in VARIANTS} for _ in range(int(repeats))]
+    assert len({run[each][4] for run in runs for each in list(VARIANTS)[1:]}) == 1
+    for each in VARIANTS:
+        seconds, cpu, sent, vectors, _ = np.median([run[each] for run in runs], axis=0)
+        wire = 8e-6 * sent / int(mbit)
+        row = f"{vectors:.1f} vectors | {seconds:.2f} s | cpu {cpu:.2f} | wire {wire:.2f}"
+        print(bits, f"{mbit} Mbit/s", each, row, sep=" | ", flush=True)
 
 
 if __name__ == "__main__":

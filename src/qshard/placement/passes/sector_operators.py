@@ -40,6 +40,9 @@ from qshard.placement.streaming import (
 from qshard.state.layout import bits_of, mask_of
 from qshard.state.ownership import Ownership
 
+_LANE_BITS = 9
+"""Their strings fill most of a molecular kernel's lanes."""
+
 
 def _opposite_spin_work(each: OppositeSpinPass, site: Site) -> WorkCounts:
     held = site.holdings
@@ -206,7 +209,7 @@ OPPOSITE_SPIN = Row(
     scratch_doubles=_opposite_spin_scratch,
     coupled_bits=_tile_bits,
     kernels=("qshard.kernels.sector.molecular.opposite_spins:apply_opposite_spins",),
-    lane_bits=9,
+    lane_bits=_LANE_BITS,
 )
 SAME_SPIN = Row(
     work=_same_spin_work,
@@ -214,7 +217,7 @@ SAME_SPIN = Row(
     scratch_doubles=_same_spin_scratch,
     coupled_bits=_same_spin_bits,
     kernels=("qshard.kernels.sector.molecular.same_spin:apply_same_spin",),
-    lane_bits=9,
+    lane_bits=_LANE_BITS,
 )
 LOCAL_SPIN = Row(
     work=_local_spin_work,
@@ -222,7 +225,7 @@ LOCAL_SPIN = Row(
     scratch_doubles=_local_spin_scratch,
     coupled_bits=_same_spin_bits,
     kernels=SAME_SPIN.kernels,
-    lane_bits=11,  # Its threads cannot share a panel, so each needs one.
+    lane_bits=_LANE_BITS + 2,  # Its threads cannot share a panel, so each needs one.
 )
 PAIR = Row(
     work=_pair_work,
