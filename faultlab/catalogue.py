@@ -25,6 +25,7 @@ from faultlab.trials import (
     slow_machines,
     soak,
     timings,
+    tours,
 )
 from qshard.wire.cluster_file import Timeouts
 
@@ -89,6 +90,7 @@ def _scripts() -> dict[str, Trial]:
     found["script/drops/local/tcp"] = partial(
         scripts.on_one_machine, faults=processes.IN_DROPS, transport="tcp", workload="wide"
     )
+    found["script/tour/local/tcp"] = partial(tours.on_a_molecule, faults=tours.IN_A_TOUR)
     found["script/overlap/local/tcp"] = partial(
         scripts.in_small_pieces, faults=processes.IN_OVERLAPS
     )

@@ -27,7 +27,7 @@ def kept_promises(trial, folder, storage):
 
 @pytest.mark.parametrize("name", SHORT)
 def test_promises_hold(name, storage, tmp_path):
-    if name.startswith(("script/direct", "script/spin-swap")) and storage == "full":
+    if name.startswith(("script/direct", "script/spin-swap", "script/tour")) and storage == "full":
         pytest.skip("only a sector has these exchanges")
     record = kept_promises(SHORT[name], tmp_path, storage)
     assert only(Observed, record) if name == "restart/simulation" else only(Concluded, record)
