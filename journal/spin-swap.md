@@ -87,10 +87,10 @@ for each double of both sweeps ([spin-swap/sweeps.py](spin-swap/sweeps.py)):
 | Remaps | 264 | 2 | 12 | 277 |
 | Swaps | 238 | 33 | 43 | 314 |
 
-H takes about 600 more, so that is 4% of a step. A plan does not know where it will run, and we accepted this. Folding the shuffles into the patches
-would win back at most half. Smaller blocks for the passes did not help (242).
+At 38 qubits a whole step is forecast at about 1,000, so those 37 would be 4% of it. A plan does not know where it will run, and we accepted this.
+Most of it is the shuffles, and a stage that may have any global rows could go without one of its two. Smaller blocks for the passes did not help (242).
 
-The search runs twice, with and without swaps, which adds up to 12 s of planning at 38 qubits on a busy machine. With one spin global it can ignore the
+The search runs twice, with and without swaps, which adds up to 15 s of planning at 38 qubits on a busy machine. With one spin global it can ignore the
 gates on the other, and is then 5 to 10% better than the joint search where swaps are of no use.
 
 ## For H
