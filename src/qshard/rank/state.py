@@ -51,6 +51,7 @@ class LocalState:
         self.team = Team(threads)
         self.team.scratch(program.scratch_doubles)
         self._instructions = cache(self._arrange)
+        self._compare_pieces_once = cache(self._compare_pieces)
         self._offsets = cache(self._find_offsets)
         self._digest_keys = lru_cache(2)(self._make_digest_keys)
         self._vectors = mesh.allocate(self.ownership, program.plan.vectors, self.team)
@@ -114,6 +115,8 @@ class LocalState:
         """Run a phase, or `part` of its actions, and charge the time to `label`."""
         fault_context(phase=label or phase)
         self.timeline.enter(phase)
+        if self.mesh.exchanger.tcp:
+            self._compare_pieces_once()
         with self.stopwatch.timing(label or phase):
             self.execute(self._instructions(phase, part.start, part.stop), phase)
 
@@ -132,12 +135,17 @@ class LocalState:
         if not self.mesh.exchanger.tcp:
             return actions
         machines, costs = self.mesh.machines, self.program.placement.costs
-        order = overlapped(self.program.plan, phase, actions, self.ownership, machines, costs)
-        # Pieces follow from fitted rates, and a chunk's label does not say which piece it is in.
-        pieces = [each.pieces if isinstance(each, PipelinedRemap) else None for each in order]
+        return overlapped(self.program.plan, phase, actions, self.ownership, machines, costs)
+
+    def _compare_pieces(self) -> None:
+        """Pieces follow from fitted rates, and a chunk's label does not say which piece it is in.
+
+        All phases are compared at once, before ranks drift apart and would wait for each other.
+        """
+        orders = (self._instructions(phase, None, None) for phase in self.program.plan.phases)
+        pieces = [[getattr(each, "pieces", None) for each in order] for order in orders]
         if len(set(self.mesh.all_gather(sha256(repr(pieces).encode()).digest()))) > 1:
             raise InputError("the machines cut remaps differently. Install the same release on all")
-        return order
 
     def _overlap(self, overlap: PipelinedRemap, phase: str) -> None:
         middle, finishers, finished = overlap.pieces[len(overlap.pieces) // 2], [], 0
