@@ -43,7 +43,7 @@ def test_the_busiest_survivor_holds_and_sends_little_more(family, qubits, planne
     assert after.active_ranks == left
     assert after.memory_per_rank_bytes <= 1.15 * before.memory_per_rank_bytes
     sent_before = before.busiest_exchanged_shards / planned
-    assert after.busiest_exchanged_shards / left <= 1.6 * sent_before
+    assert after.busiest_exchanged_shards / left <= 1.5 * sent_before
 
 
 @pytest.mark.parametrize(("together", "most"), [(2, 1.0), (8, 1.0), (32, 0.92)])
