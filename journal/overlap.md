@@ -96,3 +96,23 @@ A wrong dependency would show only when the wire is early or late. So one test f
 once and another only when it is awaited, and a third follows every cell of a 38-qubit plan with no
 state. Runs begun by release 0.1.0 (`ladder`, `scramble` and `excite` at 24 qubits) went on over TCP
 through two deaths and a damaged chunk inside overlapped remaps, with that release's bits.
+
+## A sector's gates, and slow links
+
+Counting what each remap of `uccsd-38` on 31 ranks hides, at the rate where the wire takes as long as the
+arithmetic, gave 1% of the arithmetic. A sector's gate kernel could run in slices, and the manual said that
+it did, but its passes were declared to need every bit. The tests of overlap planned only the full vector.
+
+| `uccsd-38` on 31 ranks, counted | Arithmetic | Hidden before | With gate passes in slices |
+| --- | --- | --- | --- |
+| Forward | 0.08 | 0.00 | 0.04 |
+| Adjoint | 0.20 | 0.01 | 0.10 |
+| Step over its floor | | 1.99 | 1.85 |
+
+The same count shows a limit that no schedule passes. The sweeps have 28% of that step's arithmetic and 67% of its bytes,
+and H psi the rest. Every amplitude of one phase depends on all of the phase before, so the floor is really the sum over the
+phases of the larger of their two times. There it is 1.39 times the floor of the whole step.
+
+The least piece, 16 MiB, takes 6 ms at 25 Gbit/s and 150 ms at 1 Gbit/s. So on slow links small shards had no
+overlap at all, though they had the most to gain. Pieces now shrink with the rate that the cluster has measured.
+This was not timed by itself.

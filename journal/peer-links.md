@@ -117,3 +117,22 @@ CPU time by less than the noise of about 7%, or made it worse. None was kept.
 
 We first left out overlapping a remap with arithmetic, expecting it to hide at most a fifth of a step.
 [overlap.md](overlap.md) has what it gave, and why trades now queue behind each other.
+
+## How far a link may run ahead
+
+On four separate machines of three cores, a remap seemed to fall short of plain sockets with several connections. It already
+had eight links for its three peers. MiB/s that a machine sends, as means over the machines, in three alternating runs:
+
+| | Runs |
+| --- | --- |
+| Plain sockets, one connection to each peer | 113, 131, 111 |
+| A lead of 400 KiB, and 2 MB for each millisecond of the round trip | 134, 139, 137 |
+| A lead of 8 MiB | 151, 164, 159 |
+
+The kernel's round trip does not count the time for which the peer's thread waits for a core, which is our guess at the cause. The short lead
+saves 12% of the processor time on loopback ([encryption.md](encryption.md)), so it is now used only once a timed remap has
+shown over 500 MB/s a rank. In eight namespaces at 1 Gbit/s the two leads were alike, at 100 to 105 MiB/s of a possible 114.
+
+CUBIC in place of BBR changed nothing on those machines. Behind a 20 ms queue at 200 Mbit/s it dropped far fewer
+packets, and with 512 KiB for each of 15 peers it reached 16 to 20 MiB/s of 23, where BBR reached 11 to 19. The
+system's choice is still left alone, since shards of that size are not what a cluster is for.

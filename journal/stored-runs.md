@@ -48,3 +48,15 @@ later counts only if it is not at its default.
 
 `tests/compat/specification.py` computes with a plan by docs/formats.md alone, in 150 lines of NumPy. It gives the
 stored energies of nine runs to 1e-11, and the state between two passes of an interrupted simulation.
+
+## Pinning release 0.2.0
+
+Seventeen trainings, two simulations and two clusters hold every kind of pass of format 2. Which kernel H gets
+depends on the size and the rank count, so the inputs were found by trial: blocks for opposite spins need 16 qubits on 2
+ranks if complex, and we took 22 on 4 for the real ones. Random conserving circuits often lost their sector on the way through
+our own OpenQASM writer and reader, so the inputs keep only the gates that survive that.
+
+The ADAPT-VQE runs showed at once what the fixed circuits could not. A run that grows is planned anew in each round, so
+a better planner changes its bits although no kernel has changed. A plan now records its planner's version, and grows by that one's rules.
+The pinned runs were too small to show that the choice of blocks had changed too. Comparing the plans that both releases
+grow, for 20 to 28 qubits on 1 to 8 ranks, showed it in 4 of 14 cases, and the old choice was kept for them.
