@@ -1,6 +1,7 @@
 """The forecast for a sector counts what its ranks really send, hold and compute."""
 
 from functools import cache, partial
+from itertools import combinations
 
 import numpy as np
 import pytest
@@ -9,10 +10,12 @@ from msgspec.structs import replace
 import qshard
 from qshard.arithmetic.sector_molecular import SameSpinPass
 from qshard.chemistry import build_ansatz, jordan_wigner
+from qshard.chemistry.ansatz.builder import excitation
 from qshard.compiler.planner import make_plan
 from qshard.forecast.forecast import forecast
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.memory import scratch_bytes
+from qshard.model.builder import CircuitBuilder
 from qshard.model.problem import Problem
 from qshard.placement.placement import place
 from qshard.placement.timing import Workload
@@ -45,12 +48,27 @@ def symmetric_problem():
     return Problem(build_ansatz("uccsd", molecule).circuit, jordan_wigner(molecule))
 
 
+def young_problem():
+    """UCCSD in PennyLane's order, in which the state stays sparse until the singles."""
+    builder, holes = CircuitBuilder(24), combinations(range(12), 2)
+    for qubit in range(12):
+        builder.x(qubit)
+    moves = [(*new, *old) for old in holes for new in combinations(range(12, 24), 2)]
+    moves = [each for each in moves if sum(k % 2 for k in each[:2]) == sum(k % 2 for k in each[2:])]
+    singles = [(new, old) for old in range(12) for new in range(12 + old % 2, 24, 2)]
+    gates = [excitation(builder.parameter(), *each) for each in moves[::4] + singles]
+    circuit = builder.build()
+    circuit = replace(circuit, gates=[*circuit.gates, *gates])
+    return Problem(circuit, problem_of(12, (6, 6), 400).hamiltonian)
+
+
 @pytest.mark.parametrize(
     ("problem", "ranks"),
     [
         (partial(problem_of, 12, (5, 6), 400), 2),
         (partial(problem_of, 12, (6, 6), 400), 5),
         (symmetric_problem, 4),
+        (young_problem, 4),
     ],
 )
 def test_the_bytes_are_those_that_ranks_send(problem, ranks):

@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import Struct
 
 from qshard.arithmetic.plan import STEP_PHASES, Plan
+from qshard.forecast.early_zeros import early_shares
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.memory import Memory
 from qshard.forecast.step_time import step_time
@@ -75,7 +76,7 @@ def forecast(
     labels = "forward", "hamiltonian", "backward"
     passes, remaps = dict.fromkeys(labels, 0), dict.fromkeys(labels, 0)
     exchanged = dict.fromkeys(labels, 0.0)
-    layouts = set()
+    layouts, early = set(), list(early_shares(plan)) if ownership.ranks > 1 else []
     sent = np.zeros(ownership.ranks)
     unevenness = ownership.fullest_share
     for name in (name for name in STEP_PHASES if name in plan.phases):
@@ -89,6 +90,8 @@ def forecast(
                 if name == "hamiltonian":
                     layouts.add(frozenset(action.layout[ownership.shard_bits :]))
             volumes = between_ranks.sent(action, phase)
+            if name == "forward" and passes[label] < len(early):
+                volumes = volumes * early[passes[label]]
             remaps[label] += isinstance(action, Remap) and bool(volumes.any())
             exchanged[label] += float(volumes.mean()) * unevenness
             sent += volumes
