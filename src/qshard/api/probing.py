@@ -47,16 +47,16 @@ class SiteProbe(Struct, frozen=True):
 def probe(cluster: FilePath, *, seconds: float = 40) -> SiteProbe:
     """Time training steps and remaps on every slot for about `seconds`, in turn with other jobs.
 
+    Nodes that are drained or set aside are left out.
     The result is written beside the cluster file, where `plan` finds it.
     """
     if not 0 < seconds <= _LONGEST_S:
         raise InputError(f"--seconds must be above 0 and at most {_LONGEST_S}, not {seconds}")
     with Connection(cluster) as connection:
-        nodes = [
-            node for node in connection.client.cluster_status(settled=True).nodes if node.slots
-        ]
+        nodes = connection.client.cluster_status(settled=True).nodes
+        nodes = tuple(each for each in nodes if each.slots and not (each.drained or each.set_aside))
         if not nodes:
-            raise RefusedError("refused: no node of the cluster has a slot to probe")
+            raise RefusedError("refused: no node of the cluster has a usable slot to probe")
         ranks, together = sum(node.slots for node in nodes), max(node.slots for node in nodes)
         cores = min(node.cores / node.slots for node in nodes)
         memory_bytes = min(node.memory_bytes for node in nodes)

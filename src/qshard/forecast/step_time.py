@@ -16,6 +16,8 @@ from qshard.placement.traffic import Traffic
 
 _POSTED_BYTES = 64 << 10
 """Smaller transfers go to all peers at once, and share one round trip."""
+_LINKS_IN_FLIGHT = 8
+"""Larger ones go to about so many peers at once."""
 _COLLECTIVES = 5
 _COORDINATION_S, _COORDINATION_PER_RANK_S = 0.003, 0.00024
 
@@ -83,7 +85,7 @@ class _Wire:
             if sent := float(volumes.max()) * self._rank_bytes:
                 messages = pieces * rounds * peers
                 is_posted = sent < rounds * peers * _POSTED_BYTES
-                trips = pieces * rounds if is_posted else messages
+                trips = pieces * rounds * (1 if is_posted else -(-peers // _LINKS_IN_FLIGHT))
                 bytes_s = sent * core_s_per_byte / self.cores
                 messages_s = messages * hardware.core_s_per_message / hardware.core_speed
                 latency_s = trips * hardware.round_trip_s

@@ -1,11 +1,13 @@
 """Times a rank's arithmetic, and then the data path between machines. All ranks do so at once."""
 
+import math
 import time
 import timeit
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from dataclasses import replace
 from functools import partial
+from itertools import cycle
 from statistics import fmean
 from typing import NamedTuple
 
@@ -30,13 +32,16 @@ from qshard.rank.state import LocalState
 from qshard.state.layout import bits_of
 from qshard.state.slices import WHOLE
 
-_CORES, _LARGE, _WARM_UP, _SMALL = 0.4, 0.4, 0.1, 0.05
+_CORES, _WARM_UP, _LARGE, _SMALL = 0.3, 0.2, 0.4, 0.05
 """Shares of the probe's time. The last is spent twice."""
-_LEAST_ROUNDS = 4
-"""Messages are made smaller if fewer rounds would fit into their share."""
+_PEERS_PER_SECOND = 16
+"""Of the probe's time. A short probe cannot open a link to every rank."""
 _FIRST_DOUBLES, _MACHINE_DOUBLES = 1 << 14, 1 << 22
-"""What a rank sends in the first round, and the most that a machine sends in one."""
-_PEER_DISTANCES = 4
+"""What a rank sends in the first round, and the size of a machine's buffers."""
+_PIECE_DOUBLES = 1 << 17
+"""A piece for one peer may always be so large."""
+_PIECES_IN_FLIGHT = 4
+_GROWTH = 4
 _SMALL_DOUBLES = 8
 _ROUND_TRIPS = 8
 _SAMPLED_AT = 1 / 2, 1 / 4, 3 / 4, 1 / 8, 5 / 8, 3 / 8, 7 / 8
@@ -133,39 +138,67 @@ def _local_passes(state: LocalState) -> Iterator[tuple[str, PassRange, float]]:
                     yield name, one, 1e-9 * own_ns
 
 
+class _AllToAll:
+    """Rounds that are like a remap: with peers in its order, and in pieces that follow on."""
+
+    def __init__(self, state: LocalState, most_peers: int) -> None:
+        mesh, self._exchange = state.mesh, state.work.exchange_buffers
+        farthest = (1 << (mesh.ranks - 1).bit_length()) - 1
+        distances = set(np.linspace(farthest, 1, min(farthest, most_peers)).astype(int).tolist())
+        ranks = (rank for each in distances if (rank := mesh.rank ^ each) < mesh.ranks)
+        self.peers = [rank for rank in ranks if mesh.machines[rank] != mesh.machines[mesh.rank]]
+        self._parts = len(distances)
+        most = _MACHINE_DOUBLES // max(Counter(mesh.machines).values())
+        piece = max(_PIECE_DOUBLES, most // self._parts)
+        self._buffers = allocate(piece * (1 + max(1, most // piece))).reshape(-1, piece)
+        self._buffers[:] = 1.0  # Zeros would not be sent.
+
+    def run(self, doubles: float) -> None:
+        """So many from each rank, if it has a peer at every distance."""
+        for_each = max(_SMALL_DOUBLES, int(doubles) // self._parts)
+        pieces = -(-for_each // self._buffers.shape[1])
+        sent, *received = self._buffers[:, : for_each // pieces]
+        parcels = dict.fromkeys(self.peers, sent), dict(zip(self.peers, cycle(received)))
+        finishers: deque[Callable[[], None]] = deque()
+        for _ in range(pieces):
+            finishers.append(self._exchange(*parcels, in_background=pieces > 1))
+            if len(finishers) > _PIECES_IN_FLIGHT:
+                finishers.popleft()()
+        for finish in finishers:
+            finish()
+
+
 def _with_network(row: RankProbe, state: LocalState, seconds: float) -> RankProbe:
-    """Rounds double in size until they are long, which also takes TCP past its slow start."""
-    mesh = state.mesh
-    distances = (max(1, mesh.ranks * k // _PEER_DISTANCES // 2) for k in range(_PEER_DISTANCES + 1))
-    ranks = {(mesh.rank + sign * each) % mesh.ranks for each in distances for sign in (1, -1)}
-    peers = sorted(rank for rank in ranks if mesh.machines[rank] != row.machine)
-    most = _MACHINE_DOUBLES // max(Counter(mesh.machines).values())
-    parts = min(2 * _PEER_DISTANCES, mesh.ranks - 1)
-    buffers = allocate(most // parts * (1 + len(peers))).reshape(1 + len(peers), -1)
-    buffers[:] = 1.0  # Zeros would not be sent.
-
-    def round_of(doubles: int) -> Callable[[], object]:
-        sent, *received = buffers[:, :doubles]
-        parcels = dict.fromkeys(peers, sent), dict(zip(peers, received, strict=True))
-        return partial(state.work.exchange_buffers, *parcels)
-
-    round_of(_SMALL_DOUBLES)()  # It opens the links.
-    doubles = _FIRST_DOUBLES // parts
-    while doubles < most // parts:
-        if _repeat(state, round_of(doubles), 0).seconds * 2 * _LEAST_ROUNDS > _LARGE * seconds:
-            break
-        doubles *= 2
-    _repeat(state, round_of(doubles), _WARM_UP * seconds)
-    large = _repeat(state, round_of(doubles), _LARGE * seconds)
-    small = _repeat(state, round_of(_SMALL_DOUBLES), _SMALL * seconds, _ROUND_TRIPS)
+    mesh, rounds = state.mesh, _AllToAll(state, math.ceil(_PEERS_PER_SECOND * max(1, seconds)))
+    rounds.run(0)  # It opens the links.
+    large = _long_round(state, rounds, seconds)
+    small = _repeat(state, partial(rounds.run, 0), _SMALL * seconds, _ROUND_TRIPS)
     gather = _repeat(state, partial(mesh.all_gather, b""), _SMALL * seconds, _ROUND_TRIPS)
     return row._replace(
         round_bytes=large.tcp_bytes,
         round_s=large.seconds,
         round_core_s=large.core_s,
-        message_core_s=small.core_s / max(1, len(peers)),
+        message_core_s=small.core_s / max(1, len(rounds.peers)),
         round_trip_s=gather.seconds / (len(set(mesh.machines)) - 1).bit_length(),
     )
+
+
+def _long_round(state: LocalState, rounds: _AllToAll, seconds: float) -> _Timing:
+    """One that is long beside the stalls of single links, of which the longest ends each round.
+
+    The rounds before it find its size, and take TCP past its slow start.
+    """
+    doubles, per_s, spent_s = float(_FIRST_DOUBLES), 0.0, 0.0
+    while True:
+        found = _repeat(state, partial(rounds.run, doubles), 0)
+        is_warm = spent_s >= _WARM_UP * seconds
+        if is_warm and found.seconds >= _LARGE * seconds * 2 / 3:
+            return found
+        per_s, spent_s = max(per_s, doubles / found.seconds), spent_s + found.seconds
+        if spent_s >= _WARM_UP * seconds:
+            doubles = max(doubles, per_s * _LARGE * seconds)
+        else:
+            doubles = max(doubles, min(_GROWTH * doubles, per_s * _WARM_UP * seconds / 2))
 
 
 def _repeat(

@@ -25,6 +25,8 @@ class StoredSpeed(Struct, frozen=True, array_like=True):
 
 
 class _Figure(NamedTuple):
+    """One slowness, with the seconds of measurement behind it."""
+
     log_slowness: float = 0.0
     measured_s: float = _PRESUMED_S
     at: float = 0.0

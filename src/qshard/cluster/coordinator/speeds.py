@@ -1,5 +1,6 @@
 """What the leader knows of its cores and network. It steers ranks and placements, never plans."""
 
+import math
 import time
 from statistics import median
 
@@ -14,6 +15,7 @@ from qshard.rank.queries import Values
 from qshard.rank.requests import Probe
 
 _PROBE_S = 1.0
+"""For each doubling of the machines, since the longest stall among their links grows with them."""
 _LIFETIME_S = 3600
 """A new job measures again after so long, since the network may have been busy, or changed."""
 _LARGE_STATE_BYTES = 1 << 30
@@ -47,7 +49,8 @@ class ClusterSpeeds:
     async def measure(self, job: Job, group: RankGroup) -> None:
         if not self._are_unknown(job):  # Another job was quicker.
             return
-        (answer,) = (await group.ask(Probe(b"", _PROBE_S))).outcome.answers
+        request = Probe(b"", _PROBE_S * math.log2(len(group.counts)))
+        (answer,) = (await group.ask(request)).outcome.answers
         assert isinstance(answer, Values)
         rows = [RankProbe(*row) for row in answer.values.tolist()]
         # A slow machine is for the straggler policy to find, and must not size later jobs.
