@@ -53,6 +53,9 @@ those of a slower prototype search, as a geometric mean of nine cases of UCCSD a
 We guessed that the beam was too narrow. It was full of copies of one optimum, and more distinct starts helped where width did not. The largest gain
 came last. With only rows global, the search had rewarded gates on the columns, which never wait for a remap, and had broken its cones to run them.
 
+A direct exchange is priced at the mean of all bytes and the busiest link's. For `uccsd-mp2` on 31 and 64 ranks, that link carries 42.3 and 46.0 vectors in a
+whole step, above our aims of 39 and 43. Pricing by the link alone gave 41.8 and 44.4, for 3 to 4% more bytes in all, and we left the price as it was.
+
 A search takes 1 to 5 s at 38 qubits. Stored ADAPT-VQE runs are planned again in each round, which we had overlooked until their recorded bits changed. They keep the old search.
 
 ## The direct pass
