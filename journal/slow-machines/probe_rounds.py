@@ -31,15 +31,16 @@ def main(workload, machines, mbit_s, loss, *pythons):
         sandbox.shell('echo "$1" | nft --file -', "table ip loss { chain c { " + chain + "}\n}")
         for port, python in enumerate(pythons, 7340):
             cluster = Cluster(network, python, Path(folder), port)
-            for seconds in 1, 4, 20:
+            for seconds in 4, 20:
                 words = "-m", "qshard", "cluster", "probe", cluster.file, "--seconds", seconds
-                command = sandbox.spawn([python, *words, "--json"], "hub", stdout=subprocess.PIPE)
+                words, own = [python, *words, "--json"], {"PYTHONPATH": ""}
+                command = sandbox.spawn(words, "hub", own, stdout=subprocess.PIPE)
                 found = json.loads(command.communicate()[0])["hardware"]
                 rate, trip_s = 8e-6 * found["network_bytes_per_s"], found["round_trip_s"]
                 forecast_s = ask(cluster, "plan", *files, "--ranks", machines)["step_seconds"]
                 print(python, seconds, f"s: {rate:.0f} Mbit/s, {trip_s:.4f}, {forecast_s:.1f} s")
-            steps = cluster.train(workload, "run", 2, ["--ranks", machines])
-            print("steps:", [round(each["seconds"], 1) for each in steps], flush=True)
+            steps = cluster.train(workload, "run", 1, ["--ranks", machines])
+            print("steps:", *steps, sep="\n", flush=True)
 
 
 if __name__ == "__main__":

@@ -102,12 +102,13 @@ class _Spell:
     """For each part of each machine, the samples since it turned as slow as `evidence` asks."""
 
     def __init__(self, evidence: _Evidence, machines: int) -> None:
-        self.evidence, self._least = evidence, _TOLERANCE * math.sqrt(evidence.slowness)
+        self.evidence, self.least = evidence, _TOLERANCE * math.sqrt(evidence.slowness)
+        """Under that slowness a sample is not slow, nor a machine against the next slowest."""
         self._sums = np.zeros((7, 2, machines))
 
     def add(self, sample: Sample, usual_busy_s: Floats) -> None:
         count, better, timed_s, due_s, busy_s, others_s, seconds = self._sums
-        is_timed, is_slow = ~np.isnan(sample.slowness), sample.slowness >= self._least
+        is_timed, is_slow = ~np.isnan(sample.slowness), sample.slowness >= self.least
         count += is_slow
         better[:] = (better + is_timed) * ~is_slow
         timed_s += sample.busy_s * is_timed
@@ -115,7 +116,7 @@ class _Spell:
         busy_s += sample.busy_s
         others_s[0] += usual_busy_s
         seconds[:] = np.maximum(seconds + sample.seconds, busy_s)  # A long pass counts at its end.
-        is_over = (better >= _RECOVERED_SAMPLES) | (timed_s < self._least * due_s)
+        is_over = (better >= _RECOVERED_SAMPLES) | (timed_s < self.least * due_s)
         self._sums[:, is_over | (count == 0)] = 0
 
     @property
@@ -158,8 +159,9 @@ class StragglerDetector:
         found = []
         for kind, part, machine in np.argwhere(slowness).tolist():
             spell, own = self._spells[kind], float(slowness[kind, part, machine])
-            delay, seconds = spell.delay_and_seconds(part, machine, own / next_slowest[part])
-            if delay >= _LEAST_GAIN:
+            excess = own / float(next_slowest[part])
+            delay, seconds = spell.delay_and_seconds(part, machine, excess)
+            if excess >= spell.least[part, 0] and delay >= _LEAST_GAIN:
                 name = self._names[machine]
                 found.append(Straggler(name, _PARTS[part], own, delay, seconds, spell.evidence))
         return sorted(found, key=lambda each: -each.delay)
