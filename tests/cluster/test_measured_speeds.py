@@ -60,11 +60,14 @@ def test_speeds_are_measured_once_and_steer_the_ranks_but_no_bit(standing):
     assert said(train(cluster, "later"), "measured")
 
 
-@pytest.mark.parametrize("point", ["rank.request", "stream.halfway"])
-def test_a_rank_that_dies_in_the_probe_costs_only_time(standing, arm, point):
+@pytest.mark.parametrize(
+    ("point", "action"),
+    [("rank.request", "kill"), *(("stream.halfway", each) for each in ("kill", "pause", "hang"))],
+)
+def test_a_rank_that_fails_in_the_probe_costs_only_time(standing, arm, point, action):
     cluster = standing()
     cluster.start(0, 1, cores=1)
-    fault = arm(point, "kill", request="probe", rank=1)
+    fault = arm(point, action, request="probe", rank=1)
     events = train(cluster, "hit")
     assert len(fault.firings) == len(said(events, "failed")) == len(said(events, "measured")) == 1
     train(cluster, "spared")
