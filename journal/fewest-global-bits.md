@@ -54,8 +54,17 @@ Every split with up to two bits more than the fewest was planned. Cost is the pl
 
 So "always the fewest" would be wrong: on 24 ranks one more bit pays, and a dilute sector needs four more. Planning every
 split takes minutes, though. `compiler/splits.py` estimates each from a greedy stage search and the dealt loads, and at most
-four are planned. A finer split must then win by 3%. That is within the error of the estimate, and most real networks are
-slower than the planned one, as the row for 64 ranks would show.
+four are planned.
+
+The rule for choosing among those took three tries.
+
+| Rule | Result |
+| --- | --- |
+| The fewest bits within 3% of the least cost | Once H was a tour, 5 + 0 beat 3 + 2 by 2% for `fabric` and `uccsd-mp2` on 31 ranks, and sent 17 to 19% more |
+| The fewest bytes within 4% | It broke when a kernel's rate was corrected: rows alone then won by 5 to 9% |
+| The least product of cost and bytes, within 10% | Chosen. A plan outlives its network, and most are slower than 25 Gbit/s |
+
+Favouring bytes also put four shards on three ranks, which a stored run's repair showed. So no rank may hold over 1.4 times the mean, if any candidate manages that.
 
 ## Full vectors
 
@@ -74,6 +83,10 @@ always. It wins just below a power of two, and loses where a quarter of the shar
 | 31 | **25.7, 33.7, 1.09** | 32.1, 35.7, 1.18 |
 
 Both are therefore planned, unless the ranks are within a sixteenth of a power of two.
+
+On 511 ranks, the eight hosts of overflow shards send about 5 parts more than the others, in some forty changes of the inner bits.
+Belady's rule makes those changes fewest, not cheapest, so we tried two other searches. Taking the longest run for each byte gained nothing
+(22.39 parts for `ladder-38` either way). A beam search over whole paths gained 0.8%, and lengthened the forecast step from 69.2 to 70.4 s. Neither was kept.
 
 ## The gain by itself
 
@@ -94,3 +107,16 @@ Both are therefore planned, unless the ranks are within a sixteenth of a power o
 Nothing changes on 16 or 512 ranks. The later column is about 1.5% higher for a sector than it would have been: a remap's
 blocks were taken to be in proportion to the shards that they go to, and are now counted exactly.
 The price is memory. The fullest of 31 ranks holds 15 to 27% more than the mean, where it held 1 to 9%. If that does not fit, the placement still cuts finer.
+
+## Counting what is sent
+
+With the plan's proved zeros left out, most families were within 1.5% of the measured bytes at 26 qubits. Two kinds were not.
+
+| Case | Counted, measured | Change | Then |
+| --- | --- | --- | --- |
+| N2 at 28 qubits, 4 ranks | 5.7, 1.4 | An operator's passes carry the parities that gates and terms share | 1.1 |
+| `uccsd-pennylane-26`, 7 ranks | 19.2, 17.1 | The forecast lists the reachable states, up to a million | 17.6 |
+
+In PennyLane's order the first 177 gates span half of the sector, and reach 0.1% of it. Linear invariants over the integers would not
+prove that, since they end with the first gate that empties two of the leading orbitals. Listing is exact, but at 28 qubits on 8 ranks it ends too early, and
+8% remain. Why N2 is now counted too low is not known. Its zeros may be clumped enough for some chunks to go dense.

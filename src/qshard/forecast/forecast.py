@@ -19,7 +19,7 @@ _RECOVERY_S = 14.0
 """To give up a silent machine, and launch the ranks again."""
 _SPARE_START_STEPS = 0.25
 """A spare builds its tables, touches its memory and proves itself in a forward pass."""
-_SLOW_STEPS, _SLOWDOWN = 4, 3
+_SLOW_STEPS, _SLOWDOWN = 0.5, 3
 """So many steps run that much slower before a slow machine is replaced."""
 _DAY_S = 86400
 
