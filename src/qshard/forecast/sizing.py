@@ -2,10 +2,9 @@
 
 import math
 from collections.abc import Iterable
-from functools import cache
-from itertools import takewhile
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import Planner
@@ -54,29 +53,46 @@ def _plan_for_any_network(planner: Planner, machines: Machines, threads: int | N
     So each of a few fixed networks names its best number of ranks. Of the plans for those numbers
     this is the one that is never far behind, if each is placed as suits each network.
     """
+    most = machines.most_ranks
+    every = most, *halvings(most, machines.least_ranks)
+    first = _seconds(planner.plan(most), every, machines, threads)
+    counts = sorted({fewest_as_quick(each) if each else most for each in first}, reverse=True)
+    plans = list(map(planner.plan, counts))
+    if len(plans) == 1:
+        return plans[0]
+    plans += _with_pair_products(plans)
+    times = (_seconds(plan, counts, machines, threads) for plan in plans)
+    quickest = np.array([[min(each.values(), default=math.inf) for each in own] for own in times])
+    behind = (quickest / quickest.min(axis=0)).max(axis=1)
+    return plans[int(behind.round(6).argmin())]
 
-    @cache
-    def seconds(planned: int, ranks: int) -> list[float] | None:
-        """For each network. None if it does not fit."""
-        plan, hardware = planner.plan(planned), machines.hardware(ranks, threads)
+
+def _with_pair_products(plans: list[Plan]) -> list[Plan]:
+    """The gates of the plans for more ranks, with the last one's H psi if that suits any layout.
+
+    In a dilute sector it computes far less than a tour, and only sends more.
+    """
+    operator = plans[-1].phases.get("hamiltonian")
+    if operator is None or any(each.tile | each.global_axes for each in operator.passes):
+        return []
+    return [
+        replace(each, phases=each.phases | {"hamiltonian": operator})
+        for each in plans[:-1]
+        if each.shape.sector and each.shape.sector == plans[-1].shape.sector
+    ]
+
+
+def _seconds(
+    plan: Plan, counts: Iterable[int], machines: Machines, threads: int | None
+) -> list[dict[int, float]]:
+    """For each network, a step on each of these falling numbers of ranks, while they hold it."""
+    found: list[dict[int, float]] = [{} for _ in _NETWORKS]
+    for ranks in counts:
+        hardware = machines.hardware(ranks, threads)
         placement = place(plan, ranks, ranks_per_machine=hardware.ranks_per_machine)
         needs = Memory(plan, placement.ownership, hardware.cores_per_rank)
         if needs.fullest_machine(hardware.ranks_per_machine) > (machines.memory_bytes or math.inf):
-            return None
-        return [sum(step_time(plan, placement, each.applied_to(hardware))) for each in _NETWORKS]
-
-    def by_network(planned: int, counts: Iterable[int]) -> list[dict[int, float]]:
-        fitting = takewhile(lambda each: each[1], ((k, seconds(planned, k)) for k in counts))
-        found = {ranks: times for ranks, times in fitting if times}
-        return [{k: found[k][network] for k in found} for network in range(len(_NETWORKS))]
-
-    most = machines.most_ranks
-    first = by_network(most, [most, *halvings(most, machines.least_ranks)])
-    counts = sorted({fewest_as_quick(each) if each else most for each in first}, reverse=True)
-    if len(counts) == 1:
-        return planner.plan(counts[0])
-    quickest = np.array(
-        [[min(each.values(), default=math.inf) for each in by_network(k, counts)] for k in counts]
-    )
-    behind = (quickest / quickest.min(axis=0)).max(axis=1)
-    return planner.plan(counts[int(behind.round(6).argmin())])
+            break
+        for times, speeds in zip(found, _NETWORKS, strict=True):
+            times[ranks] = sum(step_time(plan, placement, speeds.applied_to(hardware)))
+    return found
