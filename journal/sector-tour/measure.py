@@ -97,7 +97,7 @@ def main(folder, bits, repeats, mbit):
         pipes, ranks = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE, "text": True}, []
         for rank, name in enumerate(network.names):
             command = ["taskset", "-c", network.cores_of[name], sys.executable, __file__, "rank"]
-            command += [folder, bits, mbit, rank, *sandbox.addresses.values()]
+            command += [folder, bits, mbit, rank, *map(sandbox.addresses.get, network.names)]
             ranks.append(sandbox.spawn(command, name, **pipes))
         for rank in ranks:
             json.loads(rank.stdout.readline())
