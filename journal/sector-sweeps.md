@@ -24,8 +24,8 @@ swaps of spin ([code](sector-sweeps/counts.py)). `adapt` has 28 qubits.
 "Before" counts every amplitude. The exchange already left out the forward sweep's zeros, so a part of what drops gain here is only a truer count.
 The forecast processor time of the sweeps changed by between -9% and +1%, and tile passes by at most 4%.
 
-On 8 ranks over TCP at 28 qubits, whole steps sent within 1.4% of the count for five of six families. `uccsd-pennylane` sent 6% less. We suppose
-that its state has zeros that no parity describes, and did not check.
+On 8 ranks over TCP at 28 qubits, whole steps sent within 1.4% of the count for five of six families. `uccsd-pennylane` sent 6% less. Its adjoint sweep and H psi
+were within 0.2%. Its forward sweep sent about half of the count, since the state has zeros that no parity describes.
 
 ## Zeros, and not a new exchange
 
