@@ -198,9 +198,57 @@ The results are in [the manual](../docs/reference/scaling.md). This is what went
 | On 512 ranks the rewritten probe gave 0.34 Gbit/s, and the step then moved 1.45 | Open. We suspect that its messages are too small when each rank has 508 peers |
 | A first job waited four minutes as "queued" | The machines were compiling. Clients are now told |
 | Progress stood at 8% through the first remap, and at 97% for the last minutes | Exchange now counts. That was tried only on simulated links |
-| The adjoint of `uccsd-40` took 97 s, and a quarter of that is forecast | Not explained |
-| An evaluation of `spins-40` lost its first attempt near its end, after 28 minutes: one link was closed by its other end | Not explained. No machine was lost, and none ran out of memory. Other machines on the same tunnelled network were being partitioned on purpose at the time. The leader logs only the report that it blames, so the others were not kept |
+| The adjoint of `uccsd-40` took 97 s, and a quarter of that is forecast | [Most likely a barrier](#the-adjoint-of-uccsd-40) in an epoch's first step |
+| An evaluation of `spins-40` lost its first attempt near its end, after 28 minutes: one link was closed by its other end | [Most likely the echo of another failure](#the-closed-link-of-spins-40). No machine was lost, and none ran out of memory. Other machines on the same tunnelled network were being partitioned on purpose at the time. The leader logged only the report that it blamed, so the others were not kept |
 | Its second attempt took 2,504 s, 2,311 of them in exchange, against a forecast of 28 minutes | In two samples, half and then all but three of the machines sent almost nothing, while a few pairs moved 7 to 9 MB/s. One pair's tunnel was limited by its receive window for most of its busy time. Nothing names or avoids a slow pair. The shards were also uneven: machines sent from 363 to 548 GB over three steps |
 
 We chose to hit the save by slowing one machine's disk and destroying the machine once a file of step 2 had begun to grow. A fault point
 that pauses the rank would have ended the attempt by itself within 3 s, before the machine was gone.
+
+### The closed link of `spins-40`
+
+The logs are gone, so **the cause of that one failure is not shown**. We listed what can make a rank close a link while its machine lives.
+
+| Suspect | What we found |
+| --- | --- |
+| The rank failed for a reason of its own, and its report came late | Reproduced, and the likeliest. A failing rank sleeps so as not to break its links, but its job server kills it as soon as it has passed the report on. The neighbours then report a closed link. The leader waited 50 ms for more reports, took the first among those about links, and logged no other. With one agent held for 0.5 s, a rank's I/O error was announced as "the link from rank 0 to rank 1 failed: Connection reset by peer" |
+| The listener's 60 s for a handshake | Reproduced: with the caller's proof held back, it saw "the other end closed the connection" after 60.3 s. An open link is given up to 120 s, so this was a fault. It needs a link that is first used at that moment, which is rare near a step's end |
+| The limit on unfinished handshakes | Ruled out by counting. It is 320 on 64 ranks. A rank has 63 peers, and only a peer with a large share of an exchange gets several links |
+| A rank killed, or a machine lost | Ruled out by the record of the time |
+
+The likely story is that one pair's tunnel passed nothing for 120 s. The second attempt had pairs at 7 to 9 MB/s, and other machines of that
+network were being cut off. One end gave up, and its report had to cross the same congested tunnel as its data, while any of its 63 peers could
+report the closing sooner. That also put the blame on a sound link.
+
+Now a rank that finds a link closed waits before it reports, for a quarter of the step so far and at most 30 s. The report of the true cause ends
+that wait, so it costs time only if something between the machines reset the connection. We did not make the leader wait longer, which would
+delay every recovery from a cut link. Nor do failed ranks stay alive, since their memory may be the cause. A handshake gets 240 s. Each report
+is logged by the rank, by its agent, and by the leader, also after the attempt was given up. `tests/cluster/test_operating.py` has the
+first reproduction, and a slow test in `tests/exchange/test_failures.py` the second.
+
+### The adjoint of `uccsd-40`
+
+We planned `uccsd-40` for 64 ranks again, and timed the adjoint of a rank with 8.8 GiB on three threads of the busy Zen 5
+(`separate-machines/sliced_sweeps.py`; the last row with `LoneRank` of `benchmarks/shard_time.py`). Each figure is from one run.
+
+| Sources | How | Seconds |
+| --- | --- | --- |
+| `a7f172e`, as in the run | Whole passes | 17 |
+| `a7f172e` | In the slices that overlap remaps | 16 |
+| `d89085f` | Whole passes, forecast at 25 s | 21 |
+
+So the kernels and the forecast were right, and our first guess, that slices leave lanes empty, was wrong. Sending beside the passes takes
+cores too, but `uccsd-38` had the same tunnels on fewer cores, and took only 1.1 to 1.5 times its forecast.
+
+What set `uccsd-40` apart is that its only step was an epoch's first. There each phase began with a gather over all ranks, to compare how they
+cut their remaps, and that wait was charged to the phase. So "backward" held the mean wait for the slowest rank to finish H psi, which
+had 8 remaps of both vectors and shards of 5.6 to 8.8 GiB. `separate-machines/late_rank.py` makes one of four ranks 4 s late:
+
+| Sources | Mean of "backward" in the first step, s | In the second |
+| --- | --- | --- |
+| `d89085f` | 3.0 | 0.0 |
+| Since `7c0ac3d`, which compares once before all phases | 0.0 | 0.0 |
+
+The same showed on 32 separate machines, as 1.6 s against 0.6 ([launch.md](launch.md#an-epochs-first-step)). **The mechanism is shown. That it
+made all of the missing 75 s is only likely**: it needs the slowest rank to be 6% of the step's exchange time behind the mean. Those seconds were
+mostly booked wrongly and not lost, since the next remap would have waited for that rank too.

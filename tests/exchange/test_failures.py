@@ -18,6 +18,7 @@ from qshard.exchange import links
 from qshard.exchange.fabric import Fabric
 from qshard.kernels.team import Team
 from qshard.state.ownership import Ownership
+from qshard.wire.timeouts import LONGEST_TIMEOUT_S
 from tests.support.meshes import CALLER_HANDSHAKE_BYTES, run_on_mesh, run_through_relay
 from tests.support.programs import require_programs
 from tests.support.states import filled, own_indices, swapped, value_at
@@ -142,6 +143,20 @@ def test_junk_on_the_port_does_no_harm():
         return outcome, mesh.all_gather(b"")
 
     assert [each[0] for each in run_on_mesh(work, [1, 1], reroute=note_ports)] == ["right", "right"]
+
+
+@pytest.mark.slow
+def test_a_handshake_may_be_held_up_for_as_long_as_a_link_may_be_silent():
+    def pass_on(source, sink):
+        while data := source.recv(65536):
+            sink.sendall(data)
+
+    def hold_the_proof(source, sink):
+        sink.sendall(source.recv(CALLER_HANDSHAKE_BYTES))
+        time.sleep(LONGEST_TIMEOUT_S + 2)
+        pass_on(source, sink)
+
+    assert run_through_relay(remap, hold_the_proof, pass_on) == ["right", "right"]
 
 
 @pytest.mark.parametrize("was_linked", [False, True])

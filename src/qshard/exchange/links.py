@@ -21,7 +21,8 @@ from qshard.wire.timeouts import LONGEST_TIMEOUT_S, scaled_timeout_s
 _SILENCE_S = 7
 """How long the other machine's kernel may fail to answer. Its process may take far longer."""
 _POLL_S = POLL_MS / 1000
-_HANDSHAKE_S = 60
+_HANDSHAKE_S = 2 * LONGEST_TIMEOUT_S
+"""A caller whose packets are held up must give up first, or it would only see a closed link."""
 _MOST_UNKNOWN_CALLERS = 256
 
 

@@ -1,5 +1,6 @@
 """Tracking whom a rank waits for, and passing a failure from one of its threads to the others."""
 
+import threading
 import time
 from collections.abc import Callable, Iterable
 from typing import Any
@@ -7,6 +8,11 @@ from typing import Any
 from qshard.arrays import Ints
 from qshard.errors import AttemptError, CorruptionError
 from qshard.kernels.movement import chunks
+from qshard.wire.timeouts import scaled_timeout_s
+
+_POLL_S = 0.05
+_DEFERRED_SHARE = 0.25
+"""Of the step so far. It is less than the leader's patience with a stall."""
 
 
 class WaitMonitor:
@@ -28,6 +34,18 @@ class WaitMonitor:
             raise AttemptError(
                 f"rank {self.rank} waited {self._timeout_s:g} s for ranks {list(late)}", late
             )
+
+    def defer_to(self, peer: int) -> None:
+        """Wait before reporting a link that `peer` has closed.
+
+        It closes links only by ending, and its machine then reports why. On a congested network
+        that report can be slow, and the leader would take this one for the cause.
+        """
+        since = time.monotonic()
+        wait_s = _DEFERRED_SHARE * scaled_timeout_s(0.0, since - (self.step_began or since))
+        while (left_s := since + wait_s - time.monotonic()) > 0:
+            self.still_waiting(threading.get_ident(), [peer], since)
+            time.sleep(min(left_s, _POLL_S))
 
     def guard(self, work: Callable[..., None], *arguments: Any) -> None:
         """Run one thread's part. If it fails, the other threads stop waiting."""

@@ -167,6 +167,8 @@ class TcpTransport:
             else:
                 worker.serve(link, exchange, spec, job.rows, job.posted)
         except OSError as error:
+            if isinstance(error, ConnectionError):
+                self._monitor.defer_to(job.peer)
             raise AttemptError(
                 f"the link from rank {self._monitor.rank} to rank {job.peer} failed: {error}",
                 (job.peer,),

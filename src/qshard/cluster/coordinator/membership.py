@@ -276,6 +276,10 @@ class Membership:
         heard_before, machine.heard_at = machine.heard_at, clock.now()
         if (silent_s := machine.heard_at - heard_before) > self._timeouts.silence_s:
             log.warning("%s was silent for %.0f s, and was waited for", machine.name, silent_s)
+        if isinstance(message, orders.Failed):  # Also if its attempt has been given up already.
+            log.warning(
+                "%s reports a failure (%s): %s", machine.name, message.cause, message.message
+            )
         if isinstance(message, orders.Heartbeat):
             before, machine.heartbeat = machine.heartbeat, message
             machine.heartbeat_at = machine.heard_at

@@ -312,5 +312,7 @@ class Agent:
         return leader.silent_s >= congested_timeout_s(least_s, leader.round_trip_s)
 
     def _tell_leader(self, message: orders.NodeAnswer | orders.Heartbeat) -> None:
+        if isinstance(message, orders.Failed):
+            log.warning("reports a failure (%s): %s", message.cause, message.message)
         if self._leader:
             self._leader.post(message)

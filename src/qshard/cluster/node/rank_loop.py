@@ -98,7 +98,10 @@ def run_rank(
                 fault_point("rank.report")
                 server.send(orders.Worked(ticket, (report,)))
     except Exception as error:
-        server.send(failure_of(error, ticket, f"rank {rank}"))
+        failure = failure_of(error, ticket, f"rank {rank}")
+        # The job server passes on only the first report of this machine's ranks.
+        log.warning("%s, epoch %d: %s", launch.run or "request", launch.epoch, failure.message)
+        server.send(failure)
         # Exiting would break links, and the neighbours would report that as the cause.
         time.sleep(cluster.timeouts.silence_s)
 
