@@ -15,6 +15,8 @@ from .api.evaluation import evaluate as evaluate
 from .api.evaluation import simulate as simulate
 from .api.molecules import AnsatzSettings as AnsatzSettings
 from .api.molecules import solve as solve
+from .api.monitoring import metrics as metrics
+from .api.monitoring import serving_metrics as serving_metrics
 from .api.notes import Penalties as Penalties
 from .api.parameter_sweep import SweepPoint as SweepPoint
 from .api.parameter_sweep import sweep as sweep

@@ -57,3 +57,18 @@ def test_time_that_no_rank_reported_is_shown():
 def test_the_error_is_drawn_without_full_ci_too(notes):
     assert "logarithmic axis" in page_of(10, notes)
     assert ("below it" in page_of(10, notes)) == bool(notes.yardstick)
+
+
+@pytest.mark.parametrize(
+    ("kinds", "shares"),
+    [
+        (["grown"], "growing the circuit 3 s, 30% commit and recovery 3 s, 30%"),
+        (["failed", "grown"], "forward 4 s, 40% commit and recovery 6 s, 60%"),
+    ],
+)
+def test_a_round_of_adapt_is_not_recovery(kinds, shares):
+    steps = [qshard.Committed(k, 1, 5.0, 0, 1, 0, 1, True, 5.0 * k, {"forward": 2}) for k in (1, 2)]
+    status = qshard.RunStatus("done", 2, 2, 1.0, np.zeros(0), False, None, None)
+    notices = [qshard.Notice(kind, "", 1, 6.0) for kind in kinds]
+    page = Page(render("r", status, Problem(qshard.Circuit(2)), [*steps, *notices]))
+    assert shares in " ".join(page.text.split())

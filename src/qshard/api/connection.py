@@ -33,11 +33,14 @@ class Connection:
 
     Without a cluster file it owns a private cluster on this machine, which ends with it. A
     forked child may go on using it, and then has connections or a private cluster of its own.
+
+    `offline` reads the runs of a standing cluster that is down, straight from its ledger. That
+    serves `status`, `history`, `trained_circuit` and `write_report`.
     """
 
-    def __init__(self, cluster_file: FilePath | None = None) -> None:
+    def __init__(self, cluster_file: FilePath | None = None, *, offline: bool = False) -> None:
         self.cluster_file = None if cluster_file is None else Path(cluster_file)
-        self.client = Client(self.cluster_file)
+        self.client = Client(self.cluster_file, offline=offline)
         self._sessions: dict[str, Session] = {}
 
     def __enter__(self) -> Self:
@@ -90,10 +93,15 @@ def connected(cluster: Cluster) -> Iterator[Connection]:
 
 
 @contextmanager
-def started(resources: Resources) -> Iterator[tuple[Connection, Options]]:
+def started(resources: Resources, detach: bool = False) -> Iterator[tuple[Connection, Options]]:
     """The processes start in the background, while the caller reads its input."""
     options = options_of(resources)
     with connected(resources.get("cluster")) as connection:
+        if detach and not connection.cluster_file:
+            raise InputError(
+                "--detach needs a standing cluster, since a run without one ends with its "
+                "command. Give --cluster, or start one here: qshard cluster init; qshard cluster up"
+            )
         connection.client.warm_up()
         yield connection, options
 

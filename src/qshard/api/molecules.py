@@ -5,7 +5,7 @@ import shlex
 from contextlib import closing
 from functools import partial
 from pathlib import Path
-from typing import Any, Unpack
+from typing import Any, Literal, Unpack, overload
 
 import numpy as np
 from msgspec import Struct, to_builtins
@@ -25,7 +25,7 @@ from qshard.api.connection import Resources, log, run_name, started
 from qshard.api.inputs import load_problem, show_reference
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.api.pools import with_pool
-from qshard.api.runs import OnStep, follow
+from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.solution import Solution, solution_from
 from qshard.api.sources import load_system
 from qshard.api.targets import aim_at, aim_of_run
@@ -35,6 +35,7 @@ from qshard.chemistry import AmplitudeSource, Ansatz, AnsatzName, Molecule, Spin
 from qshard.chemistry.pools import PoolName, build_pool
 from qshard.chemistry.yardsticks import require_exact_in_reach
 from qshard.cluster.protocol.calls import RunRef
+from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import SaveState, check_schedule
 from qshard.errors import InputError, RefusedError
 from qshard.model.adaptation import AdaptLimits
@@ -80,6 +81,7 @@ class AnsatzSettings(Struct, frozen=True):
         return fields_in({name: getattr(self, name) for name in AdaptLimits.__struct_fields__})
 
 
+@overload
 def solve(
     molecule: Any,
     *,
@@ -92,8 +94,40 @@ def solve(
     exact: bool | None = None,
     save_state: SaveState | None = None,
     on_step: OnStep | None = None,
+    detach: Literal[False] = False,
     **resources: Unpack[Resources],
-) -> Solution:
+) -> Solution: ...
+@overload
+def solve(
+    molecule: Any,
+    *,
+    run: FilePath,
+    steps: int | None = None,
+    ansatz: AnsatzName | AnsatzSettings | Fields | None = None,
+    optimizer: OptimizerChoice = None,
+    penalties: Penalties | Fields | None = None,
+    warm_start: FilePath | None = None,
+    exact: bool | None = None,
+    save_state: SaveState | None = None,
+    on_step: OnStep | None = None,
+    detach: bool,
+    **resources: Unpack[Resources],
+) -> Solution | RunStatus: ...
+def solve(
+    molecule: Any,
+    *,
+    run: FilePath,
+    steps: int | None = None,
+    ansatz: AnsatzName | AnsatzSettings | Fields | None = None,
+    optimizer: OptimizerChoice = None,
+    penalties: Penalties | Fields | None = None,
+    warm_start: FilePath | None = None,
+    exact: bool | None = None,
+    save_state: SaveState | None = None,
+    on_step: OnStep | None = None,
+    detach: bool = False,
+    **resources: Unpack[Resources],
+) -> Solution | RunStatus:
     """Build an ansatz for what `load_molecule` takes or a lattice, train it, and analyse it.
 
     It trains for the molecule's target, and sets the penalties that this needs unless they are
@@ -101,9 +135,12 @@ def solve(
     is cheap, and otherwise with CCSD(T). The same call again resumes the run, and a setting that
     is not given stays as the run has stored it. A new run trains `uccsd`, or on a lattice `hva`,
     by `lbfgs` for up to 200 steps.
+
+    With `detach` it returns the run's status as soon as a standing cluster has started or queued
+    the run. The same call without it then waits for the end, and gives the solution.
     """
     check_schedule(steps, save_state)
-    with started(resources) as (connection, options):
+    with started(resources, detach) as (connection, options):
         client, loaded = connection.client, load_system(molecule)
         if exact:
             require_exact_in_reach(loaded)
@@ -171,6 +208,8 @@ def solve(
             events = client.train(
                 ref, problem, start, optimizer, steps or default_steps, save_state, options
             )
+        if detach:
+            return detach_from(connection, events)
         with closing(PendingYardstick(client, events.run, notes, loaded, exact)) as pending:
             outcome = follow(connection, events, on_step)
             resources["cluster"] = connection

@@ -71,6 +71,18 @@ def watch(
         return follow(connection, connection.client.watch(run_ref(run), after_step), on_step)
 
 
+def detach_from(connection: Connection, events: RunEvents) -> RunStatus:
+    """Report a run's events until it has ranks or waits for other jobs, so a refusal is raised."""
+    if not connection.client.is_kept(events.run):
+        for event in events:
+            if isinstance(event, Committed):
+                break
+            announce(event)
+            if event.kind in ("started", "queued", "refused"):
+                break
+    return connection.client.status(events.run)
+
+
 def follow(connection: Connection, events: RunEvents, on_step: OnStep | None) -> RunStatus:
     """Report a run's events until it ends, and return the status of that very run."""
     for event in events:

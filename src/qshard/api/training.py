@@ -26,7 +26,7 @@ from qshard.api.inputs import (
 )
 from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.pools import PoolLike, with_pool
-from qshard.api.runs import OnStep, follow
+from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.warm_start import is_among, lowest_start, warm_starts
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.cluster.protocol.calls import RunRef
@@ -54,6 +54,7 @@ def train(
     pool: PoolLike | None = None,
     limits: AdaptLimits | Fields | None = None,
     on_step: OnStep | None = None,
+    detach: bool = False,
     **resources: Unpack[Resources],
 ) -> RunStatus:
     """Train until the run has `steps` steps or converges. The same call again resumes it.
@@ -64,9 +65,11 @@ def train(
 
     With a `pool` this is ADAPT-VQE: its generators are added after the circuit, within `limits`.
     A new run then uses L-BFGS.
+
+    With `detach` it returns as soon as a standing cluster has started or queued the run.
     """
     check_schedule(steps, save_state)
-    with started(resources) as (connection, options):
+    with started(resources, detach) as (connection, options):
         ref, entry = connection.client.look_up(run_name(run))
         default: Method = "adam" if pool is None else "lbfgs"
         settings = optimizer_for(optimizer, entry.spec.optimizer if entry else None, default)
@@ -103,7 +106,7 @@ def train(
         elif limits is not None:
             raise InputError("limits are for a circuit that grows, so give a pool too")
         events = connection.client.train(ref, problem, start, settings, steps, save_state, options)
-        return follow(connection, events, on_step)
+        return detach_from(connection, events) if detach else follow(connection, events, on_step)
 
 
 def resume(
@@ -113,16 +116,17 @@ def resume(
     replan: bool = False,
     save_state: SaveState | None = None,
     on_step: OnStep | None = None,
+    detach: bool = False,
     **resources: Unpack[Resources],
 ) -> RunStatus:
     """Go on from the last committed step, to a total of `steps` if that is given.
 
-    Whatever is not given stays as the run has stored it.
+    Whatever is not given stays as the run has stored it. `detach` is as for `train`.
     """
     check_schedule(steps, save_state)
-    with started(resources) as (connection, options):
+    with started(resources, detach) as (connection, options):
         events = connection.client.resume(run_ref(run), steps, save_state, options, replan)
-        return follow(connection, events, on_step)
+        return detach_from(connection, events) if detach else follow(connection, events, on_step)
 
 
 def _stored(connection: Connection, run: RunRef) -> Problem | None:

@@ -31,7 +31,15 @@ _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Molecules": (molecules.demo, molecules.solve, molecules.ansatz),
     "Train": (training.train, parameter_sweep.sweep, training.resume),
     "Compute": (computing.evaluate, computing.simulate, analysis.analyze, planning.plan),
-    "Look at a run": (runs.status, runs.history, runs.report, runs.export, runs.verify, runs.stop),
+    "Look at a run": (
+        runs.status,
+        runs.metrics,
+        runs.history,
+        runs.report,
+        runs.export,
+        runs.verify,
+        runs.stop,
+    ),
     "Clusters": (clusters.node, runs.delete),
 }
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)

@@ -11,6 +11,7 @@ import qshard
 from qshard.cli.analysis import analysis_rows
 from qshard.cli.options import (
     STEPS_HELP,
+    Detach,
     Json,
     OptimizerOption,
     PenaltyOptions,
@@ -27,7 +28,7 @@ from qshard.cli.options import (
 from qshard.cli.output import print_json, print_table, say, write_files
 from qshard.cli.progress import StepDisplay, show_outcome
 from qshard.cli.states import print_state
-from qshard.cli.training import following
+from qshard.cli.training import following, show_detached
 from qshard.errors import InputError, QshardError
 from qshard.units import CHEMICAL_ACCURACY, UNLIMITED_STEPS, counted
 
@@ -166,6 +167,7 @@ def solve(
         bool | None, Option(help="Compare with full CI, not CCSD(T). By default, if it is cheap.")
     ] = None,
     save_state: SaveStateOption = None,
+    detach: Detach = False,
     json: Json = False,
     circuit: AnsatzOptions,
     penalties: PenaltyOptions,
@@ -197,9 +199,13 @@ def solve(
                 exact=exact,
                 save_state=save_state_of(save_state),
                 on_step=display,
+                detach=detach,
                 **keywords,
             )
-    _show(solution, json, is_lattice(source.molecule))
+    if isinstance(solution, qshard.RunStatus):
+        show_detached(solution, run, resources.cluster, json)
+    else:
+        _show(solution, json, is_lattice(source.molecule))
 
 
 def ansatz(

@@ -38,6 +38,12 @@ WarmStart: TypeAlias = Annotated[
     str | None, Option(metavar="RUN", help="Start from that run's parameters of the same names.")
 ]
 Json: TypeAlias = Annotated[bool, Option("--json", help="Print only JSON on standard output.")]
+Detach: TypeAlias = Annotated[
+    bool, Option("--detach", help="With --cluster, return once the run has started or is queued.")
+]
+Offline: TypeAlias = Annotated[
+    bool, Option("--offline", help="Read the ledger of a cluster that is down.")
+]
 
 
 def _resource(text: str, **settings: Any) -> Any:

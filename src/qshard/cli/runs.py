@@ -1,19 +1,22 @@
 """Commands that look at a run, stop it or delete it."""
 
+import signal
+import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from datetime import datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 from msgspec.structs import asdict
-from typer import Option
+from typer import Argument, Option
 
 import qshard
-from qshard.cli.options import ClusterOption, Json, RunArgument
-from qshard.cli.output import print_csv, print_json, print_table, say, write_files
+from qshard.cli.options import ClusterOption, Json, Offline, RunArgument
+from qshard.cli.output import Interrupted, print_csv, print_json, print_table, say, write_files
 from qshard.cli.progress import StepDisplay
 from qshard.errors import QshardError
-from qshard.units import UNLIMITED_STEPS, counted
+from qshard.units import UNLIMITED_STEPS, counted, duration, figures
 
 if TYPE_CHECKING:
     from qshard.api.connection import Connection
@@ -30,9 +33,10 @@ def status(
     shards: Annotated[bool, Option("--shards", help="Also list the last step's shards.")] = False,
     json: Json = False,
     cluster: ClusterOption = None,
+    offline: Offline = False,
 ) -> None:
     """Show where a run stands."""
-    with _found(run, cluster) as (connection, found):
+    with _found(run, cluster, offline) as (connection, found):
         current = qshard.status(found, cluster=connection)
         if watch:
             with StepDisplay(current.steps, json) as display:
@@ -48,6 +52,24 @@ def status(
             print_table(_shard_rows(current.manifest))
 
 
+def metrics(
+    runs: Annotated[list[str], Argument(help="Directories, or with --cluster names.")],
+    port: Annotated[
+        int | None, Option(min=1, max=65535, help="Serve them over HTTP until interrupted.")
+    ] = None,
+    listen: Annotated[str, Option(help="The address that --port binds to.")] = "127.0.0.1",
+    cluster: ClusterOption = None,
+) -> None:
+    """Print the figures of status in Prometheus's text format."""
+    if port is None:
+        print(qshard.metrics(*runs, cluster=cluster), end="")
+        return
+    with qshard.serving_metrics(*runs, port=port, listen=listen, cluster=cluster):
+        say(f"Serving metrics on port {port} of {listen}, without authentication.")
+        with suppress(Interrupted):
+            signal.pause()
+
+
 def history(
     run: RunArgument,
     format: Annotated[Literal["csv", "jsonl"], Option(help="One row or line each.")] = "csv",
@@ -56,11 +78,13 @@ def history(
     ] = False,
     json: Json = False,
     cluster: ClusterOption = None,
+    offline: Offline = False,
 ) -> None:
     """Print every saved step."""
     kind, as_lines = qshard.Notice if notices else qshard.Committed, json or format == "jsonl"
     try:
-        _print_events(qshard.history(run, cluster=cluster), kind, as_lines)
+        with qshard.Connection(cluster, offline=offline) as connection:
+            _print_events(qshard.history(run, cluster=connection), kind, as_lines)
     except qshard.HistoryGapError as gap:
         _print_events(gap.events, kind, as_lines)
         raise
@@ -73,9 +97,11 @@ def report(
     ] = None,
     json: Json = False,
     cluster: ClusterOption = None,
+    offline: Offline = False,
 ) -> None:
     """Write one HTML page with the energy, where the time went, and failures."""
-    written = qshard.write_report(run, output, cluster=cluster)
+    with qshard.Connection(cluster, offline=offline) as connection:
+        written = qshard.write_report(run, output, cluster=connection)
     if json:
         print_json({"report": str(written)})
     else:
@@ -88,11 +114,12 @@ def export(
     force: Annotated[bool, Option("--force", help="Overwrite files that differ.")] = False,
     json: Json = False,
     cluster: ClusterOption = None,
+    offline: Offline = False,
 ) -> None:
     """Write a run's circuit as far as it has grown, its parameters and its Hamiltonian."""
     from qshard import formats
 
-    with _found(run, cluster) as (connection, found):
+    with _found(run, cluster, offline) as (connection, found):
         problem, params = connection.client.result(found)
     files = {
         output / "circuit.qasm": formats.write_qasm(problem.circuit).encode(),
@@ -141,11 +168,13 @@ def delete(run: RunArgument, cluster: ClusterOption = None) -> None:
 
 
 @contextmanager
-def _found(run: str, cluster: Path | None) -> Iterator[tuple["Connection", "RunRef"]]:
+def _found(
+    run: str, cluster: Path | None, offline: bool = False
+) -> Iterator[tuple["Connection", "RunRef"]]:
     """Binds a command's calls to the run that has the name now."""
-    from qshard.api.connection import connected, run_name
+    from qshard.api.connection import run_name
 
-    with connected(cluster) as connection:
+    with qshard.Connection(cluster, offline=offline) as connection:
         yield connection, connection.client.find(run_name(run))
 
 
@@ -177,6 +206,10 @@ def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:
         "reason": run.message,
         "step": str(run.step) + f" of {run.steps}" * (run.steps != UNLIMITED_STEPS),
         "progress": run.progress,
+        "last commit": run.committed_at and _moment(run.committed_at),
+        "steps an hour": run.steps_per_hour and figures(run.steps_per_hour),
+        "expected end": run.expected_end and _moment(run.expected_end),
+        "failures": str(run.failures),
         "energy": run.energy is not None and repr(run.energy),
         "storage": run.manifest and run.manifest["storage"],
         "parameters": str(len(run.params)),
@@ -185,8 +218,15 @@ def _status_rows(run: "RunStatus") -> list[tuple[str, object]]:
         "optimizer": run.optimizer and run.optimizer.name,
         "coordinator": leader and f"{leader.host}, pid {leader.pid}",
         "ranks": hosts and f"{len(run.ranks)} on {counted(len(hosts), 'node')}",
+        "spares": run.spares is not None and str(run.spares),
     }
     return [(name, value) for name, value in rows.items() if value]
+
+
+def _moment(unix_time: float) -> str:
+    date, age_s = datetime.fromtimestamp(unix_time).astimezone(), time.time() - unix_time
+    distance = f"{duration(age_s)} ago" if age_s >= 0 else f"in {duration(-age_s)}"
+    return f"{date:%Y-%m-%d %H:%M:%S %Z}, {distance}"
 
 
 def _shard_rows(manifest: dict[str, Any]) -> list[tuple[object, ...]]:

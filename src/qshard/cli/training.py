@@ -4,7 +4,7 @@ import shlex
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 from typer import Option
 
@@ -12,6 +12,7 @@ import qshard
 from qshard.cli.options import (
     STEPS,
     CircuitFile,
+    Detach,
     HamiltonianFile,
     Json,
     OptimizerOption,
@@ -26,8 +27,11 @@ from qshard.cli.options import (
     WarmStart,
     save_state_of,
 )
-from qshard.cli.output import Interrupted
+from qshard.cli.output import Interrupted, print_json, say
 from qshard.cli.progress import StepDisplay, show_outcome
+
+if TYPE_CHECKING:
+    from qshard.cluster.protocol.events import RunStatus
 
 
 def train(
@@ -40,6 +44,7 @@ def train(
     warm_start: WarmStart = None,
     save_state: SaveStateOption = None,
     spin_order: RunSpinOrder = None,
+    detach: Detach = False,
     json: Json = False,
     optimizer: OptimizerOption = None,
     tuning: TuningOptions,
@@ -60,9 +65,13 @@ def train(
             penalties=penalties.weights,
             warm_start=warm_start,
             on_step=display,
+            detach=detach,
             **resources.keywords,
         )
-    show_outcome(outcome, json)
+    if detach:
+        show_detached(outcome, run, resources.cluster, json)
+    else:
+        show_outcome(outcome, json)
 
 
 def resume(
@@ -73,6 +82,7 @@ def resume(
         bool, Option("--replan", help="Plan anew. Later steps then differ in their last bits.")
     ] = False,
     save_state: SaveStateOption = None,
+    detach: Detach = False,
     json: Json = False,
     resources: ResourceOptions,
 ) -> None:
@@ -85,9 +95,19 @@ def resume(
             replan=replan,
             save_state=save_state_of(save_state),
             on_step=display,
+            detach=detach,
             **resources.keywords,
         )
-    show_outcome(outcome, json)
+    if detach:
+        show_detached(outcome, run, resources.cluster, json)
+    else:
+        show_outcome(outcome, json)
+
+
+def show_detached(status: "RunStatus", run: str, cluster: Path | None, as_json: bool) -> None:
+    if as_json:
+        print_json(status)
+    say(f"{run} is {status.state}. To follow it: qshard status --watch {_locator(run, cluster)}")
 
 
 @contextmanager
@@ -100,8 +120,11 @@ def following(run: str, steps: int, cluster: Path | None, as_json: bool) -> Iter
         if cluster is None:
             interruption.add_note("Saved steps are kept, and the same command goes on from them.")
         else:
-            locator = shlex.join([run, "--cluster", str(cluster)])
             interruption.add_note(
-                f"The cluster goes on with the run. To end it: qshard stop {locator}"
+                f"The cluster goes on with the run. To end it: qshard stop {_locator(run, cluster)}"
             )
         raise
+
+
+def _locator(run: str, cluster: Path | None) -> str:
+    return shlex.join([run, "--cluster", str(cluster)])

@@ -21,16 +21,27 @@ PHASE_COLOURS = {
     "exchange": "#009e73",
     "save": "#cc79a7",
     "other": "#999999",
+    "growing the circuit": "#f0e442",
     "commit and recovery": "#d55e00",
 }
 _LINE, _MUTED, _ALARM, _GOOD = "#0072b2", "#8a8f98", "#d55e00", "#009e73"
 _MOST_BARS = 240
 
 
-def phase_seconds(step: Committed) -> dict[str, float]:
-    """All of a step's time. What the ranks did not account for lies between their requests."""
-    rest = max(step.seconds - sum(step.phase_seconds.values()), 0.0)
-    return step.phase_seconds | {"commit and recovery": rest}
+def phase_seconds(steps: Sequence[Committed], notices: Sequence[Notice]) -> list[dict[str, float]]:
+    """All of each step's time. What the ranks did not account for lies between their steps.
+
+    There a round of ADAPT-VQE screens the pool and starts new ranks. If an attempt failed there
+    too, the two cannot be told apart, and both count as recovery.
+    """
+    grown = {each.step for each in notices if each.kind == "grown"}
+    grown -= {each.step for each in notices if each.kind == "failed"}
+    split = []
+    for step in steps:
+        rest = "growing the circuit" if step.step - 1 in grown else "commit and recovery"
+        rest_s = max(step.seconds - sum(step.phase_seconds.values()), 0.0)
+        split.append(step.phase_seconds | {rest: rest_s})
+    return split
 
 
 def energy_chart(steps: Sequence[Committed], references: dict[str, float]) -> str:
@@ -72,10 +83,10 @@ def gradient_chart(steps: Sequence[Committed]) -> str:
     return _svg(axes)
 
 
-def time_chart(steps: Sequence[Committed]) -> str:
+def time_chart(steps: Sequence[Committed], notices: Sequence[Notice]) -> str:
     """Long runs are averaged over equal groups of steps."""
     axes = _step_axes("seconds a step")
-    split = [phase_seconds(step) for step in steps]
+    split = phase_seconds(steps, notices)
     starts = np.arange(0, len(steps), -(-len(steps) // _MOST_BARS))
     edges = np.append(starts, len(steps))
     below = np.zeros(len(starts))

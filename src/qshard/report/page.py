@@ -63,7 +63,7 @@ def render(
         subject=_subject(status, problem),
         figures=_figures(status, steps, notices, notes),
         charts=_charts(steps, notices, notes) if steps else {},
-        phases=_phases(steps),
+        phases=_phases(steps, notices),
         notices=notices[-_LISTED_NOTICES:],
         unlisted=max(len(notices) - _LISTED_NOTICES, 0),
         trouble=charts.TROUBLE,
@@ -111,7 +111,7 @@ def _charts(
         references["reference determinant"] = notes.reference_energy
     drawn = {
         "energy": charts.energy_chart(steps, references),
-        "time": charts.time_chart(steps),
+        "time": charts.time_chart(steps, notices),
         "timeline": charts.timeline_chart(steps, notices),
     }
     if errors := charts.error_chart(steps, notes.yardstick, not notes.on_sites):
@@ -121,11 +121,13 @@ def _charts(
     return drawn
 
 
-def _phases(steps: Sequence[Committed]) -> list[tuple[str, str, float, float]]:
+def _phases(
+    steps: Sequence[Committed], notices: Sequence[Notice]
+) -> list[tuple[str, str, float, float]]:
     """Each phase's name, colour, seconds and percentage."""
     totals: Counter[str] = Counter()
-    for step in steps:
-        totals.update(charts.phase_seconds(step))
+    for seconds in charts.phase_seconds(steps, notices):
+        totals.update(seconds)
     return [
         (phase, colour, totals[phase], 100 * totals[phase] / totals.total())
         for phase, colour in charts.PHASE_COLOURS.items()

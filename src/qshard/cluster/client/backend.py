@@ -33,7 +33,7 @@ class ClusterBackend(Protocol):
     def read(self, call: calls.Reading, kind: type[R]) -> R:
         """What the ledger holds."""
 
-    def describe(self, run: RunRef) -> calls.Description:
+    def describe(self, call: calls.Describe) -> calls.Description:
         """What the ledger holds, and the processes that work on the run."""
 
     def check(self, run: RunRef) -> Verdict: ...

@@ -14,6 +14,7 @@ from qshard.cluster.client import submission
 from qshard.cluster.client.backend import ClusterBackend
 from qshard.cluster.client.following import RunEvents
 from qshard.cluster.client.leader import require_readable
+from qshard.cluster.client.offline import OfflineBackend
 from qshard.cluster.client.private import PrivateBackend
 from qshard.cluster.client.session import Session, with_setup_since
 from qshard.cluster.client.standing import StandingBackend
@@ -49,11 +50,19 @@ class Client:
     Iterators yield steps after their commit, each exactly once and in order, and raise the
     error that ends a run. They check their arguments and submit before they are returned.
     Any thread or forked child may use a client. `timeouts` are for a private cluster.
+    An `offline` client reads a standing cluster's ledger itself, and can do nothing else.
     """
 
-    def __init__(self, cluster_file: Path | None = None, timeouts: Timeouts | None = None) -> None:
+    def __init__(
+        self,
+        cluster_file: Path | None = None,
+        timeouts: Timeouts | None = None,
+        offline: bool = False,
+    ) -> None:
+        if offline and not cluster_file:
+            raise InputError("--offline is for the runs of a standing cluster. Give --cluster too")
         self._backend: ClusterBackend = (
-            StandingBackend(read_cluster_file(cluster_file))
+            (OfflineBackend if offline else StandingBackend)(read_cluster_file(cluster_file))
             if cluster_file
             else PrivateBackend(timeouts or Timeouts())
         )
@@ -152,8 +161,12 @@ class Client:
 
     def status(self, run: str | RunRef) -> RunStatus:
         run = self._ref(run)
-        found = self._backend.describe(run)
+        found = self._backend.describe(calls.Describe(run, with_figures=True))
         return records.status_of(_required(run, found.entry), found)
+
+    def is_kept(self, run: RunRef) -> bool:
+        """Whether the run has started or waited in the queue, so that no refusal can end it."""
+        return self._backend.describe(calls.Describe(run)).is_kept
 
     def history(self, run: str | RunRef) -> list[Event]:
         """Raises `HistoryGapError` if a part of it is lost."""

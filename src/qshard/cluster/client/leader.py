@@ -197,7 +197,8 @@ class Leader:
         places = ", ".join(f"{each.host}:{each.port}" for each in self._cluster.coordinators)
         return UnreachableError(
             f"no leader answered at {places} for {waited_s:.0f} s ({error}). Check that the nodes "
-            "are running. Committed steps are safe, and the same command goes on from them"
+            "are running. Committed steps are safe, and the same command goes on from them. "
+            "Meanwhile status, history, report and export can read a run with --offline"
         )
 
 

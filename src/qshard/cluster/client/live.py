@@ -63,12 +63,12 @@ def give_up(run: str, cluster: ClusterFile) -> None:
         _remove(path)
 
 
-def describe(run: RunRef) -> calls.Description | None:
+def describe(run: RunRef, with_figures: bool = False) -> calls.Description | None:
     """None unless a command is working on the run."""
     deadline = time.monotonic() + _RESTART_S
     while time.monotonic() < deadline and (leader := _leader_of(run.name)):
         with closing(leader), suppress(OSError):
-            found = leader.ask_once(calls.Describe(run), calls.Description)
+            found = leader.ask_once(calls.Describe(run, with_figures), calls.Description)
             if found.state:
                 return found
             if not (found.entry and records.is_unfinished(found.entry)):

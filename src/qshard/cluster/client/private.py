@@ -77,8 +77,8 @@ class PrivateBackend:
         assert isinstance(found, kind)
         return found
 
-    def describe(self, run: RunRef) -> calls.Description:
-        return live.describe(run) or self.read(calls.Describe(run), calls.Description)
+    def describe(self, call: calls.Describe) -> calls.Description:
+        return live.describe(call.run, call.with_figures) or self.read(call, calls.Description)
 
     def check(self, run: RunRef) -> Verdict:
         folder = local_shard_folder(run.name)

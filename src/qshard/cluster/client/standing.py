@@ -40,7 +40,7 @@ class StandingBackend:
     def machines_for(self, options: JobOptions) -> Machines:
         if options.ranks:
             return Machines(options.ranks, options.ranks)
-        nodes = self._leader.ask(calls.Survey(settled=True), ClusterStatus).nodes
+        nodes = self.leader().ask(calls.Survey(settled=True), ClusterStatus).nodes
         ranks = max(options.min_ranks, sum(node.slots for node in nodes) - options.spares)
         return Machines(
             most_ranks=ranks,
@@ -51,13 +51,13 @@ class StandingBackend:
         )
 
     def read(self, call: calls.Reading, kind: type[R]) -> R:
-        return self._leader.ask(call, kind)
+        return self.leader().ask(call, kind)
 
-    def describe(self, run: RunRef) -> calls.Description:
-        return self._leader.ask(calls.Describe(run), calls.Description)
+    def describe(self, call: calls.Describe) -> calls.Description:
+        return self.read(call, calls.Description)
 
     def check(self, run: RunRef) -> Verdict:
-        return self._leader.ask(calls.Verify(run), Verdict)
+        return self.leader().ask(calls.Verify(run), Verdict)
 
     def claim(self, name: str) -> None:
         """The leader's queue already keeps two clients of one run apart."""
@@ -69,16 +69,18 @@ class StandingBackend:
         """Nothing was claimed."""
 
     def follow(self, submitted: calls.Submit, accepted: calls.Accepted) -> Iterator[Event]:
-        return follow(self._leader, accepted.run, accepted.step, accepted.notices, self._patience_s)
+        return follow(
+            self.leader(), accepted.run, accepted.step, accepted.notices, self._patience_s
+        )
 
     def watch(self, run: RunRef, after_step: int) -> Iterator[Event]:
-        return follow(self._leader, run, after_step, 0, self._patience_s)
+        return follow(self.leader(), run, after_step, 0, self._patience_s)
 
     def stop(self, run: RunRef) -> None:
-        self._leader.ask(calls.Stop(run), calls.Done)
+        self.leader().ask(calls.Stop(run), calls.Done)
 
     def delete(self, name: str) -> None:
-        if checked_name(name) not in self._leader.ask(calls.Survey(), ClusterStatus).runs:
+        if checked_name(name) not in self.leader().ask(calls.Survey(), ClusterStatus).runs:
             raise NoSuchRunError(f"the cluster has no run {name}. See: qshard cluster status")
-        found = self._leader.ask(calls.Identify(name), calls.Identified)
-        self._leader.ask(calls.Delete(found.run), calls.Done)
+        found = self.leader().ask(calls.Identify(name), calls.Identified)
+        self.leader().ask(calls.Delete(found.run), calls.Done)

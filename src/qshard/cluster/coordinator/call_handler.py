@@ -167,10 +167,13 @@ class CallHandler:
         progress = self.scheduler.progress_of(job) if job else None
         found = await asyncio.to_thread(records.read, self._log(call.run.name), call)
         assert isinstance(found, calls.Description)
-        if job and found.entry and job.identity != identity_of(found.entry.spec):
-            state, ranks, progress = None, (), None
+        found = replace(found, coordinator=self._process)
+        if job is None or (found.entry and job.identity != identity_of(found.entry.spec)):
+            return found
+        spares = self._surveyor.spares_for(group) if group and call.with_figures else None
+        is_kept = job.outlives_refusal
         return replace(
-            found, state=state, coordinator=self._process, ranks=ranks, progress=progress
+            found, state=state, ranks=ranks, progress=progress, spares=spares, is_kept=is_kept
         )
 
     async def _submit(self, call: calls.Submit) -> calls.Accepted:

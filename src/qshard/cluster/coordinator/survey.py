@@ -8,9 +8,11 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from qshard.cluster.coordinator.assignment import Offer, room_on
 from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
+from qshard.cluster.coordinator.rank_group import RankGroup
 from qshard.cluster.coordinator.scheduler import Scheduler
 from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.node.settings import NodeSettings
@@ -65,6 +67,25 @@ class Surveyor:
             ledger=ledger,
             drained=tuple(sorted(self._membership.drained)),
         )
+
+    def spares_for(self, group: RankGroup) -> int | None:
+        """How many more ranks like the group's the healthy machines have slots and memory for."""
+        if self._settings.private:
+            return None
+        slots: Counter[Machine] = Counter()
+        memory: Counter[Machine] = Counter()
+        for each in filter(None, (runner.group for runner in self._scheduler.runners.values())):
+            for machine, count in each.counts.items():
+                slots[machine] += count
+                memory[machine] += count * each.placed.rank_bytes
+                memory[machine] += 0 if each is group else each.placed.machine_bytes
+        quarantined = self._scheduler.health.quarantined(clock.now())
+        offers = (
+            Offer(each.hello.slots - slots[each], 0, each.heartbeat.memory_bytes - memory[each])
+            for each in self._membership.having("ready")
+            if each.name not in quarantined
+        )
+        return sum(room_on(offer, group.placed) for offer in offers)
 
     async def _read_ledger(
         self, with_runs: bool

@@ -60,6 +60,8 @@ class Describe(_ClientMessage, frozen=True):
     """Asks for a `Description`."""
 
     run: RunRef
+    with_figures: bool = False
+    """Also work out `step_s`, `failures` and `spares`, which takes reading the history."""
 
 
 class FetchObject(_ClientMessage, frozen=True):
@@ -197,6 +199,12 @@ class Description(_ClientMessage, frozen=True):
     progress: Progress | None = None
     vacancy: str = ""
     """If there is no such run."""
+    step_s: float | None = None
+    """The mean of the last steps."""
+    failures: int = 0
+    spares: int | None = None
+    is_kept: bool = False
+    """Whether it has started or waited in the queue, so that a refusal no longer ends it."""
 
 
 class Blob(_ClientMessage, frozen=True):

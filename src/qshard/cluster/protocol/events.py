@@ -96,6 +96,16 @@ class RunStatus(Struct, frozen=True, eq=False):
     """Of the step that is being computed, once that has taken a second."""
     stalled: bool = False
     """Whether it ended because the optimizer found nothing lower, with no sign of a minimum."""
+    committed_at: float | None = None
+    """The time of the last commit, in seconds since 1970."""
+    steps_per_hour: float | None = None
+    """Over the last 64 steps, with their failed attempts but without time spent stopped."""
+    expected_end: float | None = None
+    """When a running run reaches `steps` at that pace, in seconds since 1970."""
+    failures: int = 0
+    """Failed attempts since the run began."""
+    spares: int | None = None
+    """Idle slots that could replace one of its ranks. None unless it runs on a standing cluster."""
 
 
 class Verdict(Struct, frozen=True, tag=True):

@@ -1,6 +1,8 @@
 """From what a run's log holds to what a client is told. A local client reads it for itself."""
 
+import time
 from collections.abc import Callable, Iterable
+from statistics import fmean
 from typing import TypeVar, cast
 
 import msgspec
@@ -27,11 +29,13 @@ from qshard.storage.manifest import Manifest, RunEntry, RunSpec, SavedState, ide
 from qshard.storage.names import RunName
 from qshard.storage.state import StoredState
 from qshard.storage.view import NoSuchRunError, RunView
+from qshard.units import UNLIMITED_STEPS
 
 View = TypeVar("View", bound=RunView)
 
 _STORAGE_KINDS = {"damage": "damaged", "replan": "replanned"}
 _CHECK_TRIES = 10
+_AVERAGED_STEPS = 64
 _FINAL_STATES = ("refused", "stopped", "failed", "done")
 
 
@@ -81,9 +85,10 @@ def open_run(kind: type[View], log: Log, run: RunRef) -> View:
 def read(log: Log, call: calls.Reading) -> calls.Description | calls.Blob | calls.History:
     if isinstance(call, calls.Describe):
         try:
-            return calls.Description(open_run(RunView, log, call.run).entry)
+            view = open_run(RunView, log, call.run)
         except NoSuchRunError:
             return calls.Description(None, vacancy=RunName(log).read().vacancy)
+        return _with_figures(view) if call.with_figures else calls.Description(view.entry)
     if isinstance(call, calls.FetchObject):
         view = open_run(RunView, log, call.run)
         try:
@@ -92,6 +97,13 @@ def read(log: Log, call: calls.Reading) -> calls.Description | calls.Blob | call
             _require_present(log, call.run, view)
             raise
     return _read_history(log, call.run, 0, 0)[1]
+
+
+def _with_figures(view: RunView) -> calls.Description:
+    seconds = [each.seconds for each in view.history(max(0, view.step - _AVERAGED_STEPS))]
+    failures = sum(each.kind == "failed" for each in _notices_of(view, 0))
+    step_s = fmean(seconds) if seconds else None
+    return calls.Description(view.entry, step_s=step_s, failures=failures)
 
 
 def blob_of(view: RunView, content_hash: str) -> bytes:
@@ -141,10 +153,14 @@ def _require_present(log: Log, run: RunRef, view: RunView) -> None:
     open_run(RunView, log, RunRef(run.name, identity_of(view.spec)))
 
 
-def _events_of(view: RunView, after_step: int, after_notice: int) -> list[Event]:
+def _notices_of(view: RunView, after_notice: int) -> list[Notice]:
     # A write whose outcome was unknown may have recorded its events twice.
     distinct = {(each.unix_time, each.message): each for each in view.events(after_notice)}
-    notices = map(notice_of, distinct.values())
+    return [*map(notice_of, distinct.values())]
+
+
+def _events_of(view: RunView, after_step: int, after_notice: int) -> list[Event]:
+    notices = _notices_of(view, after_notice)
     steps = map(committed_of, view.history(after_step))
     return in_order([*steps, *(each for each in notices if each.step >= after_step)])
 
@@ -239,7 +255,23 @@ def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
         round=entry.growth.round if entry.growth else None,
         pool_gradient=entry.growth.pool_gradient if entry.growth else None,
         progress=live.progress,
+        committed_at=entry.steps.recent[-1].unix_time if entry.steps.recent else None,
+        steps_per_hour=3600 / live.step_s if live.step_s else None,
+        expected_end=_expected_end(entry, live),
+        failures=live.failures,
+        spares=live.spares,
     )
+
+
+def _expected_end(entry: RunEntry, live: calls.Description) -> float | None:
+    total, step_s, now = entry.activity.total_steps, live.step_s, time.time()
+    left = total - entry.steps.length
+    if live.state != "running" or not step_s or total == UNLIMITED_STEPS or left <= 0:
+        return None
+    next_commit = entry.steps.recent[-1].unix_time + step_s
+    if live.progress and live.progress.left_s is not None:
+        next_commit = now + live.progress.left_s
+    return max(next_commit, now) + (left - 1) * step_s
 
 
 def _spelled_out(manifest: Manifest, saved: SavedState | None) -> dict[str, object]:
