@@ -58,7 +58,7 @@ switched off, copies took 17 and listing members 41, against 4 and 14. The rest 
 
 | Attempt | Result |
 | --- | --- |
-| Two or four panels share each list of members ([patch](sector-tour/panels_abreast.patch)) | 198 and 216 ns against 178 at 32 qubits; 613 and 652 against 556 at 38 on 8 threads. The working set grows as fast as the listing shrinks |
+| Two or four panels share each list of members ([patch](sector-tour/panels_abreast.patch)) | 198 and 216 ns against 178 at 32 qubits; 613 and 652 against 556 at 38 on 8 threads. We suspect the larger working set |
 | Prefetching a small class's next members explicitly | 204 against 192, for one spin of 19 orbitals |
 | Groups of cores in a Gray code, not by colour | 192 against 216 there (149 against 163 at best), where one pass takes 94 (82). Kept |
 
