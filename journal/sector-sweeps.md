@@ -84,4 +84,14 @@ Rounds hide packing behind the wire, but that is little work. To hide the wire b
 | Pack a whole piece, and rotate it when it is awaited | Not built: queued pieces need up to a quarter of a vector |
 | The pipeline of remaps, with pieces on a second team of threads | Chosen. Buffers stay at two rounds, and several direct passes go as one exchange |
 
-Its gain on a real step has not been measured.
+We timed committed steps of `uccsd-mp2-28` once, on 4 namespaces with 2 cores each and links of 6 Gbit/s (`benchmarks.limited_links`, 3 steps each).
+
+| | Step, s | Busiest link, s | Processor, s | GB sent |
+| --- | --- | --- | --- | --- |
+| Release 0.2.0 | 11.1 | 3.25 | 4.52 | 9.69 |
+| Direct exchanges in one piece | 12.6 | 1.44 | 4.22 | 4.23 |
+| Overlapped | 12.0 | 1.44 | 4.21 | 4.23 |
+
+The bytes fell by 56%, but the step did not get shorter. The machine was heavily overloaded, and every step took far longer than its wire and processor times together.
+Each direct exchange is one more wait for a peer, which may cost much when cores are taken away. We have not shown that this is the cause.
+So neither the gain of overlap nor that of direct exchanges on a quick link is established. Both need an idle machine.
