@@ -43,6 +43,10 @@ def test_every_remap_pays_for_distance():
     assert far.step_seconds - near.step_seconds > sum(near.remaps.values())
 
 
+def test_a_link_that_stalls_on_small_messages_lengthens_the_exchange():
+    assert predicted(link_s_per_message=1).exchange_seconds > 2 * predicted().exchange_seconds
+
+
 def test_failures_lengthen_a_run():
     calm = predicted(steps=1000)
     assert math.isclose(calm.days * 86400, 1000 * calm.step_seconds)

@@ -215,7 +215,9 @@ class StandInJobServer(JobServerMonitor):
         self._mesh.try_to_begin()
 
     def _answer_probe(self, ticket):
-        rows = np.array([RankProbe(machine, 1, 1, 1e9, 1, 1, 1e-5, 1e-4) for machine in (0, 1)])
+        rows = np.array(
+            [RankProbe(machine, 1, 1, 1e9, 1, 1, 1e-5, 1e-4, 1e9, 1) for machine in (0, 1)]
+        )
         ranks = range(self.launch.first_rank, self.launch.first_rank + self._count)
         outcome = Outcome(answers=(Values(rows),))
         reports = (Report(rank, 0, {}, outcome=None if rank else outcome) for rank in ranks)

@@ -78,7 +78,7 @@ def probe(cluster: FilePath, *, seconds: float = 40) -> SiteProbe:
         cores_per_machine=min(node.cores for node in nodes),
     )
     speeds = [row.core_speed / hardware.cores_for_each(together) for row in rows]
-    measured = Speeds.of(rows, min(speeds))
+    measured = Speeds.of(rows, min(speeds), max)
     hardware = measured.applied_to(hardware) if measured else hardware
     hardware = replace(hardware, core_speed=min(speeds))
     found = SiteProbe(len(nodes), hardware, time.time(), median(speeds))

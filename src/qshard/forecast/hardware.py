@@ -5,6 +5,9 @@ from msgspec import Struct
 from qshard.errors import InputError
 from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs
 
+SMALL_MESSAGE_BYTES = 128 << 10
+"""A link loses less on a smaller message, in proportion."""
+
 
 class Hardware(Struct, frozen=True):
     """A cluster of like machines."""
@@ -29,13 +32,15 @@ class Hardware(Struct, frozen=True):
     """The same for each message, whatever its size."""
     slow_machines_per_day: float = 0.0
     """How often a machine turns three times slower, and a spare takes its place."""
+    link_s_per_message: float = 0.0
+    """What a busy link loses on each message of `SMALL_MESSAGE_BYTES` or more, beside its bytes."""
 
     def __post_init__(self) -> None:
         positive = "cores_per_rank", "ranks_per_machine", "cores_per_machine"
         for name in *positive, "network_bytes_per_s", "core_speed":
             if (value := getattr(self, name)) is not None and not value > 0:
                 raise InputError(f"{name} must be above 0, not {value}")
-        costs = "round_trip_s", "core_s_per_byte", "core_s_per_message"
+        costs = "round_trip_s", "core_s_per_byte", "core_s_per_message", "link_s_per_message"
         for name in *costs, "failures_per_day", "slow_machines_per_day":
             if not getattr(self, name) >= 0:
                 raise InputError(f"{name} must be at least 0, not {getattr(self, name)}")

@@ -1,6 +1,6 @@
 """The speeds of a cluster's cores and network, from what each of its ranks measured."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from statistics import median
 from typing import NamedTuple
 
@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct, field
 from msgspec.structs import asdict, replace
 
-from qshard.forecast.hardware import Hardware
+from qshard.forecast.hardware import SMALL_MESSAGE_BYTES, Hardware
 from qshard.placement.costs import NETWORK_EFFICIENCY
 
 
@@ -22,9 +22,13 @@ class RankProbe(NamedTuple):
     round_bytes: float = 0
     """Sent to other machines in one round of large messages."""
     round_s: float = 0
+    """Until this rank was done."""
     round_core_s: float = 0
     message_core_s: float = 0
     round_trip_s: float = 0
+    small_round_bytes: float = 0
+    """In a round of messages of `SMALL_MESSAGE_BYTES`."""
+    small_round_s: float = 0
 
 
 class Speeds(Struct, frozen=True):
@@ -35,22 +39,33 @@ class Speeds(Struct, frozen=True):
     round_trip_s: float = field(name="round_trip_s")
     core_s_per_byte: float = field(name="core_s_per_byte")
     core_s_per_message: float = field(name="core_s_per_message")
+    link_s_per_message: float = field(name="link_s_per_message", default=0.0)
 
     @classmethod
-    def of(cls, rows: Sequence[RankProbe], core_speed: float) -> "Speeds | None":
+    def of(
+        cls, rows: Sequence[RankProbe], core_speed: float, pick: Callable[[Iterable[float]], float]
+    ) -> "Speeds | None":
         """None if all ranks are on one machine.
 
-        The rate is what the busiest machine sends in a round, over the time until all are done.
+        The rate is what the busiest machine sends in a round, over the rank's time that is picked.
         """
         if not (senders := [row for row in rows if row.round_bytes]):
             return None
-        sent = np.bincount([int(row.machine) for row in rows], [row.round_bytes for row in rows])
+        machines = [int(row.machine) for row in rows]
+
+        def s_per_byte(rounds: list[tuple[float, float]]) -> float:
+            sent = np.bincount(machines, [sent for sent, _ in rounds]).max()
+            return pick(seconds for sent, seconds in rounds if sent) / float(sent)
+
+        large = s_per_byte([(row.round_bytes, row.round_s) for row in rows])
+        small = s_per_byte([(row.small_round_bytes, row.small_round_s) for row in rows])
         return cls(
             core_speed,
-            float(sent.max()) / rows[0].round_s / NETWORK_EFFICIENCY,
+            1 / large / NETWORK_EFFICIENCY,
             rows[0].round_trip_s,
             core_speed * median(row.round_core_s / row.round_bytes for row in senders),
             core_speed * median(row.message_core_s for row in senders),
+            max(0.0, small - large) * SMALL_MESSAGE_BYTES,
         )
 
     def applied_to(self, hardware: Hardware) -> Hardware:

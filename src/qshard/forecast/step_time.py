@@ -3,7 +3,7 @@
 from typing import NamedTuple
 
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.forecast.hardware import Hardware
+from qshard.forecast.hardware import SMALL_MESSAGE_BYTES, Hardware
 from qshard.placement.costs import NETWORK_EFFICIENCY
 from qshard.placement.moves import Action, PassRange, Remap
 from qshard.placement.overlap import overlapped
@@ -66,7 +66,7 @@ class _Wire:
 
     def __init__(self, plan: Plan, placement: Placement, hardware: Hardware) -> None:
         ownership = placement.ownership
-        together = min(hardware.ranks_per_machine, ownership.ranks)
+        self._together = together = min(hardware.ranks_per_machine, ownership.ranks)
         self.cores = hardware.cores_for_each(together) * hardware.core_speed
         self._traffic = Traffic(ownership, hardware.ranks_per_machine)
         self.workload = Workload(plan, ownership)
@@ -89,7 +89,9 @@ class _Wire:
                 bytes_s = sent * core_s_per_byte / self.cores
                 messages_s = messages * hardware.core_s_per_message / hardware.core_speed
                 latency_s = trips * hardware.round_trip_s
-                seconds += max(sent / self._bytes_per_s, bytes_s) + max(latency_s, messages_s)
+                stalls = min(messages, sent / SMALL_MESSAGE_BYTES) * self._together
+                overhead_s = max(latency_s, messages_s, stalls * hardware.link_s_per_message)
+                seconds += max(sent / self._bytes_per_s, bytes_s) + overhead_s
                 processor_s += bytes_s + messages_s / self.cores * hardware.core_speed
         return _WireCost(seconds, processor_s)
 

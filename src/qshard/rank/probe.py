@@ -17,6 +17,7 @@ from qshard import codec
 from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats
 from qshard.exchange.shuffle import shuffle
+from qshard.forecast.hardware import SMALL_MESSAGE_BYTES
 from qshard.forecast.measured import RankProbe
 from qshard.kernels.team import allocate
 from qshard.numerics.exact import zero_sums
@@ -32,8 +33,10 @@ from qshard.rank.state import LocalState
 from qshard.state.layout import bits_of
 from qshard.state.slices import WHOLE
 
-_CORES, _WARM_UP, _LARGE, _SMALL = 0.3, 0.2, 0.4, 0.05
-"""Shares of the probe's time. The last is spent twice."""
+_CORES, _LARGE, _SMALL, _EMPTY = 0.25, 0.45, 0.25, 0.025
+"""Shares of the probe's time: for passes, and for messages by size. The last is spent twice."""
+_WARM_UP = 1 / 3
+"""Of the time for one size of messages."""
 _PEERS_PER_SECOND = 16
 """Of the probe's time. A short probe cannot open a link to every rank."""
 _FIRST_DOUBLES, _MACHINE_DOUBLES = 1 << 14, 1 << 22
@@ -42,7 +45,7 @@ _PIECE_DOUBLES = 1 << 17
 """A piece for one peer may always be so large."""
 _PIECES_IN_FLIGHT = 4
 _GROWTH = 4
-_SMALL_DOUBLES = 8
+_FEWEST_DOUBLES = 8
 _ROUND_TRIPS = 8
 _SAMPLED_AT = 1 / 2, 1 / 4, 3 / 4, 1 / 8, 5 / 8, 3 / 8, 7 / 8
 """The passes that are timed are those under way after these shares of a step's arithmetic."""
@@ -52,6 +55,8 @@ class _Timing(NamedTuple):
     """Means for one round."""
 
     seconds: float
+    """Of the slowest rank."""
+    own_s: float
     core_s: float
     tcp_bytes: float
 
@@ -153,10 +158,10 @@ class _AllToAll:
         self._buffers = allocate(piece * (1 + max(1, most // piece))).reshape(-1, piece)
         self._buffers[:] = 1.0  # Zeros would not be sent.
 
-    def run(self, doubles: float) -> None:
+    def run(self, doubles: float, is_small: bool = False) -> None:
         """So many from each rank, if it has a peer at every distance."""
-        for_each = max(_SMALL_DOUBLES, int(doubles) // self._parts)
-        pieces = -(-for_each // self._buffers.shape[1])
+        for_each = max(_FEWEST_DOUBLES, int(doubles) // self._parts)
+        pieces = -(-for_each // (SMALL_MESSAGE_BYTES // 8 if is_small else self._buffers.shape[1]))
         sent, *received = self._buffers[:, : for_each // pieces]
         parcels = dict.fromkeys(self.peers, sent), dict(zip(self.peers, cycle(received)))
         finishers: deque[Callable[[], None]] = deque()
@@ -171,34 +176,38 @@ class _AllToAll:
 def _with_network(row: RankProbe, state: LocalState, seconds: float) -> RankProbe:
     mesh, rounds = state.mesh, _AllToAll(state, math.ceil(_PEERS_PER_SECOND * max(1, seconds)))
     rounds.run(0)  # It opens the links.
-    large = _long_round(state, rounds, seconds)
-    small = _repeat(state, partial(rounds.run, 0), _SMALL * seconds, _ROUND_TRIPS)
-    gather = _repeat(state, partial(mesh.all_gather, b""), _SMALL * seconds, _ROUND_TRIPS)
+    large, doubles = _long_round(state, rounds.run, _FIRST_DOUBLES, _LARGE * seconds)
+    run_small = partial(rounds.run, is_small=True)
+    small, _ = _long_round(state, run_small, doubles / _GROWTH**3, _SMALL * seconds)
+    empty = _repeat(state, partial(rounds.run, 0), _EMPTY * seconds, _ROUND_TRIPS)
+    gather = _repeat(state, partial(mesh.all_gather, b""), _EMPTY * seconds, _ROUND_TRIPS)
     return row._replace(
         round_bytes=large.tcp_bytes,
-        round_s=large.seconds,
+        round_s=large.own_s,
         round_core_s=large.core_s,
-        message_core_s=small.core_s / max(1, len(rounds.peers)),
+        message_core_s=empty.core_s / max(1, len(rounds.peers)),
         round_trip_s=gather.seconds / (len(set(mesh.machines)) - 1).bit_length(),
+        small_round_bytes=small.tcp_bytes,
+        small_round_s=small.own_s,
     )
 
 
-def _long_round(state: LocalState, rounds: _AllToAll, seconds: float) -> _Timing:
-    """One that is long beside the stalls of single links, of which the longest ends each round.
+def _long_round(
+    state: LocalState, run: Callable[[float], None], doubles: float, seconds: float
+) -> tuple[_Timing, float]:
+    """One that is long beside the stalls of single links, with its size.
 
-    The rounds before it find its size, and take TCP past its slow start.
+    The rounds before it find that size, starting from `doubles`, and take TCP past its slow start.
     """
-    doubles, per_s, spent_s = float(_FIRST_DOUBLES), 0.0, 0.0
+    warm_up_s, long_s = _WARM_UP * seconds, (1 - _WARM_UP) * seconds
+    per_s = spent_s = 0.0
     while True:
-        found = _repeat(state, partial(rounds.run, doubles), 0)
-        is_warm = spent_s >= _WARM_UP * seconds
-        if is_warm and found.seconds >= _LARGE * seconds * 2 / 3:
-            return found
+        found = _repeat(state, partial(run, doubles), 0)
+        if spent_s >= warm_up_s and found.seconds >= long_s * 2 / 3:
+            return found, doubles
         per_s, spent_s = max(per_s, doubles / found.seconds), spent_s + found.seconds
-        if spent_s >= _WARM_UP * seconds:
-            doubles = max(doubles, per_s * _LARGE * seconds)
-        else:
-            doubles = max(doubles, min(_GROWTH * doubles, per_s * _WARM_UP * seconds / 2))
+        growing = min(_GROWTH * doubles, per_s * warm_up_s / 2)
+        doubles = max(doubles, per_s * long_s if spent_s >= warm_up_s else growing)
 
 
 def _repeat(
@@ -208,12 +217,13 @@ def _repeat(
     mesh, tcp = state.mesh, state.mesh.exchanger.tcp
     assert tcp
     mesh.all_gather(b"")
-    rounds, spent_s, core_s, bytes_before = 0, 0.0, 0.0, tcp.bytes_sent
+    rounds, spent_s, own_s, core_s, bytes_before = 0, 0.0, 0.0, 0.0, tcp.bytes_sent
     while not rounds or spent_s < seconds:
         began = time.perf_counter(), time.process_time()
         for _ in range(batch):
             call()
-        own_s, rounds = np.array(time.perf_counter() - began[0]), rounds + batch
-        core_s += time.process_time() - began[1]
-        spent_s += float(np.frombuffer(b"".join(mesh.all_gather(own_s.tobytes()))).max())
-    return _Timing(spent_s / rounds, core_s / rounds, (tcp.bytes_sent - bytes_before) / rounds)
+        batch_s, rounds = np.array(time.perf_counter() - began[0]), rounds + batch
+        own_s, core_s = own_s + float(batch_s), core_s + time.process_time() - began[1]
+        spent_s += float(np.frombuffer(b"".join(mesh.all_gather(batch_s.tobytes()))).max())
+    totals = spent_s, own_s, core_s, tcp.bytes_sent - bytes_before
+    return _Timing(*(each / rounds for each in totals))

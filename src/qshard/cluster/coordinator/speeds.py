@@ -54,7 +54,7 @@ class ClusterSpeeds:
         assert isinstance(answer, Values)
         rows = [RankProbe(*row) for row in answer.values.tolist()]
         # A slow machine is for the straggler policy to find, and must not size later jobs.
-        speeds = Speeds.of(rows, median(row.core_speed / row.threads for row in rows))
+        speeds = Speeds.of(rows, median(row.core_speed / row.threads for row in rows), median)
         assert speeds
         self._election.lease = replace(self._election.lease, speeds=speeds, measured_at=time.time())
         message = (
