@@ -91,6 +91,13 @@ def _scripts() -> dict[str, Trial]:
         scripts.on_one_machine, faults=processes.IN_DROPS, transport="tcp", workload="wide"
     )
     found["script/tour/local/tcp"] = partial(tours.on_a_molecule, faults=tours.IN_A_TOUR)
+    found["script/frames/local/tcp"] = partial(
+        scripts.on_one_machine,
+        faults=scripts.BETWEEN_FRAMES,
+        transport="tcp",
+        workload="frames",
+        disk_mib=128,
+    )
     found["script/overlap/local/tcp"] = partial(
         scripts.in_small_pieces, faults=processes.IN_OVERLAPS
     )

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cache
+from itertools import product
 from pathlib import Path
 from typing import Literal, TypeAlias
 
@@ -66,12 +67,14 @@ def workload(name: str, storage: Storage = "full") -> Workload:
     `lucj` a shorter chain with one for which it swaps spins.
 
     Water is too small for electron passes, so `sector-electrons` and `dense-electrons` are on a
-    larger molecule. The first keeps its electron counts.
+    larger molecule. The first keeps its electron counts. `frames` is on the smallest molecule for
+    which the full vector takes frame passes.
 
     For sector storage every circuit keeps the counts: its layers are of Givens rotations.
     """
     layers = _conserving_layers if storage == "sector" else _layers
-    if (name, storage) == ("dense-electrons", "sector"):  # Smaller ones take pair passes.
+    # On a smaller molecule a sector takes pair passes.
+    if name == "frames" or (name, storage) == ("dense-electrons", "sector"):
         molecule = molecule_without_symmetry(11, (6, 6))
         circuit = layers(molecule.qubits, ["ry", "ry", "ry"])
         return Workload(name, circuit, jordan_wigner(molecule, "interleaved"), molecule)
@@ -104,16 +107,18 @@ def _energy_by_pyscf(molecule: Molecule, state: np.ndarray) -> float:
     """For a real state with interleaved spins. PySCF puts all up electrons first."""
     from pyscf.fci import cistring, direct_spin1
 
-    orbitals, electrons = molecule.qubits // 2, molecule.electrons
-    up, down = (
-        (cistring.make_strings(range(orbitals), count)[:, None] >> np.arange(orbitals)) & 1
-        for count in electrons
-    )
-    places = 4 ** np.arange(orbitals)
-    signs = (-1) ** (up @ (down.cumsum(axis=1) - down).T)
-    vector = signs * state.real[(up @ places)[:, None] + 2 * (down @ places)]
-    integrals = molecule.one_body[0], molecule.two_body[0]
-    return molecule.constant + float(direct_spin1.energy(*integrals, vector, orbitals, electrons))
+    orbitals, energy = molecule.qubits // 2, molecule.constant
+    places, integrals = 4 ** np.arange(orbitals), (molecule.one_body[0], molecule.two_body[0])
+    for electrons in product(range(orbitals + 1), repeat=2):
+        up, down = (
+            (cistring.make_strings(range(orbitals), count)[:, None] >> np.arange(orbitals)) & 1
+            for count in electrons
+        )
+        signs = (-1) ** (up @ (down.cumsum(axis=1) - down).T)
+        vector = signs * state.real[(up @ places)[:, None] + 2 * (down @ places)]
+        if any(electrons) and vector.any():
+            energy += float(direct_spin1.energy(*integrals, vector, orbitals, electrons))
+    return energy
 
 
 def molecule_without_symmetry(orbitals: int = 7, electrons: tuple[int, int] = (3, 3)) -> Molecule:

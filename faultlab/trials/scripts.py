@@ -23,6 +23,7 @@ ON_A_CLUSTER: dict[str, tuple[Fault, ...]] = {
     "machines": (*machines.LOSSES, *network.CUTS),
 }
 IN_SWAPS = tuple(f for f in ON_ONE_MACHINE["ranks"] if f.name.endswith(("-swap", "-chunk")))
+BETWEEN_FRAMES = tuple(f for f in ON_ONE_MACHINE["ranks"] if "hamiltonian" in f.name)
 
 _DISK_MIB = 64
 _QUEUED_STEPS = 12
@@ -34,10 +35,11 @@ def on_one_machine(
     transport: str = "auto",
     workload: str = "ladder",
     seed: int = 0,
+    disk_mib: int = _DISK_MIB,
 ) -> None:
     """`qshard train` without a cluster file, and so with the default timeouts."""
     compile_kernels(lab)
-    lab.sandbox.mount_disk(disk := lab.folder / "disk", _DISK_MIB)
+    lab.sandbox.mount_disk(disk := lab.folder / "disk", disk_mib)
     job = Job(str(disk / "run"), workload, min_ranks=4, transport=transport)
     with Load(lab) as load:
         trainer = job.train(lab, demand=STOPPED)

@@ -29,6 +29,8 @@ def kept_promises(trial, folder, storage):
 def test_promises_hold(name, storage, tmp_path):
     if name.startswith(("script/direct", "script/spin-swap", "script/tour")) and storage == "full":
         pytest.skip("only a sector has these exchanges")
+    if name.startswith("script/frames") and storage == "sector":
+        pytest.skip("only the full vector has frame passes")
     record = kept_promises(SHORT[name], tmp_path, storage)
     assert only(Observed, record) if name == "restart/simulation" else only(Concluded, record)
     if name.startswith("script"):

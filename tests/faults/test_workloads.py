@@ -5,11 +5,12 @@ import pytest
 import qshard
 from faultlab.rig.jobs import Job
 from faultlab.rig.workloads import workload
+from qshard.compiler import full_planner
 from qshard.compiler.planner import make_plan
 from qshard.model.problem import Problem
 from qshard.placement import overlap
 from qshard.placement.direct_runs import DirectRun
-from qshard.placement.moves import SpinSwap
+from qshard.placement.moves import Remap, SpinSwap
 from qshard.placement.pipeline import PipelinedRemap
 from qshard.placement.placement import place
 from tests.compat.runs import plan_features, stored_object
@@ -22,10 +23,12 @@ REQUIRED = {
     ("full", "conserving"): TILES | {"streamed PauliPass"},
     ("full", "sector-electrons"): TILES | {"ElectronPass in operator"},
     ("full", "dense-electrons"): TILES | {"ElectronPass in operator"},
+    ("full", "wide"): TILES | {"DropPass in adjoint"},
+    ("full", "frames"): TILES | {"FramePass in operator", "ElectronPass in operator"},
     ("sector", "ladder"): SECTOR | {"real PairPass"},
     ("sector", "complex"): SECTOR | {"complex PairPass"},
     ("sector", "dense-electrons"): SECTOR | {"real OppositeSpinPass", "real SameSpinPass"},
-    ("sector", "wide"): SECTOR | {"real SectorPauliPass"},
+    ("sector", "wide"): SECTOR | {"real SectorPauliPass", "DropPass in adjoint"},
     ("sector", "excitations"): SECTOR
     | {"SectorDirectPass in gates", "SectorDirectPass in adjoint"},
 }
@@ -37,6 +40,18 @@ def test_a_workload_has_the_passes_that_it_is_there_for(storage, name, tmp_path)
     run, options = tmp_path / "run", {"ranks": Job.ranks, "threads": 1, "storage": storage}
     qshard.train(circuit, hamiltonian, params, run=run, steps=1, **options)
     assert plan_features(stored_object(run, "plan")) >= REQUIRED[storage, name]
+
+
+def test_the_usual_workload_names_its_shards_by_parities(monkeypatch):
+    def remaps():
+        ladder = workload("ladder")
+        plan = make_plan(Problem(ladder.circuit, ladder.hamiltonian), Job.ranks)
+        actions = place(plan, Job.ranks).phases["backward"].actions
+        return sum(isinstance(each, Remap) for each in actions)
+
+    by_parities = remaps()
+    monkeypatch.setattr(full_planner, "quietest_circuit", lambda by_qubits, *_: by_qubits)
+    assert 0 < by_parities < remaps()
 
 
 @pytest.mark.parametrize("storage", ["full", "sector"])

@@ -250,7 +250,8 @@ class LocalState:
                 self.layout = action.after
             case PassRange():
                 self.layout = self.program.layouts_after[phase][action.stop - 1]
-                for name, vector in zip(("psi", "lam"), self._live, strict=False):
+                with_data = self.program.plan.phases[phase].vectors_before(action.stop)
+                for name, vector in zip(("psi", "lam")[:with_data], self._live, strict=False):
                     memory_fault_point("memory.amplitude", vector, vector=name)
 
     def scan(
