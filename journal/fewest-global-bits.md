@@ -120,3 +120,17 @@ With the plan's proved zeros left out, most families were within 1.5% of the mea
 In PennyLane's order the first 177 gates span half of the sector, and reach 0.1% of it. Linear invariants over the integers would not
 prove that, since they end with the first gate that empties two of the leading orbitals. Listing is exact, but at 28 qubits on 8 ranks it ends too early, and
 8% remain. Why N2 is now counted too low is not known. Its zeros may be clumped enough for some chunks to go dense.
+
+## With tours, direct exchanges and skipped zeros
+
+The targets in `benchmarks/traffic.py` were set on a hydrogen cluster of another geometry than the benchmark's own. On that one, all 36 cases met theirs,
+`su2-linear` on 1,000 ranks only when rounded (11.2 for 11). With the benchmark's own circuits and a fresh seed (8141), these missed:
+
+| Workload | Ranks | Vectors | Target | Before any of this work, with another seed |
+| --- | --- | --- | --- | --- |
+| `scramble` | 1,000 | 58.6 | 58 | 107 |
+| `uccsd-nature` | 16, 31 | 14.0, 19.0 | 13, 17 | 21, 49 |
+| `uccsd-pennylane` | 64 | 18.4 | 17 | 54 |
+| `uccsd-mp2` | 16, 31, 64 | 28.9, 36.5, 42.4 | 26, 30, 33 | 86, 140, 143 |
+
+The last column counts zeros too. Another molecule keeps other excitations: `uccsd-mp2` here sent 17% more from the start.

@@ -58,3 +58,6 @@ The price is up to three plans in place of two. Slots were left free if they gai
 All were taken before the last kind of plan existed. Water misses 1.25 twice. With fast links, four ranks gained
 less over one than forecast for every workload, by 1.4 to 2 times or more. The namespaces share one host's memory and hardware threads, which the model of separate machines does not
 know, but we did not prove that to be the cause. No link here reaches 100 Gbit/s. For that rate, seven forecasts lie between 1.00 and 1.17.
+
+With the last kind of plan, water ran again on four machines of one core. It took 1.18 times the best step at 1 Gbit/s, where it chose four ranks and one was best,
+and 0.84 times with no limit. That run changed both the plan and the cores, so it does not show what the plan gains by itself.
