@@ -9,7 +9,7 @@ from qshard.exchange import links
 from qshard.exchange.monitor import WaitMonitor
 
 
-def wait_through(monkeypatch, work_s, silence):
+def wait_through(monkeypatch, work_s, silence, machines=2):
     """Wait 200 s for a slow peer whose machine answers nothing during `silence`."""
     clock = SimpleNamespace(now=1000)
 
@@ -22,6 +22,7 @@ def wait_through(monkeypatch, work_s, silence):
 
     monkeypatch.setattr(links, "time", SimpleNamespace(monotonic=lambda: clock.now))
     monitor = WaitMonitor(0, float("inf"))
+    monitor.machines = machines
     monitor.step_began = None if work_s is None else clock.now - work_s
     with socket.socket() as connection:
         link = links.Link(connection, 1, monitor)
@@ -39,3 +40,9 @@ def test_a_passing_silence_does_not_end_the_step(monkeypatch, work_s, silence):
 def test_a_lasting_silence_does(monkeypatch, work_s, limit_s):
     with pytest.raises(TimeoutError, match=f"for {limit_s} s"):
         wait_through(monkeypatch, work_s, range(1, limit_s + 2))
+
+
+def test_among_many_machines_a_link_gets_longer_at_the_start_of_a_step(monkeypatch):
+    assert wait_through(monkeypatch, 1, range(1, 40), machines=512)
+    with pytest.raises(TimeoutError, match="for 43 s"):
+        wait_through(monkeypatch, 1, range(1, 45), machines=512)

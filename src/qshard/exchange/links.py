@@ -16,7 +16,7 @@ from qshard.exchange.fabric import Address
 from qshard.exchange.handshake import Credentials, Handshake, LinkSession, as_caller, as_listener
 from qshard.exchange.monitor import WaitMonitor
 from qshard.kernels.movement.sockets import POLL_MS
-from qshard.wire.timeouts import LONGEST_TIMEOUT_S, scaled_timeout_s
+from qshard.wire.timeouts import LONGEST_TIMEOUT_S, scaled_timeout_s, timeout_among_s
 
 _SILENCE_S = 7
 """How long the other machine's kernel may fail to answer. Its process may take far longer."""
@@ -27,7 +27,8 @@ _MOST_UNKNOWN_CALLERS = 256
 
 
 def _silence_timeout_s(monitor: WaitMonitor, since: float) -> float:
-    return scaled_timeout_s(_SILENCE_S, since - (monitor.step_began or since))
+    least_s = timeout_among_s(_SILENCE_S, monitor.machines)
+    return scaled_timeout_s(least_s, since - (monitor.step_began or since))
 
 
 class Link:

@@ -62,6 +62,7 @@ class Mesh:
         numbers = {name: number for number, name in enumerate(names)}
         self.machines = [numbers[name] for name in names]
         """A number for each rank. Those with different ones reach each other by TCP."""
+        monitor.machines = len({each.fabric for each in addresses})
         listener, tcp = fabric.claim(own.slot), None
         self.links: MeteredLinks | None = None
         if min(slots) < 0:

@@ -24,6 +24,8 @@ class WaitMonitor:
         self.waiting: dict[object, tuple[int, ...]] = {}
         """By thread, the peers that have kept it waiting for more than a moment."""
         self.step_began: float | None = None
+        self.machines = 1
+        """Of all ranks together."""
         self._timeout_s = timeout_s
 
     def still_waiting(self, waiter: object, peers: Iterable[int], since: float) -> None:

@@ -1,10 +1,16 @@
-"""Timeouts that grow with the work that giving up would throw away, or with congestion."""
+"""Timeouts that grow with the work that giving up would lose, with congestion or with size."""
 
 LONGEST_TIMEOUT_S = 120
 LONG_STEP_FACTOR = 1.5
 """With much work at stake, a machine that nobody hears gets this many times `silence_s`."""
 _ROUND_TRIPS = 10
 """Enough for a connection that lost several packets in a row to get one through."""
+_MACHINES_A_SECOND = 12
+
+
+def timeout_among_s(least_s: float, machines: int) -> float:
+    """The more links a step needs, the longer the worst of them is silent with no fault."""
+    return max(least_s, machines / _MACHINES_A_SECOND)
 
 
 def scaled_timeout_s(least_s: float, work_s: float) -> float:

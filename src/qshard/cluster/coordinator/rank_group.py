@@ -20,7 +20,7 @@ from qshard.rank.requests import Outcome, Report, Request, Step
 from qshard.storage.state import StoredState
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
-from qshard.wire.timeouts import scaled_timeout_s
+from qshard.wire.timeouts import scaled_timeout_s, timeout_among_s
 
 _LATE_REPORTS_S = 0.05
 """How long other machines get to report on a failure, so that its cause can be told."""
@@ -165,7 +165,8 @@ class RankGroup:
 
     async def finish(self, round_: Round) -> Reports:
         """There is no limit on a request's time, only on the time in which nothing happens."""
-        tick_s, limit_s = self._timeouts.heartbeat_s, self._timeouts.stall_s * self.patience
+        tick_s = self._timeouts.heartbeat_s
+        limit_s = timeout_among_s(self._timeouts.stall_s, len(self._machines)) * self.patience
         self._wait_for(round_)
         stalled_s, was_busy, advanced_at = 0.0, False, round_.began_at
         while not await round_.wait(tick_s):
