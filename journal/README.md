@@ -26,6 +26,7 @@ Start with the first two.
 | | [warm-starts.md](warm-starts.md) | Carrying angles to another geometry or depth |
 | | [ansatz-order.md](ansatz-order.md) | The order of excitations, and starting points |
 | | [adapt.md](adapt.md) | Growing a circuit inside a durable run, and which generators to add |
+| | [target-states.md](target-states.md) | Reaching the wanted spin and symmetry, and knowing it |
 | Circuits | [recognising-gates.md](recognising-gates.md) | Finding rotations in exported and transpiled circuits |
 | | [stage-search.md](stage-search.md) | The search for few remaps |
 | | [gate-tiles.md](gate-tiles.md) | The search for few trips through memory |
@@ -33,15 +34,23 @@ Start with the first two.
 | | [dense-kernels.md](dense-kernels.md) | How near the peak the dense kernels are, and what helped AVX2, matrices and Pauli sums |
 | | [dense-work.md](dense-work.md) | The search for less work in a dense step: light cones, tile sizes, and H psi with fewer products |
 | | [sector-gates.md](sector-gates.md) | Gates on a stored sector: phases, ancillas and small states |
+| | [sector-sweeps.md](sector-sweeps.md) | A sector's stages, priced by their bytes, with direct exchanges |
+| | [spin-swap.md](spin-swap.md) | Swapping which spin is global |
+| | [parity-stages.md](parity-stages.md) | Naming a full vector's shards by parities |
+| | [reached-amplitudes.md](reached-amplitudes.md) | Sending only what the gates have reached |
 | | [sector-kernel.md](sector-kernel.md) | Circuits that conserve electrons |
 | Hamiltonians | [hamiltonian-kernel.md](hamiltonian-kernel.md) | The kernel for molecules |
 | | [hamiltonian-layouts.md](hamiltonian-layouts.md) | Few layouts that make every term local |
 | | [packed-lanes.md](packed-lanes.md) | Electron sectors and small states |
 | | [pauli-passes.md](pauli-passes.md) | Other operators and encodings, and density matrices |
 | | [sector-hamiltonian.md](sector-hamiltonian.md) | Molecules on a stored sector: blocks, pairs, symmetry and complex integrals |
+| | [sector-tour.md](sector-tour.md) | A sector's H psi as a closed tour |
+| | [parity-tours.md](parity-tours.md) | The same for the full vector, with parities as global bits |
 | | [sector-paulis.md](sector-paulis.md) | Any other terms on a stored sector |
 | | [sector-density.md](sector-density.md) | Density matrices with the same bits on any split |
 | Moving data | [shuffles.md](shuffles.md) | Permuting a shard's bits in place |
+| | [fewest-global-bits.md](fewest-global-bits.md) | One table of costs, and how many shards to take |
+| | [measured-speeds.md](measured-speeds.md) | Choosing ranks by a cluster's own speeds |
 | | [same-machine-remaps.md](same-machine-remaps.md) | Swaps in shared memory |
 | | [crowded-machine.md](crowded-machine.md) | Where 256 ranks on 32 cores lose time |
 | | [first-touch.md](first-touch.md) | Why a forward run waited for its memory |
@@ -53,12 +62,15 @@ Start with the first two.
 | | [encryption.md](encryption.md) | TLS, the cipher for chunks, and the compiled loop that serves a link |
 | Surviving faults | [ledger.md](ledger.md) | A log that can be trimmed and still fence |
 | | [one-ledger.md](one-ledger.md) | Proving that coordinators share a ledger, and that it was not rolled back |
+| | [run-identity.md](run-identity.md) | Storage that belongs to one run, and requests that are safe to repeat |
 | | [etcd-membership.md](etcd-membership.md) | Members that return with the wrong disk |
 | | [coordination.md](coordination.md) | The processes, and their cost for each step |
+| | [launch.md](launch.md) | Launching on 512 machines |
 | | [scheduling.md](scheduling.md) | Many jobs on one cluster, and progress inside a step |
 | | [leadership.md](leadership.md) | Choosing the leader |
 | | [failure-detection.md](failure-detection.md) | Dead, stuck or busy, and whom to blame |
 | | [long-steps.md](long-steps.md) | Witnesses of a silence, adopting a step, and keeping memory |
+| | [fault-evidence.md](fault-evidence.md) | Counting one fault once, and timing without dates |
 | | [slow-machines.md](slow-machines.md) | Finding a slow machine, and when to leave it out |
 | | [damage-checks.md](damage-checks.md) | Damage in memory |
 | Front ends | [optimizers.md](optimizers.md) | Optimizers that resume inside a line search |
@@ -68,7 +80,9 @@ Start with the first two.
 | | [clients.md](clients.md) | One client for private and standing clusters |
 | | [sampling.md](sampling.md) | A million shots without sorting them |
 | | [slurm.md](slurm.md) | The batch script |
+| | [operating.md](operating.md) | Watching a run of two weeks |
 | Checking | [fault-harness.md](fault-harness.md) | Judging the promises from outside |
+| | [leader-simulation.md](leader-simulation.md) | The real leader on a virtual clock |
 | | [separate-machines.md](separate-machines.md) | Faults on machines that share nothing |
 | | [audit.md](audit.md) | The independent audit, and what it found |
 | | [differential-tests.md](differential-tests.md) | Fuzzing sectors, pools and converters against other simulators |
