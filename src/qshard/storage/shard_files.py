@@ -215,18 +215,19 @@ def _read(
     shard, path = record.shard, str(folder / record.file)
     size = (record.stop - record.start) * _DOUBLE_BYTES
     hasher = xxhash.xxh3_128()
-    scratch = memoryview(bytearray(min(_CHUNK_BYTES, size - len(into))))
     try:
         with FileIO(path) as file:
-            if (found := os.fstat(file.fileno()).st_size) > size:
-                return ShardFault(shard, path, "altered", f"{found:,} bytes instead of {size:,}")
-            while (position := file.tell()) < size:
+            # A file of another size is hashed too: it may be that of a shard of that size.
+            if (found := os.fstat(file.fileno()).st_size) != size:
+                offset, into = 0, memoryview(bytearray())
+            scratch = memoryview(bytearray(min(_CHUNK_BYTES, found - len(into))))
+            while (position := file.tell()) < found:
                 if position < offset:
                     chunk = scratch[: offset - position]
                 else:
                     chunk = into[position - offset :][:_CHUNK_BYTES] or scratch
                 if not (count := file.readinto(chunk)):
-                    return ShardFault(shard, path, "short", f"{position:,} of {size:,} bytes")
+                    found = position
                 hasher.update(chunk[:count])
                 on_progress()
             _drop_cache(file)
@@ -234,10 +235,14 @@ def _read(
         return ShardFault(shard, path, "missing")
     except OSError as error:
         return ShardFault(shard, path, "unreadable", error.strerror or "")
-    if hasher.hexdigest() == record.file_hash:
+    if found == size and hasher.hexdigest() == record.file_hash:
         return None
     if (place := state.file_hashes.find(hasher.digest())) >= 0:
         return ShardFault(shard, path, "swapped", f"it holds shard {place // hasher.digest_size}")
+    if found < size:
+        return ShardFault(shard, path, "short", f"{found:,} of {size:,} bytes")
+    if found > size:
+        return ShardFault(shard, path, "altered", f"{found:,} bytes instead of {size:,}")
     return ShardFault(shard, path, "altered", "its bytes do not match the manifest's hash")
 
 
