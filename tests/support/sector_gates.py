@@ -1,7 +1,7 @@
 """Runs a sector's gate passes on pretend ranks, with splits, layouts and slices drawn at random."""
 
 from functools import cache
-from itertools import accumulate
+from itertools import accumulate, takewhile
 
 import numpy as np
 
@@ -45,11 +45,12 @@ def run_gate_passes(passes, shape, vectors, angles, rng):
     vectors, sums = [each.copy() for each in vectors], zero_sums(len(angles))
     passes = [each for each in passes if not isinstance(each, DropPass)]
     while passes:
-        count = int(rng.integers(1, 4))
-        run, passes = passes[:count], passes[count:]
+        count, transposed = int(rng.integers(1, 4)), passes[0].transposed
+        run = list(takewhile(lambda each, now=transposed: each.transposed == now, passes[:count]))
+        passes, oriented = passes[len(run) :], shape.oriented(transposed)
         tile = union(each.tile for each in run)
         is_direct = any(isinstance(each, SectorDirectPass) for each in run)
-        binding = _random_binding(rng, shape, tile, len(vectors) == 2, 1 if is_direct else 3)
+        binding = _random_binding(rng, oriented, tile, len(vectors) == 2, 1 if is_direct else 3)
         *_, after = accumulate(
             run, lambda now, each: each.layout_after(now), initial=binding.layout
         )
