@@ -63,3 +63,47 @@ These lose the sector, and so cost time and memory. The values stay right.
 - `uccsd` as `write_qasm` gives it, once Qiskit has transpiled its multiply controlled rotations (32 of 32 tries, at levels 1 and 2).
 - `lucj` transpiled after its parameters were bound, in 4 of 8 tries. All 8 with free parameters kept it.
 - Three or more counts on many qubits share two sides, so the stored sector can be far larger than the reachable one.
+
+## The plans that send fewer bytes
+
+Stages of parities, frame passes, tours, drops, direct exchanges and spin swaps were written side by side, so a second round looked
+for faults where two of them meet. It found no wrong value.
+
+There were 335 seeded problems. Of those, 295 had 14 to 24 qubits, and took their answers from Qulacs with Qiskit's matrices,
+and from PySCF or `tests/oracle` for H psi. The other 40 were dilute sectors of 34 to 50 qubits, against the sparse oracle.
+They ran on 1 to 64 ranks (37 on 31, and 14 on 64): 189 over TCP, 37 on four nodes of four slots, 94 with a random layout, 58 with
+unequal spin counts, and 40 with every parameter 0.
+
+The full vector takes a frame pass only from 22 axes on, and a small state never overlaps an exchange. None of the first 63 problems had a frame pass,
+which only a look at their plans showed. So most problems ran on a copy of the source with those size thresholds lowered, and 69 on the source as it is.
+
+| The plan had | Problems |
+| --- | --- |
+| A drop pass; a remap of only what is reached | 322; 296 |
+| A tour; a frame pass | 187; 64, of which 12 with the real thresholds |
+| Spread first stages; stages of parities (counted if the search preferred them for any split that was tried) | 151; 64 |
+| A direct exchange; a spin swap; both | 96; 50; 18 |
+| In slices over TCP: a remap; direct exchanges; a spin swap | 112; 31; 19 |
+
+| Compared | Problems | Worst error |
+| --- | --- | --- |
+| Energy and gradient | 335 | 7.8e-14 |
+| Variance; an observable, amplitudes and marginals; the samples of one rank | 137 | 2.5e-12; 5.2e-14; equal |
+| Density matrices | 51 | 5.4e-14 |
+| Shard files, read as the format's page says | 52 | 1.6e-15 |
+| A run resumed on fewer ranks, on more and on one | 35 | The same bits |
+| ADAPT-VQE resumed on fewer and more ranks; its energy and the norm of its pool's gradient | 22 | The same bits; 1.8e-14 |
+| `simulate --run`, killed after up to four saved stages, some with the spins swapped, and resumed on other ranks | 17 | 1.6e-15 |
+
+One double at a random place was damaged 215 times in 30 problems: psi by 1e-9, and H psi by 1e-7 while it is formed or 1e-2 in the adjoint.
+In 118 cases the place held an exact zero, as the parts that are dropped or not sent do. All were detected, and the second attempt had the right bits.
+In five problems of 26 and 28 qubits, the peak memory of all processes was 57 to 85% of what `plan` says, and the largest process's was 42 to 69%.
+
+Five clients then trained five such problems on a cluster of four nodes, once on a directory and twice on etcd. Ranks stopped 120 times inside a direct exchange,
+spin swap, borrowed round, remap or drop. Then they died, woke in time, woke too late, or lost their node, and 660 replies were lost besides.
+All 5,824 steps that clients were told had the undisturbed run's bits, in order, and every run with a single owner finished by itself.
+
+No workload of the fault catalogue had a frame pass, so `script/frames` was added. Its first run failed, because the fault point damaged lam
+after the first frame pass, before any pass had written it. The point now strikes only vectors that hold data.
+
+Nothing here reached index bits above 31 on the full vector. One UCC-like circuit lost its sector on the way through `write_qasm`, as it does in release 0.2.0.
