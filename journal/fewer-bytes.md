@@ -1,7 +1,7 @@
 # Fewer bytes, timed against release 0.2.0
 
-The other entries count vectors. This one asks what a committed step gains. It compares the commit "Add the script that
-times fewer bytes against release 0.2.0" with `d89085f`, by `fewer-bytes/measure.py`, on fresh seeds. Every timed step is listed, in seconds.
+The other entries count vectors. This one asks what a committed step gains. It compares `a7efae3`
+with `d89085f`, by `fewer-bytes/measure.py`, on fresh seeds. Every timed step is listed, in seconds.
 Energies agreed to 1e-15 wherever two programs or rank counts ran. **No target on several ranks was met, and most families were not timed.**
 
 | Machine | Hardware |
