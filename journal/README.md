@@ -65,6 +65,7 @@ Start with the first two.
 | | [run-identity.md](run-identity.md) | Storage that belongs to one run, and requests that are safe to repeat |
 | | [etcd-membership.md](etcd-membership.md) | Members that return with the wrong disk |
 | | [coordination.md](coordination.md) | The processes, and their cost for each step |
+| | [fewer-bytes.md](fewer-bytes.md) | What the saved bytes gain in timed steps, and the targets that they miss |
 | | [launch.md](launch.md) | Launching on 512 machines |
 | | [scheduling.md](scheduling.md) | Many jobs on one cluster, and progress inside a step |
 | | [leadership.md](leadership.md) | Choosing the leader |

@@ -53,3 +53,29 @@ On 32 separate machines `halves-28` took 9.3 s for an epoch's first step, twice,
 the others. The adjoint showed 1.5 to 1.7 s against 0.6. Planning the overlap takes only 0.02 s there. But each phase then compared
 its pieces with all ranks, and that barrier made everyone wait for the slowest rank's H psi. All phases are now
 compared at once, before the first.
+
+## On 512 separate machines
+
+There were three coordinators of 4 cores and 524 workers of 3 cores, with etcd and default timeouts.
+
+**At bd8b509.** `halves-32` took 44.9, 32.6 and 25.3 s a step. The first step lost three attempts, each because one of the
+130,000 links got no answer for 8 s while all were being opened. No run on 32 machines had shown that, since a link's
+timeout did not grow with the number of machines. It does now (6bcfa9a). In the second step one link was 3.7 to 4.0 times
+slower than the others. Its machine was first kept, and then replaced inside the step.
+
+`halves-38` lost one attempt in the same way, and committed its step after 738.6 s: forward 8.7, H psi 207.9, adjoint 22.6,
+exchange 449.0 and other 19.4. It sent 19.8 TB, and `plan` had counted 19.7. We had expected about 700 s. Against the closed form the energy was off by
+1.2e-14, and the worst of 1,216 derivatives by 4.4e-16. The time left, as the command showed it, was too long by a factor of two at first, and still
+3.8 minutes when under one remained.
+
+**At eb93bf2**, on the same machines, no launch of five failed. That is too few to prove the cure, but four of about eight had failed before.
+
+| Run of `halves-32` | Steps, s | What happened |
+| --- | --- | --- |
+| At once after all nodes had restarted | 64.1, 22.6, 24.6, 38.3 | A slow link was replaced after step 2. A machine was destroyed in step 4 |
+| After a probe | 19.9, 18.2, 18.7, 16.0 | Nothing |
+
+Energies and gradient norms have the same bits in all three runs. The destroyed machine was given up after 9 s of silence, new ranks ran 1.4 s later, and
+their attempt took 19.8 s. We did not find out why the first of all steps spent 42 s in exchange.
+
+Plain sockets moved two rounds of 511 MiB a machine in 20 to 25 s. The machines drifted apart between the rounds (26 to 100 MiB/s), so only the sum means anything.
