@@ -78,4 +78,4 @@ exchange 449.0 and other 19.4. It sent 19.8 TB, and `plan` had counted 19.7. We 
 Energies and gradient norms have the same bits in all three runs. The destroyed machine was given up after 9 s of silence, new ranks ran 1.4 s later, and
 their attempt took 19.8 s. We did not find out why the first of all steps spent 42 s in exchange.
 
-Plain sockets moved two rounds of 511 MiB a machine in 20 to 25 s. The machines drifted apart between the rounds (26 to 100 MiB/s), so only the sum means anything.
+Plain sockets moved two rounds of 511 MiB a machine in 20 to 26 s. The machines drifted apart between the rounds (26 to 100 MiB/s), so only the sum means anything.
