@@ -7,7 +7,7 @@ from qshard.cluster.coordinator.stragglers import Replacement
 from tests.support.gauges import USUAL_BYTES_PER_S, Watch
 
 
-def computing(seconds, due_s=None, steps=10, watch=None, exchange_s=0):
+def computing(seconds, due_s=None, steps=30, watch=None, exchange_s=0):
     """Steps in which each machine computes for so long, in short passes, and then all wait."""
     seconds = np.array(seconds, float)
     watch = watch or Watch(len(seconds), step_s=seconds.min() + exchange_s)
@@ -39,6 +39,20 @@ def test_slow_arithmetic_is_named_inside_the_first_step(machines):
     assert watch.blamed[name][0] < 15
 
 
+@pytest.mark.parametrize("machines", [2, 3, 4, 64])
+def test_arithmetic_that_is_three_times_slower_is_named_but_not_at_once(machines):
+    watch, name = computing([10] * (machines - 1) + [30]), f"n{machines - 1}"
+    assert reasons(watch) == {name: "its arithmetic is 3.0 times slower than the others'"}
+    assert 2 < watch.blamed[name][0] < 30
+
+
+def test_the_caution_after_a_replacement_asks_for_more_evidence():
+    watch = computing([10, 10, 40], steps=1)
+    _, straggler = watch.blamed["n2"]
+    assert straggler.is_proven(watch.step_s, caution=1)
+    assert not straggler.is_proven(watch.step_s, caution=2)
+
+
 def test_a_machine_is_judged_by_passes_that_take_minutes():
     watch = Watch(4, step_s=600)
     for second in range(1, 1200):
@@ -48,16 +62,18 @@ def test_a_machine_is_judged_by_passes_that_take_minutes():
     assert watch.blamed["n3"][1].delay == pytest.approx(0.8, abs=0.1)
 
 
+@pytest.mark.parametrize(("times", "tolerance"), [(3, 0.15), (4, 0.05)])
 @pytest.mark.parametrize("machines", [3, 4, 64])
 @pytest.mark.parametrize("directions", ["out", "in", "in and out"])
-def test_a_slow_link_is_told_from_those_that_wait_for_it(machines, directions):
+def test_a_slow_link_is_told_from_those_that_wait_for_it(machines, directions, times, tolerance):
     link_s = np.ones((machines, machines))
-    link_s[1, :] *= 4 if "out" in directions else 1
-    link_s[:, 1] *= 4 if "in" in directions else 1
+    link_s[1, :] *= times if "out" in directions else 1
+    link_s[:, 1] *= times if "in" in directions else 1
     np.fill_diagonal(link_s, 0)
     watch = sending(link_s)
-    assert reasons(watch) == {"n1": "its link is 4.0 times slower than the others'"}
-    assert watch.blamed["n1"][0] < watch.step_s
+    ((name, (second, straggler)),) = watch.blamed.items()
+    assert (name, straggler.part) == ("n1", "link") and second < watch.step_s
+    assert straggler.slowness == pytest.approx(times, abs=tolerance)
 
 
 def test_the_acknowledgements_of_quick_steps_accuse_no_link():
