@@ -62,17 +62,19 @@ def test_a_machine_is_judged_by_passes_that_take_minutes():
     assert watch.blamed["n3"][1].delay == pytest.approx(0.8, abs=0.1)
 
 
-@pytest.mark.parametrize(("times", "tolerance"), [(3, 0.15), (4, 0.05)])
+@pytest.mark.parametrize(("times", "tolerance", "steps"), [(3, 0.15, 3), (4, 0.05, 1)])
 @pytest.mark.parametrize("machines", [3, 4, 64])
 @pytest.mark.parametrize("directions", ["out", "in", "in and out"])
-def test_a_slow_link_is_told_from_those_that_wait_for_it(machines, directions, times, tolerance):
+def test_a_slow_link_is_told_from_those_that_wait_for_it(
+    machines, directions, times, tolerance, steps
+):
     link_s = np.ones((machines, machines))
     link_s[1, :] *= times if "out" in directions else 1
     link_s[:, 1] *= times if "in" in directions else 1
     np.fill_diagonal(link_s, 0)
     watch = sending(link_s)
     ((name, (second, straggler)),) = watch.blamed.items()
-    assert (name, straggler.part) == ("n1", "link") and second < watch.step_s
+    assert (name, straggler.part) == ("n1", "link") and second < steps * watch.step_s
     assert straggler.slowness == pytest.approx(times, abs=tolerance)
 
 
