@@ -3,6 +3,7 @@
 Nodes 0 to 2 are the coordinators A, B and C. Further nodes are workers.
 """
 
+import re
 import shutil
 import signal
 import subprocess
@@ -82,10 +83,10 @@ def resuming(cluster, steps):
             client.kill()
 
 
-def await_message(client, text):
+def await_message(client, pattern):
     said = []
     for line in client.stderr:
-        if text in line:
+        if re.search(pattern, line):
             return line
         said.append(line)
     raise AssertionError(f"the client ended first: {said}, {client.stdout.read()}")
@@ -119,7 +120,9 @@ def test_with_no_worker_the_cluster_waits_for_the_missing_member_and_says_so(sta
     roll_back()
     cluster.start(B, slots=2)
     cluster.start(C, slots=2) if c_was == "down" else cluster.signal(C, signal.SIGCONT)
-    assert_waits_for_a(cluster, "no node can rule that out", confirmed)
+    # A frozen node can find messages about the later steps in its sockets, and then knows of them.
+    knows = "|have seen later entries" if c_was == "frozen" else ""
+    assert_waits_for_a(cluster, f"no node can rule that out{knows}", confirmed)
 
 
 def test_a_member_that_saw_the_missing_one_stop_lets_another_come_back(standing):
