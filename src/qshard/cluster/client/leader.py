@@ -74,7 +74,7 @@ class Leader:
         """Until the cluster has been heard from, its absence is not waited out."""
         self._closed = False
         self._position = NOWHERE
-        self._trouble = LedgerTrouble(self.timeouts)
+        self._trouble = LedgerTrouble(self.timeouts, clock.monotonic)
         self._channels: WeakSet[BlockingChannel[calls.FromLeader]] = WeakSet()
         reset_after_fork(self)
 

@@ -1,7 +1,7 @@
 """Telling a client's user what the coordinators say is wrong with the ledger."""
 
 import logging
-import time
+from collections.abc import Callable
 
 from qshard.wire.cluster_file import Timeouts
 
@@ -11,15 +11,15 @@ log = logging.getLogger("qshard.api")
 class LedgerTrouble:
     """Warns of each trouble once, if it lasts. A cluster that is starting has some for a moment."""
 
-    def __init__(self, timeouts: Timeouts) -> None:
-        self._timeouts = timeouts
+    def __init__(self, timeouts: Timeouts, now: Callable[[], float]) -> None:
+        self._timeouts, self._now = timeouts, now
         self._first_heard: dict[str, float] = {}
         self._reported: set[str] = set()
         self._last, self._last_heard_at = "", 0.0
 
     @property
     def current(self) -> str:
-        is_recent = time.monotonic() - self._last_heard_at < self._timeouts.silence_s
+        is_recent = self._now() - self._last_heard_at < self._timeouts.silence_s
         return self._last if is_recent else ""
 
     def hear(self, trouble: str) -> None:
@@ -28,7 +28,7 @@ class LedgerTrouble:
             return
         if not self.current:
             self._first_heard, self._reported = {}, set()
-        now = time.monotonic()
+        now = self._now()
         self._last, self._last_heard_at = trouble, now
         has_lasted = now - self._first_heard.setdefault(trouble, now) >= self._timeouts.heartbeat_s
         if has_lasted and trouble not in self._reported:
