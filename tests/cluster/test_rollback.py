@@ -99,9 +99,10 @@ def assert_finishes(cluster, client, steps, confirmed):
     assert fingerprint(cluster.client, "a") == reference_run(steps)
 
 
-def assert_waits_for_a(cluster, reason, confirmed):
+def assert_waits_for_a(cluster, reason, confirmed, is_true=lambda message: True):
     with resuming(cluster, 40) as client:
         message = await_message(client, reason)
+        assert is_true(message), message
         assert "Start coordinator 0 on 127.0.0.1" in message and "sole-survivor" in message
         with pytest.raises(subprocess.TimeoutExpired):
             client.wait(2 * TIMEOUTS.regroup_s)
@@ -118,11 +119,17 @@ def test_with_no_worker_the_cluster_waits_for_the_missing_member_and_says_so(sta
     confirmed = train_to(cluster, 30)
     cut_power(cluster, A, B)
     roll_back()
+    position_files = [cluster.folder / f"nodes/n{index}/ledger.position" for index in (B, C)]
+    known_before = max(map(recall, position_files))
     cluster.start(B, slots=2)
     cluster.start(C, slots=2) if c_was == "down" else cluster.signal(C, signal.SIGCONT)
+
+    def is_true(message):
+        return "have seen later" not in message or recall(position_files[1]) > known_before
+
     # A frozen node can find messages about the later steps in its sockets, and then knows of them.
     knows = "|have seen later entries" if c_was == "frozen" else ""
-    assert_waits_for_a(cluster, f"no node can rule that out{knows}", confirmed)
+    assert_waits_for_a(cluster, f"no node can rule that out{knows}", confirmed, is_true)
 
 
 def test_a_member_that_saw_the_missing_one_stop_lets_another_come_back(standing):
