@@ -2,7 +2,7 @@
 
 The other entries count vectors. This one asks what a committed step gains. It compares `a7efae3`
 with `d89085f`, by `fewer-bytes/measure.py`, on fresh seeds. Every timed step is listed, in seconds.
-Energies agreed to 1e-15 wherever two programs or rank counts ran. **No target on several ranks was met, and most families were not timed.**
+Energies agreed to 1e-15 wherever two programs or rank counts ran. **No target on several ranks was met, and three of eight families were not timed.**
 
 | Machine | Hardware |
 | --- | --- |
@@ -24,6 +24,21 @@ We had sized the run on the guess that a step takes its wire time. It took 1.5 t
 `su2-circular` and `scramble`. The cause was not found. A rank has only 4 or 8 MiB of a vector here, and the shaper's queue of 20 ms may drop
 packets when several peers send at once; neither was tested. A second network of namespaces was started beside this one, for `uccsd`,
 `uccsd-nature`, `uccsd-mp2` and `lucj`. It printed nothing in 11 minutes, for a reason that is not known, and it may have disturbed these figures.
+
+Three sector families then ran without trouble at `cbb31fc`, on all 32 cores of the shared machine while little else ran: 31 ranks, 300 Mbit/s,
+one old run and then one new. Time ran out during `uccsd-mp2`.
+
+| Workload | Release | Steps | Busiest link | Busiest processor | GB sent | Gain |
+| --- | --- | --- | --- | --- | --- | --- |
+| `uccsd-28` | Old | 15.0, 14.3, 14.6 | 5.0 | 0.9 | 5.10 | |
+| | New | 6.98, 7.20, 6.98 | 1.9 | 0.6 | 1.85 | 2.09 |
+| `lucj-28` | Old | 18.1, 16.9, 17.1 | 6.4 | 1.3 | 7.01 | |
+| | New | 6.21, 6.48, 6.21 | 2.4 | 0.9 | 2.39 | 2.76 |
+| `uccsd-nature-28` | Old | 13.5, 13.3, 11.9 | 4.9 | 1.0 | 4.77 | |
+| | New | 9.12, 9.06, 8.93 | 3.2 | 0.9 | 3.15 | 1.46 |
+
+These steps take 2.6 to 3.7 times the busiest link's total. Part of that may be that another link is the busiest in each exchange. The shaper also drops packets:
+one machine resent 0.6% of its segments, and had 189 retransmission timeouts, over old and new runs together. Neither share has been measured.
 
 ## Where wire time equals processor time
 
