@@ -1,8 +1,8 @@
 """A machine that turns three times slower is named and replaced, and an even cluster keeps all."""
 
 import time
-from collections.abc import Callable
-from contextlib import ExitStack
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import ExitStack, contextmanager
 from random import Random
 from statistics import median
 from typing import Literal, NamedTuple, TypeAlias
@@ -46,6 +46,26 @@ class Slowdown(NamedTuple):
         )
 
 
+@contextmanager
+def _slowed(
+    cluster: Cluster,
+    victims: list[str],
+    part: Part,
+    times: int,
+    is_even: bool,
+    mbit_s: float,
+    cores: Mapping[str, int],
+) -> Iterator[None]:
+    """Cores recover afterwards, and links stay slow."""
+    with ExitStack() as stack:
+        for name in victims:
+            if part == "cores":
+                stack.enter_context(crowded(cluster, cores[name], times))
+            else:
+                shape(cluster, name, mbit_s / times, _CONGESTED_QUEUE_MS if is_even else 20)
+        yield
+
+
 def slow_down(
     cluster: Cluster, job: Job, part: Part, is_even: bool, mbit_s: float, steps: int = 8
 ) -> Slowdown:
@@ -61,12 +81,7 @@ def slow_down(
     before_s = _median_s(_next_steps(lab, steps))
     victims = cluster.names if is_even else [job.status(lab).lines[0]["ranks"][-1]["host"]]
     began = time.time()
-    with ExitStack() as stack:
-        for name in victims:
-            if part == "cores":
-                stack.enter_context(crowded(cluster, cores[name], _TIMES_SLOWER))
-            else:
-                shape(cluster, name, mbit_s / _TIMES_SLOWER, _CONGESTED_QUEUE_MS if is_even else 20)
+    with _slowed(cluster, victims, part, _TIMES_SLOWER, is_even, mbit_s, cores):
         later = _next_steps(lab, 3 * steps)
     lab.recorder.add(Fired(f"slow {part} on {', '.join(victims)}", began))
     lab.run("stop", *job.locator)
@@ -117,12 +132,7 @@ def slow_from_seed(
             shape(cluster, name, mbit_s)
     trainer = job.train(lab, steps)
     lab.sleep(after_s)
-    with ExitStack() as stack:
-        for name in victims:
-            if part == "cores":
-                stack.enter_context(crowded(cluster, cores[name], times))
-            else:
-                shape(cluster, name, mbit_s / times, _CONGESTED_QUEUE_MS if is_even else 20)
+    with _slowed(cluster, victims, part, times, is_even, mbit_s, cores):
         trainer.wait()
     found = job.outcome(lab)
     return SeededSlowdown(
