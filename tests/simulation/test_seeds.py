@@ -27,6 +27,12 @@ def test_no_promise_is_broken(seeds):
     assert not problems, "For a seed's log, run: python -m tests.simulation SEED"
 
 
+def test_a_leader_that_is_cut_off_does_not_count_that_against_a_machine():
+    simulation = simulate(9126)
+    assert any("n2 is lost: silent" in line for line in simulation.lines)
+    assert not simulation.problems
+
+
 def test_the_seeds_reach_what_they_are_meant_to():
     wanted = {
         *("adoption", "loan", "displacement", "quarantine", "refusal", "growth", "deletion"),

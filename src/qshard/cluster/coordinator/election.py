@@ -139,7 +139,7 @@ class LedgerElection(Election):
 
     async def hold(self, membership: Membership, health: NodeHealth) -> None:
         limit_s = least_s = _LEASES_WITHOUT_LEDGER * self._timeouts.lease_s
-        renewed_at = clock.now()
+        renewed_at = membership.lease_renewed_at = clock.now()
         while not self._rivals or clock.now() - renewed_at < limit_s:
             await asyncio.sleep(self._timeouts.heartbeat_s)
             quarantines, speeds = health.quarantines(clock.now()), health.speeds.stored(clock.now())
@@ -147,7 +147,8 @@ class LedgerElection(Election):
             try:
                 async with asyncio.timeout(least_s):
                     await self.set_queue(self.lease.queue)
-                renewed_at, self.complaint = clock.now(), ""
+                renewed_at = membership.lease_renewed_at = clock.now()
+                self.complaint = ""
             except (UnavailableError, TimeoutError) as error:
                 self.complaint = str(error)
                 log.warning("cannot renew the lease: %s", str(error) or "no answer")

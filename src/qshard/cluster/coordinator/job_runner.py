@@ -335,7 +335,11 @@ class JobRunner:
             raise QshardError(
                 f"gave up after {retries} failed attempts in a row. The last: {error}"
             )
-        if isinstance(error, Failure) and len(self._membership.machines) > 1:
+        if (
+            isinstance(error, Failure)
+            and len(self._membership.machines) > 1
+            and self._membership.excused.isdisjoint(error.culprits)
+        ):
             for message in self._health.failed(error, names, clock.now(), job.key, worked_at):
                 job.announce("set_aside", message)
         fault_point("recovery", retries=retries)

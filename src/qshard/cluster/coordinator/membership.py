@@ -119,6 +119,10 @@ class Membership:
         """The names of machines that an operator keeps free of jobs."""
         self.is_known_job: Callable[[str], bool] = lambda _: False
         """A machine that joins is told to release the others."""
+        self.lease_renewed_at = math.inf
+        """Infinite where there is no lease."""
+        self.excused: set[str] = set()
+        """The machines that are lost by a silence while this leader may itself be cut off."""
         self.large_orders = OrderStore(timeouts)
         self._servers: defaultdict[str, set[Machine]] = defaultdict(set)
         self._timeouts = timeouts
@@ -222,6 +226,7 @@ class Membership:
                 channel.post(orders.Halt(job=job))
             if not self.is_known_job(job):
                 self.release(job)
+        self.excused.discard(hello.name)
 
         def is_dead(silent_s: float) -> bool:
             return self._silence_of(machine, silent_s).is_fatal(self._timeouts.silence_s)
@@ -233,7 +238,10 @@ class Membership:
                     return self._has_successor.set()
                 self._hear(machine, message)
         except OSError as error:
-            self.evict(machine, str(error), may_return_soon=not isinstance(error, TimeoutError))
+            is_silent = isinstance(error, TimeoutError)
+            if is_silent and self._may_be_cut_off(machine):
+                self.excused.add(machine.name)
+            self.evict(machine, str(error), may_return_soon=not is_silent)
 
     def is_overdue(self, machine: Machine) -> bool:
         return clock.now() - machine.heard_at > self._timeouts.silence_s / 2
@@ -255,9 +263,17 @@ class Membership:
                 heard_at = max(heard_at, peer.heartbeat_at - beats[0] * self._timeouts.heartbeat_s)
         return clock.now() - heard_at
 
+    def _may_be_cut_off(self, silent: Machine) -> bool:
+        """Whether this leader misses the ledger too, or most other machines."""
+        unrenewed_s = clock.now() - self.lease_renewed_at
+        return unrenewed_s > self._timeouts.silence_s / 2 or self._are_most_overdue(but=silent)
+
+    def _are_most_overdue(self, but: Machine) -> bool:
+        others = [each for each in self.machines.values() if each is not but]
+        return 2 * sum(map(self.is_overdue, others)) > len(others)
+
     def _silence_of(self, machine: Machine, silent_s: float) -> Silence:
         now = clock.now()
-        others = [each for each in self.machines.values() if each is not machine]
         at_peers = (
             self.silence_at_peers_s(job, list(round_.answers).index(machine))
             for job, round_ in self.in_flight.items()
@@ -268,7 +284,7 @@ class Membership:
             at_coordinators_s=now - self.heard_at.get(machine.name, -math.inf),
             at_peers_s=min(at_peers, default=math.inf),
             round_trip_s=machine.channel.round_trip_s,
-            is_widespread=2 * sum(map(self.is_overdue, others)) > len(others),
+            is_widespread=self._are_most_overdue(but=machine),
             work_s=self.work_before(machine.heard_at, machine),
         )
 
