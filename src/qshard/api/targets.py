@@ -17,11 +17,11 @@ from qshard.chemistry.states.survey import Level, lowest_levels, settled, state_
 from qshard.chemistry.symmetry import (
     determinant_of,
     is_of_target,
-    label_of,
     reference_irrep,
     symmetry_labels,
 )
 from qshard.model.circuit import Circuit
+from qshard.model.symmetry import label_of
 from qshard.units import CHEMICAL_ACCURACY
 
 _LEAST_WEIGHT = 0.02

@@ -11,6 +11,7 @@ from qshard.arrays import Ints
 from qshard.chemistry.molecule import Molecule, Occupation
 from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.point_groups import PointGroup
+from qshard.model.symmetry import kept_labels, label_of
 
 _NEGLIGIBLE = 1e-7
 """Of the largest integral that moves electrons. A converged SCF leaves less of forbidden ones."""
@@ -22,25 +23,19 @@ def symmetry_labels(molecule: Molecule) -> Ints:
 
     Symmetry allows an excitation if the labels of its spin orbitals XOR to zero. Each integral
     flips the occupation of a set of spin orbitals, and the allowed flips are the span of those
-    sets over GF(2). A label is the orbital's own bit, reduced by Gaussian elimination.
+    sets over GF(2).
     """
     count = molecule.orbitals
-    labels = 1 << np.arange(2 * count, dtype=np.int64)
+    modes = 1 << np.arange(2 * count, dtype=np.int64)
     one, two = molecule.spinors or (molecule.one_body, molecule.two_body)
-    hops = [bits[:, None] ^ bits for bits in labels.reshape(1 if molecule.spinors else 2, -1)]
+    hops = [bits[:, None] ^ bits for bits in modes.reshape(1 if molecule.spinors else 2, -1)]
     pairs = combinations_with_replacement(hops, 2)
     flips = np.concatenate([*hops, *(np.bitwise_xor.outer(*pair) for pair in pairs)], None)
     sizes = np.abs(np.concatenate([one, two], None)) * (flips != 0)
     flips = np.unique(flips[sizes > _NEGLIGIBLE * sizes.max()])
     if molecule.target.irrep is not None:
         flips = flips[label_of(flips, _irreps(molecule)) == 0]
-    while len(flips := flips[flips != 0]):
-        pivot = flips[0]
-        lowest_bit = pivot & -pivot
-        flips, labels = (
-            np.where(each & lowest_bit, each ^ pivot, each) for each in (flips, labels)
-        )
-    return labels
+    return kept_labels(flips, 2 * count)
 
 
 def with_point_group(molecule: Molecule, group: PointGroup) -> Molecule:
@@ -58,14 +53,6 @@ def asymmetry(molecule: Molecule, group: PointGroup) -> float:
         molecule.two_body[:, pairs[..., None, None] != pairs],
     )
     return float(abs(np.concatenate(forbidden, None)).max(initial=0))
-
-
-def label_of(masks: Ints, labels: Ints) -> Ints:
-    """The symmetry of each determinant or excitation, given as a bit mask of spin orbitals."""
-    found = np.zeros_like(masks)
-    for mode, label in enumerate(labels.tolist()):
-        found ^= ((masks >> mode) & 1) * label
-    return found
 
 
 def determinant_of(occupation: Occupation, orbitals: int) -> int:

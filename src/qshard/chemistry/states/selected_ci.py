@@ -13,8 +13,8 @@ from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.fci import strings_of
 from qshard.chemistry.molecule import Molecule
 from qshard.chemistry.occupation import diagonal_energies
-from qshard.chemistry.symmetry import label_of
 from qshard.model.pauli import PauliSum
+from qshard.model.symmetry import label_of
 
 _ROOTS = 4
 _FIRST_SHIFT, _MOST_RAISES = 0.5, 4

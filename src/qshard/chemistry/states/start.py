@@ -12,9 +12,10 @@ from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.pools import build_pool
 from qshard.chemistry.states.leading import Excitation, leading_excitations
 from qshard.chemistry.states.survey import Level, occupation_of
-from qshard.chemistry.symmetry import determinant_of, label_of, symmetry_labels
+from qshard.chemistry.symmetry import determinant_of, symmetry_labels
 from qshard.model.adaptation import EXCITATIONS, Adaptation, AdaptLimits
 from qshard.model.circuit import Circuit
+from qshard.model.symmetry import label_of
 
 START_WEIGHT, _CLOSER_WEIGHT = 0.8, 0.99
 _RANDOM_GATES, _RANDOM_ANGLE = 64, 0.05

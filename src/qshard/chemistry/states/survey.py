@@ -19,8 +19,9 @@ from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.operators import state_penalty
 from qshard.chemistry.point_groups import Target, high_spin_electrons, multiplet_name
 from qshard.chemistry.states.selected_ci import Couplings, Root, SelectedCi, determinant_energies
-from qshard.chemistry.symmetry import is_of_target, label_of, symmetry_labels
+from qshard.chemistry.symmetry import is_of_target, symmetry_labels
 from qshard.errors import InputError
+from qshard.model.symmetry import label_of
 
 SIZES = 64, 256, 1024
 """Determinants in each round. Only those symmetries go on that may still have the lowest state."""

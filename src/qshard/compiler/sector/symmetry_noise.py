@@ -10,7 +10,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from qshard.arithmetic.terms import Terms
-from qshard.numerics.gf2 import Basis
+from qshard.model.symmetry import kept_labels, label_of
 from qshard.state.layout import Shape
 
 _LARGEST_NOISE = 1e-10
@@ -26,9 +26,7 @@ def without_symmetry_noise(terms: Terms, shape: Shape, flips: Iterable[int]) -> 
     if not (is_tiny := weights <= _LARGEST_NOISE).any():
         return terms
     reaching = [*distinct[~is_tiny].tolist(), *(each & ~shape.imaginary_mask for each in flips)]
-    for row in Basis(reaching).rows:
-        distinct = np.minimum(distinct, distinct ^ row)
-    is_noise = is_tiny & (distinct != 0)
+    is_noise = is_tiny & (label_of(distinct, kept_labels(reaching, shape.qubits)) != 0)
     return (
         terms[~is_noise[flip_of]] if weights[is_noise].cumsum()[-1:].sum() <= _MOST_NOISE else terms
     )

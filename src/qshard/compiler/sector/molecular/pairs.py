@@ -12,7 +12,7 @@ from qshard.arithmetic.pair_cores import CoreClass, core_classes
 from qshard.arithmetic.sector_molecular import PairPass
 from qshard.arrays import Floats, Ints
 from qshard.compiler.sector.molecular.integrals import Integrals, spread_over_pairs
-from qshard.numerics.gf2 import Basis, null_space, units
+from qshard.model.symmetry import kept_parities
 from qshard.placement.costs import PLANNED
 from qshard.placement.rates import NANOSECONDS
 from qshard.state.layout import Shape, members_of
@@ -70,8 +70,8 @@ def with_symmetry(
     """With the parities that both the weights and the circuit keep, if that is quicker."""
     classes = each.classes
     firsts = each.pairs[np.unique(classes, return_index=True)[1]]
-    flips = Basis([*(each.pairs ^ firsts[classes]).tolist(), *circuit_flips]).vectors
-    kept = null_space(units((1 << shape.qubits) - 1), flips)[:_MOST_PARITIES]
+    flips = *(each.pairs ^ firsts[classes]).tolist(), *circuit_flips
+    kept = kept_parities(flips, (1 << shape.qubits) - 1)[:_MOST_PARITIES]
     options = each, replace(each, parities=tuple(kept))
     return min(options, key=lambda option: pair_nanoseconds(option, shape, prices))
 
