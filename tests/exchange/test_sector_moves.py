@@ -174,7 +174,9 @@ def test_offsets_above_2_to_the_31(transport):
 
     def work(mesh):
         team, vector = Team(1), sparse_zeros(ownership.doubles_of(mesh.rank))
-        [(_, grid)] = ownership.grids_of(mesh.rank)
+        [(_, grid)] = ownership.grids_of(
+            mesh.rank, tuple(range(ownership.shard_bits + ownership.global_bits))
+        )
         rows = np.flatnonzero(grid.rows & fixed == value)
         offsets = rows[:, None] * width + np.arange(width)
         grid = grid._replace(rows=grid.rows[rows])

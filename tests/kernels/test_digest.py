@@ -28,7 +28,7 @@ def test_two_small_shards_of_a_40_qubit_state(seed):
     row_keys = deposit_bits(first_index + np.arange(0, 1024, 64), layout) * KEY_MULTIPLIER
     sums, team = np.zeros((2, 4), np.int64), Team(3)
     for values, keys, own in zip(psi.reshape(2, -1), row_keys.reshape(2, -1), sums, strict=True):
-        team.run(digest_grid, values, keys, column_keys, own)
+        team.run(digest_grid, values, np.arange(0, 512, 64), keys, column_keys, own)
     digests, norm = sums[:, 0], sums[:, 1:].sum(axis=0)
 
     expected = [0, 0]

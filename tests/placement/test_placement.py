@@ -107,7 +107,7 @@ def test_every_shard_has_one_owner_and_place(ranks, home):
     assert shards == list(range(64))
     assert [ownership.owner_of(shard) for shard in shards] == owners
     assert [each.tolist() for each in ownership.locate(np.arange(64))] == [owners, places]
-    offsets = ownership.offsets_in(ranks - 1, np.arange(64 << 5))
+    offsets = ownership.offsets_in(ranks - 1, np.arange(64 << 5), tuple(range(11)))
     assert offsets[offsets >= 0].tolist() == list(range(ownership.doubles_of(ranks - 1)))
 
 
@@ -155,7 +155,7 @@ def test_a_sectors_traffic_agrees_with_following_every_amplitude(counts, ranks, 
     sent = np.zeros(ranks)
     for rank in range(ranks):
         indices = logical_indices(ownership, rank, remap.layout_after(range(14)))
-        receivers = ownership.locate(ownership.format.find(indices)[0])[0]
+        receivers = ownership.locate(ownership.format.find(indices, tuple(range(14)))[0])[0]
         sent[rank] = np.count_nonzero(receivers // together != rank // together)
     predicted = Traffic(ownership, together).sent(remap, Phase("gates")) * ownership.most_doubles
     np.testing.assert_allclose(predicted, sent, atol=1e-9, rtol=0)

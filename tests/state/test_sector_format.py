@@ -53,38 +53,43 @@ def test_a_state_is_zero_outside_its_sector(seed):
 
 
 def random_placement(rng, shape):
-    shape = split(shape, int(rng.integers(4)), int(rng.integers(4)))
+    shape = split(shape, int(rng.integers(4)), int(rng.integers(4)) * (not shape.sector.labels))
     ownership = deal(shape, int(rng.integers(1, most_shards(shape) + 1)))
     return ownership, sector_layout(shape, rng.permutation(shape.qubits).tolist())
 
 
-def random_shape(rng):
+def random_shape(rng, order):
     pairs = {(int(rng.integers(7)), int(rng.integers(6))) for _ in range(rng.choice([1, 4]))}
     rows = mask_of(rng.permutation(11)[:6].tolist())
-    return Shape(11, bool(rng.integers(2)), 0, Sector(rows, 2047 & ~rows, tuple(sorted(pairs))))
+    labels = (order - 1, *rng.integers(order, size=10).tolist()) if order > 1 else ()
+    sector = Sector(rows, 2047 & ~rows, tuple(sorted(pairs)), labels, int(rng.integers(order)))
+    return Shape(11, bool(rng.integers(2)), 0, sector) if sector.size else random_shape(rng, order)
 
 
+@pytest.mark.parametrize("order", [1, 2, 4, 8])
 @pytest.mark.parametrize("seed", range(20))
-def test_each_amplitude_is_stored_once_and_is_found_there(seed):
+def test_each_amplitude_is_stored_once_and_is_found_there(seed, order):
     rng = np.random.default_rng(seed)
-    shape = random_shape(rng)
+    shape = random_shape(rng, order)
     ownership, layout = random_placement(rng, shape)
     held = [sectors.logical_indices(ownership, rank, layout) for rank in range(ownership.ranks)]
     stored = np.flatnonzero(np.tile(sectors.in_sector(shape.sector), 2 - shape.real))
-    assert sorted(np.concatenate(held)) == stored.tolist()
+    assert sorted(each for each in np.concatenate(held) if each >= 0) == stored.tolist()
+    assert shape.stored_doubles == len(stored)
     logical = np.arange(1 << shape.axes)
     physical = sum(((logical >> axis) & 1) << bit for bit, axis in enumerate(layout))
     for rank, indices in enumerate(held):
         expected = np.full(len(logical), -1)
-        expected[indices] = np.arange(len(indices))
-        assert ownership.offsets_in(rank, physical).tolist() == expected.tolist()
+        expected[indices[indices >= 0]] = np.flatnonzero(indices >= 0)
+        assert ownership.offsets_in(rank, physical, layout).tolist() == expected.tolist()
         assert len(indices) > 0
 
 
+@pytest.mark.parametrize("order", [1, 2, 8])
 @pytest.mark.parametrize("seed", range(10))
-def test_files_load_on_any_split_and_layout(seed, tmp_path):
+def test_files_load_on_any_split_and_layout(seed, order, tmp_path):
     rng = np.random.default_rng(seed)
-    shape = random_shape(rng)
+    shape = random_shape(rng, order)
     ownership, layout = random_placement(rng, shape)
     records = []
     for rank in range(ownership.ranks):
@@ -98,14 +103,20 @@ def test_files_load_on_any_split_and_layout(seed, tmp_path):
     def load(rank):
         vector = np.zeros(ownership.doubles_of(rank))
         read_grids(
-            tmp_path, stored, [g.relabelled(layout) for _, g in ownership.grids_of(rank)], vector
+            tmp_path,
+            stored,
+            [g.relabelled(layout) for _, g in ownership.grids_of(rank, layout)],
+            vector,
         )
         return vector[vector > 0] - 0.5
 
     for rank in range(ownership.ranks):
-        assert load(rank).tolist() == sectors.logical_indices(ownership, rank, layout).tolist()
-    (tmp_path / records[-1].file).write_bytes(b"")
-    with pytest.raises(ShardsDamagedError, match=f"{records[-1].file} is short"):
+        indices = sectors.logical_indices(ownership, rank, layout)
+        assert load(rank).tolist() == indices[indices >= 0].tolist()
+    holds = [any(stored.ownership.format.grids(each.shard, stored.layout)) for each in records]
+    last = records[np.flatnonzero(holds)[-1]].file
+    (tmp_path / last).write_bytes(b"")
+    with pytest.raises(ShardsDamagedError, match=f"{last} is short"):
         list(map(load, range(ownership.ranks)))
 
 

@@ -55,7 +55,11 @@ def in_sector(sector):
     rows, columns = (
         np.bitwise_count(states & side) for side in (sector.row_axes, sector.column_axes)
     )
-    return np.any([(rows == k) & (columns == m) for k, m in sector.counts], axis=0)
+    label = np.zeros_like(states)
+    for qubit, own in enumerate(sector.labels):
+        label ^= own * (states >> qubit & 1)
+    has_counts = np.any([(rows == k) & (columns == m) for k, m in sector.counts], axis=0)
+    return has_counts & (label == sector.irrep)
 
 
 def random_sector_state(rng, shape):
@@ -67,9 +71,29 @@ def random_sector_state(rng, shape):
 
 
 def logical_indices(ownership, rank, layout):
-    """Of each double that the rank stores. The imaginary axis is the highest."""
-    grids = (grid.relabelled(layout) for _, grid in ownership.grids_of(rank))
-    return np.concatenate([(grid.rows[:, None] | grid.columns).ravel() for grid in grids])
+    """Of each double of the rank's shards, or -1 for padding. The imaginary axis is the highest."""
+    ends = [
+        ownership.format.start(s + 1) - ownership.format.start(s) for s in ownership.shards_of(rank)
+    ]
+    found = np.full(sum(ends), -1)
+    for _, grid in ownership.grids_of(rank, layout):
+        starts, rows, columns = grid.relabelled(layout)
+        found[starts[:, None] + np.arange(len(columns))] = rows[:, None] | columns
+    return found
+
+
+def put(doubles, vector, ownership, rank, layout):
+    """Fill a rank's vector from `doubles`, which go by logical index."""
+    indices = logical_indices(ownership, rank, layout)
+    vector[: len(indices)] = np.where(indices < 0, 0.0, doubles[indices])
+
+
+def take(doubles, vector, ownership, rank, layout):
+    """The reverse of `put`. Padding must be zero."""
+    indices = logical_indices(ownership, rank, layout)
+    own = vector[: len(indices)]
+    assert not own[indices < 0].any(), "padding is not zero"
+    doubles[indices[indices >= 0]] = own[indices >= 0]
 
 
 def run_phase(plan, phase, psi, ranks, *, threads=1, placement=None, **options):
@@ -84,12 +108,12 @@ def run_phase(plan, phase, psi, ranks, *, threads=1, placement=None, **options):
         state = LocalState(program, mesh, threads)
         state.begin(np.zeros(plan.parameter_count), with_lam=plan.phases[phase].vectors == 2)
         state.layout = program.placement.phases["forward"].layout_after
-        indices, work = logical_indices(ownership, mesh.rank, state.layout), state.work
-        work.psi[: len(indices)] = doubles[indices]
+        work = state.work
+        put(doubles, work.psi, ownership, mesh.rank, state.layout)
         state.run(phase)
         lam = np.zeros(len(doubles))
         if work.lam is not None:
-            lam[logical_indices(ownership, mesh.rank, state.layout)] = work.lam[: len(indices)]
+            take(lam, work.lam, ownership, mesh.rank, state.layout)
         return {"energy_sum": work.energy_sum, "lam_sum": work.lam_sum, "lam": lam}
 
     by_rank = run_on_mesh(serve, [ownership.ranks], threads=threads, **options)

@@ -80,13 +80,14 @@ def start_remap(
 
 
 def _offset_in(part: Slice, ownership: Ownership, rank: int) -> int:
-    """Of one amplitude in the slice, or else of the rank's first."""
-    for _, (offset, rows, columns) in ownership.grids_of(rank):
+    """Of one double in the slice, or else the rank's first. With labels it may be padding."""
+    layout = tuple(range(ownership.shard_bits + ownership.global_bits))
+    for _, (starts, rows, columns) in ownership.grids_of(rank, layout):
         row_fixed = part.fixed & int(np.bitwise_or.reduce(rows))
         for row in np.flatnonzero(rows & row_fixed == part.value & row_fixed)[:1]:
             matches = np.flatnonzero((rows[row] | columns) & part.fixed == part.value)
             if len(matches):
-                return int(offset + row * len(columns) + matches[len(matches) // 3])
+                return int(starts[row] + matches[len(matches) // 3])
     return 0
 
 

@@ -112,7 +112,7 @@ def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
     parts = np.zeros((len(indices), 2))
     physical = deposit_bits(indices, np.argsort(state.layout).tolist())
     for plane, bit in enumerate(sorted({0, state.imaginary_bit})):
-        offsets = state.ownership.offsets_in(state.mesh.rank, physical | bit)
+        offsets = state.ownership.offsets_in(state.mesh.rank, physical | bit, state.layout)
         parts[:, plane] = np.where(offsets < 0, 0.0, state.work.psi[offsets])
     return _collected(state, parts)
 
@@ -137,19 +137,18 @@ def _collected(state: LocalState, parts: Floats) -> Complexes:
 def _scan(state: LocalState, kernel: Any, places: Sequence[int], *rest: Any, threads: int) -> None:
     """Run a kernel of `kernels.state.probabilities`. Bit b is bit `places[b]` of a label."""
     imaginary = state.imaginary_bit
-    for _, grid in state.ownership.grids_of(state.mesh.rank):
-        width = len(grid.columns)
+    for _, grid in state.ownership.grids_of(state.mesh.rank, state.layout):
         rows, columns = (np.flatnonzero(each & imaginary == 0) for each in grid[1:])
         # The first imaginary part belongs to the first real one. It is in a row or in a column.
-        distance = np.argmax(grid.rows & imaginary) * width + np.argmax(grid.columns & imaginary)
+        first = grid.starts[np.argmax(grid.rows & imaginary)] + np.argmax(grid.columns & imaginary)
         state.scan(
             kernel,
-            state.work.psi[grid.offset :][: len(grid.rows) * width],
-            rows * width,
+            state.work.psi[: grid.starts[-1] + len(grid.columns)],
+            grid.starts[rows],
             deposit_bits(grid.rows[rows], places),
             columns,
             deposit_bits(grid.columns[columns], places),
-            distance,
+            first - grid.starts[0],
             *rest,
             threads=threads,
         )

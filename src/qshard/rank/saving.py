@@ -32,7 +32,7 @@ def load_state(state: LocalState, folder: Path, stored: StoredState, start_pass:
         state.layout = [program.placement.start_layout, *program.layouts_after["forward"]][
             start_pass
         ]
-        own = (grid for _, grid in state.ownership.grids_of(state.mesh.rank))
+        own = (grid for _, grid in state.ownership.grids_of(state.mesh.rank, state.layout))
         grids = [grid.relabelled(state.layout) for grid in own]
         read_grids(folder, stored, grids, state.work.psi, state.note_file_progress)
     else:

@@ -27,6 +27,7 @@ from qshard.rank.program import Program
 from qshard.rank.progress import Timeline
 from qshard.rank.stopwatch import Stopwatch
 from qshard.state.layout import Layout, bits_of
+from qshard.state.shard_format import Grid
 from qshard.state.slices import WHOLE, Piece, Slice
 from qshard.sweeps.workspace import Workspace
 
@@ -108,7 +109,9 @@ class LocalState:
         return self._offsets(axes, self.layout)
 
     def _find_offsets(self, axes: int, layout: Layout) -> list[int]:
-        offset = self.ownership.offsets_in(self.mesh.rank, np.array([bits_of(axes, layout)]))
+        offset = self.ownership.offsets_in(
+            self.mesh.rank, np.array([bits_of(axes, layout)]), layout
+        )
         return [int(each) for each in offset if each >= 0]
 
     def run(self, phase: str, label: str | None = None, part: slice = slice(None)) -> None:
@@ -278,17 +281,16 @@ class LocalState:
         shards = self.ownership.shards_of(self.mesh.rank)
         sums = np.zeros((len(shards), 4), np.int64)
         sums_of = dict(zip(shards, sums, strict=True))
-        for shard, offset, row_keys, column_keys in self._digest_keys(self.layout):
-            values = self.work.psi[offset:][: len(row_keys) * len(column_keys)]
-            self.scan(digest_grid, values, row_keys, column_keys, sums_of[shard])
+        for shard, keys in self._digest_keys(self.layout):
+            threads = -(-len(keys.rows) * len(keys.columns) // _DOUBLES_PER_THREAD)
+            self.scan(digest_grid, self.work.psi, *keys, sums_of[shard], threads=threads)
         coarse, upper, lower = self.mesh.all_reduce(sums[:, 1:].sum(axis=0)).tolist()
         fine = (coarse << (FINE_BITS - COARSE_BITS)) + (upper << 32) + lower
         return sums[:, 0].view(np.uint64).tolist(), fine / (1 << FINE_BITS)
 
-    def _make_digest_keys(self, layout: Layout) -> list[tuple[int, int, Ints, Ints]]:
-        grids = self.ownership.grids_of(self.mesh.rank)
+    def _make_digest_keys(self, layout: Layout) -> list[tuple[int, Grid]]:
         return [
-            (shard, offset, rows * KEY_MULTIPLIER, (columns + 1) * KEY_MULTIPLIER)
-            for shard, grid in grids
-            for offset, rows, columns in [grid.relabelled(layout)]
+            (shard, Grid(starts, rows * KEY_MULTIPLIER, (columns + 1) * KEY_MULTIPLIER))
+            for shard, grid in self.ownership.grids_of(self.mesh.rank, layout)
+            for starts, rows, columns in [grid.relabelled(layout)]
         ]

@@ -82,7 +82,7 @@ class Shape(Struct, frozen=True, omit_defaults=True):
             return self
         assert self.sector and self.sector.is_square
         rows, columns = self.sector.row_axes, self.sector.column_axes
-        return replace(self, sector=Sector(columns, rows, self.sector.counts))
+        return replace(self, sector=replace(self.sector, row_axes=columns, column_axes=rows))
 
     def holds(self, qubits: int) -> bool:
         """Whether these qubits can all be local at once."""

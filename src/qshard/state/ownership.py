@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import Struct, field
 
 from qshard.arrays import Ints
+from qshard.state.layout import Layout
 from qshard.state.sector_format import Matrix, SectorFormat
 from qshard.state.shard_format import FullFormat, Grid, ShardFormat
 
@@ -79,11 +80,11 @@ class Ownership(Struct, frozen=True, omit_defaults=True):
             offset += start(shard + 1) - start(shard)
         return offsets
 
-    def grids_of(self, rank: int) -> Iterator[tuple[int, Grid]]:
-        """Each with its shard, and with its offset counted from the start of the rank's vectors."""
+    def grids_of(self, rank: int, layout: Layout) -> Iterator[tuple[int, Grid]]:
+        """Each with its shard, and with its starts counted from the start of the rank's vectors."""
         for shard, offset in self.shard_offsets(rank).items():
-            for grid in self.format.grids(shard):
-                yield shard, grid._replace(offset=offset + grid.offset)
+            for grid in self.format.grids(shard, layout):
+                yield shard, grid.shifted(offset)
 
     def matrices_of(self, rank: int) -> list[Matrix]:
         """For sector storage. Offsets count from the start of the rank's vectors."""
@@ -108,9 +109,9 @@ class Ownership(Struct, frozen=True, omit_defaults=True):
         places = np.where(is_overflow, self.home + shards - firsts[hosts], places)
         return np.where(is_overflow, hosts, owners), places
 
-    def offsets_in(self, rank: int, indices: Ints) -> Ints:
+    def offsets_in(self, rank: int, indices: Ints, layout: Layout) -> Ints:
         """Where these physical indices lie in the rank's vectors, or -1."""
-        shards, within = self.format.find(indices)
+        shards, within = self.format.find(indices, layout)
         own, starts = self.shard_offsets(rank), np.full(self.shards + 1, -1)
         starts[list(own)] = list(own.values())
         return np.where(starts[shards] < 0, -1, starts[shards] + within)

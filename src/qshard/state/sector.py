@@ -1,12 +1,16 @@
 """The sector: the basis states to which a circuit's conserved counts confine its state."""
 
 from itertools import product
-from math import comb
 from typing import Literal
 
+import numpy as np
 from msgspec import Struct, field
+from msgspec.structs import replace
 
+from qshard.arrays import Ints
+from qshard.kernels.strings.tables import Labels, string_counts
 from qshard.numerics.gf2 import units
+from qshard.state.strings import label_of, order_of
 
 Storage = Literal["auto", "full", "sector"]
 """Whether a plan stores all amplitudes, or only those of a sector."""
@@ -15,31 +19,57 @@ Counts = tuple[tuple[int, int], ...]
 """Pairs of a number of ones among the row qubits and a number among the column qubits."""
 
 
-class Sector(Struct, frozen=True):
+class Sector(Struct, frozen=True, omit_defaults=True):
     """The qubits are split into two sides, and a basis state belongs if it has one of `counts`.
 
     For a molecule with 5 + 4 electrons the sides are the spins, and `counts` is ((5, 4),). If only
     their total is conserved it is ((0, 9), (1, 8), ..., (9, 0)). The amplitudes with one pair of
     counts form a matrix, with a row for each string of the row qubits and a column for each string
     of the others. The state is zero outside the sector, and may be zero in parts of it.
+
+    With `labels`, a basis state must also have the label `irrep`: the XOR of its ones' labels.
     """
 
     row_axes: int = field(name="row_axes")
     column_axes: int = field(name="column_axes")
     counts: Counts = field(name="counts")
     """In ascending order."""
+    labels: Labels = field(name="labels", default=())
+    """Of each qubit. Empty for the trivial group."""
+    irrep: int = field(name="irrep", default=0)
+
+    @property
+    def order(self) -> int:
+        """Of the group: the number of possible labels."""
+        return order_of(self.labels)
+
+    def label_of(self, axes: int) -> int:
+        """Of a basis state, or of a flip, which keeps the irrep if its label is 0."""
+        return label_of(axes, self.labels)
+
+    def string_counts(self, axes: int) -> Ints:
+        """[ones, label]: the number of strings of these qubits."""
+        own = sorted(self.label_of(unit) for unit in units(axes))
+        counts: Ints = string_counts(tuple(own), self.order)[-1]
+        return counts
 
     @property
     def size(self) -> int:
         """The number of basis states."""
-        rows, columns = self.row_axes.bit_count(), self.column_axes.bit_count()
-        return sum(comb(rows, k) * comb(columns, m) for k, m in self.counts)
+        rows, columns = self.string_counts(self.row_axes), self.string_counts(self.column_axes)
+        completing = np.arange(self.order) ^ self.irrep
+        return sum(
+            int(rows[k] @ columns[m, completing])
+            for k, m in self.counts
+            if 0 <= k < len(rows) and 0 <= m < len(columns)
+        )
 
     @property
     def is_square(self) -> bool:
         """Whether it is one matrix whose rows and columns have the same strings."""
         (k, m), *others = self.counts
-        return not others and k == m and self.row_axes.bit_count() == self.column_axes.bit_count()
+        as_long = self.row_axes.bit_count() == self.column_axes.bit_count()
+        return not others and not self.labels and k == m and as_long
 
     def mirrored(self, axes: int) -> int:
         """Of a square sector: each row axis becomes the column axis of its rank, and back."""
@@ -55,4 +85,4 @@ class Sector(Struct, frozen=True):
             for k, m in self.counts
             if all((k + more_k, m + more_m) in stored for more_k, more_m in shifts)
         )
-        return Sector(*sides, tuple(counts))
+        return replace(self, counts=tuple(counts))

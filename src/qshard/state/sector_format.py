@@ -11,15 +11,25 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from qshard.arrays import Ints
+from qshard.kernels.strings.tables import Labels, string_table
 from qshard.numerics.bit_tables import bit_counts
 from qshard.state.layout import Layout, Shape, mask_of, members_of
 from qshard.state.sector import Counts, Sector
 from qshard.state.shard_format import Blocks, Grid
 from qshard.state.slices import Piece
-from qshard.state.strings import BINOMIALS, strings
+from qshard.state.strings import (
+    BINOMIALS,
+    label_of,
+    labels_of,
+    numbers_of,
+    order_of,
+    strings,
+    strings_by_label,
+)
 
 PADDING_DOUBLES = 64
 """Zeros after a rank's last shard, so that a kernel may load a whole vector at any offset."""
+_LEAST_ALIGNED_WIDTH = 512
 
 
 class Matrix(NamedTuple):
@@ -28,6 +38,9 @@ class Matrix(NamedTuple):
     Row i and column j hold `strings(row_bits, row_ones)[i]` and
     `strings(column_bits, column_ones)[j]`, at `offset + i * width + j`. In a complex state that is
     the real part, and the imaginary part lies `height * width` further on.
+
+    With labels a row holds only the columns that `Labelling.column_labels` names, in ascending
+    order from its start. Zeros fill the rest of `width`, which is the same in every layout.
     """
 
     prefix: int
@@ -38,7 +51,40 @@ class Matrix(NamedTuple):
     width: int
 
 
-class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True):
+class Labelling(NamedTuple):
+    """The labels of a physical index's bits in one layout. For the trivial group all are 0."""
+
+    columns: Labels
+    rows: Labels
+    prefix: Labels
+    irrep: int
+    order: int
+
+    @property
+    def column_table(self) -> Ints:
+        """The `string_table` of the local columns."""
+        return string_table(self.columns, self.order)
+
+    @property
+    def row_table(self) -> Ints:
+        """That of the local rows. It gives labels, but rows are numbered without regard to them."""
+        return string_table(self.rows, self.order)
+
+    def local_label(self, prefix: int) -> int:
+        """What the labels of a row and of its columns XOR to, in the shard with this prefix."""
+        return self.irrep ^ label_of(prefix, self.prefix)
+
+    def column_labels(self, matrix: Matrix) -> Ints:
+        """For each row, the label of the columns that it holds."""
+        own = labels_of(strings(len(self.rows), matrix.row_ones), self.rows)
+        return own ^ self.local_label(matrix.prefix)
+
+    def column_strings(self, ones: int) -> list[Ints]:
+        """For each label, the columns of a row that holds it."""
+        return strings_by_label(self.columns, self.order, ones)
+
+
+class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_defaults=True):
     """A shard is one `Matrix` for each of the sector's counts that its prefix allows.
 
     From the lowest bit up, a physical index has the local column bits, the local row bits, the
@@ -57,6 +103,11 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True):
     counts: Counts = field(name="counts")
     prefixes: tuple[int, ...] = field(name="prefixes", default=())
     """Of each shard, in stored order. A prefix that allows no amplitude has no shard."""
+    labels: Labels = field(name="labels", default=())
+    """Of each qubit, as in the sector."""
+    irrep: int = field(name="irrep", default=0)
+    widths: tuple[int, ...] = field(name="widths", default=())
+    """With labels, a matrix's width for each number of ones in the local columns."""
 
     @classmethod
     def of(cls, shape: Shape) -> "SectorFormat":
@@ -65,6 +116,9 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True):
         columns, rows = shape.sides
         bits = rows.local_bits, columns.local_bits, rows.global_bits, columns.global_bits
         empty = cls(*bits, planes=1 if shape.real else 2, counts=shape.sector.counts)
+        if labels := shape.sector.labels:
+            widths = _padded_widths(shape.sector, columns.local_bits)
+            empty = replace(empty, labels=labels, irrep=shape.sector.irrep, widths=widths)
         return replace(empty, prefixes=tuple(filter(empty.doubles, range(1 << shape.global_bits))))
 
     def shape_in(self, layout: Layout) -> Shape:
@@ -72,8 +126,19 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True):
         top = layout[self.shard_bits :]
         columns = mask_of(layout[: self.column_bits] + top[: self.global_column_bits])
         qubits = self.column_bits + self.row_bits + self.global_bits
-        sector = Sector(((1 << qubits) - 1) & ~columns, columns, self.counts)
+        rows = ((1 << qubits) - 1) & ~columns
+        sector = Sector(rows, columns, self.counts, self.labels, self.irrep)
         return Shape(qubits, self.planes == 1, self.global_bits, sector, self.global_row_bits)
+
+    def labelling(self, layout: Layout) -> Labelling:
+        own = tuple(self.labels[axis] if axis < len(self.labels) else 0 for axis in layout)
+        rows = own[self.column_bits :][: self.row_bits]
+        return Labelling(
+            own[: self.column_bits], rows, own[self.shard_bits :], self.irrep, order_of(self.labels)
+        )
+
+    def width(self, column_ones: int) -> int:
+        return self.widths[column_ones] if self.labels else comb(self.column_bits, column_ones)
 
     @property
     def shard_bits(self) -> int:
@@ -104,7 +169,8 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True):
         first_row = self.shard_bits + self.global_column_bits
         columns = [*range(self.column_bits), *range(self.shard_bits, first_row)]
         rows = [*members_of(self.row_mask), *range(first_row, first_row + self.global_row_bits)]
-        return tuple(zip(columns, rows, strict=True)) if len(columns) == len(rows) else None
+        is_square = len(columns) == len(rows) and not self.labels
+        return tuple(zip(columns, rows, strict=True)) if is_square else None
 
     def matrices(self, prefix: int, offset: int = 0) -> Iterator[Matrix]:
         """Those of the shard with this prefix, if it starts at `offset`."""
@@ -113,7 +179,7 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True):
         for row_ones, column_ones in self.counts:
             row_ones, column_ones = row_ones - global_row_ones, column_ones - global_column_ones
             if 0 <= row_ones <= self.row_bits and 0 <= column_ones <= self.column_bits:
-                height, width = comb(self.row_bits, row_ones), comb(self.column_bits, column_ones)
+                height, width = comb(self.row_bits, row_ones), self.width(column_ones)
                 yield Matrix(prefix, offset, row_ones, column_ones, height, width)
                 offset += self.planes * height * width
 
@@ -140,36 +206,46 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True):
     def padded(self, doubles: int) -> int:
         return doubles + (-doubles) % 8 + PADDING_DOUBLES
 
-    def grids(self, shard: int) -> Iterator[Grid]:
-        """The imaginary parts count as further rows. Each side has its own global bits."""
-        prefix = self.prefixes[shard]
+    def grids(self, shard: int, layout: Layout) -> Iterator[Grid]:
+        """One for each matrix and label. The imaginary parts count as further rows."""
+        prefix, labelling = self.prefixes[shard], self.labelling(layout)
         column_prefix = prefix & ((1 << self.global_column_bits) - 1)
-        planes = np.arange(self.planes)[:, None] << (self.column_bits + self.row_bits)
+        planes = np.arange(self.planes)[:, None]
         for each in self.matrices(prefix):
-            rows = planes | (strings(self.row_bits, each.row_ones) << self.column_bits)
-            yield Grid(
-                each.offset,
-                rows.ravel() | ((prefix - column_prefix) << self.shard_bits),
-                strings(self.column_bits, each.column_ones) | (column_prefix << self.shard_bits),
-            )
+            rows = (
+                planes << self.row_bits | strings(self.row_bits, each.row_ones)
+            ) << self.column_bits
+            rows |= (prefix - column_prefix) << self.shard_bits
+            starts = each.offset + (planes * each.height + np.arange(each.height)) * each.width
+            held = labelling.column_labels(each)
+            for label, columns in enumerate(labelling.column_strings(each.column_ones)):
+                if len(columns) and (own := held == label).any():
+                    columns = columns | (column_prefix << self.shard_bits)
+                    yield Grid(starts[:, own].ravel(), rows[:, own].ravel(), columns)
 
-    def find(self, indices: Ints) -> tuple[Ints, Ints]:
+    def find(self, indices: Ints, layout: Layout) -> tuple[Ints, Ints]:
         prefixes, columns = indices >> self.shard_bits, indices & self.column_mask
         rows = (indices & self.row_mask) >> self.column_bits
         planes = (indices >> (self.column_bits + self.row_bits)) & (self.planes - 1)
         row_ones, column_ones = np.bitwise_count(rows), np.bitwise_count(columns)
         shards, offsets = np.full(len(indices), -1), np.zeros(len(indices), np.int64)
-        order = np.argsort(prefixes, kind="stable")
+        labelling = self.labelling(layout)
+        label = labels_of(rows, labelling.rows) ^ labels_of(columns, labelling.columns)
+        kept = np.flatnonzero(label ^ labels_of(prefixes, labelling.prefix) == self.irrep)
+        order = kept[np.argsort(prefixes[kept], kind="stable")]
+        rows, columns = (
+            numbers_of(rows, (0,) * self.row_bits),
+            numbers_of(columns, labelling.columns),
+        )
         present, firsts = np.unique(prefixes[order], return_index=True)
         for prefix, group in zip(present.tolist(), np.split(order, firsts[1:]), strict=False):
             for each in self.matrices(prefix):
                 own = group[
                     (row_ones[group] == each.row_ones) & (column_ones[group] == each.column_ones)
                 ]
-                row = np.searchsorted(strings(self.row_bits, each.row_ones), rows[own])
-                column = np.searchsorted(strings(self.column_bits, each.column_ones), columns[own])
+                row = planes[own] * each.height + rows[own]
                 shards[own] = self.shard_of_prefix[prefix]
-                offsets[own] = each.offset + (planes[own] * each.height + row) * each.width + column
+                offsets[own] = each.offset + row * each.width + columns[own]
         return shards, offsets
 
     def prefixes_of(self, shards: Ints) -> Ints:
@@ -207,6 +283,15 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True):
         ]
         starts = offsets[owner, matrix] + planes * sizes[owner, matrix]
         return Blocks(masks, owner, starts, doubles[owner, matrix, part], np.column_stack(shapes))
+
+
+def _padded_widths(sector: Sector, local_bits: int) -> tuple[int, ...]:
+    """Long rows take an odd number of cache lines, so that their starts spread over the cache."""
+    assert local_bits == sector.column_axes.bit_count(), "labelled columns must be local"
+    longest = sector.string_counts(sector.column_axes).max(axis=1).tolist()
+    return tuple(
+        each + (8 - each) % 16 if each >= _LEAST_ALIGNED_WIDTH else each for each in longest
+    )
 
 
 def _choose(bits: int, ones: Ints) -> Ints:

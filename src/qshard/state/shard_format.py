@@ -12,27 +12,31 @@ import numpy as np
 
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import deposit_bits
+from qshard.state.layout import Layout
 from qshard.state.slices import Piece
 
 _GRID_COLUMN_BITS = 12
 
 
 class Grid(NamedTuple):
-    """Consecutive doubles of a shard, seen as a matrix that is stored row by row.
+    """Rows of a shard that hold the same columns.
 
-    The double in row i and column j has the physical index `rows[i] | columns[j]`.
+    The double at `starts[i] + j` has the physical index `rows[i] | columns[j]`.
     """
 
-    offset: int
-    """From the start of the shard."""
+    starts: Ints
+    """From the start of the shard, ascending."""
     rows: Ints
     columns: Ints
 
     def relabelled(self, places: Sequence[int]) -> "Grid":
         """With bit b of each index at bit `places[b]`. A layout gives logical indices."""
         return Grid(
-            self.offset, deposit_bits(self.rows, places), deposit_bits(self.columns, places)
+            self.starts, deposit_bits(self.rows, places), deposit_bits(self.columns, places)
         )
+
+    def shifted(self, offset: int) -> "Grid":
+        return self._replace(starts=self.starts + offset)
 
 
 class Blocks(NamedTuple):
@@ -61,10 +65,10 @@ class ShardFormat(Protocol):
     def padded(self, doubles: int) -> int:
         """The length of a vector in memory that holds so many stored doubles."""
 
-    def grids(self, shard: int) -> Iterator[Grid]:
-        """Together they hold each double of the shard once."""
+    def grids(self, shard: int, layout: Layout) -> Iterator[Grid]:
+        """Together they hold each double of the shard once, but for padding."""
 
-    def find(self, indices: Ints) -> tuple[Ints, Ints]:
+    def find(self, indices: Ints, layout: Layout) -> tuple[Ints, Ints]:
         """The shard of each physical index, or -1 if it is not stored, and its offset there."""
 
     def prefixes_of(self, shards: Ints) -> Ints:
@@ -94,11 +98,12 @@ class FullFormat(NamedTuple):
     def padded(self, doubles: int) -> int:
         return doubles
 
-    def grids(self, shard: int) -> Iterator[Grid]:
+    def grids(self, shard: int, layout: Layout) -> Iterator[Grid]:
         width = 1 << min(self.shard_bits, _GRID_COLUMN_BITS)
-        yield Grid(0, np.arange(self.start(shard), self.start(shard + 1), width), np.arange(width))
+        starts = np.arange(0, 1 << self.shard_bits, width)
+        yield Grid(starts, starts + self.start(shard), np.arange(width))
 
-    def find(self, indices: Ints) -> tuple[Ints, Ints]:
+    def find(self, indices: Ints, layout: Layout) -> tuple[Ints, Ints]:
         return indices >> self.shard_bits, indices & ((1 << self.shard_bits) - 1)
 
     def prefixes_of(self, shards: Ints) -> Ints:

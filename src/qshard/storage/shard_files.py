@@ -116,9 +116,8 @@ def read_grids(
     """
     faults = []
     for record in state.records():
-        stored = [
-            each.relabelled(state.layout) for each in state.ownership.format.grids(record.shard)
-        ]
+        physical = state.ownership.format.grids(record.shard, state.layout)
+        stored = [each.relabelled(state.layout) for each in physical]
         shared = [
             (source, target, rows, columns)
             for source, target in product(stored, grids)
@@ -138,11 +137,9 @@ def read_grids(
                     os.preadv(
                         file.fileno(),
                         [line.data],
-                        _DOUBLE_BYTES * (source.offset + stored_row * len(line)),
+                        _DOUBLE_BYTES * source.starts[stored_row],
                     )
-                    vector[target.offset + row * len(target.columns) + columns[1]] = line[
-                        columns[0]
-                    ]
+                    vector[target.starts[row] + columns[1]] = line[columns[0]]
                     on_progress()
             _drop_cache(file)
     if faults:

@@ -30,7 +30,7 @@ class DropSweep:
 
     def __init__(self, each: DropPass, layout: Layout, ownership: Ownership) -> None:
         self._kept, self._reached = (conditions_at(c, layout) for c in (each.kept, each.reached))
-        self._ownership = ownership
+        self._layout, self._ownership = layout, ownership
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
         scratch, totals = work.team.scratch(self.scratch_doubles), zero_sums(2, work.team.size)
@@ -49,12 +49,12 @@ class DropSweep:
                 assert vector is not None
                 if faults.is_enabled():
                     for row in np.flatnonzero(row_keys != column_keys[runs[0, 0]])[:1]:
-                        dropped = vector[grid.offset + rows[row] * len(column_keys) + runs[0, 0] :]
+                        dropped = vector[grid.starts[rows[row]] + runs[0, 0] :]
                         faults.memory_fault_point("memory.dropped", dropped[:1], vector=name)
                 work.team.run(
                     drop_from_grid,
-                    vector[grid.offset :],
-                    rows,
+                    vector,
+                    grid.starts[rows],
                     row_keys,
                     rows_a_ticket,
                     column_keys,
@@ -69,11 +69,11 @@ class DropSweep:
         """A full vector's workspace may be one of a rank's two ranges of shards."""
         ownership, bits = self._ownership, self._ownership.shard_bits
         if ownership.sector:
-            yield from (grid for _, grid in ownership.grids_of(work.rank))
+            yield from (grid for _, grid in ownership.grids_of(work.rank, self._layout))
             return
         for offset in range(0, len(work.psi), 1 << bits):
-            for grid in ownership.format.grids(work.index_at(offset) >> bits):
-                yield grid._replace(offset=offset + grid.offset)
+            for grid in ownership.format.grids(work.index_at(offset) >> bits, self._layout):
+                yield grid.shifted(offset)
 
 
 def _keys(grid: Grid, conditions: Sequence[Condition]) -> tuple[Ints, Ints]:

@@ -239,7 +239,9 @@ def test_indices_and_offsets_above_31_bits():
     ownership, angles = deal(shape, 1), rng.uniform(-7, 7, 60)
     memory = mmap.mmap(-1, 8 * ownership.doubles_of(0), flags=mmap.MAP_PRIVATE | NO_RESERVE)
     psi = np.frombuffer(memory)
-    offsets = ownership.offsets_in(0, np.array([spread(k) | pinned for k in range(1 << 10)]))
+    offsets = ownership.offsets_in(
+        0, np.array([spread(k) | pinned for k in range(1 << 10)]), tuple(range(36))
+    )
     psi[offsets[0x63]] = 1.0
     bound = sweep.SectorGateSweep(passes, Binding(tuple(range(36)), shape, ownership, False))
     bound.run(bare_workspace(1, [psi], angles, zero_sums(60)))

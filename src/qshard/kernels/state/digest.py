@@ -33,9 +33,15 @@ def _digest_row(values: Floats, keys: Ints, row_key: int) -> tuple[int, int, int
     return digest, coarse, fine
 
 
-@entry("void(i8[::1], i8, f8[::1], i8[::1], i8[::1], i8[::1])")
+@entry("void(i8[::1], i8, f8[::1], i8[::1], i8[::1], i8[::1], i8[::1])")
 def digest_grid(
-    tickets: Ints, thread: int, values: Floats, row_keys: Ints, column_keys: Ints, sums: Ints
+    tickets: Ints,
+    thread: int,
+    values: Floats,
+    starts: Ints,
+    row_keys: Ints,
+    column_keys: Ints,
+    sums: Ints,
 ) -> None:
     """A row's and a column's key add up to (logical index + 1) * KEY_MULTIPLIER.
 
@@ -50,7 +56,7 @@ def digest_grid(
             return
         digest = coarse = fine = 0
         for row in range(first, min(first + rows, len(row_keys))):
-            own = _digest_row(values[row * width : (row + 1) * width], column_keys, row_keys[row])
+            own = _digest_row(values[starts[row] :][:width], column_keys, row_keys[row])
             digest, coarse, fine = digest + own[0], coarse + own[1], fine + own[2]
         fetch_add(sums, 0, digest)
         fetch_add(sums, 1, coarse)

@@ -31,7 +31,7 @@ def drop_from_grid(
     tickets: Ints,
     thread: int,
     values: Floats,
-    rows: Ints,
+    starts: Ints,
     row_keys: Ints,
     rows_a_ticket: int,
     column_keys: Ints,
@@ -39,17 +39,17 @@ def drop_from_grid(
     scratch: Floats,
     totals: Ints,
 ) -> None:
-    """In the listed rows and the `runs` of columns, zero each double whose two keys differ.
+    """In the rows at `starts` and the `runs` of columns, zero each double whose two keys differ.
 
     Their squares are added to `totals[thread]`. Nothing else is written.
     """
     while True:
         first = take(tickets) * rows_a_ticket
-        if first >= len(rows):
+        if first >= len(starts):
             return
         squares = 0.0
-        for number in range(first, min(first + rows_a_ticket, len(rows))):
-            row = values[rows[number] * len(column_keys) :]
+        for number in range(first, min(first + rows_a_ticket, len(starts))):
+            row = values[starts[number] :]
             for run in range(len(runs)):
                 for start in range(runs[run, 0], runs[run, 1], BATCH_DOUBLES):
                     batch = row[start : min(start + BATCH_DOUBLES, runs[run, 1])]
