@@ -5,11 +5,11 @@ has its initial value, and after double excitations alone the excitation level i
 """
 
 from collections.abc import Iterable
-from math import comb
 
 from qshard.arithmetic.operations import Condition
-from qshard.numerics.gf2 import Basis, dot, null_space, union, units
+from qshard.numerics.gf2 import Basis, dot, null_space, restrict, union, units
 from qshard.state.layout import Shape
+from qshard.state.sector import Sector
 
 
 def reached_by(flips: Iterable[int], initial: int, shape: Shape) -> tuple[Condition, ...]:
@@ -39,21 +39,33 @@ def reached_share(shape: Shape, conditions: Iterable[Condition]) -> float:
     if not (sector := shape.sector):
         return 1 / (1 << (fixed.bit_count() + len(others)))
 
-    def strings(side: int, count: int) -> int:
-        left = count - (side & ones).bit_count()
-        return comb((side & ~fixed).bit_count(), left) if left >= 0 else 0
-
-    rows, columns = sector.row_axes, sector.column_axes
-    states = sum(strings(rows, k) * strings(columns, m) for k, m in sector.counts)
+    states = _rest(sector, fixed, ones).size
     return states / (sector.size << (len(others) + bool(fixed & shape.imaginary_mask)))
 
 
 def stored_parities(shape: Shape) -> list[int]:
     """Those that are the same for all stored amplitudes."""
-    if not (sector := shape.sector):
-        return []
+    return [*count_parities(sector), *label_parities(sector)] if (sector := shape.sector) else []
+
+
+def count_parities(sector: Sector) -> list[int]:
+    """Those that its counts fix."""
     rows, columns = sector.row_axes, sector.column_axes
     choices = (rows, 1, 0), (columns, 0, 1), (rows | columns, 1, 1)
     return [
         mask for mask, a, b in choices if len({(a * k + b * m) % 2 for k, m in sector.counts}) == 1
     ]
+
+
+def label_parities(sector: Sector) -> list[int]:
+    """One for each bit of its labels."""
+    return [restrict(bit, sector.labels) for bit in units(sector.order - 1)]
+
+
+def _rest(sector: Sector, fixed: int, ones: int) -> Sector:
+    """That of the other qubits, if the `fixed` ones have these `ones`."""
+    rows, columns = sector.row_axes, sector.column_axes
+    up, down = (ones & rows).bit_count(), (ones & columns).bit_count()
+    counts = tuple((k - up, m - down) for k, m in sector.counts)
+    irrep = sector.irrep ^ sector.label_of(ones)
+    return Sector(rows & ~fixed, columns & ~fixed, counts, sector.labels, irrep)

@@ -11,10 +11,8 @@ from qshard.arrays import Ints
 from qshard.chemistry.molecule import Molecule, Occupation
 from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.point_groups import PointGroup
-from qshard.model.symmetry import kept_labels, label_of
+from qshard.model.symmetry import NEGLIGIBLE, kept_labels, label_of
 
-_NEGLIGIBLE = 1e-7
-"""Of the largest integral that moves electrons. A converged SCF leaves less of forbidden ones."""
 _LARGEST_FORBIDDEN = 1e-5
 
 
@@ -32,7 +30,7 @@ def symmetry_labels(molecule: Molecule) -> Ints:
     pairs = combinations_with_replacement(hops, 2)
     flips = np.concatenate([*hops, *(np.bitwise_xor.outer(*pair) for pair in pairs)], None)
     sizes = np.abs(np.concatenate([one, two], None)) * (flips != 0)
-    flips = np.unique(flips[sizes > _NEGLIGIBLE * sizes.max()])
+    flips = np.unique(flips[sizes > NEGLIGIBLE * sizes.max()])
     if molecule.target.irrep is not None:
         flips = flips[label_of(flips, _irreps(molecule)) == 0]
     return kept_labels(flips, 2 * count)

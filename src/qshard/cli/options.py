@@ -63,8 +63,8 @@ LayoutOption: TypeAlias = Annotated[
     _resource("The qubit at each index bit at the start, lowest first.", metavar="Q0,Q1,..."),
 ]
 StorageOption: TypeAlias = Annotated[
-    Literal["auto", "full", "sector"] | None,
-    _resource("All amplitudes, or only those that conserved counts allow.", show_default="auto"),
+    Literal["auto", "full", "sector", "irrep"] | None,
+    _resource("All amplitudes, a sector of conserved counts, or one irrep.", show_default="auto"),
 ]
 
 

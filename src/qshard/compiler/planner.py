@@ -9,10 +9,12 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Operation
 from qshard.arithmetic.plan import ARITHMETIC_VERSION, PLANNER_VERSION, Phase, Plan, Screening
+from qshard.arithmetic.reach import label_parities
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.full_planner import with_full_phases
 from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower, lower_whole
+from qshard.compiler.parities import keeps_parities
 from qshard.compiler.pool import followed_by, plan_pool, pool_rotations, with_pool
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.splits import full_splits, promising_splits
@@ -100,7 +102,11 @@ def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
     problem = start.grown(generators)
     circuit, screening = lower_whole(problem.circuit), plan.screening
     assert screening
-    conserving = all(conserves(each, screening.conserved) for each in circuit.operations)
+    parities = label_parities(plan.shape.sector) if plan.shape.sector else []
+    conserving = all(
+        conserves(each, screening.conserved) and keeps_parities(each, parities)
+        for each in circuit.operations
+    )
     if not conserving or (plan.shape.real and not circuit.real):
         added = problem.circuit.gates[len(start.circuit.gates) :]
         circuit = followed_by(lower(start.circuit), added)

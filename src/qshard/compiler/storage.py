@@ -1,4 +1,4 @@
-"""Whether a plan stores the full vector or one sector."""
+"""Whether a plan stores the full vector, one sector, or one irrep of it."""
 
 from math import comb, prod
 
@@ -6,10 +6,12 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import Flip, LoweredCircuit, Sign
+from qshard.arrays import Ints
 from qshard.chemistry.molecule import qubit_map
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.sector.density import LOCAL_ORBITALS
 from qshard.compiler.sector.detection import find_sector
+from qshard.compiler.sector.subgroups import subgroups
 from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.placement.dealing import candidate_splits, most_shards
@@ -30,10 +32,23 @@ _MOST_SMALL_QUBITS = 26
 
 def sector_of(problem: Problem, circuit: LoweredCircuit, qubits: int) -> Sector | None:
     """The one that suits the problem's operators best, if the circuit conserves any count."""
-    flips = np.unique(np.concatenate([[0], *(each.x for each in problem.operators)]))
     order = problem.density_matrices
     spin_up = mask_of(qubit_map(circuit.qubits // 2, order)[0].tolist()) if order else None
-    return find_sector(circuit, qubits, flips.astype(np.int64), spin_up)
+    return find_sector(circuit, qubits, _measured_flips(problem), spin_up)
+
+
+def _measured_flips(problem: Problem) -> Ints:
+    flips = np.concatenate([[0], *(each.x for each in problem.operators)])
+    return np.unique(flips).astype(np.int64)
+
+
+def with_group(
+    sector: Sector, problem: Problem, circuit: LoweredCircuit, storage: Storage
+) -> Sector:
+    """The counts alone for "sector", and the circuit's whole group for "irrep"."""
+    if storage != "irrep":
+        return sector
+    return [sector, *subgroups(sector, circuit, _measured_flips(problem))][-1]
 
 
 def worthwhile_sector(problem: Problem, circuit: LoweredCircuit, qubits: int) -> Sector | None:
@@ -84,7 +99,14 @@ def sector_shapes(
             )
         elif circuit.conserved:
             reason = "the strings of its qubits are too many for the tables"
-        raise InputError(f"this circuit cannot use sector storage: {reason}. Use --storage auto")
+        raise InputError(f"this circuit cannot use {storage} storage: {reason}. Use --storage auto")
+    sector = with_group(sector, problem, circuit, storage)
+    if storage == "irrep" and not sector.labels:
+        gates = "its gates and its pool" if problem.adaptation else "its gates"
+        raise InputError(
+            f"this circuit cannot use irrep storage: {gates} keep no symmetry beyond the numbers "
+            "of particles. Use --storage auto"
+        )
     shape = replace(full, sector=sector, global_bits=0)
     fewest = LOCAL_ORBITALS if problem.density_matrices else _FEWEST_LOCAL_QUBITS
     tiles |= {mask_of(members_of(side.axes)[:fewest]) for side in shape.sides}

@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.planner import Planner
-from qshard.compiler.sector.breach import Breach, find_breach
-from qshard.compiler.storage import sector_of, worthwhile_sector
+from qshard.compiler.sector.breach import Breach, find_breach, find_symmetry_breach
+from qshard.compiler.storage import sector_of, with_group, worthwhile_sector
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.state.layout import Shape, members_of
@@ -20,9 +20,13 @@ _FULL_TIME_SHARE = 0.5
 
 
 def review_storage(planner: Planner, *, warn: bool) -> None:
-    """Refuses if sector storage was asked for in vain, and otherwise may `warn`."""
-    if planner.storage == "full" or not (warn or planner.storage == "sector"):
-        return
+    """Refuses if a sector or an irrep was asked for in vain, and otherwise may `warn`."""
+    if planner.storage != "full" and (warn or planner.storage != "auto"):
+        _review_counts(planner, warn)
+        _review_symmetry(planner, warn)
+
+
+def _review_counts(planner: Planner, warn: bool) -> None:
     problem, lowered, full = planner.problem, planner.circuit, planner.full_shape(1)
     if (breach := find_breach(problem, lowered)) is None:
         return
@@ -36,14 +40,36 @@ def review_storage(planner: Planner, *, warn: bool) -> None:
     is_trivial = possible.sector is not None and possible.sector.size == 1
     if is_trivial or possible.stored_doubles >= present.stored_doubles:
         return
-    advice = f"{_cause(problem.circuit, breach)} {_cost(present, possible, planner.vectors)}"
-    if planner.storage == "sector" and not present.sector:
-        raise InputError(f"this circuit cannot use sector storage: {advice}")
+    cause = _cause(problem.circuit, breach, "conserve the particle numbers")
+    advice = f"{cause} {_cost(present, possible, planner.vectors)}"
+    _advise(planner, advice, planner.storage != "auto" and not present.sector, warn)
+
+
+def _review_symmetry(planner: Planner, warn: bool) -> None:
+    problem, lowered, full = planner.problem, planner.circuit, planner.full_shape(1)
+    sector = sector_of(problem, lowered, full.qubits)
+    if planner.storage == "sector" or sector is None:
+        return
+    if (breach := find_symmetry_breach(problem, lowered)) is None:
+        return
+    kept, meant = (
+        with_group(sector, problem, each, planner.storage) for each in (lowered, breach.repaired)
+    )
+    if meant.order > kept.order:
+        aim = f"keep the Hamiltonian's symmetry, a group of order {meant.order}"
+        cost = _cost(replace(full, sector=kept), replace(full, sector=meant), planner.vectors)
+        advice = f"{_cause(problem.circuit, breach, aim)} {cost}"
+        _advise(planner, advice, planner.storage == "irrep" and not kept.labels, warn)
+
+
+def _advise(planner: Planner, advice: str, is_refused: bool, warn: bool) -> None:
+    if is_refused:
+        raise InputError(f"this circuit cannot use {planner.storage} storage: {advice}")
     if warn:
         log.warning("warning: %s", advice)
 
 
-def _cause(circuit: Circuit, breach: Breach) -> str:
+def _cause(circuit: Circuit, breach: Breach, aim: str) -> str:
     if breach.gate is None:
         subject = f"a gate that flips {_qubits(members_of(breach.qubits))}"
     else:
@@ -53,7 +79,7 @@ def _cause(circuit: Circuit, breach: Breach) -> str:
         angles = f"({', '.join(constants)})" if breach.is_inexact else ""
         subject = f"gate {breach.gate}, {gate.name}{angles} on {_qubits(gate.qubits)}"
         subject += f" ({line})," if line else ","
-    cause = f"{subject} is the first that does not conserve the particle numbers"
+    cause = f"{subject} is the first that does not {aim}"
     if breach.is_inexact:
         return (
             f"{cause}. Its angle is a multiple of pi/4 with too few digits, as in "

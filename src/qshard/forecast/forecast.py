@@ -29,7 +29,7 @@ class Forecast(Struct, frozen=True):
 
     qubits: int
     real: bool
-    storage: Literal["full", "sector"]
+    storage: Literal["full", "sector", "irrep"]
     vectors: int
     active_ranks: int
     machines: int

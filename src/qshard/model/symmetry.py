@@ -13,6 +13,9 @@ import numpy as np
 from qshard.arrays import Ints
 from qshard.numerics.gf2 import Basis, echelon_form, null_space, restrict, units
 
+NEGLIGIBLE = 1e-7
+"""Of the largest integral that moves electrons. A converged SCF leaves less of forbidden ones."""
+
 
 def kept_parities(flips: Iterable[int] | Ints, qubits: int, known: Iterable[int] = ()) -> list[int]:
     """A basis of the parities within the mask `qubits` that every flip keeps.

@@ -86,7 +86,9 @@ class Options(Struct, frozen=True):
         if self.transport not in (None, "auto", "tcp"):
             raise InputError(f"--transport is {self.transport!r}, but must be auto or tcp")
         if self.storage not in (None, *get_args(Storage)):
-            raise InputError(f"--storage is {self.storage!r}, but must be auto, full or sector")
+            raise InputError(
+                f"--storage is {self.storage!r}, but must be auto, full, sector or irrep"
+            )
         if self.layout is not None and not _is_auto(self.layout):
             force_setattr(self, "layout", tuple(whole_number("layout", q, 0) for q in self.layout))
 

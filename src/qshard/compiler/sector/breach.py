@@ -9,6 +9,7 @@ import math
 from itertools import groupby
 from typing import NamedTuple
 
+import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
@@ -17,10 +18,14 @@ from qshard.compiler.lowering.conservation import conserved_sets, conserves
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.lowering.symbolic import is_real
 from qshard.compiler.lowering.tracing import GateTrace
+from qshard.compiler.parities import circuit_parities, keeps_parities
+from qshard.compiler.sector.subgroups import sums_of
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import linear_form
 from qshard.model.problem import Problem
+from qshard.model.symmetry import NEGLIGIBLE, kept_parities
 from qshard.numerics.bit_tables import parities
+from qshard.numerics.gf2 import Basis
 from qshard.state.layout import mask_of
 
 _EIGHTH_TURN = math.pi / 4
@@ -53,6 +58,30 @@ def find_breach(problem: Problem, lowered: LoweredCircuit) -> Breach | None:
     if _is_conserving(lowered) and len(lowered.conserved) > 1:
         return None
     return _inexact_angles(problem.circuit, lowered) or _stray_gate(problem, lowered)
+
+
+def find_symmetry_breach(problem: Problem, lowered: LoweredCircuit) -> Breach | None:
+    """Of the Hamiltonian's parities that all but a few operations keep. None if there are none."""
+    if problem.hamiltonian is None:
+        return None
+    sizes = abs(problem.hamiltonian.coefficients) * (problem.hamiltonian.x != 0)
+    flips = problem.hamiltonian.x[sizes > NEGLIGIBLE * sizes.max(initial=0)].astype(np.int64)
+    lost = kept_parities(flips, (1 << lowered.qubits) - 1, circuit_parities(lowered))
+    flipping = list(filter(flipped_qubits, lowered.operations))
+    intended = Basis(
+        parity
+        for parity in sums_of(lost)
+        if _are_few(
+            [each for each in flipping if not keeps_parities(each, [parity])], len(flipping)
+        )
+    ).vectors
+    if not (breaking := [each for each in flipping if not keeps_parities(each, intended)]):
+        return None
+    circuit, flipped = problem.circuit, flipped_qubits(breaking[0])
+    gates = _gates_that_flip(circuit, GateTrace(circuit), flipped)
+    gate = next((k for k in gates if _made(circuit.gates[k], breaking[0], lowered)), None)
+    kept = tuple(each for each in lowered.operations if keeps_parities(each, intended))
+    return Breach(gate, flipped, len(breaking), False, replace(lowered, operations=kept))
 
 
 def _is_conserving(lowered: LoweredCircuit) -> bool:
@@ -95,12 +124,7 @@ def _stray_gate(problem: Problem, lowered: LoweredCircuit) -> Breach | None:
         return None
     trace, first = GateTrace(circuit), breaking[0]
     flipped, is_near = flipped_qubits(first), _are_few(breaking, flipping)
-    rotations = trace.rotations_that_flip(flipped) if is_near else []
-    rotations += [
-        k
-        for k, each in enumerate(circuit.gates)
-        if is_near and each.angles and mask_of(each.qubits) == flipped
-    ]
+    rotations = _gates_that_flip(circuit, trace, flipped) if is_near else []
     matching = [each for each in rotations if _made(circuit.gates[each], first, lowered)]
     cliffords = trace.lasting_changes(range(circuit.qubits))[:_MOST_GUESSES]
     for position in dict.fromkeys([*(matching or rotations)[:1], *cliffords]):
@@ -114,6 +138,12 @@ def _stray_gate(problem: Problem, lowered: LoweredCircuit) -> Breach | None:
     # Deleting one Pauli string does not mend its excitation, so that cannot be tested.
     gate = matching[0] if matching and not cliffords else None
     return _breach(gate, flipped, len(breaking), lowered, _without(lowered, groups))
+
+
+def _gates_that_flip(circuit: Circuit, trace: GateTrace, flipped: int) -> list[int]:
+    gates = enumerate(circuit.gates)
+    named = [k for k, each in gates if each.angles and mask_of(each.qubits) == flipped]
+    return trace.rotations_that_flip(flipped) + named
 
 
 def _breach(

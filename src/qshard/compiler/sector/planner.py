@@ -32,6 +32,8 @@ def with_sector_phases(
     shape, order = plan.shape, plan.start_layout
     start = None if order is None else mask_of(sector_layout(shape, order)[shape.shard_bits :])
     gates = plan_gates(circuit, shape, start, by_bytes=plan.planner_version > 1)
+    assert shape.sector
+    assert not any(map(shape.sector.label_of, _flips(gates, problem))), "a gate leaves the irrep"
     flips = sorted(set(map(flipped_qubits, circuit.operations)))
 
     def plan_operator(operator: PauliSum, entry: int, vectors: int) -> tuple[Phase, float]:
