@@ -25,6 +25,8 @@ if TYPE_CHECKING:
     from qshard.forecast.forecast import Forecast
     from qshard.forecast.hardware import Hardware
 
+_GROUPS = {2: "Cs, Ci or C2", 4: "C2v, C2h or D2", 8: "D2h"}
+
 
 def _machines(text: str, default: object, *names: str) -> Any:
     return Option(
@@ -155,6 +157,10 @@ def _print_forecast(
         ("state", f"{counted(found.qubits, 'qubit')}, {vectors}, {found.storage} storage"),
         ("each machine", describe_machine(found.hardware)),
     ]
+    if found.group_order > 1:
+        examples = _GROUPS.get(found.group_order)
+        group = f"a group of order {found.group_order}" + f" (as {examples})" * bool(examples)
+        rows.insert(1, ("symmetry", f"{group}: {found.group_saving:.1f} times less memory"))
     if found.machines_needed:
         rows.append(
             ("machines needed", f"{found.machines_needed:,} to hold the state, without spares")

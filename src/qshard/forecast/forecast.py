@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import Struct
 
 from qshard.arithmetic.plan import STEP_PHASES, Plan
+from qshard.compiler.sector.subgroups import saving_of
 from qshard.forecast.early_zeros import early_shares
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.memory import Memory
@@ -65,12 +66,16 @@ class Forecast(Struct, frozen=True):
     """About the fewest that reach the step time asked for. None if no number does."""
     reordered_bytes_sent: int | None = None
     """If the circuit's excitations would send far less in the order that `qshard ansatz` uses."""
+    group_order: int = 1
+    """Of the Abelian group of which one irrep is stored, such as 8 for D2h."""
+    group_saving: float = 1.0
+    """How many times less memory the state takes for that."""
 
 
 def forecast(
     plan: Plan, placement: Placement, hardware: Hardware, steps: int | None = None
 ) -> Forecast:
-    ownership = placement.ownership
+    ownership, sector = placement.ownership, plan.shape.sector
     rank_bytes = 8 * ownership.most_doubles
     between_ranks = Traffic(ownership)
     labels = "forward", "hamiltonian", "backward"
@@ -106,6 +111,8 @@ def forecast(
         qubits=plan.qubits,
         real=plan.shape.real,
         storage=plan.shape.storage,
+        group_order=sector.order if sector else 1,
+        group_saving=saving_of(sector) if sector else 1.0,
         vectors=plan.vectors,
         active_ranks=ownership.ranks,
         machines=-(-ownership.ranks // together),

@@ -49,8 +49,8 @@ class Shape(Struct, frozen=True, omit_defaults=True):
         return self.qubits + (not self.real)
 
     @property
-    def storage(self) -> Literal["full", "sector"]:
-        return "sector" if self.sector else "full"
+    def storage(self) -> Literal["full", "sector", "irrep"]:
+        return ("irrep" if self.sector.labels else "sector") if self.sector else "full"
 
     @property
     def stored_doubles(self) -> int:

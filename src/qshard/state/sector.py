@@ -12,8 +12,8 @@ from qshard.kernels.strings.tables import Labels, string_counts
 from qshard.numerics.gf2 import units
 from qshard.state.strings import label_of, order_of
 
-Storage = Literal["auto", "full", "sector"]
-"""Whether a plan stores all amplitudes, or only those of a sector."""
+Storage = Literal["auto", "full", "sector", "irrep"]
+"""Whether a plan stores all amplitudes, only those of a sector, or only one irrep of those."""
 
 Counts = tuple[tuple[int, int], ...]
 """Pairs of a number of ones among the row qubits and a number among the column qubits."""

@@ -56,6 +56,11 @@ def padded_size(sector: Sector) -> int:
     return sum(comb(rows, k) * int(widths[m]) for k, m in sector.counts)
 
 
+def saving_of(sector: Sector) -> float:
+    """How many times less it stores than its counts alone would."""
+    return replace(sector, labels=(), irrep=0).size / padded_size(sector)
+
+
 def _labelled(sector: Sector, parities: Sequence[int], initial: int) -> Sector:
     """The labels depend on the group alone, and not on the order in which it was found."""
     basis, qubits = echelon_form(parities), (sector.row_axes | sector.column_axes).bit_length()
