@@ -15,8 +15,9 @@ from itertools import combinations
 from pathlib import Path
 
 import numpy as np
-from pyscf.fci import cistring, direct_spin1
+from pyscf.fci import direct_spin1
 
+from benchmarks.one_spin import Strings, rotate, slope
 from benchmarks.workloads.molecules import Integrals, hydrogen_cluster
 from qshard.chemistry.ansatz.ordering import ordered_for_locality
 from qshard.formats import write_params, write_qasm
@@ -29,45 +30,20 @@ EXCITATIONS_A_SPIN = 600
 class OneSpin:
     """The CI vector that one spin's gates make. Each is (orbitals, parameter number)."""
 
-    def __init__(self, orbitals: int, electrons: int, gates: list, params: np.ndarray) -> None:
-        self.orbitals, self.electrons = orbitals, (electrons, 0)
-        self.strings = cistring.make_strings(range(orbitals), electrons)
-        self.gates, self.params = gates, params
-        self.vector = np.eye(1, len(self.strings))[0]
+    def __init__(self, strings: Strings, gates: list, params: np.ndarray) -> None:
+        self.strings, self.gates, self.params = strings, gates, params
+        self.vector = np.eye(1, len(strings.masks))[0]
         for on, number in gates:
-            self._rotate(self.vector, self._pairs(on), params[number])
-        self.density = direct_spin1.make_rdm1(self.vector, orbitals, self.electrons)
-
-    def applied(self, one_body: np.ndarray, two_body: np.ndarray) -> np.ndarray:
-        absorbed = direct_spin1.absorb_h1e(one_body, two_body, self.orbitals, self.electrons, 0.5)
-        found = direct_spin1.contract_2e(absorbed, self.vector, self.orbitals, self.electrons)
-        return np.array(found).ravel()
+            rotate(self.vector[:, None], strings.pairs(on), params[number])
+        self.density = direct_spin1.make_rdm1(self.vector, strings.orbitals, strings.electrons)
 
     def add_gradient(self, lam: np.ndarray, gradient: np.ndarray) -> None:
         """By the adjoint method, given the effective Hamiltonian times the vector."""
-        psi = self.vector.copy()
+        both = np.stack([lam, self.vector], axis=1)
         for on, number in reversed(self.gates):
-            old, new, signs = pairs = self._pairs(on)
-            gradient[number] += signs @ (lam[new] * psi[old] - lam[old] * psi[new])
-            self._rotate(psi, pairs, -self.params[number])
-            self._rotate(lam, pairs, -self.params[number])
-
-    def _pairs(self, on: tuple[int, ...]) -> tuple[np.ndarray, np.ndarray, np.ndarray]:
-        """Sources, targets and signs of p+ q, or of p+ q+ s r."""
-        filled, emptied = on[: len(on) // 2], on[len(on) // 2 :]
-        wanted = sum(1 << orbital for orbital in emptied)
-        (old,) = np.nonzero((self.strings & sum(1 << orbital for orbital in on)) == wanted)
-        strings, signs = self.strings[old], np.ones(len(old))
-        for orbital in *emptied, *reversed(filled):
-            signs *= 1.0 - 2.0 * (np.bitwise_count(strings & ((1 << orbital) - 1)) & 1)
-            strings = strings ^ (1 << orbital)
-        return old, np.searchsorted(self.strings, strings), signs
-
-    @staticmethod
-    def _rotate(vector: np.ndarray, pairs: tuple, angle: float) -> None:
-        old, new, signs = pairs
-        cos, sin, a, b = np.cos(angle / 2), np.sin(angle / 2) * signs, vector[old], vector[new]
-        vector[old], vector[new] = cos * a - sin * b, sin * a + cos * b
+            pairs = self.strings.pairs(on)
+            gradient[number] += slope(both[:, :1], both[:, 1:], pairs)
+            rotate(both, pairs, -self.params[number])
 
 
 def excitations(orbitals: int, electrons: int, spin: int, rng: np.random.Generator) -> list[Gate]:
@@ -83,11 +59,10 @@ def excitations(orbitals: int, electrons: int, spin: int, rng: np.random.Generat
 
 
 def solved(molecule: Integrals, gates: list[Gate], params: np.ndarray) -> dict:
-    orbitals = len(molecule.one_body)
+    strings = Strings(len(molecule.one_body), molecule.electrons // 2)
     spins = [
         OneSpin(
-            orbitals,
-            molecule.electrons // 2,
+            strings,
             [
                 (tuple(qubit // 2 for qubit in gate.qubits), number)
                 for number, gate in enumerate(gates)
@@ -100,7 +75,7 @@ def solved(molecule: Integrals, gates: list[Gate], params: np.ndarray) -> dict:
     energy, gradient = molecule.constant, np.zeros(len(params))
     for own, other in spins, spins[::-1]:
         coulomb = np.einsum("pqrs,rs->pq", molecule.two_body, other.density)
-        lam = own.applied(molecule.one_body + coulomb, molecule.two_body)
+        lam = strings.applied(molecule.one_body + coulomb, molecule.two_body, own.vector)
         energy += own.vector @ lam - (coulomb * own.density).sum() / 2
         own.add_gradient(lam, gradient)
     occupied = min(np.count_nonzero(each.vector) / len(each.vector) for each in spins)

@@ -2,7 +2,8 @@
 
 The variants are `water` (five electrons of each spin, in place of a half-filled hydrogen cluster),
 `blocked` (for `excite` and the `ansatz.NAME` families, which `qshard ansatz` writes), `freeK`
-(K more qubits, which belong to no count and control some gates), and the names of `SPELLINGS`.
+(K more qubits, which belong to no count and control some gates), the names of `SPELLINGS`, and
+for `uccsd`, `adapt` and `excite` the molecules of `symmetric.SPECIES`, whose irrep they keep.
 """
 
 import math
@@ -30,13 +31,16 @@ from benchmarks.workloads.spellings import (
     exported_qasm,
     native_qasm,
 )
+from benchmarks.workloads.symmetric import SPECIES, symmetric_molecule
 from qshard.chemistry.ansatz.ordering import ordered_for_locality
 from qshard.model.circuit import Gate
 
 _EXCITATIONS, _ADAPT_EXCITATIONS, _CHAIN_LAYERS = 1200, 3000, 12
 
 
-def _singles_and_doubles(molecule: Integrals) -> tuple[list[Excitation], list[Excitation]]:
+def _singles_and_doubles(
+    molecule: Integrals, most: int = _EXCITATIONS
+) -> tuple[list[Excitation], list[Excitation]]:
     """All singles, and the doubles with the largest MP2 amplitudes, the largest last."""
     qubits, filled, mp2 = 2 * len(molecule.one_body), molecule.electrons, molecule.mp2_doubles()
 
@@ -50,12 +54,13 @@ def _singles_and_doubles(molecule: Integrals) -> tuple[list[Excitation], list[Ex
         for a, b in combinations(range(filled, qubits), 2)
     }
     singles = [(i, a) for i in range(filled) for a in range(filled + i % 2, qubits, 2)]
+    singles = [*filter(molecule.allows, singles)][:most]
     doubles = sorted(filter(strengths.get, strengths), key=strengths.get)
-    return singles, doubles[len(singles) - _EXCITATIONS :]
+    return singles, doubles[max(len(singles) + len(doubles) - most, 0) :]
 
 
-def _strongest(molecule: Integrals) -> list[Excitation]:
-    return UCCSD_ORDERS["pennylane"](*_singles_and_doubles(molecule))
+def _strongest(molecule: Integrals, most: int = _EXCITATIONS) -> list[Excitation]:
+    return UCCSD_ORDERS["pennylane"](*_singles_and_doubles(molecule, most))
 
 
 def _fermionic(moves: list[tuple[int, ...]]) -> Iterator[Op]:
@@ -64,10 +69,16 @@ def _fermionic(moves: list[tuple[int, ...]]) -> Iterator[Op]:
 
 
 def uccsd(molecule: Integrals, rng: Generator) -> Iterator[Op]:
-    """Ordered so that long runs stay on few qubits, doubles first."""
-    gates = [Gate("x", modes) for modes in _strongest(molecule)]
-    parts = ([gate for gate in gates if len(gate.qubits) == size] for size in (4, 2))
-    return _fermionic([gate.qubits for part in parts for gate in ordered_for_locality(part)])
+    """Ordered so that long runs stay on few qubits, doubles first.
+
+    A point group leaves few excitations, so further layers repeat them until there are enough.
+    """
+    moves: list[Excitation] = []
+    while not moves or (molecule.labels and len(moves) < _EXCITATIONS):
+        gates = [Gate("x", modes) for modes in _strongest(molecule, _EXCITATIONS - len(moves))]
+        parts = ([gate for gate in gates if len(gate.qubits) == size] for size in (4, 2))
+        moves += [gate.qubits for part in parts if part for gate in ordered_for_locality(part)]
+    return _fermionic(moves)
 
 
 def ordered_uccsd(order: str, molecule: Integrals, rng: Generator) -> Iterator[Op]:
@@ -81,7 +92,9 @@ def adapt(molecule: Integrals, rng: Generator) -> Iterator[Op]:
 
 
 def random_excitations(molecule: Integrals, rng: Generator) -> Iterator[Op]:
-    return (op for op in excite(2 * len(molecule.one_body), rng) if op.name != "x")
+    drawn = (op for _ in count() for op in excite(2 * len(molecule.one_body), rng))
+    kept = (op for op in drawn if op.name != "x" and molecule.allows(op.qubits))
+    return (replace(next(kept), parameter=number) for number in range(_EXCITATIONS))
 
 
 def spin_orbit(molecule: Integrals, rng: Generator) -> Iterator[Op]:
@@ -148,7 +161,12 @@ def write_conserving(folder: Path, seed: int) -> None:
         (folder / "hamiltonian.txt").write_text(" +\n".join(lines))
     else:
         size, is_lattice = qubits // 2, family == "hva"
-        molecule = hubbard_lattice(size) if is_lattice else molecule_of(size, "water" in variants)
+        if species := SPECIES.keys() & variants:
+            molecule = symmetric_molecule(*species, size)
+        else:
+            molecule = (
+                hubbard_lattice(size) if is_lattice else molecule_of(size, "water" in variants)
+            )
         molecule.save(folder / "FCIDUMP")
         blocked = family == "lucj" or "blocked" in variants
         if family.startswith("ansatz."):

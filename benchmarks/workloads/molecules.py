@@ -1,6 +1,8 @@
 """Integrals from PySCF: hydrogen clusters of any size, and active spaces of real molecules."""
 
+from functools import reduce
 from itertools import product
+from operator import xor
 from pathlib import Path
 from typing import NamedTuple
 
@@ -21,12 +23,18 @@ class Integrals(NamedTuple):
     two_body: np.ndarray
     energies: np.ndarray
     electrons: int
+    labels: tuple[int, ...] = ()
+    """The irrep of each orbital, as bits that combine by XOR, if there is a point group."""
+
+    def allows(self, modes: tuple[int, ...]) -> bool:
+        """Whether an excitation among these interleaved spin orbitals keeps the irrep."""
+        return not self.labels or not reduce(xor, (self.labels[mode // 2] for mode in modes))
 
     def save(self, path: Path) -> None:
         size = len(self.one_body)
         fcidump.from_integrals(
             str(path), self.one_body, self.two_body, size, self.electrons, self.constant,
-            tol=1e-13, float_format=" %.17g",
+            orbsym=[label + 1 for label in self.labels] or None, tol=1e-13, float_format=" %.17g",
         )  # fmt: skip
 
     def mp2_doubles(self) -> np.ndarray:
