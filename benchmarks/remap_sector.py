@@ -15,6 +15,7 @@ from qshard.exchange.column_shuffle import shuffle_columns
 from qshard.exchange.mesh import Mesh
 from qshard.kernels.team import Team, allocate
 from qshard.placement.dealing import deal
+from qshard.placement.moves import Shuffle
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector
 
@@ -52,7 +53,9 @@ def measure(mesh: Mesh, options: argparse.Namespace) -> None:
     }
     before = tuple(range(shape.axes))
     after = *before[: columns.local_bits][::-1], *before[columns.local_bits :]
-    moves["shuffle"] = partial(shuffle_columns, [vector], before, after, ownership, mesh.rank, team)
+    moves["shuffle"] = partial(
+        shuffle_columns, [vector], Shuffle(before, after, 1), ownership, mesh.rank, team
+    )
     sends, receives = (
         dict(enumerate(np.split(half[: len(half) - len(half) % mesh.ranks], mesh.ranks)))
         for half in np.split(allocate(2 * (ownership.most_doubles // 4)), 2)

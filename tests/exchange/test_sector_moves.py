@@ -5,12 +5,13 @@ from math import comb
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from qshard.exchange import mesh as mesh_module
 from qshard.exchange.column_shuffle import shuffle_columns
 from qshard.kernels.team import Team, allocate
 from qshard.placement.dealing import deal, most_shards
-from qshard.placement.moves import Remap
+from qshard.placement.moves import Remap, Shuffle
 from qshard.state.layout import Shape, mask_of
 from qshard.state.sector import Sector
 from qshard.state.slices import Piece, Slice
@@ -44,6 +45,15 @@ def random_shape(rng, ranks):
         shape = shape_of(rows, columns, counts, *split, real=bool(rng.integers(2)))
         if most_shards(shape) >= ranks:
             return shape
+
+
+def random_labelled(rng, ranks):
+    while True:
+        shape, order = random_shape(rng, ranks), 2 << int(rng.integers(3))
+        labels = order - 1, *rng.integers(order, size=shape.qubits - 1).tolist()
+        sector = replace(shape.sector, labels=labels, irrep=int(rng.integers(order)))
+        if shape.global_bits == shape.global_row_bits:
+            return replace(shape, sector=sector)
 
 
 def random_swaps(rng, form):
@@ -93,7 +103,7 @@ def mirrored_pieces(rng, form):
 def expected(ownership, rank, layout, number, density):
     values = np.zeros(ownership.doubles_of(rank))
     indices = logical_indices(ownership, rank, layout)
-    values[: len(indices)] = value_at(indices, number, density)
+    values[: len(indices)] = np.where(indices < 0, 0, value_at(indices, number, density))
     return values
 
 
@@ -117,14 +127,16 @@ def move_and_check(mesh, rng, shape, team, vectors, rounds):
         layout = *rng.permutation(before[: form.column_bits]).tolist(), *before[form.column_bits :]
         for piece in random_pieces(rng, form, ()):
             for part in (Slice(piece.fixed, value) for value in piece.values):
-                shuffle_columns(vectors, before, layout, ownership, mesh.rank, team, part)
+                shuffle_columns(
+                    vectors, Shuffle(before, layout, len(vectors)), ownership, mesh.rank, team, part
+                )
         for number, vector in enumerate(vectors):
             wanted = expected(ownership, mesh.rank, layout, number, density)
             np.testing.assert_array_equal(vector, wanted, f"{shape} {swaps} {pieces}")
 
 
 @pytest.mark.parametrize("name", TRANSPORTS)
-@pytest.mark.parametrize("draw_shape", [random_shape, random_square])
+@pytest.mark.parametrize("draw_shape", [random_shape, random_square, random_labelled])
 def test_random_remaps_and_shuffles(name, draw_shape, monkeypatch):
     machines, transport = TRANSPORTS[name]
     monkeypatch.setattr(mesh_module, "HUGE_PAGE_BYTES", 0)  # so that small vectors are shared too
@@ -163,6 +175,22 @@ def test_large_matrices(name, sizes):
     run_on_mesh(work, machines, transport=transport, threads=3)
 
 
+@pytest.mark.parametrize("labels", [(), (0, 5, 0, 6, 7, 1, 4, 5, 2, 3, 0, 5, 1, 6, 2, 3) * 2])
+def test_a_shuffle_leaves_out_just_the_rows_that_are_known_to_be_zero(labels):
+    shape = shape_of(8, 16, [(4, 8)], 2, 0)
+    ownership = deal(replace(shape, sector=replace(shape.sector, labels=labels[:24])), 1)
+    before, after = tuple(range(24)), (*range(15, -1, -1), *range(16, 24))
+    vector = expected(ownership, 0, before, 0, 1)
+    old, new = vector.copy(), expected(ownership, 0, after, 0, 1)
+    reached = (1 << 3, 1), (1 << 17, 1), (1 << 19, 0), (1 << 23, 1), (3 << 20, 1)
+    shuffle_columns([vector], Shuffle(before, after, 1, reached), ownership, 0, Team(3))
+    indices = logical_indices(ownership, 0, before)
+    is_moved = np.flatnonzero((indices >= 0) & (indices & 0x8A0000 == 0x820000))
+    old[is_moved] = new[is_moved]
+    assert 0 < len(is_moved) < len(vector) / 4
+    np.testing.assert_array_equal(vector, old)
+
+
 @pytest.mark.parametrize("transport", ["auto", "tcp"])
 def test_offsets_above_2_to_the_31(transport):
     """Only one small piece at the end of two 20 GiB shards is ever touched."""
@@ -190,7 +218,7 @@ def test_offsets_above_2_to_the_31(transport):
         piece = Piece(fixed, (value,))
         mesh.start_remap([vector], swaps, ownership, team, piece, is_middle=True)()
         middle, part = Remap(swaps, 1).layout_after(before), Slice(fixed, value)
-        shuffle_columns([vector], middle, after, ownership, mesh.rank, team, part)
+        shuffle_columns([vector], Shuffle(middle, after, 1), ownership, mesh.rank, team, part)
         np.testing.assert_array_equal(vector[offsets], values(after))
 
     run_on_mesh(work, [2], transport=transport)

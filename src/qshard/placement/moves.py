@@ -34,6 +34,8 @@ class Shuffle(Struct, frozen=True, tag=True):
     before: Layout
     after: Layout
     vectors: int
+    reached: Parities = ()
+    """On the bits before the shuffle. The vectors are zero elsewhere."""
 
 
 class PassRange(Struct, frozen=True, tag=True):

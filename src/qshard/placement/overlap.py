@@ -4,7 +4,8 @@ A local bit that a pass does not touch cuts it into independent halves. So the p
 remap can finish one slice of the shard first, and go on with the others while it is sent. The
 passes after it can begin on the slices that have arrived. Each side has slice bits of its own:
 those that stay untouched for longest. A pass farther from the remap leaves fewer of them alone,
-and runs on fewer and larger slices. A sector is sliced by its rows and its higher columns.
+and runs on fewer and larger slices. A sector is sliced by its rows and, unless it has
+labels, its higher columns.
 
 This only orders work, so no bit of a result depends on it. All ranks must come to the same order.
 """
@@ -107,7 +108,8 @@ def _exchange(remap: Travelling, ownership: Ownership, costs: Costs) -> _Exchang
     partners = 1 << len(remap.swaps)
     if sector := ownership.sector:
         partners = min(partners * -(-ownership.shards // ownership.ranks), ownership.ranks)
-        usable = sector.row_mask | (sector.column_mask & (-1 << _LOWEST_SLICE_COLUMN_BIT))
+        columns = 0 if sector.labels else sector.column_mask & (-1 << _LOWEST_SLICE_COLUMN_BIT)
+        usable = sector.row_mask | columns
         room = (usable.bit_count() - _FEWEST_UNSLICED_SECTOR_BITS) // 2
     else:
         usable = ((1 << shard_bits) - 1) & (-1 << _LOWEST_SLICE_BIT)

@@ -68,7 +68,9 @@ class SectorWalk(LayoutWalk):
         """The highest columns become the global rows."""
         assert self._format.spin_swaps
         self._is_transposed = not self._is_transposed
-        yield from self._shuffle(self._arranged((), self._tops_until_swap(None)[0]), vectors)
+        yield from self._shuffle(
+            self._arranged((), self._tops_until_swap(None)[0]), vectors, reached
+        )
         swap = SpinSwap(self._format.spin_swaps, vectors, conditions_at(reached, self.layout))
         self.layout = swap.layout_after(self.layout)
         yield swap
@@ -83,10 +85,10 @@ class SectorWalk(LayoutWalk):
         leaving = [bit for bit, axis in enumerate(self.layout[: self._column_bits]) if axis in top]
         good_enough = min(_LOWEST_SWAPPED_COLUMN_BIT, self._column_bits - len(leaving) - 1)
         if leaving and leaving[0] < good_enough:
-            yield from self._shuffle(self._arranged((), top), vectors)
+            yield from self._shuffle(self._arranged((), top), vectors, each.reached)
         yield from self._remap(top, vectors, each.reached)
         if self.layout[: len(each.lowest)] != each.lowest:
-            yield from self._shuffle(self._with_lowest(each.lowest), vectors)
+            yield from self._shuffle(self._with_lowest(each.lowest), vectors, each.reached)
 
     def _with_lowest(self, lowest: tuple[int, ...]) -> Layout:
         """Other columns stay at their bits, where they can slice the work, unless they go next."""

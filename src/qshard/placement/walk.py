@@ -79,10 +79,10 @@ class LayoutWalk:
             self.layout = remap.layout_after(self.layout)
             yield remap
 
-    def _shuffle(self, layout: Layout, vectors: int) -> Iterator[Shuffle]:
+    def _shuffle(self, layout: Layout, vectors: int, reached: Parities = ()) -> Iterator[Shuffle]:
         before, self.layout = self.layout, layout
         if layout != before:
-            yield Shuffle(before, layout, vectors)
+            yield Shuffle(before, layout, vectors, conditions_at(reached, before))
 
 
 def full_walk(

@@ -19,6 +19,7 @@ from qshard.arrays import Floats
 from qshard.exchange.shuffle import shuffle
 from qshard.forecast.hardware import SMALL_MESSAGE_BYTES
 from qshard.forecast.measured import RankProbe
+from qshard.kernels.state.sums import clear
 from qshard.kernels.team import allocate
 from qshard.numerics.exact import zero_sums
 from qshard.placement.moves import PassRange, Shuffle
@@ -113,9 +114,9 @@ def _speed_at_own_passes(state: LocalState, seconds: float) -> float:
     """A few passes of the job's step run on made-up amplitudes."""
     passes = list(_local_passes(state))
     ends = np.cumsum([forecast_s for _, _, forecast_s in passes])
-    for vector in state.work.psi, state.work.lam:
-        if vector is not None:
-            vector[:] = 1 / state.ownership.stored_doubles
+    vectors = [each for each in (state.work.psi, state.work.lam) if each is not None]
+    for vector in vectors:
+        vector[:] = 1 / state.ownership.stored_doubles
     state.mesh.all_gather(b"")
     slowness, deadline = [], time.perf_counter() + seconds
     for share in _SAMPLED_AT if passes else ():
@@ -125,6 +126,8 @@ def _speed_at_own_passes(state: LocalState, seconds: float) -> float:
         slowness.append(min(timeit.repeat(run, repeat=2, number=1)) / forecast_s)
         if time.perf_counter() > deadline:
             break
+    for vector in vectors:
+        state.scan(clear, vector)  # Padding must be zero, and no pass writes there.
     state.mesh.step = 0  # A pass may count an exchange without peers, and chunks carry that count.
     return 1 / fmean(slowness) if slowness else state.team.size
 

@@ -4,6 +4,7 @@ from pathlib import Path
 
 from qshard.errors import CorruptionError
 from qshard.faults import fault_context
+from qshard.kernels.state.sums import clear
 from qshard.placement.moves import PassRange, moves_between
 from qshard.rank.state import LocalState
 from qshard.storage.shard_files import read_grids, read_range, write_shards
@@ -34,6 +35,7 @@ def load_state(state: LocalState, folder: Path, stored: StoredState, start_pass:
         ]
         own = (grid for _, grid in state.ownership.grids_of(state.mesh.rank, state.layout))
         grids = [grid.relabelled(state.layout) for grid in own]
+        state.scan(clear, state.work.psi)  # Where padding lies depends on the layout.
         read_grids(folder, stored, grids, state.work.psi, state.note_file_progress)
     else:
         state.layout = stored.layout

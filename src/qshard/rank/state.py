@@ -217,9 +217,9 @@ class LocalState:
             case Remap():
                 with self.stopwatch.timing("exchange"):
                     self._start(action, Piece(part.fixed, (part.value,)), part == WHOLE)()
-            case Shuffle(before, after, vectors) if self.ownership.sector:
+            case Shuffle(vectors=vectors) if self.ownership.sector:
                 live, rank = self._live[:vectors], self.mesh.rank
-                shuffle_columns(live, before, after, self.ownership, rank, self.team, part)
+                shuffle_columns(live, action, self.ownership, rank, self.team, part)
             case Shuffle(before, after, vectors):
                 bits = self.ownership.shard_bits
                 shuffle(self._live[:vectors], before, after, bits, self.team, part)

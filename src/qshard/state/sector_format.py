@@ -1,6 +1,6 @@
 """Shards that hold only the amplitudes of a sector."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cached_property
 from itertools import accumulate
 from math import comb
@@ -261,7 +261,7 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
         global_row_ones = bit_counts(prefixes >> self.global_column_bits)[:, None]
         row_ones = counts[:, 0] - global_row_ones
         column_ones = counts[:, 1] - (bit_counts(prefixes)[:, None] - global_row_ones)
-        strides = _choose(self.column_bits, column_ones)
+        strides = _entries([*map(self.width, range(self.column_bits + 1))], column_ones)
         sizes = _choose(self.row_bits, row_ones) * strides
         offsets = self.planes * (sizes.cumsum(axis=1) - sizes)
 
@@ -270,6 +270,9 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
         row_ones = row_ones[..., None] - bit_counts(row_values)
         column_ones = column_ones[..., None] - bit_counts(column_values)
         widths = _choose(masks[1].bit_count(), column_ones)
+        if self.labels:  # Whole rows move, whatever their labels.
+            assert masks[1] == self.column_mask
+            widths, column_ones = strides[..., None] + 0 * widths, 0 * column_ones
         doubles = _choose(masks[0].bit_count(), row_ones) * widths
         owner, matrix, part = (np.repeat(each, self.planes) for each in np.nonzero(doubles))
         planes = np.arange(len(owner)) % self.planes
@@ -294,7 +297,11 @@ def _padded_widths(sector: Sector, local_bits: int) -> tuple[int, ...]:
     )
 
 
-def _choose(bits: int, ones: Ints) -> Ints:
-    """Zero for a negative number of ones too."""
-    found: Ints = BINOMIALS[bits][ones] * (ones >= 0)
+def _entries(by_ones: Sequence[int], ones: Ints) -> Ints:
+    """Zero for an impossible number of ones."""
+    found: Ints = np.array([*by_ones, 0])[ones.clip(-1, len(by_ones))]
     return found
+
+
+def _choose(bits: int, ones: Ints) -> Ints:
+    return _entries(BINOMIALS[bits].tolist(), ones)

@@ -1,41 +1,104 @@
 """Permuting the columns of a sector's matrices in place, a row at a time."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arrays import Ints
+from qshard.kernels.bits import trailing_zeros
 from qshard.kernels.movement.instructions import prefetch_line, read_word, write_word
 from qshard.kernels.movement.runs import copy_run
+from qshard.kernels.strings.numbers import (
+    choose,
+    label_of,
+    next_string,
+    number_of,
+    plain_string_at,
+)
 from qshard.kernels.team import finish, take
 from qshard.numerics.jit import entry, inlined
 
-ADDRESS, HEIGHT, WIDTH, SOURCES, ROW_STRINGS, ROWS_PER_TICKET, STOP_TICKET, MATRIX_WORDS = range(8)
-"""A matrix. `SOURCES` is the address of a list of the column from which each column comes.
+Sources = NDArray[np.int32]
+"""Lists of the column from which each column of a row comes. Padding stays where it is.
 
-The list is followed by a number of runs of columns, and then by the first column and the end of
-each. Only those columns are permuted, among themselves.
+A list is followed by a number of runs of columns, and then by the first column and the end of each.
+Only those columns are permuted, among themselves.
 """
+
+(
+    ADDRESS,
+    HEIGHT,
+    WIDTH,
+    SOURCES,  # where its list starts
+    ROW_STRINGS,  # their address
+    ROW_LABEL,
+    ROWS_PER_TICKET,
+    STOP_TICKET,
+    MATRIX_WORDS,
+) = range(9)
+"""The rows of a matrix that have one label. They share a list, which so stays in the cache."""
+
+STRINGS_PER_TICKET = 1 << 13
+
+
+@entry("void(i8[::1], i8, i8[::1], i8[::1], i8[::1], i8, i4[:, ::1])")
+def list_sources(
+    tickets: Ints, thread: int, origins: Ints, before: Ints, after: Ints, ones: int, lists: Sources
+) -> None:
+    """For each label, if bit b comes from bit `origins[b]`. Both layouts give a string table."""
+    mask, count = (1 << len(origins)) - 1, choose(len(origins), ones)
+    while True:
+        first = take(tickets) * STRINGS_PER_TICKET
+        if first >= count:
+            return
+        string = plain_string_at(mask, ones, first)
+        for _ in range(min(STRINGS_PER_TICKET, count - first)):
+            source, rest = 0, string
+            while rest:
+                source, rest = source | (1 << origins[trailing_zeros(rest)]), rest & (rest - 1)
+            lists[label_of(after, string), number_of(after, string)] = number_of(before, source)
+            string = next_string(string, mask)
+        finish(tickets)
 
 
 @inlined
-def _permute_row(row: int, width: int, sources: int, copy: int, next_row: int) -> None:
-    runs = range(sources + width + 1, sources + width + 1 + 2 * read_word(sources + width), 2)
+def _permute_row(row: int, width: int, sources: Sources, copy: int, next_row: int) -> None:
+    runs = range(width + 1, width + 1 + 2 * sources[width], 2)
     for run in runs:
-        start, stop = read_word(run), read_word(run + 1)
+        start, stop = int(sources[run]), int(sources[run + 1])
         copy_run(row + start, copy + start, stop - start, row + start)
     for run in runs:
-        start, stop = read_word(run), read_word(run + 1)
+        start, stop = int(sources[run]), int(sources[run + 1])
         whole = start + ((stop - start) & -8)
         for first in range(start, whole, 8):
             prefetch_line(next_row + first)
             for column in range(first, first + 8):
-                write_word(row + column, read_word(copy + read_word(sources + column)))
+                write_word(row + column, read_word(copy + sources[np.uint64(column)]))
         for column in range(whole, stop):
-            write_word(row + column, read_word(copy + read_word(sources + column)))
+            write_word(row + column, read_word(copy + sources[np.uint64(column)]))
 
 
-@entry("void(i8[::1], i8, i8[:, ::1], i8[::1], i8, i8)")
+@inlined
+def _first_chosen(
+    matrix: Ints, row_table: Ints, row: int, stop: int, fixed: int, value: int
+) -> int:
+    while row < stop:
+        string = read_word(matrix[ROW_STRINGS] + row)
+        if string & fixed == value and label_of(row_table, string) == matrix[ROW_LABEL]:
+            break
+        row += 1
+    return row
+
+
+@entry("void(i8[::1], i8, i8[:, ::1], i4[::1], i8[::1], i8[::1], i8, i8)")
 def permute_columns(
-    tickets: Ints, thread: int, matrices: Ints, scratch: Ints, fixed: int, value: int
+    tickets: Ints,
+    thread: int,
+    matrices: Ints,
+    sources: Sources,
+    row_table: Ints,
+    scratch: Ints,
+    fixed: int,
+    value: int,
 ) -> None:
     """In the rows whose strings have `value` in the bits `fixed`. Scratch has room for a row."""
     number = 0
@@ -46,10 +109,13 @@ def permute_columns(
         if number == len(matrices):
             return
         matrix = matrices[number]
-        width, rows = matrix[WIDTH], matrix[ROWS_PER_TICKET]
+        width, rows, own = matrix[WIDTH], matrix[ROWS_PER_TICKET], sources[matrix[SOURCES] :]
         first = (ticket - (matrices[number - 1, STOP_TICKET] if number else np.int64(0))) * rows
-        for row in range(first, min(first + rows, matrix[HEIGHT])):
-            if read_word(matrix[ROW_STRINGS] + row) & fixed == value:
-                address = matrix[ADDRESS] + row * width
-                _permute_row(address, width, matrix[SOURCES], scratch[thread], address + width)
+        stop = min(first + rows, matrix[HEIGHT])
+        row = _first_chosen(matrix, row_table, first, stop, fixed, value)
+        while row < stop:
+            following = _first_chosen(matrix, row_table, row + 1, stop, fixed, value)
+            here, there = matrix[ADDRESS] + row * width, matrix[ADDRESS] + following * width
+            _permute_row(here, width, own, scratch[thread], there if following < stop else here)
+            row = following
         finish(tickets)

@@ -7,10 +7,6 @@ submatrix, and then has a record for each. Rows and columns are computed as they
 remap takes no table of strings.
 """
 
-from math import comb
-
-import numpy as np
-
 from qshard.arrays import Ints
 from qshard.kernels.bits import bit_count, trailing_zeros
 from qshard.kernels.movement.runs import (
@@ -22,6 +18,7 @@ from qshard.kernels.movement.runs import (
     stack_buffer,
     swap_run,
 )
+from qshard.kernels.strings.numbers import choose, next_string, plain_number_of, plain_string_at
 from qshard.kernels.team import finish, take
 from qshard.numerics.jit import entry, inlined, kernel
 
@@ -41,41 +38,7 @@ ROW_MASK, COLUMN_MASK, HEADER_WORDS = range(3)
     RECORD_WORDS,
 ) = range(10)
 
-BINOMIALS = np.array([[comb(n, k) for k in range(64)] for n in range(64)])
 WORDS_PER_TICKET = 1 << 15
-
-
-@inlined
-def _index_of(string: int) -> int:
-    """Among the strings with as many ones, in ascending order."""
-    index = 0
-    for number in range(1, 1 + bit_count(string)):
-        index += BINOMIALS[trailing_zeros(string), number]
-        string &= string - 1
-    return index
-
-
-@inlined
-def _string_at(index: int, ones: int, mask: int) -> int:
-    """The reverse of `_index_of`, among the strings that have bits only in the mask."""
-    string, places, bit = 0, bit_count(mask), 1 << 62
-    while ones:
-        bit >>= 1
-        if mask & bit:
-            places -= 1
-            if index >= BINOMIALS[places, ones]:
-                string, index, ones = string | bit, index - BINOMIALS[places, ones], ones - 1
-    return string
-
-
-@inlined
-def _next_string(string: int, mask: int) -> int:
-    """Gosper's rule, within a mask."""
-    following = ((string | ~mask) + (string & -string)) & mask
-    for _ in range(bit_count(string) - bit_count(following)):
-        following |= mask & -mask
-        mask &= mask - 1
-    return following
 
 
 @inlined
@@ -104,27 +67,27 @@ def _list_within(
     low_bits = trailing_zeros(~column_mask)
     low_mask = (1 << low_bits) - 1
     row, column = divmod(word - table[at + START], width)
-    row_string = _string_at(row, table[at + ROW_ONES], row_mask)
-    first_string = _string_at(0, column_ones, column_mask)
-    first_column, string, skipped = _index_of(first_string | column_value), first_string, 0
+    row_string = plain_string_at(row_mask, table[at + ROW_ONES], row)
+    first_string = plain_string_at(column_mask, column_ones, 0)
+    first_column, string, skipped = plain_number_of(first_string | column_value), first_string, 0
     if column_mask != low_mask:
-        string = _string_at(column, column_ones, column_mask)
-        skipped = _index_of(string & low_mask)
+        string = plain_string_at(column_mask, column_ones, column)
+        skipped = plain_number_of(string & low_mask)
     while word < stop and count < MOST_RUNS:
-        row = _index_of(row_string | table[at + ROW_VALUE])
+        row = plain_number_of(row_string | table[at + ROW_VALUE])
         address = table[at + ADDRESS] + row * table[at + STRIDE]
         while column < width and word < stop and count < MOST_RUNS:
             start, length = first_column + column, width - column
             if column_mask != low_mask:
                 ones = bit_count(string & low_mask)
-                start = _index_of(string | column_value)
-                length = BINOMIALS[low_bits, ones] - skipped
+                start = plain_number_of(string | column_value)
+                length = choose(low_bits, ones) - skipped
                 last = (string & ~low_mask) | (low_mask & ~(low_mask >> ones))
-                string, skipped = _next_string(last, column_mask), 0
+                string, skipped = next_string(last, column_mask), 0
             length = min(length, stop - word)
             set_run(runs, count, address + start, length)
             count, word, column = count + 1, word + length, column + length
-        row_string, string, column = _next_string(row_string, row_mask), first_string, 0
+        row_string, string, column = next_string(row_string, row_mask), first_string, 0
     return count, word
 
 
