@@ -140,6 +140,9 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
     def width(self, column_ones: int) -> int:
         return self.widths[column_ones] if self.labels else comb(self.column_bits, column_ones)
 
+    def widths_of(self, column_ones: Ints) -> Ints:
+        return _entries([*map(self.width, range(self.column_bits + 1))], column_ones)
+
     @property
     def shard_bits(self) -> int:
         return self.column_bits + self.row_bits + self.planes - 1
@@ -261,7 +264,7 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
         global_row_ones = bit_counts(prefixes >> self.global_column_bits)[:, None]
         row_ones = counts[:, 0] - global_row_ones
         column_ones = counts[:, 1] - (bit_counts(prefixes)[:, None] - global_row_ones)
-        strides = _entries([*map(self.width, range(self.column_bits + 1))], column_ones)
+        strides = self.widths_of(column_ones)
         sizes = _choose(self.row_bits, row_ones) * strides
         offsets = self.planes * (sizes.cumsum(axis=1) - sizes)
 
