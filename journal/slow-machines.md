@@ -152,6 +152,16 @@ A slow link costs about 6.5 s whatever the step: some 2 s until a rank's counter
 "less than a step" holds only for steps of 7 s and more. A slow core is found later, because it shows only when a run of passes ends.
 With one pair of machines held to 40 Mbit/s among links of 800, the pair was named inside the first step and neither machine was.
 
+## Steps shorter than a heartbeat
+
+The trial `slow/link/one` allows five slow steps. On a sector, whose steps there take 0.2 s and then 0.55, the link was named after 7 steps in
+release 0.2.0, and after 8 to 10 once gauges rode on heartbeats. Lower thresholds alone could not have helped. A reading passed four clocks that are not in
+phase (the rank's, the job server's, the heartbeat and the leader's), so by count the first evidence was 1.7 s old on average, and five slow steps last 2.75 s.
+
+Slowing the trial's links until its steps last a second would have passed it, and shown less. So an answer now carries the gauge too. Such a sample
+holds whole steps, so it may be as short as 0.35 s, and three of them convict a link that has cost three steps. Cores still need 3 s, since other programs often take
+one for less. The trial then passed 4 times of 4 on a loaded machine. The price is that a link which falters for a second and a half can send a job of short steps to a spare.
+
 ## The probe on many machines
 
 On 512 ranks the probe gave 0.34 Gbit/s where a step moved 1.45. On 32 machines the automatic one gave 0.21 for 0.65 to 0.9.

@@ -213,3 +213,17 @@ def test_when_it_pays_after_the_step(ranks_left, steps_left, pays):
 def test_when_it_pays_to_start_the_step_again(delays, share_done, steps_left, pays):
     replacement = Replacement.of(600, delays, 1, 1, launch_s=20)
     assert replacement.pays_at_once(share_done, steps_left, is_first=False) == pays
+
+
+@pytest.mark.parametrize(("step_s", "second"), [(0.2, 3), (2, 5)])
+def test_a_slow_link_is_named_sooner_if_steps_are_short(step_s, second):
+    link_s = np.ones((4, 4))
+    link_s[1, :] = link_s[:, 1] = 3
+    assert sending(link_s, watch=Watch(4, step_s)).blamed["n1"][0] == second
+
+
+def test_a_core_that_is_taken_for_three_seconds_is_not_named_however_short_the_steps():
+    watch = Watch(4, step_s=0.1)
+    for slowness in 1, 1, 2.5, 2.5, 2.5, 1, 1, 1:
+        watch.second(np.array([0.4, 0.4, 0.4, 0.4 * slowness]), 0.4)
+    assert not watch.blamed

@@ -294,6 +294,8 @@ class CallHandler:
             try:
                 if delete := await asyncio.to_thread(name.deleter, run.identity):
                     if job := self.scheduler.job_of(run.name):
+                        if job.state in ("done", "stopped", "failed"):
+                            raise NotYetError(f"{run.name} is still ending")
                         raise InputError(f"{run.name} is {job.state}. Stop it before deleting it")
                     await self.scheduler.store_queue()
                     fault_point("run.deleting")

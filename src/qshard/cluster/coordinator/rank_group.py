@@ -15,6 +15,7 @@ from qshard.cluster.coordinator.failure import Failure, diagnose, holding_up
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import Process
+from qshard.cluster.protocol.gauge import Gauge
 from qshard.cluster.protocol.options import JobOptions
 from qshard.rank.requests import Outcome, Report, Request, Step
 from qshard.storage.state import StoredState
@@ -78,6 +79,7 @@ class RankGroup:
         self.should_restart: Callable[[], bool] = lambda: False
         self._membership, self._timeouts = membership, timeouts
         self._machines = list(counts)
+        self._answered_gauges: list[Gauge | None] = [None] * len(counts)
         self._adopted: deque[orders.BegunStep] = deque()
         self._began_at = clock.now()
         self._bounds = (0, *accumulate(counts.values()))
@@ -181,7 +183,19 @@ class RankGroup:
             if self.should_restart():
                 raise RestartOnOtherRanks
         self.worked_s = self.worked_s if round_.failures else self.work_s
-        return Reports([one for each in await self._answers(round_) for one in each.reports])
+        answers = await self._answers(round_)
+        self._answered_gauges = [answer.gauge for answer in answers]
+        return Reports([one for each in answers for one in each.reports])
+
+    def gauges(self) -> list[Gauge | None]:
+        """Each machine's latest of this launch, from its heartbeat or its last answer."""
+        latest = []
+        for machine, answered in zip(self._machines, self._answered_gauges, strict=True):
+            activity = machine.heartbeat.jobs.get(self.job)
+            both = filter(None, [answered, activity.gauge if activity else None])
+            own = (gauge for gauge in both if gauge.pid in self.pids[machine])
+            latest.append(max(own, key=lambda gauge: gauge.totals.age_s, default=None))
+        return latest
 
     async def ask(self, request: Request) -> Reports:
         return await self.finish(self.begin(request))

@@ -15,7 +15,7 @@ from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.pace import PaceMeter, Sample
 from qshard.cluster.coordinator.rank_group import RankGroup
 from qshard.cluster.coordinator.stragglers import Replacement, Straggler, StragglerDetector
-from qshard.cluster.protocol.gauge import SAMPLE_S, Gauge
+from qshard.cluster.protocol.gauge import REQUEST_SAMPLE_S, SAMPLE_S
 from qshard.wire import clock
 
 _LONGEST_GAP = 5
@@ -66,7 +66,7 @@ class StragglerPolicy:
 
     def should_restart(self, job: Job, group: RankGroup) -> bool:
         """Call at every heartbeat of a request. True if it has machines that are now set aside."""
-        if not self._look(job, group) or not self._suspects:
+        if not self._look(job, group, SAMPLE_S) or not self._suspects:
             return False
         done_s = group.work_s - self._suspects[0].lost_s(group.work_s)
         healthy_s = self._healthy_s or self._projected_s(job, group) * done_s / group.work_s
@@ -86,7 +86,7 @@ class StragglerPolicy:
         """Call after each request. True if the group has machines that are now set aside."""
         self._requests, self._restarts = self._requests + 1, 0
         self._caution **= 0.5 ** (1 / _CAUTION_HALF_LIFE)
-        is_new = self._look(job, group)
+        is_new = self._look(job, group, REQUEST_SAMPLE_S)
         lost_s = self._suspects[0].lost_s(group.worked_s) if self._suspects else 0.0
         self._healthy_s = group.worked_s - lost_s
         if not (is_new or group.worked_s >= SAMPLE_S):
@@ -109,14 +109,13 @@ class StragglerPolicy:
         left_s = activity.progress.left_s if activity and activity.progress else None
         return math.inf if left_s is None else group.work_s + left_s
 
-    def _look(self, job: Job, group: RankGroup) -> bool:
+    def _look(self, job: Job, group: RankGroup, interval_s: float) -> bool:
         """Take a sample if one is due."""
-        if len(group.counts) < 2 or clock.now() - self._sampled_at < 0.9 * SAMPLE_S:
+        if len(group.counts) < 2 or clock.now() - self._sampled_at < 0.9 * interval_s:
             return False
         self._sampled_at, loads = clock.now(), self._loads()
-        gauges = [_gauge_of(machine, job.key, pids) for machine, pids in group.pids.items()]
         counts = [max(count, loads[machine.name]) for machine, count in group.counts.items()]
-        sample = self._meter.sample(gauges, np.array(counts, float))
+        sample = self._meter.sample(group.gauges(), np.array(counts, float))
         self._remember(sample)
         self._name_pairs(job)
         self._suspects = self._detector.observe(sample)
@@ -188,9 +187,3 @@ class StragglerPolicy:
                     f"the link between {pair[0]} and {pair[1]} is {slowness:.1f} times slower "
                     "than their other links. Draining either machine avoids it",
                 )
-
-
-def _gauge_of(machine: Machine, job: str, pids: tuple[int, ...]) -> Gauge | None:
-    """None while the heartbeat is still about the launch before."""
-    activity = machine.heartbeat.jobs.get(job)
-    return activity.gauge if activity and activity.gauge and activity.gauge.pid in pids else None

@@ -17,10 +17,18 @@ class _Evidence(NamedTuple):
     samples: int
     lost_s: float
     lost_steps: float
+    counts_for_arithmetic: bool = True
 
 
-_EVIDENCE = _Evidence(3, 2, 1.5, 0.25), _Evidence(1.8, 4, 3, 0.5), _Evidence(1.3, 30, 10, 2)
-"""Any one is enough. A machine must have cost the job both the seconds and the steps."""
+_EVIDENCE = (
+    _Evidence(3, 2, 1.5, 0.25),
+    _Evidence(1.8, 4, 3, 0.5),
+    _Evidence(1.8, 3, 0.6, 3, counts_for_arithmetic=False),
+    _Evidence(1.3, 30, 10, 2),
+)
+"""Any one is enough. A machine must have cost the job both the seconds and the steps.
+
+The third is for steps under a second. Other programs often take a core for that long."""
 _TOLERANCE = np.array([[1.0], [1.2]])
 """TCP shares a congested network unevenly, so a link must be this much slower again."""
 _PARTS = "arithmetic", "link"
@@ -124,6 +132,7 @@ class _Spell:
         """0 where the evidence is short."""
         count, _, timed_s, due_s, *_ = self._sums
         is_known = count >= self.evidence.samples
+        is_known[0] &= self.evidence.counts_for_arithmetic
         found = np.divide(timed_s, due_s, out=np.zeros_like(due_s), where=is_known)
         return np.where(found >= _TOLERANCE * self.evidence.slowness, found, 0.0)
 

@@ -1,8 +1,9 @@
 """How a machine's ranks measure their speed while they work, and their job server reads it."""
 
 import mmap
+import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
@@ -20,6 +21,7 @@ from qshard.rank.progress import Timeline
 
 _FEWEST_BYTES = 1 << 17
 """Less traffic measures latency, unless it has taken half of a sample."""
+_LEAST_WRITE_INTERVAL_S = 0.1
 
 
 class Gauges:
@@ -37,33 +39,28 @@ class Gauges:
         self._launched_at = self._read_at = time.monotonic()
         self._gauge: Gauge | None = None
 
-    def keep_writing(
-        self, slot: int, timeline: Timeline, work: DueWork, links: MeteredLinks
-    ) -> None:
-        """In a thread of the rank."""
-        machines = self._links.shape[2]
-        while True:
-            time.sleep(SAMPLE_S / 3)
-            peers, *counters = links.traffic().T
-            to = self._machine_of[peers]
-            rows = np.array([np.bincount(to, each, machines) for each in counters], float)
-            rows[:, self._machine_of[timeline.rank]] = 0
-            sent, received, microseconds = rows
-            age_s, exchange_s = time.monotonic() - self._launched_at, timeline.now().exchange_s
-            self._links[slot] = sent, microseconds / 1e6
-            self._totals[slot] = Totals(
-                age_s,
-                timeline.requests,
-                *work.spent_and_due_s(timeline.passes.copy()),
-                exchange_s,
-                microseconds.sum() / 1e6,
-                sent.sum() * len(self._totals),
-                received.sum() * len(self._totals),
-            )
+    def write(self, slot: int, timeline: Timeline, work: DueWork, links: MeteredLinks) -> None:
+        """In the rank."""
+        peers, *counters = links.traffic().T
+        to, machines = self._machine_of[peers], self._links.shape[2]
+        rows = np.array([np.bincount(to, each, machines) for each in counters], float)
+        rows[:, self._machine_of[timeline.rank]] = 0
+        sent, received, microseconds = rows
+        age_s, exchange_s = time.monotonic() - self._launched_at, timeline.now().exchange_s
+        self._links[slot] = sent, microseconds / 1e6
+        self._totals[slot] = Totals(
+            age_s,
+            timeline.requests,
+            *work.spent_and_due_s(timeline.passes.copy()),
+            exchange_s,
+            microseconds.sum() / 1e6,
+            sent.sum() * len(self._totals),
+            received.sum() * len(self._totals),
+        )
 
-    def read(self, pid: int) -> Gauge | None:
-        """The latest sample."""
-        if time.monotonic() - self._read_at >= 0.9 * SAMPLE_S:
+    def read(self, pid: int, interval_s: float = SAMPLE_S) -> Gauge | None:
+        """The latest sample. It takes a new one if the last is about as old as the interval."""
+        if time.monotonic() - self._read_at >= 0.9 * interval_s:
             self._read_at, links = time.monotonic(), self._links.sum(axis=0)
             sent, seconds = links - self._reported
             is_timed = (sent >= _FEWEST_BYTES) | ((sent > 0) & (seconds >= SAMPLE_S / 2))
@@ -74,6 +71,24 @@ class Gauges:
             times[is_timed] = np.rint(STEPS_PER_DOUBLING * doublings).clip(1, 255)
             self._gauge = Gauge(pid, Totals(*self._totals.mean(axis=0).tolist()), times.tobytes())
         return self._gauge
+
+
+class GaugeWriter:
+    """Calls `write` a few times in each sample, and at the end of a request that is not tiny."""
+
+    def __init__(self, write: Callable[[], None]) -> None:
+        self._write, self._lock, self._written_at = write, threading.Lock(), 0.0
+
+    def keep_writing(self) -> None:
+        while True:
+            time.sleep(SAMPLE_S / 3)
+            self.write_if_due()
+
+    def write_if_due(self) -> None:
+        with self._lock:
+            if time.monotonic() - self._written_at >= _LEAST_WRITE_INTERVAL_S:
+                self._written_at = time.monotonic()
+                self._write()
 
 
 def _shared(*shape: int) -> Floats:

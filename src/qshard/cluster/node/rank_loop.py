@@ -4,12 +4,13 @@ import logging
 import threading
 import time
 from dataclasses import dataclass
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
-from qshard.cluster.node.gauges import Gauges
+from qshard.cluster.node.gauges import Gauges, GaugeWriter
 from qshard.cluster.node.limits import lasting_cause
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.settings import NodeSettings
@@ -78,11 +79,13 @@ def run_rank(
         if rank == 0:
             write, interval_s = setup.shared_progress.keep_writing, cluster.timeouts.heartbeat_s
             threading.Thread(target=write, args=(estimator, interval_s), daemon=True).start()
+        writer = None
         if mesh.links and len(launch.roster.counts) > 1:
             listen = mesh.links, launch.roster, setup.heard_at[slot], cluster.timeouts.silence_s / 4
             threading.Thread(target=_show_peers_heard, args=listen, daemon=True).start()
             measure = slot, worker.timeline, DueWork(setup.program, rank), mesh.links
-            threading.Thread(target=gauges.keep_writing, args=measure, daemon=True).start()
+            writer = GaugeWriter(partial(gauges.write, *measure))
+            threading.Thread(target=writer.keep_writing, daemon=True).start()
         while True:
             for work in server.read():
                 ticket, request = work.ticket, work.request
@@ -95,6 +98,8 @@ def run_rank(
                 estimator.begin(request)
                 report = worker.handle(request)
                 estimator.end()
+                if writer:
+                    writer.write_if_due()
                 fault_point("rank.report")
                 server.send(orders.Worked(ticket, (report,)))
     except Exception as error:

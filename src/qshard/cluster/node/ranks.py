@@ -21,6 +21,7 @@ from qshard.cluster.node.limits import ForkError
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.rank_loop import PROGRESS_WORDS, RankSetup, run_rank
 from qshard.cluster.protocol import orders
+from qshard.cluster.protocol.gauge import REQUEST_SAMPLE_S
 from qshard.rank.requests import Report
 
 
@@ -95,7 +96,8 @@ class LocalRanks:
             self._reports[slot] = message.reports[0]
             if len(self._reports) == len(self._pipes):
                 reports = tuple(self._reports.pop(each) for each in range(len(self._pipes)))
-                yield orders.Worked(self._tickets.popleft(), reports)
+                gauge = self._gauges.read(self.pids[0], REQUEST_SAMPLE_S)
+                yield orders.Worked(self._tickets.popleft(), reports, gauge)
 
     def look(self, tick_s: float) -> orders.JobActivity | orders.Failed:
         """What the ranks did since the last look, `tick_s` ago."""

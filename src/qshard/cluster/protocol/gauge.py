@@ -1,4 +1,4 @@
-"""What a machine's heartbeat says of the speed of one job's ranks."""
+"""What a machine's heartbeats and answers say of the speed of one job's ranks."""
 
 from typing import NamedTuple
 
@@ -6,6 +6,8 @@ from msgspec import Struct
 
 SAMPLE_S = 1.0
 """Between readings. Less says more about the scheduler than about the machine."""
+REQUEST_SAMPLE_S = 0.35
+"""Between readings at the ends of requests. Those hold whole requests, so less is enough."""
 STEPS_PER_DOUBLING = 8
 QUICKEST_S_PER_BYTE = 2.0**-36
 

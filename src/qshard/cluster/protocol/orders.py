@@ -341,6 +341,7 @@ class Worked(_NodeMessage, frozen=True):
 
     ticket: int
     reports: tuple[Report, ...]
+    gauge: Gauge | None = None
 
 
 class Checked(_NodeMessage, frozen=True):

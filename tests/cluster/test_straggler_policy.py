@@ -1,0 +1,61 @@
+"""The policy between a job's gauges and its quarantines, on a virtual clock."""
+
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from qshard.cluster.coordinator.claim import Claim, ClaimState
+from qshard.cluster.coordinator.node_health import NodeHealth
+from qshard.cluster.coordinator.straggler_policy import StragglerPolicy
+from qshard.cluster.protocol.gauge import Gauge, Totals
+from qshard.wire import clock
+
+
+class Machine:
+    def __init__(self, name):
+        self.name = name
+
+
+class Steps:
+    """A job on three machines, with steps of a second and a spare for any of them."""
+
+    def __init__(self, monkeypatch, claims=()):
+        self.now, self.health = 0.0, NodeHealth(set_aside_s=120)
+        monkeypatch.setattr(clock, "now", lambda: self.now)
+        allocator = SimpleNamespace(claims=claims)
+        self.policy = StragglerPolicy(self.health, allocator, lambda *_: 3, heartbeat_s=1)
+        self.job = SimpleNamespace(
+            key="job", is_request=False, steps_left=1000, announce=lambda *_: None
+        )
+
+    def until_one_is_set_aside(self, names, most=40):
+        """The last of `names` computes 2.5 times as long. None if it stays."""
+        machines, passes_s = [*map(Machine, names)], np.array([0.4, 0.4, 1.0])
+        group = SimpleNamespace(
+            counts=dict.fromkeys(machines, 1), names=set(names), ranks=3, worked_s=1.0
+        )
+        self.policy.launched(machines, launch_s=1.0)
+        for step in range(1, most):
+            self.now += 1
+            totals = (Totals(step, step, step * own, step * 0.4, 0, 0, 0, 0) for own in passes_s)
+            group.gauges = [Gauge(1, each, bytes(3)) for each in totals].copy
+            if self.policy.should_move(self.job, group):
+                assert names[-1] in self.health.quarantined(self.now)
+                return step
+        return None
+
+
+def test_each_replacement_doubles_the_evidence_that_the_next_needs(monkeypatch):
+    steps = Steps(monkeypatch)
+    first = steps.until_one_is_set_aside("abc")
+    assert 1.5 * first <= steps.until_one_is_set_aside("abd") <= 2 * first
+
+
+@pytest.mark.parametrize(
+    ("state", "is_excused"), [(ClaimState.HOLDING, True), (ClaimState.IDLE, False)]
+)
+def test_another_job_excuses_a_machine_only_while_it_works(monkeypatch, state, is_excused):
+    own = Claim(state=ClaimState.HOLDING, counts=dict.fromkeys("abc", 1))
+    steps = Steps(monkeypatch, [own, Claim(state=state, counts={"c": 2})])
+    assert (steps.until_one_is_set_aside("abc") is None) == is_excused
