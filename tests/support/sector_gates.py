@@ -19,7 +19,7 @@ from qshard.state.slices import Slice
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.sweep import bind_sector
 from qshard.sweeps.workspace import Workspace
-from tests.support.sectors import logical_indices
+from tests.support.sectors import logical_indices, put, take
 
 team_of = cache(Team)
 
@@ -46,11 +46,16 @@ def run_gate_passes(passes, shape, vectors, angles, rng):
     passes = [each for each in passes if not isinstance(each, DropPass)]
     while passes:
         count, transposed = int(rng.integers(1, 4)), passes[0].transposed
+        if shape.sector.labels and any(each.lowest for each in passes[:count]):
+            count = 1  # The next may need a shuffle.
         run = list(takewhile(lambda each, now=transposed: each.transposed == now, passes[:count]))
         passes, oriented = passes[len(run) :], shape.oriented(transposed)
         tile = union(each.tile for each in run)
         is_direct = any(isinstance(each, SectorDirectPass) for each in run)
-        binding = _random_binding(rng, oriented, tile, len(vectors) == 2, 1 if is_direct else 3)
+        lowest = run[0].lowest if shape.sector.labels else ()
+        binding = _random_binding(
+            rng, oriented, tile, lowest, len(vectors) == 2, 1 if is_direct else 3
+        )
         *_, after = accumulate(
             run, lambda now, each: each.layout_after(now), initial=binding.layout
         )
@@ -58,26 +63,27 @@ def run_gate_passes(passes, shape, vectors, angles, rng):
         fixed = [bit for bit in free if rng.random() < 0.3 and not is_direct]
         sweep, old = bind_sector(run, binding), [each.copy() for each in vectors]
         for rank in range(binding.ownership.ranks):
-            indices = logical_indices(binding.ownership, rank, binding.layout)
             own = [allocate(binding.ownership.doubles_of(rank)) for _ in vectors]
             for stored, vector in zip(own, old, strict=True):
-                stored[: len(indices)] = vector[indices]
+                put(vector, stored, binding.ownership, rank, binding.layout)
             work = bare_workspace(int(rng.integers(1, 4)), own, angles, sums, rank)
             for value in rng.permutation(1 << len(fixed)).tolist():
                 sweep.run(work, part=Slice(sum(fixed), combine(fixed, value)))
             for stored, vector in zip(own, vectors, strict=True):
-                vector[logical_indices(binding.ownership, rank, after)] = stored[: len(indices)]
-                assert not stored[len(indices) :].any()
+                take(vector, stored, binding.ownership, rank, after)
+                assert not stored[len(logical_indices(binding.ownership, rank, after)) :].any()
     return vectors, sums
 
 
-def _random_binding(rng, shape, tile, is_adjoint, most_ranks):
-    outside = rng.permutation(members_of(((1 << shape.qubits) - 1) & ~tile)).tolist()
+def _random_binding(rng, shape, tile, lowest, is_adjoint, most_ranks):
+    movable = shape.sector.row_axes if shape.sector.labels else (1 << shape.qubits) - 1
+    outside = rng.permutation(members_of(movable & ~tile)).tolist()
     top = outside[: rng.integers(min(len(outside), 5) + 1)]
     row_bits = sum((shape.sector.row_axes >> axis) & 1 for axis in top)
     placed = split(shape, row_bits, len(top) - row_bits)
     local = [axis for axis in rng.permutation(shape.qubits).tolist() if axis not in top]
     if rng.random() < 0.5:
         local.sort(key=lambda axis: not (tile >> axis) & 1)
+    local = [*lowest, *(axis for axis in local if axis not in lowest)]
     ownership = deal(placed, int(rng.integers(1, min(most_ranks, most_shards(placed)) + 1)))
     return Binding(sector_layout(placed, local + top), shape, ownership, is_adjoint)

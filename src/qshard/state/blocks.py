@@ -4,6 +4,8 @@ from functools import lru_cache
 from math import comb
 from typing import NamedTuple
 
+import numpy as np
+
 from qshard.state.sector import Counts, Sector
 
 ADJACENT_COLUMNS = (1 << 11) - 1
@@ -18,7 +20,7 @@ class BlockClass(NamedTuple):
     submatrices: Counts
     """Those that the tile's qubits may then have."""
     size: int
-    """The amplitudes in one block."""
+    """The amplitudes in one block. With labels, in one block of each label together."""
     blocks: int
     """The blocks in the whole sector."""
 
@@ -46,3 +48,16 @@ def block_classes(sector: Sector, tile_rows: int, tile_columns: int) -> tuple[Bl
         for submatrices, spectators in outside.items()
     ]
     return tuple(sorted(classes, key=lambda each: -each.size))
+
+
+@lru_cache(4096)
+def largest_block(sector: Sector, tile: int) -> int:
+    """Its amplitudes. With labels, a block has only those whose tile's qubits have one label."""
+    rows, columns = tile & sector.row_axes, tile & sector.column_axes
+    classes = block_classes(sector, rows.bit_count(), columns.bit_count())
+    if not sector.labels:
+        return classes[0].size
+    labels = np.arange(sector.order)
+    completing = sector.string_counts(columns)[:, labels[:, None] ^ labels]
+    sizes = np.einsum("ig,jgh->ijh", sector.string_counts(rows), completing)
+    return max(int(np.max(sum(sizes[own] for own in each.submatrices))) for each in classes)

@@ -9,8 +9,9 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.angle_combinations import AngleCombinations
 from qshard.arithmetic.operations import Rotation, Sign
-from qshard.arithmetic.sector_gates import PhasedRotation, SectorGatePass
+from qshard.arithmetic.sector_gates import PhasedRotation, SectorGatePass, as_direct_pass
 from qshard.compiler.gates.footprints import flipped_qubits
+from qshard.compiler.sector import gate_tiles
 from qshard.compiler.sector.detection import find_sector
 from qshard.compiler.sector.gates import plan_gates
 from qshard.kernels.registers import WIDE
@@ -56,6 +57,21 @@ def drawn(case, real, seed, gates=80):
     return rng, circuit, shape, rng.uniform(-7, 7, gates), random_sector_state(rng, shape)
 
 
+def drawn_with_labels(case, real, order, gates=120):
+    """As `drawn`, with random labels and only the gates that keep them."""
+    rng, circuit, shape, angles, _ = drawn(case, real, order, gates * order)
+    labels = (order - 1, *rng.integers(order, size=shape.qubits - 1).tolist())
+    sector = replace(shape.sector, labels=labels)
+    shape = replace(shape, sector=replace(sector, irrep=sector.label_of(circuit.initial)))
+    kept = [each for each in circuit.operations if not sector.label_of(flipped_qubits(each))]
+    kept = [
+        replace(each, angle=number) if isinstance(each, Rotation) else each
+        for number, each in enumerate(kept[:gates])
+    ]
+    circuit = replace(circuit, operations=tuple(kept), angles=circuit.angles[: len(kept)])
+    return rng, circuit, shape, angles[: len(kept)], random_sector_state(rng, shape)
+
+
 def with_z_rotations(circuit, rng):
     """In place of every other operation."""
     operations = list(circuit.operations)
@@ -89,6 +105,45 @@ def test_sweeps_equal_the_reference_with_the_same_bits_on_any_placement(
     rng, circuit, shape, angles, lam = drawn(case, real, seed)
     planned = split(shape, seed % 2, seed // 2)
     shape = planned if all(map(planned.holds, map(flipped_qubits, circuit.operations))) else shape
+    check_sweeps(rng, circuit, shape, angles, lam, seed, monkeypatch)
+
+
+@pytest.mark.parametrize("order", [2, 4, 8])
+@pytest.mark.parametrize("real", [True, False])
+@pytest.mark.parametrize("case", CASES)
+def test_sweeps_on_one_irrep_do_so_too(case, real, order, monkeypatch):
+    rng, circuit, shape, angles, lam = drawn_with_labels(case, real, order)
+    if not real and order == 4:
+        circuit = with_z_rotations(circuit, rng)
+    planned = split(shape, order // 4, 0)
+    shape = planned if all(map(planned.holds, map(flipped_qubits, circuit.operations))) else shape
+    monkeypatch.setattr(gate_tiles, "_FEWEST_SHARING", 0)
+    monkeypatch.setattr(gate_tiles, "_FEWEST_SHUFFLED", 0 if real else 1 << 30)
+    check_sweeps(rng, circuit, shape, angles, lam, 0, monkeypatch)
+
+
+@pytest.mark.parametrize("real", [True, False])
+@pytest.mark.parametrize("case", ["interleaved", "total count", "free qubits"])
+def test_direct_passes_on_one_irrep_equal_the_reference(case, real):
+    rng, circuit, shape, angles, lam = drawn_with_labels(case, real, 4)
+    circuit = replace(circuit, operations=tuple(filter(_is_excitation, circuit.operations)))
+    plan, start = plan_gates(circuit, shape, None), basis_state(circuit)
+    turns = [turn for each in plan.forward for turn in each.rotations]
+    direct = tuple(as_direct_pass(turn, shape.imaginary_mask) for turn in turns)
+    plan = plan._replace(forward=direct, adjoint=direct[::-1])
+    psi, _, _, sums = both_sweeps(plan, circuit, shape, angles, lam, rng)
+    final = applied(start, circuit.operations, angles)
+    slopes = gradient(start, lam, circuit.operations, angles)
+    np.testing.assert_allclose(psi, as_doubles(final, shape), atol=1e-13, rtol=0)
+    np.testing.assert_allclose(sums, slopes, atol=1e-13, rtol=0)
+    assert np.abs(slopes).max() > 1e-3
+
+
+def _is_excitation(operation):
+    return isinstance(operation, Rotation) and operation.x and operation.conditions
+
+
+def check_sweeps(rng, circuit, shape, angles, lam, lane_spectators, monkeypatch):
     plan, start = plan_gates(circuit, shape, None), basis_state(circuit)
     psi, psi_back, lam_back, sums = both_sweeps(plan, circuit, shape, angles, lam, rng)
 
@@ -101,7 +156,7 @@ def test_sweeps_equal_the_reference_with_the_same_bits_on_any_placement(
     assert lam_back[circuit.initial] == pytest.approx(np.vdot(final, lam).real, abs=1e-13)
 
     monkeypatch.setattr(sweep, "_CACHED_DOUBLES", 0)
-    monkeypatch.setattr(sweep, "_LANE_SPECTATORS", seed)
+    monkeypatch.setattr(sweep, "_LANE_SPECTATORS", lane_spectators)
     other_psi, *_, other_sums = both_sweeps(plan, circuit, shape, angles, lam, rng)
     assert other_psi.tobytes() == psi.tobytes()
     assert other_sums.tobytes() == sums.tobytes()

@@ -2,10 +2,12 @@
 
 from collections.abc import Collection
 from functools import partial
+from math import comb
 from typing import NamedTuple
 
 from qshard.compiler.gates.subset_search import SubsetRules
 from qshard.kernels.vector import LANES
+from qshard.numerics.gf2 import dot, union, units
 from qshard.state.blocks import block_classes
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector
@@ -17,6 +19,7 @@ _MOST_SPECTATORS = 8
 _MOST_COUNTED = 16
 """A tile holds all counted qubits up to so many, if free qubits are left for lanes and ranks."""
 _MOST_SHARED = 8
+"""Each bit of a label halves the runs, and so adds one."""
 _FEWEST_SHARING = 1 << 15
 """A smaller sector is copied one amplitude at a time, so that runs do not matter."""
 _FEWEST_SHUFFLED = 1 << 18
@@ -35,6 +38,8 @@ class TileLimits(NamedTuple):
     """So many column axes stay from one tile to the next. They make runs of adjacent amplitudes."""
     shuffles: bool
     """Whether those must be at the lowest bits, even if that takes a shuffle."""
+    has_labels: bool
+    """If so, a pass can reorder only the columns that are at the lowest bits."""
 
     def oriented(self, transposed: bool) -> "TileLimits":
         exchanged = self._replace(row_axes=self.column_axes, column_axes=self.row_axes)
@@ -67,10 +72,11 @@ def tile_limits(shape: Shape, block_bytes: int, flips: Collection[int], free: in
     """
     sector = shape.sector
     assert sector
-    fits = partial(_fits, shape, sector.without_ones_in(free), block_bytes)
+    fits = partial(_fits, shape, sector.without_ones_in(free), block_bytes, union(flips))
+    label_bits = sector.order.bit_length() - 1
     columns, rows = (side.local_bits for side in shape.sides)
     half = (rows + columns) // 2
-    size = rows + columns - min(_MOST_SPECTATORS, max(half - 4, min(2, half)))
+    size = rows + columns - min(_MOST_SPECTATORS + label_bits, max(half - 4, min(2, half)))
     most_rows = min(rows - (rows > 2) - (rows > 10), size, _MOST_SIDE_QUBITS)
     most_columns = min(columns - (columns > 2) - (columns > 13), size, _MOST_SIDE_QUBITS)
     if all(
@@ -88,7 +94,7 @@ def tile_limits(shape: Shape, block_bytes: int, flips: Collection[int], free: in
     size = min(size, most_rows + most_columns)
     while not fits(even := min(most_rows, max(size // 2, size - most_columns)), size - even):
         size -= 1
-    shared = max(0, min(_MOST_SHARED, most_columns - 2, size // 2 - 1))
+    shared = max(0, min(_MOST_SHARED + label_bits, most_columns - 2, size // 2 - 1))
     return TileLimits(
         sector.row_axes,
         sector.column_axes,
@@ -97,16 +103,41 @@ def tile_limits(shape: Shape, block_bytes: int, flips: Collection[int], free: in
         min(most_columns, size),
         shared if sector.size >= _FEWEST_SHARING else 0,
         shuffles=sector.size >= _FEWEST_SHUFFLED,
+        has_labels=label_bits > 0,
     )
 
 
-def _fits(shape: Shape, usual: Sector, block_bytes: int, rows: int, columns: int) -> bool:
+def _fits(
+    shape: Shape, usual: Sector, block_bytes: int, flipped: int, rows: int, columns: int
+) -> bool:
     assert shape.sector
-    classes = block_classes(usual, rows, columns)
-    typical = sum(each.blocks * each.size**2 for each in classes) // usual.size
+    classes, usual_classes = (block_classes(each, rows, columns) for each in (shape.sector, usual))
+    amplitudes = sum(each.blocks * each.size for each in usual_classes)
+    typical = sum(each.blocks * each.size**2 for each in usual_classes) // amplitudes
     element_bytes = 8 * LANES * (1 if shape.real else 2)
+    share = element_bytes * _label_share(shape.sector, flipped, rows, columns)
+    return share * typical <= block_bytes and share * classes[0].size <= _LARGEST_BLOCK_BYTES
+
+
+def _label_share(sector: Sector, flipped: int, rows: int, columns: int) -> float:
+    """The share of a block that has one label, on average over the tiles of the flipped qubits.
+
+    A parity of the labels divides a block unless it has all or none of each side of the tile.
+    """
+
+    def undivided(parity: int, side: int, size: int) -> float:
+        qubits = units(side & flipped)
+        odd, size = (
+            sum(dot(sector.label_of(each), parity) for each in qubits),
+            min(size, len(qubits)),
+        )
+        return min(1.0, (comb(odd, size) + comb(len(qubits) - odd, size)) / comb(len(qubits), size))
+
     return (
-        element_bytes * typical <= block_bytes
-        and element_bytes * block_classes(shape.sector, rows, columns)[0].size
-        <= _LARGEST_BLOCK_BYTES
+        sum(
+            undivided(parity, sector.row_axes, rows)
+            * undivided(parity, sector.column_axes, columns)
+            for parity in range(sector.order)
+        )
+        / sector.order
     )

@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from functools import cache
-from itertools import groupby
+from itertools import groupby, takewhile
 from typing import NamedTuple
 
 import numpy as np
@@ -217,6 +217,7 @@ def _with_column_orders(
     """Each pass writes its columns back in the order in which later passes need them.
 
     So those that it shares with the next tile lie lowest, and those that go global lie highest.
+    With labels, reordering the columns above a spectator would move a block to other places.
     """
     next_use, orders = dict.fromkeys(members_of(limits.column_axes), len(passes)), []
     for number in reversed(range(len(passes))):
@@ -227,6 +228,14 @@ def _with_column_orders(
     for each, order in zip(passes, reversed(orders), strict=True):
         if not order:
             yield each
+            continue
+        if limits.has_labels:
+            lowest = tuple(takewhile(order.__contains__, lowest))
+            if len(lowest) < limits.shared:
+                lowest = order
+            order = tuple(axis for axis in order if axis in lowest)
+            yield replace(each, lowest=lowest, order_after=order) if limits.shuffles else each
+            lowest = order
             continue
         if len(lowest) < limits.shared or not set(lowest) <= set(order):
             lowest = order

@@ -92,6 +92,33 @@ def number_of(table: Ints, string: int) -> int:
 
 
 @inlined
+def number_after(table: Ints, ones: int, label: int, string: int) -> int:
+    """What a string's ones add to the number, if the bits below them have these ones and label.
+
+    It takes a step for each, and needs only the counts.
+    """
+    number, side, order_bits = 0, _word(table, BITS) + 1, _word(table, ORDER_BITS)
+    while string:
+        bit = trailing_zeros(string)
+        ones, label, string = ones + 1, label ^ label_of_bit(table, bit), string & (string - 1)
+        number += _word(table, COUNTS + ((bit * side + ones) << order_bits) + label)
+    return number
+
+
+@inlined
+def fill_counts(table: Ints, bits: int, order_bits: int) -> None:
+    """Make a table that has only counts, from the labels in it, for a kernel with many masks."""
+    table[BITS], table[ORDER_BITS], table[MASK] = bits, order_bits, (1 << bits) - 1
+    counts, order, line = table[COUNTS:], 1 << order_bits, (bits + 1) << order_bits
+    for kind in range(line):
+        counts[kind] = kind == 0
+    for bit in range(bits):
+        fewer, more, label = counts[bit * line :], counts[(bit + 1) * line :], table[LABELS + bit]
+        for kind in range(line):
+            more[kind] = fewer[kind] + (fewer[(kind ^ label) - order] if kind >= order else 0)
+
+
+@inlined
 def string_at(table: Ints, ones: int, label: int, number: int) -> int:
     """The reverse of `number_of`."""
     string, bit = 0, _word(table, BITS)

@@ -22,7 +22,7 @@ from qshard.placement.passes.row import (
     squeezed,
 )
 from qshard.placement.routes import Routes, Transmission
-from qshard.state.blocks import ADJACENT_COLUMNS, block_classes
+from qshard.state import blocks
 from qshard.state.layout import Pass, bits_of, conditions_at
 from qshard.state.ownership import Ownership
 
@@ -38,10 +38,8 @@ BINOMIALS = np.array(
 
 def largest_block(each: Pass, setting: PassSetting) -> int:
     """The amplitudes that differ only within the pass's tile."""
-    sector = setting.shape.sector
-    assert sector
-    tile = ((each.tile & side).bit_count() for side in (sector.row_axes, sector.column_axes))
-    return block_classes(sector, *tile)[0].size
+    assert setting.shape.sector
+    return blocks.largest_block(setting.shape.sector, each.tile)
 
 
 def _work(each: SectorGatePass, site: Site) -> WorkCounts:
@@ -103,7 +101,9 @@ def _direct_scratch(each: SectorDirectPass, setting: PassSetting) -> int:
 
 
 def _coupled_bits(each: SectorGatePass, site: Site) -> int:
-    return bits_of(each.tile, site.layout) | (site.holdings.stored.column_mask & ADJACENT_COLUMNS)
+    return bits_of(each.tile, site.layout) | (
+        site.holdings.stored.column_mask & blocks.ADJACENT_COLUMNS
+    )
 
 
 GATES = Row(

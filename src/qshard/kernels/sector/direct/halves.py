@@ -1,8 +1,9 @@
 """Packing and rotating a *half*: one member of each pair, as some rows and columns of a matrix.
 
-`rows` are offsets in the vectors, and `columns` offsets in a row. A packed half is stored row by
-row, psi's first. Its partner is packed in the same order. The processor cannot foresee such
-scattered reads, so each one prefetches its place in the next row.
+`rows` are offsets in the vectors, and `columns` offsets in a row. Rows of one label follow each
+other, and have the same range of `columns`. A packed half is stored row by row, psi's first. Its
+partner is packed in the same order. The processor cannot foresee such scattered reads, so each one
+prefetches its place in the next row.
 """
 
 from qshard.arrays import Floats, Ints
@@ -14,33 +15,37 @@ from qshard.numerics.jit import entry, inlined
 TICKET_DOUBLES = 1 << 14
 SCRATCH_DOUBLES = BATCH_TERMS + LANES
 COS, SIN, SLOPE_WEIGHT = range(3)
+OFFSET, FIRST_COLUMN, END_COLUMN, PACKED = range(4)
+"""The table of rows. PACKED, less that of the first row, is the row's place in the packed half."""
 
 
 @inlined
-def _next_rows(tickets: Ints, rows: Ints, columns: Ints) -> tuple[int, int]:
-    height = 1 + TICKET_DOUBLES // len(columns)
+def _next_rows(tickets: Ints, rows: Ints) -> tuple[int, int]:
+    height = 1 + TICKET_DOUBLES // (rows[0, END_COLUMN] - rows[0, FIRST_COLUMN])
     first = height * take(tickets)
     return first, min(first + height, len(rows))
 
 
 @inlined
 def _lines(vector: Floats, rows: Ints, row: int) -> tuple[Floats, Floats]:
-    return vector[rows[row] :], vector[rows[min(row + 1, len(rows) - 1)] :]
+    return vector[rows[row, OFFSET] :], vector[rows[min(row + 1, len(rows) - 1), OFFSET] :]
 
 
-@entry("void(i8[::1], i8, f8[::1], i8[::1], u4[::1], f8[::1])")
+@entry("void(i8[::1], i8, f8[::1], i8[:, ::1], u4[::1], f8[::1])")
 def pack_half(
     tickets: Ints, thread: int, vector: Floats, rows: Ints, columns: Ints, packed: Floats
 ) -> None:
-    first, stop = _next_rows(tickets, rows, columns)
+    first, stop = _next_rows(tickets, rows)
     while first < stop:
         for row in range(first, stop):
-            (line, later), target = _lines(vector, rows, row), packed[row * len(columns) :]
-            for column in range(len(columns)):
-                target[column] = line[columns[column]]
-                prefetch(later, columns[column])
+            line, later = _lines(vector, rows, row)
+            own = columns[rows[row, FIRST_COLUMN] : rows[row, END_COLUMN]]
+            target = packed[rows[row, PACKED] - rows[0, PACKED] :]
+            for column in range(len(own)):
+                target[column] = line[own[column]]
+                prefetch(later, own[column])
         finish(tickets)
-        first, stop = _next_rows(tickets, rows, columns)
+        first, stop = _next_rows(tickets, rows)
 
 
 @inlined
@@ -63,8 +68,8 @@ def _rotate_line(
 
 
 @entry(
-    "void(i8[::1], i8, f8[::1], f8[::1], i8[::1], f8[::1], u4[::1], f8[::1], f8[::1], f8[:, ::1],"
-    " f8[:, ::1], i8[:, ::1])"
+    "void(i8[::1], i8, f8[::1], f8[::1], i8[:, ::1], f8[::1], u4[::1], f8[::1], f8[::1],"
+    " f8[:, ::1], f8[:, ::1], i8[:, ::1])"
 )
 def rotate_half(
     tickets: Ints,
@@ -81,13 +86,14 @@ def rotate_half(
     sums: Ints,
 ) -> None:
     """With two rows of `partners` lam is rotated too, and `sums[thread]` gets each term."""
-    (first, stop), terms = _next_rows(tickets, rows, columns), scratches[thread]
+    (first, stop), terms = _next_rows(tickets, rows), scratches[thread]
     while first < stop:
         for row in range(first, stop):
             sin, weight = row_signs[row] * factors[SIN], row_signs[row] * factors[SLOPE_WEIGHT]
-            for start in range(0, len(columns), BATCH_TERMS):
-                own, signs = columns[start : start + BATCH_TERMS], column_signs[start:]
-                at = row * len(columns) + start
+            end, packed = rows[row, END_COLUMN], rows[row, PACKED] - rows[0, PACKED]
+            for start in range(rows[row, FIRST_COLUMN], end, BATCH_TERMS):
+                own, signs = columns[start : min(end, start + BATCH_TERMS)], column_signs[start:]
+                at = packed + start - rows[row, FIRST_COLUMN]
                 for number in range(len(partners)):
                     lines = _lines(lam if number else psi, rows, row)
                     _rotate_line(lines, own, signs, factors[COS], sin, partners[number, at:], terms)
@@ -97,4 +103,4 @@ def rotate_half(
                         terms[column] = weight * signs[column] * (terms[column] * theirs[column])
                     accumulate_batch(sums[thread], terms, len(own))
         finish(tickets)
-        first, stop = _next_rows(tickets, rows, columns)
+        first, stop = _next_rows(tickets, rows)

@@ -9,7 +9,6 @@ from typing import Any
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.bits import bit_count, trailing_zeros
 from qshard.kernels.sector.gates import tables as t
 from qshard.kernels.sector.gates.instructions import entry_at, store_lanes, transposed
 from qshard.kernels.vector import LANES, load, prefetch, splat, store
@@ -18,83 +17,8 @@ from qshard.numerics.jit import inlined, kernel
 _LINES_AHEAD = 24
 _unsigned = np.uint64
 """Such an index needs no test for wrapping round."""
-PlaceTables = tuple[Ints, Ints, Ints, Ints]
-"""The shards, the number of the matrix with given counts, the ranks, and the binomials."""
-
-
-@inlined
-def rank_of(ranks: Ints, half: int, string: int) -> int:
-    """Among the strings with as many ones. Row 0 is for the low half, the others for the high."""
-    low = string & ((1 << half) - 1)
-    high = ((1 + bit_count(low)) << half) + (string >> half)
-    rank: int = entry_at(ranks, low) + entry_at(ranks, high)
-    return rank
-
-
-@inlined
-def _next_string(string: int) -> int:
-    """The next larger number with as many ones."""
-    filled = string | (string - 1)
-    shift: int = trailing_zeros(string | (1 << 40)) + 1
-    return (filled + 1) | (((~filled & (filled + 1)) - 1) >> shift)
-
-
-@inlined
-def _run_bits(row: Ints) -> int:
-    """How many of the lowest column bits are in the tile."""
-    bits: int = trailing_zeros(~row[t.TILE_COLUMNS])
-    return bits
-
-
-@kernel
-def prepare_pass(sizes: Ints, row: Ints, ranks: Ints, binomials: Ints, words: Ints) -> None:
-    """Fill the tables that translate between the tile's patterns and the shard's strings."""
-    row_axes, column_axes = bit_count(row[t.TILE_ROWS]), bit_count(row[t.TILE_COLUMNS])
-    half, strings = sizes[t.HALF_BITS], words[sizes[t.ROW_STRINGS] :]
-    strings[0] = 0
-    for pattern in range(1, 1 << row_axes):
-        place = row[t.ROW_PLACES + trailing_zeros(pattern)]
-        strings[pattern] = strings[pattern & (pattern - 1)] | (1 << place)
-    uppers, upper_mask = (
-        words[sizes[t.UPPER_STRINGS] :],
-        row[t.TILE_COLUMNS] & (-1 << _run_bits(row)),
-    )
-    uppers[0] = 0
-    for upper in range(1, 1 << bit_count(upper_mask)):
-        uppers[upper] = (uppers[upper - 1] - upper_mask) & upper_mask
-    stored, firsts = words[sizes[t.RUNS] :], words[t.SUBMATRIX_STARTS :]
-    firsts[0] = stored[0] = 0
-    for ones in range(column_axes):
-        firsts[ones + 1] = firsts[ones] + binomials[column_axes, ones]
-    for places, table in (t.READ_PLACES, t.READ_SLOTS), (t.WRITE_PLACES, t.WRITE_SLOTS):
-        slots = words[sizes[table] :]
-        slots[0] = 0
-        for pattern in range(1, 1 << column_axes):
-            place = row[places + trailing_zeros(pattern)]
-            stored[pattern] = stored[pattern & (pattern - 1)] | (1 << place)
-            slot = firsts[bit_count(pattern)] + rank_of(ranks, half, stored[pattern])
-            slots[slot] = LANES * sizes[t.VECTORS] * rank_of(ranks, half, pattern)
-
-
-@inlined
-def _list_runs(sizes: Ints, row: Ints, ones: int, ranks: Ints, binomials: Ints, words: Ints) -> int:
-    """The runs of adjacent columns that make up a submatrix. Returns the words written."""
-    axes, run_bits = bit_count(row[t.TILE_COLUMNS]), _run_bits(row)
-    runs, length, slot = words[sizes[t.RUNS] :], 0, 0
-    for fewer in range(ones):
-        slot += binomials[axes, fewer]
-    for upper in range(1 << (axes - run_bits)):
-        low_ones = ones - bit_count(upper)
-        if 0 <= low_ones <= run_bits:
-            string = words[sizes[t.UPPER_STRINGS] + upper] | ((1 << low_ones) - 1)
-            for lane in range(LANES):
-                runs[length + lane] = rank_of(
-                    ranks, sizes[t.HALF_BITS], string | words[t.LANE_COLUMNS + lane]
-                )
-            runs[length + LANES], runs[length + LANES + 1] = slot, binomials[run_bits, low_ones]
-            slot += binomials[run_bits, low_ones]
-            length += t.RUN_WORDS
-    return length
+_Rows = tuple[Ints, int, int]
+"""Where a submatrix's rows start in the vectors, their number, and their distance in the block."""
 
 
 @inlined
@@ -141,142 +65,83 @@ def _copy_square(
 
 
 @inlined
-def _copy_row(
-    state: Floats, words: Ints, runs: Ints, slots: Ints, line: Floats, reading: bool
-) -> None:
-    """One row of a submatrix, at LANE_STARTS. LANE_LATER says how far on to prefetch."""
-    for run in range(0, len(runs), t.RUN_WORDS):
-        at = (
-            words[t.LANE_STARTS] + entry_at(runs, run),
-            words[t.LANE_STARTS + 1] + entry_at(runs, run + 1),
-            words[t.LANE_STARTS + 2] + entry_at(runs, run + 2),
-            words[t.LANE_STARTS + 3] + entry_at(runs, run + 3),
-            words[t.LANE_STARTS + 4] + entry_at(runs, run + 4),
-            words[t.LANE_STARTS + 5] + entry_at(runs, run + 5),
-            words[t.LANE_STARTS + 6] + entry_at(runs, run + 6),
-            words[t.LANE_STARTS + 7] + entry_at(runs, run + 7),
-        )
-        first, length = entry_at(runs, run + LANES), entry_at(runs, run + LANES + 1)
-        for column in range(0, length - LANES + 1, LANES):
-            for lane in range(LANES):
-                prefetch(state, at[lane] + words[t.LANE_LATER + lane] + column)
-            _copy_square(state, at, column, line, slots[first + column :], LANES, reading)
-        rest = length & (LANES - 1)
-        for lane in range(LANES):
-            prefetch(state, at[lane] + words[t.LANE_LATER + lane] + length - 1)
-        if rest:
-            column = length - rest
-            for lane in range(LANES):
-                prefetch(state, at[lane] + words[t.LANE_LATER + lane] + column)
-            _copy_square(state, at, column, line, slots[first + column :], rest, reading)
+def _of_lanes(starts: Ints, runs: Ints, run: int) -> Any:
+    return (
+        entry_at(starts, 0) + entry_at(runs, run),
+        entry_at(starts, 1) + entry_at(runs, run + 1),
+        entry_at(starts, 2) + entry_at(runs, run + 2),
+        entry_at(starts, 3) + entry_at(runs, run + 3),
+        entry_at(starts, 4) + entry_at(runs, run + 4),
+        entry_at(starts, 5) + entry_at(runs, run + 5),
+        entry_at(starts, 6) + entry_at(runs, run + 6),
+        entry_at(starts, 7) + entry_at(runs, run + 7),
+    )
 
 
 @inlined
-def _are_adjacent(words: Ints, runs: Ints) -> bool:
-    """Whether the lanes of a submatrix with one column are 8 adjacent columns of one matrix."""
-    adjacent = True
-    for lane in range(1, LANES):
-        adjacent &= words[t.LANE_ROWS + lane] == words[t.LANE_ROWS]
-        adjacent &= words[t.LANE_MATRICES + lane] == words[t.LANE_MATRICES]
-        adjacent &= runs[lane] == runs[0] + lane
-    return adjacent
+def _prefetch_lanes(state: Floats, at: Any, column: int) -> None:
+    for lane in range(LANES):
+        prefetch(state, at[lane] + column)
 
 
 @inlined
-def _copy_submatrix(
-    sizes: Ints,
-    words: Ints,
-    ranks: Ints,
-    runs: Ints,
-    row_ones: int,
-    height: int,
-    width: int,
-    state: Floats,
-    plane: int,
-    lines: Floats,
-    blocks: int,
-    reading: bool,
+def _copy_by_squares(
+    state: Floats, rows: _Rows, runs: Ints, slots: Ints, width: int, lines: Floats, reading: bool
 ) -> None:
-    half, strings = sizes[t.HALF_BITS], words[sizes[t.ROW_STRINGS] :]
-    slots = words[sizes[t.READ_SLOTS if reading else t.WRITE_SLOTS] :]
-    stride = LANES * sizes[t.VECTORS] * width
-    pattern = later = (1 << row_ones) - 1
-    if width == 1 and _are_adjacent(words, runs):
-        origin = words[t.LANE_MATRICES] + plane * words[t.LANE_PLANES] + runs[0]
-        spectators, length = words[t.LANE_ROWS], words[t.LANE_WIDTHS]
-        ahead = min(height - 1, 2 + _LINES_AHEAD // blocks)
-        for each in range(-ahead, height):
-            if each + ahead < height:
-                place = origin + length * rank_of(
-                    ranks, half, spectators | entry_at(strings, later)
-                )
-                for block in range(blocks):
-                    prefetch(state, place + LANES * block)
-                    prefetch(lines, (each + ahead) * stride + block * sizes[t.BLOCK_DOUBLES])
-                prefetch(state, place + LANES * blocks - 1)
-                later = _next_string(later)
-            if each < 0:
-                continue
-            place = origin + length * rank_of(ranks, half, spectators | entry_at(strings, pattern))
-            for block in range(blocks):
-                element = each * stride + block * sizes[t.BLOCK_DOUBLES]
-                if reading:
-                    store(lines, element, load(state, place + LANES * block))
-                else:
-                    store(state, place + LANES * block, load(lines, element) + splat(0.0))
-            pattern = _next_string(pattern)
-        return
-    ahead = min(height - 1, 1 + _LINES_AHEAD // (1 + width))
-    for _ in range(ahead):
-        later = _next_string(later)
+    """Each row prefetches a later one. The last ones prefetch further along themselves."""
+    starts, height, stride = rows
+    ahead = 1 + _LINES_AHEAD // (1 + width)
     for each in range(height):
-        for lane in range(LANES):
-            spectators, length = words[t.LANE_ROWS + lane], words[t.LANE_WIDTHS + lane]
-            rank = rank_of(ranks, half, spectators | entry_at(strings, pattern))
-            origin = words[t.LANE_MATRICES + lane] + plane * words[t.LANE_PLANES + lane]
-            words[t.LANE_STARTS + lane] = origin + length * rank
-            distance = 8 * LANES
-            if ahead and each + ahead < height:
-                distance = length * (
-                    rank_of(ranks, half, spectators | entry_at(strings, later)) - rank
-                )
-            words[t.LANE_LATER + lane] = distance
-        _copy_row(state, words, runs, slots, lines[each * stride :], reading)
-        pattern, later = _next_string(pattern), _next_string(later)
+        own, line = starts[LANES * each :], lines[each * stride :]
+        later, beyond = (own[LANES * ahead :], 0) if each + ahead < height else (own, 8 * LANES)
+        for run in range(0, len(runs), t.RUN_WORDS):
+            at, coming = _of_lanes(own, runs, run), _of_lanes(later, runs, run)
+            first, length = entry_at(runs, run + LANES), entry_at(runs, run + LANES + 1)
+            for column in range(0, length - LANES + 1, LANES):
+                _prefetch_lanes(state, coming, beyond + column)
+                _copy_square(state, at, column, line, slots[first + column :], LANES, reading)
+            rest = length & (LANES - 1)
+            _prefetch_lanes(state, coming, beyond + length - 1)
+            if rest:
+                column = length - rest
+                _prefetch_lanes(state, coming, beyond + column)
+                _copy_square(state, at, column, line, slots[first + column :], rest, reading)
+
+
+@inlined
+def _copy_by_lines(
+    state: Floats, rows: _Rows, blocks: int, block_doubles: int, lines: Floats, reading: bool
+) -> None:
+    """One column, whose lanes are adjacent in so many blocks."""
+    starts, height, stride = rows
+    ahead = min(height - 1, 2 + _LINES_AHEAD // blocks)
+    for each in range(-ahead, height):
+        if each + ahead < height:
+            place = entry_at(starts, each + ahead)
+            for block in range(blocks):
+                prefetch(state, place + LANES * block)
+                prefetch(lines, (each + ahead) * stride + block * block_doubles)
+            prefetch(state, place + LANES * blocks - 1)
+        for block in range(blocks if each >= 0 else 0):
+            place, element = entry_at(starts, each), each * stride + block * block_doubles
+            if reading:
+                store(lines, element, load(state, place + LANES * block))
+            else:
+                store(state, place + LANES * block, load(lines, element) + splat(0.0))
 
 
 @inlined
 def _copy_lane(
-    sizes: Ints,
-    words: Ints,
-    ranks: Ints,
-    runs: Ints,
-    row_ones: int,
-    height: int,
-    width: int,
-    state: Floats,
-    plane: int,
-    lines: Floats,
-    lane: int,
-    reading: bool,
+    state: Floats, rows: _Rows, runs: Ints, slots: Ints, lane: int, lines: Floats, reading: bool
 ) -> None:
-    """One lane of a submatrix, an amplitude at a time."""
-    strings, starts = words[sizes[t.ROW_STRINGS] :], words[t.ROW_STARTS :]
-    slots = words[sizes[t.READ_SLOTS if reading else t.WRITE_SLOTS] :]
-    origin = words[t.LANE_MATRICES + lane] + plane * words[t.LANE_PLANES + lane]
-    pattern, stride = (1 << row_ones) - 1, LANES * sizes[t.VECTORS] * width
-    for each in range(height):
-        string = words[t.LANE_ROWS + lane] | entry_at(strings, pattern)
-        starts[each] = origin + words[t.LANE_WIDTHS + lane] * rank_of(
-            ranks, sizes[t.HALF_BITS], string
-        )
-        pattern = _next_string(pattern)
+    """An amplitude at a time."""
+    starts, height, stride = rows
     for run in range(0, len(runs), t.RUN_WORDS):
         first, slot = entry_at(runs, run + lane), entry_at(runs, run + LANES)
         for column in range(entry_at(runs, run + LANES + 1)):
             element = entry_at(slots, slot + column) + lane
             for each in range(height):
-                place = _unsigned(entry_at(starts, each) + first + column)
+                place = _unsigned(entry_at(starts, LANES * each + lane) + first + column)
                 if reading:
                     lines[_unsigned(element)] = state[place]
                 else:
@@ -287,9 +152,7 @@ def _copy_lane(
 @inlined
 def _copy_block(
     sizes: Ints,
-    row: Ints,
     submatrices: Ints,
-    places: PlaceTables,
     words: Ints,
     psi: Floats,
     lam: Floats,
@@ -297,97 +160,39 @@ def _copy_block(
     lanes: int,
     reading: bool,
 ) -> None:
-    """Into the block or back. Each submatrix is placed at SUBMATRIX_STARTS while it is there.
-
-    More `lanes` than a vector has fill several blocks, and must be adjacent columns.
-    """
-    shards, matrix_numbers, ranks, binomials = places
-    start, planes, blocks = 0, sizes[t.PLANES], -(-lanes // LANES)
-    for number in range(0, len(submatrices), 2):
-        row_ones, column_ones = submatrices[number], submatrices[number + 1]
-        words[t.SUBMATRIX_STARTS + row_ones * t.MOST_ONES + column_ones] = start if reading else -1
-        height = binomials[bit_count(row[t.TILE_ROWS]), row_ones]
-        width = binomials[bit_count(row[t.TILE_COLUMNS]), column_ones]
-        for lane in range(LANES):
-            matrix = matrix_numbers[
-                words[t.LANE_ROW_ONES + lane] + row_ones,
-                words[t.LANE_COLUMN_ONES + lane] + column_ones,
-            ]
-            rows = binomials[sizes[t.ROW_BITS], bit_count(words[t.LANE_ROWS + lane]) + row_ones]
-            ones = bit_count(words[t.LANE_COLUMNS + lane]) + column_ones
-            words[t.LANE_MATRICES + lane] = shards[words[t.LANE_SHARDS + lane], t.OFFSETS + matrix]
-            words[t.LANE_WIDTHS + lane] = binomials[sizes[t.COLUMN_BITS], ones]
-            words[t.LANE_PLANES + lane] = rows * words[t.LANE_WIDTHS + lane]
-        runs = words[sizes[t.RUNS] :][
-            : _list_runs(sizes, row, column_ones, ranks, binomials, words)
-        ]
-        is_small = height <= t.MOST_ROW_STARTS and blocks == 1
-        squares = len(runs) // t.RUN_WORDS + width // LANES + 1
-        by_lane = is_small and lanes * width < sizes[t.SQUARE_COST] * squares
-        for plane in range(planes):
-            end = start + LANES * sizes[t.VECTORS] * height * width
-            for element in range(start, end if by_lane and reading and lanes < LANES else 0, LANES):
+    """Into the block or back, once it is located."""
+    slots = words[sizes[t.READ_SLOTS if reading else t.WRITE_SLOTS] :]
+    for number in range(0, len(submatrices), t.SUBMATRIX_WORDS):
+        own = submatrices[number:]
+        height = sizes[t.PLANES] * words[t.HEIGHTS + own[t.ROW_KIND]]
+        width, start, method = words[t.WIDTHS + own[t.COLUMN_KIND]], own[t.START], own[t.METHOD]
+        stride = LANES * sizes[t.VECTORS] * width
+        rows = words[sizes[t.ROW_STARTS] + own[t.FIRST_ROW] :], height, stride
+        runs = words[sizes[t.RUNS] :][own[t.FIRST_RUN] : own[t.END_RUN]]
+        if method == t.BY_LANE and reading and lanes < LANES:
+            for element in range(start, start + height * stride, LANES):
                 store(block, element, splat(0.0))
-            for vector in range(sizes[t.VECTORS]):
-                state, lines = lam if vector else psi, block[start + LANES * vector :]
-                for lane in range(lanes if by_lane else 0):
-                    _copy_lane(
-                        sizes,
-                        words,
-                        ranks,
-                        runs,
-                        row_ones,
-                        height,
-                        width,
-                        state,
-                        plane,
-                        lines,
-                        lane,
-                        reading,
-                    )
-                if not by_lane:
-                    _copy_submatrix(
-                        sizes,
-                        words,
-                        ranks,
-                        runs,
-                        row_ones,
-                        height,
-                        width,
-                        state,
-                        plane,
-                        lines,
-                        blocks,
-                        reading,
-                    )
-            start = end
+        for vector in range(sizes[t.VECTORS]):
+            state, lines = lam if vector else psi, block[start + LANES * vector :]
+            if method == t.BY_SQUARES:
+                _copy_by_squares(state, rows, runs, slots, width, lines, reading)
+            elif method == t.BY_LINES:
+                blocks, apart = -(-lanes // LANES), sizes[t.BLOCK_DOUBLES]
+                _copy_by_lines(state[runs[0] :], rows, blocks, apart, lines, reading)
+            else:
+                for lane in range(lanes):
+                    _copy_lane(state, rows, runs, slots, lane, lines, reading)
 
 
 @kernel
 def read_block(
-    sizes: Ints,
-    row: Ints,
-    submatrices: Ints,
-    places: PlaceTables,
-    words: Ints,
-    psi: Floats,
-    lam: Floats,
-    block: Floats,
-    lanes: int,
+    sizes: Ints, submatrices: Ints, words: Ints, psi: Floats, lam: Floats, block: Floats, lanes: int
 ) -> None:
-    _copy_block(sizes, row, submatrices, places, words, psi, lam, block, lanes, True)
+    _copy_block(sizes, submatrices, words, psi, lam, block, lanes, True)
 
 
 @kernel
 def write_block(
-    sizes: Ints,
-    row: Ints,
-    submatrices: Ints,
-    places: PlaceTables,
-    words: Ints,
-    psi: Floats,
-    lam: Floats,
-    block: Floats,
-    lanes: int,
+    sizes: Ints, submatrices: Ints, words: Ints, psi: Floats, lam: Floats, block: Floats, lanes: int
 ) -> None:
-    _copy_block(sizes, row, submatrices, places, words, psi, lam, block, lanes, False)
+    _copy_block(sizes, submatrices, words, psi, lam, block, lanes, False)

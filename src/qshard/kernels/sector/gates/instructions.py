@@ -60,3 +60,9 @@ def entry_at(builder: Any, data: Any, index: Any) -> Any:
     """An entry of an array, without the test for a negative index. A narrow one is unsigned."""
     value = builder.load(builder.gep(data, [index]))
     return value if value.type.width == 64 else builder.zext(value, ir.IntType(64))
+
+
+@instruction(types.void, ARRAY, types.intp, types.int64)
+def set_entry(builder: Any, data: Any, index: Any, value: Any) -> None:
+    """Of an array of words, without the test for a negative index."""
+    builder.store(value, builder.gep(data, [index]))

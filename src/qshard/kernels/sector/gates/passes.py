@@ -3,15 +3,12 @@
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import bit_count, next_within
 from qshard.kernels.sector.gates import tables as t
-from qshard.kernels.sector.gates.copies import (
-    PlaceTables,
-    prepare_pass,
-    rank_of,
-    read_block,
-    write_block,
-)
+from qshard.kernels.sector.gates.copies import read_block, write_block
 from qshard.kernels.sector.gates.lanes import LaneSource, find_lanes, select_block
+from qshard.kernels.sector.gates.patterns import prepare_pass, prepare_tile
+from qshard.kernels.sector.gates.places import PlaceTables, locate_block, set_start
 from qshard.kernels.sector.gates.rotations import PairTables, rotate_block
+from qshard.kernels.strings.numbers import number_after
 from qshard.kernels.team import fetch_add, finish, load_acquire, wait_until
 from qshard.kernels.vector import LANES, Vector, splat, store
 from qshard.numerics.exact import LIMBS, accumulate
@@ -28,7 +25,6 @@ def _rotate_all(
     factors: Floats,
     tables: PairTables,
     submatrices: Ints,
-    sides: tuple[Ints, Ints],
     lanes: int,
     words: Ints,
     scratch: Floats,
@@ -41,15 +37,15 @@ def _rotate_all(
         is_phased = rotation[t.AXIS] >= 0
         if sizes[t.VECTORS] == 1:
             if is_phased:
-                rotate_block(rotation, own, tables, submatrices, sides, words, block, 1, True)
+                rotate_block(rotation, own, tables, submatrices, sizes, words, block, 1, True)
             else:
-                rotate_block(rotation, own, tables, submatrices, sides, words, block, 1, False)
+                rotate_block(rotation, own, tables, submatrices, sizes, words, block, 1, False)
             continue
         if is_phased:
-            slopes = rotate_block(rotation, own, tables, submatrices, sides, words, block, 2, True)
+            slopes = rotate_block(rotation, own, tables, submatrices, sizes, words, block, 2, True)
             _add_lanes(sums[LIMBS * (2 * number + 1) :], slopes[1], lanes, scratch)
         else:
-            slopes = rotate_block(rotation, own, tables, submatrices, sides, words, block, 2, False)
+            slopes = rotate_block(rotation, own, tables, submatrices, sizes, words, block, 2, False)
         if rotation[t.ANGLE] >= 0:
             terms = slopes[0] * splat(own[t.SLOPE_WEIGHT])
             _add_lanes(sums[LIMBS * 2 * number :], terms, lanes, scratch)
@@ -64,7 +60,7 @@ def _add_lanes(total: Ints, terms: Vector, lanes: int, scratch: Floats) -> None:
 
 @inlined
 def _lane_place(
-    sizes: Ints, row: Ints, ranks: Ints, words: Ints, lane: int
+    sizes: Ints, row: Ints, words: Ints, lane: int
 ) -> tuple[tuple[int, int, int, int], int]:
     """Its shard, row, matrix and free columns, and its column. For a tile without column axes.
 
@@ -72,7 +68,7 @@ def _lane_place(
     """
     columns, ones = words[t.LANE_COLUMNS + lane], words[t.LANE_COLUMN_ONES + lane]
     group = words[t.LANE_SHARDS + lane], words[t.LANE_ROWS + lane], ones, columns & row[t.FREE]
-    return group, rank_of(ranks, sizes[t.HALF_BITS], columns)
+    return group, number_after(words[sizes[t.COLUMN_COUNTS] :], 0, 0, columns)
 
 
 @kernel
@@ -96,35 +92,37 @@ def _run_blocks(
 
     Without column axes a block has one cache line of each row, and several are copied together.
     """
-    _, _, ranks, binomials = places
     blocks = 1 if row[t.TILE_COLUMNS] else max(1, min(sizes[t.MOST_BLOCKS], (end - first) // LANES))
     find_lanes(sizes, row, source, first + LANES * (blocks - 1), words)
     if blocks > 1:
-        group, column = _lane_place(sizes, row, ranks, words, LANES - 1)
+        group, column = _lane_place(sizes, row, words, LANES - 1)
         find_lanes(sizes, row, source, first, words)
-        if _lane_place(sizes, row, ranks, words, 0) != (group, column + 1 - LANES * blocks):
+        if _lane_place(sizes, row, words, 0) != (group, column + 1 - LANES * blocks):
             blocks = 1
     room = scratch[sizes[t.BLOCKS] :]
-    sides = binomials[bit_count(row[t.TILE_ROWS])], binomials[bit_count(row[t.TILE_COLUMNS])]
     before, value, copied = 0, 0, min(LANES * blocks, end - first)
     for _ in range(1 << bit_count(row[t.SEQUENTIAL])):
-        submatrices = words[t.SUBMATRICES :][: select_block(row, counts, before, value, words)]
+        length = select_block(sizes, row, counts, source[1], before, value, words)
+        submatrices = words[sizes[t.SUBMATRICES] :][:length]
         before, value = value, next_within(value, row[t.SEQUENTIAL])
-        read_block(sizes, row, submatrices, places, words, psi, lam, room, copied)
+        locate_block(sizes, row, submatrices, places, words, copied)
+        read_block(sizes, submatrices, words, psi, lam, room, copied)
         for each in range(blocks - 1 if len(submatrices) else -1, -1, -1):
             if blocks > 1:
                 find_lanes(sizes, row, source, first + LANES * each, words)
             lanes, block = min(LANES, end - first), room[each * sizes[t.BLOCK_DOUBLES] :]
             _rotate_all(
-                sizes, rotations, factors, tables, submatrices, sides, lanes, words, scratch, block
+                sizes, rotations, factors, tables, submatrices, lanes, words, scratch, block
             )
-        write_block(sizes, row, submatrices, places, words, psi, lam, room, copied)
+        write_block(sizes, submatrices, words, psi, lam, room, copied)
+        for number in range(0, len(submatrices), t.SUBMATRIX_WORDS):
+            set_start(sizes, submatrices[number:], -1, words)
     return blocks
 
 
 @entry(
     "void(i8[::1], i8, i8[::1], i8, i8[::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
-    " i8[:, ::1], i4[::1], i8[:, ::1], u2[::1], i8[:, ::1], i4[::1], i8[:, ::1], i8[:, ::1],"
+    " i8[:, ::1], i4[::1], i8[:, ::1], u2[::1], i8[:, ::1], i8[::1], i8[:, ::1],"
     " f8[:, ::1], f8[::1], f8[::1], i8, i8, f8[:, ::1], i8[:, ::1], i8[:, ::1])"
 )
 def run_gate_passes(
@@ -142,8 +140,7 @@ def run_gate_passes(
     buckets: Ints,
     pairs: Ints,
     matrix_numbers: Ints,
-    ranks: Ints,
-    binomials: Ints,
+    row_table: Ints,
     shards: Ints,
     factors: Floats,
     psi: Floats,
@@ -157,21 +154,21 @@ def run_gate_passes(
     """`taken` counts each pass's jobs as they are claimed, and starts at zero."""
     scratch, words, jobs_before = all_scratch[thread], all_words[thread], 0
     sums = words[sizes[t.SUMS] :]
-    places, tables = (
-        (shards, matrix_numbers, ranks, binomials),
-        (conditions, groups, buckets, pairs),
-    )
+    places, tables = (shards, matrix_numbers, row_table), (conditions, groups, buckets, pairs)
+    order = 1 << sizes[t.LABEL_BITS]
     for number in range(len(passes)):
         row = passes[number]
         if (row[t.FIXED_VALUE] ^ slice_value) & row[t.FIXED] & slice_fixed:
             continue
         fixed, value = row[t.FIXED] | slice_fixed, row[t.FIXED_VALUE] | slice_value
         own_classes, blocks = classes[row[t.FIRST_CLASS] : row[t.END_CLASS]], 0
+        prepare_pass(sizes, row, fixed, words)
         for each in range(len(own_classes)):
             spectators = counts[own_classes[each, t.FIRST_COUNT] : own_classes[each, t.END_COUNT]]
-            lanes = find_lanes(sizes, row, (spectators, shards, binomials, fixed, value), -1, words)
-            words[t.CLASS_LANES + each] = lanes
-            blocks += -(-lanes // LANES)
+            for label in range(order):
+                lanes = find_lanes(sizes, row, (spectators, label, shards, fixed, value), -1, words)
+                words[t.CLASS_LANES + each * order + label] = lanes
+                blocks += -(-lanes // LANES)
         blocks_a_job = max(1, min(_MOST_BLOCKS_A_JOB, blocks // (_JOBS_A_THREAD * threads)))
         jobs = -(-blocks // blocks_a_job)
         jobs_before += jobs
@@ -181,9 +178,7 @@ def run_gate_passes(
         limbs = 2 * LIMBS * (own.stop - own.start) * (sizes[t.VECTORS] - 1)
         for limb in range(limbs):
             sums[limb] = 0
-        prepare_pass(sizes, row, ranks, binomials, words)
-        for place in range(t.MOST_ONES * t.MOST_ONES):
-            words[t.SUBMATRIX_STARTS + place] = -1
+        prepare_tile(sizes, row, words)
         # A waiting thread is the likeliest to lose its core, so it holds no job meanwhile.
         wait_until(tickets, jobs_before - jobs)
         current = first_block = 0
@@ -195,9 +190,10 @@ def run_gate_passes(
                 if first >= lanes:
                     current, first_block = current + 1, first_block - (-lanes // LANES)
                     continue
-                ranges, end = own_classes[current], min(lanes, LANES * (last - first_block))
+                ranges = own_classes[current >> sizes[t.LABEL_BITS]]
+                end = min(lanes, LANES * (last - first_block))
                 spectators = counts[ranges[t.FIRST_COUNT] : ranges[t.END_COUNT]]
-                source = spectators, shards, binomials, fixed, value
+                source = spectators, current & (order - 1), shards, fixed, value
                 inside = counts[ranges[t.FIRST_SUBMATRIX] : ranges[t.END_SUBMATRIX]]
                 block += _run_blocks(
                     sizes,

@@ -159,27 +159,28 @@ def rotate_block(
     factors: Floats,
     tables: PairTables,
     submatrices: Ints,
-    sides: tuple[Ints, Ints],
+    sizes: Ints,
     words: Ints,
     block: Floats,
     vectors: int,
     is_phased: bool,
 ) -> _Slopes:
-    """`sides` are the heights and the widths of submatrices, by their ones."""
     conditions, groups, buckets, pairs = tables
+    places, label_bits = words[sizes[t.SUBMATRIX_STARTS] :], sizes[t.LABEL_BITS]
+    heights, widths = words[t.HEIGHTS :], words[t.WIDTHS :]
     negative = odd_lanes(words, t.LANE_AXES, rotation[t.Z])
     total = by_axis = splat(0.0)
     cosines, sines = splat(factors[t.COS]), negate_lanes(negative, splat(factors[t.SIN]))
     axis = splat(factors[t.AXIS_REAL]), splat(factors[t.AXIS_IMAGINARY])
-    for number in range(0, len(submatrices), 2):
-        row_ones, column_ones = entry_at(submatrices, number), entry_at(submatrices, number + 1)
-        rows, columns = rotation[t.ROW_GROUPS] + row_ones, rotation[t.COLUMN_GROUPS] + column_ones
-        start = entry_at(words, t.SUBMATRIX_STARTS + row_ones * t.MOST_ONES + column_ones)
+    for number in range(0, len(submatrices), t.SUBMATRIX_WORDS):
+        row_kind, start = entry_at(submatrices, number), entry_at(submatrices, number + t.START)
+        column_kind = entry_at(submatrices, number + t.COLUMN_KIND)
+        rows, columns = rotation[t.ROW_GROUPS] + row_kind, rotation[t.COLUMN_GROUPS] + column_kind
         for row_bucket in range(entry_at(groups, rows), entry_at(groups, rows + 1)):
             for column_bucket in range(entry_at(groups, columns), entry_at(groups, columns + 1)):
                 down, across = buckets[row_bucket], buckets[column_bucket]
-                other = down[t.OTHER_ONES] * t.MOST_ONES + across[t.OTHER_ONES]
-                starts, active = (start, entry_at(words, t.SUBMATRIX_STARTS + other)), _ALL_LANES
+                other = down[t.OTHER_KIND] * t.MOST_ONES + (across[t.OTHER_KIND] >> label_bits)
+                starts, active = (start, entry_at(places, other)), _ALL_LANES
                 parities = down[t.PARITIES] ^ across[t.PARITIES]
                 for each in range(rotation[t.FIRST_CONDITION], rotation[t.END_CONDITION]):
                     odd = odd_lanes(words, t.LANE_AXES, conditions[each, 0])
@@ -193,8 +194,8 @@ def rotate_block(
                     starts,
                     down,
                     across,
-                    (entry_at(sides[0], row_ones), entry_at(sides[0], down[t.OTHER_ONES])),
-                    (entry_at(sides[1], column_ones), entry_at(sides[1], across[t.OTHER_ONES])),
+                    (entry_at(heights, row_kind), entry_at(heights, down[t.OTHER_KIND])),
+                    (entry_at(widths, column_kind), entry_at(widths, across[t.OTHER_KIND])),
                     select(active, cosines, splat(1.0)),
                     select(active, sines, splat(0.0)),
                     axis,

@@ -3,18 +3,25 @@
 A *pattern* is a value of a tile's row axes, or of its column axes, with the lowest axis at bit 0.
 The imaginary axis counts as the highest row axis, and adds nothing to a number of ones. A *string*
 is a value of a shard's local row bits or column bits. The other qubits are *spectators*.
+
+A pattern's *kind* is its number of ones times the group's order, plus its label. A *submatrix* of a
+block has all row patterns of one kind and all column patterns of one kind.
 """
 
 from qshard.kernels.vector import LANES
 
 # sizes: one row for the whole sweep
-ROW_BITS, COLUMN_BITS, GLOBAL_COLUMN_BITS, PLANES, VECTORS, HALF_BITS = range(6)
-BLOCK_DOUBLES, MOST_BLOCKS = 6, 7
+ROW_BITS, COLUMN_BITS, GLOBAL_COLUMN_BITS, PLANES, VECTORS, LABEL_BITS, IRREP = range(7)
+BLOCK_DOUBLES, MOST_BLOCKS = 7, 8
 """The room for a block, and for how many blocks a thread has room."""
-SQUARE_COST = 8
+SQUARE_COST = 9
 """So many amplitudes can be copied one by one in the time of one transposition."""
-ROW_STRINGS, UPPER_STRINGS, READ_SLOTS, WRITE_SLOTS, RUNS, SUMS, BLOCKS = range(9, 16)
-"""Where the parts of a thread's scratch start."""
+COLUMN_COUNTS, ROW_SPECTATORS, COLUMN_SPECTATORS, FREE_SPECTATORS = range(10, 14)
+"""Where parts of a thread's scratch start. These four are tables that count strings."""
+SUBMATRIX_STARTS = 14
+"""Where each submatrix starts in the block, or -1, by its row kind and then its column ones."""
+ROW_STRINGS, UPPER_STRINGS, READ_SLOTS, WRITE_SLOTS = range(15, 19)
+SUBMATRICES, ROW_STARTS, RUNS, SUMS, BLOCKS = range(19, 24)
 
 # passes
 FIRST_ROTATION, END_ROTATION, FIRST_CLASS, END_CLASS = range(4)
@@ -27,25 +34,33 @@ SEQUENTIAL = 8
 because those blocks share cache lines. The classes count their ones with the tile's."""
 FREE = 9
 """Spectators whose ones the classes do not count, as bits of the physical index."""
-ROW_PLACES, READ_PLACES, WRITE_PLACES = 10, 26, 42
-"""For each bit of a pattern, its bit in a row string or among the tile's column bits."""
-AXES = 58
+ROW_PLACES = 10
+"""For each bit of a row pattern, its bit in a row string."""
+READ_ORDER, WRITE_ORDER = 26, 42
+"""For each of the tile's column bits, its bit in a pattern, before the pass and after it."""
+ROW_LABELS, COLUMN_LABELS = 58, 74
+"""Of each bit of a pattern."""
+LABEL_MASKS = 90
+"""For each bit of a label, the bits of the physical index whose labels have it."""
+AXES = 98
 """For each bit of the physical index, its axis."""
 PASS_COLUMNS = AXES + 52
 
 # classes: the spectator values whose blocks have the same submatrices
 FIRST_COUNT, END_COUNT, FIRST_SUBMATRIX, END_SUBMATRIX = range(4)
 """Ranges of `counts`, whose rows are numbers of ones among the row axes and among the column axes:
-first of the spectators, and then of the patterns in each submatrix."""
+first of the spectators, and then of the tile. A row stands for one class for each label."""
 
 # shards
-PREFIX, OFFSETS = 0, 1
-"""OFFSETS has each matrix's place in the rank's vectors, in the order of the sector's counts."""
+PREFIX, MATRICES = 0, 1
+"""MATRICES has three words for each matrix, in the order of the sector's counts."""
+OFFSET, STRIDE, PLANE_DOUBLES = range(3)
+MATRIX_WORDS = 3
 
 # rotations
 Z, MIRROR, ANGLE, AXIS, FIRST_CONDITION, END_CONDITION, ROW_GROUPS, COLUMN_GROUPS = range(8)
 """The conditions are those that neither side's pairs meet by themselves. In `groups`, entries
-n and n + 1 after ROW_GROUPS are the range of buckets whose first patterns have n ones. If AXIS is
+n and n + 1 after ROW_GROUPS are the range of buckets whose first patterns have kind n. If AXIS is
 an angle's number, the pairs are those of the real parts, and stand for complex numbers."""
 ROTATION_COLUMNS = 8
 
@@ -54,23 +69,25 @@ COS, SIN, SLOPE_WEIGHT, AXIS_REAL, AXIS_IMAGINARY = range(5)
 """The sine of a rotation with an axis is SIN times the complex number in the last two."""
 
 # buckets: pairs of patterns that a rotation treats alike. `pairs` has their positions.
-FIRST_PAIR, FIRST_NEGATIVE, END_PAIR, OTHER_ONES, PARITIES = range(5)
+FIRST_PAIR, FIRST_NEGATIVE, END_PAIR, OTHER_KIND, PARITIES = range(5)
 """Bit k of PARITIES is what the patterns add to the parity of the rotation's condition k."""
 BUCKET_COLUMNS = 5
 
 # The start of a thread's scratch. Most entries have a word for each lane.
 LANE_ROWS, LANE_COLUMNS, LANE_SHARDS, LANE_ROW_ONES, LANE_COLUMN_ONES = range(0, 5 * LANES, LANES)
 """The spectators' local bits, their shard, and their ones, global qubits included."""
-LANE_AXES, LANE_MATRICES, LANE_WIDTHS, LANE_PLANES = range(5 * LANES, 9 * LANES, LANES)
-LANE_STARTS, LANE_LATER, SPILL = range(9 * LANES, 12 * LANES, LANES)
-SUBMATRIX_STARTS = 12 * LANES
-"""Where each submatrix starts in the block, or -1, by its row ones and then its column ones."""
-MOST_ONES = 17
-SUBMATRICES = SUBMATRIX_STARTS + MOST_ONES * MOST_ONES
-"""The row ones and column ones of each submatrix of the block."""
-ROW_STARTS, MOST_ROW_STARTS = SUBMATRICES + 2 * MOST_ONES * MOST_ONES, 256
-"""Of one lane's rows, while it is copied by itself."""
-CLASS_LANES = ROW_STARTS + MOST_ROW_STARTS
-"""How many lanes each class has in this rank's shards."""
+LANE_AXES, LANE_MATRICES, LANE_WIDTHS, LANE_PLANES, SPILL = range(5 * LANES, 10 * LANES, LANES)
+MOST_ONES, MOST_ORDER = 17, 16
+HEIGHTS, WIDTHS, FIRST_ROWS, FIRST_SLOTS, NEXT_SLOTS, CLASS_LANES = (
+    10 * LANES + part * MOST_ONES * MOST_ORDER for part in range(6)
+)
+"""All but the last are by kind. That one says how many lanes each class has in this rank."""
+
+# submatrices, in a thread's scratch
+ROW_KIND, COLUMN_KIND, START, FIRST_ROW, FIRST_RUN, END_RUN, METHOD = range(7)
+"""FIRST_ROW is a place in ROW_STARTS, which says where each lane has each row in the vectors."""
+SUBMATRIX_WORDS = 7
+BY_SQUARES, BY_LANE, BY_LINES = range(3)
+"""How it is copied: by transpositions, an amplitude at a time, or as adjacent lanes."""
 RUN_WORDS = LANES + 2
 """A run of adjacent columns: its start in each lane's row, its first slot, and its length."""

@@ -4,6 +4,7 @@ It pairs the amplitudes that have one pattern in some axes with those that have 
 one matrix, either kind is a *half*: some rows times some columns. Two paired halves have one shape,
 and list their partners in the same order. Their owners pack them, swap them, and each rotates its
 own. A pair of halves on one rank takes the same steps without the swap, and so gets the same bits.
+With labels, each row of a half has those of its columns that the row holds.
 """
 
 from collections import Counter
@@ -18,6 +19,8 @@ from qshard.arithmetic.sector_gates import SectorDirectPass
 from qshard.arrays import Floats, Ints
 from qshard.faults import fault_context
 from qshard.kernels.sector.direct.halves import (
+    END_COLUMN,
+    FIRST_COLUMN,
     SCRATCH_DOUBLES,
     TICKET_DOUBLES,
     pack_half,
@@ -28,8 +31,9 @@ from qshard.numerics.exact import LIMBS, carry, zero_sums
 from qshard.numerics.gf2 import dot
 from qshard.placement.passes.sector_gates import direct_rounds
 from qshard.state.layout import bits_of
+from qshard.state.sector_format import Labelling
 from qshard.state.slices import WHOLE, Slice
-from qshard.state.strings import strings
+from qshard.state.strings import label_of, labels_of, strings
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.gates.factors import RotationFactors
 from qshard.sweeps.sector.binding import Binding
@@ -45,13 +49,14 @@ class _Half(NamedTuple):
     partner: _Name
     peer: int
     rows: Ints
+    """The kernels' table."""
     row_signs: Floats
     columns: NDArray[np.uint32]
     column_signs: Floats
 
     @property
     def doubles(self) -> int:
-        return len(self.rows) * len(self.columns)
+        return int((self.rows[:, END_COLUMN] - self.rows[:, FIRST_COLUMN]).sum())
 
     @property
     def threads(self) -> int:
@@ -129,7 +134,11 @@ class DirectSweep:
         shard_bits, column_bits = stored.shard_bits, stored.column_bits
         all_columns = stored.column_mask | ((1 << stored.global_column_bits) - 1) << shard_bits
         sides = ~(all_columns | stored.imaginary_mask), all_columns
-        local, chosen = stored.row_mask | stored.column_mask, cache(_strings_with)
+        local, labelling = (
+            stored.row_mask | stored.column_mask,
+            stored.labelling(self._binding.layout),
+        )
+        rows_with, columns_with = cache(_rows_with), cache(_columns_with)
         for matrix in ownership.matrices_of(rank):
             for plane, pattern in np.ndindex(stored.planes, 2):
                 pattern = part.value | self._ones ^ (self._x & self._fixed) * pattern
@@ -146,27 +155,54 @@ class DirectSweep:
                 )
                 masks = self._fixed | part.fixed, pattern, self._z
                 row_masks = ((each & stored.row_mask) >> column_bits for each in masks)
-                rows, row_signs = chosen(stored.row_bits, matrix.row_ones, *row_masks)
+                rows, row_signs, labels = rows_with(labelling, matrix.row_ones, *row_masks)
                 column_masks = (each & stored.column_mask for each in masks)
-                columns, column_signs = chosen(column_bits, matrix.column_ones, *column_masks)
-                if theirs in stored.counts and len(rows) and len(columns):
+                columns, column_signs, ends = columns_with(
+                    labelling, matrix.column_ones, *column_masks
+                )
+                wanted = labelling.local_label(matrix.prefix)
+                wanted ^= label_of(pattern & local, labelling.columns + labelling.rows)
+                ranges = ends[labels ^ wanted], ends[(labels ^ wanted) + 1]
+                widths = ranges[1] - ranges[0]
+                if theirs in stored.counts and widths.any():
                     shard = int(stored.shard_of_prefix[(index ^ self._x) >> shard_bits])
-                    offsets = matrix.width * (plane * matrix.height + rows.astype(np.int64))
+                    offsets = matrix.width * (plane * matrix.height + rows)
+                    table = np.column_stack(
+                        [matrix.offset + offsets, *ranges, widths.cumsum() - widths]
+                    )
                     yield _Half(
                         (index, counts[0], counts[1]),
                         (index ^ self._x, theirs[0], theirs[1]),
                         ownership.owner_of(shard),
-                        matrix.offset + offsets,
-                        -row_signs if dot(self._z, outer) else row_signs,
+                        table[widths > 0],
+                        (-row_signs if dot(self._z, outer) else row_signs)[widths > 0],
                         columns,
                         column_signs,
                     )
 
 
-def _strings_with(
-    bits: int, ones: int, fixed: int, pattern: int, z: int
-) -> tuple[NDArray[np.uint32], Floats]:
-    """The places of the strings that have this pattern, and their signs."""
-    every = strings(bits, ones)
+def _rows_with(
+    labelling: Labelling, ones: int, fixed: int, pattern: int, z: int
+) -> tuple[Ints, Floats, Ints]:
+    """The places of the rows that have this pattern, their signs, and their other bits' labels."""
+    every = strings(len(labelling.rows), ones)
     places = np.flatnonzero(every & fixed == pattern)
-    return places.astype(np.uint32), 1.0 - 2.0 * parities(every[places] & z)
+    labels = labels_of(every[places] & ~fixed, labelling.rows)
+    order = np.argsort(labels, kind="stable")
+    return places[order], _signs(every[places[order]], z), labels[order]
+
+
+def _columns_with(
+    labelling: Labelling, ones: int, fixed: int, pattern: int, z: int
+) -> tuple[NDArray[np.uint32], Floats, Ints]:
+    """Likewise for columns, with the bounds of those whose other bits have each label."""
+    by_label, own = labelling.column_strings(ones), label_of(pattern, labelling.columns)
+    lists = [by_label[label ^ own] for label in range(labelling.order)]
+    places = [np.flatnonzero(every & fixed == pattern) for every in lists]
+    chosen = np.concatenate([every[each] for every, each in zip(lists, places, strict=True)])
+    ends = np.cumsum([0, *map(len, places)])
+    return np.concatenate(places).astype(np.uint32), _signs(chosen, z), ends
+
+
+def _signs(chosen: Ints, z: int) -> Floats:
+    return 1.0 - 2.0 * parities(chosen & z)

@@ -3,10 +3,10 @@
 A pattern is a value of the tile's row qubits, or of its column qubits. A single excitation between
 the two lowest of three row qubits pairs 001 with 010, and 101 with 110. It pairs each column
 pattern with itself. The kernel rotates every combination of a row pair and a column pair.
+Pairs are grouped by their patterns' numbers of ones and labels.
 """
 
 from functools import lru_cache
-from math import comb
 from typing import NamedTuple
 
 import numpy as np
@@ -17,15 +17,19 @@ from qshard.arithmetic.operations import Condition
 from qshard.arithmetic.sector_gates import PhasedRotation
 from qshard.arrays import Ints
 from qshard.kernels.sector.gates import tables as t
+from qshard.kernels.strings.tables import Labels
 from qshard.numerics.bit_tables import bit_counts, parities
 from qshard.numerics.gf2 import Basis, dot, eliminate, units
+from qshard.state.sector import Sector
+from qshard.state.strings import labels_of
 from qshard.sweeps.tables import GrowingTable
 
 
 class _Action(NamedTuple):
     """What a rotation does to one side of a tile, in masks of that side's patterns."""
 
-    qubits: int
+    labels: Labels
+    order: int
     planes: int
     flip: int
     z: int
@@ -38,12 +42,9 @@ class _Action(NamedTuple):
 class TileSide:
     """A tile's row axes with the imaginary axis, or its column axes."""
 
-    def __init__(self, qubits: int, imaginary: int = 0) -> None:
-        self.mask, self.qubits, self.planes = (
-            qubits | imaginary,
-            qubits.bit_count(),
-            1 + bool(imaginary),
-        )
+    def __init__(self, sector: Sector, qubits: int, imaginary: int = 0) -> None:
+        self.mask, self.planes = qubits | imaginary, 1 + bool(imaginary)
+        self.labels, self.order = tuple(map(sector.label_of, units(qubits))), sector.order
         self.imaginary = imaginary
         self._bits = {axis: 1 << bit for bit, axis in enumerate(units(self.mask))}
 
@@ -89,7 +90,8 @@ class RotationTables:
         groups = [
             self._groups_of(
                 _Action(
-                    side.qubits,
+                    side.labels,
+                    side.order,
                     side.planes,
                     side.pattern(x),
                     side.pattern(rotation.z),
@@ -117,10 +119,10 @@ class RotationTables:
 @lru_cache(2048)
 def _pairs_of(action: _Action) -> tuple[Ints, Ints, NDArray[np.uint16]]:
     """Its groups, buckets and pairs, numbered from zero."""
-    firsts, ones, positions = _patterns(action.qubits, action.planes)
+    firsts, kinds, positions = _patterns(action.labels, action.order, action.planes)
     for mask, value in action.tests:
         firsts = firsts[np.bitwise_count(firsts & mask) & 1 == value]
-    keys = (ones[firsts] << 8) | ones[firsts ^ action.flip]
+    keys = (kinds[firsts] << 16) | kinds[firsts ^ action.flip]
     for mask in reversed(action.shared):
         keys = (keys << 1) | parities(firsts & mask)
     keys = (keys << 1) | parities(firsts & action.z)
@@ -129,15 +131,16 @@ def _pairs_of(action: _Action) -> tuple[Ints, Ints, NDArray[np.uint16]]:
     pairs = positions[np.stack([firsts, firsts ^ action.flip], axis=1)].astype(np.uint16)
     distinct = keys[np.diff(keys >> 1, prepend=-1) > 0] >> 1
     bounds = np.searchsorted(keys, 2 * distinct[:, None] + np.arange(3))
-    counts, shared = np.divmod(distinct, 1 << len(action.shared))
-    groups = np.searchsorted(counts >> 8, np.arange(action.qubits + 2))
-    return groups, np.column_stack([bounds, counts & 0xFF, shared]), pairs
+    both, shared = np.divmod(distinct, 1 << len(action.shared))
+    groups = np.searchsorted(both >> 16, np.arange((len(action.labels) + 1) * action.order + 1))
+    return groups, np.column_stack([bounds, both & 0xFFFF, shared]), pairs
 
 
 @lru_cache(64)
-def _patterns(qubits: int, planes: int) -> tuple[Ints, Ints, Ints]:
-    """All patterns, their numbers of ones, and their positions among those with as many."""
-    patterns = np.arange(planes << qubits)
-    ones = bit_counts(patterns & ((1 << qubits) - 1))
-    firsts = np.cumsum([0, *(planes * comb(qubits, each) for each in range(qubits))])
-    return patterns, ones, np.argsort(np.argsort(ones, kind="stable")) - firsts[ones]
+def _patterns(labels: Labels, order: int, planes: int) -> tuple[Ints, Ints, Ints]:
+    """All patterns, their kinds, and their positions among those of their kind."""
+    patterns = np.arange(planes << len(labels))
+    qubits = patterns & ((1 << len(labels)) - 1)
+    kinds = bit_counts(qubits) * order + labels_of(qubits, labels)
+    places = np.argsort(kinds, kind="stable")
+    return patterns, kinds, np.argsort(places) - np.searchsorted(kinds[places], kinds)

@@ -6,33 +6,32 @@ other qubits (the spectators) leaves a block, which is copied to the cache, rota
 
 For example, take 2+2 electrons in 4+4 orbitals, and a tile of 2+2 qubits. Spectators with 1+1 ones
 leave 1+1 for the tile, so those 4 blocks are 2 by 2 matrices. Blocks of one shape form a class, and
-eight of them go through the same rotations at once, one in each SIMD lane. The other terms are
-defined in `kernels/sector/gates/tables.py`.
+eight of them go through the same rotations at once, one in each SIMD lane. With labels, the
+spectators also leave the tile one label, which is part of the class. The other terms are defined in
+`kernels/sector/gates/tables.py`.
 """
 
 from collections.abc import Iterator, Sequence
-from functools import cache, lru_cache
+from functools import lru_cache
 from itertools import accumulate
 from math import comb
 
 import numpy as np
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from qshard.arithmetic.gate_passes import RealRotation
 from qshard.arithmetic.sector_gates import SectorGatePass
 from qshard.arrays import Ints
 from qshard.kernels.sector.gates import tables as t
 from qshard.kernels.sector.gates.passes import run_gate_passes
+from qshard.kernels.strings.tables import COUNTS, string_table
 from qshard.kernels.vector import LANES
-from qshard.numerics.bit_tables import bit_counts
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.gf2 import units
-from qshard.state.blocks import ADJACENT_COLUMNS, block_classes
+from qshard.state.blocks import ADJACENT_COLUMNS, block_classes, largest_block
 from qshard.state.layout import Layout, bits_of, members_of
 from qshard.state.ownership import Ownership
 from qshard.state.slices import WHOLE, Slice
-from qshard.state.strings import BINOMIALS
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.gates.factors import PhasedFactors
 from qshard.sweeps.sector.gates.pairs import RotationTables, TileSide
@@ -40,7 +39,7 @@ from qshard.sweeps.tables import GrowingTable
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
 _LANE_SPECTATORS = 9
-"""With fewer local spectators, many lanes stay empty."""
+"""With fewer local spectators, many lanes stay empty. Each bit of a label needs one more."""
 _MOST_BLOCKS, _SPARE_DOUBLES = 4, 3 << 15
 """For blocks that are copied together. They may need so much more room than the largest block."""
 _TRANSPOSE_COST, _CACHED_DOUBLES = 24, 1 << 19
@@ -57,7 +56,7 @@ class SectorGateSweep:
     def __init__(self, passes: Sequence[SectorGatePass], binding: Binding) -> None:
         assert binding.shape.sector
         self._binding, self._sector, self.length = binding, binding.shape.sector, len(passes)
-        self._rotations = RotationTables()
+        self._rotations, self._label_bits = RotationTables(), self._sector.order.bit_length() - 1
         self._classes, self._counts = GrowingTable(np.int64, 4), GrowingTable(np.int64, 2)
         self._classes_of: dict[tuple[int, int, int], tuple[int, int]] = {}
         layouts = accumulate(
@@ -72,8 +71,7 @@ class SectorGateSweep:
             self._counts.whole(),
             *self._rotations.tables(),
             matrix_numbers,
-            _string_positions(int(self._sizes[t.HALF_BITS])),
-            BINOMIALS,
+            string_table((0,) * binding.format.row_bits, 1),
         )
         step = -1 if binding.is_adjoint else 1
         rotations = [rotation for each in passes for rotation in each.rotations[::step]]
@@ -107,8 +105,10 @@ class SectorGateSweep:
         rows, columns = each.tile & self._sector.row_axes, each.tile & self._sector.column_axes
         row, column_bits = np.zeros(t.PASS_COLUMNS, np.int64), self._binding.format.column_bits
         row[t.FIRST_ROTATION] = len(self._rotations.rows)
-        sides = TileSide(rows, self._binding.shape.imaginary_mask), TileSide(columns)
+        imaginary = self._binding.shape.imaginary_mask
+        sides = TileSide(self._sector, rows, imaginary), TileSide(self._sector, columns)
         for rotation in list(_where_reached(each))[:: -1 if self._binding.is_adjoint else 1]:
+            assert not self._sector.label_of(rotation.x), "a rotation leaves the irrep"
             self._rotations.add(rotation, *sides)
         row[t.END_ROTATION] = len(self._rotations.rows)
         row[t.TILE_ROWS] = bits_of(rows, layout) >> column_bits
@@ -120,13 +120,33 @@ class SectorGateSweep:
         row[t.SEQUENTIAL] = sum(sequential)
         counted = rows.bit_count(), columns.bit_count() + len(sequential)
         row[t.FIRST_CLASS : t.END_CLASS + 1] = self._add_classes(each.free, *counted)
-        places = [layout.index(axis) - column_bits for axis in members_of(rows)]
-        row[t.ROW_PLACES :][: len(places)] = places
-        for first, order in (t.READ_PLACES, layout), (t.WRITE_PLACES, each.layout_after(layout)):
-            places = np.argsort([axis for axis in order if (columns >> axis) & 1]).tolist()
-            row[first:][: len(places)] = places
+        self._describe_tile(each, layout, row)
         row[t.AXES :][: len(layout)] = layout
         return row
+
+    def _describe_tile(self, each: SectorGatePass, layout: Layout, row: Ints) -> None:
+        """Where the bits of its patterns lie, and their labels."""
+        sector, after = self._sector, each.layout_after(layout)
+        rows, columns = (
+            members_of(each.tile & side) for side in (sector.row_axes, sector.column_axes)
+        )
+        before, later = ([sector.label_of(1 << axis) for axis in own] for own in (layout, after))
+        run_bits = next(
+            (bit for bit, axis in enumerate(layout) if axis not in columns), len(layout)
+        )
+        assert before[run_bits:] == later[run_bits:], "a block would be written to other places"
+        for first, values in {
+            t.ROW_PLACES: [layout.index(axis) - self._binding.format.column_bits for axis in rows],
+            t.READ_ORDER: [columns.index(axis) for axis in layout if axis in columns],
+            t.WRITE_ORDER: [columns.index(axis) for axis in after if axis in columns],
+            t.ROW_LABELS: [before[layout.index(axis)] for axis in rows],
+            t.COLUMN_LABELS: [before[layout.index(axis)] for axis in columns],
+            t.LABEL_MASKS: [
+                sum((label >> place & 1) << bit for bit, label in enumerate(before))
+                for place in range(self._label_bits)
+            ],
+        }.items():
+            row[first:][: len(values)] = values
 
     def _sequential(self, each: SectorGatePass, layout: Layout) -> list[int]:
         """Low column spectators whose values a thread takes in turn, not side by side in the lanes.
@@ -138,7 +158,9 @@ class SectorGateSweep:
         busy |= bits_of(each.free, layout)
         if not each.tile & self._sector.column_axes:
             return []
-        return units(stored.column_mask & ~busy & ADJACENT_COLUMNS)[: max(0, spare)]
+        return units(stored.column_mask & ~busy & ADJACENT_COLUMNS)[
+            : max(0, spare - self._label_bits)
+        ]
 
     def _add_classes(self, free: int, rows: int, columns: int) -> tuple[int, int]:
         if (free, rows, columns) not in self._classes_of:
@@ -155,27 +177,44 @@ class SectorGateSweep:
     def _plan_scratch(self, passes: Sequence[SectorGatePass]) -> tuple[Ints, int]:
         """The kernel's `sizes`, and the length of a thread's scratch."""
         stored, vectors = self._binding.format, 1 + self._binding.is_adjoint
+        sector, order, masks = self._sector, self._sector.order, {each.tile for each in passes}
         sides = np.bitwise_count(self._passes[:, [t.TILE_ROWS, t.TILE_COLUMNS]])
         tiles, (rows, columns) = np.unique(sides, axis=0).tolist(), sides.max(axis=0).tolist()
         element = LANES * vectors * stored.planes
-        doubles = [element * block_classes(self._sector, *each)[0].size for each in tiles]
-        of_rows = [own for own, (_, across) in zip(doubles, tiles, strict=True) if not across]
-        block = max(of_rows or doubles) | (LANES * vectors)
-        blocks = min(_MOST_BLOCKS, (max(doubles) + _SPARE_DOUBLES) // block) if of_rows else 1
+        doubles = {tile: element * largest_block(sector, tile) for tile in masks}
+        of_rows = [own for tile, own in doubles.items() if not tile & sector.column_axes]
+        largest = max(doubles.values())
+        block = max(of_rows, default=largest) | (LANES * vectors)
+        blocks = min(_MOST_BLOCKS, (largest + _SPARE_DOUBLES) // block) if of_rows else 1
+        shapes = [
+            [(1, comb(down, i), comb(across, j)) for i, j in each.submatrices]
+            for down, across in tiles
+            for each in block_classes(sector, down, across)
+        ]
+        submatrices, heights, widths = np.max([np.sum(each, axis=0) for each in shapes], axis=0)
+        column_bits, row_bits = stored.column_bits, stored.row_bits
+        free_bits = max(each.free.bit_count() for each in passes)
         lengths = (
-            t.CLASS_LANES + max(end - first for first, end in self._classes_of.values()),
+            t.CLASS_LANES + order * max(end - first for first, end in self._classes_of.values()),
+            *(
+                COUNTS + order * (n + 1) ** 2
+                for n in (column_bits, row_bits, column_bits, free_bits)
+            ),
+            (rows + 1) * order * t.MOST_ONES,
             1 << rows,
             *[1 << columns] * 3,
-            t.RUN_WORDS * comb(columns, columns // 2),
+            t.SUBMATRIX_WORDS * order * int(submatrices),
+            LANES * stored.planes * int(heights),
+            t.RUN_WORDS * int(widths),
             2 * LIMBS * max(len(each.rotations) for each in passes),
-            max(*doubles, blocks * block),
+            max(largest, blocks * block, 3 << max(rows, columns)),
         )
         *starts, end = accumulate(length + -length % LANES for length in lengths)
         square = _TRANSPOSE_COST if self._binding.ownership.most_doubles < _CACHED_DOUBLES else 0
-        half_bits = (max(stored.row_bits, stored.column_bits) + 1) // 2
-        bits = stored.row_bits, stored.column_bits, stored.global_column_bits
+        bits = row_bits, column_bits, stored.global_column_bits
+        group = self._label_bits, sector.irrep
         return np.array(
-            [*bits, stored.planes, vectors, half_bits, block, blocks, square, *starts]
+            [*bits, stored.planes, vectors, *group, block, blocks, square, *starts]
         ), end
 
 
@@ -192,31 +231,15 @@ def _where_reached(each: SectorGatePass) -> Iterator[RealRotation]:
 
 @lru_cache(64)
 def _shards(ownership: Ownership, rank: int) -> Ints:
-    """The kernel's table of this rank's shards: their global bits and their matrices' offsets."""
+    """The kernel's table of this rank's shards: their global bits and where their matrices lie."""
     stored = ownership.sector
     assert stored
     rows = {stored.prefix(shard): row for row, shard in enumerate(ownership.shards_of(rank))}
-    table = np.zeros((len(rows), t.OFFSETS + len(stored.counts)), np.int64)
+    table = np.zeros((len(rows), t.MATRICES + t.MATRIX_WORDS * len(stored.counts)), np.int64)
     table[:, t.PREFIX] = list(rows)
     for each in ownership.matrices_of(rank):
         global_rows = (each.prefix >> stored.global_column_bits).bit_count()
         ones = each.row_ones + global_rows, each.column_ones + each.prefix.bit_count() - global_rows
-        table[rows[each.prefix], t.OFFSETS + stored.counts.index(ones)] = each.offset
+        own = table[rows[each.prefix], t.MATRICES + t.MATRIX_WORDS * stored.counts.index(ones) :]
+        own[: t.MATRIX_WORDS] = each.offset, each.width, each.height * each.width
     return table
-
-
-@cache
-def _string_positions(half_bits: int) -> NDArray[np.int32]:
-    """Tables for a string's position among those with as many ones.
-
-    This is the combinatorial number system, in two halves. Row 0 gives what the low half adds,
-    and row 1 + n what the high half adds if the low half has n ones.
-    """
-    halves = np.arange(1 << half_bits)
-    shifts = np.array([0] + [half_bits] * (half_bits + 1))[:, None]
-    below = np.array([0, *range(half_bits + 1)])[:, None]
-    table = np.zeros((half_bits + 2, len(halves)), np.int64)
-    for bit in range(half_bits):
-        ones = below + bit_counts(halves & ((2 << bit) - 1))
-        table += ((halves >> bit) & 1) * BINOMIALS[shifts + bit, ones]
-    return table.astype(np.int32).ravel()
