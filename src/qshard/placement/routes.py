@@ -113,7 +113,9 @@ class Routes:
                 - bit_counts(self._prefixes & side)[:, None]
                 - np.arange(width + 1)[:, None, None]
             )
-            strings.append(BINOMIALS[bits - width][left] * (left >= 0))
+            is_whole_row = side == columns and not width and stored.widths
+            table = np.array(stored.widths) if is_whole_row else BINOMIALS[bits - width]
+            strings.append(table.take(left, mode="clip") * (left >= 0) * (left <= bits))
         blocks = stored.planes * np.einsum("asc,bsc->sab", *strings)
         return kinds, blocks.reshape(len(kinds), -1)
 
