@@ -18,7 +18,7 @@ from qshard.rank.state import LocalState
 from qshard.state.layout import Shape, mask_of, members_of
 from qshard.state.sector import Sector
 from tests.support.meshes import run_on_mesh
-from tests.support.sectors import logical_indices
+from tests.support.sectors import in_sector, put
 
 
 def heisenberg(bonds):
@@ -40,6 +40,16 @@ def random_shape(rng):
     ][rng.integers(4)]
     sector = Sector(row_axes, (1 << qubits) - 1 - row_axes, tuple(sorted(counts)))
     return split(Shape(qubits, bool(rng.integers(2)), 0, sector), *rng.integers(3, size=2).tolist())
+
+
+def with_labels(rng, shape):
+    """With random labels of order 2, 4 or 8, and the irrep of one of its basis states."""
+    plain, order = shape.sector, int(rng.choice([2, 4, 8]))
+    labels = rng.integers(order, size=shape.qubits)
+    labels[rng.integers(shape.qubits)] = order - 1
+    sector = replace(plain, labels=tuple(labels.tolist()))
+    irrep = sector.label_of(int(rng.choice(np.flatnonzero(in_sector(plain)))))
+    return split(replace(shape, sector=replace(sector, irrep=irrep)), shape.global_row_bits, 0)
 
 
 def global_mask_of(shape):
@@ -82,7 +92,7 @@ def placed(rng, plan):
         )
         for side in plan.shape.sides
     )
-    shape = split(plan.shape, rows, columns)
+    shape = split(plan.shape, rows, 0 if plan.shape.sector.labels else columns)
     ownership = deal(shape, min(int(rng.integers(1, 6)), most_shards(shape)))
     layout = tuple(rng.permutation(shape.axes).tolist())
     return _place(replace(plan, start_layout=layout), ownership, 0)
@@ -95,10 +105,10 @@ def run_on_state(function, plan, placement, psi, lam=None, threads=2):
     def serve(mesh):
         state = LocalState(program, mesh, threads)
         state.begin(np.zeros(0), with_lam=plan.vectors == 2)
-        indices = logical_indices(placement.ownership, mesh.rank, state.layout)
         for vector, values in (state.work.psi, psi), (state.work.lam, lam):
             if values is not None:
-                vector[: len(indices)] = np.concatenate([values.real, values.imag])[indices]
+                doubles = np.concatenate([values.real, values.imag])
+                put(doubles, vector, placement.ownership, mesh.rank, state.layout)
         return function(state)
 
     return run_on_mesh(serve, [placement.ownership.ranks], threads=threads)

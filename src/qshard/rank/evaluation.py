@@ -10,7 +10,7 @@ from qshard.errors import CorruptionError
 from qshard.faults import fault_context
 from qshard.numerics.exact import accumulate_all, carry, to_float, to_floats, zero_sums
 from qshard.rank.health import Discrepancy, expect
-from qshard.rank.outside_sector import square_outside
+from qshard.rank.outside_sector import exact_square, square_outside
 from qshard.rank.state import LocalState
 from qshard.state.ownership import even_bounds
 
@@ -60,8 +60,11 @@ def evaluate_gradient(
     plan, work = state.program.plan, state.work
     assert work.lam is not None
     state.run("basis", "hamiltonian")
-    outside = to_float(total(state, square_outside(state))) if variance else 0.0
+    outside = square_outside(state) if variance else None
     state.run("hamiltonian")
+    whole = (
+        0.0 if outside is None else to_float(total(state, outside + exact_square(state, work.lam)))
+    )
     lam_before = state.moments(work.lam)
     state.run("backward")
 
@@ -86,7 +89,7 @@ def evaluate_gradient(
     mean = expectation / norm
     return CheckedEvaluation(
         energy=plan.phases["hamiltonian"].constant + mean,
-        variance=max(0.0, (square + outside) / norm - mean * mean) if variance else None,
+        variance=max(0.0, whole / norm - mean * mean) if variance else None,
         gradient=None if params is None else _own_gradient(state, params) * (2 / norm),
         discrepancies=discrepancies,
     )

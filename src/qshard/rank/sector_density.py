@@ -63,6 +63,7 @@ def measure_densities(state: LocalState, phase: str, lam_bound: float = 0.0) -> 
 def _string_scales(state: LocalState, vector: Floats, bound: float) -> list[StringScales]:
     """For the columns and the rows, from sums of integers."""
     shape = state.program.plan.shape
+    assert shape.sector
     binding = Binding(state.layout, shape, state.ownership, is_adjoint=False)
     known = [
         _all_strings(side.axes, {pair[1 - on_rows] for pair in binding.format.counts})
@@ -70,13 +71,14 @@ def _string_scales(state: LocalState, vector: Floats, bound: float) -> list[Stri
     ]
     squares = [np.zeros(len(each), np.int64) for each in known]
     for matrix in state.ownership.matrices_of(state.mesh.rank):
+        columns, rows = sides_of(matrix, binding)
         by_row = np.zeros(matrix.height, np.int64)
-        by_column = np.zeros((state.team.size, matrix.width), np.int64)
+        by_column = np.zeros((state.team.size, shape.sector.order, matrix.width), np.int64)
         size = matrix.height * matrix.width
         for plane in range(binding.format.planes):
             values = vector[matrix.offset + plane * size :][:size]
-            state.scan(add_squares, values, 1 / bound, by_row, by_column)
-        found = zip(sides_of(matrix, binding), (by_column.sum(axis=0), by_row), strict=True)
+            state.scan(add_squares, values, 1 / bound, rows.other_labels, by_row, by_column)
+        found = (columns, by_column.sum(axis=0)[columns.labels, columns.offsets]), (rows, by_row)
         for number, (side, added) in enumerate(found):
             squares[number][known[number].searchsorted(side.occupied)] += added
     scales = []

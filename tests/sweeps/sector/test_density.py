@@ -13,7 +13,14 @@ from qshard.placement.dealing import split
 from qshard.rank.sector_density import measure_densities
 from qshard.state.layout import Shape, mask_of
 from qshard.state.sector import Sector
-from tests.support.sector_operators import global_mask_of, placed, plan_of, run_on_state
+from qshard.state.strings import labels_of
+from tests.support.sector_operators import (
+    global_mask_of,
+    placed,
+    plan_of,
+    run_on_state,
+    with_labels,
+)
 from tests.support.sectors import random_sector_state, spin_qubits
 
 
@@ -57,8 +64,9 @@ def measured(rng, shape, ket, bra=None, bound=0.0):
     )[-1]
 
 
+@pytest.mark.parametrize("labelled", [False, True])
 @pytest.mark.parametrize("seed", range(24))
-def test_any_sector_gives_the_same_bits_on_every_split(seed):
+def test_any_sector_gives_the_same_bits_on_every_split(seed, labelled):
     rng = np.random.default_rng(seed)
     orbitals = int(rng.choice([3, 5, 6, 7, 7]))
     spins = spin_qubits(orbitals, rng.choice(["interleaved", "blocked"]))
@@ -67,6 +75,7 @@ def test_any_sector_gives_the_same_bits_on_every_split(seed):
     total = [pair for pair in pairs if sum(pair) == orbitals]
     counts = [[(orbitals // 2, (orbitals + 1) // 2)], chosen[:1], total, chosen[:5]][seed % 4]
     shape = split(shape_of(spins, counts, bool(rng.integers(2))), *rng.integers(4, size=2).tolist())
+    shape = with_labels(rng, shape) if labelled else shape
     ket, bra = random_sector_state(rng, shape), None
     if seed % 3 == 0:
         bra = 30 * random_sector_state(rng, shape)
@@ -90,17 +99,22 @@ def test_products_that_would_tie_have_the_same_bits_on_every_split():
     assert len({measured(rng, split(shape, 2, 2), ket).two.tobytes() for _ in range(5)}) == 1
 
 
+@pytest.mark.parametrize("order", [1, 2, 8])
 @pytest.mark.parametrize(("orbitals", "electrons"), [(12, (1, 6)), (12, (6, 2)), (10, (5, 4))])
-def test_many_lines_and_members_against_pyscf(orbitals, electrons):
+def test_many_lines_and_members_against_pyscf(orbitals, electrons, order):
     fci = pytest.importorskip("pyscf.fci")
     rng = np.random.default_rng(orbitals)
     shape = shape_of(spin_qubits(orbitals, "blocked"), [electrons], True)
     up, down = (fci.cistring.make_strings(range(orbitals), count) for count in electrons)
     matrix = rng.normal(size=(len(up), len(down))) * np.exp(-8 * rng.random((len(up), len(down))))
+    if order > 1:
+        labels = tuple(rng.permutation(np.arange(orbitals) % order).tolist())
+        shape = replace(shape, sector=replace(shape.sector, labels=2 * labels, irrep=1))
+        matrix *= labels_of(up[:, None] ^ down, labels) == 1
     matrix /= np.linalg.norm(matrix)
     ket = np.zeros(1 << shape.qubits)
     ket[up[:, None] | (down << orbitals)] = matrix
     expected = fci.direct_spin1.make_rdm12(matrix, orbitals, electrons)
-    for each in shape, replace(shape, global_bits=3, global_row_bits=2):
+    for each in shape, split(shape, 2, int(order == 1)):
         for ours, theirs in zip(measured(rng, each, ket).summed(), expected, strict=True):
             np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-12)

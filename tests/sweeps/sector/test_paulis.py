@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.arithmetic.plan import Plan
 from qshard.arithmetic.terms import terms_of
+from qshard.compiler.sector import squares
 from qshard.compiler.sector.leaving import leaving_terms
 from qshard.model import reference
 from qshard.model.pauli import PauliSum
@@ -20,7 +21,7 @@ from qshard.rank import outside_sector
 from qshard.state.layout import Shape, mask_of
 from qshard.state.sector import Sector
 from qshard.state.slices import Slice
-from qshard.sweeps.sector import pauli_rounds
+from qshard.sweeps.sector import pauli_rounds, paulis
 from tests.support.integrals import expected_lam, sector_shape
 from tests.support.random_problems import random_pauli_sum
 from tests.support.sector_operators import (
@@ -29,6 +30,7 @@ from tests.support.sector_operators import (
     placed,
     random_shape,
     run_on_state,
+    with_labels,
 )
 from tests.support.sectors import in_sector, random_sector_state, run_phase, spin_qubits
 
@@ -52,11 +54,12 @@ def check(found, operator, psi, shape):
     assert abs(to_float(found["lam_sum"]) - (image.real + image.imag).sum()) < 1e-10
 
 
+@pytest.mark.parametrize("labelled", [False, True])
 @pytest.mark.parametrize("seed", range(24))
-def test_any_terms_on_any_sector_have_the_same_bits_on_every_split(seed, monkeypatch):
+def test_any_terms_on_any_sector_have_the_same_bits_on_every_split(seed, labelled, monkeypatch):
     rng = np.random.default_rng(seed)
     monkeypatch.setattr(pauli_rounds, "PAULI_ROUND_DOUBLES", int(rng.choice([1, 200, 1 << 20])))
-    shape = random_shape(rng)
+    shape = with_labels(rng, random_shape(rng)) if labelled else random_shape(rng)
     operator, psi = random_operator(rng, shape), random_sector_state(rng, shape)
     plan = codec.decode(codec.encode(pauli_plan(operator, shape)), Plan)
     first = run_phase(plan, "hamiltonian", psi, 1)
@@ -77,6 +80,8 @@ def test_matrices_of_many_tickets(real):
     for each in (
         shape,
         replace(shape, sector=Sector((1 << 18) - 1 - rows, rows, ((6, 3), (7, 2)))),
+        replace(shape, sector=replace(shape.sector, labels=(0, 1, 1) * 6, irrep=1)),
+        replace(shape, sector=Sector((1 << 18) - 1 - rows, rows, ((6, 3),), (1, 0) * 9)),
     ):
         operator, psi = random_operator(rng, each), random_sector_state(rng, each)
         found = run_phase(pauli_plan(operator, each), "hamiltonian", psi, 1, threads=3)
@@ -111,26 +116,36 @@ def test_all_pairs_take_few_layouts_and_leave_room_for_twice_the_ranks():
     assert most_ranks(plan) >= 16
 
 
-@pytest.mark.parametrize("by_products", [False, True])
-@pytest.mark.parametrize("seed", range(10))
-def test_the_square_outside_the_sector(seed, by_products, monkeypatch):
+@pytest.mark.parametrize("widest", [0, 3, 99, None])
+@pytest.mark.parametrize("seed", range(12))
+def test_the_square_outside_the_sector(seed, widest, monkeypatch):
+    def split_terms(terms, *_):
+        is_narrow = np.bitwise_count(terms.x) <= widest
+        return terms[is_narrow], terms[~is_narrow]
+
     rng = np.random.default_rng(seed)
     monkeypatch.setattr(pauli_rounds, "PAULI_ROUND_DOUBLES", int(rng.choice([1, 200, 1 << 20])))
-    monkeypatch.setattr(outside_sector, "_prefers_products", lambda *_: by_products)
-    monkeypatch.setattr(outside_sector, "_PRODUCTS_AT_ONCE", 20_000)
-    shape = random_shape(rng)
+    monkeypatch.setattr(paulis, "_LEAST_IMAGE_DOUBLES", int(rng.choice([1, 1 << 20])))
+    monkeypatch.setattr(squares, "_PRODUCTS_AT_ONCE", 20_000)
+    if widest is not None:
+        monkeypatch.setattr(outside_sector, "narrow_and_wide", split_terms)
+    shape = with_labels(rng, random_shape(rng)) if seed % 2 else random_shape(rng)
     operator = random_operator(rng, shape) + heisenberg(combinations(range(shape.qubits), 2))
     psi, plan = random_sector_state(rng, shape), pauli_plan(operator, shape)
-    shares = run_on_state(outside_sector.square_outside, plan, placed(rng, plan), psi)
+    first, second = (
+        to_float(sum(run_on_state(outside_sector.square_outside, plan, placed(rng, plan), psi)))
+        for _ in range(2)
+    )
     image = reference.apply_terms(operator, psi)[~in_sector(shape.sector)]
-    assert abs(to_float(sum(shares)) - np.vdot(image, image).real) < 1e-10
+    assert abs(first - np.vdot(image, image).real) < 1e-10 and first == second
 
 
 def test_terms_that_cancel_outside_the_sector_do_not_leave_it():
     total = Sector(0x0F, 0xF0, tuple((k, 4 - k) for k in range(5)))
     spins = replace(total, counts=((2, 2),))
     chain = heisenberg((site, site + 1) for site in range(7))
-    lone = PauliSum.from_terms([(1e-9, "X1 X3")])
+    lone = PauliSum.from_terms([(1e-6, "X1 X3")])
+    tiny, halves = 1e-3 * lone, replace(total, labels=(0, 0, 0, 0, 0, 0, 1, 1))
 
     def leaving_flips(operator, sector):
         return set(leaving_terms(terms_of(operator, Shape(8, True, 0)), sector).x.tolist())
@@ -138,6 +153,11 @@ def test_terms_that_cancel_outside_the_sector_do_not_leave_it():
     assert leaving_flips(chain, total) == set()
     assert leaving_flips(chain, spins) == {0b11000}
     assert leaving_flips(chain + lone, total) == {0b1010}
+    assert leaving_flips(chain, halves) == {0b1100000}
+    # A tiny term counts only where its image can overlap that of a large one.
+    assert leaving_flips(chain + tiny, total) == set()
+    assert leaving_flips(chain + tiny, halves) == {0b1100000}
+    assert leaving_flips(chain + tiny, spins) == {0b11000, 0b1010}
 
 
 def test_a_closed_tour_of_a_lattice_takes_two_remaps_and_ends_where_it_began():

@@ -17,7 +17,7 @@ from qshard.placement.costs import PLANNED
 from qshard.placement.rates import NANOSECONDS
 from qshard.state.layout import Shape, members_of
 from qshard.state.sector import Counts, Sector
-from qshard.state.strings import connects
+from qshard.state.strings import connects, labels_of
 
 _WIDTHS = 64
 _FLIPS_FOR_A_REMAP = math.ceil(2 + 2 * NANOSECONDS["sector remaps"] / PLANNED.sent_nanoseconds)
@@ -60,18 +60,29 @@ def plan_paulis(
 
 def can_stay(flips: Ints, sector: Sector) -> NDArray[np.bool_]:
     """Whether each flip takes some state of the sector to a state of the sector."""
-    return np.asarray(reaches(flips, sector, sector.counts).any(axis=1))
+    keeps_irrep = labels_of(flips, sector.labels) == 0
+    return np.asarray(reaches(flips, sector, sector.counts).any(axis=1) & keeps_irrep)
 
 
 def reaches(flips: Ints, sector: Sector, counts: Counts) -> NDArray[np.bool_]:
-    """For each flip and each of the pairs, whether it takes some state of the sector there."""
+    """For each flip and each of the pairs, whether it takes some of the sector's counts there."""
     distinct, kind = np.unique(flip_widths(flips, sector), return_inverse=True)
-    row_flips, column_flips = np.divmod(distinct[:, None, None], _WIDTHS)
+    return _widths_reach(distinct, sector, counts)[kind]
+
+
+def staying_widths(sector: Sector) -> NDArray[np.bool_]:
+    """By `flip_widths`, whether a flip can keep the sector's counts."""
+    widths = np.arange((sector.row_axes.bit_count() + 1) * _WIDTHS)
+    return np.asarray(_widths_reach(widths, sector, sector.counts).any(axis=1))
+
+
+def _widths_reach(widths: Ints, sector: Sector, counts: Counts) -> NDArray[np.bool_]:
+    row_flips, column_flips = np.divmod(widths[:, None, None], _WIDTHS)
     k, m = np.array(sector.counts).T
     new_k, new_m = np.array(counts, np.int64).reshape(-1, 2).T[..., None]
     table = connects(sector.row_axes.bit_count(), k, new_k, row_flips)
     table &= connects(sector.column_axes.bit_count(), m, new_m, column_flips)
-    return np.asarray(table.any(axis=2))[kind]
+    return np.asarray(table.any(axis=2))
 
 
 def flip_widths(flips: Ints, sector: Sector) -> Ints:

@@ -4,11 +4,14 @@ A *factor* is a set of terms with one flip, whose signs depend on the row only t
 parities. Those choose one row of a small table of weights, which has an entry for each column. A
 *batch* is a run of factors whose products are added up before they go to lam.
 
-A ticket is a rectangle of one target matrix. For each batch it first makes the weights and lists
-the source columns, and then uses both for all of its rows. So no table grows with the state.
+A ticket is a rectangle of one target matrix: rows of one label, which all hold the same columns.
+For each batch it first makes the weights and lists the source columns, and then uses both for all
+of its rows. So no table grows with the state. Every flip must have the label that leads from the
+irrep of the sources to that of the targets.
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 
@@ -21,7 +24,7 @@ from qshard.kernels.sector.pauli_lanes import (
     signed_by_parity,
     store_lanes,
 )
-from qshard.kernels.sector.string_numbers import list_strings, number_of
+from qshard.kernels.strings.numbers import count_of, list_strings, number_of
 from qshard.kernels.team import fetch_add, finish, take
 from qshard.kernels.vector import LANES, Vector, fma, lane_sum, load, select, splat, store
 from qshard.numerics.exact import LIMBS, accumulate
@@ -42,9 +45,11 @@ FLIP, FIRST_TERM, END_TERM, PARITIES, WEIGHTS, SIGN, MASKS = range(7)
 # Columns of `terms`.
 COLUMN_Z, COORDINATES = range(2)
 # Columns of `sources` and `targets`. OFFSET is where row 0 is or would be, and PLANE the distance
-# to the imaginary parts. A target has its global bits in place of a key.
+# to the imaginary parts. A target has its global bits in place of a key. Its FIRST_ROW and END_ROW
+# count only the rows with its label.
 KEY, OFFSET, WIDTH, PLANE = range(4)
-ROW_ONES, COLUMN_ONES, FIRST_ROW, END_ROW, TICKET_ROWS, TICKET_COLUMNS, END_TICKET = range(4, 11)
+ROW_ONES, COLUMN_ONES, ROW_LABEL, COLUMN_LABEL = range(4, 8)
+FIRST_ROW, END_ROW, TICKET_ROWS, TICKET_COLUMNS, END_TICKET = range(8, 13)
 # Entries of `bits`. All but the first two are masks of a physical index.
 COLUMN_BITS, PLANES, COLUMN_MASK, ROW_MASK, GLOBAL_COLUMN_MASK, KEY_MASK, FIXED, VALUE = range(8)
 
@@ -59,7 +64,8 @@ _SUMS = 2 * LIMBS
 _WEIGHTS = _SUMS + _STRIDE
 _COLUMNS = _WEIGHTS + BATCH_WEIGHT_ROWS * _STRIDE
 _ROWS = _COLUMNS + _STRIDE
-_NEXT_SEGMENT = _ROWS + MOST_ROWS
+_STARTS = _ROWS + MOST_ROWS
+_NEXT_SEGMENT = _STARTS + MOST_ROWS
 _NEXT_LINK = _NEXT_SEGMENT + 1
 _BOUNDS = _NEXT_LINK + 1
 _ACTIVE = _BOUNDS + 2 * _COUNTS
@@ -69,9 +75,18 @@ _LINKS = _SEGMENTS + 2 * BATCH_FACTORS * MOST_COLUMNS + 1
 SCRATCH_DOUBLES = -(-(_LINKS + _LINK * _MOST_LINKS) // LANES) * LANES
 
 
+class StringTables(NamedTuple):
+    """Of the local bits."""
+
+    columns: Ints
+    rows: Ints
+    unlabelled_rows: Ints
+    """It gives a row's place in its matrix."""
+
+
 @entry(
     "void(i8[::1], i8, f8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], f8[::1], i8[:, ::1], "
-    "i8[:, ::1], i8[::1], f8[::1], f8[::1], i8[::1], i8[::1])"
+    "i8[:, ::1], i8[::1], UniTuple(i8[::1], 3), f8[::1], f8[::1], i8[::1], i8[::1])"
 )
 def apply_sector_paulis(
     tickets: Ints,
@@ -84,6 +99,7 @@ def apply_sector_paulis(
     targets: Ints,
     sources: Ints,
     bits: Ints,
+    string_tables: StringTables,
     psi: Floats,
     lam: Floats,
     energy_sum: Ints,
@@ -93,7 +109,7 @@ def apply_sector_paulis(
 
     If `energy_sum` is empty the targets need not be stored states, and lam alone is changed.
     """
-    scratch = scratches[thread]
+    scratch, tables = scratches[thread], StringTables(*string_tables)
     scratch[:_WEIGHTS] = 0.0
     integers = scratch.view(np.int64)
     number = first_ticket = 0
@@ -103,16 +119,20 @@ def apply_sector_paulis(
             first_ticket, number = targets[number, END_TICKET], number + 1
         target = targets[number]
         height, width = target[TICKET_ROWS], target[TICKET_COLUMNS]
-        down, across = divmod(ticket - first_ticket, -(-target[WIDTH] // width))
+        held = count_of(tables.columns, target[COLUMN_ONES], target[COLUMN_LABEL])
+        down, across = divmod(ticket - first_ticket, -(-held // width))
         first_row, first_column = target[FIRST_ROW] + down * height, across * width
         rows = integers[_ROWS:][: min(height, target[END_ROW] - first_row)]
-        columns = integers[_COLUMNS:][: min(width, target[WIDTH] - first_column)]
-        _list_indices(target, first_row, first_column, bits, rows, columns)
-        corner = target[OFFSET] + first_row * target[WIDTH] + first_column
+        columns = integers[_COLUMNS:][: min(width, held - first_column)]
+        _list_indices(
+            target, first_row, first_column, bits, tables, rows, columns, integers[_STARTS:]
+        )
         for batch in batches:
             count = 0
             for factor in range(batch[FIRST_FACTOR], batch[END_FACTOR]):
-                if _link(factors, factor, count, target, sources, bits, rows, columns, integers):
+                if _link(
+                    factors, factor, count, target, sources, bits, tables, rows, columns, integers
+                ):
                     needed = _weigh(factors[factor], terms, coefficients, columns, scratch)
                     integers[_ACTIVE + 2 * count], integers[_ACTIVE + 2 * count + 1] = (
                         factor,
@@ -121,8 +141,8 @@ def apply_sector_paulis(
                     count += 1
             if count:
                 bound = math.ldexp(1.0, batch[EXPONENT]) if len(energy_sum) else 0.0
-                rectangle = corner, len(rows), len(columns)
-                _apply(factors, count, target, rectangle, bits, bound, psi, lam, scratch)
+                rectangle = len(rows), len(columns), target[PLANE]
+                _apply(factors, count, rectangle, bits, tables, bound, psi, lam, scratch)
             finish(tickets)
         ticket = take(tickets)
     for limb in range(len(energy_sum)):
@@ -132,12 +152,24 @@ def apply_sector_paulis(
 
 @kernel
 def _list_indices(
-    target: Ints, first_row: int, first_column: int, bits: Ints, rows: Ints, columns: Ints
+    target: Ints,
+    first_row: int,
+    first_column: int,
+    bits: Ints,
+    tables: StringTables,
+    rows: Ints,
+    columns: Ints,
+    starts: Ints,
 ) -> None:
-    """Each row's and each column's part of a physical index, with the global bits of its side."""
-    list_strings(target[ROW_ONES], first_row, rows)
-    list_strings(target[COLUMN_ONES], first_column, columns)
+    """Each row's and each column's part of a physical index, with the global bits of its side.
+
+    `starts` gets the offset of each row's first column.
+    """
+    list_strings(tables.rows, target[ROW_ONES], target[ROW_LABEL], first_row, rows)
+    list_strings(tables.columns, target[COLUMN_ONES], target[COLUMN_LABEL], first_column, columns)
     for at in range(len(rows)):
+        number = number_of(tables.unlabelled_rows, rows[at])
+        starts[at] = target[OFFSET] + number * target[WIDTH] + first_column
         rows[at] = (rows[at] << bits[COLUMN_BITS]) | (target[KEY] & ~bits[GLOBAL_COLUMN_MASK])
     for at in range(len(columns)):
         columns[at] |= target[KEY] & bits[GLOBAL_COLUMN_MASK]
@@ -151,6 +183,7 @@ def _link(
     target: Ints,
     sources: Ints,
     bits: Ints,
+    tables: StringTables,
     rows: Ints,
     columns: Ints,
     integers: Ints,
@@ -180,7 +213,9 @@ def _link(
             continue
         if not bounds[2 * column_ones]:
             bounds[2 * column_ones] = segment
-            segment = _list_segments(columns, column_flip, column_ones, bits, integers, segment)
+            segment = _list_segments(
+                columns, column_flip, column_ones, bits, tables.columns, integers, segment
+            )
             bounds[2 * column_ones + 1] = segment
         if bounds[2 * column_ones] < bounds[2 * column_ones + 1]:
             for field in OFFSET, WIDTH, PLANE:
@@ -211,7 +246,7 @@ def _first_source(sources: Ints, key: int) -> int:
 
 @kernel
 def _list_segments(
-    columns: Ints, flip: int, ones: int, bits: Ints, integers: Ints, end: int
+    columns: Ints, flip: int, ones: int, bits: Ints, table: Ints, integers: Ints, end: int
 ) -> int:
     """Append the segments of the columns that have so many local ones after the flip.
 
@@ -221,7 +256,7 @@ def _list_segments(
     """
     if not flip:
         string = columns[0] & bits[COLUMN_MASK]
-        integers[end] = number_of(string) << 32
+        integers[end] = number_of(table, string) << 32
         return end + 2 if bit_count(string) == ones else end
     flip |= columns[0] & ~bits[COLUMN_MASK]
     for first in range(0, len(columns), LANES):
@@ -230,7 +265,7 @@ def _list_segments(
         while left:
             lane = trailing_zeros(left)
             left &= left - 1
-            source = number_of(columns[first + lane] ^ flip)
+            source = number_of(table, columns[first + lane] ^ flip)
             if not lanes or not 0 <= source - window < WINDOW:
                 end += 2 * (lanes != 0)
                 lanes, choices, window = 0, 0, max(0, source - lane - LANES // 2)
@@ -278,9 +313,9 @@ def _weigh(factor: Ints, terms: Ints, coefficients: Floats, columns: Ints, scrat
 def _apply(
     factors: Ints,
     count: int,
-    target: Ints,
     rectangle: tuple[int, int, int],
     bits: Ints,
+    tables: StringTables,
     bound: float,
     psi: Floats,
     lam: Floats,
@@ -288,7 +323,7 @@ def _apply(
 ) -> None:
     """Each product of the energy is cut into two multiples of fixed powers of two, which add up
     exactly. `bound` is a power of two above the energy, or zero if none is wanted."""
-    corner, height, width = rectangle
+    height, width, plane_distance = rectangle
     integers = scratch.view(np.int64)
     coarse, fine = splat(6 * bound), splat(6 * bound / (1 << 32))
     upper = lower = added = splat(0.0)
@@ -298,9 +333,11 @@ def _apply(
             continue
         for plane in range(bits[PLANES]):
             row = integers[_ROWS + number] | (plane * imaginary)
-            if not _add_products(factors, count, row, width, bits, psi, scratch):
+            if not _add_products(
+                factors, count, row, width, bits, tables.unlabelled_rows, psi, scratch
+            ):
                 continue
-            start = corner + number * target[WIDTH] + plane * target[PLANE]
+            start = integers[_STARTS + number] + plane * plane_distance
             for at in range(0, width, LANES):
                 lanes = _lanes_before(width - at)
                 value = select(lanes, load(scratch, _SUMS + at), splat(0.0))
@@ -327,7 +364,14 @@ def _add_exactly(
 
 @inlined
 def _add_products(
-    factors: Ints, count: int, row: int, width: int, bits: Ints, psi: Floats, scratch: Floats
+    factors: Ints,
+    count: int,
+    row: int,
+    width: int,
+    bits: Ints,
+    table: Ints,
+    psi: Floats,
+    scratch: Floats,
 ) -> bool:
     """Add up one row of the batch's result, and say whether any factor reaches it."""
     integers, is_reached = scratch.view(np.int64), False
@@ -348,7 +392,7 @@ def _add_products(
         is_reached = True
         weights = _WEIGHTS + (factor[WEIGHTS] + choice) * _STRIDE
         sign = splat(1.0 - 2 * parity(row & factor[SIGN]))
-        number = number_of((source & row_mask) >> column_bits)
+        number = number_of(table, (source & row_mask) >> column_bits)
         for at_link in range(first, end, _LINK):
             link = np.uint64(at_link)
             start = integers[link + np.uint64(OFFSET)] + number * integers[link + np.uint64(WIDTH)]

@@ -20,6 +20,19 @@ def clear(tickets: Ints, thread: int, values: Floats) -> None:
         finish(tickets)
 
 
+@entry("void(i8[::1], i8, f8[::1], i8[:, ::1])")
+def add_each_square(tickets: Ints, thread: int, values: Floats, totals: Ints) -> None:
+    """Slower than `add_moments`, but the sum does not depend on where the values lie."""
+    own = totals[thread]
+    while True:
+        start = take(tickets) * TICKET_DOUBLES
+        if start >= len(values):
+            return
+        for value in values[start : start + TICKET_DOUBLES]:
+            accumulate(own, value * value)
+        finish(tickets)
+
+
 @entry("void(i8[::1], i8, f8[::1], i8[:, :, ::1])")
 def add_moments(tickets: Ints, thread: int, values: Floats, totals: Ints) -> None:
     """Add the sum of the values to `totals[thread, 0]`, and of their squares to `[thread, 1]`."""

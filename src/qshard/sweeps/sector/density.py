@@ -5,18 +5,20 @@ from math import comb
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arrays import Floats, Ints
 from qshard.kernels.sector import density as kernel
 from qshard.kernels.sector.outer_products import LINE_BITS
+from qshard.kernels.strings.tables import Labels, string_table
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import deposit_bits
 from qshard.state.layout import members_of
 from qshard.state.sector_format import Matrix
 from qshard.state.slices import WHOLE, Slice
-from qshard.state.strings import strings
+from qshard.state.strings import labels_of, strings
 from qshard.sweeps.density_totals import DensityTotals
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
@@ -26,42 +28,53 @@ _TICKET_LINES = 512
 _CHUNK_DOUBLES = 1 << 12
 _EXCITED_CHUNK_LINES = 512
 _MOST_TICKET_CORES = 32
+"""For each class."""
+_FEWEST_TICKETS = 64
 _PRODUCTS_A_THREAD = 1 << 19
 
 
 class SideStrings(NamedTuple):
-    """One side of a matrix."""
+    """One side of a matrix. The arrays have all its local strings, in ascending order."""
 
     bits: int
     ones: int
-    stride: int
+    table: Ints
+    """The side's `string_table`."""
+    labels: Ints
     occupied: Ints
     """The axes of each string, global ones included."""
+    offsets: Ints
+    """Of a row in its matrix, or of a column in the rows that hold it."""
+    other_labels: Ints
+    """The label of the other side's strings that it has amplitudes with."""
 
 
 def sides_of(matrix: Matrix, binding: Binding) -> tuple[SideStrings, SideStrings]:
     """Its columns, and its rows."""
     each, layout = binding.format, binding.layout
+    labelling = each.labelling(layout)
     prefix = sum(1 << layout[each.shard_bits + bit] for bit in members_of(matrix.prefix))
-    columns, rows = (
-        SideStrings(
+
+    def side(on_rows: bool, bit_labels: Labels, ones: int) -> SideStrings:
+        bits, first = len(bit_labels), on_rows * each.column_bits
+        local = strings(bits, ones)
+        labels = labels_of(local, bit_labels)
+        occupied = deposit_bits(local, layout[first : first + bits])
+        offsets = np.arange(len(local)) * matrix.width
+        for label in range(0 if on_rows else labelling.order):
+            offsets[labels == label] = np.arange(np.count_nonzero(labels == label))
+        return SideStrings(
             bits,
             ones,
-            stride,
-            deposit_bits(strings(bits, ones), layout[first : first + bits]) | (prefix & side.axes),
+            string_table(bit_labels, labelling.order),
+            labels,
+            occupied | (prefix & binding.shape.sides[on_rows].axes),
+            offsets,
+            labels ^ labelling.local_label(matrix.prefix),
         )
-        for side, first, bits, ones, stride in [
-            (binding.shape.sides[0], 0, each.column_bits, matrix.column_ones, 1),
-            (
-                binding.shape.sides[1],
-                each.column_bits,
-                each.row_bits,
-                matrix.row_ones,
-                matrix.width,
-            ),
-        ]
-    )
-    return columns, rows
+
+    columns = side(False, labelling.columns, matrix.column_ones)
+    return columns, side(True, labelling.rows, matrix.row_ones)
 
 
 class SectorDensitySweep:
@@ -86,14 +99,21 @@ class SectorDensitySweep:
 
 class _BoundPass:
     def __init__(self, each: SectorDensityPass, binding: Binding) -> None:
-        self._pass, self._planes = each, binding.format.planes
+        assert binding.shape.sector
+        self._planes, self._order = binding.format.planes, binding.shape.sector.order
         axes, bits = self._masks(binding, each.on_rows, each.members)
         below = np.bitwise_xor.reduce(axes - 1, axis=1)
         self._members = np.stack([bits.sum(axis=1), axes.sum(axis=1), below], axis=1)
         self._wanted = np.ascontiguousarray(each.wanted, np.int64)
         axes, bits = self._masks(binding, not each.on_rows, each.excitations)
         between = np.abs(axes[:, 0] - axes[:, 1]) & ~(axes[:, 0] | axes[:, 1])
-        self._excitations = np.ascontiguousarray(np.column_stack([bits, between]))
+        labels = labels_of(axes[:, 0] ^ axes[:, 1], binding.format.labels)
+        by_label = np.argsort(labels, kind="stable")
+        self._pass = replace(each, excitations=each.excitations[by_label])
+        self._excitations = np.ascontiguousarray(np.column_stack([bits, between])[by_label])
+        sorted_labels = labels[by_label] if len(labels) else np.zeros(1, np.int64)
+        self._first_excitations = sorted_labels.searchsorted(np.arange(self._order + 1))
+        """Of each label. If there are none, the identity counts as one."""
 
     @staticmethod
     def _masks(binding: Binding, on_rows: bool, orbitals: Ints) -> tuple[Ints, Ints]:
@@ -120,19 +140,31 @@ class _BoundPass:
             side, other = sides[each.on_rows], sides[not each.on_rows]
             if side.ones < each.members.shape[1] or (len(each.excitations) and not other.ones):
                 continue
-            sizes = self._sizes(matrix, side, other)
-            scales = np.stack([self._scales(totals, vector, side) for vector in order])
-            tables = sizes, self._members, self._wanted, side.occupied, scales, other.occupied
-            entries, bounds = self._entries(other, sizes)
-            stride, lines = sizes[[kernel.PANEL_STRIDE, kernel.TICKET_LINES]].tolist()
-            products = int(sizes[kernel.CORES]) * max(len(entries), len(other.occupied)) * stride**2
+            by_class = np.argsort(other.labels.astype(np.uint8), kind="stable")
+            first_lines = other.labels[by_class].searchsorted(np.arange(self._order + 1))
+            sizes = self._sizes(matrix, side, first_lines)
+            entries, bounds = self._entries(other, by_class, first_lines, sizes)
+            tables = kernel.DensityTables(
+                sizes,
+                self._members,
+                self._wanted,
+                string_table((0,) * side.bits, 1),
+                np.column_stack([side.occupied, side.offsets, side.other_labels]),
+                np.stack([self._scales(totals, vector, side) for vector in order]),
+                np.column_stack([other.occupied, other.offsets])[by_class],
+                first_lines,
+                self._first_excitations,
+                entries,
+                bounds,
+            )
+            cores, stride = sizes[[kernel.CORES, kernel.PANEL_STRIDE]].tolist()
+            products = cores * max(len(entries), len(by_class)) * stride**2 // self._order
             threads = min(work.team.size, 1 + products // _PRODUCTS_A_THREAD)
+            alike = int(np.diff(self._first_excitations).max())
             work.team.run(
                 kernel.add_densities,
-                work.team.scratch(
-                    kernel.scratch_for(stride, excitations, lines, self._planes, vectors)
-                ),
-                (*tables, entries, bounds),
+                work.team.scratch(kernel.lay_out_scratch(sizes, alike, vectors)),
+                tuple(tables),
                 *(values[vector][matrix.offset :] for vector in order),
                 vectors == 2,
                 totals.bounds[0],
@@ -146,24 +178,28 @@ class _BoundPass:
         known, scales = totals.scales[vector][self._pass.on_rows]
         return scales[known.searchsorted(side.occupied)]
 
-    def _sizes(self, matrix: Matrix, side: SideStrings, other: SideStrings) -> Ints:
-        rank, sizes = self._pass.members.shape[1], np.zeros(kernel.PANEL_STRIDE + 1, np.int64)
+    def _sizes(self, matrix: Matrix, side: SideStrings, first_lines: Ints) -> Ints:
+        rank, sizes = self._pass.members.shape[1], np.zeros(kernel.PANELS + 1, np.int64)
         members = min(comb(side.bits - side.ones + rank, rank), len(self._members))
         stride, cores = members + -members % LANES, comb(side.bits, side.ones - rank)
-        sizes[[kernel.CORES, kernel.CORE_ONES]] = cores, side.ones - rank
-        sizes[[kernel.STRING_STRIDE, kernel.LINE_STRIDE]] = side.stride, other.stride
+        sizes[[kernel.CORES, kernel.CORE_ONES, kernel.ORDER]] = cores, side.ones - rank, self._order
         sizes[[kernel.PLANE, kernel.PLANES]] = matrix.height * matrix.width, self._planes
-        lines = len(other.occupied)
+        longest = int(np.diff(first_lines).max())
         if len(self._excitations):
-            ticket = 1, lines, _EXCITED_CHUNK_LINES
+            together, lines, chunk = self._order**2, longest, _EXCITED_CHUNK_LINES
+            sizes[[kernel.IS_EXCITED, kernel.PANEL_LINES]] = True, first_lines[-1]
         else:
-            together = min(1 + cores // 64, _MOST_TICKET_CORES)
-            ticket = together, min(lines, _TICKET_LINES), _CHUNK_DOUBLES // stride
+            together, chunk = _MOST_TICKET_CORES * self._order, _CHUNK_DOUBLES // stride
+            lines = sizes[kernel.PANEL_LINES] = min(longest, _TICKET_LINES)
+        together = min(together, self._order + cores // _FEWEST_TICKETS, kernel.MOST_TICKET_CORES)
+        ticket = together, lines, chunk
         sizes[[kernel.TICKET_CORES, kernel.TICKET_LINES, kernel.CHUNK_LINES]] = ticket
-        sizes[kernel.PANEL_STRIDE] = stride
+        sizes[[kernel.PANEL_STRIDE, kernel.BANDS]] = stride, -(-longest // lines)
         return sizes
 
-    def _entries(self, other: SideStrings, sizes: Ints) -> tuple[Ints, Ints]:
+    def _entries(
+        self, other: SideStrings, by_class: Ints, first_lines: Ints, sizes: Ints
+    ) -> tuple[Ints, Ints]:
         lines, chunk = sizes[[kernel.TICKET_LINES, kernel.CHUNK_LINES]].tolist()
         if not len(self._excitations):
             return np.arange(lines) * ((1 << LINE_BITS) + 1), np.append(
@@ -175,9 +211,9 @@ class _BoundPass:
         entries = np.empty(
             count + (moving and moving * comb(other.bits - 2, other.ones - 1)), np.int64
         )
-        bounds = np.empty(-(-lines // chunk) * len(each) + 1, np.int64)
-        local = strings(other.bits, other.ones).copy()
-        kernel.list_entries(local, other.occupied, self._excitations, chunk, entries, bounds)
+        bounds = np.empty(self._order * -(-lines // chunk) * len(each) + 1, np.int64)
+        listed = strings(other.bits, other.ones)[by_class], other.occupied[by_class], first_lines
+        kernel.list_entries(other.table, *listed, self._excitations, chunk, entries, bounds)
         return entries, bounds
 
     def _repeats(self, x: Ints, y: Ints) -> NDArray[np.bool_]:

@@ -12,13 +12,11 @@ from math import comb
 from typing import NamedTuple
 
 import numpy as np
-from msgspec.structs import replace
 
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import bit_counts
 from qshard.placement.streaming import PAULI_ROUND_DOUBLES
 from qshard.state.ownership import Ownership
-from qshard.state.sector import Counts
 from qshard.state.sector_format import Matrix, SectorFormat
 from qshard.state.strings import connects, strings
 from qshard.sweeps.sector.borrowing import Transfer
@@ -41,15 +39,17 @@ class Fetch(NamedTuple):
 
 
 class Rounds:
-    """For batches of flips, as physical masks. The targets are the states with `counts`.
+    """For batches of flips, as physical masks. They lead to the states that `targets` would store.
 
-    If those are not the stored ones, a round's targets are bounded as well.
+    With `room`, a round's targets take no more doubles than that on any rank.
     """
 
-    def __init__(self, ownership: Ownership, counts: Counts, flips: Sequence[Ints]) -> None:
+    def __init__(
+        self, ownership: Ownership, targets: SectorFormat, flips: Sequence[Ints], room: int | None
+    ) -> None:
         assert ownership.sector
         self._ownership, self._format, self._flips = ownership, ownership.sector, flips
-        self._targets = replace(self._format, counts=counts)
+        self._targets = targets
         self._prefixes = np.arange(1 << self._format.global_bits)
         shards = self._format.shard_of_prefix
         stored = ownership.locate(np.maximum(shards, 0))[0]
@@ -58,9 +58,9 @@ class Rounds:
         for bits in range(self._format.row_bits + 1):
             self.bits = bits
             self._most_keys = PAULI_ROUND_DOUBLES // max(1, self._largest_transfer())
-            held = 0 if counts == self._format.counts else self._most_doubles(self._targets, 0)
+            fits = room is None or self._most_doubles(targets, 0) <= room
             are_few = all(len(self._keys(x)) <= self._most_keys for x in flips)
-            if held <= PAULI_ROUND_DOUBLES and are_few:
+            if fits and are_few:
                 break
 
     @property

@@ -6,16 +6,21 @@ from itertools import product
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms
 from qshard.arrays import Floats, Ints
 from qshard.kernels.sector import paulis as kernel
+from qshard.kernels.state.sums import clear
+from qshard.kernels.strings.tables import string_counts, string_table
 from qshard.kernels.vector import LANES
+from qshard.placement.streaming import PAULI_ROUND_DOUBLES
 from qshard.state.ownership import Ownership
-from qshard.state.sector import Counts
-from qshard.state.sector_format import Matrix
+from qshard.state.sector import Sector
+from qshard.state.sector_format import PADDING_DOUBLES, Labelling, Matrix, SectorFormat
 from qshard.state.slices import WHOLE, Slice
+from qshard.state.strings import strings, strings_by_label
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.borrowing import RoundMemory, borrow
 from qshard.sweeps.sector.pauli_rounds import Fetch, Rounds
@@ -26,6 +31,7 @@ _TICKETS = 48
 """A call is cut into about so many, whatever the number of threads."""
 _FEWEST_ROWS = 32
 _PRODUCTS_A_THREAD = 1 << 17
+_LEAST_IMAGE_DOUBLES = PAULI_ROUND_DOUBLES
 
 
 class MatrixRows(NamedTuple):
@@ -47,7 +53,10 @@ class MatrixRows(NamedTuple):
 
 
 class SectorPauliSweep:
-    """Consecutive sets of Pauli terms, bound to a layout."""
+    """Consecutive sets of Pauli terms, bound to a layout.
+
+    Their flips must all have one label, and for `run` that must be 0.
+    """
 
     scratch_doubles = kernel.SCRATCH_DOUBLES
 
@@ -55,6 +64,9 @@ class SectorPauliSweep:
         assert binding.shape.sector
         self.length = len(sets)
         self._ownership, self._format = binding.ownership, binding.format
+        self._labelling = labelling = binding.format.labelling(binding.layout)
+        unlabelled = string_table((0,) * len(labelling.rows), 1)
+        self._string_tables = labelling.column_table, labelling.row_table, unlabelled
         self._tables = PauliTables(sets, binding.shape.sector.column_axes, binding.layout)
         flips = self._tables.factors[:, kernel.FLIP]
         self._flips = [flips[first:end] for first, end, _ in self._tables.batches.tolist()]
@@ -81,36 +93,46 @@ class SectorPauliSweep:
         lam = work.psi[:0] if work.lam is None else work.lam
         sums = work.energy_sum, work.lam_sum
         if not any(self._is_remote[first:end]):
-            targets, sources = _own_tables(self._ownership, work.rank)
+            targets, sources = _own_tables(self._ownership, self._labelling, work.rank)
             scratches, bits = work.team.scratch(self.scratch_doubles), self._bits(0, part)
             self._apply(work, scratches, slice(first, end), targets, sources, bits, lam, sums)
             return
         assert part == WHOLE
-        rounds, fetches = self._schedule(first, end, self._format.counts, work.rank)
+        rounds, fetches = self._schedule(first, end, self._format, None, work.rank)
         matrices = self._ownership.matrices_of(work.rank)
         blocks = {
             high: [MatrixRows.stored(each, rounds.rows(each, high)) for each in matrices]
             for high in range(1 << rounds.bits)
         }
-        self._run_rounds(work, rounds, fetches, blocks, lam, sums)
+        self._run_rounds(work, rounds, fetches, blocks, self._labelling, lam, sums)
 
-    def images(self, work: Workspace, counts: Counts) -> Iterator[Floats]:
-        """Bounded pieces of the terms times psi, on the states with `counts`, in no stated order.
+    def images(self, work: Workspace, sector: Sector) -> Iterator[Floats]:
+        """Bounded pieces of the terms times psi, on the states of any sector, in no stated order.
 
-        Every rank must take them all.
+        Every rank must take them all. They overwrite lam, unless that is too short.
         """
-        rounds, fetches = self._schedule(0, len(self._flips), counts, work.rank)
+        targets = replace(self._format, counts=sector.counts, irrep=sector.irrep)
+        labelling = self._labelling._replace(irrep=sector.irrep)
+        shortest = min(map(self._ownership.doubles_of, range(self._ownership.ranks)))
+        room = max(shortest - PADDING_DOUBLES, _LEAST_IMAGE_DOUBLES)
+        rounds, fetches = self._schedule(0, len(self._flips), targets, room, work.rank)
         matrices, no_sum = rounds.targets_of(work.rank), work.energy_sum[:0]
+        memory = work.psi[:0] if work.lam is None else work.lam
         for high in range(1 << rounds.bits):
             blocks, end = self._packed([(each, rounds.rows(each, high), 0) for each in matrices], 0)
-            image = np.zeros(self._format.padded(end))
-            self._run_rounds(work, rounds, fetches, {high: blocks}, image, (no_sum, no_sum))
+            if len(memory) < (doubles := self._format.padded(end)):
+                memory = np.empty(doubles)
+            image = memory[:doubles]
+            work.team.run(clear, image, threads=1 + doubles // _PRODUCTS_A_THREAD)
+            self._run_rounds(
+                work, rounds, fetches, {high: blocks}, labelling, image, (no_sum, no_sum)
+            )
             yield image
 
     def _make_schedule(
-        self, first: int, end: int, counts: Counts, rank: int
+        self, first: int, end: int, targets: SectorFormat, room: int | None, rank: int
     ) -> tuple[Rounds, list[Fetch]]:
-        rounds = Rounds(self._ownership, counts, self._flips[first:end])
+        rounds = Rounds(self._ownership, targets, self._flips[first:end], room)
         return rounds, [
             each._replace(batches=slice(first + each.batches.start, first + each.batches.stop))
             for each in rounds.fetches(rank)
@@ -122,6 +144,7 @@ class SectorPauliSweep:
         rounds: Rounds,
         fetches: Sequence[Fetch],
         blocks: Mapping[int, Sequence[MatrixRows]],
+        labelling: Labelling,
         lam: Floats,
         sums: tuple[Ints, Ints],
     ) -> None:
@@ -150,7 +173,7 @@ class SectorPauliSweep:
             for peer, part in transfers[each.number].borrowed.items():
                 listed = rounds.listed(fetch.receives[peer], high)
                 held += self._packed(listed, distance + part.start)[0]
-            targets = _target_table(blocks[high], self._format.shard_bits)
+            targets = _target_table(blocks[high], labelling, self._format.shard_bits)
             sources = _source_table(held, self._ownership)
             self._apply(work, each.scratches, fetch.batches, targets, sources, bits, lam, sums)
 
@@ -198,6 +221,7 @@ class SectorPauliSweep:
             targets,
             sources,
             bits,
+            self._string_tables,
             work.psi,
             lam,
             *sums,
@@ -205,10 +229,10 @@ class SectorPauliSweep:
         )
 
 
-@lru_cache(8)
-def _own_tables(ownership: Ownership, rank: int) -> tuple[Ints, Ints]:
+@lru_cache(64)
+def _own_tables(ownership: Ownership, labelling: Labelling, rank: int) -> tuple[Ints, Ints]:
     blocks = [MatrixRows.stored(each, range(each.height)) for each in ownership.matrices_of(rank)]
-    return _target_table(blocks, ownership.shard_bits), _source_table(blocks, ownership)
+    return _target_table(blocks, labelling, ownership.shard_bits), _source_table(blocks, ownership)
 
 
 def _place(block: MatrixRows) -> tuple[int, int, int]:
@@ -228,21 +252,31 @@ def _source_table(blocks: Iterable[MatrixRows], ownership: Ownership) -> Ints:
     return np.array(sorted(rows), np.int64).reshape(-1, 4)
 
 
-def _target_table(blocks: Sequence[MatrixRows], shard_bits: int) -> Ints:
+def _target_table(blocks: Sequence[MatrixRows], labelling: Labelling, shard_bits: int) -> Ints:
     area = sum(len(each.rows) * each.matrix.width for each in blocks) // _TICKETS
+    column_counts = string_counts(labelling.columns, labelling.order)[-1]
     rows, tickets = [], 0
     for block in blocks:
-        if not block.rows:
-            continue
-        matrix, height = block.matrix, len(block.rows)
-        width = LANES * _even_part(-(-matrix.width // LANES), kernel.MOST_COLUMNS // LANES)
-        tall = _even_part(height, min(max(area // width, _FEWEST_ROWS), kernel.MOST_ROWS))
-        tickets += -(-height // tall) * -(-matrix.width // width)
-        ones, ends = (matrix.row_ones, matrix.column_ones), (block.rows.start, block.rows.stop)
-        rows.append(
-            (matrix.prefix << shard_bits, *_place(block), *ones, *ends, tall, width, tickets)
-        )
+        matrix = block.matrix
+        start = matrix.prefix << shard_bits, *_place(block), matrix.row_ones, matrix.column_ones
+        for label, (first, end) in enumerate(_rows_by_label(block, labelling)):
+            column_label = label ^ labelling.local_label(matrix.prefix)
+            if first == end or not (held := int(column_counts[matrix.column_ones, column_label])):
+                continue
+            width = LANES * _even_part(-(-held // LANES), kernel.MOST_COLUMNS // LANES)
+            tall = _even_part(end - first, min(max(area // width, _FEWEST_ROWS), kernel.MOST_ROWS))
+            tickets += -(-(end - first) // tall) * -(-held // width)
+            rows.append((*start, label, column_label, first, end, tall, width, tickets))
     return np.array(rows, np.int64).reshape(-1, kernel.END_TICKET + 1)
+
+
+def _rows_by_label(block: MatrixRows, labelling: Labelling) -> Iterator[list[int]]:
+    """For each label, where the block starts and ends among the rows that have it."""
+    if block.rows:
+        every = strings(len(labelling.rows), block.matrix.row_ones)
+        ends = every[block.rows[0]], every[block.rows[-1]] + 1
+        for own in strings_by_label(labelling.rows, labelling.order, block.matrix.row_ones):
+            yield own.searchsorted(ends).tolist()
 
 
 def _even_part(whole: int, most: int) -> int:
