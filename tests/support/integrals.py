@@ -44,9 +44,9 @@ def _hermitian(rng, groups, real, charges=None, modulus=1):
     return from_ladder_terms(terms)
 
 
-def sector_shape(spins, counts, *, real=True, global_bits=(0, 0)):
+def sector_shape(spins, counts, *, real=True, global_bits=(0, 0), labels=(), irrep=0):
     """The first spin makes the rows."""
-    sector = Sector(mask_of(spins[0]), mask_of(spins[1]), tuple(counts))
+    sector = Sector(mask_of(spins[0]), mask_of(spins[1]), tuple(counts), tuple(labels), irrep)
     return Shape(sum(map(len, spins)), real, sum(global_bits), sector, global_bits[0])
 
 

@@ -11,6 +11,7 @@ from qshard.arithmetic.pair_cores import CoreClass
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.placement.routes import Routes, Transmission
 from qshard.state.ownership import Ownership
+from qshard.state.strings import order_of
 
 _MOST_PRIVATE_DOUBLES = 1 << 21
 """In a local panel that one thread takes alone. That is quicker, but sharing saves memory."""
@@ -89,7 +90,10 @@ class Borrowing(NamedTuple):
 def borrowed_panels(
     ownership: Ownership, on_rows: bool, electrons: int, overlaps: bool = True
 ) -> Borrowing:
-    """For the matrices that have so many electrons on the rows, or else on the columns."""
+    """For the matrices that have so many electrons on the rows, or else on the columns.
+
+    Each label is taken to have as many strings.
+    """
     stored = ownership.sector
     assert stored
     sides = (
@@ -97,13 +101,15 @@ def borrowed_panels(
         (stored.row_bits, stored.global_row_bits),
     )
     (local, top), lanes = sides[not on_rows], PANEL_ROW // stored.planes
-    panels = sum(
-        comb(top, ones) * -(-comb(local, counts[on_rows] - ones) // lanes)
+    order = order_of(stored.labels)
+    panels = order * sum(
+        comb(top, ones) * -(-comb(local, counts[on_rows] - ones) // (order * lanes))
         for counts in stored.counts
         if counts[not on_rows] == electrons
         for ones in range(min(top, counts[on_rows]) + 1)
     )
-    return Borrowing(ownership, panels, PANEL_ROW * comb(sum(sides[on_rows]), electrons), overlaps)
+    strings = -(-comb(sum(sides[on_rows]), electrons) // order)
+    return Borrowing(ownership, panels, PANEL_ROW * strings, overlaps)
 
 
 def borrowed_rows(ownership: Ownership, cores: CoreClass, overlaps: bool = True) -> Borrowing:

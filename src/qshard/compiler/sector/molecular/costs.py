@@ -66,16 +66,19 @@ class SectorCostModel:
         """`density` is the share of the integrals that are not zero. Complex ones have 2 parts."""
         self._product_ns = product_ns or NANOSECONDS["opposite spin products"]
         assert shape.sector
-        self._parts = parts
+        self._parts, self._order = parts, shape.sector.order
         self._shape, self._classes = shape, min(1 / density, 8.0)
         columns, rows = (side.axes.bit_count() for side in shape.sides)
         self.electrons = max(
             shape.sector.counts, key=lambda k: comb(rows, k[0]) * comb(columns, k[1])
         )[::-1]
         """Of the columns, and of the rows."""
-        self.amplitudes = math.prod(
-            comb(side.local_bits, _local_ones(side, electrons))
-            for side, electrons in zip(shape.sides, self.electrons, strict=True)
+        self.amplitudes = (
+            math.prod(
+                comb(side.local_bits, _local_ones(side, electrons))
+                for side, electrons in zip(shape.sides, self.electrons, strict=True)
+            )
+            / self._order
         )
         self._of_sizes = cache(self._find_nanoseconds)
 
@@ -126,17 +129,18 @@ class SectorCostModel:
 
     def _pass(self, row: SideCounts, column: SideCounts) -> float:
         lanes_at_once = ROW if self._shape.real else ROW // 2
-        lanes = np.ceil(np.outer(row.lanes, column.lanes) / lanes_at_once) * lanes_at_once
-        block_rows = np.outer(row.strings, column.strings)
+        lanes = np.ceil(np.outer(row.lanes, column.lanes) / self._order / lanes_at_once)
+        lanes, line = lanes * lanes_at_once * self._order, column.strings / self._order
+        block_rows = np.outer(row.strings, line)
         if (block_rows[lanes > 0] > _MOST_BLOCK_ROWS).any():
             return math.inf
         sources, targets = self._parts * row.links[:, None], column.links / self._classes
         is_far = sum(1 - np.minimum(1, rows / block_rows) for rows in _CACHED_BLOCK_ROWS)
-        is_long = 1 - np.minimum(1, _CACHED_LINE_ROWS / column.strings)
+        is_long = 1 - np.minimum(1, _CACHED_LINE_ROWS / line)
         chunks = np.maximum(sources / 10, np.minimum(sources, self._classes))
         each = (
             _COPY_NS
-            + _LINE_NS / column.strings
+            + _LINE_NS / line
             + sources * (targets * self._product_ns + _SOURCE_NS + _FAR_SOURCE_NS * is_far)
             + chunks * targets * (_TARGET_NS + _FAR_TARGET_NS * is_long)
         )

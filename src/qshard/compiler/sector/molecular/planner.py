@@ -1,5 +1,6 @@
 """Chooses the passes for an operator's one- and two-electron terms, or leaves them to others."""
 
+import math
 from collections.abc import Callable, Collection, Iterator, Sequence
 from functools import partial
 from math import comb
@@ -28,6 +29,7 @@ from qshard.compiler.sector.molecular.same_spin import same_spin_pass
 from qshard.compiler.sector.paulis import can_stay
 from qshard.placement.rates import NANOSECONDS
 from qshard.state.layout import Shape
+from qshard.state.strings import labels_of
 
 _PAULI_FLIP_NS = 0.4
 """What Pauli passes take for each amplitude and each distinct set of flipped qubits."""
@@ -68,6 +70,8 @@ def plan_molecular(
 
     With two vectors the passes end in the layout of the entry, where the adjoint sweep begins.
     """
+    assert shape.sector
+    terms = terms[labels_of(terms.x, shape.sector.labels) == 0]  # The others leave the irrep.
     options = [(0.0, MolecularPlan((), terms, 0.0, entry_global_mask))]
     is_first = version == 1
     prices = version_1.pair_prices(shape) if is_first else pair_prices(shape)
@@ -110,7 +114,9 @@ def _by_spin(
     passes: list[MolecularPass | ClearPass] = [replace(spins[0], overwrites=True), spins[1]]
     terms, last_global_mask = OppositeTerms(integrals, shape), entry_global_mask
     if len(terms.axes):
-        time, pairs = priced(opposite_spin_pairs(integrals, shape))
+        assert shape.sector
+        pairs = opposite_spin_pairs(integrals, shape)
+        time, pairs = (math.inf, pairs) if shape.sector.labels else priced(pairs)
         blocks_time, by_blocks, after_blocks = blocks(terms, spins, shape, entry_global_mask)
         if time < blocks_time:
             passes.append(pairs)
@@ -125,7 +131,7 @@ def _mixing_spins(
     """If the sector fixes only the total count, as it does with spin-orbit coupling."""
     assert shape.sector
     electrons, *others = {sum(counts) for counts in shape.sector.counts}
-    if len(shape.sector.counts) > 1 and not others and electrons >= 2:
+    if len(shape.sector.counts) > 1 and not others and electrons >= 2 and not shape.sector.labels:
         integrals = integrals_of(terms, shape, 0)
         pairs = all_pairs(integrals, electrons)
         if len(pairs.pairs):

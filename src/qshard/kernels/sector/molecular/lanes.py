@@ -7,7 +7,7 @@ from llvmlite import ir
 from numba import types
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.bits import deposit, trailing_zeros
+from qshard.kernels.bits import trailing_zeros
 from qshard.kernels.vector import (
     ARRAY,
     LANES,
@@ -160,25 +160,6 @@ def scatter_runs(
     if whole < length:
         tail = (1 << (length - whole)) - 1
         _scatter_square(target, starts, whole, rows, whole * stride, stride, lanes, tail, adds)
-
-
-@inlined
-def unrank(binomials: Ints, mask: int, bits: int, ones: int, index: int) -> int:
-    """String number `index` of those with so many `ones` among the `bits` bits of `mask`."""
-    string = 0
-    for bit in range(bits - 1, -1, -1):
-        skipped = binomials[np.uint64(bit), np.uint64(ones)]
-        is_set = int(index >= skipped)
-        string, index, ones = string | (is_set << bit), index - is_set * skipped, ones - is_set
-    return deposit(string, mask)
-
-
-@inlined
-def next_string(string: int) -> int:
-    """The next larger number with as many ones (Gosper's method). Zero stays zero."""
-    carried = string + (string & -string)
-    following: int = carried | (((string ^ carried) >> 2) >> (trailing_zeros(string) & 63))
-    return following
 
 
 @inlined

@@ -3,37 +3,45 @@
 | Word | Meaning |
 | --- | --- |
 | Row | 16 doubles, the *lanes*, that have the same strings in the tile and differ outside it |
-| Line | The rows of one row string with every column string that has a given electron count |
+| Set | The column strings of the tile that have a given electron count and label |
+| Line | The rows of one row string with the set that completes a given label |
 | Block | The lines of all row strings with a given electron count |
 | Class | Excitations of both sides that have weights only with each other, as symmetry makes them |
+| Visit | A column of a source line, with the targets that a class sends it to |
 """
 
+from math import comb
 from typing import NamedTuple
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.hamiltonian.multiply import MAX_SOURCES, PANEL_STRIDE, ROW
 from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES
+from qshard.kernels.vector import LANES
 
 MAX_LINE = 936
+MAX_SIDE = 15
+"""The orbitals of each side in a tile."""
+MAX_ORDER = 16
 LINES_A_SUM = 8
 """A lane's sums enter the exact sums after so many lines. Threads share a block in these units."""
 
 # Columns of `passes`. The tile's axes, columns first, start at AXES.
-ROW_TILE, ROW_SIZE, COLUMN_SIZE, FIRST_SHAPE, END_SHAPE, FIRST_CLASS, END_CLASS = range(7)
-FIRST_LINE, FIRST_COLUMN, PARTS, AXES = range(7, 11)
-PASS_COLUMNS = AXES + 24
+ROW_SIZE, COLUMN_SIZE, FIRST_SHAPE, END_SHAPE, FIRST_CLASS, END_CLASS = range(6)
+FIRST_LINE, FIRST_COLUMN, FIRST_SET, PARTS, AXES = range(6, 11)
+PASS_COLUMNS = AXES + 2 * MAX_SIDE
 
-# Columns of `shapes`, which has a row for each pair of electron counts in a tile.
-# LINE and COLUMN count the strings with fewer electrons. WORK estimates a block's multiply-adds.
-ROW_ONES, COLUMN_ONES, LINE, HEIGHT, COLUMN, WIDTH, WORK = range(7)
+# Columns of `shapes`, which has a row for each pair of electron counts and each label in a tile.
+# LINE counts the row strings with fewer electrons, and WIDTH is that of the longest line. A line
+# has the set SET ^ its own label. WORK estimates a block's multiply-adds.
+ROW_ONES, COLUMN_ONES, LINE, HEIGHT, SET, WIDTH, WORK = range(7)
 
-# Columns of `lines`: the string, its local row bits, and the tile's column bits that lie below
-# an odd number of its electrons.
-STRING, BITS, BELOW = range(3)
+# Columns of `lines`: the string, its local row bits, the tile's column bits that lie below
+# an odd number of its electrons, and its label.
+STRING, BITS, BELOW, LINE_LABEL = range(4)
 
 # Columns of `classes`. Each row excitation has SIGNED weights, one for each column excitation and
 # one for its negative. If HAS_DIAGONAL, they are followed by one for each column string.
-LINKS, POINTERS, SIGNED, HAS_DIAGONAL, IMAGINARY = range(5)
+LINKS, BOUNDS, SIGNED, HAS_DIAGONAL, IMAGINARY, CLASS_LABEL = range(6)
 
 # Columns of `links`, which bound the terms that lead to a line. From DIAGONAL on, the line itself
 # is their source.
@@ -42,11 +50,12 @@ FIRST, DIAGONAL, END = range(3)
 # Columns of `terms`.
 SOURCE, WEIGHTS, SIGN = range(3)
 
-# Columns of `matrices`. PREFIX holds the global axes that are occupied.
-OFFSET, MATRIX_ROW_ONES, MATRIX_COLUMN_ONES, MATRIX_WIDTH, PLANE, PREFIX = range(6)
+# Columns of `matrices`. The counts and the label are those of the local bits that a slice leaves
+# free. PREFIX holds the global axes that are occupied.
+OFFSET, MATRIX_ROW_ONES, MATRIX_COLUMN_ONES, MATRIX_WIDTH, PLANE, PREFIX, MATRIX_LABEL = range(7)
 
 # Entries of `format`. The mask of the axis at each local bit starts at BIT_AXES.
-ROW_BITS, COLUMN_BITS, PLANES, LOW_BITS, BIT_AXES = range(5)
+COLUMN_BITS, PLANES, ORDER, MOST_LINES, BIT_AXES = range(5)
 
 
 class OppositeSpinTables(NamedTuple):
@@ -54,48 +63,62 @@ class OppositeSpinTables(NamedTuple):
     shapes: Ints
     lines: Ints
     columns: Ints
-    """The column strings."""
+    """The column strings, set by set."""
+    sets: Ints
+    """Where each starts among its pass's columns."""
     classes: Ints
     links: Ints
     terms: Ints
-    pointers: Ints
+    bounds: Ints
+    """For each class and set, its first visit."""
+    visits: Ints
     entries: Ints
-    """As `multiply_rows` reads them."""
+    """These two are as `multiply_line` reads them."""
     weights: Floats
     format: Ints
-    binomials: Ints
-    low_ranks: Ints
-    high_ranks: Ints
-    """A string's rank is the sum of an entry for its low bits and one for its high bits."""
+    row_table: Ints
+    column_table: Ints
+    """The string tables that number a matrix's rows, and the columns of a row."""
 
 
 TABLES_TYPE = (
-    "Tuple((i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[::1], i8[:, ::1], i4[:, ::1], i4[:, ::1],"
-    " i8[::1], u2[:, ::1], f8[::1], i8[::1], i8[:, ::1], i8[::1], i8[:, ::1]))"
+    "Tuple((i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[::1], i8[::1], i8[:, ::1], i4[:, ::1],"
+    " i4[:, ::1], i8[::1], u4[:, ::1], u2[:, ::1], f8[::1], i8[::1], i8[::1], i8[::1]))"
 )
+
+
+class Spectators(NamedTuple):
+    """The string tables of the local bits in which a pass's lanes differ."""
+
+    rows: Ints
+    columns: Ints
+    value: int
+    """Of the slice, in local bits."""
 
 
 class Lanes(NamedTuple):
     """Where the lanes of a block lie. In a complex state the last 8 are imaginary parts."""
 
-    bases: Ints
-    """The offset of the lane's first column, in its matrix's first row."""
     widths: Ints
     row_strings: Ints
     """The occupied local row bits outside the tile."""
     odd: Ints
     """For each axis of the tile, the lanes that change sign if it is occupied."""
+    bases: Ints
+    """By a line's label, the offset of each lane's first column in its matrix's first row."""
     column_signs: Ints
-    """For each column string, the lanes that change sign."""
+    """For each column string with the block's electron count, the lanes that change sign."""
 
 
 class OppositeSpinScratch(NamedTuple):
     totals: Ints
     lanes: Lanes
-    starts: Ints
-    later: Ints
+    signs: Ints
+    """For each row of one line, the lanes that change sign."""
     slots: Ints
     wanted: Ints
+    starts: Ints
+    """For each line of the block, the offset of each lane."""
     sums: Floats
     panel: Floats
     y: Floats
@@ -103,13 +126,15 @@ class OppositeSpinScratch(NamedTuple):
 
 
 LANES_AT = TOTALS_DOUBLES
-STARTS_AT = LANES_AT + 5 * ROW + MAX_LINE
-WANTED_AT = STARTS_AT + 3 * ROW
+SIGNS_AT = LANES_AT + (4 + MAX_ORDER) * ROW + (comb(MAX_SIDE, MAX_SIDE // 2) | 7) + 1
+SLOTS_AT = SIGNS_AT + MAX_LINE + LANES
+WANTED_AT = SLOTS_AT + ROW
 SUMS_AT = WANTED_AT + 2 * MAX_LINE + 4 * ROW
 PANEL_AT = SUMS_AT + 2 * ROW
 Y_AT = PANEL_AT + MAX_SOURCES * PANEL_STRIDE
-X_AT = Y_AT + ROW * MAX_LINE
+STARTS_AT = Y_AT + ROW * MAX_LINE
 
 
-def scratch_for(block_rows: int) -> int:
-    return X_AT + ROW * (block_rows + 8)
+def scratch_for(lines: int, block_rows: int) -> int:
+    """For the most lines in a block, and its most rows if each line had the longest's."""
+    return STARTS_AT + ROW * (lines + block_rows + LANES)

@@ -6,23 +6,21 @@ They apply the signs of the mode order with the panel's side first.
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.bits import bit_count, deposit, trailing_zeros
 from qshard.kernels.sector.molecular import same_tables as at
 from qshard.kernels.sector.molecular.lanes import (
     combine,
     gather_square,
-    next_string,
     note_signs,
     scatter_runs,
     store_some,
-    unrank,
 )
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.kernels.sector.molecular.same_tables import SameSpinTables
 from qshard.kernels.vector import LANES, load, negate_lanes, prefetch, splat, store
 from qshard.numerics.jit import inlined, kernel
 
-WORDS = 96
+_BYTE_SIGNS = 3 * PANEL_ROW
+WORDS = _BYTE_SIGNS + 4 * 256
 """The integers of scratch memory that a copy needs."""
 _BATCH = 64
 SPARE_DOUBLES = _BATCH * PANEL_ROW
@@ -39,51 +37,38 @@ def _vector_of(tables: SameSpinTables, piece: Ints, vector: int) -> tuple[int, i
 
 @inlined
 def _is_one_run(numbers: Ints, first: int, live: int) -> bool:
-    """Only a slice leaves gaps between the lanes' strings."""
+    """Only a slice leaves gaps between the lanes' columns."""
     return live == 0 or bool(numbers[first + live - 1] - numbers[first] == live - 1)
 
 
-@inlined
-def _find_signs(
-    tables: SameSpinTables, piece: Ints, first: int, odd: Ints, numbers: Ints
-) -> tuple[int, int]:
-    """The side's string number `first`, and the lanes in which it changes sign.
-
-    `numbers` gets that of each lane's string of the other side.
-    """
-    bits, fixed, value = tables.format[at.BITS], tables.format[at.FIXED], tables.format[at.VALUE]
-    free = ((1 << tables.format[at.OTHER_BITS]) - 1) & ~fixed
-    free_bits, ones = bit_count(free), piece[at.OTHER_ONES] - bit_count(value)
-    within = unrank(tables.binomials, (1 << free_bits) - 1, free_bits, ones, piece[at.FIRST_LANE])
+@kernel
+def _find_lanes(tables: SameSpinTables, piece: Ints, words: Ints) -> None:
+    """Fills `words`: each lane's row or column in the matrix, its start, and the lanes' signs."""
+    odd, starts, numbers = words[:PANEL_ROW], words[PANEL_ROW:], words[2 * PANEL_ROW :]
     planes = 1 if tables.format[at.PLANES] == 1 else 1 | (1 << (PANEL_ROW // 2))
     odd[:] = 0
     for lane in range(piece[at.LIVE]):
-        other = value | deposit(within, free) if fixed else within
-        numbers[lane] = _number_of(tables, other) if fixed else piece[at.FIRST_LANE] + lane
+        other, numbers[lane] = tables.lanes[piece[at.FIRST_LANE] + lane]
         occupied = piece[at.OTHER_PREFIX] | combine(tables.other_masks, other)
         note_signs(odd, tables.axes, occupied, planes << lane)
-        within = next_string(within)
-    string = unrank(tables.binomials, (1 << bits) - 1, bits, piece[at.ONES], first)
-    return string, combine(odd, string | (piece[at.PREFIX] << bits))
+    _find_starts(tables, piece, numbers, starts)
+    bits = tables.format[at.BITS]
+    for byte in range(4):
+        signs = words[_BYTE_SIGNS + 256 * byte :]
+        signs[0] = 0 if byte else combine(odd, piece[at.PREFIX] << bits)
+        for bit in range(max(0, min(8, bits - 8 * byte))):
+            flipped, with_bit = odd[8 * byte + bit], signs[1 << bit :]
+            for lower in range(np.uint64(1 << bit)):
+                with_bit[lower] = signs[lower] ^ flipped
 
 
 @inlined
-def _number_of(tables: SameSpinTables, string: int) -> int:
-    number = 0
-    for ones in range(1, bit_count(string) + 1):
-        number += tables.binomials[trailing_zeros(string), ones]
-        string &= string - 1
-    return number
-
-
-@inlined
-def _advance(odd: Ints, string: int, signs: int) -> tuple[int, int]:
-    following = next_string(string)
-    changed = string ^ following
-    while changed:
-        signs ^= odd[np.uint64(trailing_zeros(changed))]
-        changed &= changed - 1
-    return following, signs
+def _signs_of(words: Ints, string: int) -> int:
+    """The lanes that change sign for a local string of the side."""
+    signs = 0
+    for byte in range(4):
+        signs ^= words[np.uint64(_BYTE_SIGNS + 256 * byte + ((string >> (8 * byte)) & 255))]
+    return signs
 
 
 @inlined
@@ -97,9 +82,15 @@ def _find_starts(tables: SameSpinTables, piece: Ints, numbers: Ints, starts: Int
 
 
 @inlined
-def _bounds(tables: SameSpinTables, piece: Ints, chunk: int) -> tuple[int, int]:
-    count = tables.binomials[tables.format[at.BITS], piece[at.ONES]]
-    return chunk * at.STRINGS_A_TICKET, min((chunk + 1) * at.STRINGS_A_TICKET, count)
+def _bounds(piece: Ints, chunk: int) -> tuple[int, int]:
+    return chunk * at.STRINGS_A_TICKET, min((chunk + 1) * at.STRINGS_A_TICKET, piece[at.COUNT])
+
+
+@inlined
+def _row_start(strings: Ints, row: int, width: int) -> int:
+    """Beyond the last row it gives that, for prefetches."""
+    start: int = strings[np.uint64(min(row, len(strings) - 1)), at.NUMBER] * width
+    return start
 
 
 @kernel
@@ -114,12 +105,12 @@ def gather_piece(
     spare: Floats,
 ) -> None:
     """Also clears the result's place, if that lies `results` > 0 further on."""
-    first, end = _bounds(tables, piece, chunk)
-    if first >= end:
+    first, end = _bounds(piece, chunk)
+    if chunk and first >= end:
         return
-    odd, starts, numbers = words[:PANEL_ROW], words[PANEL_ROW:], words[2 * PANEL_ROW :]
-    (string, signs), width = _find_signs(tables, piece, first, odd, numbers), piece[at.WIDTH]
-    _find_starts(tables, piece, numbers, starts)
+    _find_lanes(tables, piece, words)
+    starts, numbers, width = words[PANEL_ROW:], words[2 * PANEL_ROW :], piece[at.WIDTH]
+    strings = tables.strings[piece[at.FIRST_STRING] :][: piece[at.COUNT]]
     x = buffer[piece[at.SOURCE] :]
     for batch in range(first, end, _BATCH):
         count = min(_BATCH, end - batch)
@@ -128,8 +119,10 @@ def gather_piece(
                 offset, lane, live = _vector_of(tables, piece, vector)
                 singly = 0 if _is_one_run(numbers, lane, live) else live
                 for row in range(count):
-                    start, held = offset + (batch + row) * width, PANEL_ROW * row + LANES * vector
-                    prefetch(psi, start + numbers[lane] + _BATCH * width + LANES - 1)
+                    start = offset + _row_start(strings, batch + row, width)
+                    later = offset + _row_start(strings, batch + row + _BATCH, width)
+                    prefetch(psi, later + numbers[lane] + LANES - 1)
+                    held = PANEL_ROW * row + LANES * vector
                     store(spare, held, load(psi, start + numbers[lane]))
                     for each in range(singly):
                         spare[held + each] = psi[start + numbers[lane + each]]
@@ -141,10 +134,10 @@ def gather_piece(
                 first_place = PANEL_ROW * row + LANES * vector
                 gather_square(psi, own, batch + row, spare, first_place, PANEL_ROW)
         for row in range(count):
+            signs = _signs_of(words, strings[np.uint64(batch + row), at.STRING])
             for lane in range(0, PANEL_ROW, LANES):
                 value = negate_lanes(signs >> lane, load(spare, PANEL_ROW * row + lane))
                 store(x, PANEL_ROW * (batch + row) + lane, value)
-            string, signs = _advance(odd, string, signs)
     if results:
         for place in range(PANEL_ROW * first, PANEL_ROW * end, LANES):
             store(x, results + place, splat(0.0))
@@ -161,22 +154,25 @@ def scatter_piece(
     spare: Floats,
     sums: Floats,
 ) -> None:
-    """Adds the result to lam, or overwrites lam, and adds it to the lanes' `sums`."""
-    first, end = _bounds(tables, piece, chunk)
-    if first >= end:
+    """Adds the result to lam, and to the lanes' `sums`. One on the columns may overwrite lam."""
+    first, end = _bounds(piece, chunk)
+    if chunk and first >= end:
         return
-    odd, starts, numbers = words[:PANEL_ROW], words[PANEL_ROW:], words[2 * PANEL_ROW :]
-    (string, signs), width = _find_signs(tables, piece, first, odd, numbers), piece[at.WIDTH]
-    _find_starts(tables, piece, numbers, starts)
+    _find_lanes(tables, piece, words)
+    starts, numbers, width = words[PANEL_ROW:], words[2 * PANEL_ROW :], piece[at.WIDTH]
+    strings = tables.strings[piece[at.FIRST_STRING] :][: piece[at.COUNT]]
     y, adds = buffer[piece[at.SOURCE] :], not tables.format[at.OVERWRITES]
+    if not (adds or chunk or tables.format[at.ON_ROWS]):
+        for start in starts[:PANEL_ROW]:
+            lam[start + len(strings) : start + width] = 0.0  # the padding
     for batch in range(first, end, _BATCH):
         count = min(_BATCH, end - batch)
         for row in range(count):
+            signs = _signs_of(words, strings[np.uint64(batch + row), at.STRING])
             for lane in range(0, PANEL_ROW, LANES):
                 value = negate_lanes(signs >> lane, load(y, PANEL_ROW * (batch + row) + lane))
                 store(spare, PANEL_ROW * row + lane, value)
                 store(sums, lane, load(sums, lane) + value)
-            string, signs = _advance(odd, string, signs)
         for vector in range(PANEL_ROW // LANES):
             offset, lane, live = _vector_of(tables, piece, vector)
             rows = spare[LANES * vector :]
@@ -187,9 +183,11 @@ def scatter_piece(
                 continue
             singly = 0 if _is_one_run(numbers, lane, live) else live
             for row in range(count):
-                start, value = offset + (batch + row) * width, load(rows, PANEL_ROW * row)
+                start = offset + _row_start(strings, batch + row, width)
+                later = offset + _row_start(strings, batch + row + _BATCH, width)
+                value = load(rows, PANEL_ROW * row)
                 place, lanes = start + numbers[lane], (1 << (live - singly)) - 1
-                prefetch(lam, place + _BATCH * width + LANES - 1)
+                prefetch(lam, later + numbers[lane] + LANES - 1)
                 store_some(lam, place, lanes, load(lam, place) + value if adds else value)
                 for each in range(singly):
                     place, single = start + numbers[lane + each], rows[PANEL_ROW * row + each]

@@ -9,10 +9,10 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.bits import deposit
+from qshard.kernels.bits import deposit, parity, trailing_zeros
 from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES, close_totals
 from qshard.kernels.sector.molecular import same_tables as at
-from qshard.kernels.sector.molecular.lanes import add_lanes, next_string
+from qshard.kernels.sector.molecular.lanes import add_lanes
 from qshard.kernels.sector.molecular.pair_products import (
     MAX_TARGETS,
     MEMBER,
@@ -26,6 +26,7 @@ from qshard.kernels.sector.molecular.same_pieces import (
     scatter_piece,
 )
 from qshard.kernels.sector.molecular.same_tables import SameSpinTables
+from qshard.kernels.strings.numbers import label_of, next_string
 from qshard.kernels.team import fetch_add, finish, take, wait_for, wait_until
 from qshard.kernels.vector import LANES, load, store
 from qshard.numerics.exact import LIMBS
@@ -40,7 +41,7 @@ _SOURCES = _ENDS + 2 * _MOST_PAIRS
 """For each class, where its sources start, where the odd ones do, and where they end."""
 _LIST = _SOURCES + 3 * _MOST_PAIRS
 _WORDS_AT = TOTALS_DOUBLES
-_LISTS_AT = _WORDS_AT + 2 * WORDS
+_LISTS_AT = _WORDS_AT + WORDS
 _SUMS_AT = _LISTS_AT + 2 * _LIST
 _SPARE_AT = _SUMS_AT + PANEL_ROW
 SCRATCH_DOUBLES = _SPARE_AT + SPARE_DOUBLES
@@ -158,17 +159,18 @@ def _multiply(
 ) -> None:
     """While it works on one core, it prefetches the next. The last two tiles are about equal."""
     y, starts, pairs = x[results:], tables.class_starts, tables.weights.shape[2]
-    words, lists, energy = scratch.words, scratch.lists, scratch.sums
+    lists, energy, own_label, coming_label = scratch.lists, scratch.sums, 0, 0
     core, own, coming = group[at.FIRST_CORE], lists[:_LIST], lists[_LIST:]
     tile_orbitals = tables.format[at.TILE]
     is_whole = tile_orbitals & (tile_orbitals + 1) == 0
     for step in range(group[at.CORES] + 1):
         if step < group[at.CORES]:
             occupied = group[at.SPECTATORS] | (core if is_whole else deposit(core, tile_orbitals))
-            _list_members(tables, occupied, panel, words, coming)
-            _list_sources(tables, coming)
-            core = next_string(core)
-        for number in range(len(starts) if step else 0):
+            coming_label = panel[at.PANEL_LABEL] ^ label_of(tables.orbital_table, occupied)
+            _list_members(tables, occupied, coming_label, panel, coming)
+            _list_sources(tables, coming_label, coming)
+            core = next_string(core, -1)
+        for number in _classes_of(tables, own_label) if step else range(0):
             first, middle, end = own[_SOURCES + 3 * number :][:3]
             target, stop = own[_ENDS + 2 * number] + 1, own[_ENDS + 2 * number + 1]
             tiles = (stop - target + MAX_TARGETS - 1) // MAX_TARGETS if first < end else 0
@@ -196,53 +198,53 @@ def _multiply(
                         part,
                     )
                 target += targets
-        own, coming = coming, own
-    add_lanes(scratch.totals[:LIMBS], energy, tables.format[at.PLANES], panel[-1])
+        own, coming, own_label = coming, own, coming_label
+    add_lanes(scratch.totals[:LIMBS], energy, tables.format[at.PLANES], panel[at.PANEL_LIVE])
+
+
+@inlined
+def _classes_of(tables: SameSpinTables, label: int) -> range:
+    first = np.uint64(label)
+    return range(tables.label_classes[first], tables.label_classes[first + np.uint64(1)])
 
 
 @inlined
 def _list_members(
-    tables: SameSpinTables, core: int, panel: Ints, words: Ints, members: Ints
+    tables: SameSpinTables, core: int, label: int, panel: Ints, members: Ints
 ) -> None:
-    """Each class's even members go downwards from its start, and its odd ones upwards.
+    """Those that add a pair with this label.
 
-    Adding the core's empty orbitals number i and j, which are p and q, gives the sign
-    (-1)^(i + j + p + q). The weights include p + q, and i + j makes a member even or odd.
+    Each class's even members go downwards from its start, and its odd ones upwards.
     """
-    ends, binomials = members[_ENDS:], tables.binomials
-    for number in range(len(tables.class_starts)):
-        ends[2 * number] = tables.class_starts[number] - 1
-        ends[2 * number + 1] = tables.class_starts[number]
-    if tables.format[at.ELECTRONS] < 2:
-        for string in range(len(tables.places)):
-            _append(tables, panel, members, string, string, 0)
-        return
-    # A member's rank is the sum of one part that depends on p and one that depends on q.
-    orbitals, lower, upper, empties_below = words[:32], words[32:64], words[64:96], words[96:]
-    below = between = above = ones = empty = 0
-    for orbital in range(tables.format[at.ORBITALS]):
-        row, is_full = binomials[np.uint64(orbital)], (core >> orbital) & 1
-        first, second, third = row[np.uint64(ones + 1)], row[np.uint64(ones + 2)], row[ones + 3]
-        orbitals[np.uint64(empty)] = orbital
-        lower[np.uint64(empty)] = below + first - between
-        upper[np.uint64(empty)] = between + second - above
-        empties_below[np.uint64(empty)] = orbital - ones
-        below, between = below + is_full * first, between + is_full * second
-        above, ones = above + is_full * third, ones + is_full
-        empty += ((tables.format[at.TILE] & ~core) >> orbital) & 1
-    for j in range(1, empty):
-        rank, pair = above + upper[j], (orbitals[j] * (orbitals[j] - 1)) >> 1
-        for i in range(j):
-            is_odd = (empties_below[i] + empties_below[j]) & 1
-            _append(tables, panel, members, rank + lower[i], pair + orbitals[i], is_odd)
+    ends, low_bits = members[_ENDS:], tables.format[at.LOW_BITS]
+    for number in _classes_of(tables, label):
+        start = tables.class_starts[np.uint64(number)]
+        ends[np.uint64(2 * number)], ends[np.uint64(2 * number + 1)] = start - 1, start
+    high_numbers, pairs = tables.high_numbers[panel[at.PANEL_LABEL]], tables.pairs[np.uint64(label)]
+    for word in range(tables.free_pairs.shape[1]):
+        free, by_byte = -1, tables.free_pairs[np.uint64(label), np.uint64(word)]
+        for byte in range(4):
+            free &= by_byte[np.uint64(256 * byte + ((core >> (8 * byte)) & 255))]
+        while free:
+            pair = pairs[np.uint64(64 * word + trailing_zeros(free))]
+            free &= free - 1
+            string = core | pair[at.PAIR_MASK]
+            number = tables.low_numbers[np.uint64(string & ((1 << low_bits) - 1))]
+            place = tables.places[np.uint64(number + high_numbers[np.uint64(string >> low_bits)])]
+            is_odd = parity((core | at.ODD_BIT) & pair[at.PAIR_ODD])
+            end = np.uint64(2 * pair[at.PAIR_CLASS] + is_odd)
+            index, start = ends[end], panel[np.uint64(place & ((1 << at.PREFIX_BITS) - 1))]
+            ends[end] = index + 2 * is_odd - 1
+            members[np.uint64(MEMBER * index)] = start + PANEL_ROW * (place >> at.PREFIX_BITS)
+            members[np.uint64(MEMBER * index + 1)] = pair[at.PAIR_NUMBER]
 
 
 @inlined
-def _list_sources(tables: SameSpinTables, members: Ints) -> None:
+def _list_sources(tables: SameSpinTables, label: int, members: Ints) -> None:
     """Those that are in several classes are copied together: the even ones, and then the odd."""
     end, starts, ends = _COPIES, tables.class_starts, members[_ENDS:]
-    for number, row in enumerate(tables.class_sources):
-        bounds = members[_SOURCES + 3 * number :]
+    for number in _classes_of(tables, label):
+        row, bounds = tables.class_sources[np.uint64(number)], members[_SOURCES + 3 * number :]
         if row[0] == 1:
             only = row[1]
             bounds[0], bounds[1], bounds[2] = ends[2 * only] + 1, starts[only], ends[2 * only + 1]
@@ -263,15 +265,3 @@ def _copy_members(members: Ints, first: int, stop: int, to: int) -> int:
     for place in range(0, MEMBER * (stop - first), LANES):
         store(doubles, MEMBER * to + place, load(doubles, MEMBER * first + place))
     return to + stop - first
-
-
-@inlined
-def _append(
-    tables: SameSpinTables, panel: Ints, members: Ints, rank: int, pair: int, is_odd: int
-) -> None:
-    end = np.uint64(_ENDS + 2 * tables.pair_classes[np.uint64(pair)] + is_odd)
-    index, place = members[end], tables.places[np.uint64(rank)]
-    members[end] = index + 2 * is_odd - 1
-    start = panel[np.uint64(place & ((1 << at.PREFIX_BITS) - 1))]
-    members[np.uint64(MEMBER * index)] = start + PANEL_ROW * (place >> at.PREFIX_BITS)
-    members[np.uint64(MEMBER * index + 1)] = pair

@@ -2,7 +2,7 @@
 
 | Word | Meaning |
 | --- | --- |
-| Panel | Every string of the side, by 32 lanes: strings of the other side, real parts first |
+| Panel | The side's strings of one label, by 32 lanes: strings of the other side |
 | Piece | The part of a panel that one shard holds |
 | Round | The panels that are in memory together |
 | Core | A string with two electrons fewer. Its *members* are the strings that hold it |
@@ -23,11 +23,17 @@ PREFIX_BITS = 16
 MOST_SOURCES = 2048
 """Of all classes together."""
 
-# Entries of `format`. The side has local BITS, and CHUNKS tickets hold its largest piece.
-ON_ROWS, PLANES, ORBITALS, ELECTRONS, BITS, OTHER_BITS, CHUNKS, OVERWRITES = range(8)
-# The TILE is a mask of orbitals. Lanes count only the other side's strings that have VALUE in the
-# local bits FIXED.
-TILE, FIXED, VALUE, FORMAT_WORDS = range(8, 12)
+# Entries of `format`. The side has local BITS, and CHUNKS tickets hold its largest piece. The TILE
+# is a mask of orbitals. LOW_BITS of them index `low_numbers`.
+ON_ROWS, PLANES, BITS, CHUNKS, OVERWRITES, TILE, LOW_BITS, FORMAT_WORDS = range(8)
+
+# Columns of `strings` and `lanes`: a local string, and its row or column in a matrix.
+STRING, NUMBER = range(2)
+
+# Columns of `pairs`: its orbitals, those that make its member odd, its number, and its class.
+# Every core is taken to have ODD_BIT too.
+PAIR_MASK, PAIR_ODD, PAIR_NUMBER, PAIR_CLASS = range(4)
+ODD_BIT = 1 << 32
 
 # Columns of `groups`, in the order in which their results are added. A group's first core is
 # followed by those that have its electrons elsewhere in the lowest orbitals. It is given in the
@@ -37,10 +43,13 @@ FIRST_CORE, CORES, FIRST_EARLIER, END_EARLIER, SPECTATORS = range(5)
 # Columns of `rounds`.
 FIRST_PIECE, END_PIECE, FIRST_PANEL, END_PANEL = range(4)
 
-# Columns of `pieces`. OFFSET, WIDTH and PLANE describe the matrix. The prefixes are masks of axes.
-# SOURCE is an offset in the buffer.
-OFFSET, WIDTH, PLANE, ONES, OTHER_ONES, PREFIX, OTHER_PREFIX = range(7)
+# Columns of `pieces`. OFFSET, WIDTH and PLANE describe the matrix. The piece has COUNT of the
+# `strings` and LIVE of the `lanes`. OTHER_PREFIX is a mask of axes. SOURCE is in the buffer.
+OFFSET, WIDTH, PLANE, FIRST_STRING, COUNT, PREFIX, OTHER_PREFIX = range(7)
 FIRST_LANE, LIVE, SOURCE = range(7, 10)
+
+# The last columns of `panels`.
+PANEL_LIVE, PANEL_LABEL = -2, -1
 
 
 class SameSpinTables(NamedTuple):
@@ -49,13 +58,23 @@ class SameSpinTables(NamedTuple):
     """Of the side's local bits, and then of its global bits."""
     other_masks: Ints
     """The axis at each local bit of the other side, as a mask."""
-    binomials: Ints
+    strings: Ints
+    orbital_table: Ints
+    """The string table of the side's orbitals, in order of axes."""
+    low_numbers: Ints
+    high_numbers: Ints
+    """For each label. A string's entries in these two add up to its entry in `places`."""
     places: Ints
-    """By a string's rank in order of axes: its row in its piece, and below that its prefix."""
+    """A string's row in its piece, and below that its prefix."""
     groups: Ints
     earlier: Ints
     """The groups that last added to a group's members."""
-    pair_classes: Ints
+    pairs: Ints
+    """For each label, 64 for each word of `free_pairs`."""
+    free_pairs: Ints
+    """By label, word, place and value of a core's byte: a bit for each pair that fits in."""
+    label_classes: Ints
+    """The first class of each label, and the end."""
     class_starts: Ints
     """Where the list of a core's members has room for each class's even and odd ones."""
     class_sources: Ints
@@ -64,10 +83,12 @@ class SameSpinTables(NamedTuple):
     rounds: Ints
     pieces: Ints
     panels: Ints
-    """Where each prefix's piece starts in the buffer, and last the number of lanes in use."""
+    """Where each prefix's piece starts in the buffer, the lanes in use, and the strings' label."""
+    lanes: Ints
 
 
 TABLES_TYPE = (
-    "Tuple((i8[::1], i8[::1], i8[::1], i8[:, ::1], i8[::1], i8[:, ::1], i8[::1], i8[::1], i8[::1],"
-    " i8[:, ::1], f8[:, :, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1]))"
+    "Tuple((i8[::1], i8[::1], i8[::1], i8[:, ::1], i8[::1], i4[::1], i8[:, ::1], i8[::1],"
+    " i8[:, ::1], i8[::1], i8[:, :, ::1], i8[:, :, ::1], i8[::1], i8[::1], i8[:, ::1],"
+    " f8[:, :, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1]))"
 )

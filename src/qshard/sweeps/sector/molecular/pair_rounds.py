@@ -17,7 +17,7 @@ from qshard.state.strings import strings
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.borrowing import Transfer
 from qshard.sweeps.sector.molecular.pair_tables import ColumnPart, additions_of
-from qshard.sweeps.sector.molecular.panels import bound_sides
+from qshard.sweeps.sector.molecular.sides import bound_sides
 
 _GOLDEN_RATIO = np.uint64(0x9E37_79B9_7F4A_7C15)
 

@@ -15,7 +15,7 @@ from qshard.kernels.sector.molecular.same_tables import PREFIX_BITS
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import bit_counts, deposit_bits, parities
 from qshard.state.strings import strings
-from qshard.sweeps.sector.molecular.panels import BoundSide
+from qshard.sweeps.sector.molecular.sides import BoundSide
 from qshard.sweeps.tables import GrowingTable
 
 

@@ -18,7 +18,7 @@ from qshard.sweeps.sector.borrowing import RoundMemory, borrow
 from qshard.sweeps.sector.molecular.opposite_spins import WORK_FOR_A_THREAD
 from qshard.sweeps.sector.molecular.pair_rounds import JobDealer, PairRound
 from qshard.sweeps.sector.molecular.pair_tables import PairTableBuilder, PairWeights, pair_weights
-from qshard.sweeps.sector.molecular.panels import bound_sides
+from qshard.sweeps.sector.molecular.sides import bound_sides
 from qshard.sweeps.workspace import ALL_PASSES, Sweep, Workspace
 
 _COPY_WORK = 32

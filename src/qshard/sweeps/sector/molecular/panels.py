@@ -2,69 +2,32 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from itertools import chain
-from math import comb
+from itertools import chain, pairwise
 from typing import NamedTuple
 
 import numpy as np
 
 from qshard.arrays import Ints
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
-from qshard.kernels.sector.molecular.same_tables import PREFIX_BITS
-from qshard.numerics.bit_tables import deposit_bits
+from qshard.kernels.sector.molecular.same_tables import COUNT
 from qshard.placement.streaming import Borrowing, borrowed_panels
 from qshard.state.layout import mask_of, members_of
 from qshard.state.sector_format import Matrix
 from qshard.state.slices import WHOLE, Slice
-from qshard.state.strings import strings
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.borrowing import Transfer
-
-
-class BoundSide(NamedTuple):
-    """One side of a sector, as it is placed."""
-
-    local_axes: tuple[int, ...]
-    global_axes: tuple[int, ...]
-    prefix_shift: int
-    """Where its global bits start in a shard's prefix."""
-
-    def prefix_of(self, matrix: Matrix) -> int:
-        return (matrix.prefix >> self.prefix_shift) & ((1 << len(self.global_axes)) - 1)
-
-    def prefixes(self, electrons: int) -> list[int]:
-        """Those that leave a number of electrons that the local bits can hold."""
-        every = range(1 << len(self.global_axes))
-        return [each for each in every if 0 <= electrons - each.bit_count() <= len(self.local_axes)]
-
-    def places(self, electrons: int) -> Ints:
-        """By a string's rank in order of axes: its rank in its shard, and below that its prefix."""
-        axes, bits = self.local_axes + self.global_axes, len(self.local_axes)
-        ascending = strings(len(axes), electrons)
-        placed = deposit_bits(ascending, np.argsort(axes).tolist())
-        firsts = np.searchsorted(ascending, (placed >> bits) << bits)
-        ranks: Ints = np.searchsorted(ascending, placed) - firsts
-        return (ranks << PREFIX_BITS) | (placed >> bits)
-
-
-def bound_sides(binding: Binding) -> tuple[BoundSide, BoundSide]:
-    """The columns, and then the rows."""
-    shard_format, layout = binding.format, binding.layout
-    columns, top = shard_format.column_bits, layout[shard_format.shard_bits :]
-    cut = shard_format.global_column_bits
-    return (
-        BoundSide(layout[:columns], top[:cut], 0),
-        BoundSide(layout[columns : columns + shard_format.row_bits], top[cut:], cut),
-    )
+from qshard.sweeps.sector.molecular.sides import LocalStrings, bound_sides, local_strings
 
 
 class _Panel(NamedTuple):
-    """Its lanes are consecutive local strings of the other side, under one prefix of that side."""
+    """Its lanes are local strings of the other side that have one label and one prefix."""
 
     prefix: int
     ones: int
     first_lane: int
     live: int
+    label: int
+    """Of its own strings."""
 
 
 class PanelSchedule(NamedTuple):
@@ -73,6 +36,7 @@ class PanelSchedule(NamedTuple):
     rounds: Ints
     pieces: Ints
     panels: Ints
+    lanes: Ints
     transfers: list[Transfer]
     most_panels: int
     """In a round."""
@@ -95,8 +59,18 @@ class PanelDealer:
         self._prefixes = self._side.prefixes(electrons) if prefix is None else [prefix]
         is_spread = prefix is None and bool(self._side.global_axes)
         self.is_streamed = is_spread and binding.ownership.ranks > 1
-        self.panel_doubles = sum(map(self._doubles, self._prefixes))
-        self.longest_piece = max(map(self._doubles, self._prefixes)) // PANEL_ROW
+        ones = tuple(sorted({electrons - k.bit_count() for k in self._side.prefixes(electrons)}))
+        self.strings, bounds = local_strings(
+            self._side.local_labels, self._side.order, on_rows, ones
+        )
+        self._spans = [
+            {k: self._span(bounds, k, label) for k in self._prefixes}
+            for label in range(self._side.order)
+        ]
+        """By a panel's label and a prefix: its piece's first string, and how many it has."""
+        lengths = np.array([[count for _, count in each.values()] for each in self._spans])
+        self.panel_doubles = PANEL_ROW * int(lengths.sum(axis=1).max())
+        self.longest_piece = int(lengths.max())
 
     def borrowing(self, overlaps: bool) -> Borrowing:
         return borrowed_panels(self._binding.ownership, self._on_rows, self._electrons, overlaps)
@@ -111,7 +85,7 @@ class PanelDealer:
             (ones, other_ones), prefix = self._ones(each), self._side.prefix_of(each)
             if ones + prefix.bit_count() == self._electrons and prefix in self._prefixes:
                 self._matrices[self._other.prefix_of(each), other_ones].append(each)
-        panels = self._panels(part)
+        lanes, panels = self._panels(part)
         workers = range(ownership.ranks) if self.is_streamed else [rank]
         count = -(-len(panels) // (len(workers) * panels_a_round))
         step = len(workers) * -(-len(panels) // (len(workers) * max(1, count)))
@@ -125,7 +99,8 @@ class PanelDealer:
         return PanelSchedule(
             np.array(rounds, np.int64).reshape(-1, 4),
             np.array(pieces, np.int64).reshape(-1, 10),
-            np.array(starts, np.int64).reshape(-1, (1 << len(self._side.global_axes)) + 1),
+            np.array(starts, np.int64).reshape(-1, (1 << len(self._side.global_axes)) + 2),
+            lanes.table,
             transfers,
             step // len(workers),
         )
@@ -136,26 +111,29 @@ class PanelDealer:
             return matrix.row_ones, matrix.column_ones
         return matrix.column_ones, matrix.row_ones
 
-    def _panels(self, part: Slice) -> list[_Panel]:
-        shard_format, room = self._binding.format, PANEL_ROW // self._binding.format.planes
-        counts = shard_format.counts if self._on_rows else [k[::-1] for k in shard_format.counts]
-        free_bits = len(self._other.local_axes) - part.bits
-        panels = [
-            ((first + room / 2) / lanes, _Panel(prefix, ones, first, min(room, lanes - first)))
-            for own, other in counts
-            if own == self._electrons
-            for prefix in self._other.prefixes(other)
-            for ones in [other - prefix.bit_count()]
-            if self.is_streamed or (prefix, ones) in self._matrices
-            if ones >= part.value.bit_count()
-            for lanes in [comb(free_bits, ones - part.value.bit_count())]
-            for first in range(0, lanes, room)
-        ]
-        return [panel for _, panel in sorted(panels)]
+    def _span(self, bounds: dict[int, list[int]], prefix: int, label: int) -> tuple[int, int]:
+        own = bounds[self._electrons - prefix.bit_count()][label ^ self._side.label_of(prefix) :]
+        return own[0], own[1] - own[0]
 
-    def _doubles(self, prefix: int) -> int:
-        """In a piece."""
-        return PANEL_ROW * comb(len(self._side.local_axes), self._electrons - prefix.bit_count())
+    def _panels(self, part: Slice) -> tuple[LocalStrings, list[_Panel]]:
+        stored, other = self._binding.format, self._other
+        counts = stored.counts if self._on_rows else [k[::-1] for k in stored.counts]
+        held = [
+            (prefix, electrons - prefix.bit_count())
+            for own, electrons in counts
+            if own == self._electrons
+            for prefix in other.prefixes(electrons)
+        ]
+        every = tuple(sorted({ones for _, ones in held}))
+        lanes = local_strings(other.local_labels, other.order, not self._on_rows, every, part)
+        room, panels = PANEL_ROW // stored.planes, []
+        for prefix, ones in held if self.is_streamed else self._matrices:
+            for label, (start, end) in enumerate(pairwise(lanes.bounds[ones])):
+                own = stored.irrep ^ other.label_of(prefix) ^ label
+                for first in range(start, end, room):
+                    panel = _Panel(prefix, ones, first, min(room, end - first), own)
+                    panels.append(((first - start + room / 2) / (end - start), panel))
+        return lanes, [panel for _, panel in sorted(panels)]
 
     def _lay_out(
         self,
@@ -168,27 +146,28 @@ class PanelDealer:
         lent, borrowed = Counter[int](), Counter[int]()
         wanted, given = [], []
         for panel in by_worker[rank]:
-            starts.append([0] * (1 << len(self._side.global_axes)) + [panel.live])
+            starts.append([0] * (1 << len(self._side.global_axes)) + [panel.live, panel.label])
             other = panel.prefix << self._other.prefix_shift
             for prefix in self._prefixes:
                 owner = self._owners[other | (prefix << self._side.prefix_shift)]
                 wanted.append((starts[-1], prefix, owner, borrowed[owner]))
-                borrowed[owner] += self._doubles(prefix)
+                borrowed[owner] += PANEL_ROW * self._spans[panel.label][prefix][1]
         for worker, panels in by_worker.items():
-            for prefix, piece in chain.from_iterable(map(self._pieces_of, panels)):
+            for piece in chain.from_iterable(map(self._pieces_of, panels)):
                 given.append((piece, worker, lent[worker]))
-                lent[worker] += self._doubles(prefix)
+                lent[worker] += PANEL_ROW * piece[COUNT]
         transfer = Transfer.of(lent, borrowed)
         for own_starts, prefix, owner, offset in wanted:
             own_starts[prefix] = transfer.borrowed[owner].start + offset
         pieces += [(*piece, transfer.lent[worker].start + at) for piece, worker, at in given]
         return transfer
 
-    def _pieces_of(self, panel: _Panel) -> Iterator[tuple[int, tuple[int, ...]]]:
-        """This rank's, in order of prefix: each with its row of the table, up to its offset."""
+    def _pieces_of(self, panel: _Panel) -> Iterator[tuple[int, ...]]:
+        """This rank's, in order of prefix: the row of each in the table, up to its offset."""
         matrices = self._matrices.get(panel[:2], [])
         for matrix in sorted(matrices, key=self._side.prefix_of):
             prefix = self._side.prefix_of(matrix)
             occupied = mask_of(self._other.global_axes[bit] for bit in members_of(panel.prefix))
             extent = matrix.offset, matrix.width, matrix.height * matrix.width
-            yield prefix, (*extent, *self._ones(matrix), prefix, occupied, *panel[2:])
+            span = self._spans[panel.label][prefix]
+            yield *extent, *span, prefix, occupied, panel.first_lane, panel.live

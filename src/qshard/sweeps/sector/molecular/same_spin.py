@@ -5,12 +5,14 @@ from functools import cache
 from math import ceil, comb
 
 import numpy as np
+from numpy.typing import NDArray
 
 from qshard.arithmetic.sector_molecular import LocalSpinPass, SameSpinPass
 from qshard.arrays import Ints
 from qshard.kernels.sector.molecular import same_tables as at
 from qshard.kernels.sector.molecular.same_spin import SCRATCH_DOUBLES, apply_same_spin
 from qshard.kernels.state.sums import clear
+from qshard.kernels.strings.tables import string_table
 from qshard.numerics.bit_tables import deposit_bits
 from qshard.placement.streaming import Results, is_shared_panel, local_panels
 from qshard.state.layout import bits_of, mask_of, members_of
@@ -20,8 +22,7 @@ from qshard.sweeps.chain import Chain
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.borrowing import RoundMemory, TeamMemory, borrow, team_memory
 from qshard.sweeps.sector.molecular.opposite_spins import WORK_FOR_A_THREAD
-from qshard.sweeps.sector.molecular.opposite_tables import BINOMIALS
-from qshard.sweeps.sector.molecular.panels import PanelDealer, PanelSchedule, bound_sides
+from qshard.sweeps.sector.molecular.panels import PanelDealer, PanelSchedule
 from qshard.sweeps.sector.molecular.same_tables import (
     CoreOrder,
     Weights,
@@ -30,6 +31,7 @@ from qshard.sweeps.sector.molecular.same_tables import (
     order_cores_beside,
     weights_of,
 )
+from qshard.sweeps.sector.molecular.sides import bound_sides, string_numbers
 from qshard.sweeps.workspace import ALL_PASSES, Sweep, Workspace
 
 _GROUPS_A_THREAD = 1.5
@@ -69,33 +71,34 @@ def _products(
     side, other = bound_sides(binding)[:: -1 if each.on_rows else 1]
     axes, header = sorted(side.local_axes + side.global_axes), np.zeros(at.FORMAT_WORDS, np.int64)
     header[at.ON_ROWS], header[at.PLANES] = each.on_rows, binding.format.planes
-    header[at.ORBITALS], header[at.ELECTRONS] = len(axes), electrons
-    header[at.BITS], header[at.OTHER_BITS] = len(side.local_axes), len(other.local_axes)
+    header[at.BITS], header[at.LOW_BITS] = len(side.local_axes), len(axes) // 2
     header[at.OVERWRITES], header[at.TILE] = each.overwrites, (1 << len(axes)) - 1
     tables = (
         np.array(side.local_axes + side.global_axes, np.int64),
         1 << np.array(other.local_axes, np.int64),
-        BINOMIALS,
-        side.places(electrons),
+        string_table(side.labels, side.order),
+        *string_numbers(side, electrons),
     )
+    products = comb(electrons, 2) * comb(len(axes) - electrons + 2, 2)
     if isinstance(each, SameSpinPass):
-        dealer, order = (
-            PanelDealer(binding, each.on_rows, electrons),
-            order_cores(len(axes), electrons),
+        dealer = PanelDealer(binding, each.on_rows, electrons)
+        order, weights = (
+            order_cores(len(axes), electrons, side.order),
+            weights_of(each, electrons, side),
         )
-        yield _Product(header, tables, order, weights_of(each, electrons), dealer)
+        yield _Product(header, tables, order, weights, products, dealer)
         return
     header[at.TILE] = tile = bits_of(int(np.bitwise_or.reduce(each.pairs)), tuple(axes))
     local = [axes.index(axis) for axis in side.local_axes if not (tile >> axes.index(axis)) & 1]
     counts = range(min(len(local), electrons - 2) + 1)
     spectators = deposit_bits(np.concatenate([strings(len(local), k) for k in counts]), local)
-    weights = local_weights_of(each, axes)
+    weights = local_weights_of(each, side)
     for prefix in side.prefixes(electrons):
         top = mask_of(axes.index(side.global_axes[bit]) for bit in members_of(prefix))
         dealer = PanelDealer(binding, each.on_rows, electrons, prefix)
         is_shared = is_shared_panel(dealer.panel_doubles)
-        order = order_cores_beside(tile, spectators | top, electrons, is_shared)
-        yield _Product(header, tables, order, weights, dealer)
+        order = order_cores_beside(tile, spectators | top, electrons, side.order, is_shared)
+        yield _Product(header, tables, order, weights, products, dealer)
 
 
 class _Product:
@@ -104,18 +107,26 @@ class _Product:
     def __init__(
         self,
         header: Ints,
-        tables: tuple[Ints, ...],
+        tables: tuple[NDArray[np.integer], ...],
         order: CoreOrder,
         weights: Weights,
+        products: int,
         dealer: PanelDealer,
     ) -> None:
+        """Dense weights would take so many `products` for each amplitude."""
         self._header, self._order, self._dealer = header.copy(), order, dealer
-        self._header[at.CHUNKS] = -(-dealer.longest_piece // at.STRINGS_A_TICKET)
-        self._tables = *tables, order.groups, order.earlier, *weights
+        self._header[at.CHUNKS] = max(1, -(-dealer.longest_piece // at.STRINGS_A_TICKET))
+        self._tables = (
+            *tables[:2],
+            dealer.strings,
+            *tables[2:],
+            order.groups,
+            order.earlier,
+            *weights,
+        )
         self._schedule = cache(dealer.schedule)
-        orbitals, electrons = header[[at.ORBITALS, at.ELECTRONS]].tolist()
-        products = comb(electrons, 2) * comb(orbitals - electrons + 2, 2) * len(weights.values)
-        self._panel_work = int(dealer.panel_doubles * (40 + products * weights.density))
+        each = 40 + products * len(weights.values) * weights.density
+        self._panel_work = int(dealer.panel_doubles * each)
 
     def run(self, work: Workspace, part: Slice) -> None:
         size, panel_doubles = work.team.size, self._dealer.panel_doubles
@@ -135,7 +146,7 @@ class _Product:
         results = schedule.most_panels * panel_doubles
         memory = team_memory(work.team, SCRATCH_DOUBLES, size if is_private else 1, 2 * results)
         stages = at.GATHER, at.MULTIPLY if work.lam is None else at.SCATTER
-        self._call(work, schedule, memory, results, 0 if is_private else together, stages, part)
+        self._call(work, schedule, memory, results, 0 if is_private else together, stages)
 
     def _stream(self, work: Workspace, schedule: PanelSchedule, together: int) -> None:
         size, panels = work.team.size, schedule.most_panels
@@ -170,16 +181,14 @@ class _Product:
         results: int,
         together: int,
         stages: tuple[int, int],
-        part: Slice = WHOLE,
     ) -> None:
         """From the first of the `stages` to the last, in each round."""
-        panels, header = schedule.most_panels, self._header.copy()
-        header[[at.FIXED, at.VALUE]] = part
+        panels = schedule.most_panels
         multiply_adds = len(schedule.rounds) * panels * self._panel_work
         work.team.run(
             apply_same_spin,
             memory.scratches,
-            (header, *self._tables, schedule.rounds, schedule.pieces, schedule.panels),
+            (self._header, *self._tables, *schedule[:4]),
             memory.buffers,
             results,
             np.zeros((panels, len(self._order.groups)), np.int64),
