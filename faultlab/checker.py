@@ -228,7 +228,8 @@ def _flaws(status: Json, reference_run_energies: dict[int, float]) -> list[str]:
         == reference_run_energies.get(manifest["step"]),
         "a result from another step": result["energy"] == reference_run_energies.get(result["step"])
         and (status["energy"], status["params"]) == (result["energy"], result["params"]),
-        "shards that do not cover the state": [*starts, _stored_doubles(shape)] == [0, *stops],
+        "shards that do not cover the state": [*starts, _stored_doubles(manifest["state"])]
+        == [0, *stops],
         "digests that do not add up": digest == int(manifest["state"]["digest"], 16),
         "a layout that is no permutation": sorted(manifest["layout"]) == list(range(axes)),
         "files of several attempts": len({str(s["file"]).split("/")[0] for s in shards}) == 1,
@@ -238,11 +239,17 @@ def _flaws(status: Json, reference_run_energies: dict[int, float]) -> list[str]:
     return [flaw for flaw, is_sound in sound.items() if not is_sound]
 
 
-def _stored_doubles(shape: Json) -> int:
+def _stored_doubles(state: Json) -> int:
+    shape = state["shape"]
     amplitudes = 1 << shape["qubits"]
     if sector := shape.get("sector"):
         rows, columns = sector["row_axes"].bit_count(), sector["column_axes"].bit_count()
-        amplitudes = sum(comb(rows, k) * comb(columns, m) for k, m in sector["counts"])
+        widths = state.get("widths") or [comb(columns, ones) for ones in range(columns + 1)]
+        amplitudes = sum(
+            comb(rows, k) * comb(columns + 1 - len(widths), m - local_ones) * width
+            for k, m in sector["counts"]
+            for local_ones, width in enumerate(widths[: m + 1])
+        )
     return int(amplitudes * (1 if shape["real"] else 2))
 
 

@@ -3,6 +3,7 @@
 import math
 import operator
 from functools import reduce
+from itertools import product
 
 import numpy as np
 
@@ -44,16 +45,22 @@ def sector_doubles(files, state):
     logical = np.zeros(1 << len(state["layout"]))
     for path, prefix in zip(files, shards["prefixes"], strict=True):
         global_rows, global_columns = divmod(prefix, 1 << shards["global_column_bits"])
-        local = []
+        values = np.fromfile(path, "<f8")
         for k, m in shards["counts"]:
             own_rows = rows[np.bitwise_count(rows) + global_rows.bit_count() == k]
-            own_columns = columns[np.bitwise_count(columns) + global_columns.bit_count() == m]
-            plane, row, column = np.ix_(planes, own_rows, own_columns)
-            local.append(((plane * len(rows) + row) * len(columns) + column).ravel())
-        physical = (prefix << shard_bits) + np.concatenate(local)
-        values = np.fromfile(path, "<f8")
-        assert len(values) == len(physical)
-        logical[_mapped(physical, [1 << axis for axis in state["layout"]])] = values
+            m -= global_columns.bit_count()
+            own_columns = columns[np.bitwise_count(columns) == m]
+            for plane, row in product(planes, own_rows if len(own_columns) else ()):
+                physical = (prefix << shard_bits) + (plane * len(rows) + row) * len(columns)
+                index = _mapped(physical + own_columns, [1 << axis for axis in state["layout"]])
+                width = len(index)
+                if "labels" in shards:
+                    index = index[_mapped(index, shards["labels"]) == shards.get("irrep", 0)]
+                    width = shards["widths"][m]
+                line, values = values[:width], values[width:]
+                assert len(line) == width and not line[len(index) :].any()
+                logical[index] = line[: len(index)]
+        assert not len(values)
     return logical
 
 

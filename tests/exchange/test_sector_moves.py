@@ -1,6 +1,7 @@
 """Every amplitude of a sector arrives where it should."""
 
 import mmap
+from itertools import combinations
 from math import comb
 
 import numpy as np
@@ -12,13 +13,15 @@ from qshard.exchange.column_shuffle import shuffle_columns
 from qshard.kernels.team import Team, allocate
 from qshard.placement.dealing import deal, most_shards
 from qshard.placement.moves import Remap, Shuffle
-from qshard.state.layout import Shape, mask_of
+from qshard.placement.sector_walk import sector_layout
+from qshard.state.layout import Shape, mask_of, members_of
 from qshard.state.sector import Sector
 from qshard.state.slices import Piece, Slice
 from tests.support.meshes import run_on_mesh
 from tests.support.sectors import logical_indices
 from tests.support.states import value_at
 
+LABELS = (0, 5, 0, 6, 7, 1, 4, 5, 2, 3, 0, 5, 1, 6, 2, 3) * 2
 TRANSPORTS = {
     "alone": ([1], "auto"),
     "direct": ([3], "auto"),
@@ -28,8 +31,8 @@ TRANSPORTS = {
 }
 
 
-def shape_of(rows, columns, counts, global_rows, global_columns, real=True):
-    sector = Sector(((1 << rows) - 1) << columns, (1 << columns) - 1, tuple(sorted(counts)))
+def shape_of(rows, columns, counts, global_rows, global_columns, real=True, labels=()):
+    sector = Sector(((1 << rows) - 1) << columns, (1 << columns) - 1, tuple(sorted(counts)), labels)
     return Shape(rows + columns, real, global_rows + global_columns, sector, global_rows)
 
 
@@ -48,16 +51,26 @@ def random_shape(rng, ranks):
 
 
 def random_labelled(rng, ranks):
-    while True:
-        shape, order = random_shape(rng, ranks), 2 << int(rng.integers(3))
-        labels = order - 1, *rng.integers(order, size=shape.qubits - 1).tolist()
-        sector = replace(shape.sector, labels=labels, irrep=int(rng.integers(order)))
-        if shape.global_bits == shape.global_row_bits:
-            return replace(shape, sector=sector)
+    shape, order = random_shape(rng, ranks), 2 << int(rng.integers(3))
+    labels = order - 1, *rng.integers(order, size=shape.qubits - 1).tolist()
+    sector = replace(shape.sector, labels=labels, irrep=int(rng.integers(order)))
+    return replace(shape, sector=sector)
+
+
+def dealt(shape, ranks):
+    """Labelled rows get room for segments in any layout."""
+    ownership, sector = deal(shape, ranks), shape.sector
+    if not sector.labels:
+        return ownership
+    form, columns = ownership.sector, members_of(sector.column_axes)
+    low = form.column_bits - form.spread_mask.bit_count()
+    layouts = [(*each, *columns) for each in combinations(columns, low)]
+    return replace(ownership, sector=form.with_segments_for(layouts))
 
 
 def random_swaps(rng, form):
-    columns = range(form.column_bits), range(form.global_column_bits)
+    lowest = members_of(form.spread_mask if form.labels else form.column_mask)
+    columns = lowest, range(form.global_column_bits)
     rows = (
         range(form.column_bits, form.column_bits + form.row_bits),
         range(form.global_column_bits, form.global_bits),
@@ -108,28 +121,34 @@ def expected(ownership, rank, layout, number, density):
 
 
 def move_and_check(mesh, rng, shape, team, vectors, rounds):
-    ownership, density = deal(shape, mesh.ranks), rng.choice([1, 1, 0.5, 0.02])
-    form, layout = ownership.sector, tuple(range(shape.axes))
+    ownership, density = dealt(shape, mesh.ranks), rng.choice([1, 1, 0.5, 0.02])
+    form, layout = ownership.sector, sector_layout(shape, range(shape.qubits))
     for number, vector in enumerate(vectors):
         vector[:] = expected(ownership, mesh.rank, layout, number, density)
+
+    def shuffled(before, **spread):
+        after = *rng.permutation(before[: form.column_bits]).tolist(), *before[form.column_bits :]
+        move = Shuffle(before, after, len(vectors), **spread)
+        for piece in random_pieces(rng, form, ()):
+            for part in (Slice(piece.fixed, value) for value in piece.values):
+                shuffle_columns(vectors, move, ownership, mesh.rank, team, part)
+        return after
+
     for _ in range(rounds):
         swaps = random_swaps(rng, form)
         pieces = random_pieces(rng, form, swaps)
         if shape.sector.is_square and rng.random() < 0.7:
             swaps, pieces = form.spin_swaps, mirrored_pieces(rng, form)
+        is_spread = bool(form.labels) and any(low < form.column_bits for low, _ in swaps)
+        if is_spread:
+            layout = shuffled(layout, is_spread_after=True)
         finishers = [
             mesh.start_remap(vectors, swaps, ownership, team, piece, is_middle=piece is pieces[0])
             for piece in pieces
         ]
         for finish in finishers:
             finish()
-        before = Remap(swaps, 1).layout_after(layout)
-        layout = *rng.permutation(before[: form.column_bits]).tolist(), *before[form.column_bits :]
-        for piece in random_pieces(rng, form, ()):
-            for part in (Slice(piece.fixed, value) for value in piece.values):
-                shuffle_columns(
-                    vectors, Shuffle(before, layout, len(vectors)), ownership, mesh.rank, team, part
-                )
+        layout = shuffled(Remap(swaps, 1).layout_after(layout), is_spread_before=is_spread)
         for number, vector in enumerate(vectors):
             wanted = expected(ownership, mesh.rank, layout, number, density)
             np.testing.assert_array_equal(vector, wanted, f"{shape} {swaps} {pieces}")
@@ -145,7 +164,7 @@ def test_random_remaps_and_shuffles(name, draw_shape, monkeypatch):
         rng, team = np.random.default_rng(len(name)), Team(2)
         for _ in range(60):
             shape, count = draw_shape(rng, mesh.ranks), int(rng.integers(1, 3))
-            ownership = deal(shape, mesh.ranks)
+            ownership = dealt(shape, mesh.ranks)
             if name in ("direct", "mixed"):
                 mesh.all_gather(b"")
                 mesh._arena = None
@@ -160,14 +179,21 @@ def test_random_remaps_and_shuffles(name, draw_shape, monkeypatch):
 
 
 @pytest.mark.parametrize("name", TRANSPORTS)
-@pytest.mark.parametrize("sizes", [(12, 15, [(6, 7)], 2, 2), (14, 14, [(7, 7)], 3, 0)])
+@pytest.mark.parametrize(
+    "sizes",
+    [
+        (12, 15, [(6, 7)], 2, 2),
+        (14, 14, [(7, 7)], 3, 0),
+        (12, 17, [(6, 8)], 2, 2, True, LABELS[:29]),
+    ],
+)
 def test_large_matrices(name, sizes):
     """They take many batches, tickets, pages and links."""
     machines, transport = TRANSPORTS[name]
     shape = shape_of(*sizes)
 
     def work(mesh):
-        ownership, team = deal(shape, mesh.ranks), Team(3)
+        ownership, team = dealt(shape, mesh.ranks), Team(3)
         private = [allocate(ownership.doubles_of(mesh.rank))]
         vectors = private if name == "rings" else mesh.allocate(ownership, 1, team)
         move_and_check(mesh, np.random.default_rng(5), shape, team, vectors, rounds=3)
@@ -175,10 +201,9 @@ def test_large_matrices(name, sizes):
     run_on_mesh(work, machines, transport=transport, threads=3)
 
 
-@pytest.mark.parametrize("labels", [(), (0, 5, 0, 6, 7, 1, 4, 5, 2, 3, 0, 5, 1, 6, 2, 3) * 2])
+@pytest.mark.parametrize("labels", [(), LABELS[:24]])
 def test_a_shuffle_leaves_out_just_the_rows_that_are_known_to_be_zero(labels):
-    shape = shape_of(8, 16, [(4, 8)], 2, 0)
-    ownership = deal(replace(shape, sector=replace(shape.sector, labels=labels[:24])), 1)
+    ownership = deal(shape_of(8, 16, [(4, 8)], 2, 0, labels=labels), 1)
     before, after = tuple(range(24)), (*range(15, -1, -1), *range(16, 24))
     vector = expected(ownership, 0, before, 0, 1)
     old, new = vector.copy(), expected(ownership, 0, after, 0, 1)

@@ -53,7 +53,7 @@ def test_a_state_is_zero_outside_its_sector(seed):
 
 
 def random_placement(rng, shape):
-    shape = split(shape, int(rng.integers(4)), int(rng.integers(4)) * (not shape.sector.labels))
+    shape = split(shape, int(rng.integers(4)), int(rng.integers(4)))
     ownership = deal(shape, int(rng.integers(1, most_shards(shape) + 1)))
     return ownership, sector_layout(shape, rng.permutation(shape.qubits).tolist())
 

@@ -16,8 +16,9 @@ from qshard.kernels.team import Team
 from qshard.placement.moves import Shuffle
 from qshard.state.layout import members_of
 from qshard.state.ownership import Ownership
+from qshard.state.sector_format import SectorFormat
 from qshard.state.slices import WHOLE, Slice
-from qshard.state.strings import strings
+from qshard.state.strings import order_of, strings
 
 _DOUBLES_PER_TICKET = 1 << 16
 _LEAST_ROWS_PER_TICKET = 4
@@ -31,9 +32,11 @@ class _Permutation(NamedTuple):
     """Bit b comes from bit `origins[b]`."""
     labels: Labels
     """Of the columns before."""
-    order: int
-    widths: tuple[tuple[int, int], ...]
-    """Each number of ones that the rank's columns have, with its matrices' width."""
+    ones: tuple[int, ...]
+    """The numbers that the rank's columns have."""
+    is_spread: tuple[bool, bool]
+    """Before and after."""
+    stored: SectorFormat
     part: Slice
 
 
@@ -67,14 +70,17 @@ def shuffle_columns(
         if each.width > 1
         and not ((each.prefix << stored.shard_bits ^ ones) & known) >> stored.shard_bits
     ]
-    if before == after or not matrices or (part.value ^ ones) & part.fixed & known:
+    is_spread = shuffle.is_spread_before, shuffle.is_spread_after
+    if before == after and not any(is_spread):
+        return
+    if not matrices or (part.value ^ ones) & part.fixed & known:
         return
     origins = tuple(before.index(axis) for axis in after[:bits])
     own = Slice(*(each & stored.column_mask for each in part))
     assert all(origins[bit] == bit for bit in members_of(own.fixed))
     assert not (own.fixed and stored.labels), "labelled columns are not sliced"
-    widths = tuple(sorted({(each.column_ones, each.width) for each in matrices}))
-    permutation = _Permutation(origins, labelling.columns, labelling.order, widths, own)
+    counts = tuple(sorted({each.column_ones for each in matrices}))
+    permutation = _Permutation(origins, labelling.columns, counts, is_spread, stored, own)
     lists = _lists.get(permutation, partial(_list_sources, permutation, team))
     rows = {each.row_ones: strings(stored.row_bits, each.row_ones) for each in matrices}
     rows_at = dict(zip(rows, addresses_of(list(rows.values())).tolist(), strict=True))
@@ -111,19 +117,27 @@ def _rows_per_ticket(width: int) -> int:
 
 
 def _list_sources(permutation: _Permutation, team: Team) -> _Lists:
-    origins, labels, order, widths, part = permutation
-    moved = tuple(labels[bit] for bit in origins)
-    tables = np.array(origins), string_table(labels, order), string_table(moved, order)
+    origins, labels, counts, is_spread, stored, part = permutation
+    order, moved = order_of(stored.labels), tuple(labels[bit] for bit in origins)
+    old_table, new_table = string_table(labels, order), string_table(moved, order)
     parts, starts, start = [], {}, 0
-    for ones, width in widths:
+    for ones in counts:
+        width = stored.width(ones)
         ends: Ints = np.array([0, width])
         if part.fixed:
             is_chosen = strings(len(origins), ones) & part.fixed == part.value
             ends = np.flatnonzero(np.diff(is_chosen, prepend=False, append=False))
-        lists = np.tile(np.arange(width + 1 + len(ends), dtype=np.int32), (order, 1))
+        lists = np.full((order, width + 1 + len(ends)), -1, np.int32)
         lists[:, width], lists[:, width + 1 :] = len(ends) // 2, ends
+        segments = stored.segment_starts(np.array(ones))
+        old, new = (segments if each else segments[:1] for each in is_spread)
+        arguments = np.array(origins), ones, old_table, old, new_table, new, lists
         threads = 1 + order * width // columns.STRINGS_PER_TICKET
-        team.run(columns.list_sources, *tables, ones, lists, threads=threads)
+        team.run(columns.list_sources, *arguments, threads=threads)
+        for sources in lists[:, :width] if stored.labels else ():
+            is_padding = np.ones(width + 1, bool)
+            is_padding[sources] = False
+            sources[sources < 0] = np.flatnonzero(is_padding[:-1])
         parts.append(lists.ravel())
         starts[ones] = range(start, start := start + lists.size, lists.shape[1])
     return _Lists(np.concatenate(parts), starts)

@@ -36,6 +36,9 @@ class Shuffle(Struct, frozen=True, tag=True):
     vectors: int
     reached: Parities = ()
     """On the bits before the shuffle. The vectors are zero elsewhere."""
+    is_spread_before: bool = False
+    is_spread_after: bool = False
+    """Labelled rows are spread for a remap of columns. See `SectorFormat`."""
 
 
 class PassRange(Struct, frozen=True, tag=True):

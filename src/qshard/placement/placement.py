@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from qshard.arithmetic.plan import BRANCH_POINTS, Plan
 from qshard.placement.costs import PLANNED, Costs
 from qshard.placement.dealing import finest_split, most_shards, sector_ownerships
+from qshard.placement.moves import Shuffle
 from qshard.placement.sector_walk import SectorWalk
 from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
@@ -158,4 +159,8 @@ def _place(plan: Plan, ownership: Ownership, inner_bits: int) -> Placement | Non
         for name in chain:
             phases[name] = walk.through(plan.phases[name])
     assert start_layout is not None
+    moves = (each for placed in phases.values() for each in placed.actions)
+    spread = [each.after for each in moves if isinstance(each, Shuffle) and each.is_spread_after]
+    if ownership.sector and spread:
+        ownership = replace(ownership, sector=ownership.sector.with_segments_for(spread))
     return Placement(ownership, start_layout, phases)

@@ -113,9 +113,8 @@ class Routes:
                 - bit_counts(self._prefixes & side)[:, None]
                 - np.arange(width + 1)[:, None, None]
             )
-            is_whole_row = side == columns and not width and stored.widths
-            table = np.array(stored.widths) if is_whole_row else BINOMIALS[bits - width]
-            strings.append(table.take(left, mode="clip") * (left >= 0) * (left <= bits))
+            table = BINOMIALS[bits - width][left] * (left >= 0)
+            strings.append(stored.block_widths(width, left) if side == columns else table)
         blocks = stored.planes * np.einsum("asc,bsc->sab", *strings)
         return kinds, blocks.reshape(len(kinds), -1)
 

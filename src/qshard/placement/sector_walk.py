@@ -84,11 +84,22 @@ class SectorWalk(LayoutWalk):
         (top,) = self._targets[self._passes_done]
         leaving = [bit for bit, axis in enumerate(self.layout[: self._column_bits]) if axis in top]
         good_enough = min(_LOWEST_SWAPPED_COLUMN_BIT, self._column_bits - len(leaving) - 1)
-        if leaving and leaving[0] < good_enough:
+        if leaving and self._format.labels:
+            yield from self._remap_spread(each, top, vectors)
+        elif leaving and leaving[0] < good_enough:
             yield from self._shuffle(self._arranged((), top), vectors, each.reached)
         yield from self._remap(top, vectors, each.reached)
         if self.layout[: len(each.lowest)] != each.lowest:
             yield from self._shuffle(self._with_lowest(each.lowest), vectors, each.reached)
+
+    def _remap_spread(self, each: Pass, top: Top, vectors: int) -> Iterator[Remap | Shuffle]:
+        before, self.layout = self.layout, self._arranged((), top)
+        reached = conditions_at(each.reached, before)
+        yield Shuffle(before, self.layout, vectors, reached, is_spread_after=True)
+        yield from self._remap(top, vectors, each.reached)
+        before, self.layout = self.layout, self._with_lowest(each.lowest)
+        reached = conditions_at(each.reached, before)
+        yield Shuffle(before, self.layout, vectors, reached, is_spread_before=True)
 
     def _with_lowest(self, lowest: tuple[int, ...]) -> Layout:
         """Other columns stay at their bits, where they can slice the work, unless they go next."""

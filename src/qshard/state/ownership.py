@@ -7,6 +7,7 @@ import numpy as np
 from msgspec import Struct, field
 
 from qshard.arrays import Ints
+from qshard.kernels.strings.tables import string_counts
 from qshard.state.layout import Layout
 from qshard.state.sector_format import Matrix, SectorFormat
 from qshard.state.shard_format import FullFormat, Grid, ShardFormat
@@ -85,6 +86,20 @@ class Ownership(Struct, frozen=True, omit_defaults=True):
         for shard, offset in self.shard_offsets(rank).items():
             for grid in self.format.grids(shard, layout):
                 yield shard, grid.shifted(offset)
+
+    def padding_of(self, rank: int, layout: Layout) -> Ints:
+        """The first double and the end of each run in the rank's shards that holds no amplitude."""
+        if not (self.sector and self.sector.labels):
+            return np.zeros((0, 2), np.int64)
+        labelling, runs = self.sector.labelling(layout), []
+        counts = string_counts(labelling.columns, labelling.order)[-1]
+        for each in self.matrices_of(rank):
+            lengths = np.tile(
+                counts[each.column_ones, labelling.column_labels(each)], self.sector.planes
+            )
+            starts = each.offset + each.width * np.arange(len(lengths))
+            runs.append(np.column_stack([starts + lengths, starts + each.width]))
+        return np.concatenate(runs)
 
     def matrices_of(self, rank: int) -> list[Matrix]:
         """For sector storage. Offsets count from the start of the rank's vectors."""

@@ -1,6 +1,6 @@
 """Shards that hold only the amplitudes of a sector."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from functools import cached_property
 from itertools import accumulate
 from math import comb
@@ -12,8 +12,10 @@ from msgspec.structs import replace
 
 from qshard.arrays import Ints
 from qshard.kernels.strings.tables import Labels, string_table
-from qshard.numerics.bit_tables import bit_counts
+from qshard.numerics.bit_tables import bit_counts, subset_table
+from qshard.numerics.gf2 import units
 from qshard.state.layout import Layout, Shape, mask_of, members_of
+from qshard.state.row_widths import Widths, aligned, longest_of, longest_rows, side_by_side
 from qshard.state.sector import Counts, Sector
 from qshard.state.shard_format import Blocks, Grid
 from qshard.state.slices import Piece
@@ -21,7 +23,6 @@ from qshard.state.strings import (
     BINOMIALS,
     label_of,
     labels_of,
-    numbers_of,
     order_of,
     strings,
     strings_by_label,
@@ -29,7 +30,6 @@ from qshard.state.strings import (
 
 PADDING_DOUBLES = 64
 """Zeros after a rank's last shard, so that a kernel may load a whole vector at any offset."""
-_LEAST_ALIGNED_WIDTH = 512
 
 
 class Matrix(NamedTuple):
@@ -92,6 +92,10 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
     column axes at column bits and row axes at row bits. So no remap or shuffle changes a shard's
     size, and two blocks that a remap exchanges have the same shape. A square sector may also lie
     transposed, with all its column axes at row bits. Only the layout tells.
+
+    With labels the blocks of a remap of columns would differ in length from row to row. So a
+    shuffle first *spreads* each row: each value of the columns in `spread_mask` gets a padded
+    *segment* at a fixed place. Segments are exchanged whole, and a shuffle closes the gaps.
     """
 
     row_bits: int = field(name="row_bits")
@@ -106,8 +110,10 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
     labels: Labels = field(name="labels", default=())
     """Of each qubit, as in the sector."""
     irrep: int = field(name="irrep", default=0)
-    widths: tuple[int, ...] = field(name="widths", default=())
+    widths: Widths = field(name="widths", default=())
     """With labels, a matrix's width for each number of ones in the local columns."""
+    segments: Widths = field(name="segments", default=())
+    """If labelled columns are ever remapped: a segment's length for each number of ones in it."""
 
     @classmethod
     def of(cls, shape: Shape) -> "SectorFormat":
@@ -117,9 +123,18 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
         bits = rows.local_bits, columns.local_bits, rows.global_bits, columns.global_bits
         empty = cls(*bits, planes=1 if shape.real else 2, counts=shape.sector.counts)
         if labels := shape.sector.labels:
-            widths = _padded_widths(shape.sector, columns.local_bits)
+            own = tuple(labels[axis] for axis in members_of(columns.axes))
+            widths = aligned(longest_rows(own, shape.sector.order, columns.global_bits))
             empty = replace(empty, labels=labels, irrep=shape.sector.irrep, widths=widths)
         return replace(empty, prefixes=tuple(filter(empty.doubles, range(1 << shape.global_bits))))
+
+    def with_segments_for(self, layouts: Iterable[Layout]) -> "SectorFormat":
+        """With room to spread the rows in these layouts. There must be one at least."""
+        low = self.column_bits - self.spread_mask.bit_count()
+        choices = (self.labelling(layout).columns[:low] for layout in layouts)
+        segments = longest_of(choices, order_of(self.labels))
+        spread = aligned(side_by_side(segments, self.column_bits - low))
+        return replace(self, segments=segments, widths=tuple(map(max, self.widths, spread)))
 
     def shape_in(self, layout: Layout) -> Shape:
         """The reverse of `of`. The layout tells which axes each side has."""
@@ -140,8 +155,27 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
     def width(self, column_ones: int) -> int:
         return self.widths[column_ones] if self.labels else comb(self.column_bits, column_ones)
 
-    def widths_of(self, column_ones: Ints) -> Ints:
-        return _entries([*map(self.width, range(self.column_bits + 1))], column_ones)
+    def segment_starts(self, column_ones: Ints) -> Ints:
+        """With one more axis, for the value of the spread bits."""
+        values = np.arange(1 << self.spread_mask.bit_count())
+        lengths = _entries(self.segments, column_ones[..., None] - bit_counts(values))
+        starts: Ints = lengths.cumsum(axis=-1) - lengths
+        return starts
+
+    def block_widths(self, fixed_bits: int, ones: Ints) -> Ints:
+        """The doubles of a row that have given values in so many columns, and `ones` in others."""
+        if not self.labels:
+            return _choose(self.column_bits - fixed_bits, ones)
+        if not fixed_bits:
+            return _entries(self.widths, ones)
+        return _entries(
+            side_by_side(self.segments, self.spread_mask.bit_count() - fixed_bits), ones
+        )
+
+    @property
+    def spread_mask(self) -> int:
+        """As many of the highest local column bits as there are global ones."""
+        return self.column_mask & ~(self.column_mask >> self.global_column_bits)
 
     @property
     def shard_bits(self) -> int:
@@ -228,27 +262,26 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
 
     def find(self, indices: Ints, layout: Layout) -> tuple[Ints, Ints]:
         prefixes, columns = indices >> self.shard_bits, indices & self.column_mask
-        rows = (indices & self.row_mask) >> self.column_bits
+        rows, labelling = (indices & self.row_mask) >> self.column_bits, self.labelling(layout)
         planes = (indices >> (self.column_bits + self.row_bits)) & (self.planes - 1)
         row_ones, column_ones = np.bitwise_count(rows), np.bitwise_count(columns)
+        labels = labels_of(columns, labelling.columns)
+        others = labels_of(rows, labelling.rows) ^ labels_of(prefixes, labelling.prefix)
+        kinds = np.where(labels ^ others == self.irrep, prefixes * labelling.order + labels, -1)
         shards, offsets = np.full(len(indices), -1), np.zeros(len(indices), np.int64)
-        labelling = self.labelling(layout)
-        label = labels_of(rows, labelling.rows) ^ labels_of(columns, labelling.columns)
-        kept = np.flatnonzero(label ^ labels_of(prefixes, labelling.prefix) == self.irrep)
-        order = kept[np.argsort(prefixes[kept], kind="stable")]
-        rows, columns = (
-            numbers_of(rows, (0,) * self.row_bits),
-            numbers_of(columns, labelling.columns),
-        )
-        present, firsts = np.unique(prefixes[order], return_index=True)
-        for prefix, group in zip(present.tolist(), np.split(order, firsts[1:]), strict=False):
-            for each in self.matrices(prefix):
+        order = np.argsort(kinds, kind="stable")
+        present, firsts = np.unique(kinds[order], return_index=True)
+        for kind, group in zip(present.tolist(), np.split(order, firsts[1:]), strict=False):
+            prefix, label = divmod(kind, labelling.order)
+            for each in self.matrices(prefix) if kind >= 0 else ():
                 own = group[
                     (row_ones[group] == each.row_ones) & (column_ones[group] == each.column_ones)
                 ]
-                row = planes[own] * each.height + rows[own]
+                row = np.searchsorted(strings(self.row_bits, each.row_ones), rows[own])
+                held = labelling.column_strings(each.column_ones)[label]
+                column = np.searchsorted(held, columns[own])
                 shards[own] = self.shard_of_prefix[prefix]
-                offsets[own] = each.offset + row * each.width + columns[own]
+                offsets[own] = each.offset + (planes[own] * each.height + row) * each.width + column
         return shards, offsets
 
     def prefixes_of(self, shards: Ints) -> Ints:
@@ -259,45 +292,43 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
 
     def blocks(self, prefixes: Ints, swapped: int, values: Ints, piece: Piece) -> Blocks:
         """One for each matrix, value of the piece and plane, unless it is empty."""
+        if self.labels and swapped & self.column_mask:
+            assert self.segments and not swapped & self.column_mask & ~self.spread_mask
+            others = self.spread_mask & ~swapped
+            every = np.array(piece.values)[:, None] | subset_table(units(others))
+            piece = Piece(piece.fixed | others, tuple(every.ravel().tolist()))
         fixed, counts = swapped | piece.fixed, np.array(self.counts)
         masks = (self.row_mask & ~fixed) >> self.column_bits, self.column_mask & ~fixed
         global_row_ones = bit_counts(prefixes >> self.global_column_bits)[:, None]
         row_ones = counts[:, 0] - global_row_ones
         column_ones = counts[:, 1] - (bit_counts(prefixes)[:, None] - global_row_ones)
-        strides = self.widths_of(column_ones)
+        strides = self.block_widths(0, column_ones)
         sizes = _choose(self.row_bits, row_ones) * strides
         offsets = self.planes * (sizes.cumsum(axis=1) - sizes)
 
         values = values[:, None, None] | np.array(piece.values)
         row_values, column_values = values >> self.column_bits, values & self.column_mask
         row_ones = row_ones[..., None] - bit_counts(row_values)
-        column_ones = column_ones[..., None] - bit_counts(column_values)
-        widths = _choose(masks[1].bit_count(), column_ones)
-        if self.labels:  # Whole rows move, whatever their labels.
-            assert masks[1] == self.column_mask
-            widths, column_ones = strides[..., None] + 0 * widths, 0 * column_ones
+        ones_left = column_ones[..., None] - bit_counts(column_values)
+        widths = self.block_widths(self.column_bits - masks[1].bit_count(), ones_left)
         doubles = _choose(masks[0].bit_count(), row_ones) * widths
         owner, matrix, part = (np.repeat(each, self.planes) for each in np.nonzero(doubles))
         planes = np.arange(len(owner)) % self.planes
+        starts = offsets[owner, matrix] + planes * sizes[owner, matrix]
+        columns = [column_values[owner, 0, part], ones_left[owner, matrix, part]]
+        if self.labels:  # A whole row or a segment moves, whatever its label.
+            assert not piece.fixed & self.column_mask & ~self.spread_mask
+            places = self.segment_starts(column_ones)
+            starts += places[owner, matrix, columns[0] >> masks[1].bit_count()]
+            columns = [np.zeros_like(owner)] * 2
         shapes = [
             strides[owner, matrix],
             widths[owner, matrix, part],
             row_values[owner, 0, part],
             row_ones[owner, matrix, part],
-            column_values[owner, 0, part],
-            column_ones[owner, matrix, part],
+            *columns,
         ]
-        starts = offsets[owner, matrix] + planes * sizes[owner, matrix]
         return Blocks(masks, owner, starts, doubles[owner, matrix, part], np.column_stack(shapes))
-
-
-def _padded_widths(sector: Sector, local_bits: int) -> tuple[int, ...]:
-    """Long rows take an odd number of cache lines, so that their starts spread over the cache."""
-    assert local_bits == sector.column_axes.bit_count(), "labelled columns must be local"
-    longest = sector.string_counts(sector.column_axes).max(axis=1).tolist()
-    return tuple(
-        each + (8 - each) % 16 if each >= _LEAST_ALIGNED_WIDTH else each for each in longest
-    )
 
 
 def _entries(by_ones: Sequence[int], ones: Ints) -> Ints:

@@ -283,6 +283,8 @@ def _spelled_out(manifest: Manifest, saved: SavedState | None) -> dict[str, obje
     for point in fields["result"], fields["best"]:
         point["digest"] = f"{point['digest']:016x}"
     fields["state"] = {"shape": fields["state"]["shape"], "digest": f"{state.digest:016x}"}
+    if (stored := state.ownership.sector) and stored.labels:
+        fields["state"]["widths"] = list(stored.widths)
     fields["storage"], fields["layout"] = state.shape.storage, list(state.layout)
     fields["global_qubits"] = list(state.layout[state.ownership.shard_bits :])
     fields["shards"] = [

@@ -18,7 +18,7 @@ from qshard.kernels.team import finish, take
 from qshard.numerics.jit import entry, inlined
 
 Sources = NDArray[np.int32]
-"""Lists of the column from which each column of a row comes. Padding stays where it is.
+"""Lists of the column from which each column of a row comes. Padding comes from padding.
 
 A list is followed by a number of runs of columns, and then by the first column and the end of each.
 Only those columns are permuted, among themselves.
@@ -40,12 +40,28 @@ Only those columns are permuted, among themselves.
 STRINGS_PER_TICKET = 1 << 13
 
 
-@entry("void(i8[::1], i8, i8[::1], i8[::1], i8[::1], i8, i4[:, ::1])")
+@inlined
+def _place_of(string: int, bits: int, table: Ints, segment_starts: Ints) -> int:
+    low = bits - trailing_zeros(len(segment_starts))
+    place: int = segment_starts[string >> low] + number_of(table, string & ((1 << low) - 1))
+    return place
+
+
+@entry("void(i8[::1], i8, i8[::1], i8, i8[::1], i8[::1], i8[::1], i8[::1], i4[:, ::1])")
 def list_sources(
-    tickets: Ints, thread: int, origins: Ints, before: Ints, after: Ints, ones: int, lists: Sources
+    tickets: Ints,
+    thread: int,
+    origins: Ints,
+    ones: int,
+    old_table: Ints,
+    old_starts: Ints,
+    new_table: Ints,
+    new_starts: Ints,
+    lists: Sources,
 ) -> None:
-    """For each label, if bit b comes from bit `origins[b]`. Both layouts give a string table."""
-    mask, count = (1 << len(origins)) - 1, choose(len(origins), ones)
+    """For each label, if bit b comes from bit `origins[b]`. A plain row is one segment."""
+    bits = len(origins)
+    mask, count = (1 << bits) - 1, choose(bits, ones)
     while True:
         first = take(tickets) * STRINGS_PER_TICKET
         if first >= count:
@@ -55,7 +71,10 @@ def list_sources(
             source, rest = 0, string
             while rest:
                 source, rest = source | (1 << origins[trailing_zeros(rest)]), rest & (rest - 1)
-            lists[label_of(after, string), number_of(after, string)] = number_of(before, source)
+            place = _place_of(string, bits, new_table, new_starts)
+            lists[label_of(new_table, string), place] = _place_of(
+                source, bits, old_table, old_starts
+            )
             string = next_string(string, mask)
         finish(tickets)
 

@@ -17,6 +17,7 @@ _COARSE = 2.0
 _FINE = 1.5 / (1 << (FINE_BITS - 52))
 _COARSE_WORD = int(np.float64(_COARSE).view(np.int64))
 _FINE_WORD = int(np.float64(_FINE).view(np.int64))
+_RUNS_PER_TICKET = 256
 
 
 @kernel
@@ -62,4 +63,19 @@ def digest_grid(
         fetch_add(sums, 1, coarse)
         fetch_add(sums, 2, fine >> 32)
         fetch_add(sums, 3, fine & 0xFFFFFFFF)
+        finish(tickets)
+
+
+@entry("void(i8[::1], i8, f8[::1], i8[:, ::1], i8[::1])")
+def count_non_zeros(tickets: Ints, thread: int, values: Floats, runs: Ints, count: Ints) -> None:
+    """In the runs, each from its first double to its end."""
+    while True:
+        first = take(tickets) * _RUNS_PER_TICKET
+        if first >= len(runs):
+            return
+        found = 0
+        for run in range(first, min(first + _RUNS_PER_TICKET, len(runs))):
+            for value in values[runs[run, 0] : runs[run, 1]]:
+                found += value != 0
+        fetch_add(count, 0, found)
         finish(tickets)
