@@ -25,6 +25,7 @@ from qshard.rank.screening import screen
 from qshard.rank.worker import Worker
 from tests.support.meshes import run_on_mesh
 from tests.support.ranks import run_ranks
+from tests.support.spin_models import ising, xy
 
 LBFGS = qshard.OptimizerSettings("lbfgs")
 
@@ -105,7 +106,18 @@ def singlets(start):
     return start
 
 
+def with_parities(model, strings):
+    """The pool keeps them too, and the Hamiltonian does not."""
+    circuit, hamiltonian = model(12, 1)
+    start = circuit.bind(np.linspace(0.3, 1.1, len(circuit.parameters)))
+    hamiltonian += qshard.PauliSum.from_terms([(0.3, "Z4"), (0.2, "X11")])
+    pool = [each.format(k, (k + step) % 12) for k in range(12) for step in (1, 3) for each in strings]
+    return with_pool(Problem(start, hamiltonian), pool, None, LBFGS)
+
+
 CASES = {
+    "tapered x": (lambda: with_parities(ising, ["Y{} Z{}", "Y{} Y{}", "X{}"]), "auto", "adjoint"),
+    "tapered z": (lambda: with_parities(xy, ["X{} Y{}", "Y{} Y{}", "Z{}"]), "auto", "adjoint"),
     "copied": (lambda: after(copied, "qubit-excitation"), "sector", "adjoint"),
     "copied, full": (lambda: after(copied, "qubit-excitation"), "full", "adjoint"),
     "signs": (lambda: after(with_signs, "qubit-excitation"), "auto", "adjoint"),
@@ -161,6 +173,7 @@ def test_the_pools_gradient_is_right_and_has_the_same_bits_on_any_ranks(case):
     chosen, params = rng.integers(count, size=25).tolist(), rng.uniform(-1, 1, 25)
     plan = grown_plan(make_plan(problem, 2, storage=storage), problem, chosen)
     assert plan.phases["pool"].kind == kind
+    assert plan.screening.negated or not case.startswith("tapered")
 
     alone, *others = (slopes_on(plan, ranks, problem, params) for ranks in (1, 2, 3))
     assert all(each.tobytes() == alone.tobytes() for each in others)

@@ -56,7 +56,7 @@ class Phase(Struct, frozen=True):
     basis_state: int = field(name="basis_state", default=0)
     """Where the forward sweep starts, or the adjoint sweep ends, as a mask of axes."""
     leaving: Terms | None = field(name="leaving", default=None)
-    """The terms that take a state out of the sector, for the variance."""
+    """The terms that take a state out of the sector, or change its parities, for the variance."""
 
     def vectors_before(self, index: int) -> int:
         """How many vectors hold data. An operator's first pass that applies terms creates lam."""
@@ -73,7 +73,7 @@ class Phase(Struct, frozen=True):
         return self.vectors * len(self.passes)
 
 
-class Screening(Struct, frozen=True):
+class Screening(Struct, frozen=True, omit_defaults=True):
     """How the plan of a circuit that grows measures its pool's gradient."""
 
     phases: tuple[str, ...] = field(name="phases")
@@ -84,6 +84,8 @@ class Screening(Struct, frozen=True):
     """The sets of qubits whose number of ones the circuit and the pool conserve."""
     hamiltonian_bound: float = field(name="hamiltonian_bound")
     """At least the length of H psi."""
+    negated: tuple[int, ...] = field(name="negated", default=())
+    """The gates whose rotations turn the other way on the qubits that tapering leaves."""
 
 
 class Plan(Struct, frozen=True):
@@ -92,7 +94,7 @@ class Plan(Struct, frozen=True):
     arithmetic_version: int = field(name="arithmetic_version")
     shape: Shape = field(name="shape")
     qubits: int = field(name="qubits")
-    """The user's. `shape` may have idle ones above them."""
+    """The user's. `shape` may have idle ones above them, or leave tapered ones out."""
     parameter_count: int = field(name="parameter_count")
     angles: tuple[Angle, ...] = field(name="angles")
     global_phase: Angle = field(name="global_phase")

@@ -158,9 +158,10 @@ def _print_forecast(
         ("each machine", describe_machine(found.hardware)),
     ]
     if found.group_order > 1:
-        examples = _GROUPS.get(found.group_order)
+        examples = None if found.parities else _GROUPS.get(found.group_order)
         group = f"a group of order {found.group_order}" + f" (as {examples})" * bool(examples)
         rows.insert(1, ("symmetry", f"{group}: {found.group_saving:.1f} times less memory"))
+        rows[2:2] = [("parity", each) for each in found.parities]
     if found.machines_needed:
         rows.append(
             ("machines needed", f"{found.machines_needed:,} to hold the state, without spares")

@@ -3,11 +3,11 @@
 import copy
 import math
 from collections.abc import Sequence
-from functools import cache
+from functools import cache, cached_property
 
 from msgspec.structs import replace
 
-from qshard.arithmetic.operations import LoweredCircuit, Operation
+from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
 from qshard.arithmetic.plan import ARITHMETIC_VERSION, PLANNER_VERSION, Phase, Plan, Screening
 from qshard.arithmetic.reach import label_parities
 from qshard.arithmetic.terms import is_real
@@ -15,15 +15,19 @@ from qshard.compiler.full_planner import with_full_phases
 from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.parities import keeps_parities
-from qshard.compiler.pool import followed_by, plan_pool, pool_rotations, with_pool
+from qshard.compiler.pool import followed_by, plan_pool, pool_rotations, tapered_pool, with_open_pool, with_pool
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.splits import full_splits, promising_splits
 from qshard.compiler.storage import sector_shapes
+from qshard.compiler.tapering.circuits import tapered_circuit
+from qshard.compiler.tapering.operators import leaving_terms, with_tapered_operators
+from qshard.compiler.tapering.search import find_tapering
 from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.placement.placement import place, quickest
 from qshard.state.layout import MIN_SHARD_QUBITS, Layout, Shape
 from qshard.state.sector import Storage
+from qshard.state.tapering import Tapering
 
 MAX_QUBITS = 50
 
@@ -44,7 +48,7 @@ class Planner:
     ) -> None:
         _check(problem, layout)
         self.problem, self.storage, self.circuit = problem, storage, lower(problem.circuit)
-        self._own = self.circuit
+        self._own, self._pool = self.circuit, list[Rotation]()
         if problem.adaptation:
             self._pool = pool_rotations(problem.adaptation.pool)
             self.circuit = with_pool(self._own, self._pool)
@@ -58,6 +62,7 @@ class Planner:
         other = copy.copy(self)
         other._own = replace(self._own, operations=operations)
         other._plan = cache(other._make_plan)
+        vars(other).pop("_tapering", None)
         return other
 
     def full_shape(self, ranks: int) -> Shape:
@@ -67,10 +72,24 @@ class Planner:
         return Shape(qubits, self._real, min((ranks - 1).bit_length(), qubits - MIN_SHARD_QUBITS))
 
     def shapes(self, ranks: int) -> list[Shape]:
-        """The splits that could be planned. They all store the same amplitudes."""
+        """The splits that could be planned. The first stores the fewest amplitudes."""
         full = self.full_shape(ranks)
         sectors = sector_shapes(self.problem, self.circuit, full, ranks, self.storage)
-        return sectors or full_splits(full, ranks)
+        return sectors or [*self._tapered_splits(full, ranks), *full_splits(full, ranks)]
+
+    def _tapered_splits(self, full: Shape, ranks: int) -> list[Shape]:
+        """They keep enough qubits to give work to as many ranks as `full` does."""
+        if self.storage != "auto":
+            return []
+        tapering = self._tapering[: full.qubits - full.global_bits - MIN_SHARD_QUBITS]
+        tapered = replace(full, qubits=full.qubits - len(tapering), tapering=tapering)
+        return full_splits(tapered, ranks) if tapering else []
+
+    @cached_property
+    def _tapering(self) -> Tapering:
+        """Density matrices are measured by tests of qubits, which only parities of Z allow."""
+        circuit = with_open_pool(self._own, self._pool)
+        return find_tapering(circuit, only_z=bool(self.problem.density_matrices))
 
     def plan(self, ranks: int) -> Plan:
         """The one whose step is quickest at the prices of `PLANNED`."""
@@ -82,14 +101,18 @@ class Planner:
 
     def _make_plan(self, shape: Shape) -> Plan:
         problem, circuit = self.problem, replace(self._own, conserved=self.circuit.conserved)
+        pool, negated = self._pool, ()
+        if shape.tapering:
+            pool, negated = tapered_pool(circuit, pool, shape.tapering) if pool else ([], ())
+            circuit = tapered_circuit(circuit, shape.tapering)
         layout = None if self._layout is None else _start_layout(self._layout, circuit, shape)
         plan = _plan_for(problem, circuit, shape, layout, self._gradient)
         if not (problem.adaptation and problem.hamiltonian):
             return plan
         bound = math.fsum(abs(problem.hamiltonian.coefficients))
-        screening = Screening((), len(self._pool), circuit.conserved, bound)
+        screening = Screening((), len(self._pool), circuit.conserved, bound, negated)
         return _with_screening(
-            plan, screening, plan_pool(problem.adaptation.pool, self._pool, shape)
+            plan, screening, plan_pool(problem.adaptation.pool, pool, shape)
         )
 
 
@@ -107,9 +130,11 @@ def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
         conserves(each, screening.conserved) and keeps_parities(each, parities)
         for each in circuit.operations
     )
-    if not conserving or (plan.shape.real and not circuit.real):
+    if plan.shape.tapering or not conserving or (plan.shape.real and not circuit.real):
         added = problem.circuit.gates[len(start.circuit.gates) :]
         circuit = followed_by(lower(start.circuit), added)
+    if plan.shape.tapering:
+        circuit = tapered_circuit(circuit, plan.shape.tapering)
     circuit = replace(circuit, conserved=screening.conserved)
     longer = _plan_for(problem, circuit, plan.shape, plan.start_layout, True, plan.planner_version)
     return _with_screening(longer, screening, plan.phases["pool"])
@@ -126,7 +151,7 @@ def _plan_for(
     plan = Plan(
         arithmetic_version=ARITHMETIC_VERSION,
         shape=shape,
-        qubits=circuit.qubits,
+        qubits=problem.circuit.qubits,
         parameter_count=len(problem.circuit.parameters),
         angles=circuit.angles,
         global_phase=circuit.phase,
@@ -135,8 +160,21 @@ def _plan_for(
         phases={},
         planner_version=version,
     )
+    if shape.tapering:
+        return _with_tapered_phases(plan, problem, circuit, gradient)
     with_phases = with_sector_phases if shape.sector else with_full_phases
     return with_phases(plan, problem, circuit, gradient)
+
+
+def _with_tapered_phases(
+    plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool
+) -> Plan:
+    plan = with_full_phases(plan, with_tapered_operators(problem, plan.shape), circuit, gradient)
+    if not (problem.hamiltonian and gradient):
+        return plan
+    leaving = leaving_terms(problem.hamiltonian, plan.shape)
+    operator = replace(plan.phases["hamiltonian"], leaving=leaving)
+    return replace(plan, phases=plan.phases | {"hamiltonian": operator})
 
 
 def _with_screening(plan: Plan, screening: Screening, pool: Phase) -> Plan:
@@ -175,4 +213,5 @@ def _check(problem: Problem, layout: Sequence[int] | None) -> None:
 
 def _start_layout(layout: Sequence[int], circuit: LoweredCircuit, shape: Shape) -> Layout:
     unnamed = range(circuit.qubits, shape.axes)
-    return (*unnamed, *(circuit.start_axes[qubit] for qubit in layout))
+    axes = (circuit.start_axes[qubit] for qubit in layout)
+    return (*unnamed, *(axis for axis in axes if axis >= 0))

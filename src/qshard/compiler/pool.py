@@ -17,11 +17,13 @@ from qshard.compiler.gates.tiles import plan_passes
 from qshard.compiler.lowering.conservation import conserved_sets
 from qshard.compiler.sector.density import plan_density
 from qshard.compiler.sector.gates import plan_gates
+from qshard.compiler.tapering.circuits import tapered_in_order
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.gates import GATES
 from qshard.model.pauli import string_masks
 from qshard.placement.dealing import split
 from qshard.state.layout import Shape, mask_of
+from qshard.state.tapering import Tapering
 
 
 def pool_rotations(pool: Circuit) -> list[Rotation]:
@@ -48,6 +50,24 @@ def followed_by(circuit: LoweredCircuit, gates: Sequence[Gate]) -> LoweredCircui
     rotations = [_rotation(number, gate) for number, gate in enumerate(gates, len(circuit.angles))]
     angles = (rotation_sign(gate) * gate.angles[0] for gate in gates)
     return replace(with_pool(circuit, rotations), angles=(*circuit.angles, *angles))
+
+
+def with_open_pool(circuit: LoweredCircuit, rotations: list[Rotation]) -> LoweredCircuit:
+    """Each rotation gets an angle of 1, which keeps no more parities than any other angle."""
+    added = (replace(each, angle=len(circuit.angles) + each.angle) for each in rotations)
+    angles = circuit.angles + (1.0,) * len(rotations)
+    return replace(circuit, operations=(*circuit.operations, *added), angles=angles)
+
+
+def tapered_pool(
+    circuit: LoweredCircuit, rotations: list[Rotation], tapering: Tapering
+) -> tuple[list[Rotation], tuple[int, ...]]:
+    """The rotations that can act on the stored qubits, and the numbers of those that are negated."""
+    both = tapered_in_order(with_open_pool(circuit, rotations), tapering)
+    first = len(circuit.angles)
+    own = (each for each in both.operations if isinstance(each, Rotation) and each.angle >= first)
+    negated = (number for number, angle in enumerate(both.angles[first:]) if angle != 1.0)
+    return [replace(each, angle=each.angle - first) for each in own], tuple(negated)
 
 
 def plan_pool(pool: Circuit, rotations: list[Rotation], shape: Shape) -> Phase:

@@ -70,12 +70,14 @@ class Forecast(Struct, frozen=True):
     """Of the Abelian group of which one irrep is stored, such as 8 for D2h."""
     group_saving: float = 1.0
     """How many times less memory the state takes for that."""
+    parities: tuple[str, ...] = ()
+    """Those for which a full vector leaves out a qubit each, such as "X0 X1 X2 = +1"."""
 
 
 def forecast(
     plan: Plan, placement: Placement, hardware: Hardware, steps: int | None = None
 ) -> Forecast:
-    ownership, sector = placement.ownership, plan.shape.sector
+    ownership, sector, tapering = placement.ownership, plan.shape.sector, plan.shape.tapering
     rank_bytes = 8 * ownership.most_doubles
     between_ranks = Traffic(ownership)
     labels = "forward", "hamiltonian", "backward"
@@ -111,8 +113,9 @@ def forecast(
         qubits=plan.qubits,
         real=plan.shape.real,
         storage=plan.shape.storage,
-        group_order=sector.order if sector else 1,
-        group_saving=saving_of(sector) if sector else 1.0,
+        group_order=sector.order if sector else 1 << len(tapering),
+        group_saving=saving_of(sector) if sector else float(1 << len(tapering)),
+        parities=tuple(map(str, tapering)),
         vectors=plan.vectors,
         active_ranks=ownership.ranks,
         machines=-(-ownership.ranks // together),

@@ -17,7 +17,7 @@ from qshard.kernels.state.probabilities import (
     keep_largest,
     list_arrivals,
 )
-from qshard.numerics.bit_tables import deposit_bits
+from qshard.numerics.bit_tables import deposit_bits, extract_bits
 from qshard.numerics.exact import to_float, to_floats, zero_sums
 from qshard.numerics.softmath import cos, sin
 from qshard.rank.evaluation import total
@@ -40,10 +40,10 @@ from qshard.rank.queries import (
 )
 from qshard.rank.sector_density import measure_densities
 from qshard.rank.state import LocalState
+from qshard.state.tapering import basis_states, copies, find_stored
 
 _MARGINAL_ENTRIES = 1 << 20
 """For all threads together."""
-_NOWHERE = 62
 _ARRIVALS_AT_ONCE = 512
 
 
@@ -109,17 +109,24 @@ def _density_matrices(state: LocalState, phase: str, norm: float) -> Matrices:
 
 
 def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
-    parts = np.zeros((len(indices), 2))
+    shape, parts = state.program.plan.shape, np.zeros((len(indices), 2))
+    indices, powers = find_stored(shape.tapering, shape.qubits, indices)
     physical = deposit_bits(indices, np.argsort(state.layout).tolist())
     for plane, bit in enumerate(sorted({0, state.imaginary_bit})):
         offsets = state.ownership.offsets_in(state.mesh.rank, physical | bit, state.layout)
         parts[:, plane] = np.where(offsets < 0, 0.0, state.work.psi[offsets])
+    if shape.tapering:
+        parts = np.where(powers[:, None] & 1, parts[:, ::-1] * [-1, 1], parts)
+        signs = np.where(powers < 0, 0, 1 - (powers & 2))
+        parts = parts * signs[:, None] / math.sqrt(len(copies(shape.tapering))) + 0.0
     return _collected(state, parts)
 
 
 def _all_amplitudes(state: LocalState) -> Complexes:
+    if state.program.plan.shape.tapering:
+        return _amplitudes(state, np.arange(1 << state.program.plan.qubits))
     parts = np.zeros((1 << state.program.plan.qubits, 2))
-    _scan(state, copy_amplitudes, state.layout, parts, threads=state.team.size)
+    _scan(state, copy_amplitudes, parts, threads=state.team.size)
     return _collected(state, parts)
 
 
@@ -134,33 +141,48 @@ def _collected(state: LocalState, parts: Floats) -> Complexes:
     return parts.view(np.complex128)[:, 0]
 
 
-def _scan(state: LocalState, kernel: Any, places: Sequence[int], *rest: Any, threads: int) -> None:
-    """Run a kernel of `kernels.state.probabilities`. Bit b is bit `places[b]` of a label."""
-    imaginary = state.imaginary_bit
+def _scan(
+    state: LocalState, kernel: Any, *rest: Any, threads: int, qubits: Sequence[int] = ()
+) -> None:
+    """Run a kernel of `kernels.state.probabilities`. A label is a basis state, or its `qubits`.
+
+    If a stored amplitude stands for several basis states, each gets its whole probability. With
+    `qubits` only the first does.
+    """
+    imaginary, shape = state.imaginary_bit, state.program.plan.shape
+
+    def labels(physical: Ints) -> Ints:
+        states = basis_states(shape.tapering, shape.qubits, deposit_bits(physical, state.layout))
+        return extract_bits(states, qubits) if qubits else states
+
     for _, grid in state.ownership.grids_of(state.mesh.rank, state.layout):
         rows, columns = (np.flatnonzero(each & imaginary == 0) for each in grid[1:])
         # The first imaginary part belongs to the first real one. It is in a row or in a column.
         first = grid.starts[np.argmax(grid.rows & imaginary)] + np.argmax(grid.columns & imaginary)
-        state.scan(
-            kernel,
-            state.work.psi[: grid.starts[-1] + len(grid.columns)],
-            grid.starts[rows],
-            deposit_bits(grid.rows[rows], places),
-            columns,
-            deposit_bits(grid.columns[columns], places),
-            first - grid.starts[0],
-            *rest,
-            threads=threads,
-        )
+        row_labels = labels(grid.rows[rows]) ^ labels(np.zeros(1, np.int64))
+        for copy in [0] if qubits else copies(shape.tapering):
+            state.scan(
+                kernel,
+                state.work.psi[: grid.starts[-1] + len(grid.columns)],
+                grid.starts[rows],
+                row_labels ^ copy,
+                columns,
+                labels(grid.columns[columns]),
+                first - grid.starts[0],
+                *rest,
+                threads=threads,
+            )
 
 
 def _marginals(state: LocalState, qubits: tuple[int, ...]) -> Floats:
     threads = min(state.team.size, _MARGINAL_ENTRIES >> len(qubits))
     totals = np.zeros((threads, 1 << len(qubits), 2), np.int64)
-    places = [qubits.index(axis) if axis in qubits else _NOWHERE for axis in state.layout]
-    _scan(state, add_marginals, places, totals, threads=threads)
+    _scan(state, add_marginals, totals, threads=threads, qubits=qubits)
     upper, lower = state.mesh.all_reduce(totals.sum(axis=0)).T
     probabilities: Floats = upper / (1 << MARGINAL_BITS[0]) + lower / float(1 << MARGINAL_BITS[1])
+    for each in state.program.plan.shape.tapering:
+        others = np.arange(len(probabilities)) ^ extract_bits(np.array(each.x), qubits)
+        probabilities = (probabilities + probabilities[others]) / 2
     return probabilities
 
 
@@ -168,7 +190,7 @@ def _largest(state: LocalState, count: int) -> Ints:
     """States of probability zero come last, by index, whether they are stored or not."""
     threads = state.team.size
     weights, indices = np.zeros((threads, count)), np.zeros((threads, count), np.int64)
-    _scan(state, keep_largest, state.layout, weights, indices, threads=threads)
+    _scan(state, keep_largest, weights, indices, threads=threads)
     found = _first_of_all(state, -weights[weights > 0], indices[weights > 0], count)
     return np.append(found, np.setdiff1d(np.arange(count), found))[:count]
 
@@ -179,9 +201,10 @@ def _arrivals(state: LocalState, shots: int, seed: int) -> tuple[Floats, Ints]:
     room = int(horizon + 10 * math.sqrt(horizon) + 50)
     count, times, indices = np.zeros(1, np.int64), np.empty(room), np.empty(room, np.int64)
     rows = state.team.size, _ARRIVALS_AT_ONCE
-    lists = seed, horizon, count, times, indices, np.empty(rows), np.empty(rows, np.int64)
-    _scan(state, list_arrivals, state.layout, *lists, threads=state.team.size)
-    return times[: count[0]], indices[: count[0]]
+    shares = len(copies(state.program.plan.shape.tapering))
+    lists = seed, horizon / shares, count, times, indices, np.empty(rows), np.empty(rows, np.int64)
+    _scan(state, list_arrivals, *lists, threads=state.team.size)
+    return times[: count[0]] * shares, indices[: count[0]]
 
 
 def _tally(state: LocalState, shots: int, seed: int) -> Tally:

@@ -70,7 +70,9 @@ def _measure(state: LocalState, phase: str) -> SpinDensities | Floats:
     work.angles, work.angle_sums = np.zeros(count), zero_sums(count)
     state.run(phase, "hamiltonian")
     sums, work.angle_sums = work.angle_sums, circuit_sums
-    return to_floats(total(state, sums))
+    slopes = to_floats(total(state, sums))
+    slopes[list(plan.screening.negated)] *= -1
+    return slopes
 
 
 def _slopes_from(densities: SpinDensities, gates: Sequence[Gate], shape: Shape) -> Floats:

@@ -12,6 +12,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from qshard.state.sector import Sector
+from qshard.state.tapering import Tapering
 
 Layout: TypeAlias = tuple[int, ...]
 Parities: TypeAlias = tuple[tuple[int, int], ...]
@@ -43,6 +44,8 @@ class Shape(Struct, frozen=True, omit_defaults=True):
     """None if the full vector is stored."""
     global_row_bits: int = field(name="global_row_bits", default=0)
     """With a sector, so many of the global bits hold row axes, and the others column axes."""
+    tapering: Tapering = field(name="tapering", default=())
+    """The qubits that a full vector leaves out. `qubits` counts the others."""
 
     @property
     def axes(self) -> int:

@@ -23,6 +23,7 @@ from qshard.cluster.protocol.events import (
 from qshard.errors import InputError, QshardError
 from qshard.optimizers.retired import ended_without_evidence
 from qshard.optimizers.settings import OptimizerSettings
+from qshard.state.tapering import stored_qubits
 from qshard.storage import history
 from qshard.storage.ledger import DamagedError, Log
 from qshard.storage.manifest import Manifest, RunEntry, RunSpec, SavedState, identity_of
@@ -286,7 +287,8 @@ def _spelled_out(manifest: Manifest, saved: SavedState | None) -> dict[str, obje
     if (stored := state.ownership.sector) and stored.labels:
         fields["state"]["widths"] = list(stored.widths)
     fields["storage"], fields["layout"] = state.shape.storage, list(state.layout)
-    fields["global_qubits"] = list(state.layout[state.ownership.shard_bits :])
+    qubits = stored_qubits(state.shape.tapering, state.shape.axes)
+    fields["global_qubits"] = [qubits[axis] for axis in state.layout[state.ownership.shard_bits :]]
     fields["shards"] = [
         msgspec.structs.asdict(record) | {"digest": f"{record.digest:016x}"}
         for record in state.records()

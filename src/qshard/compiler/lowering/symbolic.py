@@ -35,12 +35,12 @@ def phase_rotation(angle: float, conditions: tuple[Condition, ...] = ()) -> Symb
     return SymbolicRotation(0, 0, conditions, -2 * angle)
 
 
-def support(op: SymbolicOperation) -> int:
+def support(op: SymbolicOperation | Operation) -> int:
     if isinstance(op, Flip):
         return (1 << op.target) | op.controls
     if isinstance(op, Sign):
         return op.qubits
-    qubits = op.x | op.z if isinstance(op, SymbolicRotation) else mask_of(op.qubits)
+    qubits = op.x | op.z if isinstance(op, SymbolicRotation | Rotation) else mask_of(op.qubits)
     return qubits | tested_qubits(op.conditions)
 
 

@@ -9,6 +9,7 @@ from qshard.arithmetic.terms import Correlators
 from qshard.arrays import Complexes, Floats, Ints
 from qshard.chemistry.molecule import SpinOrder, qubit_map
 from qshard.compiler.operators.flip_tiles import global_set, lowest_outside, plan_groups
+from qshard.compiler.tapering.operators import tapered_correlators
 from qshard.numerics.bit_tables import parities
 from qshard.state.layout import Shape
 
@@ -28,7 +29,8 @@ class DensityElements:
             self._matching(modes[:, None]),
             self._matching(np.column_stack(np.triu_indices(len(modes), 1))),
         ]
-        self._correlators = np.hstack([_correlators(*each) for each in self._elements])
+        correlators = np.hstack([_correlators(*each) for each in self._elements])
+        self._count, self._correlators = len(correlators[0]), tapered_correlators(correlators, shape)
 
     @property
     def sums(self) -> int:
@@ -36,7 +38,7 @@ class DensityElements:
 
     def passes(self, entry_global_mask: int = 0) -> tuple[DensityPass, ...]:
         shape = self._shape
-        x, z, fixed, pattern, _ = np.tile(self._correlators, 1 if shape.real else 2)
+        x, z, fixed, pattern = np.tile(self._correlators[:4], 1 if shape.real else 2)
         numbers = np.arange(self.sums)
         imaginary = shape.imaginary_mask * (numbers >= len(self._correlators[0]))
         items = Correlators(x | imaginary, z | imaginary, fixed, pattern, numbers)
@@ -50,7 +52,9 @@ class DensityElements:
 
     def matrices(self, sums: Floats) -> tuple[Floats | Complexes, Floats | Complexes]:
         """one[p, q] = <q+ p> and two[p, q, r, s] = <p+ r+ s q>, summed over spins, as in PySCF."""
-        signed = sums.reshape(-1, len(self._correlators[0])) * (1 - 2 * self._correlators[4])
+        odd, element, halvings = self._correlators[4:]
+        weighted = sums.reshape(-1, len(odd)) * (1 - 2 * odd) / (1 << halvings)
+        signed = (np.bincount(element, each, self._count) for each in weighted)
         parts = [self._assemble(part, sign) for part, sign in zip(signed, (1, -1), strict=False)]
         if self._shape.real:
             return parts[0]

@@ -86,7 +86,7 @@ def plan_groups(
         trips += _LAYOUT_TRIPS
     if trips + _stream_trips(left, shape, last, lowest) > budget:
         groups, left, last = [], items, global_mask
-    return groups + _streams(left, _stream_tile(left, shape, last, lowest))
+    return groups + streams(left, _stream_tile(left, shape, last, lowest))
 
 
 def fill_layout(
@@ -177,7 +177,7 @@ def _stream_trips(items: FlipTable, shape: Shape, global_mask: int, lowest: tupl
     return int(np.where(partners & global_mask, _REMOTE_TRIPS, 1).sum())
 
 
-def _streams(items: T, lowest: tuple[int, ...]) -> list[FlipGroup[T]]:
+def streams(items: T, lowest: tuple[int, ...]) -> list[FlipGroup[T]]:
     tile = mask_of(lowest)
     items = items[np.argsort(items.x & ~tile, kind="stable")]
     partners, starts = np.unique(items.x & ~tile, return_index=True)

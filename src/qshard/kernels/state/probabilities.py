@@ -2,7 +2,7 @@
 
 Each takes a grid, a row at a time. The state in row r and column i has its real part at
 `starts[r] + offsets[i]`, its imaginary part `imaginary` further on (0 for a real state), and the
-label `row_labels[r] | labels[i]`.
+label `row_labels[r] ^ labels[i]`.
 """
 
 import numpy as np
@@ -46,7 +46,7 @@ def copy_amplitudes(
         if row >= len(starts):
             return
         for i in range(len(offsets)):
-            index, label = starts[row] + offsets[i], row_labels[row] | labels[i]
+            index, label = starts[row] + offsets[i], row_labels[row] ^ labels[i]
             if label < len(parts):
                 parts[label, 0] = psi[index]
                 parts[label, 1] = psi[index + imaginary] if imaginary else 0.0
@@ -75,7 +75,7 @@ def add_marginals(
         for i in range(len(offsets)):
             scaled = _probability(psi, start + offsets[i], imaginary) * _UPPER_SCALE
             upper = np.int64(scaled)
-            outcome = (label | labels[i]) & (outcomes - 1)
+            outcome = (label ^ labels[i]) & (outcomes - 1)
             totals[thread, outcome, 0] += upper
             totals[thread, outcome, 1] += np.int64((scaled - upper) * _LOWER_SCALE + 0.5)
         finish(tickets)
@@ -124,8 +124,8 @@ def keep_largest(
         start, label = starts[row], row_labels[row]
         for i in range(len(offsets)):
             weight = _probability(psi, start + offsets[i], imaginary)
-            if _ranks_below(weights, states, 0, weight, label | labels[i]):
-                _replace_least(weights, states, weight, label | labels[i])
+            if _ranks_below(weights, states, 0, weight, label ^ labels[i]):
+                _replace_least(weights, states, weight, label ^ labels[i])
         finish(tickets)
 
 
@@ -183,12 +183,12 @@ def list_arrivals(
         start, label, held = starts[row], row_labels[row], 0
         for i in range(len(offsets)):
             rate = _probability(psi, start + offsets[i], imaginary)
-            stream = mix((label | labels[i]) ^ key)
+            stream = mix((label ^ labels[i]) ^ key)
             if _uniform(stream, 1) >= rate * horizon:
                 continue
             draw, elapsed = 1, _exponential(_uniform(stream, 1))
             while elapsed < rate * horizon:
-                new_times[held], new_states[held] = elapsed / rate, label | labels[i]
+                new_times[held], new_states[held] = elapsed / rate, label ^ labels[i]
                 held += 1
                 if held == len(new_times):
                     _append(count, times, states, new_times, new_states, held)

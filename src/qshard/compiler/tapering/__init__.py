@@ -1,0 +1,1 @@
+"""Leaves one qubit out of a full vector for each parity that its circuit keeps."""
