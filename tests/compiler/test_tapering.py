@@ -14,7 +14,7 @@ from qshard.compiler.tapering import search
 from qshard.compiler.tapering.circuits import NotTapered, tapered_circuit
 from qshard.model.circuit import Gate
 from qshard.model.problem import Problem
-from qshard.numerics.gf2 import combine, dot
+from qshard.numerics.gf2 import combine, dot, units
 from qshard.state.tapering import TaperedQubit, basis_states, copies, find_stored
 from tests.support.lowered import run_lowered
 from tests.support.random_problems import random_unitary
@@ -56,7 +56,10 @@ def test_random_operations_give_the_same_amplitudes_with_their_phase(monkeypatch
     for seed in range(1500):
         rng, angles = np.random.default_rng(seed), []
         hidden, initial = rng.integers(1, 1 << QUBITS, size=2).tolist()
-        operations = [random_operation(rng, angles, hidden) for _ in range(rng.integers(2, 16))]
+        turned = units(int(rng.integers(1 << QUBITS)) * (seed % 2))
+        angles += [math.pi / 2] * len(turned)
+        operations = [Rotation(each, each, (), number) for number, each in enumerate(turned)]
+        operations += [random_operation(rng, angles, hidden) for _ in range(rng.integers(2, 16))]
         axes = tuple(range(QUBITS))
         circuit = LoweredCircuit(QUBITS, initial, (*operations,), (*angles,), False, axes)
         tapering = search.find_tapering(circuit, only_z=False)

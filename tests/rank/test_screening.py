@@ -111,7 +111,9 @@ def with_parities(model, strings):
     circuit, hamiltonian = model(12, 1)
     start = circuit.bind(np.linspace(0.3, 1.1, len(circuit.parameters)))
     hamiltonian += qshard.PauliSum.from_terms([(0.3, "Z4"), (0.2, "X11")])
-    pool = [each.format(k, (k + step) % 12) for k in range(12) for step in (1, 3) for each in strings]
+    pool = [
+        each.format(k, (k + step) % 12) for k in range(12) for step in (1, 3) for each in strings
+    ]
     return with_pool(Problem(start, hamiltonian), pool, None, LBFGS)
 
 

@@ -15,7 +15,14 @@ from qshard.compiler.full_planner import with_full_phases
 from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.parities import keeps_parities
-from qshard.compiler.pool import followed_by, plan_pool, pool_rotations, tapered_pool, with_open_pool, with_pool
+from qshard.compiler.pool import (
+    followed_by,
+    plan_pool,
+    pool_rotations,
+    tapered_pool,
+    with_open_pool,
+    with_pool,
+)
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.splits import full_splits, promising_splits
 from qshard.compiler.storage import sector_shapes
@@ -111,9 +118,7 @@ class Planner:
             return plan
         bound = math.fsum(abs(problem.hamiltonian.coefficients))
         screening = Screening((), len(self._pool), circuit.conserved, bound, negated)
-        return _with_screening(
-            plan, screening, plan_pool(problem.adaptation.pool, pool, shape)
-        )
+        return _with_screening(plan, screening, plan_pool(problem.adaptation.pool, pool, shape))
 
 
 def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:

@@ -62,7 +62,7 @@ def with_open_pool(circuit: LoweredCircuit, rotations: list[Rotation]) -> Lowere
 def tapered_pool(
     circuit: LoweredCircuit, rotations: list[Rotation], tapering: Tapering
 ) -> tuple[list[Rotation], tuple[int, ...]]:
-    """The rotations that can act on the stored qubits, and the numbers of those that are negated."""
+    """The rotations on the stored qubits, and the numbers of those that turn the other way."""
     both = tapered_in_order(with_open_pool(circuit, rotations), tapering)
     first = len(circuit.angles)
     own = (each for each in both.operations if isinstance(each, Rotation) and each.angle >= first)

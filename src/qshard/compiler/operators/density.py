@@ -30,7 +30,10 @@ class DensityElements:
             self._matching(np.column_stack(np.triu_indices(len(modes), 1))),
         ]
         correlators = np.hstack([_correlators(*each) for each in self._elements])
-        self._count, self._correlators = len(correlators[0]), tapered_correlators(correlators, shape)
+        self._count, self._correlators = (
+            len(correlators[0]),
+            tapered_correlators(correlators, shape),
+        )
 
     @property
     def sums(self) -> int:

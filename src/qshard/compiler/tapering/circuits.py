@@ -1,8 +1,8 @@
 """A circuit without its tapered qubits.
 
 Let G be a parity, and A a letter on its qubit that anticommutes with G. The stored state is the
-root of 2 times <a|psi>, where <a| is the state of that qubit with A = 1. A string that commutes with
-A acts on the stored state as it does on psi, with 1 for A. Any other is multiplied by G first.
+root of 2 times <a|psi>, where <a| is the state of that qubit with A = 1. A string that commutes
+with A acts on the stored state as it does on psi, with 1 for A. Any other is multiplied by G first.
 
 The walk goes from the circuit's end to its start, and takes G, A and <a| through the Clifford gates
 on the way. It proves the parity: every other gate commutes with G, and G keeps the initial state.
@@ -173,7 +173,7 @@ class _Walk:
         return None if 1 in equations else tuple(divmod(each, 2) for each in equations.vectors)
 
     def _blocks(self, unitary: Unitary) -> list[Operation]:
-        """A matrix keeps its qubits' share of a Z parity. So it has a block for each value of it."""
+        """A matrix keeps its qubits' share of a Z parity, so it has a block for each value."""
         own = mask_of(unitary.qubits)
         if self._parity.x:
             raise NotTapered
