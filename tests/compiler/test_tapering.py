@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 import qshard
+from benchmarks.workloads.spin_models import MODELS, ising, xy
 from qshard import codec
 from qshard.arithmetic.operations import Flip, LoweredCircuit, Rotation, Sign, Unitary
 from qshard.compiler.lowering.lower import lower
@@ -18,7 +19,6 @@ from qshard.numerics.gf2 import combine, dot, units
 from qshard.state.tapering import TaperedQubit, basis_states, copies, find_stored
 from tests.support.lowered import run_lowered
 from tests.support.random_problems import random_unitary
-from tests.support.spin_models import MODELS, ising, xy
 
 QUBITS = 6
 

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
+from benchmarks.workloads.spin_models import ising, xy
 from faultlab.rig.workloads import molecule_without_symmetry
 from qshard import chemistry
 from qshard.api.inputs import load_operator
@@ -25,7 +26,6 @@ from qshard.rank.screening import screen
 from qshard.rank.worker import Worker
 from tests.support.meshes import run_on_mesh
 from tests.support.ranks import run_ranks
-from tests.support.spin_models import ising, xy
 
 LBFGS = qshard.OptimizerSettings("lbfgs")
 

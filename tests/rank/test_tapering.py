@@ -5,6 +5,7 @@ from itertools import product
 import numpy as np
 import pytest
 
+from benchmarks.workloads.spin_models import MODELS, ising, pairing, xy
 from qshard.compiler.planner import Planner, make_plan
 from qshard.model import reference
 from qshard.model.circuit import Gate
@@ -14,7 +15,6 @@ from qshard.rank.requests import Evaluate, Prepare
 from tests.oracle import sparse
 from tests.support.random_problems import random_params, random_pauli_sum
 from tests.support.ranks import outcome_of, run_ranks, state_digest
-from tests.support.spin_models import MODELS, ising, pairing, xy
 
 
 def in_other_bases(qubits):

@@ -108,7 +108,7 @@ class Planner:
 
     def _make_plan(self, shape: Shape) -> Plan:
         problem, circuit = self.problem, replace(self._own, conserved=self.circuit.conserved)
-        pool, negated = self._pool, ()
+        pool, negated = self._pool, tuple[int, ...]()
         if shape.tapering:
             pool, negated = tapered_pool(circuit, pool, shape.tapering) if pool else ([], ())
             circuit = tapered_circuit(circuit, shape.tapering)

@@ -31,6 +31,8 @@ def _review_counts(planner: Planner, warn: bool) -> None:
     if (breach := find_breach(problem, lowered)) is None:
         return
     present = replace(full, sector=worthwhile_sector(problem, lowered, full.qubits))
+    if (smallest := planner.shapes(1)[0] if planner.storage == "auto" else full).tapering:
+        present = smallest
     possible = replace(
         full,
         real=breach.repaired.real and all(map(is_real, problem.operators)),

@@ -57,7 +57,7 @@ class DensityElements:
         """one[p, q] = <q+ p> and two[p, q, r, s] = <p+ r+ s q>, summed over spins, as in PySCF."""
         odd, element, halvings = self._correlators[4:]
         weighted = sums.reshape(-1, len(odd)) * (1 - 2 * odd) / (1 << halvings)
-        signed = (np.bincount(element, each, self._count) for each in weighted)
+        signed = (np.bincount(element, each, self._count).astype(float) for each in weighted)
         parts = [self._assemble(part, sign) for part, sign in zip(signed, (1, -1), strict=False)]
         if self._shape.real:
             return parts[0]

@@ -25,6 +25,7 @@ from qshard.arithmetic.operations import (
     Sign,
     Unitary,
 )
+from qshard.arrays import Complexes
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.lowering.symbolic import support
 from qshard.compiler.parities import flips_of
@@ -197,13 +198,14 @@ class _Walk:
         return blocks
 
 
-def _matrix(gate: Operation, quarters: int) -> np.ndarray:
+def _matrix(gate: Operation, quarters: int) -> Complexes:
     """Of a Clifford gate on one qubit."""
-    flip, sign = np.array([[0, 1], [1, 0]]), np.diag([1, -1])
+    flip, sign = np.array([[0j, 1], [1, 0]]), np.diag([1 + 0j, -1])
     if not isinstance(gate, Rotation):
         return flip if isinstance(gate, Flip) else sign
     axis = 1j * flip @ sign if gate.x & gate.z else flip if gate.x else sign
-    return math.cos(half := quarters * math.pi / 4) * np.eye(2) - 1j * math.sin(half) * axis
+    half = quarters * math.pi / 4
+    return np.asarray(math.cos(half) * np.eye(2) - 1j * math.sin(half) * axis)
 
 
 def _renumbered(operation: Operation, axes: list[int], bits: list[int]) -> Operation:

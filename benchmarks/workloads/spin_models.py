@@ -1,23 +1,29 @@
 """Circuits that keep parities, as people write them, each with its model's Hamiltonian."""
 
+from typing import TypeAlias
+
 import numpy as np
 
-from qshard import CircuitBuilder, PauliSum
+from qshard import Circuit, CircuitBuilder, PauliSum
+from qshard.model.expression import Angle
+
+Edges: TypeAlias = list[tuple[int, int]]
+Model: TypeAlias = tuple[Circuit, PauliSum]
 
 
-def chain(qubits):
+def chain(qubits: int) -> Edges:
     return [(k, k + 1) for start in (0, 1) for k in range(start, qubits - 1, 2)]
 
 
-def couplings(edges, letters, weight=1.0):
+def couplings(edges: Edges, letters: str, weight: float = 1.0) -> list[tuple[float, str]]:
     return [(weight, f"{p}{a} {p}{b}") for a, b in edges for p in letters]
 
 
-def fields(qubits, letter, weight):
+def fields(qubits: int, letter: str, weight: float) -> list[tuple[float, str]]:
     return [(weight, f"{letter}{k}") for k in range(qubits)]
 
 
-def spelled(builder, letter, angle, a, b):
+def spelled(builder: CircuitBuilder, letter: str, angle: Angle, a: int, b: int) -> None:
     """A rotation about two equal letters, as exporters write it."""
     for qubit in a, b:
         if letter == "Y":
@@ -34,7 +40,7 @@ def spelled(builder, letter, angle, a, b):
             builder.s(qubit)
 
 
-def _alternating(builder, qubits, edges, layers):
+def _alternating(builder: CircuitBuilder, qubits: int, edges: Edges, layers: int) -> Circuit:
     for _ in range(layers):
         cost, mixer = builder.parameter(), builder.parameter()
         for a, b in edges:
@@ -44,21 +50,21 @@ def _alternating(builder, qubits, edges, layers):
     return builder.build()
 
 
-def _uniform(qubits):
+def _uniform(qubits: int) -> CircuitBuilder:
     builder = CircuitBuilder(qubits)
     for qubit in range(qubits):
         builder.h(qubit)
     return builder
 
 
-def ising(qubits, layers=3):
+def ising(qubits: int, layers: int = 3) -> Model:
     """Keeps the product of X."""
     edges = [*chain(qubits), (0, qubits - 1)]
     terms = couplings(edges, "Z", -1.0) + fields(qubits, "X", -0.8)
     return _alternating(_uniform(qubits), qubits, edges, layers), PauliSum.from_terms(terms)
 
 
-def max_cut(qubits, layers=3):
+def max_cut(qubits: int, layers: int = 3) -> Model:
     """QAOA on a ring with random chords. Keeps the product of X."""
     chords = np.random.default_rng(qubits).permutation(qubits)[: qubits & ~1].reshape(-1, 2)
     edges = [*chain(qubits), (0, qubits - 1), *chords.tolist()]
@@ -66,7 +72,7 @@ def max_cut(qubits, layers=3):
     return _alternating(_uniform(qubits), qubits, edges, layers), PauliSum.from_terms(terms)
 
 
-def ising_from_ghz(qubits, layers=3):
+def ising_from_ghz(qubits: int, layers: int = 3) -> Model:
     builder = CircuitBuilder(qubits)
     builder.x(0)
     builder.h(0)
@@ -75,7 +81,7 @@ def ising_from_ghz(qubits, layers=3):
     return _alternating(builder, qubits, chain(qubits), layers), ising(qubits)[1]
 
 
-def xy(qubits, layers=3):
+def xy(qubits: int, layers: int = 3) -> Model:
     """Anisotropic, in a field. Keeps the product of Z, which is -1."""
     builder, edges = CircuitBuilder(qubits), chain(qubits)
     builder.x(2)
@@ -90,7 +96,7 @@ def xy(qubits, layers=3):
     return builder.build(), PauliSum.from_terms(terms)
 
 
-def xyz_from_singlets(qubits, layers=3):
+def xyz_from_singlets(qubits: int, layers: int = 3) -> Model:
     """Keeps the products of X and of Z."""
     builder, edges = CircuitBuilder(qubits), chain(qubits)[::-1]
     for a in range(0, qubits - 1, 2):
@@ -107,7 +113,7 @@ def xyz_from_singlets(qubits, layers=3):
     return builder.build(), PauliSum.from_terms(terms)
 
 
-def pairing(qubits, layers=3):
+def pairing(qubits: int, layers: int = 3) -> Model:
     """Real. Fermions hop and form pairs within each spin, so it keeps both spins' parities."""
     builder, terms = CircuitBuilder(qubits), fields(qubits, "Z", 0.4)
     for _ in range(layers):
