@@ -10,6 +10,7 @@ from qshard.errors import CorruptionError
 from qshard.faults import fault_context
 from qshard.numerics.exact import accumulate_all, carry, to_float, to_floats, zero_sums
 from qshard.rank.health import Discrepancy, expect
+from qshard.rank.outside_parities import square_of_other_parities
 from qshard.rank.outside_sector import exact_square, square_outside
 from qshard.rank.state import LocalState
 from qshard.state.ownership import even_bounds
@@ -59,8 +60,9 @@ def evaluate_gradient(
     """
     plan, work = state.program.plan, state.work
     assert work.lam is not None
+    unstored = square_of_other_parities if plan.shape.tapering else square_outside
+    outside = unstored(state) if variance else None
     state.run("basis", "hamiltonian")
-    outside = square_outside(state) if variance else None
     state.run("hamiltonian")
     whole = (
         0.0 if outside is None else to_float(total(state, outside + exact_square(state, work.lam)))
