@@ -90,7 +90,8 @@ def test_a_short_pi_is_named_with_its_line(quarter, caplog):
     line = 1 + next(k for k, text in enumerate(lines) if text.startswith("rx"))
     advice = advice_for(parsed(lines), caplog)
     assert f"rx({quarter}) on qubit 7 (c.qasm, line {line})" in advice
-    assert "takes 64 KiB instead of 3." in advice and "17 digits" in advice
+    # No gate flips qubits 4 and 9, so the full vector leaves them out.
+    assert "takes 16 KiB instead of 3." in advice and "17 digits" in advice
 
 
 @pytest.mark.parametrize("stray", ["h q[2];", "sx q[11];"])

@@ -1,5 +1,7 @@
 """Seeded circuits that keep parities, read from OpenQASM, against the oracle."""
 
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
@@ -17,7 +19,7 @@ _TO_Z = {"X": ["h"], "Y": ["sdg", "h"], "Z": []}
 def rotation(letters, wires, angle):
     """As exporters write it."""
     into = [Op(name, [q]) for p, q in zip(letters, wires, strict=True) for name in _TO_Z[p]]
-    into += [Op("cx", [a, b]) for a, b in zip(wires, wires[1:], strict=False)]
+    into += [Op("cx", [a, b]) for a, b in pairwise(wires)]
     back = [Op(each.name, each.qubits, inverse=True) for each in reversed(into)]
     return [*into, Op("rz", wires[-1:], [angle]), *back]
 
@@ -45,8 +47,8 @@ def test_energies_gradients_and_amplitudes(seed, cluster, tmp_path):
     ops, params, terms = problem(seed)
     circuit, operator = oracle.write_problem(tmp_path, ops, QUBITS, INPUTS, terms)
     state, energy, gradient = oracle.solve(ops, QUBITS, params, terms)
-    options = {"ranks": [1, 2, 3, 8][seed // 2 % 4], "cluster": cluster}
-    assert qshard.plan(circuit, operator, ranks=1).group_saving == 2
+    options = {"ranks": [1, 2, 3, 8][seed // 2 % 4], "cluster": cluster, "storage": "irrep"}
+    assert qshard.plan(circuit, operator, ranks=1, storage="irrep").group_saving == 2
     found = qshard.evaluate(circuit, operator, params, gradient=True, **options)
     assert found.active_ranks == options["ranks"]
     assert abs(found.energy - energy) < 1e-10
@@ -94,7 +96,7 @@ def test_a_run_keeps_its_bits_on_other_ranks_and_its_files_can_be_read(number, c
 
     warm = qshard.train(*inputs[:2], run=tmp_path / "warm", steps=1, warm_start=run, **common)
     assert abs(warm.energy - status.energy) < 1e-10
-    with pytest.raises(qshard.InputError, match="planned with --storage auto"):
+    with pytest.raises(qshard.InputError, match="planned with --storage irrep"):
         qshard.resume(run, steps=7, storage="full", cluster=cluster)
     whole = qshard.resume(run, steps=7, storage="full", replan=True, cluster=cluster)
     assert "tapering" not in whole.manifest["state"]["shape"]

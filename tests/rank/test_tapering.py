@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from benchmarks.workloads.spin_models import MODELS, ising, pairing, xy
-from qshard.compiler.planner import Planner, make_plan
+from qshard.compiler.planner import make_plan
 from qshard.model import reference
 from qshard.model.circuit import Gate
 from qshard.model.problem import Problem
@@ -25,9 +25,7 @@ def in_other_bases(qubits):
 
 
 def tapered_plan(problem, ranks, layout=None):
-    """Whatever it costs."""
-    planner = Planner(problem, layout, storage="auto")
-    plan = planner._plan(planner.shapes(ranks)[0])
+    plan = make_plan(problem, ranks, layout, storage="irrep")
     assert plan.shape.tapering
     return plan
 

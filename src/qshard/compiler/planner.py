@@ -31,12 +31,14 @@ from qshard.compiler.tapering.operators import leaving_terms, with_tapered_opera
 from qshard.compiler.tapering.search import find_tapering
 from qshard.errors import InputError
 from qshard.model.problem import Problem
-from qshard.placement.placement import place, quickest
+from qshard.placement.placement import cost, place, quickest
 from qshard.state.layout import MIN_SHARD_QUBITS, Layout, Shape
 from qshard.state.sector import Storage
 from qshard.state.tapering import Tapering
 
 MAX_QUBITS = 50
+_NEAR_TIE = 1.1
+"""Forecasts cannot tell such plans apart, so the one with tapered qubits is taken."""
 
 
 class Planner:
@@ -81,13 +83,17 @@ class Planner:
     def shapes(self, ranks: int) -> list[Shape]:
         """The splits that could be planned. The first stores the fewest amplitudes."""
         full = self.full_shape(ranks)
+        is_asked_for = self.storage == "irrep" and not self.circuit.conserved
+        if is_asked_for and (tapered := self.tapered_splits(ranks)):
+            return tapered
         sectors = sector_shapes(self.problem, self.circuit, full, ranks, self.storage)
-        return sectors or [*self._tapered_splits(full, ranks), *full_splits(full, ranks)]
+        return sectors or [*self.tapered_splits(ranks), *full_splits(full, ranks)]
 
-    def _tapered_splits(self, full: Shape, ranks: int) -> list[Shape]:
-        """They keep enough qubits to give work to as many ranks as `full` does."""
-        if self.storage != "auto":
+    def tapered_splits(self, ranks: int) -> list[Shape]:
+        """They keep enough qubits to give work to as many ranks as the whole vector does."""
+        if self.storage not in ("auto", "irrep"):
             return []
+        full = self.full_shape(ranks)
         tapering = self._tapering[: full.qubits - full.global_bits - MIN_SHARD_QUBITS]
         tapered = replace(full, qubits=full.qubits - len(tapering), tapering=tapering)
         return full_splits(tapered, ranks) if tapering else []
@@ -104,7 +110,12 @@ class Planner:
         plans = list(map(self._plan, shapes))
         if len(plans) == 1:
             return plans[0]
-        return plans[quickest([(each, place(each, ranks)) for each in plans])]
+        options = [(each, place(each, ranks)) for each in plans]
+        best = options[quickest(options)]
+        if tapered := [each for each in options if each[0].shape.tapering]:
+            smaller = tapered[quickest(tapered)]
+            best = smaller if cost(*smaller) <= _NEAR_TIE * cost(*best) else best
+        return best[0]
 
     def _make_plan(self, shape: Shape) -> Plan:
         problem, circuit = self.problem, replace(self._own, conserved=self.circuit.conserved)

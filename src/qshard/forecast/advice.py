@@ -31,8 +31,8 @@ def _review_counts(planner: Planner, warn: bool) -> None:
     if (breach := find_breach(problem, lowered)) is None:
         return
     present = replace(full, sector=worthwhile_sector(problem, lowered, full.qubits))
-    if (smallest := planner.shapes(1)[0] if planner.storage == "auto" else full).tapering:
-        present = smallest
+    if not present.sector and (tapered := planner.tapered_splits(1)):
+        present = tapered[0]
     possible = replace(
         full,
         real=breach.repaired.real and all(map(is_real, problem.operators)),
@@ -44,7 +44,7 @@ def _review_counts(planner: Planner, warn: bool) -> None:
         return
     cause = _cause(problem.circuit, breach, "conserve the particle numbers")
     advice = f"{cause} {_cost(present, possible, planner.vectors)}"
-    _advise(planner, advice, planner.storage != "auto" and not present.sector, warn)
+    _advise(planner, advice, planner.storage != "auto" and present == full, warn)
 
 
 def _review_symmetry(planner: Planner, warn: bool) -> None:

@@ -118,7 +118,7 @@ def require_storage(entry: RunEntry | None, given: Options) -> None:
     # A simulation's saved state is always of its plan.
     latest = manifest if manifest and manifest.plan == entry.spec.plan else None
     if known := latest if entry.spec.optimizer else entry.saved:
-        planned = "auto" if known.state.shape.tapering else known.state.shape.storage
+        planned = "irrep" if known.state.shape.tapering else known.state.shape.storage
     if planned != given.storage:
         remedy = f"Use resume --replan --storage {given.storage}"
         raise InputError(
