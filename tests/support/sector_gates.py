@@ -76,8 +76,7 @@ def run_gate_passes(passes, shape, vectors, angles, rng):
 
 
 def _random_binding(rng, shape, tile, lowest, is_adjoint, most_ranks):
-    movable = shape.sector.row_axes if shape.sector.labels else (1 << shape.qubits) - 1
-    outside = rng.permutation(members_of(movable & ~tile)).tolist()
+    outside = rng.permutation(members_of(((1 << shape.qubits) - 1) & ~tile)).tolist()
     top = outside[: rng.integers(min(len(outside), 5) + 1)]
     row_bits = sum((shape.sector.row_axes >> axis) & 1 for axis in top)
     placed = split(shape, row_bits, len(top) - row_bits)

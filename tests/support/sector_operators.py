@@ -49,7 +49,7 @@ def with_labels(rng, shape):
     labels[rng.integers(shape.qubits)] = order - 1
     sector = replace(plain, labels=tuple(labels.tolist()))
     irrep = sector.label_of(int(rng.choice(np.flatnonzero(in_sector(plain)))))
-    return split(replace(shape, sector=replace(sector, irrep=irrep)), shape.global_row_bits, 0)
+    return replace(shape, sector=replace(sector, irrep=irrep))
 
 
 def global_mask_of(shape):
@@ -92,7 +92,7 @@ def placed(rng, plan):
         )
         for side in plan.shape.sides
     )
-    shape = split(plan.shape, rows, 0 if plan.shape.sector.labels else columns)
+    shape = split(plan.shape, rows, columns)
     ownership = deal(shape, min(int(rng.integers(1, 6)), most_shards(shape)))
     layout = tuple(rng.permutation(shape.axes).tolist())
     return _place(replace(plan, start_layout=layout), ownership, 0)

@@ -180,8 +180,7 @@ def _ever_more_even(shapes: Iterable[Shape], ranks: int) -> Iterator[Shape]:
 def _most_global_bits(shape: Shape, tiles: Iterable[int]) -> list[int]:
     """Of the columns, and of the rows."""
     distinct = {0, *tiles}
-    most = [min((side.axes & ~tile).bit_count() for tile in distinct) for side in shape.sides]
-    return [0, most[1]] if shape.sector and shape.sector.labels else most
+    return [min((side.axes & ~tile).bit_count() for tile in distinct) for side in shape.sides]
 
 
 def _splits(shape: Shape, most_rows: int, most_columns: int, bits: int) -> Iterator[Shape]:

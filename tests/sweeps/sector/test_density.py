@@ -115,6 +115,6 @@ def test_many_lines_and_members_against_pyscf(orbitals, electrons, order):
     ket = np.zeros(1 << shape.qubits)
     ket[up[:, None] | (down << orbitals)] = matrix
     expected = fci.direct_spin1.make_rdm12(matrix, orbitals, electrons)
-    for each in shape, split(shape, 2, int(order == 1)):
+    for each in shape, split(shape, 2, 1):
         for ours, theirs in zip(measured(rng, each, ket).summed(), expected, strict=True):
             np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-12)

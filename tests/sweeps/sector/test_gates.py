@@ -115,7 +115,7 @@ def test_sweeps_on_one_irrep_do_so_too(case, real, order, monkeypatch):
     rng, circuit, shape, angles, lam = drawn_with_labels(case, real, order)
     if not real and order == 4:
         circuit = with_z_rotations(circuit, rng)
-    planned = split(shape, order // 4, 0)
+    planned = split(shape, order // 4, order // 2 % 2)
     shape = planned if all(map(planned.holds, map(flipped_qubits, circuit.operations))) else shape
     monkeypatch.setattr(gate_tiles, "_FEWEST_SHARING", 0)
     monkeypatch.setattr(gate_tiles, "_FEWEST_SHUFFLED", 0 if real else 1 << 30)

@@ -35,7 +35,9 @@ def test_every_filling_with_terms_that_leave_the_irrep(kind):
 def test_every_irrep_of_equal_spins(irrep):
     rng, spins = np.random.default_rng(2), spin_qubits(7)
     labels = np.repeat([0, 5, 0, 3, 1, 6, 4], 2).tolist()
-    shape = sector_shape(spins, [(4, 3)], labels=labels, irrep=irrep, global_bits=(irrep % 3, 0))
+    shape = sector_shape(
+        spins, [(4, 3)], labels=labels, irrep=irrep, global_bits=(irrep % 3, irrep // 3)
+    )
     check(random_operator(rng, spins), shape, rng, ranks=3)
 
 
@@ -46,7 +48,10 @@ def test_random_labels_counts_and_splits(seed):
     qubits = rng.permutation(sum(sizes)).tolist()
     spins = sorted(qubits[: sizes[0]]), sorted(qubits[sizes[0] :])
     counts = sorted({tuple(rng.integers(1, sizes).tolist()) for _ in range(1 + seed % 3)})
-    options = {"real": seed % 2 == 0, "global_bits": (int(rng.integers(min(4, sizes[0] - 1))), 0)}
+    options = {
+        "real": seed % 2 == 0,
+        "global_bits": rng.integers(np.minimum(4, np.array(sizes) - 1)).tolist(),
+    }
     shape = random_irrep(rng, spins, counts, 2 << (seed // 2 % 4), **options)
     operator = random_operator(rng, spins, real=seed % 4 < 3)
     check(operator, shape, rng, ranks=int(rng.integers(1, 6)), threads=1 + seed % 2)
@@ -55,9 +60,16 @@ def test_random_labels_counts_and_splits(seed):
 @pytest.mark.parametrize(("real", "order"), [(True, 8), (False, 2)])
 def test_bits_depend_on_no_split_rank_count_or_thread_count(real, order):
     rng, spins = np.random.default_rng(4), ([0, 2, 4, 6, 8, *range(10, 18)], [1, 3, 5, 7, 9, 18])
-    shape = random_irrep(rng, spins, [(5, 2), (6, 3)], order, real=real, global_bits=(3, 0))
+    shape = random_irrep(rng, spins, [(5, 2), (6, 3)], order, real=real, global_bits=(3, 1))
     plan = molecular_plan(random_operator(rng, spins, real=real), shape)
     psi = random_sector_state(rng, shape)
     reference = bits_of(run(plan, psi, (0, 0)))
-    for global_rows, ranks, threads in (0, 1, 3), (3, 1, 2), (3, 5, 1), (2, 2, 3), (1, 2, 2):
-        assert bits_of(run(plan, psi, (global_rows, 0), ranks, threads)) == reference
+    for bits, ranks, threads in (
+        ((0, 0), 1, 3),
+        ((3, 0), 1, 2),
+        ((3, 0), 5, 1),
+        ((2, 0), 2, 3),
+        ((1, 0), 2, 2),
+        ((2, 1), 3, 2),
+    ):
+        assert bits_of(run(plan, psi, bits, ranks, threads)) == reference
