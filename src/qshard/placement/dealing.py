@@ -5,7 +5,7 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
-from itertools import accumulate
+from itertools import accumulate, islice
 
 from msgspec.structs import replace
 
@@ -64,6 +64,8 @@ def sector_ownerships(
     chosen = [coarsest, *others[-_MOST_FINER_SPLITS:]]
     if by_size:
         chosen.append(min(shapes, key=lambda each: deal(each, ranks, by_size=True).most_doubles))
+    if shape.sector and shape.sector.labels:  # Global columns may need much padding.
+        chosen += islice(_usable(shape, rows, 0, ranks, _nearest), 1)
     if shape in shapes:
         chosen.insert(0, shape)
     found = [deal(each, ranks, by_size=by_size) for each in dict.fromkeys(chosen)]

@@ -1,0 +1,103 @@
+"""A step on one irrep has the same bits on any split, in pieces, in hops, and on further ranks."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from qshard.arithmetic.operator_passes import ClearPass
+from qshard.arithmetic.plan import Phase
+from qshard.compiler.planner import Planner, make_plan
+from qshard.model.problem import Problem
+from qshard.placement import overlap
+from qshard.placement.costs import PLANNED
+from qshard.placement.dealing import deal, split
+from qshard.placement.moves import Remap, Shuffle
+from qshard.placement.pipeline import PipelinedRemap
+from qshard.placement.placement import _place, most_ranks, place
+from qshard.placement.traffic import Traffic
+from qshard.rank.program import Program
+from qshard.rank.requests import Evaluate
+from qshard.rank.state import LocalState
+from tests.compiler.sector.test_subgroups import excitations
+from tests.support.meshes import run_on_mesh
+from tests.support.random_problems import random_pauli_sum
+from tests.support.ranks import outcome_of
+
+IRREPS = 0, 5, 0, 6, 7, 1, 4, 5, 2, 3, 1
+
+
+@cache
+def planned():
+    """The plan for 2 + 2 global bits, a request, and its outcome on one rank."""
+    rng, circuit = np.random.default_rng(0), excitations(IRREPS, range(9), count=80)
+    problem = Problem(circuit, random_pauli_sum(rng, 22, 2000, real=True))
+    planner = Planner(problem, storage="irrep")
+    plan = planner._plan(split(planner.shapes(1)[0], 2, 2))
+    assert plan.shape.sector.order == 8
+    request = Evaluate(rng.uniform(-1, 1, 80), True)
+    outcome = outcome_of(plan, 1, request)
+    plain = outcome_of(make_plan(problem, 1, storage="sector"), 1, request)
+    np.testing.assert_allclose(outcome.gradient, plain.gradient, atol=1e-11, rtol=0)
+    assert abs(outcome.gradient).max() > 1e-3
+    return plan, request, outcome
+
+
+def assert_same_bits(ranks, **options):
+    plan, request, wanted = planned()
+    found = outcome_of(plan, ranks, request, **options)
+    assert (found.energy, found.gradient.tobytes()) == (wanted.energy, wanted.gradient.tobytes())
+
+
+@pytest.mark.parametrize("ranks", [3, 16, 21])
+def test_any_number_of_ranks(ranks):
+    assert most_ranks(planned()[0]) >= ranks
+    assert_same_bits(ranks)
+
+
+@pytest.mark.parametrize("in_hops", [False, True])
+def test_pieces_and_hops_of_spread_rows(in_hops, monkeypatch):
+    monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
+    monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
+    plan = planned()[0]
+    costs = replace(PLANNED, message_nanoseconds=1e9 * in_hops)
+    placement = replace(_place(plan, deal(plan.shape, 16), 0), costs=costs)
+    actions = placement.phases["forward"].actions
+    order = overlap.overlapped(plan, "forward", actions, placement.ownership, costs=costs)
+    pipelined = [each for each in order if isinstance(each, PipelinedRemap)]
+    moves = [*order, *(action for each in pipelined for action in each.actions)]
+    remaps = [sum(isinstance(each, Remap) for each in found) for found in (moves, actions)]
+    assert (remaps[0] > remaps[1]) == in_hops
+    assert any(isinstance(each, Shuffle) and each.is_spread_after for each in moves)
+    assert any(len(each.pieces) > 1 for each in pipelined)
+    assert_same_bits(16, placement=placement, machines=(1,) * 16)
+
+
+def test_columns_stay_local_if_they_would_be_mostly_padding():
+    """If both orbitals of one irrep were global, half of the rows would hold nothing."""
+    circuit = excitations((0,) * 9 + (1, 1), range(10), count=80)
+    plan = make_plan(Problem(circuit), 1, storage="irrep")
+    plan = replace(plan, phases={"forward": Phase("operator", (ClearPass(tile=0),), 2)})
+    assert deal(split(plan.shape, 2, 2), 8).stored_doubles > 1.5 * plan.shape.stored_doubles
+    assert place(plan, 16).ownership.stored_doubles < 1.2 * plan.shape.stored_doubles
+
+
+@pytest.mark.parametrize("bits", [(2, 0), (2, 2), (1, 2)])
+def test_remaps_send_what_the_placement_counts(bits):
+    plan = planned()[0]
+    placement = _place(plan, deal(split(plan.shape, *bits), 3), 0)
+    ownership, program = placement.ownership, Program(plan, placement)
+    actions = placement.phases["forward"].actions
+    remaps = [replace(each, reached=()) for each in actions if isinstance(each, Remap)]
+
+    def serve(mesh):
+        state = LocalState(program, mesh, 1)
+        state.work.psi[:], before = 1.0, mesh.bytes_sent
+        state.execute(remaps)
+        return mesh.bytes_sent - before
+
+    sent = sum(run_on_mesh(serve, [3], transport="tcp"))
+    volumes = [Traffic(ownership).sent(each, plan.phases["forward"]).sum() for each in remaps]
+    assert sent == pytest.approx(8 * ownership.most_doubles * sum(volumes), rel=0.03)
+    assert sent
