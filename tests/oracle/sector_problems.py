@@ -76,14 +76,14 @@ def excitation(dice, groups, labels, filled, double):
     return None
 
 
-def sector_problem(seed, widths):
+def sector_problem(seed, widths, orders=(1, 1, 2, 4), breaches=0.3):
     dice = PolynomialDice(seed)
     qubits, order = dice.pick(widths), dice.pick(["interleaved", "blocked"])
     half, real = qubits // 2, dice.odds(0.5)
     pairs = np.arange(2 * half).reshape(half, 2).T
     spins = (pairs if order == "interleaved" else np.arange(2 * half).reshape(2, half)).tolist()
     labels = np.zeros(qubits, int)
-    labels[spins[0]] = labels[spins[1]] = dice.rng.integers(dice.pick([1, 1, 2, 4]), size=half)
+    labels[spins[0]] = labels[spins[1]] = dice.rng.integers(dice.pick(orders), size=half)
     kind = dice.pick([*["spins"] * 5, "total", "total", "pairs", "three", "ancillas", "idle"])
     kind = "total" if kind == "three" and qubits > 20 else kind  # Two sides must hold all three.
     every = dice.some(range(qubits), qubits)
@@ -96,7 +96,7 @@ def sector_problem(seed, widths):
     ops = [Op("x", [q]) for q in sorted(filled)]
     for _ in range(dice.pick([0, 3, 25, 60, 60, 120])):
         ops += gates(dice, kind, groups, spins, spare, labels, filled, real)
-    if dice.odds(0.3) and (wires := excitation(dice, groups, 0 * labels, filled, False)):
+    if dice.odds(breaches) and (wires := excitation(dice, groups, 0 * labels, filled, False)):
         breach = Op("single_excitation", wires, [f"t{INPUTS - 1}"])
         ops.insert(int(dice.rng.integers(sum(ones), len(ops) + 1)), breach)
     return SectorProblem(dice, qubits, order, spins, labels, real, kind, ops)

@@ -32,7 +32,16 @@ def applied(terms, fermions, indices, psi):
 
 
 def test_a_seeded_sector_has_the_oracle_s_answers(seed, cluster):
-    problem = sector_problems.sector_problem(seed, WIDTHS[seed % 3])
+    check_answers(sector_problems.sector_problem(seed, WIDTHS[seed % 3]), seed, cluster)
+
+
+def test_a_seeded_irrep_has_the_oracle_s_answers(seed, cluster):
+    problem = sector_problems.sector_problem(seed, WIDTHS[1 + seed % 2], (2, 4, 8, 8), 0.0)
+    spreads = len(sparse.state_of(problem.ops, np.full(INPUTS, 0.7))[0]) > 1
+    check_answers(problem, seed, cluster, storage="irrep" if spreads else "auto")
+
+
+def check_answers(problem, seed, cluster, **chosen):
     dice, qubits = problem.dice, problem.qubits
     params = np.array([dice.number() for _ in range(INPUTS)]) * dice.odds(0.9)
     params[-1] *= dice.odds(0.5)
@@ -47,7 +56,7 @@ def test_a_seeded_sector_has_the_oracle_s_answers(seed, cluster):
     operator = sector_problems.pauli_sum(terms, fermions)
     doubles = Planner(Problem(circuit, operator), storage="auto").shapes(1)[0].stored_doubles
     assert doubles < 1 << 25, "a conserved count was missed, and the state would fill the memory"
-    options = drawn_options(dice, qubits) | {"cluster": cluster}
+    options = drawn_options(dice, qubits) | {"cluster": cluster} | chosen
     if problem.kind == "ancillas":  # Their sector may save too little to be granted.
         options["storage"] = "auto"
 
