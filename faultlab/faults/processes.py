@@ -30,7 +30,7 @@ def _in_a_swap(phase: str, action: FaultAction, scene: Scene) -> None:
 
     That streams instead, as some of a soak's plans do.
     """
-    may_stream = scene.is_shared or (scene.lab.storage, phase) == ("sector", "hamiltonian")
+    may_stream = scene.is_shared or (scene.lab.storage != "full" and phase == "hamiltonian")
     points = ["remap.halfway", *["stream.halfway"] * may_stream]
     scene.trip_either(points, action, rank=scene.rng.randrange(scene.job().min_ranks), phase=phase)
 

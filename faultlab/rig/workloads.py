@@ -16,11 +16,12 @@ from qshard.model.builder import CircuitBuilder
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 
-Storage: TypeAlias = Literal["full", "sector"]
+Storage: TypeAlias = Literal["full", "sector", "irrep"]
 
 ELECTRON_WORKLOADS = "sector-electrons", "dense-electrons"
 
 _CHAINS = {"wide": 20, "excitations": 20, "lucj": 16, "crowd": 26}
+_BONDS = {"full": [1], "sector": [2, 4, 6], "irrep": [2, 4, 6, 8]}
 
 
 @dataclass(frozen=True, eq=False)
@@ -71,15 +72,17 @@ def workload(name: str, storage: Storage = "full") -> Workload:
     which the full vector takes frame passes.
 
     For sector storage every circuit keeps the counts: its layers are of Givens rotations.
+    For an irrep they also keep the labels of `_labels`. So do the larger molecules' Hamiltonians,
+    and those of water and the chains do not.
     """
-    layers = _conserving_layers if storage == "sector" else _layers
+    layers = {"full": _layers, "sector": _conserving_layers, "irrep": _symmetric_layers}[storage]
     # On a smaller molecule a sector takes pair passes.
-    if name == "frames" or (name, storage) == ("dense-electrons", "sector"):
-        molecule = molecule_without_symmetry(11, (6, 6))
+    if name == "frames" or (name == "dense-electrons" and storage != "full"):
+        molecule = random_molecule(storage, 11, (6, 6))
         circuit = layers(molecule.qubits, ["ry", "ry", "ry"])
         return Workload(name, circuit, jordan_wigner(molecule, "interleaved"), molecule)
     if name in ELECTRON_WORKLOADS:
-        molecule = molecule_without_symmetry()
+        molecule = random_molecule(storage)
         if name == "sector-electrons":
             circuit = build_ansatz("uccsd", molecule).circuit
         else:
@@ -87,12 +90,14 @@ def workload(name: str, storage: Storage = "full") -> Workload:
         return Workload(name, circuit, jordan_wigner(molecule, "interleaved"))
     if qubits := _CHAINS.get(name):
         # A sector needs more of both before every phase has a remap that can overlap.
-        distances, depth = ((2, 4, 6), 4) if storage == "sector" else ((1,), 2)
+        distances, depth = _BONDS[storage], 2 if storage == "full" else 4
         pairs = [(k, k + distance) for distance in distances for k in range(qubits - distance)]
         bonds = [(1 + k / 7, f"{p}{k} {p}{m}") for k, m in pairs for p in "XZ"]
-        circuit = _excitations(qubits) if name == "excitations" else layers(qubits, ["ry"] * depth)
+        circuit = layers(qubits, ["ry"] * depth)
+        if name == "excitations":
+            circuit = _excitations(_labels(storage, qubits // 2))
         if name == "lucj":
-            circuit = build_ansatz(name, molecule_without_symmetry(qubits // 2, (4, 4))).circuit
+            circuit = build_ansatz(name, random_molecule(storage, qubits // 2, (4, 4))).circuit
         return Workload(name, circuit, PauliSum.from_terms(bonds))
     water = formats.bundled_molecule("h2o")
     circuits = {
@@ -121,23 +126,37 @@ def _energy_by_pyscf(molecule: Molecule, state: np.ndarray) -> float:
     return energy
 
 
-def molecule_without_symmetry(orbitals: int = 7, electrons: tuple[int, int] = (3, 3)) -> Molecule:
+def _labels(storage: Storage, orbitals: int) -> np.ndarray:
+    return np.arange(orbitals) % (4 if storage == "irrep" else 1)
+
+
+def random_molecule(
+    storage: Storage, orbitals: int = 7, electrons: tuple[int, int] = (3, 3)
+) -> Molecule:
+    """It has a point group only for the storage of one irrep."""
     matrices = np.random.default_rng(0).normal(size=(orbitals, orbitals, orbitals)) / 20
     matrices += matrices.swapaxes(1, 2)
     one_body = matrices[0] / 4 + np.diag(np.arange(orbitals) - orbitals)
     two_body = np.einsum("kpq,krs->pqrs", matrices[1:], matrices[1:])
+    pairs = np.bitwise_xor.outer(*[_labels(storage, orbitals)] * 2)
+    one_body, two_body = one_body * (pairs == 0), two_body * np.equal.outer(pairs, pairs)
     return Molecule.from_integrals(0.0, one_body, two_body, electrons)
 
 
-def _excitations(qubits: int) -> Circuit:
+def _excitations(labels: np.ndarray) -> Circuit:
     """Doubles from the filled half to the empty one. Few flip the first or the last orbital."""
+    qubits = 2 * len(labels)
     builder, rng, half = CircuitBuilder(qubits), np.random.default_rng(0), qubits // 2
     for qubit in range(half):
         builder.x(qubit)
     for number, orbitals in enumerate(rng.integers(1, half // 2, size=(96, 4))):
         if number % 12 == 6:
             orbitals[number // 12 % 4] = 0
-        on = 2 * orbitals * [1, 1, -1, -1] + [0, 1, qubits - 2, qubits - 1]
+        while True:
+            on = 2 * orbitals * [1, 1, -1, -1] + [0, 1, qubits - 2, qubits - 1]
+            if not np.bitwise_xor.reduce(labels[on // 2]):
+                break
+            orbitals[(number // 12 + 1) % 4] = rng.integers(1, half // 2)
         builder.add("double_excitation", on.tolist(), [builder.parameter()])
     return builder.build()
 
@@ -164,4 +183,21 @@ def _conserving_layers(qubits: int, rotations: list[str]) -> Circuit:
             builder.add(name, [qubit, (qubit + distance) % qubits], [builder.parameter()])
         for qubit in range(0, qubits, 2):
             builder.cz(qubit, qubit + 1)
+    return builder.build()
+
+
+def _symmetric_layers(qubits: int, rotations: list[str]) -> Circuit:
+    """As `_conserving_layers`, with those singles and doubles that keep the labels."""
+    builder, labels = CircuitBuilder(qubits), _labels("irrep", qubits // 2)
+    for qubit in range(qubits):
+        if qubit % 4 < 2:
+            builder.x(qubit)
+    for rotation, qubit in product(rotations, range(qubits)):
+        double = (0, 2, 4, 6) if qubit % 2 else (0, 1, 2, 3)
+        gates = [("givens", (0, 8)), ("double_excitation", double)]
+        for name, steps in [("cp", (0, 1))] if rotation == "rz" else gates:
+            on = (qubit + np.array(steps)) % qubits
+            if name == "cp" or not np.bitwise_xor.reduce(labels[on // 2]):
+                builder.add(name, on.tolist(), [builder.parameter()])
+        builder.cz(qubit, qubit ^ 1)
     return builder.build()

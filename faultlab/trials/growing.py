@@ -11,7 +11,7 @@ from faultlab.rig.cluster import Cluster, Setup
 from faultlab.rig.jobs import STOPPED, Job, compile_kernels
 from faultlab.rig.lab import Abandoned, Lab
 from faultlab.rig.load import Load
-from faultlab.rig.workloads import molecule_without_symmetry
+from faultlab.rig.workloads import random_molecule
 from faultlab.trials.restarts import kill_all_at, older_cpu, variants_of
 from faultlab.trials.scripts import play
 from qshard import formats
@@ -50,7 +50,7 @@ class GrowingJob(Job):
         ansatz = "--ansatz", "adapt", "--batch", 1, "--pool-gain", 0, "--pool-gradient", 0
         options = "--steps", 1, "--ranks", self.ranks, "--threads", 1, "--storage", lab.storage
         (molecule := lab.folder / "FCIDUMP").write_text(
-            formats.write_fcidump(molecule_without_symmetry())
+            formats.write_fcidump(random_molecule(lab.storage))
         )
         lab.ask("solve", molecule, *ansatz, *options, "--run", *self.locator)
 

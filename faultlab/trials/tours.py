@@ -28,6 +28,6 @@ IN_A_TOUR = tuple(
 
 def on_a_molecule(lab: Lab, faults: Sequence[Fault]) -> None:
     """Its plan has a closed tour, and borrows panels. The reference run overlaps neither."""
-    lab.storage = "sector"
+    lab.storage = "sector" if lab.storage == "full" else lab.storage
     edit_product(lab, "placement/passes/sector_operators.py", {"BITS = 9": "BITS = 0"})
     scripts.in_small_pieces(lab, faults, "dense-electrons")

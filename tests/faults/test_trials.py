@@ -13,7 +13,7 @@ from faultlab.trials.soak import soak
 pytestmark = pytest.mark.timeout(7200)  # The harness has deadlines of its own, and says more.
 
 
-@pytest.fixture(params=["full", "sector"])
+@pytest.fixture(params=["full", "sector", pytest.param("irrep", marks=pytest.mark.slow)])
 def storage(request):
     return request.param
 
@@ -31,11 +31,18 @@ def test_promises_hold(name, storage, tmp_path):
         pytest.skip("only a sector has these exchanges")
     if name.startswith("script/frames") and storage == "sector":
         pytest.skip("only the full vector has frame passes")
+    if name.startswith(("script/frames", "script/spin-swap")) and storage == "irrep":
+        pytest.skip("an irrep has neither frame passes nor spin swaps")
     record = kept_promises(SHORT[name], tmp_path, storage)
     assert only(Observed, record) if name == "restart/simulation" else only(Concluded, record)
     if name.startswith("script"):
         planned = [fault.name for fault in SHORT[name].keywords["faults"]]
         assert [fault.name for fault in only(Fired, record)] == planned
+
+
+def test_promises_hold_on_an_irrep(tmp_path):
+    """Its other trials are marked `slow`."""
+    test_promises_hold("script/dense-electrons/local/tcp", "irrep", tmp_path)
 
 
 @pytest.mark.parametrize("name", MUTANTS)

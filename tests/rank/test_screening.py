@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 import qshard
 from benchmarks.workloads.spin_models import ising, xy
-from faultlab.rig.workloads import molecule_without_symmetry
+from faultlab.rig.workloads import random_molecule
 from qshard import chemistry
 from qshard.api.inputs import load_operator
 from qshard.api.pools import with_pool
@@ -142,7 +142,7 @@ CASES = {
 
 
 def test_a_plan_for_one_rank_has_room_for_more_and_keeps_its_bits():
-    molecule = molecule_without_symmetry(10, (3, 2))
+    molecule = random_molecule("sector", 10, (3, 2))
     circuit = qshard.build_ansatz("adapt", molecule).circuit
     problem = Problem(circuit, chemistry.jordan_wigner(molecule, "interleaved"))
     problem = with_pool(problem, qshard.build_pool("fermionic", molecule), None, LBFGS)
