@@ -6,6 +6,7 @@ from typing import Any, Self, Unpack, cast
 import numpy as np
 from msgspec.structs import replace
 from pyscf import ao2mo, fci
+from scipy.sparse.csgraph import connected_components
 
 from qshard.adapters.pyscf_target import electrons_of, with_target_of
 from qshard.api.analysis import analyze
@@ -25,6 +26,7 @@ from qshard.errors import InputError
 __all__ = ["CiVector", "FciSolver", "TrainedState"]
 
 _LIMITS = {"pool_gain": 1e-7, "pool_gradient": 1e-5}
+_ROUNDING = 1e-13
 _BYTES_FOR_AN_AMPLITUDE = 32
 """The matrix, and the copies that are made of it while it is read and its Sz is lowered."""
 
@@ -165,7 +167,10 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         molecule = _like(old, without_noise(old.constant, one[None], two[None], old.electrons))
         builder = MolecularBuilder(old, self.ansatz.spin_order)
         builder.gates.clear()
-        rotate_real_orbitals(builder, "rotation", u.T)
+        count, blocks = connected_components(abs(u) > _ROUNDING, directed=False)
+        for block in range(count):  # Rotations within irreps keep the point group.
+            among = np.flatnonzero(blocks == block)
+            rotate_real_orbitals(builder, f"rotation{block}", u.T[np.ix_(among, among)], among)
         turn = builder.finish()
         turned = Ansatz(state.circuit.compose(turn.circuit.bind(turn.params)), state.params)
         return self._vector(self._search.analysed(molecule, turned, state.penalty), nelec)

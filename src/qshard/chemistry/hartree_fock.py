@@ -11,8 +11,13 @@ from qshard.chemistry.stability import SAME_ENERGY, lowest_solution, second_orde
 from qshard.errors import InputError
 
 _SETTINGS = {"conv_tol": 1e-11, "max_cycle": 200, "chkfile": None}
-_LEAST_GAIN_OF_BREAKING = 0.01
+_SLIGHT_GAIN = 0.01
 """Hartree. For less, as in triplet O2, a symmetric solution that DIIS reaches is not given up."""
+_LEAST_GAIN_OF_BREAKING = 0.2
+"""Hartree. With less, UCCSD is as accurate from the symmetric solution. See
+journal/finding-symmetry.md."""
+_DEGENERATE = 1e-4
+_NEARLY_ORTHONORMAL = 1e-4
 _ABELIAN_SUBGROUP = {"SO3": "D2h", "Dooh": "D2h", "Coov": "C2v"}
 
 
@@ -24,42 +29,52 @@ def solve_as_given(mean_field: Any) -> Any:
     return solved if solved.converged and solved.istype("KSCF") else _with_fixed_signs(solved)
 
 
-def solve_molecule(pyscf: Any, system: Any) -> Any:
-    """Restricted Hartree-Fock for a `Mole` or `Cell`, with its own symmetry if that converges."""
+def solve_molecule(pyscf: Any, system: Any, is_truncated: bool = False) -> Any:
+    """Restricted Hartree-Fock for a `Mole` or `Cell`, with its own symmetry if that converges.
+
+    `is_truncated` says that an active space will leave out empty orbitals.
+    """
     first = _diis(system.RHF())
     if system.symmetry and not first.converged and system.groupname in _ABELIAN_SUBGROUP:
         subgroup = _ABELIAN_SUBGROUP[system.groupname]
         log.warning("warning: Hartree-Fock does not converge in %s symmetry.", system.groupname)
-        return solve_molecule(pyscf, system.copy().build(symmetry_subgroup=subgroup))
+        return solve_molecule(pyscf, system.copy().build(symmetry_subgroup=subgroup), is_truncated)
     mean_field = _lowest(first)
-    if mean_field is not first and not (system.symmetry or hasattr(first, "cell")):
-        return solve_with_free_symmetry(pyscf, system)
+    is_free = not (system.symmetry or hasattr(first, "cell"))
+    if is_free and (mean_field is not first or _has_degenerate_levels(first)):
+        return solve_with_free_symmetry(pyscf, system, is_truncated)
     if mean_field.converged or not system.symmetry:
         return _with_fixed_signs(mean_field)
     log.warning("warning: Hartree-Fock does not converge in %s symmetry.", system.groupname)
-    return solve_with_free_symmetry(pyscf, system.copy().build(symmetry=False))
+    return solve_with_free_symmetry(pyscf, system.copy().build(symmetry=False), is_truncated)
 
 
-def solve_with_free_symmetry(pyscf: Any, system: Any) -> Any:
-    """The lowest stable restricted Hartree-Fock, with symmetry-adapted orbitals if they reach it.
+def solve_with_free_symmetry(pyscf: Any, system: Any, is_truncated: bool = False) -> Any:
+    """Restricted Hartree-Fock in symmetry-adapted orbitals, unless they would cost accuracy.
 
-    They make the integrals that symmetry forbids vanish, which shortens the Hamiltonian and the
-    circuits. But a partly filled degenerate shell, as in OH, has no solution of full symmetry.
+    They make the integrals that symmetry forbids vanish, which shortens the circuits and divides
+    the memory. But a partly filled degenerate shell, as in OH, has no solution of full symmetry,
+    and stretched bonds have lower solutions that break it. Those are a better start for UCCSD only
+    if they are far lower, and make a worse active space if that `is_truncated`. If it is not,
+    the result is never above PySCF's own.
     """
     first = _diis(pyscf.scf.RHF(system))
     symmetric = [_diis(pyscf.scf.RHF(each)) for each in _symmetric_copies(pyscf, system)]
-    # PySCF also accepts a geometry that is only nearly symmetric.
-    symmetric = [x for x in symmetric if overlap_error(x) < max(1e-11, 100 * overlap_error(first))]
+    symmetric = [each for each in symmetric if overlap_error(each) < _NEARLY_ORTHONORMAL]
     plain = _lowest(first, *symmetric)
     gain = first.e_tot - plain.e_tot if first.converged else 0.0
     restarted = (second_order(each, dm0=plain.make_rdm1()) for each in symmetric)
     for adapted in chain(symmetric, restarted):
         if adapted.converged and (not plain.converged or adapted.e_tot < plain.e_tot + SAME_ENERGY):
-            return _with_fixed_signs(adapted)
-    for adapted in symmetric if SAME_ENERGY < gain < _LEAST_GAIN_OF_BREAKING else ():
-        if adapted.converged and adapted.e_tot < first.e_tot + SAME_ENERGY:
-            log.info("Hartree-Fock keeps the point group, at a cost of %.6f hartree.", gain)
-            return _with_fixed_signs(adapted)
+            return _orthonormal(adapted, first)
+    is_slight = SAME_ENERGY < gain < _SLIGHT_GAIN
+    near = (each for each in symmetric if is_slight and each.e_tot < first.e_tot + SAME_ENERGY)
+    limit = min(_LEAST_GAIN_OF_BREAKING, gain + SAME_ENERGY if first.converged else np.inf)
+    for adapted in chain(near, map(_lowest, symmetric)):
+        cost = adapted.e_tot - plain.e_tot
+        if adapted.converged and (is_truncated or cost < limit):
+            log.info("Hartree-Fock keeps the point group, at a cost of %.6f hartree.", cost)
+            return _orthonormal(adapted, first)
     if gain > SAME_ENERGY:
         log.info(
             "The stable Hartree-Fock solution lies %.6f hartree below PySCF's first one.%s",
@@ -67,6 +82,30 @@ def solve_with_free_symmetry(pyscf: Any, system: Any) -> Any:
             " It breaks the point group, which a Mole with symmetry=True keeps." * bool(symmetric),
         )
     return _with_fixed_signs(plain)
+
+
+def _has_degenerate_levels(mean_field: Any) -> bool:
+    """Without symmetry, their orbitals mix at random."""
+    return bool((np.diff(np.sort(mean_field.mo_energy)) < _DEGENERATE).any())
+
+
+def _orthonormal(adapted: Any, plain: Any) -> Any:
+    """PySCF also accepts a geometry that is only nearly symmetric, whose irreps then overlap."""
+    if overlap_error(adapted) >= max(1e-11, 100 * overlap_error(plain)):
+        orbitals = np.asarray(adapted.mo_coeff)
+        weights, vectors = np.linalg.eigh(orbitals.T @ adapted.get_ovlp() @ orbitals)
+        adapted.mo_coeff = orbitals @ (vectors / np.sqrt(weights)) @ vectors.T
+    return _with_fixed_signs(adapted)
+
+
+def has_unadapted_orbitals(pyscf: Any, system: Any, orbitals: Any) -> bool:
+    """Whether the geometry has a point group of whose irreps these real orbitals are mixtures."""
+    for symmetric in [*_symmetric_copies(pyscf, system)][-1:]:
+        try:
+            pyscf.symm.label_orb_symm(symmetric, symmetric.irrep_id, symmetric.symm_orb, orbitals)
+        except ValueError:
+            return True
+    return False
 
 
 def overlap_error(mean_field: Any, orbitals: Any = None) -> float:

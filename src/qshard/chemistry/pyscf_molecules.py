@@ -37,7 +37,7 @@ def molecule_from_geometry(
     Positions are in ångström, and `spin` is the number of unpaired electrons.
 
     Charge and spin default to those that XYZ text states, and otherwise to 0. If `symmetric`, the
-    orbitals keep the point group even where that costs energy.
+    orbitals keep the point group even where that costs accuracy.
     """
     geometry = parse_geometry(atoms)
     charge = (geometry.charge or 0) if charge is None else charge
@@ -75,7 +75,9 @@ def molecule_from_geometry(
         if symmetric:
             mean_field = hartree_fock.solve_molecule(pyscf, system.build(symmetry=True))
         else:
-            mean_field = hartree_fock.solve_with_free_symmetry(pyscf, system)
+            mean_field = hartree_fock.solve_with_free_symmetry(
+                pyscf, system, _is_truncated(system, active_space)
+            )
         space = selected_space(mean_field, active_space)
         return replace(molecule_from_mean_field(pyscf, mean_field, space), target=Target())
 
@@ -92,10 +94,12 @@ def molecule_from_pyscf(system: Any, active_space: OrbitalChoice = None) -> Mole
         if isinstance(system, pyscf.mcscf.casci.CASBase):
             _check_cas(pyscf, system, active_space)
             return molecule_from_cas(pyscf, system)
+        is_free = False
         if isinstance(system, pyscf.gto.MoleBase):
             system = system if system._built else system.copy().build()
             _check_size_early(system, active_space)
-            system = hartree_fock.solve_molecule(pyscf, system)
+            is_free, is_truncated = not system.symmetry, _is_truncated(system, active_space)
+            system = hartree_fock.solve_molecule(pyscf, system, is_truncated)
         if not isinstance(system, pyscf.scf.hf.SCF):
             raise InputError(
                 f"a {type(system).__name__} is not a molecule; of PySCF's objects, give a Mole, a "
@@ -112,7 +116,16 @@ def molecule_from_pyscf(system: Any, active_space: OrbitalChoice = None) -> Mole
             return molecule_from_k_points(pyscf, system, active_space)
         if _has_two_components(pyscf, system):
             return molecule_from_two_components(pyscf, system, active_space)
-        return molecule_from_mean_field(pyscf, system, selected_space(system, active_space))
+        molecule = molecule_from_mean_field(pyscf, system, selected_space(system, active_space))
+        return replace(molecule, target=Target()) if is_free else molecule
+
+
+def _is_truncated(system: Any, active_space: OrbitalChoice) -> bool:
+    """Whether the active space leaves out empty orbitals."""
+    if isinstance(active_space, OrbitalList | Avas):
+        return True
+    size = active_space and frozen_and_active_counts(system.nelec, system.nao, active_space)
+    return bool(size and sum(size) < system.nao)
 
 
 def _check_size_early(system: Any, active_space: OrbitalChoice) -> None:

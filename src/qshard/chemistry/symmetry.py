@@ -21,7 +21,8 @@ def symmetry_labels(molecule: Molecule) -> Ints:
 
     Symmetry allows an excitation if the labels of its spin orbitals XOR to zero. Each integral
     flips the occupation of a set of spin orbitals, and the allowed flips are the span of those
-    sets over GF(2).
+    sets over GF(2). Tiny integrals that the molecule's point group forbids are left out of it: they
+    are noise, such as that of a rounded geometry.
     """
     count = molecule.orbitals
     modes = 1 << np.arange(2 * count, dtype=np.int64)
@@ -31,15 +32,19 @@ def symmetry_labels(molecule: Molecule) -> Ints:
     flips = np.concatenate([*hops, *(np.bitwise_xor.outer(*pair) for pair in pairs)], None)
     sizes = np.abs(np.concatenate([one, two], None)) * (flips != 0)
     flips = np.unique(flips[sizes > NEGLIGIBLE * sizes.max()])
-    if molecule.target.irrep is not None:
+    group = molecule.point_group
+    if molecule.target.irrep is not None or (group and _fits(molecule, group)):
         flips = flips[label_of(flips, _irreps(molecule)) == 0]
     return kept_labels(flips, 2 * count)
 
 
 def with_point_group(molecule: Molecule, group: PointGroup) -> Molecule:
     """The molecule stays as it is if its integrals do not have that symmetry."""
-    fits = not molecule.spinors and asymmetry(molecule, group) < _LARGEST_FORBIDDEN
-    return replace(molecule, point_group=group) if fits else molecule
+    return replace(molecule, point_group=group) if _fits(molecule, group) else molecule
+
+
+def _fits(molecule: Molecule, group: PointGroup) -> bool:
+    return not molecule.spinors and asymmetry(molecule, group) < _LARGEST_FORBIDDEN
 
 
 def asymmetry(molecule: Molecule, group: PointGroup) -> float:

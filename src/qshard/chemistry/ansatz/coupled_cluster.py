@@ -11,7 +11,7 @@ from qshard.chemistry.molecule import Molecule, SpinOrder
 from qshard.chemistry.symmetry import symmetry_labels
 
 _ROUNDING = 1e-10
-"""What is left of an amplitude that symmetry forbids."""
+"""What is left of an amplitude that vanishes."""
 _NOISE = 0.02
 
 
@@ -22,9 +22,10 @@ def uccsd(
     layers: int = 1,
     threshold: float = 0.0,
 ) -> Ansatz:
-    """Doubles, then singles, of all that symmetry allows, or whose amplitude is above `threshold`.
+    """Doubles, then singles, that symmetry allows and whose amplitude reaches any `threshold`.
 
-    A vanishing amplitude forbids nothing: on a lattice, most vanish at first order.
+    A vanishing amplitude forbids nothing: on a lattice, most vanish at first order. Nor does the
+    noise in a forbidden amplitude allow its gate, which would lose the symmetry.
     Each layer has its own parameters, which start at its share of the amplitudes.
     """
     builder, count = MolecularBuilder(molecule, spin_order), molecule.orbitals
@@ -41,7 +42,7 @@ def uccsd(
     groups = (amplitudes.doubles, allowed_doubles), (amplitudes.singles, allowed_singles)
     for layer in range(layers):
         for tensor, allowed in groups:
-            kept = (np.abs(tensor) > max(threshold, _ROUNDING)) | (allowed & (threshold == 0))
+            kept = allowed & ((np.abs(tensor) > max(threshold, _ROUNDING)) | (threshold == 0))
             gates, half = [], tensor.ndim // 2
             for index in np.argwhere(kept).tolist():
                 if half == 1 or (index[0] < index[1] and index[2] < index[3]):

@@ -7,7 +7,7 @@ from itertools import combinations, islice, pairwise
 
 import numpy as np
 
-from qshard.arrays import Complexes, Floats
+from qshard.arrays import Complexes, Floats, Ints
 from qshard.chemistry.amplitudes import ClusterAmplitudes
 from qshard.chemistry.ansatz.builder import Ansatz, MolecularBuilder, excitation
 from qshard.chemistry.molecule import Molecule, SpinOrder
@@ -43,7 +43,7 @@ def lucj(
 
 def _factors(
     amplitudes: ClusterAmplitudes, count: int, closed_shell: bool
-) -> Iterator[tuple[float, Complexes, Floats]]:
+) -> Iterator[tuple[float, Complexes, Floats, Ints]]:
     """T2 - T2† as a sum of i strength X^2, largest first, then zeros without end.
 
     Each X is a one-body operator, given for both spins by its orbitals and their levels.
@@ -111,10 +111,16 @@ def rotate_orbitals(builder: MolecularBuilder, name: str, unitaries: Complexes) 
         builder.gates += reversed(gates)
 
 
-def rotate_real_orbitals(builder: MolecularBuilder, name: str, orthogonal: Floats) -> None:
-    """As `rotate_orbitals`, for both spins alike. Its phases are signs, so it is real."""
+def rotate_real_orbitals(
+    builder: MolecularBuilder, name: str, orthogonal: Floats, among: Ints | None = None
+) -> None:
+    """As `rotate_orbitals`, for both spins alike. Its phases are signs, so it is real.
+
+    The matrix may be over the orbitals `among` alone.
+    """
     steps = list(givens_decomposition(orthogonal.astype(complex)))[::-1]
-    for spin, row in enumerate(builder.qubit):
+    for spin, every in enumerate(builder.qubit):
+        row = every if among is None else [every[orbital] for orbital in among]
         for label, orbitals, start in steps:
             qubits = tuple(row[orbital] for orbital in orbitals)
             if len(qubits) == 2:

@@ -7,10 +7,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arrays import Numbers
-from qshard.chemistry.molecule import Molecule
+from qshard.chemistry.hartree_fock import has_unadapted_orbitals
+from qshard.chemistry.molecule import Molecule, log
 from qshard.chemistry.point_groups import PointGroup, Target
 from qshard.chemistry.symmetry import with_point_group
 from qshard.errors import InputError
+
+_FEWEST_QUBITS_TO_MATTER = 20
 
 
 def labelled(pyscf: Any, molecule: Molecule, mean_field: Any, active: Numbers) -> Molecule:
@@ -19,7 +22,10 @@ def labelled(pyscf: Any, molecule: Molecule, mean_field: Any, active: Numbers) -
     `active` is [spin, basis function, orbital].
     """
     system, plain = mean_field.mol, replace(molecule, target=Target())
-    if not system.symmetry or hasattr(system, "lattice_vectors"):
+    if hasattr(system, "lattice_vectors"):
+        return plain
+    if not system.symmetry:
+        _suggest_symmetry(pyscf, molecule, system, active)
         return plain
     if len(active) > 1 or np.iscomplexobj(active):
         return molecule
@@ -29,6 +35,17 @@ def labelled(pyscf: Any, molecule: Molecule, mean_field: Any, active: Numbers) -
     except ValueError:  # They are not adapted to the symmetry, as localized orbitals are not.
         return plain
     return with_point_group(molecule, PointGroup.of(group, irreps))
+
+
+def _suggest_symmetry(pyscf: Any, molecule: Molecule, system: Any, active: Numbers) -> None:
+    """The orbitals are the user's, so they stay as they are."""
+    is_plain = system.natm and system.nao == active.shape[1] and not np.iscomplexobj(active)
+    matters = is_plain and molecule.qubits >= _FEWEST_QUBITS_TO_MATTER
+    if matters and has_unadapted_orbitals(pyscf, system, active[0]):
+        log.info(
+            "These orbitals mix irreps of the geometry's point group. Those of a Mole with "
+            "symmetry=True would give a shorter circuit, and need up to 8 times less memory."
+        )
 
 
 def with_target_of_cas(molecule: Molecule, cas: Any) -> Molecule:
