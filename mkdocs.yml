@@ -40,6 +40,7 @@ nav:
       - guide/python.md
       - guide/adapters.md
       - guide/large-runs.md
+      - guide/symmetry.md
       - guide/cluster.md
       - guide/slurm.md
       - guide/troubleshooting.md

@@ -11,7 +11,7 @@ from qshard.chemistry.molecule import qubit_map
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.sector.density import LOCAL_ORBITALS
 from qshard.compiler.sector.detection import find_sector
-from qshard.compiler.sector.subgroups import subgroups
+from qshard.compiler.sector.subgroups import padded_size, subgroups
 from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.placement.dealing import candidate_splits, most_shards
@@ -28,6 +28,11 @@ _FEWEST_QUBITS_FOR_SPEED = 18
 """From here on it is also taken if its gates are quicker."""
 _MOST_SMALL_QUBITS = 26
 """Up to here the full vector is a fair price for giving work to every rank that was asked for."""
+_LEAST_GAIN_OF_A_PARITY = 1.4
+"""In memory. Each one also halves the kernels' runs. journal/finding-symmetry.md has the times."""
+_FEWEST_STATES, _FEWEST_DILUTE_STATES = 1 << 18, 1 << 27
+_DILUTE = 0.22
+"""The share of ones below which pair passes are quicker than any passes on one irrep."""
 
 
 def sector_of(problem: Problem, circuit: LoweredCircuit, qubits: int) -> Sector | None:
@@ -45,10 +50,22 @@ def _measured_flips(problem: Problem) -> Ints:
 def with_group(
     sector: Sector, problem: Problem, circuit: LoweredCircuit, storage: Storage
 ) -> Sector:
-    """The counts alone for "sector", and the circuit's whole group for "irrep"."""
-    if storage != "irrep":
+    """The counts alone for "sector", the whole group for "irrep", and else the part that pays."""
+    if storage == "sector" or (storage == "auto" and _is_small(sector)):
         return sector
-    return [sector, *subgroups(sector, circuit, _measured_flips(problem))][-1]
+    for smaller in subgroups(sector, circuit, _measured_flips(problem)):
+        if storage == "auto" and _LEAST_GAIN_OF_A_PARITY * padded_size(smaller) > padded_size(
+            sector
+        ):
+            break
+        sector = smaller
+    return sector
+
+
+def _is_small(sector: Sector) -> bool:
+    """Whether labels would save neither time nor memory that matters."""
+    ones, qubits = max(map(sum, sector.counts)), (sector.row_axes | sector.column_axes).bit_count()
+    return sector.size < (_FEWEST_DILUTE_STATES if ones < _DILUTE * qubits else _FEWEST_STATES)
 
 
 def worthwhile_sector(problem: Problem, circuit: LoweredCircuit, qubits: int) -> Sector | None:
@@ -100,18 +117,18 @@ def sector_shapes(
         elif circuit.conserved:
             reason = "the strings of its qubits are too many for the tables"
         raise InputError(f"this circuit cannot use {storage} storage: {reason}. Use --storage auto")
-    sector = with_group(sector, problem, circuit, storage)
-    if storage == "irrep" and not sector.labels:
+    labelled = with_group(sector, problem, circuit, storage)
+    if storage == "irrep" and not labelled.labels:
         gates = "its gates and its pool" if problem.adaptation else "its gates"
         raise InputError(
             f"this circuit cannot use irrep storage: {gates} keep no symmetry beyond the numbers "
             "of particles. Use --storage auto"
         )
-    shape = replace(full, sector=sector, global_bits=0)
     fewest = LOCAL_ORBITALS if problem.density_matrices else _FEWEST_LOCAL_QUBITS
-    tiles |= {mask_of(members_of(side.axes)[:fewest]) for side in shape.sides}
-    shapes = candidate_splits(shape, tiles, ranks)
-    idles_ranks = max(map(most_shards, shapes)) < min(ranks, 1 << full.global_bits)
-    if storage == "auto" and idles_ranks and full.qubits <= _MOST_SMALL_QUBITS:
-        return []
-    return shapes
+    tiles |= {mask_of(members_of(side)[:fewest]) for side in (sector.row_axes, sector.column_axes)}
+    for each in dict.fromkeys((labelled, sector)):
+        shapes = candidate_splits(replace(full, sector=each, global_bits=0), tiles, ranks)
+        idles_ranks = max(map(most_shards, shapes)) < min(ranks, 1 << full.global_bits)
+        if not (storage == "auto" and idles_ranks and full.qubits <= _MOST_SMALL_QUBITS):
+            return shapes
+    return []
