@@ -102,6 +102,31 @@ def test_of_many_parities_three_even_ones_are_taken():
     assert found.group_saving > 6
 
 
+@pytest.mark.parametrize(
+    ("irreps", "filled", "order"),
+    [
+        ((0, 1, 2, 4, 7, 3, 5, 6), 8, 1),
+        ((0, 1, 2, 4, 7, 3, 5, 6) * 2, 16, 8),
+        ((0, 1, 2, 4, 7, 3, 5, 6) * 3, 6, 1),
+        ((0, 1, 2, 4, 7, 3, 5, 6) * 3, 10, 8),
+        ((0, 1) * 7 + (2,), 8, 2),
+        ((0,) * 14, 14, 1),
+    ],
+    ids=["small", "large", "dilute", "dilute and large", "lopsided", "no symmetry"],
+)
+def test_auto_takes_the_part_of_the_group_that_pays(irreps, filled, order):
+    problem = Problem(excitations(irreps, range(filled), count=400))
+    assert sector_for(problem, "auto").order == order
+
+
+def test_cr2s_size_in_38_qubits_needs_one_machine_with_its_group():
+    circuit = excitations(((0, 1, 2, 4, 7, 3, 5, 6) * 3)[:19], range(18), count=100)
+    found = qshard.plan(
+        circuit, qshard.PauliSum.from_terms([(1.0, "Z0")]), hardware={"memory_bytes": 20 << 30}
+    )
+    assert (found.storage, found.machines_needed) == ("irrep", 1)
+
+
 def test_a_pool_that_breaks_the_symmetry_loses_it_at_the_start():
     molecule, problem = water()
     pool, start = build_pool("fermionic", molecule), build_ansatz("adapt", molecule).circuit
