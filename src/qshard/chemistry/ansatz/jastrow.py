@@ -43,7 +43,7 @@ def lucj(
 
 def _factors(
     amplitudes: ClusterAmplitudes, count: int, closed_shell: bool
-) -> Iterator[tuple[float, Complexes, Floats, Ints]]:
+) -> Iterator[tuple[float, Complexes, Floats]]:
     """T2 - T2† as a sum of i strength X^2, largest first, then zeros without end.
 
     Each X is a one-body operator, given for both spins by its orbitals and their levels.
