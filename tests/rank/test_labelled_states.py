@@ -6,6 +6,7 @@ from msgspec.structs import astuple, replace
 
 from qshard.arithmetic.plan import Phase
 from qshard.compiler.planner import make_plan
+from qshard.errors import CorruptionError
 from qshard.model.builder import CircuitBuilder
 from qshard.model.problem import Problem
 from qshard.placement.dealing import deal, split
@@ -13,6 +14,7 @@ from qshard.placement.placement import Placement
 from qshard.placement.sector_walk import sector_layout
 from qshard.placement.walk import PlacedPhase
 from qshard.rank.answers import answer_all
+from qshard.rank.padding import check_padding
 from qshard.rank.program import Program
 from qshard.rank.queries import AllAmplitudes, Amplitudes, Counts, Largest, Marginals, Samples
 from qshard.rank.saving import load_state, shard_records
@@ -21,7 +23,7 @@ from qshard.state.layout import Shape, mask_of
 from qshard.state.sector import Sector
 from qshard.storage.state import StoredState
 from tests.support.meshes import run_on_mesh
-from tests.support.sectors import put, random_sector_state, take
+from tests.support.sectors import logical_indices, put, random_sector_state, take
 
 QUBITS = 15
 COUNTS = {"one matrix": ((4, 3),), "many": ((2, 5), (3, 4), (4, 3), (7, 0))}
@@ -116,3 +118,20 @@ def test_the_initial_state_is_one_amplitude(ranks):
 
     found = sum(on_ranks(rng, shape, ranks, serve, start))
     assert (np.flatnonzero(found).tolist(), found[start]) == ([start], 1)
+
+
+@pytest.mark.parametrize("place", [0, -1])
+def test_any_damage_in_the_padding_is_found(place):
+    rng = np.random.default_rng(3)
+    shape = labelled_shape(rng, 8, COUNTS["many"], False)
+    psi = random_sector_state(rng, shape)
+
+    def serve(state):
+        fill(state, psi)
+        indices = logical_indices(state.ownership, state.mesh.rank, state.layout)
+        check_padding(state)
+        state.work.psi[np.flatnonzero(indices < 0)[place]] = 1e-300
+        with pytest.raises(CorruptionError, match="padding"):
+            check_padding(state)
+
+    on_ranks(rng, shape, 3, serve)

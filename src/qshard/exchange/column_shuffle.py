@@ -16,7 +16,7 @@ from qshard.kernels.team import Team
 from qshard.placement.moves import Shuffle
 from qshard.state.layout import members_of
 from qshard.state.ownership import Ownership
-from qshard.state.sector_format import SectorFormat
+from qshard.state.sector_format import Labelling, SectorFormat
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import order_of, strings
 
@@ -40,13 +40,18 @@ class _Permutation(NamedTuple):
     part: Slice
 
 
-class _Lists(NamedTuple):
-    sources: columns.Sources
-    starts: dict[int, range]
-    """Of each label's list, by the number of ones."""
+class _Rows(NamedTuple):
+    """Those that one call permutes."""
+
+    table: Ints
+    permutation: _Permutation
+    labelling: Labelling
+    chosen: Slice
+    strings: list[Ints]
+    """The table has their addresses."""
 
 
-_lists: TableCache[_Lists] = TableCache(32 << 20, lambda lists: lists.sources.nbytes)
+_sources: TableCache[columns.Sources] = TableCache(32 << 20, lambda sources: sources.nbytes)
 _matrices_of = lru_cache(4)(Ownership.matrices_of)
 
 
@@ -59,29 +64,39 @@ def shuffle_columns(
     part: Slice = WHOLE,
 ) -> None:
     """In one trip through memory, which leaves out the rows that are known to be zero."""
+    addresses = tuple(addresses_of(vectors).tolist())
+    if rows := _rows_of(shuffle, ownership, rank, part, addresses):
+        sources = _sources.get(rows.permutation, partial(_list_sources, rows.permutation, team))
+        scratch = addresses_of(list(team.scratch(int(rows.table[:, columns.WIDTH].max()))))
+        threads = 1 + ((len(vectors) * len(vectors[0])) >> part.bits) // _DOUBLES_PER_TICKET
+        tables = rows.table, sources, rows.labelling.row_table, scratch
+        team.run(columns.permute_columns, *tables, *rows.chosen, threads=threads)
+
+
+@lru_cache(256)
+def _rows_of(
+    shuffle: Shuffle, ownership: Ownership, rank: int, part: Slice, addresses: tuple[int, ...]
+) -> _Rows | None:
     stored, before, after = ownership.sector, shuffle.before, shuffle.after
     assert stored
-    bits, labelling = stored.column_bits, stored.labelling(before)
+    bits, top, labelling = stored.column_bits, stored.shard_bits, stored.labelling(before)
     assert before[bits:] == after[bits:], "only local columns can be shuffled"
     known, ones, _ = fixed_by(shuffle.reached)
     matrices = [
         each
         for each in _matrices_of(ownership, rank)
-        if each.width > 1
-        and not ((each.prefix << stored.shard_bits ^ ones) & known) >> stored.shard_bits
+        if each.width > 1 and each.prefix & (known >> top) == ones >> top
     ]
     is_spread = shuffle.is_spread_before, shuffle.is_spread_after
-    if before == after and not any(is_spread):
-        return
-    if not matrices or (part.value ^ ones) & part.fixed & known:
-        return
+    is_idle = before == after and not any(is_spread)
+    if is_idle or not matrices or (part.value ^ ones) & part.fixed & known:
+        return None
     origins = tuple(before.index(axis) for axis in after[:bits])
     own = Slice(*(each & stored.column_mask for each in part))
     assert all(origins[bit] == bit for bit in members_of(own.fixed))
     assert not (own.fixed and stored.labels), "labelled columns are not sliced"
     counts = tuple(sorted({each.column_ones for each in matrices}))
     permutation = _Permutation(origins, labelling.columns, counts, is_spread, stored, own)
-    lists = _lists.get(permutation, partial(_list_sources, permutation, team))
     rows = {each.row_ones: strings(stored.row_bits, each.row_ones) for each in matrices}
     rows_at = dict(zip(rows, addresses_of(list(rows.values())).tolist(), strict=True))
     table = np.array(
@@ -90,7 +105,7 @@ def shuffle_columns(
                 address + each.offset + plane * each.height * each.width,
                 each.height,
                 each.width,
-                start,
+                counts.index(each.column_ones) * labelling.order + label,
                 rows_at[each.row_ones],
                 label ^ local_label,
                 rows_per_ticket,
@@ -99,28 +114,25 @@ def shuffle_columns(
             for each in matrices
             for local_label in [labelling.local_label(each.prefix)]
             for rows_per_ticket in [labelling.order * _rows_per_ticket(each.width)]
-            for label, start in enumerate(lists.starts[each.column_ones])
-            for address in addresses_of(vectors).tolist()
+            for label in range(labelling.order)
+            for address in addresses
             for plane in range(stored.planes)
         ]
     )
     table[:, columns.STOP_TICKET] = table[:, columns.STOP_TICKET].cumsum()
-    scratch = addresses_of(list(team.scratch(max(each.width for each in matrices))))
-    threads = 1 + ((len(vectors) * len(vectors[0])) >> part.bits) // _DOUBLES_PER_TICKET
     chosen = ((each & stored.row_mask) >> bits for each in (part.fixed | known, part.value | ones))
-    tables = table, lists.sources, labelling.row_table, scratch
-    team.run(columns.permute_columns, *tables, *chosen, threads=threads)
+    return _Rows(table, permutation, labelling, Slice(*chosen), list(rows.values()))
 
 
 def _rows_per_ticket(width: int) -> int:
     return max(_LEAST_ROWS_PER_TICKET, -(-_DOUBLES_PER_TICKET // width))
 
 
-def _list_sources(permutation: _Permutation, team: Team) -> _Lists:
+def _list_sources(permutation: _Permutation, team: Team) -> columns.Sources:
     origins, labels, counts, is_spread, stored, part = permutation
     order, moved = order_of(stored.labels), tuple(labels[bit] for bit in origins)
     old_table, new_table = string_table(labels, order), string_table(moved, order)
-    parts, starts, start = [], {}, 0
+    every = []
     for ones in counts:
         width = stored.width(ones)
         ends: Ints = np.array([0, width])
@@ -138,6 +150,6 @@ def _list_sources(permutation: _Permutation, team: Team) -> _Lists:
             is_padding = np.ones(width + 1, bool)
             is_padding[sources] = False
             sources[sources < 0] = np.flatnonzero(is_padding[:-1])
-        parts.append(lists.ravel())
-        starts[ones] = range(start, start := start + lists.size, lists.shape[1])
-    return _Lists(np.concatenate(parts), starts)
+        every += list(lists)
+    starts = np.cumsum([len(every), *map(len, every[:-1])], dtype=np.int32)
+    return np.concatenate([starts, *every])

@@ -12,6 +12,7 @@ from qshard.numerics.exact import accumulate_all, carry, to_float, to_floats, ze
 from qshard.rank.health import Discrepancy, expect
 from qshard.rank.outside_parities import square_of_other_parities
 from qshard.rank.outside_sector import exact_square, square_outside
+from qshard.rank.padding import check_padding
 from qshard.rank.state import LocalState
 from qshard.state.ownership import even_bounds
 
@@ -42,6 +43,7 @@ def evaluate_energy(state: LocalState, norm: float, digests: list[int]) -> Check
     state.run("basis", "hamiltonian")
     digest = state.whole_digest([] if plan.phases["basis"].passes else digests)
     state.run("hamiltonian")
+    check_padding(state)
     if state.whole_digest() != digest:
         raise CorruptionError("the state is damaged: its digest changed while it was measured")
     expectation = to_float(total(state, state.work.energy_sum))

@@ -18,6 +18,7 @@ from qshard.rank.answers import answer_all
 from qshard.rank.evaluation import CheckedEvaluation, evaluate_energy, evaluate_gradient, total
 from qshard.rank.growing import grow
 from qshard.rank.health import confirmed, expect
+from qshard.rank.padding import check_padding
 from qshard.rank.pool_model import LARGEST_AMPLITUDES
 from qshard.rank.probe import probe
 from qshard.rank.program import Program
@@ -152,6 +153,7 @@ class Worker:
 
     def _record(self, save_as: str | None) -> Outcome:
         """Digest the state as it is now, and save it if asked."""
+        check_padding(self._state)
         digests, norm = self._state.digest()
         expect(self._plan, "its norm", norm, 1.0)
         self._shards = shard_records(self._state, digests, self._folder, save_as)

@@ -20,15 +20,15 @@ from qshard.numerics.jit import entry, inlined
 Sources = NDArray[np.int32]
 """Lists of the column from which each column of a row comes. Padding comes from padding.
 
-A list is followed by a number of runs of columns, and then by the first column and the end of each.
-Only those columns are permuted, among themselves.
+They follow a table of their starts. A list is followed by a number of runs of columns, and then by
+the first column and the end of each. Only those columns are permuted, among themselves.
 """
 
 (
     ADDRESS,
     HEIGHT,
     WIDTH,
-    SOURCES,  # where its list starts
+    SOURCES,  # the number of its list
     ROW_STRINGS,  # their address
     ROW_LABEL,
     ROWS_PER_TICKET,
@@ -128,7 +128,11 @@ def permute_columns(
         if number == len(matrices):
             return
         matrix = matrices[number]
-        width, rows, own = matrix[WIDTH], matrix[ROWS_PER_TICKET], sources[matrix[SOURCES] :]
+        width, rows, own = (
+            matrix[WIDTH],
+            matrix[ROWS_PER_TICKET],
+            sources[sources[matrix[SOURCES]] :],
+        )
         first = (ticket - (matrices[number - 1, STOP_TICKET] if number else np.int64(0))) * rows
         stop = min(first + rows, matrix[HEIGHT])
         row = _first_chosen(matrix, row_table, first, stop, fixed, value)
