@@ -65,6 +65,7 @@ nav:
       - internals/lowering.md
       - internals/remapping.md
       - internals/sector-sweeps.md
+      - internals/symmetry.md
       - internals/gate-kernels.md
       - internals/hamiltonian.md
       - internals/exchange.md

@@ -51,7 +51,7 @@ def labels_of(values: Ints, labels: Labels) -> Ints:
     return found
 
 
-@lru_cache(32)
+@lru_cache(16)
 def strings_by_label(labels: Labels, order: int, ones: int) -> list[Ints]:
     """For each label, its strings in ascending order. Callers must not change them."""
     every = strings(len(labels), ones)
