@@ -13,7 +13,7 @@ import numpy as np
 
 from qshard.api.inputs import load_problem
 from qshard.arithmetic.plan import Phase
-from qshard.chemistry import spin_squared_operator
+from qshard.chemistry import Molecule, jordan_wigner, spin_squared_operator
 from qshard.compiler.planner import Planner
 from qshard.compiler.sector.density import plan_density
 from qshard.model.pauli import PauliSum
@@ -45,6 +45,16 @@ def seconds(plan, function, options):
     return max(run_on_mesh(serve, [options.ranks], threads=options.threads))
 
 
+def distorted(orbitals):
+    """Random real integrals, which have no point group."""
+    rng = np.random.default_rng(0)
+    one, two = rng.normal(size=[orbitals] * 2), rng.normal(size=[orbitals] * 4)
+    two = two + two.transpose(1, 0, 2, 3)
+    two = two + two.transpose(0, 1, 3, 2)
+    one, two = one + one.T, two + two.transpose(2, 3, 0, 1)
+    return jordan_wigner(Molecule(0.0, np.stack([one] * 2), np.stack([two] * 3), (1, 1)))
+
+
 def cases(shape, hamiltonian):
     orbitals, rng = shape.qubits // 2, np.random.default_rng(0)
 
@@ -68,6 +78,9 @@ def cases(shape, hamiltonian):
     yield "density", lambda: density(1)
     yield "pool", lambda: density(2)
     yield "field", lambda: leaving(1 << np.arange(shape.qubits))
+    yield "narrow", lambda: leaving(some(200, 4))
+    yield "wide", lambda: leaving(some(100, 12))
+    yield "distorted", lambda: (pauli_plan(distorted(orbitals), shape), square_outside)
 
 
 def main():

@@ -10,15 +10,12 @@ from qshard.compiler.sector.leaving import reached_outside
 from qshard.compiler.sector.paulis import can_stay
 from qshard.compiler.sector.squares import narrow_and_wide, staying_products
 from qshard.kernels.state.sums import add_each_square, clear
-from qshard.numerics.exact import LIMBS, carry, zero_sums
+from qshard.numerics.exact import carry, zero_sums
 from qshard.rank.state import LocalState
 from qshard.state.sector import Sector
 from qshard.state.strings import labels_of
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.paulis import SectorPauliSweep
-
-_SQUARES_AT_ONCE = 1 << 30
-"""An exact sum takes so many before it must carry."""
 
 
 def square_outside(state: LocalState) -> Ints:
@@ -53,11 +50,9 @@ def square_outside(state: LocalState) -> Ints:
 
 def exact_square(state: LocalState, values: Floats) -> Ints:
     """The sum of their squares, with the same bits however they are split among ranks."""
-    totals = np.zeros((state.team.size, 2 * LIMBS), np.int64)  # Threads share no cache line.
-    for first in range(0, len(values), _SQUARES_AT_ONCE):
-        state.scan(add_each_square, values[first : first + _SQUARES_AT_ONCE], totals)
-        carry(totals[:, :LIMBS])
-    square: Ints = totals[:, :LIMBS].sum(axis=0)
+    totals = zero_sums(state.team.size)
+    state.scan(add_each_square, values, totals)
+    square: Ints = totals.sum(axis=0)
     return square
 
 

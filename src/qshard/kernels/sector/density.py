@@ -159,7 +159,7 @@ def add_densities(
 
 @kernel
 def _take_cores(tables: DensityTables, scratch: _DensityScratch, cores: Ints, unit: float) -> int:
-    """List the members of as many cores as fit the panels, and return how many those are.
+    """List the members of the cores that fit the panels, move those to the front, and count them.
 
     Zeros in front make each class whole vectors. A core's members that are wanted with many come
     first, and so they fill no more vectors than they must.
@@ -167,12 +167,14 @@ def _take_cores(tables: DensityTables, scratch: _DensityScratch, cores: Ints, un
     stride, order, edges = tables.sizes[PANEL_STRIDE], tables.sizes[ORDER], scratch.edges
     for own in range(order):
         edges[own] = (own + 1) * stride
-    taken, room, count = 0, order * stride, 0
-    while taken < len(cores) and count <= room:
-        count = _list_members(tables, scratch, cores[taken], taken, unit)
-        if count < 0:
+    taken, room = 0, order * stride
+    for tried, core in enumerate(cores):
+        count = _list_members(tables, scratch, core, taken, unit)
+        if count >= 0:
+            cores[tried], cores[taken] = cores[taken], core
+            taken, room = taken + 1, room - count
+        if count > room or tried + 1 - taken >= 2 * order - 1:
             break
-        taken, room = taken + 1, room - count
     for first in edges[taken * order :][:order]:
         for slot in range(first & -LANES, first):
             scratch.offsets[slot] = scratch.crossings[slot] = 0
@@ -288,13 +290,14 @@ def _pack(
     values: Floats,
     vector: int,
 ) -> None:
-    stride, lines = tables.sizes[PANEL_STRIDE], _lines_of(tables, own, band)
+    stride, numbers = tables.sizes[PANEL_STRIDE], _lines_of(tables, own, band)
+    lines = tables.lines[numbers.start : numbers.stop]
     offsets, crossings, panels = scratch.offsets, scratch.crossings, scratch.panels
     factors = vector * tables.sizes[ORDER] * stride
     for plane in range(tables.sizes[PLANES]):
         place, start = _panel_of(tables, own, vector, plane), plane * tables.sizes[PLANE]
-        for line in lines:
-            occupied, offset = tables.lines[line, OCCUPIED], start + tables.lines[line, OFFSET]
+        for line in range(len(lines)):
+            occupied, offset = lines[line, OCCUPIED], start + lines[line, OFFSET]
             for lane in range(first & -LANES, (own + 1) * stride, LANES):
                 factor = load(scratch.factors, factors + lane)
                 factor = factor * signed_by_parity(1.0, crossings, lane, occupied)

@@ -2,9 +2,9 @@
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.team import finish, take
-from qshard.kernels.vector import LANES, fma, lane_sum, load, splat, store
+from qshard.kernels.vector import LANES, Vector, fma, lane_sum, load, splat, store
 from qshard.numerics.exact import accumulate
-from qshard.numerics.jit import entry
+from qshard.numerics.jit import entry, inlined
 
 TICKET_DOUBLES = 1 << 16
 
@@ -20,16 +20,34 @@ def clear(tickets: Ints, thread: int, values: Floats) -> None:
         finish(tickets)
 
 
+@inlined
+def _cut(rest: Vector, total: Vector, grid: float) -> tuple[Vector, Vector]:
+    """Move the nearest multiple of `grid` from one to the other."""
+    shift = splat(grid * (3 << 51))
+    part = (rest + shift) - shift
+    return rest - part, total + part
+
+
 @entry("void(i8[::1], i8, f8[::1], i8[:, ::1])")
 def add_each_square(tickets: Ints, thread: int, values: Floats, totals: Ints) -> None:
-    """Slower than `add_moments`, but the sum does not depend on where the values lie."""
-    own = totals[thread]
+    """Unlike that of `add_moments`, this sum does not depend on where the values lie.
+
+    Each square is cut into six parts of 36 bits, and a ticket's parts add up without rounding.
+    """
     while True:
         start = take(tickets) * TICKET_DOUBLES
         if start >= len(values):
             return
-        for value in values[start : start + TICKET_DOUBLES]:
-            accumulate(own, value * value)
+        a = b = c = d = e = f = splat(0.0)
+        for index in range(start, min(start + TICKET_DOUBLES, len(values)), LANES):
+            rest, a = _cut(load(values, index) * load(values, index), a, 2.0**36)
+            rest, b = _cut(rest, b, 1.0)
+            rest, c = _cut(rest, c, 2.0**-36)
+            rest, d = _cut(rest, d, 2.0**-72)
+            rest, e = _cut(rest, e, 2.0**-108)
+            rest, f = _cut(rest, f, 2.0**-144)
+        for part in lane_sum(a), lane_sum(b), lane_sum(c), lane_sum(d), lane_sum(e), lane_sum(f):
+            accumulate(totals[thread], part)
         finish(tickets)
 
 
