@@ -34,7 +34,7 @@ def square_outside(state: LocalState) -> Ints:
     for label in np.unique(labels).tolist():
         own = terms[labels == label]
         narrow, wide = narrow_and_wide(own, sector, label)
-        square += _square_on(state, binding, narrow, reached_outside(narrow.x, sector, label))
+        square += _square_on(state, binding, narrow, reached_outside(narrow, sector, label))
         if len(wide):
             work = replace(state.work, lam=None, energy_sum=square, lam_sum=zero_sums())
             for products in staying_products(wide, narrow, sector):

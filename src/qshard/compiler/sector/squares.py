@@ -5,6 +5,7 @@ product leads back into the sector, and for wide ones that is rare.
 """
 
 from collections.abc import Iterator
+from functools import cache
 
 import numpy as np
 from msgspec.structs import replace
@@ -34,14 +35,19 @@ _FLIPS_FOR_ONE = 8
 def narrow_and_wide(terms: Terms, sector: Sector, label: int) -> tuple[Terms, Terms]:
     """Terms of one label, split at the width that makes their square outside cheapest."""
     flips, flip_of, members = np.unique(terms.x, return_inverse=True, return_counts=True)
-    widths, outside = bit_counts(flips), reached_outside(flips, sector, label)
-    sizes = np.array([replace(outside, counts=(pair,)).size for pair in outside.counts], float)
-    stays, distinct = staying_widths(sector), np.unique(widths).tolist()
-    linked, images, products = np.zeros(len(sizes)), [0.0], []
+    widths, stays = bit_counts(flips), staying_widths(sector)
+    distinct, images, products = np.unique(widths).tolist(), [0.0], []
+    size_of = cache(lambda outside: float(outside.size))
+    reached: set[tuple[int, int]] = set()
     for width in distinct:
         own = np.flatnonzero(widths == width)
-        linked += reaches(flips[own], sector, outside.counts).sum(axis=0)
-        images.append(sizes @ (_IMAGE_COST * (linked > 0) + linked / _FLIPS_FOR_ONE))
+        outside = reached_outside(terms[widths[flip_of] == width], sector, label)
+        linked = reaches(flips[own], sector, outside.counts).sum(axis=0).tolist()
+        images.append(images[-1])
+        for pair, count in zip(outside.counts, linked, strict=True):
+            cost = _IMAGE_COST * (pair not in reached) + count / _FLIPS_FOR_ONE
+            images[-1] += cost * size_of(replace(outside, counts=(pair,)))
+        reached.update(outside.counts)
         sample, others = own[:: 1 + len(own) // _SAMPLED_FLIPS], np.flatnonzero(widths <= width)
         left, right = _staying_pairs(flips[sample], flips[others], sector, stays)
         cost = _PRODUCT_COST * float(members[sample[left]] @ members[others[right]])

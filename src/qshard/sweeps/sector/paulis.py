@@ -254,14 +254,16 @@ def _source_table(blocks: Iterable[MatrixRows], ownership: Ownership) -> Ints:
 
 def _target_table(blocks: Sequence[MatrixRows], labelling: Labelling, shard_bits: int) -> Ints:
     area = sum(len(each.rows) * each.matrix.width for each in blocks) // _TICKETS
-    column_counts = string_counts(labelling.columns, labelling.order)[-1]
+    column_counts = string_counts(labelling.columns, labelling.order)[-1].tolist()
     rows, tickets = [], 0
-    for block in blocks:
-        matrix = block.matrix
+    for block in (each for each in blocks if each.rows):
+        matrix, local_label = block.matrix, labelling.local_label(block.matrix.prefix)
         start = matrix.prefix << shard_bits, *_place(block), matrix.row_ones, matrix.column_ones
-        for label, (first, end) in enumerate(_rows_by_label(block, labelling)):
-            column_label = label ^ labelling.local_label(matrix.prefix)
-            if first == end or not (held := int(column_counts[matrix.column_ones, column_label])):
+        for label, (first, end) in enumerate(
+            _rows_by_label(labelling, matrix.row_ones, block.rows)
+        ):
+            column_label = label ^ local_label
+            if first == end or not (held := column_counts[matrix.column_ones][column_label]):
                 continue
             width = LANES * _even_part(-(-held // LANES), kernel.MOST_COLUMNS // LANES)
             tall = _even_part(end - first, min(max(area // width, _FEWEST_ROWS), kernel.MOST_ROWS))
@@ -270,13 +272,13 @@ def _target_table(blocks: Sequence[MatrixRows], labelling: Labelling, shard_bits
     return np.array(rows, np.int64).reshape(-1, kernel.END_TICKET + 1)
 
 
-def _rows_by_label(block: MatrixRows, labelling: Labelling) -> Iterator[list[int]]:
-    """For each label, where the block starts and ends among the rows that have it."""
-    if block.rows:
-        every = strings(len(labelling.rows), block.matrix.row_ones)
-        ends = every[block.rows[0]], every[block.rows[-1]] + 1
-        for own in strings_by_label(labelling.rows, labelling.order, block.matrix.row_ones):
-            yield own.searchsorted(ends).tolist()
+@lru_cache(1024)
+def _rows_by_label(labelling: Labelling, ones: int, rows: range) -> list[list[int]]:
+    """For each label, where these rows start and end among those that have it."""
+    every = strings(len(labelling.rows), ones)
+    ends = every[rows[0]], every[rows[-1]] + 1
+    by_label = strings_by_label(labelling.rows, labelling.order, ones)
+    return [each.searchsorted(ends).tolist() for each in by_label]
 
 
 def _even_part(whole: int, most: int) -> int:
