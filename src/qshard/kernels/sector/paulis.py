@@ -403,9 +403,9 @@ def _add_products(
                     word = integers[np.uint64(each)]
                     at = (word >> 16) & 0xFFFF
                     value = load_permuted(psi, start + (word >> 32), integers, each + 1)
-                    old = load(scratch, _SUMS + at)
-                    new = fma(load(scratch, weights + at) * sign, value, old)
-                    store(scratch, _SUMS + at, select(word, new, old))
+                    value = select(word, value, splat(0.0))  # A masked store is slow to reload.
+                    weight, old = load(scratch, weights + at) * sign, load(scratch, _SUMS + at)
+                    store(scratch, _SUMS + at, fma(weight, value, old))
             else:
                 start += integers[np.uint64(segment)] >> 32
                 for at in range(0, width, LANES):

@@ -13,6 +13,8 @@ from qshard.arithmetic.terms import Terms
 from qshard.kernels.sector import paulis as kernel
 from qshard.numerics.bit_tables import extract_bits, parities
 from qshard.state.layout import Layout
+from qshard.state.sector import Sector
+from qshard.state.strings import labels_of
 
 _LEAST_EXPONENT = -60
 """The grids of the energy must not be finer than an exact sum."""
@@ -21,8 +23,8 @@ _LEAST_EXPONENT = -60
 class PauliTables:
     """The kernel's tables for consecutive sets of terms, which share no batch."""
 
-    def __init__(self, sets: Iterable[Terms], column_axes: int, layout: Layout) -> None:
-        self._column_axes = column_axes
+    def __init__(self, sets: Iterable[Terms], sector: Sector, layout: Layout) -> None:
+        self._sector = sector
         self._batches: list[list[int]] = []
         self._factors: list[list[int]] = []
         self._terms: list[tuple[int, int]] = []
@@ -40,9 +42,14 @@ class PauliTables:
         del self._batches, self._factors, self._terms, self._coefficients
 
     def _add(self, terms: Terms) -> int:
-        """A term's sign goes by the state that it writes. Returns the number of new batches."""
-        axes, x, z = self._column_axes, terms.x, terms.z
-        terms = terms[np.lexsort((z, z & ~axes, x, x & axes))]
+        """A term's sign goes by the state that it writes. Returns the number of new batches.
+
+        Column flips of one label come with the same row flips, so they share source rows in cache.
+        """
+        axes, x, z = self._sector.column_axes, terms.x, terms.z
+        terms = terms[
+            np.lexsort((z, z & ~axes, x, x & axes, labels_of(x & axes, self._sector.labels)))
+        ]
         flips, row_z = terms.x.tolist(), (terms.z & ~axes).tolist()
         column_z = (terms.z & axes).tolist()
         values = (terms.coefficients * (1 - 2 * parities(terms.x & terms.z))).tolist()

@@ -67,7 +67,7 @@ class SectorPauliSweep:
         self._labelling = labelling = binding.format.labelling(binding.layout)
         unlabelled = string_table((0,) * len(labelling.rows), 1)
         self._string_tables = labelling.column_table, labelling.row_table, unlabelled
-        self._tables = PauliTables(sets, binding.shape.sector.column_axes, binding.layout)
+        self._tables = PauliTables(sets, binding.shape.sector, binding.layout)
         flips = self._tables.factors[:, kernel.FLIP]
         self._flips = [flips[first:end] for first, end, _ in self._tables.batches.tolist()]
         costs = (
