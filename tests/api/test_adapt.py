@@ -33,6 +33,7 @@ def ising_chain(qubits=8):
     ("pool", "storage"),
     [
         ("fermionic", "sector"),
+        ("fermionic", "irrep"),
         ("fermionic", "full"),
         ("qubit-excitation", "auto"),
         ("pauli", "auto"),

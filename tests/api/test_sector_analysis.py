@@ -1,9 +1,13 @@
 """`analyze` gives the same answers on sector storage as on the full vector."""
 
+from operator import attrgetter
+
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import qshard
+from qshard import chemistry
 from tests.support.random_problems import random_pauli_sum
 from tests.support.sectors import conserving_circuit, spin_qubits
 
@@ -31,6 +35,26 @@ def test_variance_and_density_matrices(case):
         ours, theirs = np.asarray(getattr(sector, name)), np.asarray(getattr(full, name))
         assert ours.dtype == theirs.dtype
         np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-11)
+
+
+@pytest.mark.parametrize(("electrons", "ranks"), [((5, 5), 1), ((5, 4), 3), ((3, 1), 8)])
+def test_one_irrep_gives_what_its_plain_sector_gives(electrons, ranks):
+    """Neither the Hamiltonian nor the observable has the circuit's symmetry."""
+    rng, water = np.random.default_rng(ranks), qshard.bundled_molecule("h2o")
+    circuit = qshard.build_ansatz("uccsd", replace(water, electrons=electrons)).circuit
+    distorted = chemistry.jordan_wigner(
+        replace(water, two_body=np.roll(water.two_body, 1, (1, 2, 3, 4)))
+    )
+    field, observable = (random_pauli_sum(rng, circuit.qubits, 40, ranks != 3, 4) for _ in range(2))
+    params = rng.uniform(-1, 1, len(circuit.parameters))
+    asked = {"variance": True, "density_matrices": True, "observables": [observable]}
+    plain, irrep = (
+        qshard.analyze(circuit, distorted + field, params, storage=storage, ranks=ranks, **asked)
+        for storage in ("sector", "irrep")
+    )
+    for name in "energy", "variance", "observables", "one_rdm", "two_rdm", "sector.spin_squared":
+        ours, theirs = map(attrgetter(name), (irrep, plain))
+        np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-10)
 
 
 def test_the_variance_of_leaving_terms_needs_no_full_vector():

@@ -6,11 +6,11 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from qshard import codec
+from qshard import bundled_molecule, chemistry, codec
 from qshard.arithmetic.plan import Plan
 from qshard.arithmetic.terms import terms_of
 from qshard.compiler.sector import squares
-from qshard.compiler.sector.leaving import leaving_terms
+from qshard.compiler.sector.leaving import leaving_terms, reached_outside
 from qshard.model import reference
 from qshard.model.pauli import PauliSum
 from qshard.numerics.exact import to_float
@@ -158,6 +158,26 @@ def test_terms_that_cancel_outside_the_sector_do_not_leave_it():
     assert leaving_flips(chain + tiny, total) == set()
     assert leaving_flips(chain + tiny, halves) == {0b1100000}
     assert leaving_flips(chain + tiny, spins) == {0b11000, 0b1010}
+
+
+def test_a_molecule_with_rounded_coefficients_leaves_only_for_other_irreps():
+    exact = chemistry.jordan_wigner(bundled_molecule("lih"))
+    rounded = PauliSum.from_masks(exact.x, exact.z, exact.coefficients.round(12))
+    terms, plain = terms_of(rounded, Shape(12, True, 0)), Sector(0x555, 0xAAA, ((2, 2),))
+    assert not len(leaving_terms(terms, plain))
+    labelled = replace(plain, labels=(0, 0, 1, 1) * 3)
+    leaving = leaving_terms(terms, labelled)
+    assert {*leaving.x.tolist()} == {x for x in terms.x.tolist() if labelled.label_of(x)}
+    assert reached_outside(leaving, labelled, 1) == replace(labelled, irrep=1)
+
+
+def test_only_wide_terms_are_multiplied_by_others():
+    rng, sector = np.random.default_rng(0), Sector(0xFFFF, 0xFFFF0000, ((2, 2),))
+    hops = heisenberg(combinations(range(32), 2))
+    wide = PauliSum.from_masks(rng.integers(1 << 32, size=50), np.zeros(50, int), np.ones(50))
+    terms = leaving_terms(terms_of(hops + wide, Shape(32, True, 0)), sector)
+    narrow, multiplied = squares.narrow_and_wide(terms, sector, 0)
+    assert len(narrow) == 2 * 16 * 16 and {*multiplied.x.tolist()} == {*wide.x.tolist()}
 
 
 def test_a_closed_tour_of_a_lattice_takes_two_remaps_and_ends_where_it_began():
