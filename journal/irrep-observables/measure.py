@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.api.inputs import load_problem
 from qshard.arithmetic.plan import Phase
@@ -79,6 +80,7 @@ def cases(shape, hamiltonian):
     yield "pool", lambda: density(2)
     yield "field", lambda: leaving(1 << np.arange(shape.qubits))
     yield "narrow", lambda: leaving(some(200, 4))
+    yield "many", lambda: leaving(some(2000, 4))
     yield "wide", lambda: leaving(some(100, 12))
     yield "distorted", lambda: (pauli_plan(distorted(orbitals), shape), square_outside)
 
@@ -88,6 +90,7 @@ def main():
     parser.add_argument("folders", type=Path, nargs="+")
     parser.add_argument("--storage", nargs="+", default=["irrep", "sector"])
     parser.add_argument("--only", nargs="+")
+    parser.add_argument("--electrons", type=int, help="of each spin, in place of the molecule's")
     parser.add_argument("--ranks", type=int, default=1)
     parser.add_argument("--threads", type=int, default=8)
     parser.add_argument("--repeats", type=int, default=3)
@@ -96,6 +99,8 @@ def main():
         problem = load_problem(folder / "circuit.qasm", folder / "FCIDUMP", "interleaved")
         for storage in options.storage:
             shape = Planner(problem, storage=storage).shapes(options.ranks)[0]
+            if count := options.electrons:
+                shape = replace(shape, sector=replace(shape.sector, counts=((count, count),)))
             for name, make in cases(shape, problem.hamiltonian):
                 if name in (options.only or [name]):
                     print(

@@ -39,14 +39,9 @@ class Fetch(NamedTuple):
 
 
 class Rounds:
-    """For batches of flips, as physical masks. They lead to the states that `targets` would store.
+    """For batches of flips, as physical masks. They lead to the states that `targets` would store."""
 
-    With `room`, a round's targets take no more doubles than that on any rank.
-    """
-
-    def __init__(
-        self, ownership: Ownership, targets: SectorFormat, flips: Sequence[Ints], room: int | None
-    ) -> None:
+    def __init__(self, ownership: Ownership, targets: SectorFormat, flips: Sequence[Ints]) -> None:
         assert ownership.sector
         self._ownership, self._format, self._flips = ownership, ownership.sector, flips
         self._targets = targets
@@ -58,9 +53,7 @@ class Rounds:
         for bits in range(self._format.row_bits + 1):
             self.bits = bits
             self._most_keys = PAULI_ROUND_DOUBLES // max(1, self._largest_transfer())
-            fits = room is None or self._most_doubles(targets, 0) <= room
-            are_few = all(len(self._keys(x)) <= self._most_keys for x in flips)
-            if fits and are_few:
+            if all(len(self._keys(x)) <= self._most_keys for x in flips):
                 break
 
     @property
@@ -72,6 +65,10 @@ class Rounds:
         """Their offsets mean nothing."""
         prefixes = np.flatnonzero(self._owners == rank).tolist()
         return [matrix for prefix in prefixes for matrix in self._targets.matrices(prefix)]
+
+    def target_doubles(self, high: int) -> int:
+        """In a round, on the rank that has the most."""
+        return self._most_doubles(self._targets, 0, high.bit_count(), high.bit_count())
 
     def rows(self, matrix: Matrix, high: int) -> range:
         """Those of the matrix's block."""
@@ -173,18 +170,23 @@ class Rounds:
     def _largest_transfer(self) -> int:
         """The most doubles that a rank reads for one key."""
         flips = np.unique(np.concatenate(self._flips) >> self._format.shard_bits)
-        return self._most_doubles(self._format, flips[:, None])
+        return self._most_doubles(self._format, flips[:, None], 0, self.bits)
 
-    def _most_doubles(self, shard_format: SectorFormat, flips: Ints | int) -> int:
-        """In one block of each prefix that differs by one of the flips from those of a rank."""
+    def _most_doubles(
+        self, shard_format: SectorFormat, flips: Ints | int, fewest: int, most: int
+    ) -> int:
+        """In one block of each prefix that differs by one of the flips from those of a rank.
+
+        The highest bits of the blocks have from `fewest` to `most` ones.
+        """
         low_bits = shard_format.row_bits - self.bits
 
         @cache
         def largest_block(prefix: int) -> int:
             return shard_format.planes * sum(
-                each.width * comb(low_bits, min(max(low_bits // 2, ones - self.bits), ones))
+                each.width * comb(low_bits, min(max(low_bits // 2, ones - most), ones - fewest))
                 for each in shard_format.matrices(prefix)
-                for ones in [each.row_ones]
+                if (ones := each.row_ones) >= fewest
             )
 
         sizes = np.array([largest_block(self._first_alike(p)) for p in self._prefixes.tolist()])

@@ -18,7 +18,7 @@ from qshard.kernels.vector import LANES
 from qshard.placement.streaming import PAULI_ROUND_DOUBLES
 from qshard.state.ownership import Ownership
 from qshard.state.sector import Sector
-from qshard.state.sector_format import PADDING_DOUBLES, Labelling, Matrix, SectorFormat
+from qshard.state.sector_format import Labelling, Matrix, SectorFormat
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings, strings_by_label
 from qshard.sweeps.sector.binding import Binding
@@ -98,7 +98,7 @@ class SectorPauliSweep:
             self._apply(work, scratches, slice(first, end), targets, sources, bits, lam, sums)
             return
         assert part == WHOLE
-        rounds, fetches = self._schedule(first, end, self._format, None, work.rank)
+        rounds, fetches = self._schedule(first, end, self._format, work.rank)
         matrices = self._ownership.matrices_of(work.rank)
         blocks = {
             high: [MatrixRows.stored(each, rounds.rows(each, high)) for each in matrices]
@@ -113,26 +113,39 @@ class SectorPauliSweep:
         """
         targets = replace(self._format, counts=sector.counts, irrep=sector.irrep)
         labelling = self._labelling._replace(irrep=sector.irrep)
-        shortest = min(map(self._ownership.doubles_of, range(self._ownership.ranks)))
-        room = max(shortest - PADDING_DOUBLES, _LEAST_IMAGE_DOUBLES)
-        rounds, fetches = self._schedule(0, len(self._flips), targets, room, work.rank)
+        rounds, fetches = self._schedule(0, len(self._flips), targets, work.rank)
         matrices, no_sum = rounds.targets_of(work.rank), work.energy_sum[:0]
+        shortest = min(map(self._ownership.doubles_of, range(self._ownership.ranks)))
+        spare = self._format.padded(
+            self._format.planes * max(map(targets.width, range(targets.column_bits + 1)))
+        )
+        room = max(shortest - spare - LANES, _LEAST_IMAGE_DOUBLES)
         memory = work.psi[:0] if work.lam is None else work.lam
         for high in range(1 << rounds.bits):
-            blocks, end = self._packed([(each, rounds.rows(each, high), 0) for each in matrices], 0)
-            if len(memory) < (doubles := self._format.padded(end)):
-                memory = np.empty(doubles)
-            image = memory[:doubles]
-            work.team.run(clear, image, threads=1 + doubles // _PRODUCTS_A_THREAD)
-            self._run_rounds(
-                work, rounds, fetches, {high: blocks}, labelling, image, (no_sum, no_sum)
-            )
-            yield image
+            whole = self._packed([(each, rounds.rows(each, high), 0) for each in matrices], 0)[0]
+            for start in range(0, rounds.target_doubles(high), room):
+                blocks, end = self._packed(self._starting_in(whole, start, start + room), 0)
+                if len(memory) < (doubles := self._format.padded(end)):
+                    memory = np.empty(room + spare + LANES)
+                image = memory[:doubles]
+                work.team.run(clear, image, threads=1 + doubles // _PRODUCTS_A_THREAD)
+                sums = no_sum, no_sum
+                self._run_rounds(work, rounds, fetches, {high: blocks}, labelling, image, sums)
+                yield image
+
+    def _starting_in(
+        self, blocks: Iterable[MatrixRows], start: int, stop: int
+    ) -> Iterator[tuple[Matrix, range, int]]:
+        """The rows that would start between these offsets, if each had its planes together."""
+        for matrix, rows, offset, *_ in blocks:
+            row = self._format.planes * matrix.width
+            first, end = (max(0, -((offset - each) // row)) for each in (start, stop))
+            yield matrix, rows[first:end], 0
 
     def _make_schedule(
-        self, first: int, end: int, targets: SectorFormat, room: int | None, rank: int
+        self, first: int, end: int, targets: SectorFormat, rank: int
     ) -> tuple[Rounds, list[Fetch]]:
-        rounds = Rounds(self._ownership, targets, self._flips[first:end], room)
+        rounds = Rounds(self._ownership, targets, self._flips[first:end])
         return rounds, [
             each._replace(batches=slice(first + each.batches.start, first + each.batches.stop))
             for each in rounds.fetches(rank)
