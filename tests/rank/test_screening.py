@@ -132,6 +132,10 @@ CASES = {
     "fermionic": (lambda: molecular("fermionic"), "sector", "density"),
     "blocked": (lambda: molecular("fermionic", "blocked"), "sector", "density"),
     "open shell": (lambda: molecular("fermionic", electrons=(3, 1)), "sector", "density"),
+    "irrep": (lambda: molecular("fermionic"), "irrep", "density"),
+    "irrep, open shell": (lambda: molecular("fermionic", "blocked", (4, 1)), "irrep", "density"),
+    "irrep, imaginary": (with_imaginary_gates, "irrep", "density"),
+    "irrep, qubit excitations": (lambda: molecular("qubit-excitation"), "irrep", "adjoint"),
     "fermionic, full": (lambda: molecular("fermionic"), "full", "adjoint"),
     "qubit excitations": (lambda: molecular("qubit-excitation"), "sector", "adjoint"),
     "qubit excitations, full": (lambda: molecular("qubit-excitation"), "full", "adjoint"),
@@ -188,15 +192,19 @@ def test_the_pools_gradient_is_right_and_has_the_same_bits_on_any_ranks(case):
     assert np.abs(np.bincount(owners, factors * alone) - wanted[25:]).max() < 1e-10
 
 
-@pytest.mark.parametrize("seed", range(12))
-def test_a_circuit_grows_from_any_clifford_start(seed):
+@pytest.mark.parametrize(
+    ("seed", "storage"),
+    [(seed, ["auto", "full"][seed % 2]) for seed in range(12)]
+    + [(seed, "irrep") for seed in (0, 1, 2, 3, 5, 6)],
+)
+def test_a_circuit_grows_from_any_clifford_start(seed, storage):
     rng, start = np.random.default_rng(seed), qshard.CircuitBuilder(12).x(0).x(1)
     for name in rng.choice(["x", "cx", "cx", "swap", "cz", "s", "cy", "h"][: 4 + seed % 5], 14):
         start.add(name, rng.permutation(12)[: 1 if len(name) == 1 else 2].tolist())
     problem = with_imaginary_gates() if seed % 3 else molecular("fermionic")
     problem = replace(problem, circuit=start.build())
     chosen = rng.integers(len(problem.adaptation.pool.parameters), size=60).tolist()
-    plan = grown_plan(make_plan(problem, 2, storage=["auto", "full"][seed % 2]), problem, chosen)
+    plan = grown_plan(make_plan(problem, 2, storage=storage), problem, chosen)
     params, circuit = rng.uniform(-1, 1, 60), problem.grown(chosen).circuit
     requests = Evaluate(params, True), Prepare(params, queries=(Amplitudes(np.arange(4096)),))
     found, prepared = (each[0].outcome for each in run_ranks(plan, 2, requests))

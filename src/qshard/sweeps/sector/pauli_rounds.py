@@ -39,7 +39,7 @@ class Fetch(NamedTuple):
 
 
 class Rounds:
-    """For batches of flips, as physical masks. They lead to the states that `targets` would store."""
+    """For batches of flips, as physical masks. They lead to the states of `targets`."""
 
     def __init__(self, ownership: Ownership, targets: SectorFormat, flips: Sequence[Ints]) -> None:
         assert ownership.sector
