@@ -43,7 +43,7 @@ def leaving_terms(terms: Terms, sector: Sector) -> Terms:
     """
     labels, is_outside = labels_of(terms.x, sector.labels), _is_outside(sector)
     _, firsts, kind = np.unique(flip_widths(terms.x, sector), True, True)
-    leaves = reaches(terms.x[firsts], sector, _pairs(is_outside)).any(axis=1)[kind]
+    leaves = np.any(reaches(terms.x[firsts], sector, _pairs(is_outside)), axis=1)[kind]
     weights = np.abs(terms.coefficients) * (leaves | (labels != 0))
     for chosen, width in _resolved(terms, sector, leaves & (labels == 0)):
         each = _elements(terms[chosen], width, sector)
