@@ -40,9 +40,10 @@ def _far_too_large(planner: Planner, machines: Machines) -> str | None:
     needed = 8 * planner.vectors * shape.stored_doubles
     if free is None or needed <= 2 * free + (1 << 30):
         return None
+    qubits = shape.qubits + len(shape.tapering)
     return (
         f"refused: not enough memory. With {shape.storage} storage the state vectors of "
-        f"{shape.qubits} qubits take {size(needed)}, and this machine has {size(free)} free. "
+        f"{qubits} qubits take {size(needed)}, and this machine has {size(free)} free. "
         "Use --cluster with more machines; qshard plan says how many"
     )
 
