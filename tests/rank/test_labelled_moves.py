@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase
+from qshard.codec import decode, encode
 from qshard.compiler.planner import Planner, make_plan
 from qshard.model.problem import Problem
 from qshard.placement import overlap
@@ -18,12 +19,13 @@ from qshard.placement.pipeline import PipelinedRemap
 from qshard.placement.placement import _place, most_ranks, place
 from qshard.placement.traffic import Traffic
 from qshard.rank.program import Program
-from qshard.rank.requests import Evaluate
+from qshard.rank.requests import Evaluate, Prepare
 from qshard.rank.state import LocalState
+from qshard.storage.state import StoredState
 from tests.compiler.sector.test_subgroups import excitations
 from tests.support.meshes import run_on_mesh
 from tests.support.random_problems import random_pauli_sum
-from tests.support.ranks import outcome_of
+from tests.support.ranks import outcome_of, run_ranks, state_digest
 
 IRREPS = 0, 5, 0, 6, 7, 1, 4, 5, 2, 3, 1
 
@@ -72,6 +74,22 @@ def test_pieces_and_hops_of_spread_rows(in_hops, monkeypatch):
     assert any(isinstance(each, Shuffle) and each.is_spread_after for each in moves)
     assert any(len(each.pieces) > 1 for each in pipelined)
     assert_same_bits(16, placement=placement, machines=(1,) * 16)
+
+
+def test_a_simulation_is_saved_between_remaps_and_goes_on_with_other_ranks(tmp_path):
+    planner = Planner(Problem(excitations(IRREPS[:9], range(7), count=80)), storage="irrep")
+    plan, params = planner._plan(split(planner.shapes(1)[0], 2, 2)), np.linspace(-1, 1, 80)
+    placement = _place(plan, deal(plan.shape, 4), 0)
+    (at_once,), stops = run_ranks(plan, 1, [Prepare(params)]), plan.phases["forward"].stops
+    assert placement.ownership.sector.segments and len(stops) >= 2
+    for stop, ranks in zip(stops, [1, 16, 3], strict=False):
+        save = Prepare(params, f"{stop}", stop_pass=stop)
+        (saved,) = run_ranks(plan, 4, [save], folder=tmp_path, placement=placement)
+        records, layout = [k for each in saved for k in each.shards], saved[0].outcome.layout
+        stored = StoredState.from_records(plan.shape, layout, placement.ownership, records)
+        resume = Prepare(params, start_pass=stop, start=decode(encode(stored), StoredState))
+        (resumed,) = run_ranks(plan, ranks, [resume], folder=tmp_path)
+        assert state_digest(resumed) == state_digest(at_once)
 
 
 def test_columns_stay_local_if_they_would_be_mostly_padding():
