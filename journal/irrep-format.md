@@ -13,7 +13,7 @@ exchanges have one shape. Leaving out the zeros breaks both, since the number of
 | A block for each irrep, as in full-CI codes | On paper. Swapping two qubits of unequal labels resizes every block, so nothing could stay in place |
 | Keep every row, hold only its columns of one label, and pad all rows to one width | Chosen. Whole rows have one length, so remaps of rows, dealing and files are as they were |
 
-With all labels 0 this is the old format, through the same code. Stored runs kept their bits at every commit.
+With all labels 0 this is the old format, through the same code. Stored runs keep their bits.
 
 Three choices followed.
 
