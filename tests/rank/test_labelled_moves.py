@@ -10,6 +10,7 @@ from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import Phase
 from qshard.codec import decode, encode
 from qshard.compiler.planner import Planner, make_plan
+from qshard.errors import CorruptionError
 from qshard.model.problem import Problem
 from qshard.placement import overlap
 from qshard.placement.costs import PLANNED
@@ -90,6 +91,33 @@ def test_a_simulation_is_saved_between_remaps_and_goes_on_with_other_ranks(tmp_p
         resume = Prepare(params, start_pass=stop, start=decode(encode(stored), StoredState))
         (resumed,) = run_ranks(plan, ranks, [resume], folder=tmp_path)
         assert state_digest(resumed) == state_digest(at_once)
+
+
+@pytest.mark.parametrize("in_padding", [False, True])
+@pytest.mark.parametrize(("phase", "vector"), [("forward", 0), ("backward", 0), ("backward", 1)])
+def test_damage_in_a_spread_row_is_found(phase, vector, in_padding, monkeypatch):
+    plan, request, _ = planned()
+    placement, compute = _place(plan, deal(plan.shape, 1), 0), LocalState._compute
+    actions = placement.phases[phase].actions
+    closing = [each for each in actions if isinstance(each, Shuffle) and each.is_spread_before][-1]
+    stored = placement.ownership.sector
+    matrix = max(placement.ownership.matrices_of(0), key=lambda each: each.height * each.width)
+    first_end = stored.segment_starts(np.array(matrix.column_ones))[1]
+    columns = stored.labelling(closing.before).column_strings(matrix.column_ones)
+    held = stored.labelling(closing.before).column_labels(matrix)
+    lengths = np.array([np.count_nonzero(each & stored.spread_mask == 0) for each in columns])
+    row = int(lengths[held].argmin())
+    assert 0 < lengths[held[row]] < first_end
+
+    def damaging(state, action, name, part):
+        if action is closing:
+            column = first_end - 1 if in_padding else 0
+            state._vectors[vector][matrix.offset + row * matrix.width + column] += 1e-3
+        compute(state, action, name, part)
+
+    monkeypatch.setattr(LocalState, "_compute", damaging)
+    with pytest.raises(CorruptionError):
+        outcome_of(plan, 1, request, placement=placement)
 
 
 def test_columns_stay_local_if_they_would_be_mostly_padding():

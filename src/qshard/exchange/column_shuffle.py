@@ -128,7 +128,9 @@ def _rows_per_ticket(width: int) -> int:
     return max(_LEAST_ROWS_PER_TICKET, -(-_DOUBLES_PER_TICKET // width))
 
 
+@lru_cache(6)
 def _list_sources(permutation: _Permutation, team: Team) -> columns.Sources:
+    """The latest are kept even if `_sources` is full, since each slice needs them again."""
     origins, labels, counts, is_spread, stored, part = permutation
     order, moved = order_of(stored.labels), tuple(labels[bit] for bit in origins)
     old_table, new_table = string_table(labels, order), string_table(moved, order)
