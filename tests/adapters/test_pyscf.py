@@ -77,6 +77,15 @@ def test_natural_orbitals_carry_the_state_along(cluster):
     np.testing.assert_allclose(inside.make_rdm1(), own.make_rdm1(), atol=2e-3)
 
 
+def test_natural_orbitals_keep_the_point_group(cluster):
+    field = mean_field("O 0 0 0.1173; H 0 0.7572 -0.4692; H 0 -0.7572 -0.4692", symmetry=True)
+    own, inside = (mcscf.CASCI(field, 5, 6).set(natorb=True) for _ in range(2))
+    inside.fcisolver = FciSolver(cluster=cluster, storage="irrep")
+    assert inside.kernel()[0] == pytest.approx(own.kernel()[0], abs=1e-5)
+    assert inside.ci.analysis.energy == pytest.approx(inside.e_tot, abs=1e-9)
+    assert qshard.plan(inside.ci.circuit, ranks=1, storage="irrep").group_order >= 4
+
+
 def test_what_the_solver_cannot_do_is_refused(cluster):
     field = mean_field("Li 0 0 0; H 0 0 1.6", symmetry="C2v")
     for change, cause in ({"nroots": 2}, "one ground state"), ({"wfnsym": "Eg"}, "no symmetry"):

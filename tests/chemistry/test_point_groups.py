@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from qshard import chemistry, load_molecule
+from qshard.api.targets import aim_at
 from qshard.chemistry.pools import build_pool
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.parities import circuit_parities
@@ -80,3 +81,16 @@ def test_orbitals_that_mix_irreps_get_a_hint(symmetry, caplog):
     with caplog.at_level(logging.INFO, "qshard"):
         load_molecule(plain.set(mo_coeff=orbitals, mo_occ=field.mo_occ, converged=True))
     assert ("mix irreps" in caplog.text) != symmetry
+
+
+@pytest.mark.parametrize("order", ["interleaved", "blocked"])
+def test_a_warm_start_may_leave_out_the_gates_that_are_now_forbidden(order):
+    water = load_molecule("O 0 0 0.1173; H 0 0.7572 -0.4692; H 0 -0.7572 -0.4692")
+    own = chemistry.build_ansatz("uccsd", water, order).circuit
+    lopsided = replace(water, one_body=water.one_body + 1e-3, point_group=None)
+    earlier = chemistry.build_ansatz("uccsd", lopsided, order).circuit
+    aim = aim_at(water, True, order)
+    kept, whole = aim.ways_on_from(earlier, order)
+    assert whole is earlier
+    assert {gate.qubits for gate in kept.gates} == {gate.qubits for gate in own.gates}
+    assert aim.ways_on_from(own, order) == [own]

@@ -190,9 +190,9 @@ def solve(
             )
             start = built.params
             if warm_start is not None and grows:
-                fits = partial(aim.is_reached_by, spin_order=choice.spin_order)
+                ways = partial(aim.ways_on_from, spin_order=choice.spin_order)
                 problem, start = continued_circuit(
-                    connection, options, warm_start, problem, start, fits
+                    connection, options, warm_start, problem, start, ways
                 )
             elif warm_start is not None:
                 starts = warm_starts(connection, warm_start, problem, start)

@@ -12,7 +12,13 @@ from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.operators import spin_weight
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.states.evidence import Expectation
-from qshard.chemistry.states.start import START_WEIGHT, has_symmetry, leading_ansatz, penalty_shift
+from qshard.chemistry.states.start import (
+    START_WEIGHT,
+    has_symmetry,
+    leading_ansatz,
+    penalty_shift,
+    without_forbidden_gates,
+)
 from qshard.chemistry.states.survey import Level, lowest_levels, settled, state_name
 from qshard.chemistry.symmetry import (
     determinant_of,
@@ -43,11 +49,20 @@ class Aim(NamedTuple):
         """An energy above which a state surely lacks chemical accuracy, or nearly so."""
         return self.state.expectation.ceiling + CHEMICAL_ACCURACY / 2 if self.state else None
 
-    def is_reached_by(self, circuit: Circuit, spin_order: SpinOrder) -> bool:
-        """Whether training may go on from a circuit, as far as its symmetry tells."""
+    def ways_on_from(self, circuit: Circuit, spin_order: SpinOrder) -> list[Circuit]:
+        """Those from which training may go on, as far as their symmetry tells.
+
+        At another geometry an orbital may have another irrep. The first way leaves out the gates
+        that would then lose the point group.
+        """
         if self.state is None or isinstance(self.system, SpinLattice):
-            return True
-        return has_symmetry(circuit, self.system, spin_order, self.system.target.irrep is not None)
+            return [circuit]
+        kept, has_irrep = (
+            without_forbidden_gates(circuit, self.system, spin_order),
+            self.system.target.irrep is not None,
+        )
+        ways = [circuit] if kept is circuit else [kept, circuit]
+        return [each for each in ways if has_symmetry(each, self.system, spin_order, has_irrep)]
 
 
 def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -> Aim:

@@ -83,7 +83,7 @@ def continued_circuit(
     run: FilePath,
     problem: Problem,
     cold: Floats,
-    leads_to_target: Callable[[Circuit], bool],
+    ways_on_from: Callable[[Circuit], list[Circuit]],
 ) -> tuple[Problem, Floats]:
     """For ADAPT-VQE: `problem` with the trained circuit of `run`, if that is lower than its own."""
     earlier, params = connection.client.result(run_name(run))
@@ -101,9 +101,9 @@ def continued_circuit(
         circuits = [relabelled(old, each) for each in _orbital_maps(earlier, problem)]
     candidates = [(problem, cold)]
     candidates += [
-        (replace(problem, circuit=each), params)
-        for each in circuits
-        if each and leads_to_target(each)
+        (replace(problem, circuit=way), params)
+        for each in filter(None, circuits)
+        for way in ways_on_from(each)
     ]
     energies = [
         connection.session(each, options).request(Evaluate(start)).outcome.energy or 0.0

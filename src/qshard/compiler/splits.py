@@ -60,5 +60,7 @@ def promising_splits(
         if alike := [each for each in shapes if cuts_columns(each) == kind]:
             best = min(alike, key=estimate)
             chosen += next(k for k in alike if estimate(k) <= _CLOSE * estimate(best)), best
+    # With labels, global columns cost padding and shorter runs, so rows alone are never hopeless.
     limit = _HOPELESS * min(map(estimate, chosen))
-    return [each for each in dict.fromkeys(chosen) if estimate(each) <= limit]
+    rows_alone = chosen[-1] if shapes[0].sector.labels and not cuts_columns(chosen[-1]) else None
+    return [each for each in dict.fromkeys(chosen) if estimate(each) <= limit or each == rows_alone]

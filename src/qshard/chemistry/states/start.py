@@ -4,6 +4,7 @@ from functools import reduce
 from operator import xor
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.chemistry.ansatz.builder import Ansatz, MolecularBuilder, excitation
 from qshard.chemistry.ansatz.transfer import MolecularCircuit
@@ -66,6 +67,17 @@ def has_symmetry(circuit: Circuit, molecule: Molecule, order: SpinOrder, through
     moves = [first ^ determinant_of(reference_occupation(molecule), molecule.orbitals)]
     moves += [mask for name, mask in flips if throughout and name in EXCITATIONS]
     return not label_of(np.array(moves), symmetry_labels(molecule)).any()
+
+
+def without_forbidden_gates(circuit: Circuit, molecule: Molecule, order: SpinOrder) -> Circuit:
+    """Without the excitations that the molecule's symmetry forbids. Their parameters stay."""
+    labels = symmetry_labels(molecule)[MolecularCircuit(circuit, order).modes]
+    gates = [
+        gate
+        for gate in circuit.gates
+        if gate.name not in EXCITATIONS or not np.bitwise_xor.reduce(labels[[*gate.qubits]])
+    ]
+    return circuit if len(gates) == len(circuit.gates) else replace(circuit, gates=gates)
 
 
 def penalty_shift(level: Level, unwanted: float) -> float:
