@@ -72,10 +72,7 @@ def _scripts() -> dict[str, Trial]:
                 sector_exchanges.on_a_sector, faults=faults, transport=transport, workload=workload
             )
         found[f"script/streams/local/{transport}"] = partial(
-            scripts.on_one_machine,
-            faults=processes.IN_STREAMS,
-            transport=transport,
-            workload="conserving",
+            scripts.in_streams, faults=processes.IN_STREAMS, transport=transport
         )
     for ledger in _LEDGERS:
         add("disks", machines.DISKS, Setup(ledger, small_disk=None))

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import cache
-from itertools import product
+from itertools import combinations, product
 from pathlib import Path
 from typing import Literal, TypeAlias
 
@@ -93,6 +93,9 @@ def workload(name: str, storage: Storage = "full") -> Workload:
         distances, depth = _BONDS[storage], 2 if storage == "full" else 4
         pairs = [(k, k + distance) for distance in distances for k in range(qubits - distance)]
         bonds = [(1 + k / 7, f"{p}{k} {p}{m}") for k, m in pairs for p in "XZ"]
+        if storage == "irrep":  # Hardly any of those keep the labels, and these all do.
+            orbitals = combinations(range(0, qubits, 2), 2)
+            bonds += [(0.3, f"X{k} X{k + 1} X{m} X{m + 1}") for k, m in orbitals]
         circuit = layers(qubits, ["ry"] * depth)
         if name == "excitations":
             circuit = _excitations(_labels(storage, qubits // 2))

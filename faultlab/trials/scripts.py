@@ -50,6 +50,12 @@ def on_one_machine(
     lab.observe_nothing_left("the run")
 
 
+def in_streams(lab: Lab, faults: Sequence[Fault], transport: str) -> None:
+    """One irrep of water is too small to stream anything."""
+    workload = "excitations" if lab.storage == "irrep" else "conserving"
+    on_one_machine(lab, faults, transport, workload)
+
+
 def in_small_pieces(lab: Lab, faults: Sequence[Fault], workload: str = "wide") -> None:
     """A small state overlaps its remaps as a large one does. The reference run does not."""
     edits = {"PIECE_BYTES = 16 << 20": "PIECE_BYTES = 1", "BYTES = 512 << 10": "BYTES = 1"}

@@ -31,6 +31,9 @@ REQUIRED = {
     ("sector", "wide"): SECTOR | {"real SectorPauliPass", "DropPass in adjoint"},
     ("sector", "excitations"): SECTOR
     | {"SectorDirectPass in gates", "SectorDirectPass in adjoint"},
+    ("irrep", "complex"): SECTOR | {"complex SectorPauliPass"},
+    ("irrep", "dense-electrons"): SECTOR | {"real OppositeSpinPass", "real SameSpinPass"},
+    ("irrep", "excitations"): SECTOR | {"SectorDirectPass in gates", "DropPass in adjoint"},
 }
 
 
@@ -54,7 +57,7 @@ def test_the_usual_workload_names_its_shards_by_parities(monkeypatch):
     assert 0 < by_parities < remaps()
 
 
-@pytest.mark.parametrize("storage", ["full", "sector"])
+@pytest.mark.parametrize("storage", ["full", "sector", "irrep"])
 def test_the_wide_workload_can_overlap_a_remap_in_every_phase(storage, monkeypatch):
     monkeypatch.setattr(overlap, "LEAST_PIECE_BYTES", 1)
     monkeypatch.setattr(overlap, "LEAST_TRANSFER_BYTES", 1)
