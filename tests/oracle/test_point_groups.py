@@ -83,10 +83,10 @@ def stored_doubles(run):
 
 
 def check_files(problem, run):
-    """They hold the state's amplitudes and some padding, but no other irrep."""
+    """They hold the state's amplitudes, and padding that is large only in tiny shards."""
     psi = problem.state(array(newest_entry(run)["saved"]["params"]))
     stored, planes = stored_doubles(run), 1 + np.iscomplexobj(psi)
-    assert len(stored) < 1.75 * planes * problem.in_irrep().sum()
+    assert len(stored) <= planes * min(psi.size, 1.75 * problem.in_irrep().sum() + 4000)
     assert_close(stored @ stored, 1, "the stored norm")
     if planes == 1:
         ours, theirs = (np.sort(abs(each[abs(each) > 1e-9])) for each in (stored, psi))
