@@ -46,11 +46,15 @@ class Network:
         }
 
     def limit(self, mbit_s):
-        burst_kb = max(128, mbit_s // 4)
-        shaper = f"tbf rate {mbit_s}mbit burst {burst_kb}kb latency 20ms" if mbit_s else "pfifo"
+        """The switch queues 20 ms for each machine, and drops the rest. A machine's own queue
+        holds 1,000 packets of up to 64 KiB, as it does by default in Linux."""
+        shaper = f"tbf rate {mbit_s}mbit burst {max(128, mbit_s // 4)}kb"
+        own, switch = (
+            (f"{shaper} limit 64mb", f"{shaper} latency 20ms") if mbit_s else ["pfifo"] * 2
+        )
         for name in self.names:
-            self.sandbox.shell(f"tc qdisc replace dev eth0 root {shaper}", machine=name)
-            self.sandbox.shell(f"tc qdisc replace dev {name} root {shaper}")
+            self.sandbox.shell(f"tc qdisc replace dev eth0 root {own}", machine=name)
+            self.sandbox.shell(f"tc qdisc replace dev {name} root {switch}")
 
     def bytes_so_far(self, hub_pid):
         """On each link, in each direction."""

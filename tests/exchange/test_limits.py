@@ -188,12 +188,26 @@ def test_a_peer_with_a_large_share_gets_several_links(bounds, swaps, links):
     assert min(run_on_mesh(work, [1] * (len(bounds) - 1))) >= links
 
 
-def test_a_late_rank_is_not_flooded(monkeypatch):
-    monkeypatch.setattr(tcp, "_UNASKED_BYTES", 200_000)
+@pytest.mark.parametrize("limit_bytes", [1000, 1 << 20])
+def test_links_share_the_limit_on_what_is_in_flight(limit_bytes):
+    def work(mesh):
+        mesh.limit_in_flight(limit_bytes)
+        remap_and_check(mesh, Ownership(19, tuple(range(5))), [(9, 19), (3, 20)], density=0.8)
+        links = (mesh.links.to(peer) for peer in range(4) if peer != mesh.rank)
+        return sum(link.socket.getsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF) for link in links)
+
+    least_of_linux = 3 * 4608
+    assert run_on_mesh(work, [1] * 4) == [pytest.approx(max(limit_bytes, least_of_linux), 0.1)] * 4
+
+
+@pytest.mark.parametrize(("unasked_bytes", "limit_bytes"), [(200_000, None), (32 << 20, 100_000)])
+def test_a_late_rank_is_not_flooded(monkeypatch, unasked_bytes, limit_bytes):
+    monkeypatch.setattr(tcp, "_UNASKED_BYTES", unasked_bytes)
     ownership, swaps = Ownership(21, (0, 1, 2, 3, 4)), [(9, 21), (3, 22)]
     arrived = multiprocessing.Barrier(4)
 
     def work(mesh):
+        mesh.limit_in_flight(limit_bytes)
         if mesh.rank == 3:
             arrived.wait(60)
             remap_and_check(mesh, ownership, swaps)

@@ -4,7 +4,7 @@ from statistics import median
 
 import pytest
 
-from qshard.forecast.hardware import SMALL_MESSAGE_BYTES
+from qshard.forecast.hardware import SMALL_MESSAGE_BYTES, Hardware
 from qshard.forecast.measured import RankProbe, Speeds
 from qshard.placement.costs import NETWORK_EFFICIENCY
 
@@ -24,3 +24,17 @@ def test_one_stalled_link_counts_only_for_the_slowest_rank(pick, seconds):
 def test_what_small_messages_take_beyond_their_bytes_is_charged_to_each():
     speeds = Speeds.of([row(0, 10, 3), row(1, 10, 3)], 1, max)
     assert speeds.link_s_per_message == pytest.approx(2 / (1e8 / SMALL_MESSAGE_BYTES))
+
+
+@pytest.mark.parametrize(
+    ("changes", "limit_bytes"),
+    [
+        ({}, pytest.approx(0.015 * 1e8 / NETWORK_EFFICIENCY, abs=1)),
+        ({"lost_share": 0.001}, None),
+        ({"round_s": 1}, None),
+        ({"round_trip_s": 0.08}, None),
+    ],
+)
+def test_only_a_slow_and_short_network_that_loses_packets_is_limited(changes, limit_bytes):
+    rows = [row(machine, 10, 1)._replace(**{"lost_share": 0.02} | changes) for machine in (0, 1)]
+    assert Speeds.of(rows, 1, median).applied_to(Hardware()).costs.in_flight_bytes == limit_bytes

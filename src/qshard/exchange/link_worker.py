@@ -31,19 +31,20 @@ class LinkWorker:
     It sends only `opening_bytes` until it hears that the peer has begun the exchange too.
     """
 
-    def __init__(
-        self, monitor: WaitMonitor, hook: FaultHook, chunk_rows: int, opening_bytes: int
-    ) -> None:
+    def __init__(self, monitor: WaitMonitor, hook: FaultHook, chunk_rows: int) -> None:
         self._monitor, self._state = monitor, np.zeros(loop.STATE_WORDS, np.int64)
-        self._state[loop.CHUNK_ROWS], self._state[loop.OPENING_BYTES] = chunk_rows, opening_bytes
-        self._state[loop.SEND_HOOK] = hook.address or 0
+        self._state[loop.CHUNK_ROWS], self._state[loop.SEND_HOOK] = chunk_rows, hook.address or 0
         self._chunk_rows, self._cipher = chunk_rows, new_cipher()
-        fitting_rows = (opening_bytes // 8 - _FRAMING_WORDS) // _MOST_WORDS_PER_ROW
-        self.most_posted_rows = min(chunk_rows, fitting_rows)
-        """So many can go before the peer is ready for them, as one chunk."""
+        self.opening_bytes = loop.HEADER_BYTES
         self.has_short_lead = False
         """A short lead keeps chunks in the cache. A long one keeps the wire busy while the peer's
         thread waits for a core."""
+
+    @property
+    def most_posted_rows(self) -> int:
+        """So many can go before the peer is ready for them, as one chunk."""
+        fitting_rows = (self.opening_bytes // 8 - _FRAMING_WORDS) // _MOST_WORDS_PER_ROW
+        return min(self._chunk_rows, fitting_rows)
 
     @property
     def bytes_sent(self) -> int:
@@ -84,6 +85,7 @@ class LinkWorker:
         if self.has_short_lead and len(rows) > self._chunk_rows:
             lead = _LEAST_LEAD_BYTES + _LEAD_BYTES_PER_US * tcp_info(link.socket).round_trip_us
         self._state[loop.LEAD_BYTES] = min(lead, _MOST_LEAD_BYTES)
+        self._state[loop.OPENING_BYTES] = self.opening_bytes
         return self._buffers[0]
 
     def _finish(self, link: Link, exchange: Exchange, spec: Ints, *, only_posts: bool) -> None:

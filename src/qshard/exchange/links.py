@@ -49,6 +49,10 @@ class Link:
         self.socket, self.peer, self._monitor = connection, peer, monitor
         self._poller = select.poll()
 
+    def limit_send_buffer(self, size_bytes: int) -> None:
+        """It holds all that is unsent or unacknowledged. Linux doubles the size that it is given."""
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, size_bytes // 2)
+
     def wait(self, events: int, *, is_overdue: bool = False) -> None:
         """Until one of these events of `select.poll` happens."""
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, 1)

@@ -105,6 +105,11 @@ class Mesh:
         """The peers that have kept this rank waiting for more than a moment."""
         return tuple(sorted(set().union(*self._monitor.waiting.copy().values())))
 
+    def limit_in_flight(self, machine_bytes: int | None) -> None:
+        """The most that this machine's ranks leave unacknowledged over TCP, in equal shares."""
+        if tcp := self.exchanger.tcp:
+            tcp.limit_in_flight(machine_bytes and machine_bytes // len(self._local_ranks))
+
     def allocate(self, ownership: Ownership, count: int, team: Team) -> list[Floats]:
         """Zeroed vectors that remap faster than any others. Call it once, alike on all ranks."""
         is_large = 8 * ownership.most_doubles >= HUGE_PAGE_BYTES

@@ -26,5 +26,11 @@ class MeteredLinks(Links):
         """For each link, the peer and the seconds since data came from it. Any thread may ask."""
         return [(peer, c.since_data_ms / 1000) for peer, c in self._read_counters()]
 
+    def lost_share(self) -> float:
+        """Of the segments that were sent so far."""
+        counters = [each for _, each in self._read_counters()]
+        lost = sum(each.segments_resent - each.segments_duplicated for each in counters)
+        return max(0, lost) / max(1, sum(each.segments_sent for each in counters))
+
     def _read_counters(self) -> list[tuple[int, TcpInfo]]:
         return [(link.peer, tcp_info(link.socket)) for link in list(self._links.values())]

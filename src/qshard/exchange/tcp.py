@@ -19,7 +19,6 @@ from qshard.exchange.links import Links
 from qshard.exchange.monitor import WaitMonitor
 from qshard.exchange.primitive import Exchange
 from qshard.exchange.window import MOST_LINKS_IN_FLIGHT
-from qshard.kernels.movement.link_loop import HEADER_BYTES
 from qshard.state.ownership import even_bounds
 
 CHUNK_ROWS = 4096
@@ -31,6 +30,8 @@ _QUICK_BYTES_PER_S = 5e8
 _UNASKED_BYTES = 32 << 20
 """What all peers together may send a late rank. More would exhaust its kernel's socket memory,
 which then drops the packets of every link."""
+_LEAST_OPENING_BYTES = 8 << 10
+"""A collective's first message fits."""
 
 
 @dataclass(slots=True)
@@ -40,6 +41,8 @@ class _Job:
     peer: int
     connection_number: int
     rows: range
+    buffer_bytes: int | None = None
+    """Its share of what the rank may have in flight."""
     posted: Bytes | None = None
     """What is left to send, if the job was posted."""
 
@@ -77,12 +80,9 @@ class TcpTransport:
     def __init__(
         self, links: Links, monitor: WaitMonitor, hook: FaultHook, chunk_rows: int, ranks: int
     ) -> None:
-        self._links, self._monitor = links, monitor
-        opening_bytes = max(_UNASKED_BYTES // (ranks + MOST_LINKS_IN_FLIGHT), HEADER_BYTES)
-        self._workers = [
-            LinkWorker(monitor, hook, chunk_rows, opening_bytes)
-            for _ in range(MOST_LINKS_IN_FLIGHT)
-        ]
+        self._links, self._monitor, self._ranks = links, monitor, ranks
+        self._workers = [LinkWorker(monitor, hook, chunk_rows) for _ in range(MOST_LINKS_IN_FLIGHT)]
+        self.limit_in_flight(None)
         self._threads = [ThreadPoolExecutor(1) for _ in self._workers]
         self._futures: list[Future[None]] = []
         self._latest: dict[tuple[int, int], LockType] = {}
@@ -101,6 +101,9 @@ class TcpTransport:
         if may_block:
             self.drain()
         jobs = list(_jobs_of(exchange))
+        if self._in_flight_bytes:
+            for job in jobs:
+                job.buffer_bytes = self._in_flight_bytes // min(len(jobs), exchange.links_in_flight)
         small = [job for job in jobs if len(job.rows) <= self._workers[0].most_posted_rows]
         queue = deque(self._task(job, only_posts=True) for job in small if len(jobs) > 1)
         queue.extend(self._task(job, only_posts=False) for job in jobs)
@@ -115,6 +118,14 @@ class TcpTransport:
         if may_block:
             work(self._workers[0])
         return futures
+
+    def limit_in_flight(self, limit_bytes: int | None) -> None:
+        """The links that are being served share the limit, and early peers twice as much."""
+        self._in_flight_bytes = limit_bytes
+        unasked_bytes = min(2 * (limit_bytes or _UNASKED_BYTES), _UNASKED_BYTES)
+        opening_bytes = unasked_bytes // (self._ranks + MOST_LINKS_IN_FLIGHT)
+        for worker in self._workers:
+            worker.opening_bytes = max(opening_bytes, _LEAST_OPENING_BYTES)
 
     def adapt_to(self, bytes_per_s: float) -> None:
         """Take note of the rate that a rank has reached in a remap."""
@@ -162,6 +173,8 @@ class TcpTransport:
         job = task.job
         try:
             link = self._links.to(job.peer, job.connection_number)
+            if job.buffer_bytes:
+                link.limit_send_buffer(job.buffer_bytes)
             if task.only_posts:
                 job.posted = worker.post(link, exchange, spec, job.rows)
             else:

@@ -1,12 +1,17 @@
 """The description of a cluster that a forecast is made for."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from qshard.errors import InputError
 from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs
 
 SMALL_MESSAGE_BYTES = 128 << 10
 """A link loses less on a smaller message, in proportion."""
+
+_TOLERATED_LOSS = 0.003
+_QUEUE_S = 0.015
+"""Where more packets are lost, a machine keeps only so much of its link's time in flight."""
 
 
 class Hardware(Struct, frozen=True):
@@ -34,6 +39,8 @@ class Hardware(Struct, frozen=True):
     """How often a machine turns three times slower, and a spare takes its place."""
     link_s_per_message: float = 0.0
     """What a busy link loses on each message of `SMALL_MESSAGE_BYTES` or more, beside its bytes."""
+    lost_share: float = 0.0
+    """Of the packets, when every connection sends all that it can."""
 
     def __post_init__(self) -> None:
         positive = "cores_per_rank", "ranks_per_machine", "cores_per_machine"
@@ -41,7 +48,7 @@ class Hardware(Struct, frozen=True):
             if (value := getattr(self, name)) is not None and not value > 0:
                 raise InputError(f"{name} must be above 0, not {value}")
         costs = "round_trip_s", "core_s_per_byte", "core_s_per_message", "link_s_per_message"
-        for name in *costs, "failures_per_day", "slow_machines_per_day":
+        for name in *costs, "lost_share", "failures_per_day", "slow_machines_per_day":
             if not getattr(self, name) >= 0:
                 raise InputError(f"{name} must be at least 0, not {getattr(self, name)}")
 
@@ -52,7 +59,19 @@ class Hardware(Struct, frozen=True):
             return PLANNED
         together = self.ranks_per_machine
         cores = together * self.cores_for_each(together) * self.core_speed
-        return Costs.of_machine(cores, self.network_bytes_per_s, self.core_s_per_byte)
+        costs = Costs.of_machine(cores, self.network_bytes_per_s, self.core_s_per_byte)
+        return replace(costs, in_flight_bytes=self._in_flight_bytes)
+
+    @property
+    def _in_flight_bytes(self) -> int | None:
+        """A lost packet near the end of a message holds all ranks up for a timeout.
+
+        A network that loses few is quicker with no limit (journal/busy-links.md). One that is fast
+        or long needs more in flight than Linux lets a program give its sockets.
+        """
+        is_slow, is_short = self.network_bytes_per_s < 5e8, self.round_trip_s < _QUEUE_S / 3
+        overflows = self.lost_share > _TOLERATED_LOSS and is_slow and is_short
+        return int(_QUEUE_S * self.network_bytes_per_s) if overflows else None
 
     def cores_for_each(self, ranks: int) -> float:
         """Of so many ranks on one machine."""

@@ -1,7 +1,7 @@
 """The speeds of a cluster's cores and network, from what each of its ranks measured."""
 
 from collections.abc import Callable, Iterable, Sequence
-from statistics import median
+from statistics import fmean, median
 from typing import NamedTuple
 
 import numpy as np
@@ -29,6 +29,8 @@ class RankProbe(NamedTuple):
     small_round_bytes: float = 0
     """In a round of messages of `SMALL_MESSAGE_BYTES`."""
     small_round_s: float = 0
+    lost_share: float = 0
+    """Of the packets that it sent."""
 
 
 class Speeds(Struct, frozen=True):
@@ -40,6 +42,7 @@ class Speeds(Struct, frozen=True):
     core_s_per_byte: float = field(name="core_s_per_byte")
     core_s_per_message: float = field(name="core_s_per_message")
     link_s_per_message: float = field(name="link_s_per_message", default=0.0)
+    lost_share: float = field(name="lost_share", default=0.0)
 
     @classmethod
     def of(
@@ -66,6 +69,7 @@ class Speeds(Struct, frozen=True):
             core_speed * median(row.round_core_s / row.round_bytes for row in senders),
             core_speed * median(row.message_core_s for row in senders),
             max(0.0, small - large) * SMALL_MESSAGE_BYTES,
+            fmean(row.lost_share for row in senders),
         )
 
     def applied_to(self, hardware: Hardware) -> Hardware:

@@ -31,6 +31,8 @@ class Costs(Struct, frozen=True):
     """To start a remap, and to wait for its last peer."""
     bytes_per_s: float = PLANNED_BYTES_PER_S
     """Of the link. The slower it is, the smaller are the pieces that are worth their start."""
+    in_flight_bytes: int | None = None
+    """What a machine may have unacknowledged, if more would overflow the network's queues."""
 
     @classmethod
     def of_machine(cls, cores: float, bytes_per_s: float, core_s_per_byte: float = 0) -> "Costs":

@@ -178,6 +178,8 @@ class _AllToAll:
 
 def _with_network(row: RankProbe, state: LocalState, seconds: float) -> RankProbe:
     mesh, rounds = state.mesh, _AllToAll(state, math.ceil(_PEERS_PER_SECOND * max(1, seconds)))
+    assert mesh.links
+    mesh.limit_in_flight(None)  # The limit would hide the losses that call for it.
     rounds.run(0)  # It opens the links.
     large, doubles = _long_round(state, rounds.run, _FIRST_DOUBLES, _LARGE * seconds)
     run_small = partial(rounds.run, is_small=True)
@@ -192,6 +194,7 @@ def _with_network(row: RankProbe, state: LocalState, seconds: float) -> RankProb
         round_trip_s=gather.seconds / (len(set(mesh.machines)) - 1).bit_length(),
         small_round_bytes=small.tcp_bytes,
         small_round_s=small.own_s,
+        lost_share=mesh.links.lost_share(),
     )
 
 

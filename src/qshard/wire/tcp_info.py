@@ -4,19 +4,23 @@ import socket
 import struct
 from typing import NamedTuple
 
-_FIELDS = struct.Struct("=52xI12xI48xQQ32xQQ")
+_FIELDS = struct.Struct("=52xI12xI28xI16xQQ20xI8xQQ32xI")
 
 
 class TcpInfo(NamedTuple):
     since_data_ms: int
     """Since data last arrived, whether or not the process has read it."""
     round_trip_us: int
+    segments_resent: int
     bytes_acknowledged: int
     bytes_received: int
+    segments_sent: int
     busy_us: int
     """For how long there has been data to deliver, in all."""
     receiver_limited_us: int
     """The part of `busy_us` in which the receiver had no room for it."""
+    segments_duplicated: int
+    """Those that were resent although they had arrived."""
 
 
 def tcp_info(connection: socket.socket) -> TcpInfo:

@@ -18,8 +18,8 @@ _PROBE_S = 1.0
 """For each doubling of the machines, since the longest stall among their links grows with them."""
 _LIFETIME_S = 3600
 """A new job measures again after so long, since the network may have been busy, or changed."""
-_LARGE_STATE_BYTES = 1 << 30
-"""With a given number of ranks, a smaller job gains less from its placement than a probe takes."""
+_LARGE_STATE_BYTES = 64 << 20
+"""With a given number of ranks, a smaller job gains less from the speeds than a probe takes."""
 
 
 class ClusterSpeeds:
