@@ -50,7 +50,7 @@ class Link:
         self._poller = select.poll()
 
     def limit_send_buffer(self, size_bytes: int) -> None:
-        """It holds all that is unsent or unacknowledged. Linux doubles the size that it is given."""
+        """It holds all that is unsent or unacknowledged. Linux doubles the size given."""
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, size_bytes // 2)
 
     def wait(self, events: int, *, is_overdue: bool = False) -> None:
