@@ -111,8 +111,8 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
     transposed: bool = field(name="transposed", default=False)
     """Whether it runs on a square sector's transposed matrix, whose rows are the column axes."""
     reached: Parities = field(name="reached", default=())
-    """When the pass starts, its vectors are zero wherever one of these fails. The exchange leaves
-    zeros out by itself, so these serve only to count what it sends."""
+    """When the pass starts, its vectors are zero wherever one of these fails. A sector's shuffles
+    leave such rows out. The exchange finds zeros by itself, and these count what it sends."""
 
     def layout_after(self, layout: Layout) -> Layout:
         """A pass may permute the axes of its tile among their bits."""
