@@ -12,6 +12,7 @@ import qshard
 from qshard.model import reference
 from tests.compat import runs, specification
 from tests.compat.specification import Interpreter, array
+from tests.compiler.sector.test_subgroups import excitations
 from tests.support.sectors import conserving_circuit, spin_qubits
 
 SMALL_TRAININGS = [
@@ -86,6 +87,21 @@ def test_numpy_alone_reads_a_sector_s_shard_files(tmp_path, real, total_only):
     assert len(saved["state"]["ownership"]["sector"]["prefixes"]) >= 3
     page = (Path(__file__).parents[2] / "docs/reference/formats.md").read_text()
     assert set(keys_and_tags(saved)) <= set(re.findall(r"[`.](\w+)`", page))
+
+
+@pytest.mark.parametrize("ranks", [1, 8])
+def test_numpy_alone_reads_the_shard_files_of_one_irrep(tmp_path, ranks):
+    circuit = excitations((0, 5, 0, 6, 7, 1, 4, 2), [0, 1, 2, 3, 6, 7, 8], count=60)
+    hamiltonian, params = qshard.PauliSum.from_terms([(1.0, "Z0")]), np.linspace(-1, 1, 60)
+    options = {"ranks": ranks, "threads": 1, "storage": "irrep"}
+    qshard.train(circuit, hamiltonian, params, run=tmp_path, steps=1, **options)
+    saved = runs.newest_entry(tmp_path)["saved"]
+    wanted = reference.state(circuit, array(saved["params"]))
+    np.testing.assert_allclose(stored_doubles(tmp_path), wanted, rtol=0, atol=1e-12)
+    stored = saved["state"]["ownership"]["sector"]
+    assert max(stored["labels"]) >= 4 and stored["irrep"]
+    page = (Path(__file__).parents[2] / "docs/reference/formats.md").read_text()
+    assert set(keys_and_tags(saved)) | {"segments"} <= set(re.findall(r"[`.](\w+)`", page))
 
 
 def test_an_interrupted_simulation_holds_the_state_between_two_passes():
