@@ -66,7 +66,8 @@ curvature below 0.2 skips the search and keeps its bits. Seconds for `load_molec
 The lowest solution can break the point group, which costs the state its label and the circuit its sparsity. We
 had not expected that at equilibrium, but triplet O2 gains 0.7 mHa by it and C2 4.7 mHa at 1.2 Å. Always keeping
 the symmetry would leave stretched N2 0.4 hartree high. So a symmetric solution that DIIS reaches is kept while
-it is within 10 mHa. The price is a step of that size in the reference energy along a curve.
+it is within 10 mHa. The price is a step of that size in the reference energy along a curve. Later measurements
+[changed this rule](finding-symmetry.md#symmetric-or-lowest-hartree-fock).
 
 ## AVAS and core potentials
 

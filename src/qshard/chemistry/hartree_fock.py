@@ -61,6 +61,11 @@ def solve_with_free_symmetry(pyscf: Any, system: Any, is_truncated: bool = False
     first = _diis(pyscf.scf.RHF(system))
     symmetric = [_diis(pyscf.scf.RHF(each)) for each in _symmetric_copies(pyscf, system)]
     symmetric = [each for each in symmetric if overlap_error(each) < _NEARLY_ORTHONORMAL]
+    if is_truncated and first.converged:  # Then the search for broken solutions is of no use.
+        alike = (x for x in symmetric if x.converged and x.e_tot < first.e_tot + SAME_ENERGY)
+        for adapted in map(_lowest, alike):
+            if adapted.converged:
+                return _orthonormal(adapted, first)
     plain = _lowest(first, *symmetric)
     gain = first.e_tot - plain.e_tot if first.converged else 0.0
     restarted = (second_order(each, dm0=plain.make_rdm1()) for each in symmetric)
