@@ -114,22 +114,20 @@ class SectorPauliSweep:
         targets = replace(self._format, counts=sector.counts, irrep=sector.irrep)
         labelling = self._labelling._replace(irrep=sector.irrep)
         rounds, fetches = self._schedule(0, len(self._flips), targets, work.rank)
-        matrices, no_sum = rounds.targets_of(work.rank), work.energy_sum[:0]
+        matrices, sums = rounds.targets_of(work.rank), (work.energy_sum[:0], work.lam_sum[:0])
         shortest = min(map(self._ownership.doubles_of, range(self._ownership.ranks)))
-        spare = self._format.padded(
-            self._format.planes * max(map(targets.width, range(targets.column_bits + 1)))
-        )
-        room = max(shortest - spare - LANES, _LEAST_IMAGE_DOUBLES)
+        widest = max(map(targets.width, range(targets.column_bits + 1)))
+        spare = targets.padded(targets.planes * widest) + LANES  # A piece ends with a whole row.
+        room = max(shortest - spare, _LEAST_IMAGE_DOUBLES)
         memory = work.psi[:0] if work.lam is None else work.lam
         for high in range(1 << rounds.bits):
             whole = self._packed([(each, rounds.rows(each, high), 0) for each in matrices], 0)[0]
             for start in range(0, rounds.target_doubles(high), room):
                 blocks, end = self._packed(self._starting_in(whole, start, start + room), 0)
                 if len(memory) < (doubles := self._format.padded(end)):
-                    memory = np.empty(room + spare + LANES)
+                    memory = np.empty(room + spare)
                 image = memory[:doubles]
                 work.team.run(clear, image, threads=1 + doubles // _PRODUCTS_A_THREAD)
-                sums = no_sum, no_sum
                 self._run_rounds(work, rounds, fetches, {high: blocks}, labelling, image, sums)
                 yield image
 
@@ -272,9 +270,8 @@ def _target_table(blocks: Sequence[MatrixRows], labelling: Labelling, shard_bits
     for block in (each for each in blocks if each.rows):
         matrix, local_label = block.matrix, labelling.local_label(block.matrix.prefix)
         start = matrix.prefix << shard_bits, *_place(block), matrix.row_ones, matrix.column_ones
-        for label, (first, end) in enumerate(
-            _rows_by_label(labelling, matrix.row_ones, block.rows)
-        ):
+        by_label = _rows_by_label(labelling, matrix.row_ones, block.rows)
+        for label, (first, end) in enumerate(by_label):
             column_label = label ^ local_label
             if first == end or not (held := column_counts[matrix.column_ones][column_label]):
                 continue
