@@ -24,6 +24,7 @@ from faultlab.trials import (
     sharing,
     slow_machines,
     soak,
+    tapered,
     timings,
     tours,
 )
@@ -112,6 +113,17 @@ def _scripts() -> dict[str, Trial]:
         transport="tcp",
         workload="sector-electrons",
     )
+    on_parities = partial(tapered.on_a_tapered_vector, workload="parities")
+    found["script/tapered/local/auto"] = partial(
+        on_parities, trial=scripts.on_one_machine, faults=scripts.ON_ONE_MACHINE["ranks"]
+    )
+    found["script/tapered/etcd/tcp"] = partial(
+        on_parities,
+        trial=scripts.on_a_cluster,
+        faults=(*scripts.IN_SWAPS, *machines.LOSSES),
+        setup=Setup("etcd"),
+        transport="tcp",
+    )
     return found
 
 
@@ -128,6 +140,9 @@ SHORT: dict[str, Trial] = {
         f"restart/{name}": partial(restarts.at_random_moments, circuit=name)
         for name in ("ladder", "complex", "conserving", *ELECTRON_WORKLOADS)
     },
+    "restart/tapered": partial(
+        tapered.on_a_tapered_vector, trial=restarts.at_random_moments, circuit="parities"
+    ),
     "restart/line-search": partial(restarts.in_line_searches, circuit="complex"),
     "restart/growth": growing.restarts_around_growth,
     "growth/local": growing.around_growth,

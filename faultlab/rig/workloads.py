@@ -74,7 +74,11 @@ def workload(name: str, storage: Storage = "full") -> Workload:
     For sector storage every circuit keeps the counts: its layers are of Givens rotations.
     For an irrep they also keep the labels of `_labels`. So do the larger molecules' Hamiltonians,
     and those of water and the chains do not.
+
+    `parities` conserves no count whatever the storage, and keeps the products of X and of Z.
     """
+    if name == "parities":
+        return Workload(name, *_spins_with_parities(16))
     layers = {"full": _layers, "sector": _conserving_layers, "irrep": _symmetric_layers}[storage]
     # On a smaller molecule a sector takes pair passes.
     if name == "frames" or (name == "dense-electrons" and storage != "full"):
@@ -204,3 +208,16 @@ def _symmetric_layers(qubits: int, rotations: list[str]) -> Circuit:
                 builder.add(name, on.tolist(), [builder.parameter()])
         builder.cz(qubit, qubit ^ 1)
     return builder.build()
+
+
+def _spins_with_parities(qubits: int) -> tuple[Circuit, PauliSum]:
+    """An XYZ ring from Bell pairs. The field in its Hamiltonian changes both parities."""
+    builder, terms = CircuitBuilder(qubits), [(0.3, f"Y{k}") for k in range(qubits)]
+    for qubit in range(0, qubits, 2):
+        builder.h(qubit)
+        builder.cx(qubit, qubit + 1)
+    for (distance, letter), qubit in product(product((1, 3), "XYZ"), range(qubits)):
+        other = (qubit + distance) % qubits
+        builder.pauli_rotation(builder.parameter(), qubit, other, paulis=2 * letter)
+        terms.append((1 + qubit / 7, f"{letter}{qubit} {letter}{other}"))
+    return builder.build(), PauliSum.from_terms(terms)

@@ -33,6 +33,8 @@ def test_promises_hold(name, storage, tmp_path):
         pytest.skip("only the full vector has frame passes")
     if name.startswith(("script/frames", "script/spin-swap")) and storage == "irrep":
         pytest.skip("an irrep has neither frame passes nor spin swaps")
+    if "tapered" in name and storage != "full":
+        pytest.skip("only the full vector is tapered")
     record = kept_promises(SHORT[name], tmp_path, storage)
     assert only(Observed, record) if name == "restart/simulation" else only(Concluded, record)
     if name.startswith("script"):
