@@ -16,6 +16,8 @@ def test_adapt_goes_on_in_one_irrep_after_replanning(tmp_path):
         with pytest.raises(qshard.InputError, match="resume --replan --storage irrep"):
             qshard.resume(run, steps=200, storage="irrep", **options)
         status = qshard.resume(run, steps=200, storage="irrep", replan=True, **options)
-    assert status.manifest["storage"] == "irrep"
+        assert qshard.resume(run, storage=status.manifest["storage"], **options).step == status.step
+    assert status.manifest["storage"] == "sector"
+    assert status.manifest["state"]["shape"]["sector"]["labels"]
     assert len(status.params) == 12
     assert status.energy == pytest.approx(whole.energy, abs=1e-8)

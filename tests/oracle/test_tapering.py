@@ -96,9 +96,12 @@ def test_a_run_keeps_its_bits_on_other_ranks_and_its_files_can_be_read(number, c
 
     warm = qshard.train(*inputs[:2], run=tmp_path / "warm", steps=1, warm_start=run, **common)
     assert abs(warm.energy - status.energy) < 1e-10
-    with pytest.raises(qshard.InputError, match="planned with --storage irrep"):
-        qshard.resume(run, steps=7, storage="full", cluster=cluster)
-    whole = qshard.resume(run, steps=7, storage="full", replan=True, cluster=cluster)
+    with pytest.raises(qshard.InputError, match="planned with --storage full"):
+        qshard.resume(run, steps=7, storage="sector", cluster=cluster)
+    for steps, storage in (7, status.manifest["storage"]), (8, "irrep"):
+        kept = qshard.resume(run, steps=steps, storage=storage, cluster=cluster)
+        assert kept.manifest["plan"] == status.manifest["plan"]
+    whole = qshard.resume(run, steps=9, storage="full", replan=True, cluster=cluster)
     assert "tapering" not in whole.manifest["state"]["shape"]
 
 

@@ -30,7 +30,7 @@ class Forecast(Struct, frozen=True):
 
     qubits: int
     real: bool
-    storage: Literal["full", "sector", "irrep"]
+    storage: Literal["full", "sector"]
     vectors: int
     active_ranks: int
     machines: int
@@ -113,7 +113,7 @@ def forecast(
         qubits=plan.qubits,
         real=plan.shape.real,
         storage=plan.shape.storage,
-        group_order=sector.order if sector else 1 << len(tapering),
+        group_order=plan.shape.group_order,
         group_saving=saving_of(sector) if sector else float(1 << len(tapering)),
         parities=tuple(map(str, tapering)),
         vectors=plan.vectors,

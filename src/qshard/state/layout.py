@@ -52,8 +52,13 @@ class Shape(Struct, frozen=True, omit_defaults=True):
         return self.qubits + (not self.real)
 
     @property
-    def storage(self) -> Literal["full", "sector", "irrep"]:
-        return ("irrep" if self.sector.labels else "sector") if self.sector else "full"
+    def storage(self) -> Literal["full", "sector"]:
+        return "sector" if self.sector else "full"
+
+    @property
+    def group_order(self) -> int:
+        """Of the group of which one irrep is stored."""
+        return self.sector.order if self.sector else 1 << len(self.tapering)
 
     @property
     def stored_doubles(self) -> int:

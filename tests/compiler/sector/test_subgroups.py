@@ -124,7 +124,7 @@ def test_cr2s_size_in_38_qubits_needs_one_machine_with_its_group():
     found = qshard.plan(
         circuit, qshard.PauliSum.from_terms([(1.0, "Z0")]), hardware={"memory_bytes": 20 << 30}
     )
-    assert (found.storage, found.machines_needed) == ("irrep", 1)
+    assert (found.storage, found.group_order, found.machines_needed) == ("sector", 8, 1)
 
 
 def test_a_pool_that_breaks_the_symmetry_loses_it_at_the_start():
@@ -166,7 +166,7 @@ def test_plan_shows_the_group(tmp_path):
     commands.qshard("ansatz", "h2o", "--output", tmp_path)
     files = tmp_path / "circuit.qasm", tmp_path / "FCIDUMP"
     shown = commands.qshard("plan", *files, "--ranks=1", "--storage=irrep").stdout
-    assert "irrep storage" in shown
+    assert "sector storage" in shown
     assert "a group of order 4 (as C2v, C2h or D2): " in shown
 
 

@@ -110,7 +110,7 @@ class PlanMaker:
 
 
 def require_storage(entry: RunEntry | None, given: Options) -> None:
-    """A run keeps the storage of its plan. "auto" accepts either."""
+    """A run keeps the storage of its plan. "auto" accepts any, and "irrep" any with a symmetry."""
     if entry is None or given.storage in (None, "auto"):
         return
     goal, manifest = records.goal_of(entry), entry.manifest
@@ -118,7 +118,8 @@ def require_storage(entry: RunEntry | None, given: Options) -> None:
     # A simulation's saved state is always of its plan.
     latest = manifest if manifest and manifest.plan == entry.spec.plan else None
     if known := latest if entry.spec.optimizer else entry.saved:
-        planned = "irrep" if known.state.shape.tapering else known.state.shape.storage
+        shape = known.state.shape
+        planned = "irrep" if given.storage == "irrep" and shape.group_order > 1 else shape.storage
     if planned != given.storage:
         remedy = f"Use resume --replan --storage {given.storage}"
         raise InputError(
