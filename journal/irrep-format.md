@@ -95,7 +95,9 @@ counted again ([irrep-format/counts.py](irrep-format/counts.py)). A split is glo
 Our first count was eight times too low. It used the plain sector, whose planner knows that seven eighths are zeros and leaves them off the wire.
 
 Rows alone are far cheaper than we had feared: 15.7 vectors and not 52. Global columns still save a quarter at 44 qubits on 128 ranks, and a third at 38 qubits on 64 or 128. So they were built.
-These counts take the tour of H that a plain sector would. The planner's own choice for an irrep is in [the performance figures](../docs/reference/performance.md).
+These counts take the tour of H that a plain sector would. At first the planner still chose 7 + 0 for the irrep: H's tour of four stops cut its blocks so badly that
+the arithmetic nearly tripled, and the tour of nine sent 19.8 vectors. Once the stops are chosen to avoid the blocks it takes 4 + 3, with the 11.9 vectors above,
+4.3% of padding, and 9.5 GiB a rank instead of 9.1. Its forecast at 25 Gbit/s falls from 45 s to 38, of which exchanging from 18 s to 10.
 
 **The spin swap was not built.** Beside the better of the two other splits it saves 7% on 16 ranks and 4% on 31 for `uccsd`, and loses in every other row. Its patches would
 also differ in shape from their mirror images. It was made for orbital rotations of a whole spin, and those do not keep a point group.
@@ -109,7 +111,7 @@ A row gives its partner the columns that have a 1 in the swapped bit, and gets t
 | Bundles: one row of each label, whose runs fit each other in another order | Spare rows, to fill the last bundles | On paper. It works for one swapped column. If rows are swapped at the same time, the bundles must come from the rows that stay, and a matrix needs a second kind of padding |
 | Pack rows into buffers, exchange those, and unpack | None but the buffers | On paper. Hops, pieces, direct swaps within a machine and the fault points all belong to remaps in place, and would each need a twin |
 | Segments with room for any layout | 14% for Cr2 in 44 qubits with three global columns, and 107% in 38 | Too much |
-| Segments with room for the layouts that the placement uses | 3.6%, and about 10% | Chosen |
+| Segments with room for the layouts that the placement uses | About 4%, and 10% | Chosen |
 
 A shuffle spreads each row so that the columns for each value of the highest bits start at a fixed place, and are padded to the longest of any label. A segment is then a submatrix like
 any other, and the exchange needed no change at all. The shuffle after it closes the gaps, and was due anyway for the next tile. The one before it is extra, unless a column had to move up.
