@@ -57,10 +57,8 @@ class Aim(NamedTuple):
         """
         if self.state is None or isinstance(self.system, SpinLattice):
             return [circuit]
-        kept, has_irrep = (
-            without_forbidden_gates(circuit, self.system, spin_order),
-            self.system.target.irrep is not None,
-        )
+        kept = without_forbidden_gates(circuit, self.system, spin_order)
+        has_irrep = self.system.target.irrep is not None
         ways = [circuit] if kept is circuit else [kept, circuit]
         return [each for each in ways if has_symmetry(each, self.system, spin_order, has_irrep)]
 

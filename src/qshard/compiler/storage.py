@@ -54,9 +54,8 @@ def with_group(
     if storage == "sector" or (storage == "auto" and _is_small(sector)):
         return sector
     for smaller in subgroups(sector, circuit, _measured_flips(problem)):
-        if storage == "auto" and _LEAST_GAIN_OF_A_PARITY * padded_size(smaller) > padded_size(
-            sector
-        ):
+        gain = padded_size(sector) / padded_size(smaller)
+        if storage == "auto" and gain < _LEAST_GAIN_OF_A_PARITY:
             break
         sector = smaller
     return sector
