@@ -29,4 +29,4 @@ win at every width. [the manual](../docs/reference/performance.md#applying-a-ham
 
 **Terms that leave the sector** add nothing to the energy or the gradient, but they do add to the variance. Their part is computed only when a variance is
 asked for, by the cheaper of two methods. Applying them onto the neighbouring counts suits many narrow terms. Measuring their square suits a few wide ones,
-whose image would be most of the full vector.
+whose image would be most of the full vector. [A later entry](irrep-observables.md#the-variance) splits the terms between the two.

@@ -66,9 +66,9 @@ def evaluate_gradient(
     outside = unstored(state) if variance else None
     state.run("basis", "hamiltonian")
     state.run("hamiltonian")
-    whole = (
-        0.0 if outside is None else to_float(total(state, outside + exact_square(state, work.lam)))
-    )
+    whole = 0.0
+    if outside is not None:
+        whole = to_float(total(state, outside + exact_square(state, work.lam)))
     lam_before = state.moments(work.lam)
     state.run("backward")
 
