@@ -151,7 +151,7 @@ def _steps(action: Action, phase: Phase, workload: Workload) -> Iterator[_Step]:
                 row, shard_bits = row_of(each), holdings.ownership.shard_bits
                 bits = row.coupled_bits(each, site)
                 touched = ALL_BITS if bits >> shard_bits else bits
-                depth = max(0, shard_bits - bits.bit_count() - row.lane_bits)
+                depth = max(0, shard_bits - bits.bit_count() - row.bits_for_lanes(holdings))
                 yield _Step(one, touched, workload.nanoseconds(one, phase), depth)
 
 

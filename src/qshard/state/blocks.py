@@ -8,8 +8,7 @@ import numpy as np
 
 from qshard.state.sector import Counts, Sector
 
-ADJACENT_COLUMNS = (1 << 11) - 1
-"""Blocks that differ only in these bits share cache lines, so a thread takes them in turn."""
+_ADJACENT_STRINGS = 1 << 11
 
 
 class BlockClass(NamedTuple):
@@ -23,6 +22,11 @@ class BlockClass(NamedTuple):
     """The amplitudes in one block. With labels, in one block of each label together."""
     blocks: int
     """The blocks in the whole sector."""
+
+
+def adjacent_columns(order: int) -> int:
+    """Blocks that differ only in these bits share cache lines, so a thread takes them in turn."""
+    return order * _ADJACENT_STRINGS - 1
 
 
 @lru_cache(512)

@@ -112,7 +112,7 @@ class _Search:
         table[:, [PAULI_X, PAULI_Z]] = self._table[:, FIRST_STRING : FIRST_STRING + 2]
         rules = SubsetRules(self._shape.qubits - self._shape.global_bits, qubits)
         pending, found = Pending.all_of(count), np.empty((_CLIMBS, 3), np.int64)
-        climb(table, pending.front, rules[:-1], np.zeros(SCRATCH_LENGTH, np.int64), found)
+        climb(table, pending.front, rules.limits, np.zeros(SCRATCH_LENGTH, np.int64), found)
         for mask in dict.fromkeys((qubits & ~found[:, 0]).tolist()):
             local = units(((1 << self._shape.axes) - 1) & ~mask)
             yield self._completed(_Path(np.arange(0), local, mask, pending, None))

@@ -6,6 +6,7 @@ pairs 01, 23, 01, 23, 12 take five batches in order, but three once commuting on
 Effort is counted in operations looked at, never in seconds, so the answer is reproducible.
 """
 
+from collections import defaultdict
 from collections.abc import Sequence
 from itertools import islice
 from math import isqrt
@@ -43,6 +44,17 @@ class SubsetRules(NamedTuple):
     most_columns: int = 64
     may_grow: bool = False
     """Whether an operation that does not fit gets a larger set."""
+    cost: int = 1
+    """Of a set. The search seeks the least total."""
+    run: int = 0
+    shuffle_cost: int = 0
+    """A set costs so much more, unless it has `run` of the columns that all sets since the last
+    shuffle have had. With a `run`, those take the place of `previous`."""
+
+    @property
+    def limits(self) -> tuple[int, int, int, int, int, int, int, int]:
+        """The fields that `climb` takes."""
+        return self[:8]
 
     def holding(self, qubits: int) -> "SubsetRules":
         """The same rules with these qubits forced as well."""
@@ -75,11 +87,17 @@ class _SubsetPath(Struct, frozen=True, gc=False):
     gain: int = 0
     signature: int = 0
     traffic: float = 0.0
+    cost: int = 0
 
-    def then(self, allowed: int, inside: int, gain: int, signature: int) -> "_SubsetPath":
+    def then(self, rules: SubsetRules, inside: int, gain: int, signature: int) -> "_SubsetPath":
         total, moved = (self.signature + signature) % (1 << 64), traffic(self.inside, inside)
-        previous = inside | (self.previous & ~allowed)
-        return _SubsetPath(inside, previous, self, self.gain + gain, total, self.traffic + moved)
+        previous, cost = inside | (self.previous & ~rules.allowed), self.cost + rules.cost
+        if rules.run and (self.previous & inside & ~rules.rows).bit_count() >= rules.run:
+            previous &= self.previous
+        else:
+            cost += rules.shuffle_cost
+        gain += self.gain
+        return _SubsetPath(inside, previous, self, gain, total, self.traffic + moved, cost)
 
 
 def runnable(table: Ints, pending: Pending, inside: int) -> Ints:
@@ -110,7 +128,7 @@ def search_subsets(
         attempts = min(_MOST_ATTEMPTS, max(_ATTEMPTS, isqrt(climbs // 4)))
         width = min(_WIDEST_BEAM, climbs // attempts)
         wide = _search(table, pending, rules, first, width, attempts, scratch)
-        best = min(best, wide, key=lambda paths: (len(paths), paths[-1].traffic))
+        best = min(best, wide, key=lambda paths: (paths[-1].cost, paths[-1].traffic))
     batches = []
     for path in best[1:]:
         batches.append(Batch(path.inside, runnable(table, pending, path.inside)))
@@ -134,13 +152,12 @@ def _search(
 ) -> list[_SubsetPath]:
     beam = [(_SubsetPath(rules[0].previous, rules[0].previous), pending)]
     now = [first] if first else rules
+    by_cost: dict[int, list[tuple[_SubsetPath, Pending]]] = defaultdict(list)
     while all(left for _, left in beam):
-        options = [
-            (option, left)
-            for path, left in beam
-            for option in _options(table, path, left, now, attempts, scratch)
-        ]
-        now = rules
+        for path, left in beam:
+            for option in _options(table, path, left, now, attempts, scratch):
+                by_cost[option.cost].append((option, left))
+        now, options = rules, by_cost.pop(min(by_cost))
         options.sort(key=lambda option: (-option[0].gain, option[0].traffic))
         distinct: dict[int, tuple[_SubsetPath, Pending]] = {}
         for path, left in options:
@@ -169,9 +186,9 @@ def _options(
     def climbed(own: SubsetRules) -> list[_SubsetPath]:
         found = np.empty((tries, 3), np.int64)
         scratch[WORK] += _WORK_PER_CALL
-        climb(table, pending.front, own._replace(previous=path.previous)[:-1], scratch, found)
+        climb(table, pending.front, own._replace(previous=path.previous).limits, scratch, found)
         distinct = dict.fromkeys(map(tuple, found.tolist()))
-        return [path.then(own.allowed, *row) for row in distinct if row[2]]
+        return [path.then(own, *row) for row in distinct if row[2]]
 
     options = [option for own in rules for option in climbed(own)]
     return options or climbed(rules[0].holding(int(table[pending.front[0], NEEDS])))

@@ -1,21 +1,25 @@
 """How large the tiles of a sector's gate passes may be."""
 
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Sequence
 from functools import partial
 from math import comb
+from operator import mul
+from statistics import fmean
 from typing import NamedTuple
 
 from qshard.compiler.gates.subset_search import SubsetRules
 from qshard.kernels.vector import LANES
 from qshard.numerics.gf2 import dot, union, units
-from qshard.state.blocks import block_classes
+from qshard.state.blocks import BlockClass, block_classes
 from qshard.state.layout import Shape
 from qshard.state.sector import Sector
 
 _LARGEST_BLOCK_BYTES = 8 << 20
 _MOST_SIDE_QUBITS = 14
+"""With labels, one more."""
 _MOST_SPECTATORS = 8
-"""So many local ones fill most lanes. A small state leaves fewer, to need fewer passes."""
+"""So many local ones fill most lanes, with one more for each bit of a label. A small state leaves
+fewer, to need fewer passes."""
 _MOST_COUNTED = 16
 """A tile holds all counted qubits up to so many, if free qubits are left for lanes and ranks."""
 _MOST_SHARED = 8
@@ -24,6 +28,10 @@ _FEWEST_SHARING = 1 << 15
 """A smaller sector is copied one amplitude at a time, so that runs do not matter."""
 _FEWEST_SHUFFLED = 1 << 18
 """A smaller sector stays in the cache, where short runs cost less than a shuffle."""
+_PASS_COST, _ROWS_ALONE_COST, _SHUFFLE_COST = 2, 3, 2
+"""For labelled tiles, in half nanoseconds a double. See journal/irrep-gates.md."""
+_ROWS_A_COST = 170
+"""A pass costs 1 more for so many rows of a block, since each lies in other pages of memory."""
 
 
 class TileLimits(NamedTuple):
@@ -40,6 +48,8 @@ class TileLimits(NamedTuple):
     """Whether those must be at the lowest bits, even if that takes a shuffle."""
     has_labels: bool
     """If so, a pass can reorder only the columns that are at the lowest bits."""
+    costs: tuple[int, ...]
+    """Of a pass, by its row axes, if shuffles are priced. Otherwise the fewest passes are best."""
 
     def oriented(self, transposed: bool) -> "TileLimits":
         exchanged = self._replace(row_axes=self.column_axes, column_axes=self.row_axes)
@@ -58,9 +68,17 @@ class TileLimits(NamedTuple):
             most_columns=self.most_columns,
             may_grow=True,
         )
-        if mixed.most_rows == self.most_rows:
-            return [mixed]
-        return [mixed, SubsetRules(self.most_rows, local & self.row_axes)]
+        rows_alone = SubsetRules(self.most_rows, local & self.row_axes)
+        if not self.costs:
+            return [mixed] if mixed.most_rows == self.most_rows else [mixed, rows_alone]
+        mixed = mixed._replace(run=self.shared, shuffle_cost=_SHUFFLE_COST)
+        most = {cost: rows for rows, cost in enumerate(self.costs[: mixed.most_rows + 1])}
+        priced = [
+            mixed._replace(most_rows=rows, cost=cost, shared=shared)
+            for cost, rows in reversed(most.items())
+            for shared in (self.shared, 0)
+        ]
+        return [*priced, rows_alone._replace(cost=_ROWS_ALONE_COST)]
 
 
 def tile_limits(shape: Shape, block_bytes: int, flips: Collection[int], free: int) -> TileLimits:
@@ -77,8 +95,9 @@ def tile_limits(shape: Shape, block_bytes: int, flips: Collection[int], free: in
     columns, rows = (side.local_bits for side in shape.sides)
     half = (rows + columns) // 2
     size = rows + columns - min(_MOST_SPECTATORS + label_bits, max(half - 4, min(2, half)))
-    most_rows = min(rows - (rows > 2) - (rows > 10), size, _MOST_SIDE_QUBITS)
-    most_columns = min(columns - (columns > 2) - (columns > 13), size, _MOST_SIDE_QUBITS)
+    most_side = min(size, _MOST_SIDE_QUBITS + bool(label_bits))
+    most_rows = min(rows - (rows > 2) - (rows > 10), most_side)
+    most_columns = min(columns - (columns > 2) - (columns > 13), most_side)
     if all(
         any((each & side.axes).bit_count() == side.local_bits for each in flips)
         for side in shape.sides
@@ -94,29 +113,50 @@ def tile_limits(shape: Shape, block_bytes: int, flips: Collection[int], free: in
     size = min(size, most_rows + most_columns)
     while not fits(even := min(most_rows, max(size // 2, size - most_columns)), size - even):
         size -= 1
-    shared = max(0, min(_MOST_SHARED + label_bits, most_columns - 2, size // 2 - 1))
+    shuffles, shares = sector.size >= _FEWEST_SHUFFLED, sector.size >= _FEWEST_SHARING
+    shared = max(0, min(_MOST_SHARED, most_columns - 2, size // 2 - 1))
+    costs: tuple[int, ...] = ()
+    if label_bits:
+        shared = max(0, min(_MOST_SHARED + label_bits, most_columns - 2, size // 2 + 1))
+        shares = shuffles
+        heights = (_height(shape, each, shared) for each in range(most_rows + 1) if shuffles)
+        costs = tuple(_PASS_COST + each // _ROWS_A_COST for each in heights)
     return TileLimits(
         sector.row_axes,
         sector.column_axes,
         size,
         min(most_rows, size),
         min(most_columns, size),
-        shared if sector.size >= _FEWEST_SHARING else 0,
-        shuffles=sector.size >= _FEWEST_SHUFFLED,
+        shared if shares else 0,
+        shuffles=shuffles,
         has_labels=label_bits > 0,
+        costs=costs,
     )
+
+
+def _typical(classes: Sequence[BlockClass], measure: Callable[[BlockClass], int]) -> int:
+    """Of the block of an amplitude that is drawn at random."""
+    weights = [each.blocks * each.size for each in classes]
+    return sum(map(mul, weights, map(measure, classes))) // sum(weights)
+
+
+def _height(shape: Shape, rows: int, columns: int) -> int:
+    """The rows that a typical block has in all its submatrices and planes."""
+    assert shape.sector
+    classes = block_classes(shape.sector, rows, columns)
+    height = _typical(classes, lambda each: sum(comb(rows, i) for i, _ in each.submatrices))
+    return height << (not shape.real)
 
 
 def _fits(
     shape: Shape, usual: Sector, block_bytes: int, flipped: int, rows: int, columns: int
 ) -> bool:
     assert shape.sector
-    classes, usual_classes = (block_classes(each, rows, columns) for each in (shape.sector, usual))
-    amplitudes = sum(each.blocks * each.size for each in usual_classes)
-    typical = sum(each.blocks * each.size**2 for each in usual_classes) // amplitudes
+    largest = block_classes(shape.sector, rows, columns)[0].size
+    typical = _typical(block_classes(usual, rows, columns), lambda each: each.size)
     element_bytes = 8 * LANES * (1 if shape.real else 2)
     share = element_bytes * _label_share(shape.sector, flipped, rows, columns)
-    return share * typical <= block_bytes and share * classes[0].size <= _LARGEST_BLOCK_BYTES
+    return share * typical <= block_bytes and share * largest <= _LARGEST_BLOCK_BYTES
 
 
 def _label_share(sector: Sector, flipped: int, rows: int, columns: int) -> float:
@@ -126,18 +166,11 @@ def _label_share(sector: Sector, flipped: int, rows: int, columns: int) -> float
     """
 
     def undivided(parity: int, side: int, size: int) -> float:
-        qubits = units(side & flipped)
-        odd, size = (
-            sum(dot(sector.label_of(each), parity) for each in qubits),
-            min(size, len(qubits)),
-        )
-        return min(1.0, (comb(odd, size) + comb(len(qubits) - odd, size)) / comb(len(qubits), size))
+        labels = list(map(sector.label_of, units(side & flipped)))
+        odd, size = sum(dot(each, parity) for each in labels), min(size, len(labels))
+        return min(1.0, (comb(odd, size) + comb(len(labels) - odd, size)) / comb(len(labels), size))
 
-    return (
-        sum(
-            undivided(parity, sector.row_axes, rows)
-            * undivided(parity, sector.column_axes, columns)
-            for parity in range(sector.order)
-        )
-        / sector.order
+    return fmean(
+        undivided(parity, sector.row_axes, rows) * undivided(parity, sector.column_axes, columns)
+        for parity in range(sector.order)
     )

@@ -33,6 +33,8 @@ from qshard.state.layout import Shape, members_of
 
 _BLOCK_BYTES = 1600 << 10, 300 << 10
 """Large blocks need fewer passes, and small ones stay in a core's cache."""
+_LABELLED_BLOCK_BYTES = 3200 << 10, 300 << 10
+"""Here more passes also mean more shuffles."""
 _SMALL_BLOCK_SAVING = 0.035
 """For each rotation of all amplitudes, in units of the copies of one pass."""
 _FEWEST_TILE_QUBITS = 12
@@ -77,6 +79,8 @@ def plan_gates(
     flips = {each.x for each in rotations}
     free = ((1 << circuit.qubits) - 1) & ~sum(circuit.conserved) if circuit.conserved else 0
     saving = _SMALL_BLOCK_SAVING * sum(1 / (1 << len(each.conditions)) for each in rotations)
+    has_labels = bool(shape.sector and shape.sector.labels)
+    block_bytes = _LABELLED_BLOCK_BYTES if has_labels else _BLOCK_BYTES
 
     @cache
     def passes_within(limits: TileLimits) -> list[SectorSweepPass]:
@@ -84,7 +88,7 @@ def plan_gates(
         return list(passes if initial is None else _from_basis_state(passes, initial, shape))
 
     def best_limits(vectors: int) -> TileLimits:
-        large, small = (tile_limits(shape, each // vectors, flips, free) for each in _BLOCK_BYTES)
+        large, small = (tile_limits(shape, each // vectors, flips, free) for each in block_bytes)
         count = sum(isinstance(each, SectorGatePass) for each in passes_within(large))
         # Small blocks seldom take fewer than a third more passes.
         pays = 3 * saving > count and len(passes_within(small)) - len(passes_within(large)) < saving
@@ -94,8 +98,9 @@ def plan_gates(
     forward = list(_ordered(passes_within(one), one))
     adjoint: Sequence[SectorSweepPass | DropPass]
     adjoint = undone = list(_ordered(passes_within(two)[::-1], two))
+    if by_bytes and (shape.global_bits or has_labels) and initial is not None:
+        forward = with_reach(forward, initial, shape)  # Shuffles skip the rest, as remaps do.
     if by_bytes and shape.global_bits and initial is not None:
-        forward = with_reach(forward, initial, shape)
         adjoint = list(with_drops(undone, initial, shape))
     return GatePlan(tuple(forward), tuple(adjoint), segments[-1].global_mask, combinations)
 

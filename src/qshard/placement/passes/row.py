@@ -153,6 +153,12 @@ class Row(Generic[P]):
     """As "module:function", those that take so long to compile that other jobs skip them."""
     lane_bits: int = 0
     """A slice leaves so many other bits free as well, or the kernel's lanes would stay empty."""
+    lanes_share_labels: bool = False
+    """Whether each bit of a sector's labels takes one more."""
+
+    def bits_for_lanes(self, holdings: Holdings) -> int:
+        labels = holdings.stored.labels if self.lanes_share_labels else ()
+        return self.lane_bits + max(labels, default=0).bit_length()
 
 
 def squeezed(doubles: Floats, non_zero: Floats) -> Floats:

@@ -25,10 +25,13 @@ from qshard.placement.routes import Routes, Transmission
 from qshard.state import blocks
 from qshard.state.layout import Pass, bits_of, conditions_at
 from qshard.state.ownership import Ownership
+from qshard.state.strings import order_of
 
 _DIRECT_ROUND_DOUBLES = 1 << 22
 """Of a rank's vectors. A round of a direct exchange packs those of them that its gate changes."""
 _MOST_DIRECT_ROUNDS = 512
+_CLASSES_A_SPECTATOR = 1.5
+"""Those of one label that hold most amplitudes."""
 _MOST_BITS = 32
 BINOMIALS = np.array(
     [[comb(n, k) for k in range(2 * _MOST_BITS)] for n in range(_MOST_BITS)], float
@@ -44,7 +47,7 @@ def largest_block(each: Pass, setting: PassSetting) -> int:
 
 def _work(each: SectorGatePass, site: Site) -> WorkCounts:
     vectors, pair_shares = site.phase.vectors, _pair_shares(site.holdings)
-    reached = _unskipped(each, site)
+    reached = _unskipped(each, site) * _idle_lanes(each, site.holdings)
     turned = sum(
         pair_shares[turn.x.bit_count() // 2] / (1 << len(turn.conditions))
         for turn in each.rotations
@@ -52,6 +55,14 @@ def _work(each: SectorGatePass, site: Site) -> WorkCounts:
     yield "sector gate trips", vectors * reached
     yield "sector gate visits", len(each.rotations) * reached
     yield "sector adjoint turns" if vectors == 2 else "sector gate turns", turned * reached
+
+
+def _idle_lanes(each: SectorGatePass, holdings: Holdings) -> float:
+    """By what factor labels add to the work. Each further class leaves half a vector empty."""
+    stored = holdings.stored
+    spectators = stored.row_bits + stored.column_bits - each.tile.bit_count()
+    classes = (order_of(stored.labels) - 1) * _CLASSES_A_SPECTATOR * spectators
+    return min(order_of(stored.labels), LANES, 1 + classes * LANES / 2 / 2.0**spectators)
 
 
 def _pair_shares(holdings: Holdings) -> list[float]:
@@ -101,9 +112,9 @@ def _direct_scratch(each: SectorDirectPass, setting: PassSetting) -> int:
 
 
 def _coupled_bits(each: SectorGatePass, site: Site) -> int:
-    return bits_of(each.tile, site.layout) | (
-        site.holdings.stored.column_mask & blocks.ADJACENT_COLUMNS
-    )
+    stored = site.holdings.stored
+    adjacent = stored.column_mask & blocks.adjacent_columns(order_of(stored.labels))
+    return bits_of(each.tile, site.layout) | adjacent
 
 
 GATES = Row(
@@ -113,6 +124,7 @@ GATES = Row(
     coupled_bits=_coupled_bits,
     kernels=("qshard.kernels.sector.gates.passes:run_gate_passes",),
     lane_bits=4,  # beside the adjacent columns
+    lanes_share_labels=True,
 )
 DIRECT = Row(
     work=_direct_work,

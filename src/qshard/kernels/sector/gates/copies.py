@@ -10,7 +10,12 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.sector.gates import tables as t
-from qshard.kernels.sector.gates.instructions import entry_at, store_lanes, transposed
+from qshard.kernels.sector.gates.instructions import (
+    entry_at,
+    prefetch_to_write,
+    store_lanes,
+    transposed,
+)
 from qshard.kernels.vector import LANES, load, prefetch, splat, store
 from qshard.numerics.jit import inlined, kernel
 
@@ -79,33 +84,33 @@ def _of_lanes(starts: Ints, runs: Ints, run: int) -> Any:
 
 
 @inlined
-def _prefetch_lanes(state: Floats, at: Any, column: int) -> None:
+def _prefetch_lanes(state: Floats, at: Any, column: int, reading: bool) -> None:
     for lane in range(LANES):
-        prefetch(state, at[lane] + column)
+        if reading:
+            prefetch(state, at[lane] + column)
+        else:
+            prefetch_to_write(state, at[lane] + column)
 
 
 @inlined
 def _copy_by_squares(
-    state: Floats, rows: _Rows, runs: Ints, slots: Ints, width: int, lines: Floats, reading: bool
+    state: Floats, own: Ints, later: Ints, runs: Ints, slots: Ints, line: Floats, reading: bool
 ) -> None:
-    """Each row prefetches a later one. The last ones prefetch further along themselves."""
-    starts, height, stride = rows
-    ahead = 1 + _LINES_AHEAD // (1 + width)
-    for each in range(height):
-        own, line = starts[LANES * each :], lines[each * stride :]
-        later, beyond = (own[LANES * ahead :], 0) if each + ahead < height else (own, 8 * LANES)
-        for run in range(0, len(runs), t.RUN_WORDS):
-            at, coming = _of_lanes(own, runs, run), _of_lanes(later, runs, run)
-            first, length = entry_at(runs, run + LANES), entry_at(runs, run + LANES + 1)
-            for column in range(0, length - LANES + 1, LANES):
-                _prefetch_lanes(state, coming, beyond + column)
-                _copy_square(state, at, column, line, slots[first + column :], LANES, reading)
-            rest = length & (LANES - 1)
-            _prefetch_lanes(state, coming, beyond + length - 1)
-            if rest:
-                column = length - rest
-                _prefetch_lanes(state, coming, beyond + column)
-                _copy_square(state, at, column, line, slots[first + column :], rest, reading)
+    """One row, while a `later` one is prefetched."""
+    for run in range(0, len(runs), t.RUN_WORDS):
+        at, coming = _of_lanes(own, runs, run), _of_lanes(later, runs, run)
+        first, length = entry_at(runs, run + LANES), entry_at(runs, run + LANES + 1)
+        _prefetch_lanes(state, coming, length - 1, reading)
+        if length < LANES:
+            _prefetch_lanes(state, coming, 0, reading)
+            _copy_square(state, at, 0, line, slots[_unsigned(first) :], length, reading)
+            continue
+        for line_start in range(0, length, LANES):
+            column = min(line_start, length - LANES)  # The last square overlaps the one before.
+            _prefetch_lanes(state, coming, line_start, reading)
+            _copy_square(
+                state, at, column, line, slots[_unsigned(first + column) :], LANES, reading
+            )
 
 
 @inlined
@@ -162,23 +167,30 @@ def _copy_block(
 ) -> None:
     """Into the block or back, once it is located."""
     slots = words[sizes[t.READ_SLOTS if reading else t.WRITE_SLOTS] :]
+    starts = words[sizes[t.ROW_STARTS] :]
     for number in range(0, len(submatrices), t.SUBMATRIX_WORDS):
+        last_row = submatrices[len(submatrices) - t.SUBMATRIX_WORDS + t.END_ROW] - LANES
         own = submatrices[number:]
         height = sizes[t.PLANES] * words[t.HEIGHTS + own[t.ROW_KIND]]
         width, start, method = words[t.WIDTHS + own[t.COLUMN_KIND]], own[t.START], own[t.METHOD]
         stride = LANES * sizes[t.VECTORS] * width
-        rows = words[sizes[t.ROW_STARTS] + own[t.FIRST_ROW] :], height, stride
+        rows = starts[own[t.FIRST_ROW] :], height, stride
         runs = words[sizes[t.RUNS] :][own[t.FIRST_RUN] : own[t.END_RUN]]
         if method == t.BY_LANE and reading and lanes < LANES:
             for element in range(start, start + height * stride, LANES):
                 store(block, element, splat(0.0))
-        for vector in range(sizes[t.VECTORS]):
+        ahead = LANES * (1 + _LINES_AHEAD // (1 + sizes[t.VECTORS] * width))
+        for each in range(height if method == t.BY_SQUARES else 0):
+            row = own[t.FIRST_ROW] + LANES * each
+            now, later = starts[_unsigned(row) :], starts[_unsigned(min(row + ahead, last_row)) :]
+            for vector in range(sizes[t.VECTORS]):
+                line = block[_unsigned(start + each * stride + LANES * vector) :]
+                _copy_by_squares(lam if vector else psi, now, later, runs, slots, line, reading)
+        for vector in range(0 if method == t.BY_SQUARES else sizes[t.VECTORS]):
             state, lines = lam if vector else psi, block[start + LANES * vector :]
-            if method == t.BY_SQUARES:
-                _copy_by_squares(state, rows, runs, slots, width, lines, reading)
-            elif method == t.BY_LINES:
+            if method == t.BY_LINES:
                 blocks, apart = -(-lanes // LANES), sizes[t.BLOCK_DOUBLES]
-                _copy_by_lines(state[runs[0] :], rows, blocks, apart, lines, reading)
+                _copy_by_lines(state, rows, blocks, apart, lines, reading)
             else:
                 for lane in range(lanes):
                     _copy_lane(state, rows, runs, slots, lane, lines, reading)

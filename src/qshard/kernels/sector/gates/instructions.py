@@ -4,6 +4,7 @@ from typing import Any
 
 from llvmlite import ir
 from numba import types
+from numba.core import cgutils
 
 from qshard.kernels.vector import (
     ARRAY,
@@ -66,3 +67,10 @@ def entry_at(builder: Any, data: Any, index: Any) -> Any:
 def set_entry(builder: Any, data: Any, index: Any, value: Any) -> None:
     """Of an array of words, without the test for a negative index."""
     builder.store(value, builder.gep(data, [index]))
+
+
+@instruction(types.void, ARRAY, types.intp)
+def prefetch_to_write(builder: Any, data: Any, index: Any) -> None:
+    """Ask for the cache line in L1, and for the right to change it."""
+    address = builder.bitcast(builder.gep(data, [index]), cgutils.voidptr_t)
+    call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), address, _I32(1), _I32(3), _I32(1))

@@ -45,13 +45,25 @@ def _are_adjacent(words: Ints, runs: Ints) -> bool:
 
 @inlined
 def _list_rows(
-    sizes: Ints, kind: int, lanes: int, step: int, table: Ints, words: Ints, starts: Ints
+    sizes: Ints,
+    kind: int,
+    lanes: int,
+    step: int,
+    table: Ints,
+    runs: Ints,
+    words: Ints,
+    starts: Ints,
 ) -> None:
-    """For so many lanes, with `step` words for a row. The imaginary parts are further rows."""
+    """For so many lanes, with `step` words for a row. The imaginary parts are further rows.
+
+    Rows start at their first run, so that those of the next submatrix can be prefetched.
+    """
     strings = words[sizes[t.ROW_STRINGS] + words[t.FIRST_ROWS + kind] :]
     height = words[t.HEIGHTS + kind]
     for lane in range(lanes):
-        origin, stride = words[t.LANE_MATRICES + lane], words[t.LANE_WIDTHS + lane]
+        origin, stride = words[t.LANE_MATRICES + lane] + runs[lane], words[t.LANE_WIDTHS + lane]
+        for run in range(len(runs) - t.RUN_WORDS + lane, -1, -t.RUN_WORDS):
+            runs[run] -= runs[lane]
         spectators, own = words[t.LANE_ROWS + lane], starts[lane:]
         for each in range(height):
             number = number_of(table, spectators | entry_at(strings, each))
@@ -98,10 +110,11 @@ def locate_block(
         elif lanes * width < sizes[t.SQUARE_COST] * squares:
             method, listed = t.BY_LANE, lanes
         starts = words[sizes[t.ROW_STARTS] + first_row :]
-        _list_rows(sizes, row_kind, listed, step, row_table, words, starts)
-        own[t.START], own[t.FIRST_ROW], own[t.METHOD] = start, first_row, method
+        _list_rows(sizes, row_kind, listed, step, row_table, runs[:length], words, starts)
+        height = sizes[t.PLANES] * words[t.HEIGHTS + row_kind]
+        own[t.START], own[t.METHOD] = start, method
+        own[t.FIRST_ROW], own[t.END_ROW] = first_row, first_row + step * height
         own[t.FIRST_RUN], own[t.END_RUN] = first_run, first_run + length
         set_start(sizes, own, start, words)
-        height = sizes[t.PLANES] * words[t.HEIGHTS + row_kind]
         start += LANES * sizes[t.VECTORS] * height * width
-        first_row, first_run = first_row + step * height, first_run + length
+        first_row, first_run = own[t.END_ROW], own[t.END_RUN]

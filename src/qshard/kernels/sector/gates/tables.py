@@ -84,10 +84,10 @@ HEIGHTS, WIDTHS, FIRST_ROWS, FIRST_SLOTS, NEXT_SLOTS, CLASS_LANES = (
 """All but the last are by kind. That one says how many lanes each class has in this rank."""
 
 # submatrices, in a thread's scratch
-ROW_KIND, COLUMN_KIND, START, FIRST_ROW, FIRST_RUN, END_RUN, METHOD = range(7)
-"""FIRST_ROW is a place in ROW_STARTS, which says where each lane has each row in the vectors."""
-SUBMATRIX_WORDS = 7
+ROW_KIND, COLUMN_KIND, START, FIRST_ROW, END_ROW, FIRST_RUN, END_RUN, METHOD = range(8)
+"""Its rows are a range of ROW_STARTS, which says where each lane has its first run of each."""
+SUBMATRIX_WORDS = 8
 BY_SQUARES, BY_LANE, BY_LINES = range(3)
 """How it is copied: by transpositions, an amplitude at a time, or as adjacent lanes."""
 RUN_WORDS = LANES + 2
-"""A run of adjacent columns: its start in each lane's row, its first slot, and its length."""
+"""A run of adjacent columns: its distance from each lane's first, its first slot, its length."""

@@ -28,7 +28,7 @@ from qshard.kernels.strings.tables import COUNTS, string_table
 from qshard.kernels.vector import LANES
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.gf2 import units
-from qshard.state.blocks import ADJACENT_COLUMNS, block_classes, largest_block
+from qshard.state.blocks import adjacent_columns, block_classes, largest_block
 from qshard.state.layout import Layout, bits_of, members_of
 from qshard.state.ownership import Ownership
 from qshard.state.slices import WHOLE, Slice
@@ -39,7 +39,7 @@ from qshard.sweeps.tables import GrowingTable
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
 _LANE_SPECTATORS = 9
-"""With fewer local spectators, many lanes stay empty. Each bit of a label needs one more."""
+"""With fewer local spectators, many lanes stay empty. Labels need up to two more."""
 _MOST_BLOCKS, _SPARE_DOUBLES = 4, 3 << 15
 """For blocks that are copied together. They may need so much more room than the largest block."""
 _TRANSPOSE_COST, _CACHED_DOUBLES = 24, 1 << 19
@@ -158,9 +158,8 @@ class SectorGateSweep:
         busy |= bits_of(each.free, layout)
         if not each.tile & self._sector.column_axes:
             return []
-        return units(stored.column_mask & ~busy & ADJACENT_COLUMNS)[
-            : max(0, spare - self._label_bits)
-        ]
+        adjacent = stored.column_mask & ~busy & adjacent_columns(self._sector.order)
+        return units(adjacent)[: max(0, spare - min(2, self._label_bits))]
 
     def _add_classes(self, free: int, rows: int, columns: int) -> tuple[int, int]:
         if (free, rows, columns) not in self._classes_of:
