@@ -74,7 +74,8 @@ def in_a_simulation(lab: Lab) -> None:
     problem, job = lab.workload("complex"), Job(str(lab.folder / "run"))
     circuit, _, *params = problem.files(lab.folder)
     indices = range(0, 1 << problem.circuit.qubits, 97)
-    command = "simulate", circuit, *params, "--amplitudes", ",".join(map(str, indices))
+    asked = "--amplitudes", ",".join(map(str, indices))
+    command = "simulate", circuit, *params, *asked, "--storage", lab.storage
     scene = Scene(lab, Random(0), lambda: job, lab.folder)
     with scene.armed("shard.writing", "pause") as writing:
         client = lab.start([*command, "--ranks", 8, "--run", job.run])

@@ -30,4 +30,6 @@ def on_a_molecule(lab: Lab, faults: Sequence[Fault]) -> None:
     """Its plan has a closed tour, and borrows panels. The reference run overlaps neither."""
     lab.storage = "sector" if lab.storage == "full" else lab.storage
     edit_product(lab, "placement/passes/sector_operators.py", {"BITS = 9": "BITS = 0"})
+    if lab.storage == "irrep":  # A quarter of the state would be borrowed in a single round.
+        edit_product(lab, "placement/streaming.py", {"DOUBLES = 1 << 13": "DOUBLES = 1 << 11"})
     scripts.in_small_pieces(lab, faults, "dense-electrons")
