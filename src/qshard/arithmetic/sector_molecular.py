@@ -15,11 +15,17 @@ from qshard.numerics.components import connected_classes
 from qshard.state.layout import Pass
 
 
+def multiplied_share(weights: Floats) -> float:
+    """Kernels multiply whole classes: the rows and columns that weights join, zeros among them."""
+    rows, columns = connected_classes(np.asarray(weights.any(axis=0)))
+    return max(1, int(np.count_nonzero(rows[:, None] == columns))) / max(1, weights[0].size)
+
+
 class OppositeSpinPass(Pass, frozen=True, kw_only=True, tag="OppositeSpinPass"):
     """The sum of weights[:, i, j] times row excitation i times column excitation j.
 
     An excitation (p, q) is p+ q, where p may equal q. All lie in the tile, whose column axes
-    are `lowest`, in ascending order.
+    are `lowest`, in ascending order. It may have others, which make the lines longer.
     """
 
     row_excitations: Ints = field(name="row_excitations")

@@ -17,6 +17,7 @@ from qshard.placement.moves import Remap
 from qshard.placement.placement import _place, most_ranks
 from qshard.placement.traffic import Traffic
 from qshard.state.layout import mask_of
+from qshard.state.strings import labels_of
 from tests.support.integrals import expected_lam, molecular_plan, random_operator, sector_shape
 from tests.support.operators import random_molecule, random_paulis
 from tests.support.sectors import (
@@ -49,7 +50,8 @@ def wide_molecule():
         ((5, 0), 3, 6.85, 128),
         ((2, 2), 5, 8.6, 64),
         ((3, 2), 5, 8.8, 64),
-        ((4, 4), 9, 20.2, 1024),
+        ((4, 4), 6, 10.6, 256),
+        ((5, 4), 9, 20.6, 1024),
     ],
 )
 def test_38_qubits_take_a_short_closed_tour_and_a_small_plan(
@@ -65,7 +67,7 @@ def test_38_qubits_take_a_short_closed_tour_and_a_small_plan(
     assert [each.vectors for each in remaps] == [1, *[2] * (layouts - 1)][: layouts * (layouts > 1)]
     sent = sum(Traffic(ownership).sent(action, phase).sum() for action in placed.actions)
     assert sent * ownership.most_doubles <= vectors * ownership.stored_doubles
-    assert len(encode(plan)) < 2 << 20
+    assert len(encode(plan)) < 2.2 * 2**20
     assert most_ranks(plan) >= ranks
 
 
@@ -73,6 +75,17 @@ def test_a_dilute_molecule_needs_no_remap_and_fits_any_rank_count(wide_molecule)
     plan = molecular_plan(wide_molecule, sector_shape(spin_qubits(19), [(4, 4)]))
     assert isinstance(plan.phases["hamiltonian"].passes[-1], PairPass)
     assert plan.tiles == {0}
+
+
+@pytest.mark.parametrize("labelled", [True, False])
+def test_a_point_group_takes_twelve_passes_of_blocks_at_half_filling(labelled):
+    """Also without labels, where a pair pass could skip the zeros but would still copy them."""
+    labels = np.repeat([3, 5, 6, 7, 0, 0, 1, 0, 5, 0, 4, 5, 6, 7, 5, 2, 3], 2).tolist()
+    shape = sector_shape(spin_qubits(17), [(8, 8)], labels=labels * labelled)
+    terms = terms_of(jordan_wigner(random_molecule(np.random.default_rng(0), 17)), shape)
+    terms = terms[labels_of(terms.x, labels) == 0]
+    kinds = [type(each) for each in plan_molecular(terms, shape, 0, terms.x.tolist()).passes]
+    assert kinds.count(OppositeSpinPass) == len(kinds) - 2 == 12
 
 
 def test_a_lattice_is_left_to_pauli_passes():

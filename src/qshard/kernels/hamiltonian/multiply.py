@@ -5,6 +5,7 @@ loaded, takes one multiply-add from each source in turn, and is stored. How many
 registers differs between processors, but the order in which a target gets its terms does not.
 """
 
+from collections.abc import Callable
 from itertools import product
 from typing import Any
 
@@ -32,7 +33,7 @@ def prefetch_address(builder: Any, address: Any, locality: int) -> None:
 
 
 class _MultiplyEmitter:
-    """Writes the LLVM instructions of `multiply_rows`."""
+    """Writes the LLVM instructions of `multiply_rows` and `multiply_visits`."""
 
     def __init__(self, builder: Any, x: Any, y: Any, panel: Any, entries: Any) -> None:
         self._builder = builder
@@ -44,7 +45,36 @@ class _MultiplyEmitter:
         )
         return value if value.type == _I64 else self._builder.zext(value, _I64)
 
-    def column(
+    def visits(
+        self,
+        count: Any,
+        starts: Any,
+        visit: Callable[[Any], list[Any]],
+        length: Any,
+        wanted: Any,
+        wanted_rows: Any,
+        is_far: Any,
+    ) -> None:
+        """A visit gives a row's number and the bounds of its entries."""
+        builder = self._builder
+        done = builder.append_basic_block("done")
+        switch = builder.switch(count, done)
+        for sources in range(1, MAX_SOURCES + 1):
+            case = builder.append_basic_block(f"sources_{sources}")
+            switch.add_case(_I64(sources), case)
+            builder.position_at_end(case)
+            with cgutils.for_range(builder, length) as loop:
+                with builder.if_then(builder.icmp_signed("<", loop.index, wanted_rows)):
+                    row = builder.inttoptr(self.read(wanted, loop.index), self._x.type)
+                    for half in 0, LANES:
+                        prefetch_address(builder, builder.gep(row, [_I64(half)]), 2)
+                number, first, end = visit(loop.index)
+                with builder.if_then(builder.icmp_signed("<", first, end), likely=True):
+                    self._column(sources, starts, number, first, end, is_far)
+            builder.branch(done)
+        builder.position_at_end(done)
+
+    def _column(
         self, count: int, starts: Any, number: Any, first: Any, end: Any, is_far: Any
     ) -> None:
         """Send row `number` of each source to the targets in entries `first` to `end`."""
@@ -101,9 +131,19 @@ class _MultiplyEmitter:
                 builder.store(value, place, align=8)
 
 
-@vector.instruction(
-    types.void, types.int64, *[ARRAY] * 5, types.int64, ARRAY, ARRAY, types.int64, types.bool_
+_PARAMETERS = (
+    types.void,
+    types.int64,
+    *[ARRAY] * 5,
+    types.int64,
+    ARRAY,
+    ARRAY,
+    types.int64,
+    types.bool_,
 )
+
+
+@vector.instruction(*_PARAMETERS)
 def multiply_rows(
     builder: Any,
     count: Any,
@@ -125,19 +165,32 @@ def multiply_rows(
     If x `is_far`, which means beyond the second-level cache, it also prefetches the sources.
     """
     emitter = _MultiplyEmitter(builder, x, y, panel, entries)
-    done = builder.append_basic_block("done")
-    switch = builder.switch(count, done)
-    for sources in range(1, MAX_SOURCES + 1):
-        case = builder.append_basic_block(f"sources_{sources}")
-        switch.add_case(_I64(sources), case)
-        builder.position_at_end(case)
-        with cgutils.for_range(builder, rows) as loop:
-            with builder.if_then(builder.icmp_signed("<", loop.index, wanted_rows)):
-                row = builder.inttoptr(emitter.read(wanted, loop.index), x.type)
-                for half in 0, LANES:
-                    prefetch_address(builder, builder.gep(row, [_I64(half)]), 2)
-            first, end = (emitter.read(pointers, loop.index, offset) for offset in (0, 1))
-            with builder.if_then(builder.icmp_signed("<", first, end), likely=True):
-                emitter.column(sources, starts, loop.index, first, end, is_far)
-        builder.branch(done)
-    builder.position_at_end(done)
+
+    def visit(row: Any) -> list[Any]:
+        return [row, *(emitter.read(pointers, row, offset) for offset in (0, 1))]
+
+    emitter.visits(count, starts, visit, rows, wanted, wanted_rows, is_far)
+
+
+@vector.instruction(*_PARAMETERS)
+def multiply_visits(
+    builder: Any,
+    count: Any,
+    x: Any,
+    starts: Any,
+    y: Any,
+    panel: Any,
+    visits: Any,
+    length: Any,
+    entries: Any,
+    wanted: Any,
+    wanted_rows: Any,
+    is_far: Any,
+) -> None:
+    """The same for rows in any order. Each of the `visits` has a row and its first entry."""
+    emitter = _MultiplyEmitter(builder, x, y, panel, entries)
+
+    def visit(index: Any) -> list[Any]:
+        return [emitter.read(visits, builder.shl(index, _I64(1)), offset) for offset in (0, 1, 3)]
+
+    emitter.visits(count, starts, visit, length, wanted, wanted_rows, is_far)

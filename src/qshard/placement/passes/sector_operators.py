@@ -11,12 +11,13 @@ from qshard.arithmetic.sector_molecular import (
     OppositeSpinPass,
     PairPass,
     SameSpinPass,
+    multiplied_share,
 )
 from qshard.arithmetic.sector_paulis import SectorPauliPass
-from qshard.arrays import Floats, Ints
 from qshard.kernels.hamiltonian.multiply import ROW
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.placement.costs import WorkCounts
+from qshard.placement.passes.opposite_work import Filling, TileSide, block_work
 from qshard.placement.passes.row import (
     ALL_BITS,
     PassSetting,
@@ -27,7 +28,7 @@ from qshard.placement.passes.row import (
     sends_nothing,
     usual_scratch,
 )
-from qshard.placement.passes.sector_gates import BINOMIALS, largest_block
+from qshard.placement.passes.sector_gates import largest_block
 from qshard.placement.routes import Routes, Transmission
 from qshard.placement.streaming import (
     PAULI_ROUND_DOUBLES,
@@ -39,26 +40,34 @@ from qshard.placement.streaming import (
 )
 from qshard.state.layout import bits_of, mask_of
 from qshard.state.ownership import Ownership
+from qshard.state.strings import BINOMIALS, order_of
 
 _LANE_BITS = 9
 """Their strings fill most of a molecular kernel's lanes."""
 
 
 def _opposite_spin_work(each: OppositeSpinPass, site: Site) -> WorkCounts:
-    held = site.holdings
-    sources = _links(each.row_excitations, held.stored.row_bits, held.matrices.row_ones)
-    targets = _links(each.column_excitations, held.stored.column_bits, held.matrices.column_ones)
-    density = int(np.count_nonzero(each.weights)) / each.weights[0].size
-    yield "opposite spin trips", held.doubles
-    yield "opposite spin sources", held.by_rank(sources)
-    yield "opposite spin products", held.by_rank(sources * targets * density)
-
-
-def _links(excitations: Ints, bits: int, ones: Ints) -> Floats:
-    """The mean number that act on a string with so many ones. All diagonal ones count as one."""
-    hops = int(np.count_nonzero(excitations[:, 0] != excitations[:, 1]))
-    links: Floats = hops * ones * (bits - ones) / max(1, bits * (bits - 1))
-    return links + (hops < len(excitations))
+    """As in the largest matrix. In the others, excitations act on more strings or on fewer."""
+    held, stored, matrices = site.holdings, site.holdings.stored, site.holdings.matrices
+    largest, sides, scales = int(matrices.doubles.argmax()), [], []
+    for excitations, size, bits, ones in (
+        (
+            each.row_excitations,
+            each.tile.bit_count() - len(each.lowest),
+            stored.row_bits,
+            matrices.row_ones,
+        ),
+        (each.column_excitations, len(each.lowest), stored.column_bits, matrices.column_ones),
+    ):
+        hops = int(np.count_nonzero(excitations[:, 0] != excitations[:, 1]))
+        sides.append(TileSide(size, hops, hops < len(excitations), bits, int(ones[largest])))
+        links = 1 + ones * (bits - ones)
+        scales.append(links / links[largest])
+    classes, shards = 1 / multiplied_share(each.weights), -(-site.ownership.shards // held.ranks)
+    filling = Filling(classes, order_of(stored.labels), stored.planes, len(each.weights), shards)
+    for kind, count in block_work(sides[0], sides[1], filling).counts.items():
+        scale = scales[0] * scales[1] if kind == "opposite spin products" else 1.0
+        yield kind, held.by_rank(count * scale)
 
 
 def _tile_bits(each: OppositeSpinPass, site: Site) -> int:
@@ -88,7 +97,7 @@ def _same_spin_work(each: SameSpinPass, site: Site) -> WorkCounts:
         if each.on_rows
         else held.matrices.column_ones + np.bitwise_count(global_columns)
     )
-    density = int(np.count_nonzero(each.two_body)) / max(1, each.two_body[0].size)
+    density = multiplied_share(each.two_body) * len(each.two_body)
     sources = held.by_rank(BINOMIALS[electrons, 2])
     products = held.by_rank(
         BINOMIALS[electrons, 2] * (orbitals - electrons + 2) * (orbitals - electrons + 1) / 2
@@ -145,7 +154,11 @@ def _local_spin_scratch(each: LocalSpinPass, setting: PassSetting) -> int:
     stored = setting.ownership.sector
     assert stored
     bits = stored.row_bits if each.on_rows else stored.column_bits
-    panel = PANEL_ROW * comb(bits, min(bits // 2, stored.counts[0][not each.on_rows]))
+    panel = (
+        PANEL_ROW
+        * comb(bits, min(bits // 2, stored.counts[0][not each.on_rows]))
+        // order_of(stored.labels)
+    )
     return 2 * panel * local_panels(setting.threads, panel)
 
 

@@ -1,6 +1,6 @@
 """A molecule's passes by blocks of orbitals, along the quickest tour of layouts."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from heapq import nsmallest
 from itertools import product
 from operator import itemgetter
@@ -23,9 +23,11 @@ from qshard.compiler.sector.molecular.blocks import (
     pairs_by_stop,
 )
 from qshard.compiler.sector.molecular.costs import SectorCostModel, headroom_penalty
+from qshard.compiler.sector.molecular.families import partitions
+from qshard.compiler.sector.molecular.lengthening import lengthened
 from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
 from qshard.compiler.sector.molecular.same_spin import SpinTerms
-from qshard.compiler.sector.molecular.stops import MolecularTour, molecular_tours
+from qshard.compiler.sector.molecular.stops import MolecularTour, avoiding, molecular_tours
 from qshard.numerics.gf2 import union
 from qshard.state.layout import Shape, mask_of, members_of
 
@@ -69,7 +71,8 @@ class _BlockPlanner:
         self, terms: OppositeTerms, spins: Sequence[SameSpinPass], shape: Shape, vectors: int
     ) -> None:
         self._terms, self._shape, self._spins, self._vectors = terms, shape, spins, vectors
-        self.costs = SectorCostModel(shape, terms.density, terms.parts)
+        self.costs = SectorCostModel(shape, terms.parts)
+        self._partitions = list(partitions(terms, shape))
 
     def quickest(self, entry_global_mask: int) -> PlannedTour:
         shape, home = self._shape, self._home(entry_global_mask)
@@ -79,7 +82,19 @@ class _BlockPlanner:
             terms = [SpinTerms(each, shape, counts[not each.on_rows]) for each in self._spins]
         same = np.concatenate([each.axes for each in terms]) if terms else None
         tours = molecular_tours(self._terms.axes, same, shape, home, closed=self._vectors == 2)
-        return min((self._plan(tour, terms, home) for tour in tours), key=itemgetter(0))
+        best: PlannedTour | None = None
+        for tour in list(tours)[::-1]:  # Shorter tours come first, and may rule out the others.
+            if best and best.nanoseconds < self._least_nanoseconds(tour, home):
+                continue
+            options = (self._plan(tour, each, terms, home) for each in self._partitions)
+            best = min([*options, *filter(None, [best])], key=itemgetter(0))
+        assert best
+        return best
+
+    def _least_nanoseconds(self, tour: MolecularTour, home: int) -> float:
+        """If every stop is used."""
+        panels = 0.0 if tour.holds_spins else self.costs.of_panels(self._vectors)
+        return panels + self.costs.of_tour(tour.stops, home, self._vectors)
 
     def passes(self, planned: PlannedTour) -> list[MolecularPass | ClearPass]:
         """Rows slice the pass within the columns, and the last blocks share free columns.
@@ -113,7 +128,16 @@ class _BlockPlanner:
             ]
         )
 
-    def _plan(self, tour: MolecularTour, terms: Sequence[SpinTerms], home: int) -> PlannedTour:
+    def _plan(
+        self,
+        tour: MolecularTour,
+        families: Sequence[OppositeTerms],
+        terms: Sequence[SpinTerms],
+        home: int,
+    ) -> PlannedTour:
+        if len(families) > 1:
+            tiles = [tile for each in families for tile in each.least_tiles]
+            tour = avoiding(tour, tiles, self._shape, home)
         spins: list[Sequence[SameSpinPass | LocalSpinPass | None]]
         if tour.holds_spins:  # Most of one spin is done in the first stops, and of the other last.
             local = list(terms[0].passes(tour.widened)), list(terms[1].passes(tour.widened[::-1]))
@@ -123,30 +147,51 @@ class _BlockPlanner:
             nothing = [None] * (len(tour.stops) - 1)
             spins = [[self._spins[0], *nothing], [*nothing, self._spins[1]]]
             time = self.costs.of_panels(self._vectors)
-        blocks_time, pairs = self._quickest_pairs(tour)
+        blocks_time, pairs = self._quickest_pairs(tour, families)
         used = [stop for stop, *work in zip(tour.stops, pairs, *spins, strict=True) if any(work)]
         time += blocks_time + self.costs.of_tour(used, home, self._vectors)
         return PlannedTour(time, tour, pairs, spins)
 
-    def _quickest_pairs(self, tour: MolecularTour) -> tuple[float, list[list[BlockPair]]]:
-        """Only the options that look best before their blocks are cut to fit the stops are cut."""
+    def _quickest_pairs(
+        self, tour: MolecularTour, families: Sequence[OppositeTerms]
+    ) -> tuple[float, list[list[BlockPair]]]:
         stops = tour.widened if tour.holds_spins else tour.stops
+        pairs = [pair for each in families for pair in self._cover(each, tour.widened, stops)]
+        return self._timed(pairs, tour.widened, stops)
+
+    def _timed(
+        self, pairs: Iterable[BlockPair], widened: Sequence[int], stops: Sequence[int]
+    ) -> tuple[float, list[list[BlockPair]]]:
+        """With longer lines, unless that takes too many of the bits that more ranks would need."""
+        costs, shape, shuffle = self.costs, self._shape, self.costs.of_shuffle(self._vectors)
+        plain, options = pairs_by_stop(pairs, stops), []
+        longer = [lengthened(*k, shape, costs, shuffle) for k in zip(plain, widened, strict=True)]
+        for by_stop in plain, longer:
+            every = [pair for each in by_stop for pair in each]
+            time = costs.of_pairs(every) + costs.of_moves(by_stop, self._vectors)
+            options.append((time * headroom_penalty(zip(*every, strict=True), shape), by_stop))
+        return min(options, key=itemgetter(0))
+
+    def _cover(
+        self, family: OppositeTerms, widened: Sequence[int], stops: Sequence[int]
+    ) -> list[BlockPair]:
+        """Only the options that look best before their blocks are cut to fit the stops are cut."""
+        shape, classes = self._shape, family.classes
+        assert shape.sector
 
         def estimate(option: tuple[Covering, Covering]) -> float:
             columns, rows = ([(k, avoided_stops(k, stops)) for k in each] for each in option)
             misfits = [(c, r) for c, of_c in columns for r, of_r in rows if not of_c & of_r]
             time = self.costs.of_pairs(product(*option)) + _CUT_SHARE * self.costs.of_pairs(misfits)
-            return time * headroom_penalty(option, self._shape)
-
-        def planned(option: tuple[Covering, Covering]) -> tuple[float, list[list[BlockPair]]]:
-            by_stop = pairs_by_stop(*option, stops)
-            time = self.costs.of_pairs(pair for pairs in by_stop for pair in pairs)
-            time += self.costs.of_moves(by_stop, self._vectors)
-            return time * headroom_penalty(option, self._shape), by_stop
+            return time * headroom_penalty(option, shape)
 
         columns, rows = (
-            coverings(each, side, tour.widened)
-            for each, side in zip(self._terms.orbitals, self._shape.sides, strict=True)
+            [
+                [block._replace(classes=classes) for block in covering]
+                for covering in coverings(each, side, widened, shape.sector.order)
+            ]
+            for each, side in zip(family.orbitals, shape.sides, strict=True)
         )
-        options = product(columns, rows)
-        return min(map(planned, nsmallest(_OPTIONS_TO_CUT, options, estimate)), key=itemgetter(0))
+        best = nsmallest(_OPTIONS_TO_CUT, product(columns, rows), estimate)
+        options = (list(product(*option)) for option in best)
+        return min(options, key=lambda pairs: self._timed(pairs, widened, stops)[0])

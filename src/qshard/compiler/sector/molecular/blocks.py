@@ -1,23 +1,30 @@
 """Blocks of orbitals that hold every excitation of one side, and their pairs at each stop."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from itertools import combinations, product
+from collections.abc import Iterable, Iterator, Sequence
+from itertools import combinations
 from typing import NamedTuple, TypeAlias
 
 import numpy as np
 
 from qshard.arrays import Ints
 from qshard.compiler.operators.covering import covering_design
+from qshard.kernels.sector.molecular.opposite_tables import MAX_SIDE
 from qshard.numerics.bit_tables import bit_counts
 from qshard.numerics.gf2 import union
 from qshard.state.layout import Side, mask_of, members_of
 
 MOST_ORBITALS = 12
-"""In a block. The kernel's buffers hold a line of C(12, 6) strings."""
+"""In a block. The kernel's buffers hold a line of C(12, 6) strings, and labels shorten lines."""
 _FEWEST_ORBITALS = 2
 _MOST_STOPS_TO_COMBINE = 9
 _MOST_AVOIDED_STOPS = 3
+
+
+class BlockSizes(NamedTuple):
+    orbitals: int
+    hops: int
+    has_numbers: bool
 
 
 class ExcitationBlock(NamedTuple):
@@ -28,16 +35,24 @@ class ExcitationBlock(NamedTuple):
     """Of each excitation, as a mask of one or two axes."""
     pairs: int
     """So many of those have two."""
+    classes: float = 1.0
+    """Each is multiplied with one in so many excitations of the other side."""
+
+    @property
+    def sizes(self) -> BlockSizes:
+        return BlockSizes(self.axes.bit_count(), 2 * self.pairs, self.pairs < len(self.orbitals))
 
     @classmethod
-    def of(cls, orbitals: Ints) -> "ExcitationBlock":
+    def of(cls, orbitals: Ints, classes: float = 1.0) -> "ExcitationBlock":
         pairs = int(np.count_nonzero(bit_counts(orbitals) == 2))
-        return cls(int(np.bitwise_or.reduce(orbitals)), orbitals, pairs)
+        return cls(int(np.bitwise_or.reduce(orbitals)), orbitals, pairs, classes)
 
     def split(self, axes: int) -> tuple["ExcitationBlock", "ExcitationBlock"]:
         """The excitations that avoid these axes, and the others."""
         avoids = self.orbitals & axes == 0
-        return self.of(self.orbitals[avoids]), self.of(self.orbitals[~avoids])
+        return self.of(self.orbitals[avoids], self.classes), self.of(
+            self.orbitals[~avoids], self.classes
+        )
 
 
 Covering: TypeAlias = list[ExcitationBlock]
@@ -45,7 +60,7 @@ BlockPair: TypeAlias = tuple[ExcitationBlock, ExcitationBlock]
 """Of the columns, and of the rows. It makes one pass."""
 
 
-def coverings(orbitals: Ints, side: Side, stops: Sequence[int]) -> Iterator[Covering]:
+def coverings(orbitals: Ints, side: Side, stops: Sequence[int], order: int) -> Iterator[Covering]:
     """Candidates with blocks of each useful size. `orbitals` are distinct masks.
 
     In some, every block avoids one of the `stops`, or two or three, so that few need to be cut.
@@ -55,17 +70,21 @@ def coverings(orbitals: Ints, side: Side, stops: Sequence[int]) -> Iterator[Cove
     seen = set()
     for avoided in range(max(0, most) + 1):
         shares = list(_shares(orbitals, own, avoided))
-        for size in useful_sizes(orbitals, side):
+        for size in useful_sizes(orbitals, side, order):
             blocks = tuple(block for share in shares for block in design(share, size))
             if blocks not in seen:
                 seen.add(blocks)
                 yield [each for each in shared_out(orbitals, blocks) if each.axes]
 
 
-def useful_sizes(orbitals: Ints, side: Side) -> list[int]:
+def most_orbitals(side: Side, order: int) -> int:
+    return min(side.local_bits, MOST_ORBITALS + order.bit_length() - 1, MAX_SIDE)
+
+
+def useful_sizes(orbitals: Ints, side: Side, order: int = 1) -> list[int]:
     """Not those above two thirds of the orbitals, unless all: three blocks are needed anyway."""
     count = int(np.bitwise_or.reduce(orbitals)).bit_count()
-    largest = min(count, side.local_bits, MOST_ORBITALS)
+    largest = min(count, most_orbitals(side, order))
     smallest = min(largest, max(_FEWEST_ORBITALS, (count + 2) // 3))
     return [k for k in range(smallest, largest + 1) if not 2 * count + 2 < 3 * k < 3 * count]
 
@@ -104,10 +123,10 @@ def avoided_stops(block: ExcitationBlock, stops: Sequence[int]) -> int:
     return sum(1 << number for number, stop in enumerate(stops) if not block.axes & stop)
 
 
-def pairs_by_stop(columns: Covering, rows: Covering, stops: Sequence[int]) -> list[list[BlockPair]]:
+def pairs_by_stop(pairs: Iterable[BlockPair], stops: Sequence[int]) -> list[list[BlockPair]]:
     """In the order of their passes. Each block of columns costs a shuffle, so it gets few stops."""
     by_columns = defaultdict(list)
-    for whole in product(columns, rows):
+    for whole in pairs:
         for pair in _cut(*whole, stops):
             by_columns[pair[0].axes].append(pair)
     found: list[dict[int, list[BlockPair]]] = [{} for _ in stops]

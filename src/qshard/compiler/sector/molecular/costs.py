@@ -5,33 +5,19 @@ It uses only correctly rounded operations, so every machine chooses the same pla
 
 import math
 from collections.abc import Iterable, Sequence
-from functools import cache, lru_cache
+from functools import cache
 from itertools import pairwise
 from math import comb
-from typing import NamedTuple
-
-import numpy as np
 
 from qshard.arithmetic.sector_molecular import LocalSpinPass
-from qshard.arrays import Floats
 from qshard.compiler.operators.tours import vectors_sent
-from qshard.compiler.sector.molecular.blocks import BlockPair, Covering, ExcitationBlock
-from qshard.kernels.hamiltonian.multiply import ROW
+from qshard.compiler.sector.molecular.blocks import BlockPair, BlockSizes, ExcitationBlock
+from qshard.kernels.sector.molecular.opposite_tables import MAX_LINE, MAX_SIDE
 from qshard.placement.costs import PLANNED
+from qshard.placement.passes.opposite_work import Filling, TileSide, block_work
 from qshard.placement.rates import NANOSECONDS
 from qshard.state.layout import Shape, Side
 
-_COPY_NS = 2.2
-"""To gather an amplitude and add its result to lam."""
-_SOURCE_NS = 0.07
-"""To bring an amplitude into a register, from a block that fits the cache."""
-_FAR_SOURCE_NS = 0.15
-"""What that costs in addition for each level of cache that the block overflows."""
-_TARGET_NS = 0.03
-_FAR_TARGET_NS = 0.015
-_CACHED_BLOCK_ROWS = 8_000, 24_000
-_CACHED_LINE_ROWS = 300
-_LINE_NS = 12.0
 _REMAP_CALL_NS = 100_000
 _SHUFFLE_CALL_NS = 100_000
 _PASS_CALL_NS = 5_000
@@ -41,60 +27,48 @@ _MOST_BLOCK_ROWS = 120_000
 """15 MiB of scratch memory for each thread."""
 
 
-class _BlockSizes(NamedTuple):
-    orbitals: int
-    pairs: int
-    has_numbers: bool
+def typical_electrons(shape: Shape) -> tuple[int, int]:
+    """Of the columns and of the rows, in the sector's largest matrix."""
+    assert shape.sector
+    columns, rows = (side.axes.bit_count() for side in shape.sides)
+    return max(shape.sector.counts, key=lambda k: comb(rows, k[0]) * comb(columns, k[1]))[::-1]
 
 
-class SideCounts(NamedTuple):
-    """One block's part in the cost, for each number of electrons in it."""
-
-    strings: Floats
-    lanes: Floats
-    """The strings of the local axes outside the block."""
-    links: Floats
-    """The excitations that act on a string, on average."""
+def local_ones(side: Side, electrons: int) -> int:
+    """In a typical shard."""
+    orbitals = side.axes.bit_count()
+    return (2 * electrons * side.local_bits + orbitals) // max(1, 2 * orbitals)
 
 
 class SectorCostModel:
     """Looks at a typical shard of the sector's largest matrix."""
 
-    def __init__(
-        self, shape: Shape, density: float, parts: int = 1, product_ns: float | None = None
-    ) -> None:
-        """`density` is the share of the integrals that are not zero. Complex ones have 2 parts."""
-        self._product_ns = product_ns or NANOSECONDS["opposite spin products"]
+    def __init__(self, shape: Shape, parts: int) -> None:
+        """Complex integrals have 2 parts."""
         assert shape.sector
-        self._parts, self._order = parts, shape.sector.order
-        self._shape, self._classes = shape, min(1 / density, 8.0)
-        columns, rows = (side.axes.bit_count() for side in shape.sides)
-        self.electrons = max(
-            shape.sector.counts, key=lambda k: comb(rows, k[0]) * comb(columns, k[1])
-        )[::-1]
-        """Of the columns, and of the rows."""
-        self.amplitudes = (
-            math.prod(
-                comb(side.local_bits, _local_ones(side, electrons))
-                for side, electrons in zip(shape.sides, self.electrons, strict=True)
-            )
-            / self._order
-        )
-        self._of_sizes = cache(self._find_nanoseconds)
-
-    def on_a_shard(self, pair: BlockPair) -> float:
-        """For all its amplitudes, and without the call."""
-        return self._of_sizes(*map(_sizes, pair))
+        self._shape, self._sector, self._parts = shape, shape.sector, parts
+        self.electrons = typical_electrons(shape)
+        self._ones = list(map(local_ones, shape.sides, self.electrons))
+        strings = map(comb, (side.local_bits for side in shape.sides), self._ones)
+        self.amplitudes = math.prod(strings) / self._sector.order
+        self._of_sizes, self._fits = cache(self._find_nanoseconds), cache(self._lines_fit)
 
     def of_pairs(self, pairs: Iterable[BlockPair]) -> float:
-        return math.fsum(self.on_a_shard(pair) + _PASS_CALL_NS for pair in pairs) / self.amplitudes
+        return math.fsum(
+            self._of_sizes(column.sizes, row.sizes, column.classes)
+            if self._fits(column.axes)
+            else math.inf
+            for column, row in pairs
+        )
 
     def of_moves(self, by_stop: Sequence[Sequence[BlockPair]], vectors: int) -> float:
         """The shuffles that bring each block of columns to the lowest bits."""
         columns = [column.axes for pairs in by_stop for column, _ in pairs]
         shuffles = sum(old != new for old, new in pairwise(columns))
-        each = vectors * NANOSECONDS["sector shuffles"] + _SHUFFLE_CALL_NS / self.amplitudes
-        return shuffles * each
+        return shuffles * self.of_shuffle(vectors)
+
+    def of_shuffle(self, vectors: int) -> float:
+        return vectors * NANOSECONDS["sector shuffles"] + _SHUFFLE_CALL_NS / self.amplitudes
 
     def of_tour(self, stops: Sequence[int], home: int, vectors: int) -> float:
         """With two vectors, both must end at `home`."""
@@ -123,52 +97,25 @@ class SectorCostModel:
             total += _SHUFFLE_CALL_NS / self.amplitudes
         return total
 
-    def _find_nanoseconds(self, *sizes: _BlockSizes) -> float:
-        column, row = map(_counts, sizes, self._shape.sides, self.electrons)
-        return self._pass(row, column)
+    def _lines_fit(self, columns: int) -> bool:
+        if comb(size := columns.bit_count(), size // 2) <= MAX_LINE:
+            return True
+        counts = self._sector.string_counts(columns)[: 1 + max(k[1] for k in self._sector.counts)]
+        return size <= MAX_SIDE and bool(counts.max() <= MAX_LINE)
 
-    def _pass(self, row: SideCounts, column: SideCounts) -> float:
-        lanes_at_once = ROW if self._shape.real else ROW // 2
-        lanes = np.ceil(np.outer(row.lanes, column.lanes) / self._order / lanes_at_once)
-        lanes, line = lanes * lanes_at_once * self._order, column.strings / self._order
-        block_rows = np.outer(row.strings, line)
-        if (block_rows[lanes > 0] > _MOST_BLOCK_ROWS).any():
-            return math.inf
-        sources, targets = self._parts * row.links[:, None], column.links / self._classes
-        is_far = sum(1 - np.minimum(1, rows / block_rows) for rows in _CACHED_BLOCK_ROWS)
-        is_long = 1 - np.minimum(1, _CACHED_LINE_ROWS / line)
-        chunks = np.maximum(sources / 10, np.minimum(sources, self._classes))
-        each = (
-            _COPY_NS
-            + _LINE_NS / line
-            + sources * (targets * self._product_ns + _SOURCE_NS + _FAR_SOURCE_NS * is_far)
-            + chunks * targets * (_TARGET_NS + _FAR_TARGET_NS * is_long)
+    def _find_nanoseconds(self, column: BlockSizes, row: BlockSizes, classes: float) -> float:
+        columns, rows = (
+            TileSide(*sizes, side.local_bits, ones)
+            for sizes, side, ones in zip((column, row), self._shape.sides, self._ones, strict=True)
         )
-        return math.fsum((lanes * block_rows * each * (sources * targets > 0)).ravel())
+        filling = Filling(classes, self._sector.order, 2 - self._shape.real, self._parts)
+        counts, most_rows = block_work(rows, columns, filling)
+        time = math.fsum(NANOSECONDS[kind] * count for kind, count in counts.items())
+        return math.inf if most_rows > _MOST_BLOCK_ROWS else time + _PASS_CALL_NS / self.amplitudes
 
 
-def headroom_penalty(coverings: Iterable[Covering], shape: Shape) -> float:
-    widest = sum(max(block.axes.bit_count() for block in each) for each in coverings)
+def headroom_penalty(sides: Iterable[Iterable[ExcitationBlock]], shape: Shape) -> float:
+    """For the blocks of each side."""
+    widest = sum(max((block.axes.bit_count() for block in each), default=0) for each in sides)
     headroom = shape.qubits - shape.global_bits - widest
     return _HEADROOM_PENALTIES[min(headroom, len(_HEADROOM_PENALTIES) - 1)]
-
-
-def _sizes(block: ExcitationBlock) -> _BlockSizes:
-    return _BlockSizes(block.axes.bit_count(), block.pairs, block.pairs < len(block.orbitals))
-
-
-def _local_ones(side: Side, electrons: int) -> int:
-    orbitals = side.axes.bit_count()
-    return (2 * electrons * side.local_bits + orbitals) // max(1, 2 * orbitals)
-
-
-@lru_cache(1024)
-def _counts(block: _BlockSizes, side: Side, electrons: int) -> SideCounts:
-    (size, pairs, has_numbers), local = block, _local_ones(side, electrons)
-    ones = np.arange(min(size, local) + 1)
-    links = 2 * pairs * ones * (size - ones) / max(1, size * (size - 1))
-    return SideCounts(
-        np.array([comb(size, k) for k in ones.tolist()], float),
-        np.array([comb(side.local_bits - size, local - k) for k in ones.tolist()], float),
-        links + has_numbers * (ones > 0),
-    )

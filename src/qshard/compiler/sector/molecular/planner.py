@@ -15,7 +15,7 @@ from qshard.arithmetic.sector_molecular import MolecularPass, PairPass, SameSpin
 from qshard.arithmetic.terms import Terms
 from qshard.compiler.sector.molecular import version_1
 from qshard.compiler.sector.molecular.block_planner import tour_passes
-from qshard.compiler.sector.molecular.costs import SectorCostModel
+from qshard.compiler.sector.molecular.costs import typical_electrons
 from qshard.compiler.sector.molecular.integrals import Integrals, integrals_of
 from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
 from qshard.compiler.sector.molecular.pairs import (
@@ -100,7 +100,7 @@ def _pauli_nanoseconds(terms: Terms, shape: Shape) -> float:
 def _product_nanoseconds(shape: Shape, product_ns: float) -> float:
     """About what dense products over all excitations of each spin take."""
     singles, doubles = 1, 0
-    for side, electrons in zip(shape.sides, SectorCostModel(shape, 1.0).electrons, strict=True):
+    for side, electrons in zip(shape.sides, typical_electrons(shape), strict=True):
         empty = side.axes.bit_count() - electrons
         singles *= 1 + electrons * empty
         doubles += comb(electrons, 2) * comb(empty + 2, 2)
@@ -112,7 +112,7 @@ def _by_spin(
 ) -> MolecularPlan:
     spins = [same_spin_pass(integrals, shape, on_rows=each) for each in (False, True)]
     passes: list[MolecularPass | ClearPass] = [replace(spins[0], overwrites=True), spins[1]]
-    terms, last_global_mask = OppositeTerms(integrals, shape), entry_global_mask
+    terms, last_global_mask = OppositeTerms.of(integrals, shape), entry_global_mask
     if len(terms.axes):
         assert shape.sector
         pairs = opposite_spin_pairs(integrals, shape)

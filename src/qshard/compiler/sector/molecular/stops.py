@@ -1,16 +1,19 @@
 """The tours that are worth trying for a molecule's terms on a sector."""
 
 from collections.abc import Iterator, Sequence
+from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
 
 from qshard.arrays import Ints
 from qshard.compiler.operators.tours import find_tour
-from qshard.numerics.gf2 import union
+from qshard.numerics.bit_tables import bit_counts
+from qshard.numerics.gf2 import union, units
 from qshard.state.layout import Shape, members_of
 
 _LOCAL_BITS_OF_A_TERM = 4
+_MISFIT_AXES = 2
 
 
 class MolecularTour(NamedTuple):
@@ -21,6 +24,8 @@ class MolecularTour(NamedTuple):
     """With the axes that no stop needs shared out. Other rank counts may make those global."""
     holds_spins: bool
     """Whether it also holds the terms within each spin, so that no panel is borrowed."""
+    terms: Ints
+    """The axes of each that it holds."""
 
 
 def molecular_tours(
@@ -44,7 +49,31 @@ def molecular_tours(
             every = np.concatenate([opposite, same])
             tours.append((find_tour(every, shape.sides, home, closed=closed), every))
     for stops, terms in tours:
-        yield MolecularTour(stops, _widened(stops, terms, shape), terms is not opposite)
+        yield MolecularTour(stops, _widened(stops, terms, shape), terms is not opposite, terms)
+
+
+def avoiding(tour: MolecularTour, tiles: Sequence[int], shape: Shape, home: int) -> MolecularTour:
+    """The same tour with axes outside `home` exchanged, so that many tiles fit a stop whole."""
+
+    def misfit(stops: Ints) -> int:
+        """A tile that must be cut costs more than each further axis that is cut off."""
+        fewest = bit_counts(np.array(tiles)[:, None] & stops).min(axis=1)
+        return int((fewest + _MISFIT_AXES * (fewest > 0)).sum())
+
+    stops = np.array(tour.stops)
+    swaps = [a | b for side in shape.sides for a, b in combinations(units(side.axes & ~home), 2)]
+    least, before = misfit(stops), None
+    while least and least != before:
+        before = least
+        for swap in swaps:
+            trial = stops ^ (swap * (bit_counts(stops & swap) == 1))
+            if (found := misfit(trial)) < least and _holds(trial, tour.terms):
+                stops, least = trial, found
+    return tour._replace(stops=stops.tolist(), widened=_widened(stops.tolist(), tour.terms, shape))
+
+
+def _holds(stops: Ints, terms: Ints) -> bool:
+    return bool((terms[:, None] & stops == 0).any(axis=1).all())
 
 
 def _has_room(shape: Shape, times: float, local_bits: int) -> bool:
@@ -62,6 +91,6 @@ def _widened(stops: Sequence[int], terms: Ints, shape: Shape) -> list[int]:
         for axis in members_of(side.axes & ~union(stops)) if side.global_bits else ():
             own = widened & side.axes
             trial = widened | ((own == min(own.tolist(), key=int.bit_count)) << axis)
-            if (terms[:, None] & trial == 0).any(axis=1).all():
+            if _holds(trial, terms):
                 widened = trial
     return [int(each) for each in widened]

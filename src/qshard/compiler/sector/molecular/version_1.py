@@ -6,19 +6,22 @@ Each side has layouts of its own, and the passes go through every pair of them.
 
 import math
 from collections.abc import Iterator, Sequence
+from functools import cache
 from itertools import product
 
+import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.sector_molecular import MolecularPass, SameSpinPass
 from qshard.arrays import Ints
 from qshard.compiler.sector.molecular import blocks
-from qshard.compiler.sector.molecular.blocks import BlockPair, Covering, ExcitationBlock
-from qshard.compiler.sector.molecular.costs import SectorCostModel, headroom_penalty
+from qshard.compiler.sector.molecular.blocks import BlockPair, BlockSizes, Covering, ExcitationBlock
+from qshard.compiler.sector.molecular.costs import headroom_penalty, local_ones, typical_electrons
 from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
 from qshard.compiler.sector.molecular.pairs import PairPrices
 from qshard.numerics.gf2 import union
 from qshard.placement.global_sets import keep_longest
+from qshard.placement.passes.opposite_work import TileSide
 from qshard.state.layout import Shape, Side, mask_of, members_of
 
 PRODUCT_NS = 0.024
@@ -34,14 +37,21 @@ def block_passes(
     terms: OppositeTerms, spins: Sequence[SameSpinPass], shape: Shape, entry_global_mask: int
 ) -> tuple[float, list[MolecularPass], int]:
     """The time of those between the spins, all passes, and the global axes after them."""
-    costs = SectorCostModel(shape, terms.density, terms.parts, PRODUCT_NS)
+    bits = [side.local_bits for side in shape.sides]
+    ones = list(map(local_ones, shape.sides, typical_electrons(shape)))
+    amplitudes = math.prod(map(math.comb, bits, ones))
+
+    @cache
+    def on_a_shard(column: BlockSizes, row: BlockSizes) -> float:
+        sides = TileSide(*row, bits[1], ones[1]), TileSide(*column, bits[0], ones[0])
+        return _pass_nanoseconds(*sides, terms, shape)
 
     def badness(option: tuple[list[Covering], ...]) -> float:
         columns, rows = ([block for layout in each for block in layout] for each in option)
         shuffles, remaps = (len(columns) - 1) * len(option[1]), math.prod(map(len, option)) - 1
-        total = math.fsum(costs.on_a_shard(pair) for pair in product(columns, rows))
+        total = math.fsum(on_a_shard(c.sizes, r.sizes) for c, r in product(columns, rows))
         total += shuffles * _SHUFFLE_CALL_NS + len(columns) * len(rows) * _PASS_CALL_NS
-        time = total / costs.amplitudes + shuffles * _SHUFFLE_NS + remaps * _REMAP_NS
+        time = total / amplitudes + shuffles * _SHUFFLE_NS + remaps * _REMAP_NS
         return time * headroom_penalty((columns, rows), shape)
 
     options = (
@@ -56,6 +66,29 @@ def block_passes(
     tops = keep_longest([each.tile for each in passes], shape.sides, start)
     assert tops
     return badness(best), [first, spins[1], *passes], mask_of(tops[-1])
+
+
+def _pass_nanoseconds(
+    rows: TileSide, columns: TileSide, terms: OppositeTerms, shape: Shape
+) -> float:
+    """For all amplitudes of a shard."""
+    (heights, row_lanes, row_links), (widths, lanes, links) = rows.by_ones(), columns.by_ones()
+    classes, lanes_at_once = min(1 / terms.density, 8.0), 16 if shape.real else 8
+    lanes = np.ceil(np.outer(row_lanes, lanes) / lanes_at_once) * lanes_at_once
+    block_rows = np.outer(heights, widths)
+    if (block_rows[lanes > 0] > 120_000).any():
+        return math.inf
+    sources, targets = terms.parts * row_links[:, None], links / classes
+    is_far = sum(1 - np.minimum(1, cached / block_rows) for cached in (8_000, 24_000))
+    is_long = 1 - np.minimum(1, 300 / widths)
+    chunks = np.maximum(sources / 10, np.minimum(sources, classes))
+    each = (
+        2.2
+        + 12.0 / widths
+        + sources * (targets * PRODUCT_NS + 0.07 + 0.15 * is_far)
+        + chunks * targets * (0.03 + 0.015 * is_long)
+    )
+    return math.fsum((lanes * block_rows * each * (sources * targets > 0)).ravel())
 
 
 def _coverings(orbitals: Ints, side: Side, entry_global_mask: int) -> Iterator[list[Covering]]:

@@ -7,12 +7,11 @@ lines that a row excitation links to it, and is then added to lam.
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.kernels.hamiltonian.multiply import MAX_SOURCES, PANEL_STRIDE, ROW
+from qshard.kernels.hamiltonian.multiply import MAX_SOURCES, PANEL_STRIDE, ROW, multiply_visits
 from qshard.kernels.hamiltonian.totals import close_totals
 from qshard.kernels.sector.molecular import opposite_blocks as blocks
 from qshard.kernels.sector.molecular import opposite_tables as at
 from qshard.kernels.sector.molecular.lanes import add_lanes
-from qshard.kernels.sector.molecular.opposite_products import multiply_line
 from qshard.kernels.sector.molecular.opposite_tables import (
     Lanes,
     OppositeSpinScratch,
@@ -140,7 +139,7 @@ def _apply_lines(
 
 @inlined
 def _list_rows(scratch: OppositeSpinScratch, number: int, width: int, lam: Floats) -> int:
-    """The addresses of the line in lam, 16 doubles apart, for `multiply_line` to prefetch."""
+    """The addresses of the line in lam, 16 doubles apart, for `multiply_visits` to prefetch."""
     runs, starts = (width + ROW - 1) // ROW if len(lam) else 0, scratch.starts[ROW * number :]
     for run in range(runs):
         for lane in range(ROW):
@@ -207,6 +206,6 @@ def _multiply(
     starts: Ints, x: Floats, y: Floats, panel: Floats, visits: Ints, entries: Ints, wanted: Ints
 ) -> None:
     count, is_far = len(starts), len(x) > _CACHED_DOUBLES
-    multiply_line(
+    multiply_visits(
         count, x, starts, y, panel, visits, len(visits), entries, wanted, len(wanted), is_far
     )

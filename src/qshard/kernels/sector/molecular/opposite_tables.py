@@ -73,7 +73,7 @@ class OppositeSpinTables(NamedTuple):
     """For each class and set, its first visit."""
     visits: Ints
     entries: Ints
-    """These two are as `multiply_line` reads them."""
+    """These two are as `multiply_visits` reads them."""
     weights: Floats
     format: Ints
     row_table: Ints

@@ -4,6 +4,8 @@ A row of a panel is four vectors. Up to six targets stay in registers while all 
 With AVX2 that is done for one vector at a time, which changes no lane's order of terms.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from llvmlite import ir
@@ -29,6 +31,26 @@ MEMBER = 2
 """A member of a list is two integers: its row's offset in the panel, and its pair's number."""
 
 _I64 = ir.IntType(64)
+
+
+@contextmanager
+def _rolled_loop(builder: Any, start: Any, stop: Any) -> Iterator[Any]:
+    """A loop that LLVM does not unroll. That would only add branches where trips are few."""
+    module, before = builder.module, builder.block
+    body, after = builder.append_basic_block("body"), builder.append_basic_block("after")
+    builder.cbranch(builder.icmp_signed("<", start, stop), body, after)
+    builder.position_at_end(body)
+    index = builder.phi(_I64)
+    index.add_incoming(start, before)
+    yield index
+    following = builder.add(index, _I64(1))
+    index.add_incoming(following, builder.block)
+    hint = module.add_metadata([ir.MetaDataString(module, "llvm.loop.unroll.disable")])
+    loop = ir.values.MDValue(module, [], name=str(len(module.metadata)))
+    loop.operands = loop, hint
+    branch = builder.cbranch(builder.icmp_signed("<", following, stop), body, after)
+    branch.set_metadata("llvm.loop", loop)
+    builder.position_at_end(after)
 
 
 class _ProductEmitter:
@@ -64,7 +86,7 @@ class _ProductEmitter:
         zero = DOUBLES([0.0] * LANES)
         sums = [[cgutils.alloca_once_value(builder, zero) for _ in vectors] for _ in weights]
         for start, stop, is_odd in (first, middle, False), (middle, end, True):
-            with cgutils.for_range_slice(builder, start, stop, _I64(1)) as (source, _):
+            with _rolled_loop(builder, start, stop) as source:
                 offset, pair = self.member(source)
                 row = [self.load(self._x, offset, vector) for vector in vectors]
                 for vector in (each for each in vectors if each < 2):
@@ -105,6 +127,11 @@ def multiply_pairs(
     """
     emitter = _ProductEmitter(builder, x, members, [first, middle, end], ahead, coming)
     turn, zero = builder.mul(is_imaginary, _I64(PANEL_ROW // 2)), _I64(0)
+    # Times i, real parts become imaginary ones, and those become negative real ones.
+    halves = [
+        (builder.gep(x, [shift]), builder.gep(y, [shift]), negates)
+        for shift, negates in ((turn, zero), (builder.neg(turn), is_imaginary))
+    ]
     done = builder.append_basic_block("done")
     switch = builder.switch(targets, done)
     for count in range(1, MAX_TARGETS + 1):
@@ -114,19 +141,21 @@ def multiply_pairs(
         indices = [builder.add(first_target, _I64(k)) for k in range(count)]
         rows = [builder.gep(weights, [builder.mul(emitter.member(k)[1], pairs)]) for k in indices]
         for vectors in [range(4)] if WIDE else [range(v, v + 1) for v in range(4)]:
-            by_vector = zip(*emitter.sums(rows, vectors), strict=True)
-            for vector, sums in zip(vectors, by_vector, strict=True):
-                # Times i, real parts become imaginary ones, and those become negative real ones.
-                shift, negates = (turn, zero) if vector < 2 else (builder.neg(turn), is_imaginary)
-                own_energy = emitter.load(energy, zero, vector)
-                for index, total in zip(indices, sums, strict=True):
-                    is_odd = builder.zext(builder.icmp_signed(">=", index, first_odd_target), _I64)
+            sums = emitter.sums(rows, vectors)
+            energies = [emitter.load(energy, zero, vector) for vector in vectors]
+            for index, own_sums in zip(indices, sums, strict=True):
+                is_odd = builder.zext(builder.icmp_signed(">=", index, first_odd_target), _I64)
+                offset = emitter.member(index)[0]
+                for k, (vector, total) in enumerate(zip(vectors, own_sums, strict=True)):
+                    own_x, own_y, negates = halves[vector // 2]
                     total = _negated(builder, total, builder.xor(is_odd, negates))
-                    place = builder.add(emitter.member(index)[0], shift)
-                    own_energy = emitter.fma(total, emitter.load(x, place, vector), own_energy)
-                    total = builder.fadd(emitter.load(y, place, vector), total)
-                    emitter.store(y, place, vector, total)
-                emitter.store(energy, zero, vector, own_energy)
+                    energies[k] = emitter.fma(
+                        total, emitter.load(own_x, offset, vector), energies[k]
+                    )
+                    total = builder.fadd(emitter.load(own_y, offset, vector), total)
+                    emitter.store(own_y, offset, vector, total)
+            for vector, each in zip(vectors, energies, strict=True):
+                emitter.store(energy, zero, vector, each)
         builder.branch(done)
     builder.position_at_end(done)
 

@@ -19,6 +19,8 @@ GATHER, MULTIPLY, SCATTER = range(3)
 """The stages of a round."""
 
 STRINGS_A_TICKET = 1024
+MOST_CORES = 1716
+"""In a group: C(13, 6), for 16 labels."""
 PREFIX_BITS = 16
 MOST_SOURCES = 2048
 """Of all classes together."""
@@ -29,11 +31,6 @@ ON_ROWS, PLANES, BITS, CHUNKS, OVERWRITES, TILE, LOW_BITS, FORMAT_WORDS = range(
 
 # Columns of `strings` and `lanes`: a local string, and its row or column in a matrix.
 STRING, NUMBER = range(2)
-
-# Columns of `pairs`: its orbitals, those that make its member odd, its number, and its class.
-# Every core is taken to have ODD_BIT too.
-PAIR_MASK, PAIR_ODD, PAIR_NUMBER, PAIR_CLASS = range(4)
-ODD_BIT = 1 << 32
 
 # Columns of `groups`, in the order in which their results are added. A group's first core is
 # followed by those that have its electrons elsewhere in the lowest orbitals. It is given in the
@@ -70,13 +67,15 @@ class SameSpinTables(NamedTuple):
     earlier: Ints
     """The groups that last added to a group's members."""
     pairs: Ints
-    """For each label, 64 for each word of `free_pairs`."""
+    """Masks of orbitals, class by class. Each *word* has up to 64 of one class."""
+    first_pairs: Ints
+    """For each word, the row of its first pair in `weights`."""
     free_pairs: Ints
-    """By label, word, place and value of a core's byte: a bit for each pair that fits in."""
+    """By word, and by place and value of a core's byte: a bit for each pair that fits in, and one
+    for each pair whose sign the byte changes."""
+    class_words: Ints
     label_classes: Ints
-    """The first class of each label, and the end."""
-    class_starts: Ints
-    """Where the list of a core's members has room for each class's even and odd ones."""
+    """The first word of each class and the first class of each label, and their ends."""
     class_sources: Ints
     """For each class: how many classes its sources are in, and then those."""
     weights: Floats
@@ -89,6 +88,6 @@ class SameSpinTables(NamedTuple):
 
 TABLES_TYPE = (
     "Tuple((i8[::1], i8[::1], i8[::1], i8[:, ::1], i8[::1], i4[::1], i8[:, ::1], i8[::1],"
-    " i8[:, ::1], i8[::1], i8[:, :, ::1], i8[:, :, ::1], i8[::1], i8[::1], i8[:, ::1],"
+    " i8[:, ::1], i8[::1], i8[:, ::1], i8[::1], i8[:, ::1], i8[::1], i8[::1], i8[:, ::1],"
     " f8[:, :, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1]))"
 )

@@ -10,7 +10,6 @@ from qshard.arithmetic.sector_molecular import OppositeSpinPass
 from qshard.arrays import Floats, Ints
 from qshard.kernels.hamiltonian.multiply import ROW
 from qshard.kernels.sector.molecular import opposite_tables as at
-from qshard.kernels.sector.molecular.opposite_products import VISITS_AHEAD
 from qshard.kernels.strings.tables import Labels, string_table
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import bit_counts, deposit_bits, parities, subset_table
@@ -121,7 +120,7 @@ class OppositeTableBuilder:
         stored, layout = self._binding.format, self._binding.layout
         header = stored.column_bits, stored.planes, self._order, self._most_lines
         axes = (1 << axis for axis in layout[: stored.row_bits + stored.column_bits])
-        last_visits = np.full((VISITS_AHEAD + 1, 2), (0, self._entries.length), np.uint32)
+        end = np.array([[0, self._entries.length]], np.uint32)
         return tuple(
             at.OppositeSpinTables(
                 passes=self._passes.whole(),
@@ -133,7 +132,7 @@ class OppositeTableBuilder:
                 links=self._links.whole(),
                 terms=self._terms.whole(),
                 bounds=self._bounds.whole(),
-                visits=np.concatenate([self._visits.whole(), last_visits]),
+                visits=np.concatenate([self._visits.whole(), end]),
                 entries=self._entries.whole(),
                 weights=aligned(self._weights.whole()),
                 format=np.array([*header, *axes]),

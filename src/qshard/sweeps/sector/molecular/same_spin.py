@@ -79,7 +79,9 @@ def _products(
         string_table(side.labels, side.order),
         *string_numbers(side, electrons),
     )
-    products = comb(electrons, 2) * comb(len(axes) - electrons + 2, 2)
+    products = (
+        comb(electrons, 2) * comb(len(axes) - electrons + 2, 2) / max(1, comb(len(axes), 2)) ** 2
+    )
     if isinstance(each, SameSpinPass):
         dealer = PanelDealer(binding, each.on_rows, electrons)
         order, weights = (
@@ -110,10 +112,10 @@ class _Product:
         tables: tuple[NDArray[np.integer], ...],
         order: CoreOrder,
         weights: Weights,
-        products: int,
+        products: float,
         dealer: PanelDealer,
     ) -> None:
-        """Dense weights would take so many `products` for each amplitude."""
+        """Each weight takes so many `products` for each amplitude."""
         self._header, self._order, self._dealer = header.copy(), order, dealer
         self._header[at.CHUNKS] = max(1, -(-dealer.longest_piece // at.STRINGS_A_TICKET))
         self._tables = (
@@ -125,7 +127,7 @@ class _Product:
             *weights,
         )
         self._schedule = cache(dealer.schedule)
-        each = 40 + products * len(weights.values) * weights.density
+        each = 40 + products * weights.products
         self._panel_work = int(dealer.panel_doubles * each)
 
     def run(self, work: Workspace, part: Slice) -> None:

@@ -11,14 +11,7 @@ from numpy.typing import NDArray
 from qshard.arithmetic.sector_molecular import LocalSpinPass, SameSpinPass
 from qshard.arrays import Floats, Ints
 from qshard.compiler.sector.molecular.same_spin import pair_weights_of
-from qshard.kernels.sector.molecular.same_tables import (
-    END_EARLIER,
-    FIRST_EARLIER,
-    ODD_BIT,
-    PAIR_CLASS,
-    PAIR_MASK,
-    SPECTATORS,
-)
+from qshard.kernels.sector.molecular.same_tables import END_EARLIER, FIRST_EARLIER, SPECTATORS
 from qshard.numerics.bit_tables import bit_counts, extract_bits, parities
 from qshard.numerics.components import connected_classes
 from qshard.state.layout import members_of
@@ -30,22 +23,22 @@ _LOW_ORBITALS = 9
 
 
 class Weights(NamedTuple):
-    """Tables of the kernel. The values are over all pairs of the side's orbitals."""
+    """Tables of the kernel."""
 
     pairs: Ints
+    first_pairs: Ints
     free_pairs: Ints
+    class_words: Ints
     label_classes: Ints
-    class_starts: Ints
     class_sources: Ints
     values: Floats
 
     @property
-    def density(self) -> float:
-        """The share of the values that are multiplied."""
-        classes = self.pairs[..., PAIR_CLASS]
-        sizes = np.bincount(classes[classes >= 0])
+    def products(self) -> int:
+        """The values that are multiplied."""
+        sizes = np.diff(self.first_pairs[self.class_words])
         sources = [sizes[row[1 : 1 + row[0]]].sum() for row in self.class_sources]
-        return float(sizes @ sources / self.values[0].size)
+        return len(self.values) * int(sizes @ sources)
 
 
 def weights_of(each: SameSpinPass, electrons: int, side: BoundSide) -> Weights:
@@ -55,72 +48,69 @@ def weights_of(each: SameSpinPass, electrons: int, side: BoundSide) -> Weights:
         values = each.one_body.copy() if electrons else np.zeros((parts, 1, 1))
         values[0] += np.eye(values.shape[1]) * each.constant
     else:
-        values = _signed(pair_weights_of(each, electrons), orbitals)
+        values = pair_weights_of(each, electrons)
     classes, _ = connected_classes(values.any(axis=0) | np.eye(values.shape[1], dtype=bool))
-    pairs, joined = strings(orbitals, min(2, electrons)), np.eye(classes.max() + 1, dtype=bool)
-    return _weights(pairs, np.arange(len(pairs)), classes, joined, values, side)
+    joined = np.eye(classes.max() + 1, dtype=bool)
+    return _weights(strings(orbitals, min(2, electrons)), classes, joined, values, side)
 
 
 def local_weights_of(each: LocalSpinPass, side: BoundSide) -> Weights:
-    axes = sorted(side.local_axes + side.global_axes)
-    pairs, every = extract_bits(each.pairs, axes), strings(len(axes), 2)
-    own, values = (
-        np.searchsorted(every, pairs),
-        np.zeros((len(each.weights), len(every), len(every))),
-    )
-    values[:, own[:, None], own] = each.weights
-    return _weights(pairs, own, each.classes, each.joined, _signed(values, len(axes)), side)
-
-
-def _signed(values: Floats, orbitals: int) -> Floats:
-    q, p = np.tril_indices(orbitals, -1)
-    signs = 1 - 2 * ((p + q) & 1)
-    signed: Floats = values * np.outer(signs, signs)
-    return signed
+    pairs = extract_bits(each.pairs, sorted(side.local_axes + side.global_axes))
+    return _weights(pairs, each.classes, each.joined, each.weights, side)
 
 
 def _weights(
-    pairs: Ints,
-    numbers: Ints,
-    classes: Ints,
-    joined: NDArray[np.bool_],
-    values: Floats,
-    side: BoundSide,
+    pairs: Ints, classes: Ints, joined: NDArray[np.bool_], values: Floats, side: BoundSide
 ) -> Weights:
-    """Classes are numbered again, by label. A pair's members come in the order of `pairs`.
+    """Classes are numbered again by label, and pairs by class.
 
     Adding the core's empty orbitals number i and j, which are p and q, gives the sign
     (-1)^(i + j + p + q). The weights include p + q, and i + j makes a member even or odd.
     """
-    labels, class_labels = labels_of(pairs, side.labels), np.zeros(len(joined), np.int64)
-    class_labels[classes] = labels
-    order = np.argsort(class_labels, kind="stable")
-    classes, joined = np.argsort(order)[classes], joined[order[:, None], order]
-    between = pairs - 3 * (pairs & -pairs)
-    odd = (between | ODD_BIT * (1 - parities(between))) * (bit_counts(pairs) == 2)
-    table = np.full((side.order, -(-np.bincount(labels).max() // 64) * 64, 4), -1)
-    for label, own in enumerate(table):
-        rows = np.column_stack([pairs, odd, numbers, classes])[labels == label]
-        own[: len(rows)] = rows
-    sizes, counts = np.bincount(classes), joined.sum(axis=1)
-    listed = np.argsort(~joined, axis=1, kind="stable")[:, : counts.max()]
+    labels = np.zeros(len(joined), np.int64)
+    labels[classes] = labels_of(pairs, side.labels)
+    by_label = np.argsort(labels, kind="stable")
+    classes, joined = np.argsort(by_label)[classes], joined[by_label[:, None], by_label]
+    order, sizes = np.argsort(classes, kind="stable"), np.bincount(classes)
+    pairs, signs = pairs[order], 1 - 2 * _is_odd(pairs[order], 0)
+    firsts = [
+        end - size + k
+        for size, end in zip(sizes, sizes.cumsum(), strict=True)
+        for k in range(0, size, 64)
+    ]
+    words = np.full((len(firsts) + 1, 64), -1)
+    for word, own in zip(words, np.split(pairs, firsts[1:]), strict=False):
+        word[: len(own)] = own
+    counts = joined.sum(axis=1)
+    listed = np.argsort(~joined, axis=1, kind="stable")[:, : max(1, counts.max())]
     return Weights(
-        table,
-        _free_pairs(table[..., PAIR_MASK]),
-        np.searchsorted(class_labels[order], np.arange(side.order + 1)),
-        2 * np.cumsum(sizes) - sizes,
+        words,
+        np.array([*firsts, len(pairs)]),
+        _free_pairs(words),
+        np.cumsum([0, *-(-sizes // 64)]),
+        np.searchsorted(labels[by_label], np.arange(side.order + 1)),
         np.column_stack([counts, listed]),
-        np.ascontiguousarray(values),
+        np.ascontiguousarray(values[:, order[:, None], order] * np.outer(signs, signs)),
     )
 
 
-def _free_pairs(masks: Ints) -> Ints:
+def _is_odd(pairs: Ints, occupied: Ints | int) -> Ints:
+    """Whether an even number of empty orbitals lie between the two of a pair."""
+    between = pairs - 3 * (pairs & -pairs)
+    return np.where(bit_counts(pairs) == 2, 1 - parities(between & ~occupied), 0)
+
+
+def _free_pairs(words: Ints) -> Ints:
     """A mask of -1 stands for no pair."""
-    masks = masks.reshape(len(masks), -1, 1, 64)
-    occupied = (np.arange(256) << np.arange(0, 32, 8)[:, None]).reshape(-1, 1)
-    is_free = (masks & occupied == 0) & (masks >= 0)
-    words: Ints = np.packbits(is_free, axis=-1, bitorder="little").view(np.int64)[..., 0]
-    return np.ascontiguousarray(words)
+    pairs, occupied = (
+        words[:, None],
+        (np.arange(256) << np.arange(0, 32, 8)[:, None]).reshape(-1, 1),
+    )
+    is_odd = _is_odd(pairs, occupied)
+    is_odd[:, 256:] ^= _is_odd(pairs, 0)
+    flags = np.stack([(pairs & occupied == 0) & (pairs >= 0), is_odd == 1], axis=-2)
+    packed: Ints = np.packbits(flags, axis=-1, bitorder="little").view(np.int64)
+    return packed.reshape(len(words), -1)
 
 
 class CoreOrder(NamedTuple):
