@@ -19,6 +19,7 @@ from qshard.model.adaptation import Adaptation, AdaptLimits
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
 from qshard.model.problem import Problem
+from qshard.state.layout import mask_of
 from tests.support import commands
 from tests.support.sectors import in_sector
 
@@ -138,6 +139,20 @@ def test_a_pool_that_breaks_the_symmetry_loses_it_at_the_start():
     plan = make_plan(growing, 1, storage="irrep")
     assert plan.shape.sector.order == 2
     assert grown_plan(plan, growing, [0, len(pool.parameters)]).shape == plan.shape
+
+
+def test_gates_that_cannot_act_keep_the_labels_too():
+    """The four empty qubits are on both sides, so their gates change a side's count in name."""
+    builder = qshard.CircuitBuilder(22)
+    for qubit in range(21):
+        if qubit < 3:
+            builder.givens(builder.parameter(), qubit, qubit + 1)
+        elif qubit > 3:
+            builder.pauli_rotation(builder.parameter(), qubit, qubit + 1, paulis="XY")
+    circuit = builder.build()
+    sector = make_plan(Problem(circuit), 1, storage="irrep").shape.sector
+    assert sector.labels
+    assert not any(sector.label_of(mask_of(gate.qubits)) for gate in circuit.gates)
 
 
 def test_a_stray_gate_is_named(caplog):

@@ -31,7 +31,9 @@ def subgroups(sector: Sector, circuit: LoweredCircuit, flips: Ints) -> Iterator[
 
     `flips` are the distinct X masks of the operators to be measured.
     """
-    known = count_parities(sector)
+    # A gate that cannot act, as on an empty spin, need not keep a parity that the counts fix.
+    proved = Basis(circuit_parities(circuit))
+    known = [each for each in count_parities(sector) if each in proved]
     kept = circuit_parities(circuit, known)
     measured = Basis(kept_parities(flips, sector.row_axes | sector.column_axes))
     shared = Basis(known).extend(intersection([*known, *kept], measured.vectors))
