@@ -4,13 +4,14 @@ import math
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import qshard
 from benchmarks.workloads.spin_models import MODELS, ising, xy
 from qshard import codec
 from qshard.arithmetic.operations import Flip, LoweredCircuit, Rotation, Sign, Unitary
 from qshard.compiler.lowering.lower import lower
-from qshard.compiler.planner import make_plan
+from qshard.compiler.planner import Planner, make_plan
 from qshard.compiler.tapering import search
 from qshard.compiler.tapering.circuits import NotTapered, tapered_circuit
 from qshard.model.circuit import Gate
@@ -103,6 +104,18 @@ def test_one_stray_gate_leaves_the_plan_of_the_whole_vector(model):
     circuit.gates.insert(60, Gate("ry", (5,), (1e-7,)))
     plans = (make_plan(Problem(circuit, hamiltonian), 2, storage=s) for s in ("auto", "full"))
     assert len(set(map(codec.encode, plans))) == 1
+
+
+@pytest.mark.parametrize("model", [ising, xy])
+def test_irrep_storage_tapers_idle_qubits_too(model):
+    circuit, hamiltonian = model(14)
+    found = qshard.plan(replace(circuit, qubits=16), hamiltonian, ranks=2, storage="irrep")
+    assert (found.storage, found.group_saving) == ("full", 8)
+
+
+def test_a_small_state_on_one_rank_is_planned_once():
+    (shape,) = Planner(Problem(*ising(12)), storage="auto").shapes(1)
+    assert shape.tapering
 
 
 def test_no_rank_loses_its_work():

@@ -25,7 +25,7 @@ from qshard.compiler.pool import (
 )
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.splits import full_splits, promising_splits
-from qshard.compiler.storage import sector_shapes
+from qshard.compiler.storage import sector_shapes, worthwhile_sector
 from qshard.compiler.tapering.circuits import tapered_circuit
 from qshard.compiler.tapering.operators import leaving_terms, with_tapered_operators
 from qshard.compiler.tapering.search import find_tapering
@@ -39,6 +39,8 @@ from qshard.state.tapering import Tapering
 MAX_QUBITS = 50
 _NEAR_TIE = 1.1
 """Forecasts cannot tell such plans apart, so the one with tapered qubits is taken."""
+_MOST_UNCOMPARED_QUBITS = 18
+"""Up to here, on one rank, a second plan for the whole vector takes longer than several steps."""
 
 
 class Planner:
@@ -83,11 +85,17 @@ class Planner:
     def shapes(self, ranks: int) -> list[Shape]:
         """The splits that could be planned. The first stores the fewest amplitudes."""
         full = self.full_shape(ranks)
-        is_asked_for = self.storage == "irrep" and not self.circuit.conserved
+        is_asked_for = self.storage == "irrep" and not worthwhile_sector(
+            self.problem, self.circuit, full.qubits
+        )
         if is_asked_for and (tapered := self.tapered_splits(ranks)):
             return tapered
-        sectors = sector_shapes(self.problem, self.circuit, full, ranks, self.storage)
-        return sectors or [*self.tapered_splits(ranks), *full_splits(full, ranks)]
+        if sectors := sector_shapes(self.problem, self.circuit, full, ranks, self.storage):
+            return sectors
+        tapered = self.tapered_splits(ranks)
+        if tapered and ranks == 1 and full.qubits <= _MOST_UNCOMPARED_QUBITS:
+            return tapered
+        return [*tapered, *full_splits(full, ranks)]
 
     def tapered_splits(self, ranks: int) -> list[Shape]:
         """They keep enough qubits to give work to as many ranks as the whole vector does."""

@@ -49,7 +49,7 @@ def _review_counts(planner: Planner, warn: bool) -> None:
 
 def _review_symmetry(planner: Planner, warn: bool) -> None:
     problem, lowered, full = planner.problem, planner.circuit, planner.full_shape(1)
-    sector = sector_of(problem, lowered, full.qubits)
+    sector = worthwhile_sector(problem, lowered, full.qubits)
     if planner.storage == "sector" or sector is None:
         return
     if (breach := find_symmetry_breach(problem, lowered)) is None:
