@@ -64,6 +64,17 @@ Seven Qiskit circuits (QAOA, three Ising ansatzes, XY, XYZ from singlets, and on
 bases with cx, cz, ecr and u3, levels 1 to 3, and routing on a line. With free parameters all 56 had all their parities. With bound ones 51 had.
 The other five were at levels 2 and 3, where blocks of constant gates are rebuilt. On circuits of 38 qubits without a parity, the search takes under 20 ms.
 
+## What a review found
+
+Random Qiskit circuits with unitaries, controlled gates, leaks of 1e-9, idle qubits and closing Clifford gates gave no wrong value.
+Nor did random pools, molecules, PennyLane's measurements, or circuits of 33 to 50 qubits of which up to 38 were tapered. The faults were around the edges:
+
+- Two plans made small calls slower. Planning an Ising ansatz of 10 or 16 qubits for one rank took 1.7 or 1.8 times as long as with `full`, and that is longer than several steps.
+  Up to 18 qubits on one rank, only the tapered plan is now made. On several ranks the whole vector can win, so both still are.
+  The search walks the circuit once more for each parity: with 11 to 19 parities planning takes 2 to 2.5 times as long, for a state that is thousands of times smaller.
+- `irrep` tapered only if no count at all was conserved, and an idle qubit is such a count. It then took a sector 2 to 8 times larger than what `auto` stored.
+- `status` said `full`, and `resume --storage full` was refused. What `status` shows is now always accepted.
+
 ## Left out
 
 - A sector is never given up for a tapered vector. Pair excitations alone would keep one parity for each orbital, and could be far smaller that way.
