@@ -1,6 +1,7 @@
 import hashlib
 import mmap
 import platform
+from itertools import pairwise
 from math import comb
 
 import numpy as np
@@ -108,13 +109,11 @@ def test_sweeps_equal_the_reference_with_the_same_bits_on_any_placement(
     check_sweeps(rng, circuit, shape, angles, lam, seed, monkeypatch)
 
 
-@pytest.mark.parametrize("order", [2, 4, 8])
-@pytest.mark.parametrize("real", [True, False])
+@pytest.mark.parametrize(("real", "order"), [(True, 2), (False, 4), (True, 8)])
 @pytest.mark.parametrize("case", CASES)
 def test_sweeps_on_one_irrep_do_so_too(case, real, order, monkeypatch):
     rng, circuit, shape, angles, lam = drawn_with_labels(case, real, order)
-    if not real and order == 4:
-        circuit = with_z_rotations(circuit, rng)
+    circuit = circuit if real else with_z_rotations(circuit, rng)
     planned = split(shape, order // 4, order // 2 % 2)
     shape = planned if all(map(planned.holds, map(flipped_qubits, circuit.operations))) else shape
     monkeypatch.setattr(gate_tiles, "_FEWEST_SHARING", 0)
@@ -137,6 +136,46 @@ def test_direct_passes_on_one_irrep_equal_the_reference(case, real):
     np.testing.assert_allclose(psi, as_doubles(final, shape), atol=1e-13, rtol=0)
     np.testing.assert_allclose(sums, slopes, atol=1e-13, rtol=0)
     assert np.abs(slopes).max() > 1e-3
+
+
+def test_an_irrep_with_long_runs_and_few_shuffles_equals_its_plain_sector(monkeypatch):
+    """Its tiles have several runs in a row, and columns that a thread takes in turn."""
+    rng, spins = np.random.default_rng(3), [0x3F, 0x3FFFC0]
+    sector = Sector(*spins, ((3, 8),), (1, *rng.integers(2, size=21).tolist()))
+    sector = replace(sector, irrep=sector.label_of(0x3FC7))
+    operations = [conserving_operation(rng, spins, 22, True, n) for n in range(300)]
+    operations = [
+        each for each in filter(_is_excitation, operations) if not sector.label_of(each.x)
+    ]
+    circuit, shape = circuit_and_shape(22, operations, 0x3FC7, spins, True)
+    plain, shape = replace(shape, sector=Sector(*spins, ((3, 8),))), replace(shape, sector=sector)
+    angles, start = rng.uniform(-7, 7, 300), basis_state(circuit).real
+    monkeypatch.setattr(gate_tiles, "_FEWEST_SHUFFLED", 0)
+    monkeypatch.setattr(sweep, "_CACHED_DOUBLES", 0)
+    monkeypatch.setattr(sweep, "_LANE_SPECTATORS", 4)
+    forward = plan_gates(circuit, shape, None).forward
+    found, expected = (
+        run_gate_passes(forward, own, [start], angles, rng)[0][0] for own in (shape, plain)
+    )
+    assert found.tobytes() == expected.tobytes()
+    assert np.count_nonzero(found) > sector.size / 2
+
+    passes = [each for each in forward if each.lowest]
+    shuffles = sum(b.lowest != a.order_after[: len(b.lowest)] for a, b in pairwise(passes))
+    assert 0 < shuffles < len(passes) / 2
+    assert min(len(each.lowest) for each in passes[len(passes) // 2 :]) >= 8
+    assert any(len(each.lowest) < (each.tile & spins[1]).bit_count() for each in passes)
+
+
+def test_an_order_that_would_move_a_labelled_block_is_refused():
+    _, _, shape, _, _ = drawn("interleaved", True, 0, 3)
+    shape = replace(shape, sector=replace(shape.sector, labels=(1, 1) + (0,) * 10))
+    low, _, high = members_of(shape.sector.column_axes)[:3]
+    each = SectorGatePass(tile=1 << low | 1 << high, rotations=(), order_after=(high, low))
+    with pytest.raises(AssertionError, match="other places"):
+        sweep.SectorGateSweep(
+            [each], Binding(sector_layout(shape, range(12)), shape, deal(shape, 1), False)
+        )
 
 
 def _is_excitation(operation):

@@ -39,9 +39,13 @@ _SMALL_BLOCK_SAVING = 0.035
 """For each rotation of all amplitudes, in units of the copies of one pass."""
 _FEWEST_TILE_QUBITS = 12
 """With fewer, finding a block takes longer than copying it."""
+_FEWEST_SKIPPING = 5
+"""With so many unflipped spectators, a pass visits too few blocks to repay a shuffle."""
 _MOST_EFFORT = 1 << 28
 _MOST_ROTATIONS = 4096
 """In a pass. Each thread has an exact sum for each."""
+_Orders = Iterable[tuple[SectorSweepPass, tuple[int, ...]]]
+"""Passes, each with its column axes in the order in which later passes need them."""
 
 
 class GatePlan(NamedTuple):
@@ -79,8 +83,7 @@ def plan_gates(
     flips = {each.x for each in rotations}
     free = ((1 << circuit.qubits) - 1) & ~sum(circuit.conserved) if circuit.conserved else 0
     saving = _SMALL_BLOCK_SAVING * sum(1 / (1 << len(each.conditions)) for each in rotations)
-    has_labels = bool(shape.sector and shape.sector.labels)
-    block_bytes = _LABELLED_BLOCK_BYTES if has_labels else _BLOCK_BYTES
+    block_bytes = _LABELLED_BLOCK_BYTES if shape.sector and shape.sector.labels else _BLOCK_BYTES
 
     @cache
     def passes_within(limits: TileLimits) -> list[SectorSweepPass]:
@@ -98,9 +101,8 @@ def plan_gates(
     forward = list(_ordered(passes_within(one), one))
     adjoint: Sequence[SectorSweepPass | DropPass]
     adjoint = undone = list(_ordered(passes_within(two)[::-1], two))
-    if by_bytes and (shape.global_bits or has_labels) and initial is not None:
-        forward = with_reach(forward, initial, shape)  # Shuffles skip the rest, as remaps do.
     if by_bytes and shape.global_bits and initial is not None:
+        forward = with_reach(forward, initial, shape)
         adjoint = list(with_drops(undone, initial, shape))
     return GatePlan(tuple(forward), tuple(adjoint), segments[-1].global_mask, combinations)
 
@@ -222,27 +224,42 @@ def _with_column_orders(
     """Each pass writes its columns back in the order in which later passes need them.
 
     So those that it shares with the next tile lie lowest, and those that go global lie highest.
-    With labels, reordering the columns above a spectator would move a block to other places.
     """
     next_use, orders = dict.fromkeys(members_of(limits.column_axes), len(passes)), []
     for number in reversed(range(len(passes))):
         columns = members_of(passes[number].tile & limits.column_axes)
         orders.append(tuple(sorted(columns, key=next_use.__getitem__)))
         next_use |= dict.fromkeys(columns, number)
+    with_orders = _reordering_lowest if limits.has_labels else _reordering_tiles
+    return with_orders(zip(passes, reversed(orders), strict=True), limits)
+
+
+def _reordering_tiles(passes: _Orders, limits: TileLimits) -> Iterator[SectorSweepPass]:
     lowest: tuple[int, ...] = ()
-    for each, order in zip(passes, reversed(orders), strict=True):
+    for each, order in passes:
         if not order:
             yield each
-            continue
-        if limits.has_labels:
-            lowest = tuple(takewhile(order.__contains__, lowest))
-            if len(lowest) < limits.shared:
-                lowest = order
-            order = tuple(axis for axis in order if axis in lowest)
-            yield replace(each, lowest=lowest, order_after=order) if limits.shuffles else each
-            lowest = order
             continue
         if len(lowest) < limits.shared or not set(lowest) <= set(order):
             lowest = order
         yield replace(each, lowest=lowest if limits.shuffles else (), order_after=order)
         lowest = order[: limits.shared]
+
+
+def _reordering_lowest(passes: _Orders, limits: TileLimits) -> Iterator[SectorSweepPass]:
+    """With labels, reordering the columns above a spectator would move a block to other places.
+
+    So the run of lowest columns shrinks from pass to pass, until a shuffle renews it.
+    """
+    lowest: tuple[int, ...] = ()
+    for each, order in passes:
+        if not (order and limits.shuffles and isinstance(each, SectorGatePass)):
+            yield each
+            continue
+        lowest = tuple(takewhile(order.__contains__, lowest))
+        skipping = (each.unflipped & ~each.tile).bit_count() >= _FEWEST_SKIPPING
+        if len(lowest) < limits.shared and not skipping:
+            lowest = order
+        after = tuple(axis for axis in order if axis in lowest)
+        yield replace(each, lowest=lowest, order_after=after)
+        lowest = after
