@@ -41,7 +41,6 @@ class LocalState:
     def __init__(self, program: Program, mesh: Mesh, threads: int) -> None:
         self.program = program
         self.mesh = mesh
-        mesh.limit_in_flight(program.placement.costs.in_flight_bytes)
         self.ownership = program.placement.ownership
         self.layout = program.placement.start_layout
         self.phase = 0.0

@@ -38,6 +38,7 @@ class Worker:
     """
 
     def __init__(self, program: Program, mesh: Mesh, threads: int, shard_folder: Path) -> None:
+        mesh.limit_in_flight(program.placement.costs.in_flight_bytes)
         self._state = LocalState(program, mesh, threads)
         self.team, self.timeline = self._state.team, self._state.timeline
         self._plan, self._mesh, self._folder = program.plan, mesh, shard_folder
