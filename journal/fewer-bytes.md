@@ -3,6 +3,7 @@
 The other entries count vectors. This one asks what a committed step gains. It compares `a7efae3`
 with `d89085f`, by `fewer-bytes/measure.py`, on fresh seeds. Every timed step is listed, in seconds.
 Energies agreed to 1e-15 wherever two programs or rank counts ran. **No target on several ranks was met, and three of eight families were not timed.**
+[busy-links.md](busy-links.md) later found why, and has newer figures.
 
 | Machine | Hardware |
 | --- | --- |

@@ -1,0 +1,94 @@
+# Keeping limited links busy
+
+On limited links a step took 1.5 to 3.7 times its busiest link's wire time, in both releases ([fewer-bytes.md](fewer-bytes.md)).
+Unless a section says otherwise, figures are from 32 namespaces at 300 Mbit/s, on a machine of 32 cores with a load of 10 to 35 from other work.
+The system's congestion control was BBR. A figure is one step or the range of two. The wire time leaves out about 5% of packet headers.
+
+## Finding the causes
+
+We logged each job's peer, bytes, start and end, read the queues' counters, and ran `busy-links/plain_sockets.py`'s all-to-all on the same links.
+
+| Suspect | What we found |
+| --- | --- |
+| Another link is the busiest in each exchange | Wrong. For `uccsd-28` the maxima add up to 1.89 s, and the busiest link's total is 1.85 |
+| Our loop | Wrong. Plain sockets took 1.9 times their wire time with 8 peers at once, and 2.6 with 16 |
+| The benchmark | Half of it. Its 20 ms queue also stood on the sender, and dropped 5,480 packets there for 11 at the switch. Linux queues 1,000 packets on its own interface. With that, plain sockets took 1.08 with 8 peers and 1.5 to 2.2 with 16 |
+| The switch drops packets | The other half. Up to 16 links, and all posted messages, each sent all they could. In the log, half the ranks end an exchange on time and the last up to 0.25 s later, as after a timeout |
+
+The benchmark was mended for both releases alike. The switch keeps its 20 ms.
+
+## Each change by itself
+
+Seconds for `uccsd-28`, whose wire time is 1.86.
+
+| Change | Old benchmark | Mended |
+| --- | --- | --- |
+| None | 7.2 | 3.6 |
+| CUBIC (left) or Reno (right) for BBR | 3.9 | 2.9 |
+| Reno, and early peers send 512 KiB in all | | 2.7 to 2.9 |
+| Reno, and send buffers of 512 KiB in all | | 2.55 to 2.6 |
+| Reno with both limits | | 2.4 |
+| Reno, 4 links at once, and the limit on early peers | | 2.4 |
+| **BBR with both limits**, 15 ms of the link | 3.5 to 4.8 | 2.5 |
+
+With the limits the congestion control hardly matters, so the site's choice stays. Few links at once are [slow on other networks](peer-links.md).
+Pacing each plain socket at its share of the link gave 1.15 to 1.4, but needs the exact rate. Clamping the receive window gained nothing.
+A shaper with a short queue on the sender itself still costs about twice the wire time.
+
+The limits need the link's rate. A job with `--ranks` measured it only from 1 GiB, so none of these jobs knew it, and their remaps also went whole.
+The threshold is now 64 MiB. Small pieces without the limits are harmful: `ladder-24` took 7.2 to 8.9 s, and with them 3.4.
+
+## When to limit
+
+| Option | Result |
+| --- | --- |
+| Always below 4 Gbit/s | On 8 separate machines, whose tunnels have long queues, remaps of 256 MiB fell from 151 to 167 MiB/s to 124 to 144 |
+| Each rank, once it has lost packets | Only 20 of 32 ranks saw enough losses. The others filled the queues, and `ladder-24` took 4.6 to 5.7 s. The tunnels set it off too |
+| **All ranks, if the probe lost over 0.3%** | The probe lost 2.3% here, and 1.3% with CUBIC. Remaps in the tunnels lost under 0.2%, and 31 such machines stayed without a limit |
+
+The probe lifts the limit while it measures, or the next one would see no losses. No real switch has been tried.
+
+## Against release 0.2.0
+
+`busy-links/families.py` on 32 quiet vCPUs, with fresh workloads. The releases took turns, and each run timed its second step. Energies agreed to 1e-13.
+
+| Workload | Old | Its wire time | New | Its wire time |
+| --- | --- | --- | --- | --- |
+| `ladder-24` | 11.1, 16.3, 11.7 | 3.9 | 3.69, 3.67, 3.71 | 2.8 |
+| `su2-linear-24` | 8.0, 6.9, 6.9 | 4.6 | 4.28, 4.20, 4.14 | 3.1 |
+| `su2-circular-24` | 64, 61, 49 | 22.1 | 12.5, 12.5, 12.6 | 10.9 |
+| `scramble-24` | 61, 54, 68 | 23.5 | 19.0, 19.0, 19.1 | 16.7 |
+| `uccsd-28` | 10.4, 10.9, 12.0 | 5.1 | 2.72, 2.68, 2.64 | 1.9 |
+| `uccsd-nature-28` | 8.7, 9.2, 8.9 | 4.9 | 4.43, 4.50, 4.42 | 3.2 |
+| `uccsd-mp2-28` | 64, 67, 62 | 23.1 | 17.1, 16.2, 16.1 | 11.7 |
+| `lucj-28` | 19.6, 27.5, 20.1 | 6.4 | 3.44, 3.47, 4.57 | 2.3 |
+
+Medians gain 3.3 in the geometric mean, and the best old step over the worst new one 3.0. Fewer bytes account for 1.84.
+The rest is mostly the limit, and would not appear on a network that loses nothing.
+
+## What is still missed
+
+**Where wire time equals processor time** (target 1.25), on 8 cores set aside. `ladder-26` took 11.1 to 11.2 s, for 7.7 on the wire and 8.1 on the
+processor: 1.37. `uccsd-30` took 11.1 to 11.2, for 7.3 and 7.3: 1.53. The link idles between remaps, and most during H psi.
+By the table of costs, 1.8 s of that sector's H psi runs in passes that need every bit, while its remaps take 1.3 s and hide 0.02.
+Slicing those kernels is the next gain. CUBIC made such steps about 4% quicker, which is near the noise.
+
+**`uccsd-38` on 31 separate machines** (target 350 s) took 421, 414 and 427 s, with 201 to 225 in exchange and 140 to 153 in H psi. We had hoped that 428 was a first step's price.
+Plain sockets moved about 110 MiB/s before and 135 after, at which its bytes take 195 to 240 s. The one machine sampled was 80% busy, tunnel included, which alone is 336 s.
+
+**Two ranks over TCP** (target 1.3). On a separate machine of 8 cores, `ladder-30` took 60.2, 60.0, 66.8 and 61.7 s on one rank, and 79.6, 84.6, 90.9 and 87.2 on two: 1.41.
+For `ladder-28`, the cipher has 7% of the samples, the kernel about 9% without first touches, and Python 3%. But much of the loss is overlap itself, when there is no wire to hide:
+
+| `ladder-28` on two ranks, first and second steps | Seconds |
+| --- | --- |
+| As it is | 19.8, 20.1; 19.9, 19.1 |
+| Remaps go whole | 16.3, 16.8 |
+| 2 links at once, not 8 | 18.3, 17.1; 19.2, 18.6 |
+| 4 links | 20.0, 17.7 |
+| Slice bits from 12 upwards | 20.1, 18.9 |
+
+One rank takes 13 to 14.5 s, so whole remaps would meet the target. We did not special-case TCP within one machine, which only tests use, and use to test overlap.
+A rule from the measured speeds, for cores that cannot fill their link, would help real clusters too. It was not built.
+
+**`plan` at 32 qubits** counts within 1% for `ladder`, `su2-linear`, `uccsd` and `lucj` on 31 or 32 machines. For `uccsd-pennylane` it counts 8% too much on 31 and 6% on 8,
+as at smaller sizes, where the state stays sparse in ways that no parity explains. The other families were not run.
