@@ -13,8 +13,8 @@ import numpy as np
 from qshard.arrays import Floats
 from qshard.kernels.hamiltonian.multiply import ROW
 
-_CACHED_BLOCK_ROWS = 6_000, 24_000
-"""For each of two levels of cache."""
+_CACHES = (6_000, 1), (28_000, 8)
+"""A thread's share of two levels, in rows of a block, and the weight of a source from beyond it."""
 _CACHED_LINE_ROWS = 300
 _SOURCES_A_CHUNK = 10
 
@@ -88,7 +88,7 @@ class _MeanBlock(NamedTuple):
     column_links: float
     lines: float
     far: float
-    """The levels of cache that a source comes through."""
+    """The weight of the caches that a source misses."""
     long: float
     """The share of a line that overflows the first."""
     most_rows: float
@@ -108,7 +108,7 @@ def _mean_block(
         row_links[:, None],
         column_links,
         1 / np.maximum(1, widths),
-        sum(1 - np.minimum(1, cached / block_rows) for cached in _CACHED_BLOCK_ROWS),
+        sum(weight * (1 - np.minimum(1, cached / block_rows)) for cached, weight in _CACHES),
         1 - np.minimum(1, _CACHED_LINE_ROWS / widths),
     )
     means = (math.fsum((slots * each).ravel()) / total for each in values)

@@ -18,8 +18,8 @@ from qshard.state.layout import members_of
 from qshard.state.strings import labels_of, strings
 from qshard.sweeps.sector.molecular.sides import BoundSide
 
-_LOW_ORBITALS = 9
-"""A group's members then fit the second-level cache. Each halving by a label allows one more."""
+_LOW_ORBITALS = {1: 9, 2: 10, 4: 10, 8: 11, 16: 12}
+"""By the number of labels. A group's members of one label then fit the second-level cache."""
 
 
 class Weights(NamedTuple):
@@ -127,7 +127,7 @@ def order_cores(orbitals: int, electrons: int, order: int, *, for_cache: bool = 
     Groups with no member in common go side by side, so that threads can share a panel. Or,
     `for_cache`, they follow a Gray code, so that each has many members of the one before it.
     """
-    low, ones = min(orbitals, _LOW_ORBITALS + order.bit_length() - 1), max(0, electrons - 2)
+    low, ones = min(orbitals, _LOW_ORBITALS[order]), max(0, electrons - 2)
     highs = np.arange(1 << (orbitals - low))
     highs = highs ^ (highs >> 1) if for_cache else highs
     highs = highs[(ones - low <= bit_counts(highs)) & (bit_counts(highs) <= ones)].tolist()
