@@ -40,7 +40,7 @@ from qshard.rank.queries import (
 )
 from qshard.rank.sector_density import measure_densities
 from qshard.rank.state import LocalState
-from qshard.state.tapering import basis_states, copies, find_stored
+from qshard.state.tapering import Tapering, basis_states, copies, find_stored
 
 _MARGINAL_ENTRIES = 1 << 20
 """For all threads together."""
@@ -115,19 +115,28 @@ def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
     for plane, bit in enumerate(sorted({0, state.imaginary_bit})):
         offsets = state.ownership.offsets_in(state.mesh.rank, physical | bit, state.layout)
         parts[:, plane] = np.where(offsets < 0, 0.0, state.work.psi[offsets])
-    if shape.tapering:
-        parts = np.where(powers[:, None] & 1, parts[:, ::-1] * [-1, 1], parts)
-        signs = np.where(powers < 0, 0, 1 - (powers & 2))
-        parts = parts * signs[:, None] / math.sqrt(len(copies(shape.tapering))) + 0.0
+    _untaper(parts, shape.tapering, powers)
     return _collected(state, parts)
 
 
 def _all_amplitudes(state: LocalState) -> Complexes:
-    if state.program.plan.shape.tapering:
-        return _amplitudes(state, np.arange(1 << state.program.plan.qubits))
-    parts = np.zeros((1 << state.program.plan.qubits, 2))
+    shape, parts = state.program.plan.shape, np.zeros((1 << state.program.plan.qubits, 2))
     _scan(state, copy_amplitudes, parts, threads=state.team.size)
+    powers = None
+    if any(each.x and (each.z or each.negative) for each in shape.tapering):
+        _, powers = find_stored(shape.tapering, shape.qubits, np.arange(len(parts)))
+    _untaper(parts, shape.tapering, powers)
     return _collected(state, parts)
+
+
+def _untaper(parts: Floats, tapering: Tapering, powers: Ints | None) -> None:
+    """Turns stored amplitudes into the user's, in place. `powers` are those of `find_stored`."""
+    if not tapering:
+        return
+    if powers is not None:
+        parts.view(np.complex128)[:, 0] *= np.array([1, 1j, -1, -1j, 0])[powers]
+    parts /= math.sqrt(len(copies(tapering)))
+    parts += 0.0
 
 
 def _collected(state: LocalState, parts: Floats) -> Complexes:
