@@ -15,8 +15,10 @@ from qshard.kernels.strings.numbers import label_of, next_string, order_of
 from qshard.kernels.vector import LANES, load, store
 from qshard.numerics.jit import inlined, kernel
 
-# The words of a tile, which are the arguments of one `multiply_pairs`.
-FIRST, MIDDLE, END, TARGET, TARGETS, ODD_TARGET, PART, AHEAD, COMING, TILE_WORDS = range(10)
+# The words of a tile: the arguments of one `multiply_pairs`, and how many later members are
+# prefetched before it.
+FIRST, MIDDLE, END, TARGET, TARGETS, ODD_TARGET, PART, AHEAD, COMING = range(9)
+PREFETCHED, TILE_WORDS = range(9, 11)
 
 _MOST_PAIRS = 480
 _BATCH_MEMBERS, _BATCH_TILES = 512, 128
@@ -93,8 +95,8 @@ def list_tiles(
 ) -> tuple[int, int]:
     """For as many cores as there is room for. Returns their number, and that of their tiles.
 
-    A class's last two tiles are about equal. Its tiles in turn prefetch the halves of the rows of x
-    and of y that the next core needs.
+    A class's last two tiles are about equal. Four tiles in turn prefetch the halves of the rows of
+    x and y that the next core needs. A class with fewer prefetches whole rows.
     """
     listed = end = count = found = 0
     while listed < len(cores) and end < _BATCH_MEMBERS and count < _BATCH_TILES:
@@ -110,7 +112,7 @@ def list_tiles(
                 _find_rows(tables, panel, lists.members, found, end)
                 first, middle = end, _copy_members(lists, row, 0, end)
                 last = end = found = _copy_members(lists, row, 1, middle)
-            turn = 0
+            turn, is_small = 0, stop - target <= 3 * MAX_TARGETS
             while target < stop and first < last:
                 left = stop - target
                 targets = min(
@@ -121,6 +123,7 @@ def list_tiles(
                     tile[FIRST], tile[MIDDLE], tile[END], tile[PART] = first, middle, last, part
                     tile[TARGET], tile[TARGETS], tile[ODD_TARGET] = target, targets, odd_target
                     tile[AHEAD] = ((turn >> 1) & 1) * results + (turn & 1) * (PANEL_ROW // 2)
+                    tile[PREFETCHED] = targets * is_small
                     tile[COMING] = MEMBER * (end - first_member)
                 target, turn = target + targets, turn + 1
     _find_rows(tables, panel, lists.members, found, end)

@@ -14,6 +14,7 @@ from qshard.kernels.sector.molecular import same_lists
 from qshard.kernels.sector.molecular import same_tables as at
 from qshard.kernels.sector.molecular.lanes import add_lanes
 from qshard.kernels.sector.molecular.pair_products import (
+    MEMBER,
     PANEL_ROW,
     multiply_pairs,
 )
@@ -26,10 +27,11 @@ from qshard.kernels.sector.molecular.same_pieces import (
 )
 from qshard.kernels.sector.molecular.same_tables import SameSpinTables
 from qshard.kernels.team import fetch_add, finish, take, wait_for, wait_until
-from qshard.kernels.vector import LANES
+from qshard.kernels.vector import LANES, prefetch
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.jit import entry, inlined, kernel
 
+_MEMBERS_AHEAD = 24
 _WORDS_AT = TOTALS_DOUBLES
 _LISTS_AT = _WORDS_AT + WORDS
 _SUMS_AT = _LISTS_AT + -(-LIST_WORDS // LANES) * LANES
@@ -163,6 +165,12 @@ def _multiply_tiles(
 ) -> None:
     for number in range(count):
         tile = tail(tiles, same_lists.TILE_WORDS * number)
+        first = tile[same_lists.TARGET] + _MEMBERS_AHEAD
+        for member in range(first, first + tile[same_lists.PREFETCHED]):
+            row = members[np.uint64(MEMBER * member)]
+            for lane in range(0, PANEL_ROW, LANES):
+                prefetch(x, row + lane)
+                prefetch(y, row + lane)
         multiply_pairs(
             x,
             y,
