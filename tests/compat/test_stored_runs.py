@@ -8,6 +8,9 @@ import shutil
 import numpy as np
 import pytest
 
+from qshard import load_molecule, trained_circuit
+from qshard.chemistry import jordan_wigner
+from qshard.model import reference
 from tests.compat import runs
 from tests.compat.test_specification import stored_doubles
 from tests.support.commands import qshard, qshard_json
@@ -75,7 +78,8 @@ def test_a_run_that_is_planned_anew_keeps_its_past_and_goes_on_closely(name, tmp
     run, training = copy_of(name, tmp_path), runs.TRAININGS[name]
     stored, resumed = (runs.expected()[name][moment] for moment in ("stored", "resumed"))
     ranks = 1 if training.ranks > 1 else 4
-    qshard("resume", run, "--replan", "--steps", training.steps, "--ranks", ranks, "--threads", 1)
+    options = "--steps", training.steps, "--ranks", ranks, "--threads", 1
+    qshard("resume", run, "--replan", *options, *["--storage", "full"] * (name == "adapt-full"))
     assert runs.stored_object(run, "plan") != runs.stored_object(runs.stored_runs()[name], "plan")
     assert "replanned" in {row["kind"] for row in qshard_json("history", run, "--notices")}
 
@@ -90,6 +94,20 @@ def test_a_run_that_is_planned_anew_keeps_its_past_and_goes_on_closely(name, tmp
     for ours, theirs in pairs:
         ours, theirs = np.array(ours, float), np.array(theirs, float)
         np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-9, strict=True)
+
+
+def test_a_growing_run_that_is_planned_anew_is_tapered_and_stays_exact(tmp_path):
+    """Its next round, at step 9, has tied Pauli strings. Other rounding may choose others."""
+    run, resumed = copy_of("adapt-full", tmp_path), runs.expected()["adapt-full"]["resumed"]
+    qshard("resume", run, "--replan", "--steps", 18, "--ranks", 1, "--threads", 1)
+    (status,), found = qshard_json("status", run), runs.outcome(run)
+    assert status["manifest"]["state"]["shape"]["tapering"] and found["converged"]
+    ours, theirs = (np.array(each["history"][:8], float) for each in (found, resumed))
+    np.testing.assert_allclose(ours, theirs, rtol=0, atol=1e-9, strict=True)
+    assert len(found["params"]) == len(resumed["params"])
+    circuit, params = trained_circuit(run)
+    wanted = reference.expectation(circuit, jordan_wigner(load_molecule("lih")), params)
+    assert abs(found["energy"] - wanted) < 1e-10
 
 
 @pytest.mark.parametrize("name", ["real-adam", "complex-sgd", "sector-adam", "sector-phases"])
