@@ -113,9 +113,10 @@ def test_irrep_storage_tapers_idle_qubits_too(model):
     assert (found.storage, found.group_saving) == ("full", 8)
 
 
-def test_a_small_state_on_one_rank_is_planned_once():
-    (shape,) = Planner(Problem(*ising(12)), storage="auto").shapes(1)
-    assert shape.tapering
+@pytest.mark.parametrize(("qubits", "ranks"), [(12, 1), (30, 1), (36, 64)])
+def test_the_whole_vector_is_not_planned_for_a_small_state_or_a_large_one(qubits, ranks):
+    shapes = Planner(Problem(*ising(qubits)), storage="auto").shapes(ranks)
+    assert {len(shape.tapering) for shape in shapes} == {1}
 
 
 def test_no_rank_loses_its_work():

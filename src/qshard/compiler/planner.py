@@ -41,6 +41,8 @@ _NEAR_TIE = 1.1
 """Forecasts cannot tell such plans apart, so the one with tapered qubits is taken."""
 _MOST_UNCOMPARED_QUBITS = 18
 """Up to here, on one rank, a second plan for the whole vector takes longer than several steps."""
+_MOST_COMPARED_QUBITS = 28
+"""Beyond this, the whole vector might not fit where the tapered one does."""
 
 
 class Planner:
@@ -93,7 +95,8 @@ class Planner:
         if sectors := sector_shapes(self.problem, self.circuit, full, ranks, self.storage):
             return sectors
         tapered = self.tapered_splits(ranks)
-        if tapered and ranks == 1 and full.qubits <= _MOST_UNCOMPARED_QUBITS:
+        is_small = ranks == 1 and full.qubits <= _MOST_UNCOMPARED_QUBITS
+        if tapered and (is_small or full.qubits > _MOST_COMPARED_QUBITS):
             return tapered
         return [*tapered, *full_splits(full, ranks)]
 
