@@ -1,6 +1,6 @@
 """The runs that releases stored, and how to read a run without qshard's own readers.
 
-Release 0.1.0 (efa06bf) wrote format 1, and release 0.2.0 (d89085f) format 2.
+Release 0.1.0 (efa06bf) wrote format 1, release 0.2.0 (d89085f) format 2, and 0.3.0.dev0 format 3.
 """
 
 import hashlib
@@ -14,7 +14,7 @@ import msgspec
 import qshard
 from tests.support.commands import qshard_json
 
-FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2)}
+FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2, 3)}
 ENVELOPE_BYTES = 40
 
 
@@ -123,6 +123,16 @@ TRAININGS |= {
     "adapt-densities": _second("solve h2o --ansatz adapt", 2, 9, 24),
     "adapt-sector-sweep": _second("solve lih --ansatz adapt --pool qubit-excitation", 2, 6, 18),
     "adapt-full": _second("solve lih --ansatz adapt --pool pauli", 2, 6, 18),
+}
+_IRREP = "--storage irrep"
+TRAININGS |= {
+    name: Training(command, *numbers, format=3)
+    for name, command, *numbers in [
+        ("irrep-real", _train("cr2-20", "cr2-20.fcidump", f"{_IRREP} --save-state 1"), 4),
+        ("irrep-complex", _train("ozone-16", "ozone-16.fcidump", f"{_IRREP} --optimizer sgd"), 8),
+        ("adapt-irrep", f"solve h2o --ansatz adapt {_IRREP}", 2, 9, 16),
+        ("tapered", _train("ising-12", "ising-12.txt", _IRREP), 3),
+    ]
 }
 ADAPTIVE = [name for name in TRAININGS if name.startswith("adapt")]
 

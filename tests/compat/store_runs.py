@@ -18,7 +18,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from tests.compat import inputs, runs, sector_inputs
+from tests.compat import inputs, irrep_inputs, runs, sector_inputs
 from tests.support.commands import QSHARD, qshard
 
 
@@ -56,13 +56,14 @@ def main(number):
     assert Path("/proc/self/uid_map").read_text().split()[2] == "1", "run this under unshare"
     socket.sethostname("example")
     (folder := runs.FOLDERS[number] / "runs").mkdir(parents=True)
-    {1: inputs, 2: sector_inputs}[number].write_inputs(runs.inputs(number))
+    {1: inputs, 2: sector_inputs, 3: irrep_inputs}[number].write_inputs(runs.inputs(number))
     names = [name for name, each in runs.TRAININGS.items() if each.format == number]
     with ThreadPoolExecutor(6) as pool:
         expected = dict(zip(names, pool.map(store_training, names), strict=True))
-    key = runs.simulation_key(number)
-    expected[key] = runs.simulation_outcome(number, folder / f"{key}-finished", ranks=4)
-    interrupt_simulation(number, folder / f"{key}-interrupted")
+    if number in runs.SIMULATE:
+        key = runs.simulation_key(number)
+        expected[key] = runs.simulation_outcome(number, folder / f"{key}-finished", ranks=4)
+        interrupt_simulation(number, folder / f"{key}-interrupted")
     if number == 1:
         expected["python"] = store_python_run()
     lines = (f"{json.dumps(name)}: {json.dumps(value)}" for name, value in expected.items())

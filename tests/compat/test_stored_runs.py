@@ -110,7 +110,9 @@ def test_a_growing_run_that_is_planned_anew_is_tapered_and_stays_exact(tmp_path)
     assert abs(found["energy"] - wanted) < 1e-10
 
 
-@pytest.mark.parametrize("name", ["real-adam", "complex-sgd", "sector-adam", "sector-phases"])
+@pytest.mark.parametrize(
+    "name", ["real-adam", "complex-sgd", "sector-adam", "sector-phases", "irrep-real"]
+)
 def test_repair_computes_the_stored_amplitudes_again(name, tmp_path):
     def amplitudes():
         """In the qubits' order, since a later release may cut the state into other shards."""
@@ -185,6 +187,23 @@ def test_the_runs_of_format_2_hold_every_kind_of_pass_and_every_way_to_stop():
     assert entries["sector-adam"]["steps"]["pages"] == 1
     assert "sector" in entries["sector-adam"]["saved"]["state"]["ownership"]
     assert entries["sector-simulation-interrupted"]["saved"]["passes_done"] > 0
+
+
+def test_the_runs_of_format_3_hold_labels_on_both_kinds_of_split():
+    shapes = {
+        name: runs.stored_object(run, "plan")["shape"] for name, run in runs.stored_runs(3).items()
+    }
+    assert shapes.pop("tapered")["tapering"]
+    assert {max(each["sector"]["labels"]).bit_length() for each in shapes.values()} == {2, 3}
+    assert {each["global_bits"] > each.get("global_row_bits", 0) for each in shapes.values()} == {
+        False,
+        True,
+    }
+    assert features_of_format(3) >= {
+        f"{numbers} {tag}"
+        for numbers in ("real", "complex")
+        for tag in ("SectorGatePass", "SameSpinPass", "OppositeSpinPass")
+    }
 
 
 def test_the_runs_of_format_1_hold_every_kind_of_pass_and_step():
