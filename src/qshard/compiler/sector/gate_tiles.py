@@ -20,6 +20,8 @@ _MOST_SIDE_QUBITS = 14
 _MOST_SPECTATORS = 8
 """So many local ones fill most lanes, with one more for each bit of a label. A small state leaves
 fewer, to need fewer passes."""
+_SMALL_HALF = 11
+"""Up to about twice so many local qubits, fewer passes gain more than those further lanes."""
 _MOST_COUNTED = 16
 """A tile holds all counted qubits up to so many, if free qubits are left for lanes and ranks."""
 _MOST_SHARED = 8
@@ -94,7 +96,8 @@ def tile_limits(shape: Shape, block_bytes: int, flips: Collection[int], free: in
     label_bits = sector.order.bit_length() - 1
     columns, rows = (side.local_bits for side in shape.sides)
     half = (rows + columns) // 2
-    size = rows + columns - min(_MOST_SPECTATORS + label_bits, max(half - 4, min(2, half)))
+    most_spectators = _MOST_SPECTATORS + max(0, min(label_bits, half - _SMALL_HALF - label_bits))
+    size = rows + columns - min(most_spectators, max(half - 4, min(2, half)))
     most_side = min(size, _MOST_SIDE_QUBITS + bool(label_bits))
     most_rows = min(rows - (rows > 2) - (rows > 10), most_side)
     most_columns = min(columns - (columns > 2) - (columns > 13), most_side)
