@@ -154,6 +154,9 @@ def test_an_irrep_with_long_runs_and_few_shuffles_equals_its_plain_sector(monkey
     monkeypatch.setattr(sweep, "_CACHED_DOUBLES", 0)
     monkeypatch.setattr(sweep, "_LANE_SPECTATORS", 4)
     forward = plan_gates(circuit, shape, None).forward
+    turns = tuple(turn for each in forward for turn in each.rotations if not turn.x & spins[1])
+    assert turns
+    forward += (SectorGatePass(tile=spins[0], rotations=turns),)  # copies adjacent blocks together
     found, expected = (
         run_gate_passes(forward, own, [start], angles, rng)[0][0] for own in (shape, plain)
     )

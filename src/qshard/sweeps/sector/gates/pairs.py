@@ -39,7 +39,7 @@ class _Action(NamedTuple):
     """This side's part of each condition that also reads other axes."""
 
 
-class TileSide:
+class PatternSide:
     """A tile's row axes with the imaginary axis, or its column axes."""
 
     def __init__(self, sector: Sector, qubits: int, imaginary: int = 0) -> None:
@@ -75,7 +75,7 @@ class RotationTables:
             self._pairs.whole().ravel(),
         )
 
-    def add(self, rotation: RealRotation, rows: TileSide, columns: TileSide) -> None:
+    def add(self, rotation: RealRotation, rows: PatternSide, columns: PatternSide) -> None:
         conditions, x, axis = list(rotation.conditions), rotation.x, -1
         flipped = x & rows.mask or x
         if isinstance(rotation, PhasedRotation):

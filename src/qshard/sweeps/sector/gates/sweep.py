@@ -34,7 +34,7 @@ from qshard.state.ownership import Ownership
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.gates.factors import PhasedFactors
-from qshard.sweeps.sector.gates.pairs import RotationTables, TileSide
+from qshard.sweeps.sector.gates.pairs import RotationTables, PatternSide
 from qshard.sweeps.tables import GrowingTable
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -106,7 +106,7 @@ class SectorGateSweep:
         row, column_bits = np.zeros(t.PASS_COLUMNS, np.int64), self._binding.format.column_bits
         row[t.FIRST_ROTATION] = len(self._rotations.rows)
         imaginary = self._binding.shape.imaginary_mask
-        sides = TileSide(self._sector, rows, imaginary), TileSide(self._sector, columns)
+        sides = PatternSide(self._sector, rows, imaginary), PatternSide(self._sector, columns)
         for rotation in list(_where_reached(each))[:: -1 if self._binding.is_adjoint else 1]:
             assert not self._sector.label_of(rotation.x), "a rotation leaves the irrep"
             self._rotations.add(rotation, *sides)
