@@ -89,9 +89,14 @@ Seconds for the forward and the adjoint sweep, shuffles included, with the proto
 | Workload | Prototype | qshard | Gain |
 | --- | --- | --- | --- |
 | `cr2-38` | 15.3 + 27.5 | 8.1 + 17.1 | 1.7 |
-| `cr2-34` | 0.83 + 1.54 | 0.66 + 1.31 | 1.2 |
+| `cr2-34` | 0.82 + 1.47 | 0.73 + 1.29 | 1.14, and 1.17 and 1.2 in two earlier rounds |
+| `cr2-32` | 0.36 + 0.66 | 0.30 + 0.55 | 1.2 |
+| `cr2-28` | 0.085 + 0.13 | 0.055 + 0.079 | 1.6 |
+| `excite-cr2-32` | 1.53 + 2.58 | 1.16 + 2.28 | 1.2 |
+| `arene-32` | 0.51 + 0.93 | 0.40 + 0.76 | 1.25 |
+| `water-38` | 0.24 + 0.48 | 0.22 + 0.53 | 0.97, and 1.2 in an earlier round |
 
-The forecast has 8.7 + 19.8 for the first, and 0.58 + 1.19 for the second. It has only half of the time of `water-38`.
+The forecast keeps the plain sector's rates, and adds the lanes that labels leave empty. It has 8.7 + 19.8 for `cr2-38` and 0.58 + 1.19 for `cr2-34`, but only half of the time of `water-38`.
 
 **Roofline for `cr2-38`.** Both sweeps make 82 trips of one vector in passes, and 24 in shuffles. Their rotations have a weight of 93 for each of three vectors.
 
