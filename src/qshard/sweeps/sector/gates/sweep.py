@@ -34,7 +34,7 @@ from qshard.state.ownership import Ownership
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.gates.factors import PhasedFactors
-from qshard.sweeps.sector.gates.pairs import RotationTables, PatternSide
+from qshard.sweeps.sector.gates.pairs import PatternSide, RotationTables
 from qshard.sweeps.tables import GrowingTable
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
