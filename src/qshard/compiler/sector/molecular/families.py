@@ -14,8 +14,9 @@ import numpy as np
 
 from qshard.arrays import Ints
 from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
+from qshard.model.symmetry import kept_parities
 from qshard.numerics.bit_tables import bit_counts, parities
-from qshard.numerics.gf2 import Basis, combine, null_space, restrict, units
+from qshard.numerics.gf2 import Basis, combine, restrict
 from qshard.state.layout import Shape
 
 _MOST_PARITIES = 4
@@ -28,7 +29,7 @@ def partitions(terms: OppositeTerms, shape: Shape) -> Iterator[list[OppositeTerm
     yield [terms]
     flips = [_flips(each) for each in terms.orbitals]
     every, found, kept = np.concatenate(flips).tolist(), Basis(), list[int]()
-    for parity in null_space(units((1 << shape.qubits) - 1), Basis(terms.flips.tolist()).vectors):
+    for parity in kept_parities(terms.flips.tolist(), (1 << shape.qubits) - 1):
         if len(kept) < _MOST_PARITIES and found.add(restrict(parity, every)):
             kept.append(parity)
     spanned = [combine(kept, choice) for choice in range(1, 1 << len(kept))]

@@ -19,8 +19,8 @@ GATHER, MULTIPLY, SCATTER = range(3)
 """The stages of a round."""
 
 STRINGS_A_TICKET = 1024
-MOST_CORES = 1716
-"""In a group: C(13, 6), for 16 labels."""
+MOST_CORES = 924
+"""In a group, whose cores differ in up to 12 orbitals."""
 PREFIX_BITS = 16
 MOST_SOURCES = 2048
 """Of all classes together."""
