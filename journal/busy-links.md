@@ -92,3 +92,22 @@ A rule from the measured speeds, for cores that cannot fill their link, would he
 
 **`plan` at 32 qubits** counts within 1% for `ladder`, `su2-linear`, `uccsd` and `lucj` on 31 or 32 machines. For `uccsd-pennylane` it counts 8% too much on 31 and 6% on 8,
 as at smaller sizes, where the state stays sparse in ways that no parity explains. The other families were not run.
+
+## A second look at three misses
+
+### The bytes of a state that stays sparse
+
+We set each action's counted bytes beside those that ranks sent. In `uccsd-pennylane-30` and in Cr2 on one irrep, all agreed to 4 MB but the forward sweep's first remaps.
+`plan` scaled those by a list of the reachable states, which gave up at 2^20 of them: at 32 qubits after 12 of 56 passes, when the state was still 2% full.
+
+| Counted over measured | 28 qubits on 8 ranks | 32 on 8 | Seconds to list, at 32 |
+| --- | --- | --- | --- |
+| The list of states | 1.026 | 1.057 | 0.3 |
+| The same, up to 2^23 | | 1.057 | 5.2 |
+| Only their strings on the qubits that start filled, with any strings on the others | 1.004 | 1.002 | 0.03 |
+| **The lower of the two** | 1.004 | 1.002 | 0.6 |
+
+The strings alone nearly suffice, since these excitations come sorted by the orbitals that they empty. But in another order they soon cover everything:
+over the first 14 passes of `uccsd-mp2-28` they show no zeros, where the list shows 56 to 90%. So both stay, as one function of the qubits that it looks at.
+On 31 ranks the count at 32 qubits falls by 6.6%; that case was not measured again. At 28 qubits it is 1.007.
+On one irrep, Cr2 gives 1.04 at 28 qubits and 1.002 at 32 on 8 ranks, and an arene 1.009 on 7.

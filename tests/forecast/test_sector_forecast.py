@@ -12,6 +12,7 @@ from qshard.arithmetic.sector_molecular import SameSpinPass
 from qshard.chemistry import build_ansatz, jordan_wigner
 from qshard.chemistry.ansatz.builder import excitation
 from qshard.compiler.planner import make_plan
+from qshard.forecast import early_zeros
 from qshard.forecast.forecast import forecast
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.memory import scratch_bytes
@@ -77,6 +78,15 @@ def test_the_bytes_are_those_that_ranks_send(problem, ranks):
     where = {"ranks": ranks, "threads": 1, "storage": "sector", "transport": "tcp"}
     found = qshard.evaluate(problem.circuit, problem.hamiltonian, params, gradient=True, **where)
     assert found.bytes_sent == pytest.approx(planned(problem, ranks=ranks).bytes_sent, rel=0.05)
+
+
+def test_the_zeros_of_a_young_state_are_counted_if_its_states_are_too_many_to_list(monkeypatch):
+    problem = young_problem()
+    listed = planned(problem, ranks=4).bytes_sent
+    monkeypatch.setattr(early_zeros, "_MOST_STRINGS", 1 << 12)
+    assert planned(problem, ranks=4).bytes_sent == pytest.approx(listed, rel=0.01)
+    monkeypatch.setattr(early_zeros, "_MOST_STRINGS", 0)
+    assert planned(problem, ranks=4).bytes_sent > 1.03 * listed
 
 
 @pytest.mark.parametrize(("orbitals", "electrons"), [(16, (8, 8)), (19, (5, 5))])

@@ -1,48 +1,79 @@
 """The zeros of a young state that no parity proves, and that the exchange still leaves out.
 
 Excitations that all empty the same few orbitals soon span the whole sector, but reach few of its
-states. Those are listed one by one, for as long as they are few.
+states. Those are listed one by one, for as long as they are few. So are the strings that they have
+on the qubits that start filled. That only bounds their number, but stays short for far longer.
 """
 
 from collections.abc import Iterator
+from itertools import zip_longest
 
 import numpy as np
 
-from qshard.arithmetic.gate_passes import RealRotation
 from qshard.arithmetic.plan import Plan
 from qshard.arithmetic.reach import reached_share
 from qshard.arithmetic.sector_gates import SectorDirectPass, SectorGatePass
 from qshard.arrays import Ints
-from qshard.numerics.bit_tables import parities
+from qshard.numerics.bit_tables import bit_counts, parities
+from qshard.numerics.gf2 import eliminate
 from qshard.placement.passes.row import squeezed
+from qshard.state.layout import Parities
+from qshard.state.sector import Sector
+from qshard.state.strings import BINOMIALS
 
-_MOST_STATES = 1 << 20
+_MOST_STRINGS = 1 << 20
+_LARGEST_SHARE = 0.4
 
 
 def early_shares(plan: Plan) -> Iterator[float]:
     """Before each of a sector's first passes: what is sent, over what its parities would leave."""
-    shape, forward = plan.shape, plan.phases["forward"]
-    states = np.array([forward.basis_state & ~shape.imaginary_mask])
-    for each in forward.passes:
-        if not (shape.sector and isinstance(each, SectorGatePass | SectorDirectPass)):
-            return
-        shares = len(states) / shape.sector.size, reached_share(shape, each.reached)
+    if not (sector := plan.shape.sector):
+        return
+    forward, qubits = plan.phases["forward"], sector.row_axes | sector.column_axes
+    listings = (_listed(plan, sector, axes) for axes in (qubits, qubits & forward.basis_state))
+    for bounds, each in zip(zip_longest(*listings, fillvalue=1.0), forward.passes, strict=False):
+        shares = min(bounds), reached_share(plan.shape, each.reached)
         listed, proved = squeezed(np.ones(2), np.array(shares)).tolist()
         yield min(1.0, listed / proved)
+
+
+def _listed(plan: Plan, sector: Sector, axes: int) -> Iterator[float]:
+    """Before each pass: the share of the sector whose strings on these axes can be reached."""
+    forward, others = plan.phases["forward"], ((1 << plan.shape.axes) - 1) ^ axes
+    strings = np.array([forward.basis_state & axes])
+    applied: set[tuple[int, Parities]] = set()  # These gates would add nothing to the strings.
+    for each in forward.passes:
+        if not isinstance(each, SectorGatePass | SectorDirectPass):
+            return
+        yield (share := _share_with(strings, axes, sector))
         for rotation in each.rotations:
-            states = _after(states, rotation, shape.imaginary_mask)
-            if len(states) > min(_MOST_STATES, shape.sector.size // 4):
+            if len(strings) > _MOST_STRINGS or share > _LARGEST_SHARE:
                 return
+            gate = rotation.x & axes, tuple(eliminate(rotation.conditions, others)[1])
+            if gate[0] and gate not in applied:
+                known, strings = len(strings), _after(strings, *gate)
+                applied = applied | {gate} if len(strings) == known else {gate}
 
 
-def _after(states: Ints, rotation: RealRotation, imaginary_mask: int) -> Ints:
+def _share_with(strings: Ints, axes: int, sector: Sector) -> float:
+    """The other qubits, if any, are taken to have all labels equally often."""
+
+    def completions(side: int, ones: int) -> Ints:
+        left = ones - bit_counts(strings & side)
+        found: Ints = BINOMIALS[(side & ~axes).bit_count(), left] * (left >= 0)
+        return found
+
+    rows, columns = sector.row_axes, sector.column_axes
+    states = sum(int(completions(rows, k) @ completions(columns, m)) for k, m in sector.counts)
+    return states / sector.size / (sector.order if (rows | columns) & ~axes else 1)
+
+
+def _after(strings: Ints, flip: int, conditions: Parities) -> Ints:
     """Both are sorted."""
-    if not (flip := rotation.x & ~imaginary_mask):
-        return states
-    turned = states
-    for mask, value in rotation.conditions:
-        turned = turned if mask & imaginary_mask else turned[parities(turned & mask) == value]
+    turned = strings
+    for mask, value in conditions:
+        turned = turned[parities(turned & mask) == value]
     turned = np.sort(turned ^ flip)
-    places = states.searchsorted(turned)
-    is_new = states[places % len(states)] != turned
-    return np.insert(states, places[is_new], turned[is_new])
+    places = strings.searchsorted(turned)
+    is_new = strings[places % len(strings)] != turned
+    return np.insert(strings, places[is_new], turned[is_new])
