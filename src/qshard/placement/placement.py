@@ -22,6 +22,8 @@ from qshard.state.ownership import Ownership, even_bounds
 
 _MAX_EXTRA_GLOBAL_BITS = 3
 _MOST_GIVEN_UP = 1.1
+_MOST_PADDING = 1.25
+"""Of one irrep with global columns, over the split that stores least."""
 _MOST_SHARE = 1.4
 """No saving in bytes is worth more memory than this on the fullest rank, beside the mean."""
 
@@ -79,8 +81,11 @@ def quickest(options: Sequence[tuple[Plan, Placement]], ranks_per_machine: int =
 
     Most networks are slower than the planned one, and all machines share them.
     """
-    even = [k for k, (_, each) in enumerate(options) if each.ownership.fullest_share <= _MOST_SHARE]
-    estimates = {k: _estimate(*options[k], ranks_per_machine) for k in even or range(len(options))}
+    owned = [placement.ownership for _, placement in options]
+    most = _MOST_PADDING * min(each.stored_doubles for each in owned)
+    lean = [k for k, each in enumerate(owned) if not each.sector or each.stored_doubles <= most]
+    even = [k for k in lean if owned[k].fullest_share <= _MOST_SHARE]
+    estimates = {k: _estimate(*options[k], ranks_per_machine) for k in even or lean}
     limit = _MOST_GIVEN_UP * min(nanoseconds for nanoseconds, _ in estimates.values())
     return min((ns * sent, ns, k) for k, (ns, sent) in estimates.items() if ns <= limit)[2]
 
