@@ -16,6 +16,9 @@ Start with the first two.
 | | [compiled-code.md](compiled-code.md) | Caching kernels for many machines |
 | | [first-working-commit.md](first-working-commit.md) | The baseline for later speed figures |
 | | [sector-storage.md](sector-storage.md) | What a sector's shard holds, and who owns it |
+| | [finding-symmetry.md](finding-symmetry.md) | Proving a circuit's point group, and keeping a molecule's |
+| | [irrep-format.md](irrep-format.md) | What the shards of one irrep hold, and how they move |
+| | [parities-of-full-vectors.md](parities-of-full-vectors.md) | Leaving out a qubit for each parity |
 | | [stored-runs.md](stored-runs.md) | Pinning what a release stored |
 | | [planning-growth.md](planning-growth.md) | Planning time and memory that grow linearly |
 | Inputs | [gate-table.md](gate-table.md) | One table that the engine and the reference check against each other |
@@ -35,6 +38,7 @@ Start with the first two.
 | | [dense-work.md](dense-work.md) | The search for less work in a dense step: light cones, tile sizes, and H psi with fewer products |
 | | [sector-gates.md](sector-gates.md) | Gates on a stored sector: phases, ancillas and small states |
 | | [sector-sweeps.md](sector-sweeps.md) | A sector's stages, priced by their bytes, with direct exchanges |
+| | [irrep-gates.md](irrep-gates.md) | Gates on one irrep |
 | | [spin-swap.md](spin-swap.md) | Swapping which spin is global |
 | | [parity-stages.md](parity-stages.md) | Naming a full vector's shards by parities |
 | | [reached-amplitudes.md](reached-amplitudes.md) | Sending only what the gates have reached |
@@ -48,6 +52,8 @@ Start with the first two.
 | | [parity-tours.md](parity-tours.md) | The same for the full vector, with parities as global bits |
 | | [sector-paulis.md](sector-paulis.md) | Any other terms on a stored sector |
 | | [sector-density.md](sector-density.md) | Density matrices with the same bits on any split |
+| | [irrep-hamiltonian.md](irrep-hamiltonian.md) | H psi on one irrep |
+| | [irrep-observables.md](irrep-observables.md) | Other terms, the variance and density matrices on one irrep |
 | Moving data | [shuffles.md](shuffles.md) | Permuting a shard's bits in place |
 | | [fewest-global-bits.md](fewest-global-bits.md) | One table of costs, and how many shards to take |
 | | [measured-speeds.md](measured-speeds.md) | Choosing ranks by a cluster's own speeds |
@@ -66,6 +72,7 @@ Start with the first two.
 | | [etcd-membership.md](etcd-membership.md) | Members that return with the wrong disk |
 | | [coordination.md](coordination.md) | The processes, and their cost for each step |
 | | [fewer-bytes.md](fewer-bytes.md) | What the saved bytes gain in timed steps, and the targets that they miss |
+| | [busy-links.md](busy-links.md) | Why limited links idled, and what keeps them busy |
 | | [launch.md](launch.md) | Launching on 512 machines |
 | | [scheduling.md](scheduling.md) | Many jobs on one cluster, and progress inside a step |
 | | [leadership.md](leadership.md) | Choosing the leader |
