@@ -88,7 +88,7 @@ For `ladder-28`, the cipher has 7% of the samples, the kernel about 9% without f
 | Slice bits from 12 upwards | 20.1, 18.9 |
 
 One rank takes 13 to 14.5 s, so whole remaps would meet the target. We did not special-case TCP within one machine, which only tests use, and use to test overlap.
-A rule from the measured speeds, for cores that cannot fill their link, would help real clusters too. It was not built.
+A rule from the measured speeds, for cores that cannot fill their link, would help real clusters too ([below](#overlap-on-a-quick-network)).
 
 **`plan` at 32 qubits** counts within 1% for `ladder`, `su2-linear`, `uccsd` and `lucj` on 31 or 32 machines. For `uccsd-pennylane` it counts 8% too much on 31 and 6% on 8,
 as at smaller sizes, where the state stays sparse in ways that no parity explains. The other families were not run.
@@ -111,3 +111,64 @@ The strings alone nearly suffice, since these excitations come sorted by the orb
 over the first 14 passes of `uccsd-mp2-28` they show no zeros, where the list shows 56 to 90%. So both stay, as one function of the qubits that it looks at.
 On 31 ranks the count at 32 qubits falls by 6.6%; that case was not measured again. At 28 qubits it is 1.007.
 On one irrep, Cr2 gives 1.04 at 28 qubits and 1.002 at 32 on 8 ranks, and an arene 1.009 on 7.
+
+### Overlap on a quick network
+
+Two ranks of 4 threads ran `ladder-26` over loopback, on 8 cores set aside on a busy machine. The variants took turns within one run.
+
+| Variant | Seconds | Samples in kernels, in Python, in Linux |
+| --- | --- | --- |
+| 16 pieces, for which the trials chose 16 links | 5.5, 5.6 | 9,061, 339, 1,104 |
+| 4 pieces | 5.2, 5.0 | |
+| 4 links; 2; 1 | 5.0, 5.3; 4.8, 5.2; 5.4, 5.2 | With 2: 9,092, 178, 881 |
+| The same slices, but the passes wait while a piece is sent | 5.8, 5.2 | 8,083, 270, 960 |
+| Whole remaps | 4.2, 4.1, 4.4 | 7,560, 36, 674 |
+
+We had suspected threads that spin for a preempted one, but the extra samples are spread over the kernels' hottest addresses. Slices alone make kernels 7% slower,
+and sending beside them 12% more, presumably through the caches. Starting and ending pieces costs the rest. Work is already stolen, not shared statically.
+For `ladder-28`, `SCHED_BATCH` for the links' threads gained nothing. We found no way to make overlap free, and where the cores are full it has nothing to gain.
+
+So the question is when to do without it. Two namespaces of 4 cores ran `ladder-26`, overlapped and whole in turn. The share is the processor time of timed remaps over the cores' time.
+
+| Gbit/s | Largest share of each trial | Overlapped, s | Whole, s |
+| --- | --- | --- | --- |
+| 9 | 0.52, 0.57 | 4.4, 4.4, 4.8 | 5.3, 4.7, 5.0 |
+| 14 | 0.86, 0.82 | 4.8, 4.2, 4.4 | 4.2, 4.3, 4.3 |
+| 22 | 0.89, 0.80 | 3.9, 4.7, 4.9 | 3.9, 4.4, 4.6 |
+| No limit | 0.89, 0.79 | 4.2, 4.3, 4.9 | 3.9, 3.5, 4.0 |
+
+We built a rule, not yet in the product, by which remaps go whole above 0.75. Eight namespaces of one core at 1,150 Mbit/s showed at most 0.43. The share comes from the trials of the number of links, not from the cluster's probe,
+since ranks on one machine never probe, and the trials follow a network that changes. All ranks add up their figures, so they choose alike.
+
+`ladder-28` on two ranks then took 15.4, 14.4, 13.3 and 16.9 s, in turn with 15.6, 17.6, 16.4 and 15.5 overlapped. One rank took 11.3 and 11.5 s just afterwards.
+The ratio of the medians falls from 1.40 to 1.31, with much noise. At a load of 80 the gain was only 3%. `ladder-30` was not timed again.
+
+### Where wire time equals processor time
+
+We logged every slice and job of `ladder-26` on 8 namespaces at 1,150 Mbit/s, on 8 cores set aside. A step took 11.0 s, for 7.4 on the wire and 7.9 on the processor.
+
+| Of a rank's 10.8 s | Seconds |
+| --- | --- |
+| The link's bytes at its rate, with about 5% of headers | 7.75 |
+| Some job is under way, but the link is not full | 1.4 |
+| Passes that no slice bit survives. Thirteen in H psi take 0.59 | 0.97 |
+| The first slices before each remap, and the last after it | 0.6 |
+
+We went for the largest. The log showed one link that waited 0.3 s, as after a lost packet. The other threads soon took that link's next pieces, waited too, and nothing moved.
+So we gave each link its own thread (`busy-links/own_threads.patch`). The variants took turns within one run, two steps each.
+
+| Variant | Seconds |
+| --- | --- |
+| As it is | 11.2, 11.3 |
+| A thread for each link | 11.5, 11.0 |
+| At most 15 ms in flight, although the probe lost few packets | 10.9, 10.9 |
+| Both | 11.3, 10.8 |
+| Own threads, and 7 ms in flight | 10.7, 11.0 |
+| Own threads, 8 links and 30 ms | 10.9, 11.0 |
+| Own threads, and 4 links | 11.2, 10.8 |
+| Own threads under `SCHED_BATCH` | 10.9, 11.0 |
+| Own threads, and 8 pieces for 16 | 11.2, 11.2 |
+
+Nothing gains over 3%, unchanged steps of another run took 10.8 to 11.2 s, and the target needs 11%. So none was kept, and stalls are not the main loss.
+Even at the 1.08 times wire time of plain sockets, the step would take about 10 s. Slicing H psi's 0.59 s could hide only about 0.25, which is what the cores have to spare during the two remaps beside it.
+Its bytes and its arithmetic lie at opposite ends of the phase, and reordering its passes would change the rounding.
