@@ -137,7 +137,7 @@ So the question is when to do without it. Two namespaces of 4 cores ran `ladder-
 | 22 | 0.89, 0.80 | 3.9, 4.7, 4.9 | 3.9, 4.4, 4.6 |
 | No limit | 0.89, 0.79 | 4.2, 4.3, 4.9 | 3.9, 3.5, 4.0 |
 
-We built a rule, not yet in the product, by which remaps go whole above 0.75. Eight namespaces of one core at 1,150 Mbit/s showed at most 0.43. The share comes from the trials of the number of links, not from the cluster's probe,
+Remaps go whole above 0.75. Eight namespaces of one core at 1,150 Mbit/s showed at most 0.43. The share comes from the trials of the number of links, not from the cluster's probe,
 since ranks on one machine never probe, and the trials follow a network that changes. All ranks add up their figures, so they choose alike.
 
 `ladder-28` on two ranks then took 15.4, 14.4, 13.3 and 16.9 s, in turn with 15.6, 17.6, 16.4 and 15.5 overlapped. One rank took 11.3 and 11.5 s just afterwards.

@@ -94,6 +94,16 @@ def test_one_disturbed_remap_does_not_move_the_window():
     assert window.size == 8
 
 
+def test_the_share_of_the_cores_is_the_largest_of_the_latest_trial():
+    window = Window()
+    for shares in [0.2, 0.9, 0.5], [0.1, 0.3, 0.2]:
+        while not window.wants_rate:
+            window.skip()
+        for share in shares:
+            window.record(1.0, share)
+        assert window.core_share == max(shares)
+
+
 def test_ranks_choose_their_window_alike():
     def work(mesh):
         sizes = []

@@ -13,6 +13,8 @@ from qshard.chemistry import build_ansatz, jordan_wigner
 from qshard.compiler.operators import planner
 from qshard.compiler.planner import make_plan
 from qshard.errors import AttemptError, InputError
+from qshard.exchange import exchanger
+from qshard.exchange.exchanger import Exchanger
 from qshard.exchange.link_worker import LinkWorker
 from qshard.exchange.mesh import Mesh
 from qshard.model.problem import Problem
@@ -140,6 +142,27 @@ def test_remaps_in_hops_change_no_bit(kind, monkeypatch):
     monkeypatch.setattr(hops.HopChooser, "split", noting_split)
     assert fingerprint(kind, 0, 8, machines=(2, 2, 2, 2)) == plain(kind)
     assert further.value
+
+
+@pytest.mark.parametrize(("cores", "is_busy"), [(1e-6, True), (1e6, False)])
+@pytest.mark.parametrize("kind", ["complex", "uccsd"])
+def test_remaps_go_whole_once_sending_fills_the_cores(kind, cores, is_busy, monkeypatch):
+    counts, create, run = multiprocessing.RawArray("i", 4), Exchanger.__init__, LocalState._overlap
+
+    def counting(self, *arguments):
+        counts[self.mesh.rank + 2 * bool(self.mesh.exchanger.core_share)] += 1
+        run(self, *arguments)
+
+    # Only one rank is short of cores, and all must still choose alike.
+    def creating(self, monitor, *others):
+        create(self, monitor, *others[:-1], cores if monitor.rank else 1e5)
+
+    monkeypatch.setattr(exchanger, "_MEASURED_ROWS", 0)
+    monkeypatch.setattr(Exchanger, "__init__", creating)
+    monkeypatch.setattr(LocalState, "_overlap", counting)
+    assert fingerprint(kind, 0, 2, transport="tcp") == plain(kind)
+    overlapped_after_timing = [count > 0 for count in counts[2:]]
+    assert overlapped_after_timing == [not is_busy] * 2
 
 
 def test_one_machine_has_nothing_to_hide(sliced):

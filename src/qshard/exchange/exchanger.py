@@ -39,9 +39,12 @@ class Exchanger:
         shared: SharedTransport,
         tcp: TcpTransport | None,
         epoch: int,
+        cores: float,
     ) -> None:
         self.rank, self.monitor, self.hook = monitor.rank, monitor, hook
-        self.shared, self.tcp = shared, tcp
+        self.shared, self.tcp, self._cores = shared, tcp, cores
+        self.core_share = 0.0
+        """Of the ranks' cores, what sending keeps busy, once that is timed. Alike on all ranks."""
         self.spec: Ints = np.zeros(chunks.SPEC_WORDS, np.int64)
         self.spec[chunks.EPOCH] = epoch
         self.cube = Hypercube(monitor.rank, len(shared.slots), self._swap_messages)
@@ -79,13 +82,17 @@ class Exchanger:
     def _run_timed(self, exchange: Exchange, team: Team, tcp: TcpTransport, window: Window) -> None:
         tcp.drain()
         self.cube.all_gather(b"")  # so that a late rank does not count as a slow network
-        before = np.array([tcp.bytes_sent, time.monotonic_ns()])
+        before = self._counters(tcp)
         self.run(exchange._replace(links_in_flight=window.size), team)
-        used = np.array([tcp.bytes_sent, time.monotonic_ns()]) - before
-        sent, nanoseconds = self.cube.all_reduce(used).tolist()
+        sent, nanoseconds, busy = self.cube.all_reduce(self._counters(tcp) - before).tolist()
         if sent:  # A remap inside the machines says nothing about the network.
-            window.record(sent / nanoseconds)
+            window.record(sent / nanoseconds, busy / nanoseconds)
             tcp.adapt_to(1e9 * sent / nanoseconds)
+            self.core_share = window.core_share
+
+    def _counters(self, tcp: TcpTransport) -> Ints:
+        busy_ns = int(time.process_time_ns() / self._cores)
+        return np.array([tcp.bytes_sent, time.monotonic_ns(), busy_ns])
 
     def _start(
         self, exchange: Exchange, team: Team | None, *, may_block: bool

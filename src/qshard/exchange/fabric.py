@@ -52,7 +52,8 @@ class Fabric:
         resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))
         self.count = count
         self.channels = min(threads, _MOST_CHANNELS)
-        self.crowded = count * threads > len(os.sched_getaffinity(0))
+        self.cores_per_rank = len(os.sched_getaffinity(0)) / count
+        self.crowded = threads > self.cores_per_rank
         self.outbox_bytes = _OUTBOX_BYTES_PER_PEER * min(max(count, 32), 256)
         self.outbox_bytes += -self.outbox_bytes % mmap.PAGESIZE
         self.mailboxes = mmap.mmap(-1, self.channels * (1 + count) * count * _LINE_BYTES)

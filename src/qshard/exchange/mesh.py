@@ -72,7 +72,7 @@ class Mesh:
         else:
             listener.close()
         shared = SharedTransport(fabric, slots, monitor, hook, chunk_rows)
-        self.exchanger = Exchanger(monitor, hook, shared, tcp, epoch)
+        self.exchanger = Exchanger(monitor, hook, shared, tcp, epoch, fabric.cores_per_rank)
         self.stream = Streamer(self.exchanger)
         self._transports = [each for each in (shared, tcp) if each]
         self._arena_file, self._is_arena_stale = fabric.arena_file, fabric.stale_bytes > 0

@@ -24,6 +24,8 @@ class Window:
         self._until_trial = 1  # the first remap also opens the links
         self.size = self.best
         """For a timed exchange. The other pieces of its remap use the `best`."""
+        self.core_share = 0.0
+        """Of the cores' time, the most that an exchange of the latest trial took."""
 
     @property
     def wants_rate(self) -> bool:
@@ -33,8 +35,9 @@ class Window:
         """Note a remap that was not timed."""
         self._until_trial -= 1
 
-    def record(self, rate: float) -> None:
+    def record(self, rate: float, core_share: float = 0.0) -> None:
         """Note the rate of a remap that used `size`, and choose the next."""
+        self.core_share = max(core_share, self.core_share if self._rates else 0.0)
         self._rates.setdefault(self.size, []).append(rate)
         # A disturbance only slows a remap. So the fastest counts, and a loser gets a second try.
         best = {size: max(rates) for size, rates in self._rates.items()}

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.forecast.hardware import SMALL_MESSAGE_BYTES, Hardware
-from qshard.placement.costs import NETWORK_EFFICIENCY
+from qshard.placement.costs import MOST_CORE_SHARE, NETWORK_EFFICIENCY
 from qshard.placement.moves import Action, PassRange, Remap
 from qshard.placement.overlap import overlapped
 from qshard.placement.passes.row import single_passes
@@ -107,6 +107,8 @@ class _Wire:
     def exposed_s(self, overlap: PipelinedRemap, phase: Phase) -> float:
         """Passes get on only while the cores are not busy sending."""
         wire_s, processor_s = self.cost(overlap.remap, phase, len(overlap.pieces))
+        if processor_s > MOST_CORE_SHARE * wire_s:
+            return self.cost(overlap.remap, phase, 1).seconds
         nanosecond_s = 1e-9 * self._doubles / self.cores
         hidden = overlap.saved_nanoseconds((wire_s - processor_s) / nanosecond_s)
         return wire_s - hidden * nanosecond_s

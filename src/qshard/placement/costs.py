@@ -16,6 +16,9 @@ from qshard.placement.rates import NANOSECONDS
 NETWORK_EFFICIENCY = 0.9
 """The share of the plain sockets' rate that a step gets."""
 PLANNED_BYTES_PER_S = 25e9 / 8
+MOST_CORE_SHARE = 0.75
+"""If sending keeps more of the cores busy, remaps go whole. Passes beside them would find little
+idle time, and lose their cores to the links' threads (journal/busy-links.md)."""
 
 WorkCounts: TypeAlias = Iterable[tuple[str, Floats]]
 """Kinds of work, each with the number of doubles that it is done for on each rank."""

@@ -1,6 +1,6 @@
 """A rank's part of the state, and the phases that move it forward."""
 
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cache, cached_property, lru_cache
 from hashlib import sha256
 from itertools import groupby
@@ -18,6 +18,7 @@ from qshard.kernels.state.digest import COARSE_BITS, FINE_BITS, KEY_MULTIPLIER, 
 from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.exact import zero_sums
+from qshard.placement.costs import MOST_CORE_SHARE
 from qshard.placement.direct_runs import Travelling
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle
 from qshard.placement.overlap import Instruction, overlapped
@@ -121,7 +122,14 @@ class LocalState:
         if self.mesh.exchanger.tcp:
             self._compare_pieces_once()
         with self.stopwatch.timing(label or phase):
-            self.execute(self._instructions(phase, part.start, part.stop), phase)
+            instructions = self._instructions(phase, part.start, part.stop)
+            self.execute(self._overlapping_if_it_pays(instructions), phase)
+
+    def _overlapping_if_it_pays(self, instructions: Iterable[Instruction]) -> Iterator[Instruction]:
+        """It looks when each is due, since any remap may time the network anew."""
+        for each in instructions:
+            is_busy = self.mesh.exchanger.core_share > MOST_CORE_SHARE
+            yield from each.actions if is_busy and isinstance(each, PipelinedRemap) else [each]
 
     def execute(self, instructions: Iterable[Instruction], phase: str = "forward") -> None:
         for each in instructions:
