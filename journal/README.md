@@ -53,6 +53,7 @@ Start with the first two.
 | | [sector-paulis.md](sector-paulis.md) | Any other terms on a stored sector |
 | | [sector-density.md](sector-density.md) | Density matrices with the same bits on any split |
 | | [irrep-hamiltonian.md](irrep-hamiltonian.md) | H psi on one irrep |
+| | [one-irrep-measured.md](one-irrep-measured.md) | One irrep beside its prototype, and at 44 qubits |
 | | [irrep-observables.md](irrep-observables.md) | Other terms, the variance and density matrices on one irrep |
 | Moving data | [shuffles.md](shuffles.md) | Permuting a shard's bits in place |
 | | [fewest-global-bits.md](fewest-global-bits.md) | One table of costs, and how many shards to take |
