@@ -2,7 +2,9 @@
 
 import shutil
 import signal
+from contextlib import suppress
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -80,7 +82,8 @@ def test_a_copy_of_a_shared_ledger_is_not_led_on_its_own(standing):
     frozen = [cluster.signal(index, signal.SIGSTOP) for index in (0, 1)]
     shutil.copytree(cluster.folder / "ledger", cluster.folder / "own1")
     for process in (*frozen[0], *frozen[1]):
-        process.resume()
+        with suppress(psutil.NoSuchProcess):  # The finished job's processes were being killed.
+            process.resume()
     list(train(cluster.client, "a", 20))
     cluster.kill(0, 1)
     start_with_own_folder(cluster, 1)

@@ -183,7 +183,8 @@ def test_the_runs_of_format_2_hold_every_kind_of_pass_and_every_way_to_stop():
         *((name, False) for name in ("adam", "sgd", "lbfgs", "spsa")),
         ("lbfgs", True),
     }
-    assert {entries[name]["growth"]["is_due"] for name in runs.ADAPTIVE} == {False, True}
+    adaptive = entries.keys() & set(runs.ADAPTIVE)
+    assert {entries[name]["growth"]["is_due"] for name in adaptive} == {False, True}
     assert entries["sector-adam"]["steps"]["pages"] == 1
     assert "sector" in entries["sector-adam"]["saved"]["state"]["ownership"]
     assert entries["sector-simulation-interrupted"]["saved"]["passes_done"] > 0

@@ -222,6 +222,7 @@ def test_a_late_rank_is_not_flooded(monkeypatch, unasked_bytes, limit_bytes):
             arrived.wait(60)
             remap_and_check(mesh, ownership, swaps)
             return 0
+        mesh.links.to(3)  # A long wait in its handshake says nothing about flooding.
         sent, wait = {}, Link._wait_long
 
         def note(link):
