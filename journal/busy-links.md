@@ -71,7 +71,7 @@ The rest is mostly the limit, and would not appear on a network that loses nothi
 **Where wire time equals processor time** (target 1.25), on 8 cores set aside. `ladder-26` took 11.1 to 11.2 s, for 7.7 on the wire and 8.1 on the
 processor: 1.37. `uccsd-30` took 11.1 to 11.2, for 7.3 and 7.3: 1.53. The link idles between remaps, and most during H psi.
 By the table of costs, 1.8 s of that sector's H psi runs in passes that need every bit, while its remaps take 1.3 s and hide 0.02.
-Slicing those kernels is the next gain. CUBIC made such steps about 4% quicker, which is near the noise.
+We first guessed that those kernels cannot be sliced. They can, but at 30 qubits their lanes take every bit that a tile leaves. CUBIC made such steps about 4% quicker, which is near the noise.
 
 **`uccsd-38` on 31 separate machines** (target 350 s) took 421, 414 and 427 s, with 201 to 225 in exchange and 140 to 153 in H psi. We had hoped that 428 was a first step's price.
 Plain sockets moved about 110 MiB/s before and 135 after, at which its bytes take 195 to 240 s. The one machine sampled was 80% busy, tunnel included, which alone is 336 s.
