@@ -18,6 +18,7 @@ from .api.molecules import solve as solve
 from .api.monitoring import metrics as metrics
 from .api.monitoring import serving_metrics as serving_metrics
 from .api.notes import Penalties as Penalties
+from .api.overlap import overlap as overlap
 from .api.parameter_sweep import SweepPoint as SweepPoint
 from .api.parameter_sweep import sweep as sweep
 from .api.planning import plan as plan

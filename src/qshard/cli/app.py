@@ -30,7 +30,13 @@ from qshard.errors import InputError, QshardError, RefusedError
 _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Molecules": (molecules.demo, molecules.solve, molecules.ansatz),
     "Train": (training.train, parameter_sweep.sweep, training.resume),
-    "Compute": (computing.evaluate, computing.simulate, analysis.analyze, planning.plan),
+    "Compute": (
+        computing.evaluate,
+        computing.simulate,
+        analysis.analyze,
+        computing.overlap,
+        planning.plan,
+    ),
     "Look at a run": (
         runs.status,
         runs.metrics,

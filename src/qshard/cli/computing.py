@@ -1,8 +1,8 @@
-"""`evaluate` and `simulate`."""
+"""`evaluate`, `simulate` and `overlap`."""
 
 from typing import TYPE_CHECKING, Annotated
 
-from typer import Option
+from typer import Argument, Option
 
 import qshard
 from qshard.cli.options import (
@@ -62,6 +62,21 @@ def simulate(
     else:
         print_state(found)
         _say_cost(found)
+
+
+def overlap(
+    bra: Annotated[str, Argument(metavar="RUN", help="Its state is conjugated.")],
+    ket: Annotated[str, Argument(metavar="RUN", help="In the same orbitals.")],
+    *,
+    json: Json = False,
+    resources: ResourceOptions,
+) -> None:
+    """Compute the inner product of two runs' states, in the memory of one."""
+    found = qshard.overlap(bra, ket, **resources.keywords)
+    if json:
+        print_json({"overlap": found, "fidelity": abs(found) ** 2})
+    else:
+        print_table([("overlap", f"{found:.12f}"), ("fidelity", f"{abs(found) ** 2:.12f}")])
 
 
 def _say_cost(cost: "Cost") -> None:

@@ -11,6 +11,7 @@ from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
 from qshard.arithmetic.plan import ARITHMETIC_VERSION, PLANNER_VERSION, Phase, Plan, Screening
 from qshard.arithmetic.reach import label_parities
 from qshard.arithmetic.terms import is_real
+from qshard.compiler.closing import lower_problem
 from qshard.compiler.full_planner import with_full_phases
 from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower, lower_whole
@@ -60,7 +61,8 @@ class Planner:
         storage: Storage = "full",
     ) -> None:
         _check(problem, layout)
-        self.problem, self.storage, self.circuit = problem, storage, lower(problem.circuit)
+        self.problem, self.circuit, self._flipped = lower_problem(problem)
+        self.storage = storage
         self._own, self._pool = self.circuit, list[Rotation]()
         if problem.adaptation:
             self._pool = pool_rotations(problem.adaptation.pool)
@@ -82,7 +84,8 @@ class Planner:
         if ranks < 1:
             raise InputError(f"the number of ranks must be at least 1, not {ranks}")
         qubits = max(self.circuit.qubits, MIN_SHARD_QUBITS)
-        return Shape(qubits, self._real, min((ranks - 1).bit_length(), qubits - MIN_SHARD_QUBITS))
+        global_bits = min((ranks - 1).bit_length(), qubits - MIN_SHARD_QUBITS)
+        return Shape(qubits, self._real, global_bits, flipped=self._flipped)
 
     def shapes(self, ranks: int) -> list[Shape]:
         """The splits that could be planned. The first stores the fewest amplitudes."""

@@ -30,6 +30,9 @@ class Problem(Struct, frozen=True, eq=False, omit_defaults=True):
     """Kept with a run for the front ends. The engine ignores them."""
     adaptation: Adaptation | None = field(name="adaptation", default=None)
     """If the circuit is to grow while it is trained."""
+    bra: Circuit | None = field(name="bra", default=None)
+    """With the same qubits and parameters. Amplitude 0 is then the overlap with its state, and
+    nothing else may be asked for."""
 
     def grown(self, generators: Iterable[int]) -> "Problem":
         """With these generators of the pool after the circuit."""

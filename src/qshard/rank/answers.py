@@ -110,7 +110,7 @@ def _density_matrices(state: LocalState, phase: str, norm: float) -> Matrices:
 
 def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
     shape, parts = state.program.plan.shape, np.zeros((len(indices), 2))
-    indices, powers = find_stored(shape.tapering, shape.qubits, indices)
+    indices, powers = find_stored(shape.tapering, shape.qubits, indices ^ shape.flipped)
     physical = deposit_bits(indices, np.argsort(state.layout).tolist())
     for plane, bit in enumerate(sorted({0, state.imaginary_bit})):
         offsets = state.ownership.offsets_in(state.mesh.rank, physical | bit, state.layout)
@@ -124,7 +124,7 @@ def _all_amplitudes(state: LocalState) -> Complexes:
     _scan(state, copy_amplitudes, parts, threads=state.team.size)
     powers = None
     if any(each.x and (each.z or each.negative) for each in shape.tapering):
-        _, powers = find_stored(shape.tapering, shape.qubits, np.arange(len(parts)))
+        _, powers = find_stored(shape.tapering, shape.qubits, np.arange(len(parts)) ^ shape.flipped)
     _untaper(parts, shape.tapering, powers)
     return _collected(state, parts)
 
@@ -162,6 +162,7 @@ def _scan(
 
     def labels(physical: Ints) -> Ints:
         states = basis_states(shape.tapering, shape.qubits, deposit_bits(physical, state.layout))
+        states ^= shape.flipped
         return extract_bits(states, qubits) if qubits else states
 
     for _, grid in state.ownership.grids_of(state.mesh.rank, state.layout):

@@ -46,6 +46,8 @@ class Shape(Struct, frozen=True, omit_defaults=True):
     """With a sector, so many of the global bits hold row axes, and the others column axes."""
     tapering: Tapering = field(name="tapering", default=())
     """The qubits that a full vector leaves out. `qubits` counts the others."""
+    flipped: int = field(name="flipped", default=0)
+    """The mask of the user's qubits on which a last X gate is not executed."""
 
     @property
     def axes(self) -> int:

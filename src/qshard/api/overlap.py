@@ -1,0 +1,70 @@
+"""The overlap of two states, computed in the memory of one."""
+
+from os import PathLike
+from typing import TypeAlias, Unpack
+
+import numpy as np
+
+from qshard.api.connection import Connection, Resources, RunLike, run_ref, started
+from qshard.api.inputs import CircuitLike, ParamsLike, load_circuit, load_params
+from qshard.api.notes import ChemistryNotes
+from qshard.arrays import Floats
+from qshard.cluster.protocol.calls import RunRef
+from qshard.errors import InputError
+from qshard.model.circuit import Circuit
+from qshard.model.problem import Problem
+from qshard.rank.queries import Amplitudes, States
+from qshard.rank.requests import Prepare
+
+StateLike: TypeAlias = RunLike | Circuit | tuple[CircuitLike, ParamsLike]
+"""A run, a circuit with its parameters, or a `Circuit` that has none."""
+
+
+def overlap(bra: StateLike, ket: StateLike, **resources: Unpack[Resources]) -> complex:
+    """The inner product <bra|ket> of two states, with its phase.
+
+    Each is a run, or a pair of a circuit and its parameters. One vector is stored, of the smallest
+    sector that the gates of both conserve. Molecules' states must be in the same orbitals.
+    """
+    with started(resources) as (connection, options):
+        (left, left_values), (right, right_values) = (
+            _load_state(connection, each) for each in (bra, ket)
+        )
+        _check_alike(left, right)
+        # The parameters stay free, so that other values reuse the plan.
+        names = [f"bra_{name}" for name in left.circuit.parameters]
+        names += [f"ket_{name}" for name in right.circuit.parameters]
+        empty = Circuit(right.circuit.qubits, names)
+        problem = Problem(
+            empty.compose(right.circuit, prefix="ket_"),
+            bra=empty.compose(left.circuit, prefix="bra_"),
+        )
+        first = Amplitudes(np.zeros(1, np.int64))
+        request = Prepare(np.append(left_values, right_values), queries=(first,))
+        (found,) = connection.session(problem, options).request(request).outcome.answers
+    assert isinstance(found, States)
+    return complex(found.amplitudes[0])
+
+
+def _load_state(connection: Connection, state: StateLike) -> tuple[Problem, Floats]:
+    if isinstance(state, Circuit) and not state.parameters:
+        state = state, None
+    if isinstance(state, tuple) and len(state) == 2:
+        circuit = load_circuit(state[0])
+        return Problem(circuit), load_params(state[1], circuit)
+    if isinstance(state, str | PathLike | RunRef):
+        return connection.client.result(run_ref(state))
+    raise InputError(
+        f"a state is a run or a pair (circuit, parameters), and not a {type(state).__name__} alone"
+    )
+
+
+def _check_alike(bra: Problem, ket: Problem) -> None:
+    if bra.circuit.qubits != ket.circuit.qubits:
+        raise InputError(f"the states have {bra.circuit.qubits} and {ket.circuit.qubits} qubits")
+    left, right = map(ChemistryNotes.of, (bra, ket))
+    if left.electrons and right.electrons and left.spin_order != right.spin_order:
+        raise InputError(
+            f"one run has {left.spin_order} spins and the other {right.spin_order} ones, so their "
+            "qubits are different spin orbitals. Compare their ci_matrix instead"
+        )

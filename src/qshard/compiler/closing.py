@@ -1,0 +1,71 @@
+"""Keeps the sector of a circuit that ends by undoing a state's preparation, as an overlap's does.
+
+The last gates of such a circuit turn the reference determinant into |0...0>, and so conserve
+nothing. They need not be executed, since they only decide which amplitudes are read.
+"""
+
+from msgspec.structs import replace
+
+from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation, Unitary
+from qshard.compiler.lowering.conservation import conserved_sets
+from qshard.compiler.lowering.lower import lower
+from qshard.model.circuit import Circuit, Gate
+from qshard.model.problem import Problem
+from qshard.state.layout import mask_of, members_of
+
+
+def lower_problem(problem: Problem) -> tuple[Problem, LoweredCircuit, int]:
+    """The problem that is planned, its lowered circuit, and the qubits that are stored flipped."""
+    circuit = problem.circuit
+    if problem.bra:
+        bra = lower(problem.bra)
+        return problem, _undone_by(lower(circuit), bra), bra.initial
+    if problem.operators or problem.density_matrices or not (flipped := _closing_flips(circuit)):
+        return problem, lower(circuit), 0
+    undoing = [Gate("x", (qubit,)) for qubit in members_of(flipped)]
+    opened = replace(circuit, gates=[*circuit.gates, *undoing])
+    lowered = lower(opened)
+    if _counted(lowered) < circuit.qubits and _counted(whole := lower(circuit)) >= _counted(
+        lowered
+    ):
+        return problem, whole, 0
+    return replace(problem, circuit=opened), lowered, flipped
+
+
+def _counted(circuit: LoweredCircuit) -> int:
+    return sum(circuit.conserved).bit_count()
+
+
+def _closing_flips(circuit: Circuit) -> int:
+    """The qubits that are flipped by the X gates after which no other gate names them."""
+    flipped = 0
+    for gate in circuit.gates:
+        qubits = mask_of([*gate.qubits, *(qubit for qubit, _ in gate.controls)])
+        is_x = gate.name == "x" and not gate.controls
+        flipped = flipped ^ qubits if is_x else flipped & ~qubits
+    return flipped
+
+
+def _undone_by(ket: LoweredCircuit, bra: LoweredCircuit) -> LoweredCircuit:
+    """The operations of `ket`, and then the inverse of those of `bra`.
+
+    Each was lowered by itself, so the whole conserves whatever both do, however they are written.
+    """
+    undoing = (_inverse(each, len(ket.angles)) for each in reversed(bra.operations))
+    operations = (*ket.operations, *undoing)
+    return replace(
+        ket,
+        operations=operations,
+        angles=(*ket.angles, *(-angle for angle in bra.angles)),
+        real=ket.real and bra.real,
+        conserved=conserved_sets(operations, ket.qubits),
+        phase=ket.phase - bra.phase,
+    )
+
+
+def _inverse(operation: Operation, first_angle: int) -> Operation:
+    if isinstance(operation, Rotation):
+        return replace(operation, angle=first_angle + operation.angle)
+    if isinstance(operation, Unitary):
+        return replace(operation, matrix=operation.matrix.conj().T.copy())
+    return operation
