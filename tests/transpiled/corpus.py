@@ -43,6 +43,8 @@ class Recipe(NamedTuple):
     idle: int
     level: int
     text: str
+    scale: float = 1.0
+    """Of the bound angles. Qiskit approximates blocks whose angles are small."""
 
     def __str__(self):
         parameters = "free" if self.free else "bound"
@@ -120,18 +122,15 @@ def transpile(circuit, recipe):
     return manager.run(circuit)
 
 
-def sample_for(recipe, families=FAMILIES, spoil=None):
-    """`spoil` takes the start and the body, and may change them before they are transpiled."""
+def sample_for(recipe, families=FAMILIES):
     named = {each.__name__: each for each in (*families, *STARTS, determinant)}
     rng = np.random.default_rng([recipe.seed, 1])
     body = named[recipe.family](rng, recipe.qubits, recipe.free)
     if not recipe.free:
-        values = rng.uniform(-1, 1, body.circuit.num_parameters)
+        values = recipe.scale * rng.uniform(-1, 1, body.circuit.num_parameters)
         body = body._replace(circuit=body.circuit.assign_parameters(values))
     plain = determinant(rng, body).compose(body.circuit)
     start = named[recipe.start](rng, body)
-    if spoil:
-        spoil(start, body.circuit)
     whole = QuantumCircuit(start.num_qubits).compose(start)
     transpiled = transpile(whole.compose(body.circuit, range(recipe.qubits)), recipe)
     layout = transpiled.layout

@@ -16,7 +16,7 @@ from multiprocessing import get_context
 from pathlib import Path
 
 import qshard
-from tests.transpiled import judge
+from tests.transpiled import judge, leaks
 from tests.transpiled.corpus import Recipe, recipe_for, sample_for
 from tests.transpiled.families import FAMILIES
 
@@ -29,7 +29,11 @@ def outcome(recipe, options, families):
     warnings.simplefilter("ignore")
     logging.getLogger("qshard").setLevel(logging.ERROR)
     sample = sample_for(recipe, families)
-    circuit, values = sample.circuit(), judge.values_for(sample)
+    values = judge.values_for(sample)
+    if options.leak:
+        fault = leaks.SMALL_LEAKS[recipe.seed % len(leaks.SMALL_LEAKS)]
+        sample, _, values, _ = leaks.spoiled(sample, fault, options.leak)
+    circuit = sample.circuit()
     if options.save:
         (options.save / f"{recipe.seed}.qasm").write_text(qshard.write_qasm(circuit))
     is_small = sample.transpiled.num_qubits <= MOST_SIMULATED_QUBITS
@@ -85,6 +89,7 @@ def main(families=FAMILIES):
     parser.add_argument("--only", **choice, help=f"picks by {', '.join(Recipe._fields)}")
     parser.add_argument("--set", **choice, help="replaces what the seeds draw")
     parser.add_argument("--values", action="store_true", help="also compare states and gradients")
+    parser.add_argument("--leak", type=float, help="put a fault of this size, from 4e-9, in each")
     parser.add_argument("--save", type=Path, help="a folder for each circuit, as OpenQASM")
     parser.add_argument("--jobs", type=int, default=1)
     options = parser.parse_args()

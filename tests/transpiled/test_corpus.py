@@ -1,0 +1,52 @@
+"""Transpiled circuits have Qiskit's values, and get a sector only if they stay in it."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit
+
+from qshard.adapters.qiskit import to_circuit
+from qshard.compiler.planner import Planner
+from qshard.model.problem import Problem
+from tests.transpiled import judge, leaks
+from tests.transpiled.corpus import recipe_for, sample_for
+
+SEEDS = range(44)
+
+
+@cache
+def sample_of(seed):
+    return sample_for(recipe_for(seed))
+
+
+def assert_right(sample, values, state, cluster):
+    circuit = sample.circuit()
+    verdict = judge.verdict_on(sample, circuit, state)
+    errors = judge.errors_of(sample, circuit, values, state, cluster=cluster, threads=1)
+    assert max(verdict.dropped, *errors.values()) < judge.TOLERANCE, (sample.recipe, errors)
+    return verdict
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_state_energy_and_gradient_are_qiskit_s(seed, cluster):
+    sample = sample_of(seed)
+    values = judge.values_for(sample)
+    assert_right(sample, values, judge.state_of(sample, values), cluster)
+
+
+@pytest.mark.parametrize("seed", range(1000, 1020))
+def test_a_leak_of_1e_9_is_kept_in_the_state(seed, cluster):
+    sample = sample_for(recipe_for(seed)._replace(qubits=8, text="memory"))
+    leaking, _, values, state = leaks.spoiled(sample, leaks.SMALL_LEAKS[seed % 5], 4e-9)
+    assert not assert_right(leaking, values, state, cluster).kept
+
+
+@pytest.mark.parametrize("outside", [0b000111, 0b111111, 0])
+def test_a_prepared_state_with_1e_9_in_another_sector_keeps_it(outside):
+    vector = np.zeros(64)
+    vector[[0b000011, 0b001100, 0b100001, outside]] = 0.8, -0.48, 0.36, 1e-9
+    circuit = QuantumCircuit(6)
+    circuit.initialize(vector)
+    sector = Planner(Problem(to_circuit(circuit)), storage="auto").shapes(1)[0].sector
+    assert judge.dropped_by(sector, vector) == 0
