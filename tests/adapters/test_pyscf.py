@@ -1,6 +1,7 @@
 """PySCF's CASCI and CASSCF with qshard's solver inside, against PySCF's own."""
 
 import numpy as np
+import psutil
 import pytest
 from pyscf import fci, gto, mcscf
 
@@ -26,9 +27,12 @@ def both(kind, field, orbitals, electrons, solver):
     return own, inside.run()
 
 
-def test_casscf_on_twelve_qubits_and_its_nuclear_gradient(cluster):
+@pytest.mark.parametrize("ranks", [1, 2])
+def test_casscf_on_twelve_qubits_and_its_nuclear_gradient(ranks, cluster):
     field = mean_field("N 0 0 0; N 0 0 1.3")
-    own, inside = both(mcscf.CASSCF, field, 6, 6, FciSolver(cluster=cluster, ranks=2))
+    own, inside = both(
+        mcscf.CASSCF, field, 6, 6, FciSolver(cluster=cluster if ranks > 1 else None, ranks=ranks)
+    )
     wanted, found = (each.nuc_grad_method().kernel() for each in (own, inside))
     print(own.e_tot, inside.e_tot - own.e_tot, abs(found - wanted).max(), len(inside.ci.params))
     assert inside.converged and abs(inside.e_tot - own.e_tot) < 1e-5
@@ -56,16 +60,19 @@ def test_a_scanner_follows_the_geometry_with_a_fixed_ansatz(cluster):
     np.testing.assert_allclose(slopes, forces, atol=1e-4)
 
 
-def test_a_fixed_spin_and_natural_orbitals_on_a_cluster_of_its_own():
+@pytest.mark.parametrize("ranks", [None, 2])
+def test_a_fixed_spin_and_natural_orbitals_with_a_cluster_only_if_ranks_are_asked_for(ranks):
+    others = psutil.Process().children()
     field = mean_field("O 0 0 0; O 0 0 1.2")
     own, inside = (mcscf.CASCI(field, 4, (3, 3)).set(natorb=True) for _ in range(2))
     own.ci = np.diag([0.1, 0.3, 0.5, 0.8])  # From its usual start, PySCF ends on a higher singlet.
-    with FciSolver() as inside.fcisolver:
+    with FciSolver(ranks=ranks) as inside.fcisolver:
         energies = [each.fix_spin_(0.5, ss=0).kernel()[0] for each in (own, inside)]
         assert energies[1] == pytest.approx(energies[0], abs=1e-5)
         np.testing.assert_allclose(inside.make_rdm1(), own.make_rdm1(), atol=1e-3)
         one = inside.fcisolver.make_rdm1(inside.ci, 4, 6)
         assert abs(one - np.diag(one.diagonal())).max() < 1e-3
+        assert bool({*psutil.Process().children()} - {*others}) == bool(ranks)
 
 
 def test_natural_orbitals_carry_the_state_along(cluster):

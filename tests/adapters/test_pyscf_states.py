@@ -10,10 +10,10 @@ from qshard.adapters.pyscf import FciSolver, TrainedState
 WATER = "O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59"
 
 
-@pytest.fixture(scope="module")
-def cluster():
+@pytest.fixture(scope="module", params=["on ranks", "in this process"])
+def cluster(request):
     with qshard.Connection() as connection:
-        yield connection
+        yield connection if request.param == "on ranks" else None
 
 
 def pair_of(atoms, orbitals, electrons, solver, kind=mcscf.CASCI, **options):

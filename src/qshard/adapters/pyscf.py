@@ -70,6 +70,8 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         limits = _LIMITS | dict(given.limits) if given.name == "adapt" else {}
         self.ansatz, self.steps, self.spin_penalty = replace(given, **limits), steps, spin_penalty
         self._last: TrainedState | None = None
+        asked = {name: each for name, each in resources.items() if each is not None}
+        self._stays_here = asked.pop("ranks", 1) == 1 and asked.keys() <= {"threads"}
         cluster = resources.get("cluster")
         self._owns_connection = not isinstance(cluster, Connection)
         self._connection = cluster if isinstance(cluster, Connection) else Connection(cluster)
@@ -182,7 +184,11 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         if not isinstance(ci, TrainedState):
             return np.array(ci)
         subject, norb = (ci.circuit, ci.molecule, ci.params), ci.molecule.orbitals
-        matrix = ci_matrix(*subject, spin_order=self.ansatz.spin_order, **self._resources)
+        matrix: Numbers
+        if ci.matrix is None:
+            matrix = ci_matrix(*subject, spin_order=self.ansatz.spin_order, **self._resources)
+        else:
+            matrix = ci.matrix.copy()
         alpha, beta = ci.molecule.electrons
         while alpha > electrons_of(self, self.nelec if nelec is None else nelec)[0]:
             matrix, alpha, beta = _lowered(matrix, norb, alpha, beta), alpha - 1, beta + 1
@@ -191,7 +197,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
     @property
     def _search(self) -> StateSearch:
         choices = self.ansatz, self.steps, self._persists, self.spin_penalty
-        return StateSearch(*choices, self._connection, self._resources)
+        return StateSearch(*choices, self._connection, self._resources, self._stays_here)
 
     def _molecule(self, h1e: Any, eri: Any, norb: int, nelec: Any, ecore: float) -> Molecule:
         if self.nroots != 1 or np.ndim(h1e) != 2:

@@ -14,7 +14,11 @@ from qshard.api.analysis import Analysis, analyze
 from qshard.api.choices import Fields
 from qshard.api.connection import Connection, Resources, log
 from qshard.api.evaluation import evaluate
+from qshard.api.in_process.analysis import analysed, mean_and_variance
+from qshard.api.in_process.sector import SmallSector
+from qshard.api.in_process.training import trained
 from qshard.api.molecules import AnsatzSettings
+from qshard.api.pools import with_pool
 from qshard.api.runs import trained_circuit
 from qshard.api.training import train
 from qshard.arrays import Floats
@@ -34,10 +38,12 @@ from qshard.chemistry.states.survey import DEGENERATE, Level, lowest_levels, set
 from qshard.errors import QshardError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
+from qshard.model.problem import Problem
+from qshard.optimizers.settings import OptimizerSettings
 
 TOLERANCE = 1e-5
 """In hartree."""
-_GRADIENT_TOLERANCE = 1e-6
+_OPTIMIZER = OptimizerSettings("lbfgs", gradient_tolerance=1e-6)
 _RESPONSE_STEPS = 12
 """Between two small orbital steps, the state need only follow roughly."""
 _REFIT_STEPS = 30
@@ -59,6 +65,8 @@ class TrainedState:
     """What was added to the Hamiltonian in training."""
     doubt: str | None = None
     """Why the state is not shown to be the target, or None if it is."""
+    matrix: Floats | None = None
+    """The CI matrix, if the analysis gave it."""
 
     @property
     def energy(self) -> float:
@@ -84,6 +92,8 @@ class StateSearch:
     least_spin_penalty: float
     connection: Connection
     resources: Resources
+    stays_here: bool
+    """Whether a small sector is simulated in this process."""
 
     def lowest(self, molecule: Molecule, earlier: TrainedState | None) -> TrainedState:
         """Each state that the survey cannot rule out is trained, `earlier`'s first."""
@@ -111,12 +121,19 @@ class StateSearch:
         self, molecule: Molecule, found: Ansatz, penalty: PauliSum, unit: PauliSum | None = None
     ) -> TrainedState:
         """With the mean of a `unit` penalty, the variance is measured too."""
+        order, own = self.ansatz.spin_order, [unit] if unit else []
+        operators = [jordan_wigner(molecule, order), *own]
+        if sector := self._small_sector(found.circuit, operators):
+            analysis, matrix = analysed(sector, found.params, molecule, operators, order)
+            return TrainedState(
+                molecule, found.circuit, found.params, analysis, penalty, None, matrix
+            )
         analysis = analyze(
             *(found.circuit, molecule, found.params),
-            observables=[unit] if unit else [],
+            observables=own,
             variance=unit is not None,
             density_matrices=True,
-            spin_order=self.ansatz.spin_order,
+            spin_order=order,
             **self.resources,
         )
         return TrainedState(molecule, found.circuit, found.params, analysis, penalty)
@@ -199,6 +216,9 @@ class StateSearch:
         return self._trained(objective, starts[0], self.steps)
 
     def _energy(self, objective: PauliSum, ansatz: Ansatz) -> float:
+        if sector := self._small_sector(ansatz.circuit, [objective]):
+            psi = sector.state(sector.circuit, ansatz.params)
+            return mean_and_variance(sector, psi, objective)[0]
         return evaluate(ansatz.circuit, objective, ansatz.params, **self.resources).energy
 
     def _trained(
@@ -211,17 +231,27 @@ class StateSearch:
     ) -> Ansatz:
         if not (pool or len(start.params)):
             return start
+        if sector := self._small_sector(start.circuit, [objective], pool):
+            problem = Problem(start.circuit, objective)
+            problem = with_pool(problem, pool, limits, _OPTIMIZER) if pool else problem
+            return trained(sector, problem, start.params, _OPTIMIZER, steps)
         with self._temporary_run() as run:
             train(
                 *(start.circuit, objective, start.params),
                 run=run,
                 steps=steps,
-                optimizer={"name": "lbfgs", "gradient_tolerance": _GRADIENT_TOLERANCE},
+                optimizer=_OPTIMIZER,
                 pool=pool,
                 limits=limits,
                 **self.resources,
             )
             return Ansatz(*trained_circuit(run, cluster=self.connection))
+
+    def _small_sector(
+        self, circuit: Circuit, operators: list[PauliSum], pool: Circuit | None = None
+    ) -> SmallSector | None:
+        order = self.ansatz.spin_order
+        return SmallSector.of(circuit, operators, pool, order) if self.stays_here else None
 
     @contextmanager
     def _temporary_run(self) -> Iterator[str]:

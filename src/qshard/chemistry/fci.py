@@ -213,6 +213,27 @@ def strings_of(orbitals: int, electrons: int) -> Ints:
     return np.sort([sum(1 << orbital for orbital in filled) for filled in fillings])
 
 
+def density_matrices(
+    matrix: Floats, orbitals: int, electrons: tuple[int, int]
+) -> tuple[Floats, Floats]:
+    """Of a real CI matrix, summed over spin and in PySCF's order."""
+    from qshard.chemistry.fci_moves import apply_moves, single_moves
+
+    column, vector = np.arange(orbitals**2).reshape(orbitals, orbitals), matrix.ravel()
+    alpha, beta = (single_moves(strings_of(orbitals, n), column, n) for n in electrons)
+    products = np.zeros((column.size + 1,) * 2)
+    with threadpool_limits(1, "blas"):
+        for first in range(0, len(vector), _BLOCK_DETERMINANTS):
+            own = vector[first : first + _BLOCK_DETERMINANTS]
+            block = np.zeros((len(own), len(products)))
+            block[:, -1] = own
+            apply_moves(vector, block, first, *alpha, *beta, False)
+            products += block.T @ block
+    one = products[-1, :-1].reshape(column.shape)
+    two = products[:-1, :-1].reshape(column.shape * 2).transpose(0, 1, 3, 2)
+    return one, two - np.einsum("qr,ps->pqrs", np.eye(orbitals), one)
+
+
 def _diagonal(molecule: Molecule, alpha: Ints, beta: Ints) -> Floats:
     count, (single, pair) = molecule.orbitals, diagonal_energies(molecule)
     up, down = ((each[:, None] >> np.arange(count)) & 1 for each in (alpha, beta))

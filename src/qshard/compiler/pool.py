@@ -5,12 +5,14 @@ density matrices between H psi and psi. Any other pool gets an adjoint sweep ove
 """
 
 from collections.abc import Sequence
+from functools import lru_cache
 
 import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Rotation
 from qshard.arithmetic.plan import Phase
+from qshard.arrays import Floats, Ints
 from qshard.chemistry.ansatz.ordering import locality_order
 from qshard.compiler.gates.stages import backwards, plan_stages
 from qshard.compiler.gates.tiles import plan_passes
@@ -18,6 +20,7 @@ from qshard.compiler.lowering.conservation import conserved_sets
 from qshard.compiler.sector.density import plan_density
 from qshard.compiler.sector.gates import plan_gates
 from qshard.compiler.tapering.circuits import tapered_in_order
+from qshard.kernels.state.pool_estimates import EVERYWHERE
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.gates import GATES
 from qshard.model.pauli import string_masks
@@ -32,9 +35,14 @@ def pool_rotations(pool: Circuit) -> list[Rotation]:
 
 
 def rotation_sign(gate: Gate) -> float:
-    (sign,) = _turn(gate).angles
-    assert isinstance(sign, float)
+    sign = _unit_rotation(gate.name, gate.qubits, gate.paulis)[1]
     return -sign if gate.inverse else sign
+
+
+def excitation_table(gates: Sequence[Gate]) -> tuple[Ints, Floats]:
+    """For each gate of a pool, its rotation's x and z and the qubits that it empties; its sign."""
+    rows = [_unit_rotation(gate.name, gate.qubits, gate.paulis)[2] for gate in gates]
+    return np.array(rows, np.int64).reshape(-1, 3), np.array([*map(rotation_sign, gates)], float)
 
 
 def with_pool(circuit: LoweredCircuit, rotations: list[Rotation]) -> LoweredCircuit:
@@ -100,24 +108,29 @@ def _follows_from_densities(pool: Circuit, shape: Shape) -> bool:
     )
 
 
-def _turn(gate: Gate) -> Gate:
-    """The Pauli rotation in the middle of the gate's definition, for the angle 1."""
-    definition = GATES[gate.name].definition
-    parts = definition(1.0, *gate.qubits) if definition else [replace(gate, angles=(1.0,))]
-    return parts[len(parts) // 2]
-
-
 def _rotation(number: int, gate: Gate) -> Rotation:
-    turn = _turn(gate)
+    return replace(_unit_rotation(gate.name, gate.qubits, gate.paulis)[0], angle=number)
+
+
+@lru_cache(1 << 16)
+def _unit_rotation(
+    name: str, qubits: tuple[int, ...], paulis: str
+) -> tuple[Rotation, float, tuple[int, int, int]]:
+    """The rotation in the middle of a gate's definition, its sign, and its row of the table."""
+    definition = GATES[name].definition
+    parts = definition(1.0, *qubits) if definition else [Gate(name, qubits, (1.0,), paulis=paulis)]
+    turn = parts[len(parts) // 2]
+    (sign,) = turn.angles
+    assert isinstance(sign, float)
     if not turn.controls:
         letters = zip(turn.paulis, turn.qubits, strict=True)
         x, z = string_masks(" ".join(f"{each}{qubit}" for each, qubit in letters if each != "I"))
-        return Rotation(x, z, (), number)
+        return Rotation(x, z, (), 0), sign, (x, z, EVERYWHERE)
     # An excitation acts where the first half of its qubits are alike, and the others differ.
-    first, *others = gate.qubits
+    first, *others = qubits
     conditions = tuple(
-        (1 << first | 1 << qubit, int(2 * place >= len(gate.qubits)))
+        (1 << first | 1 << qubit, int(2 * place >= len(qubits)))
         for place, qubit in enumerate(others, 1)
     )
-    signs = mask_of(turn.qubits[turn.paulis[0] == "X" :])
-    return Rotation(mask_of(gate.qubits), signs, conditions, number)
+    x, z = mask_of(qubits), mask_of(turn.qubits[turn.paulis[0] == "X" :])
+    return Rotation(x, z, conditions, 0), sign, (x, z, mask_of(qubits[len(qubits) // 2 :]))

@@ -14,6 +14,11 @@ SMALLEST_GRADIENT = 1e-12
 """Of an energy that is scaled to a weight from 1 to 256. Below it a gradient is rounding noise."""
 
 
+def alone(sums: Ints) -> Ints:
+    """The `Total` of whoever holds all parameters."""
+    return sums
+
+
 def dots(pairs: Sequence[tuple[Floats, Floats]], total: Total) -> list[float]:
     """Dot products over all parameters, with the same bits however they are split."""
     sums = zero_sums(len(pairs))

@@ -21,7 +21,7 @@ from qshard.optimizers import conjugate
 from qshard.optimizers.conjugate import dot
 from qshard.optimizers.experience import Experience
 from qshard.optimizers.line_search import LinePoint, Search
-from qshard.optimizers.method import SMALLEST_GRADIENT, Move, Observation, Total, dots
+from qshard.optimizers.method import SMALLEST_GRADIENT, Move, Observation, Total, alone, dots
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState, QuantizedBasis, ReducedHessian
 
@@ -70,7 +70,7 @@ def grow_reduced(
         replace(state.hessian, weights=search.length * state.hessian.weights),
     )
     if norm := math.sqrt(dot(new, new)):
-        basis, hessian = _spanning(basis, hessian, new, norm, Experience(1.0), _alone)
+        basis, hessian = _spanning(basis, hessian, new, norm, Experience(1.0), alone)
         hessian.weights[-1] = -norm
     direction = bases.combination(basis, conjugate.mixture(hessian.directions, hessian.weights))
     search = Search.begin(search.origin.energy, dot(direction, vectors[2]), 1.0)
@@ -216,7 +216,3 @@ def _unpacked(state: OptimizerState) -> tuple[Search, Experience]:
 
 def _is_flat(settings: OptimizerSettings, gradient_norm: float) -> bool:
     return gradient_norm < max(settings.gradient_tolerance, SMALLEST_GRADIENT)
-
-
-def _alone(sums: Ints) -> Ints:
-    return sums

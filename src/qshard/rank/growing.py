@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.plan import Plan
+from qshard.arrays import Floats
 from qshard.compiler.planner import grown_plan
 from qshard.model.problem import Problem
 from qshard.optimizers.growth import NewParameters, grown
@@ -20,22 +21,30 @@ from qshard.rank.selection import select
 
 def grow(request: Grow, plan: Plan, screened: Screened, largest: States) -> Grown:
     problem = codec.decode(request.problem, Problem)
+    assert problem.adaptation
+    model = PoolModel(problem.adaptation, largest)
+    slopes = model.slopes(screened.slopes(problem.adaptation.pool.gates, plan.shape))
+    answer = next_round(request, problem, model, screened.energy, slopes)
+    if answer.optimizer is None:
+        return answer
+    generators = [*request.chosen.tolist(), *answer.generators.tolist()]
+    return replace(answer, plan=codec.encode(grown_plan(plan, problem, generators)))
+
+
+def next_round(
+    request: Grow, problem: Problem, model: PoolModel, energy: float, slopes: Floats
+) -> Grown:
+    """All of the answer but its plan, from the energy's derivative by each generator."""
     adaptation, chosen = problem.adaptation, len(request.chosen)
     assert adaptation and problem.hamiltonian
-    model = PoolModel(adaptation, largest)
-    slopes = model.slopes(screened.slopes(adaptation.pool.gates, plan.shape))
-    curvatures = model.curvatures(problem.hamiltonian, screened.energy, slopes)
-    answer = Grown(
-        *select(model, slopes, curvatures, adaptation.limits_at(screened.energy), chosen)
-    )
+    curvatures = model.curvatures(problem.hamiltonian, energy, slopes)
+    answer = Grown(*select(model, slopes, curvatures, adaptation.limits_at(energy), chosen))
     if not len(added := answer.generators):
         return answer
     positions = len(request.params) + np.arange(len(added))
     new = NewParameters(positions, slopes[added], curvatures[added])
-    generators = [*request.chosen.tolist(), *added.tolist()]
     return replace(
         answer,
         is_last=chosen + len(added) == adaptation.limits.max_angles,
-        plan=codec.encode(grown_plan(plan, problem, generators)),
         optimizer=grown(request.optimizer, request.state, new),
     )

@@ -6,16 +6,12 @@ order that depends on the CPU.
 """
 
 import math
-from functools import reduce
-from operator import and_
 
 import numpy as np
 
-from qshard.arithmetic.operations import Rotation
 from qshard.arrays import Floats, Ints
-from qshard.compiler.pool import pool_rotations, rotation_sign
+from qshard.compiler.pool import excitation_table
 from qshard.kernels.state.pool_estimates import (
-    EVERYWHERE,
     SKETCH_SLOTS,
     add_excitation_energies,
     remove_overlaps,
@@ -37,8 +33,7 @@ class PoolModel:
     def __init__(self, adaptation: Adaptation, largest: States) -> None:
         pool, self._count = adaptation.pool, len(adaptation.pool.parameters)
         self._owners, self._factors = map(np.array, zip(*adaptation.terms, strict=True))
-        self._signs = np.array(list(map(rotation_sign, pool.gates)))
-        self._gates = np.array([(each.x, each.z, _source(each)) for each in pool_rotations(pool)])
+        self._gates, self._signs = excitation_table(pool.gates)
         self._qubits, self._states = pool.qubits, largest.indices
         self._parts = largest.amplitudes.view(np.float64).reshape(-1, 2)
         self._weights = self._parts[:, 0] ** 2 + self._parts[:, 1] ** 2
@@ -91,13 +86,3 @@ class PoolModel:
 
     def _by_generator(self, values: Floats) -> Floats:
         return np.bincount(self._owners, values, self._count).astype(float)
-
-
-def _source(rotation: Rotation) -> int:
-    """The qubits that an excitation empties. Each condition compares one with its first qubit."""
-    if not rotation.conditions:
-        return EVERYWHERE
-    # Those of an imaginary single excitation fit either of its qubits, and either will do.
-    first = rotation.x & rotation.z or reduce(and_, (mask for mask, _ in rotation.conditions))
-    first &= -first
-    return sum(mask & ~first for mask, differs in rotation.conditions if differs)

@@ -16,9 +16,17 @@ _LAST_STEPS_SHARE = 0.05
 
 def growth_after(entry: RunEntry, outcome: Outcome) -> Growth | None:
     """What the step with this outcome commits. It depends on nothing but the two."""
-    if (growth := entry.growth) is None or (energy := outcome.energy) is None:
+    if entry.growth is None or outcome.energy is None:
         return None
-    gain = entry.manifest.result.energy - energy if entry.manifest else 0.0
+    last = entry.manifest.result.energy if entry.manifest else outcome.energy
+    return after_step(entry.growth, last, outcome)
+
+
+def after_step(growth: Growth, last_energy: float, outcome: Outcome) -> Growth:
+    """`last_energy` is that of the iterate before this step."""
+    energy = outcome.energy
+    assert energy is not None
+    gain = last_energy - energy
     is_flat = outcome.accepted and 0 <= gain < _LAST_STEPS_SHARE * (growth.energy - energy)
     has_ended = outcome.converged or outcome.stalled or is_flat
     return replace(growth, is_due=not growth.is_last and has_ended)

@@ -1,0 +1,81 @@
+"""What `analyze` and `ci_matrix` would give for a molecule, from a small sector."""
+
+import time
+from collections.abc import Sequence
+from functools import lru_cache
+
+import numpy as np
+
+from qshard.api.analysis import Analysis
+from qshard.api.in_process.sector import SmallSector
+from qshard.api.notes import ChemistryNotes
+from qshard.api.sector import sector_from, sector_operators
+from qshard.arrays import Floats
+from qshard.chemistry import Molecule, SpinOrder, qubit_map
+from qshard.chemistry.fci import density_matrices, strings_of
+from qshard.model.pauli import PauliSum
+from qshard.numerics.bit_tables import deposit_bits, parities
+
+_LARGEST = 8
+
+
+def mean_and_variance(sector: SmallSector, psi: Floats, operator: PauliSum) -> tuple[float, float]:
+    lam = sector.matrix(operator).times(psi)
+    mean = float(psi @ lam / (psi @ psi))
+    return operator.constant + mean, float(np.sum((lam - mean * psi) ** 2))
+
+
+def analysed(
+    sector: SmallSector,
+    params: Floats,
+    molecule: Molecule,
+    operators: Sequence[PauliSum],
+    order: SpinOrder,
+) -> tuple[Analysis, Floats]:
+    """With the CI matrix. The first of the `operators` is the Hamiltonian."""
+    began, psi = time.perf_counter(), sector.state(sector.circuit, params)
+    spins = _spin_operators(molecule.orbitals, order)
+    (energy, variance), *rest = (mean_and_variance(sector, psi, x) for x in (*operators, *spins))
+    means, largest = [mean for mean, _ in rest], sector.largest(psi, _LARGEST)
+    matrix = _ci_matrix(sector, psi, molecule, order)
+    one, two = density_matrices(matrix, molecule.orbitals, molecule.electrons)
+    analysis = Analysis(
+        qubits=molecule.qubits,
+        amplitudes=dict(zip(largest.indices.tolist(), largest.amplitudes.tolist(), strict=True)),
+        counts={},
+        marginals=None,
+        seed=None,
+        energy=energy,
+        variance=variance,
+        observables=means[: -len(spins)],
+        sector=sector_from(means[-len(spins) :], molecule.electrons, order),
+        one_rdm=one,
+        two_rdm=two,
+        seconds=time.perf_counter() - began,
+        setup_seconds=0.0,
+        active_ranks=0,
+        bytes_sent=0,
+        bytes_sent_by_rank=(),
+        retries=0,
+        phase_seconds={},
+    )
+    return analysis, matrix
+
+
+@lru_cache(4)
+def _spin_operators(orbitals: int, order: SpinOrder) -> list[PauliSum]:
+    return sector_operators(ChemistryNotes(orbitals=orbitals, spin_order=order))
+
+
+def _ci_matrix(sector: SmallSector, psi: Floats, molecule: Molecule, order: SpinOrder) -> Floats:
+    count, determinants = molecule.orbitals, sector.determinants
+    up, down = qubit_map(count, order).tolist()
+    alpha, beta = (strings_of(count, each) for each in molecule.electrons)
+    rows = deposit_bits(alpha, up).searchsorted(determinants & sum(1 << k for k in up))
+    columns = deposit_bits(beta, down).searchsorted(determinants & sum(1 << k for k in down))
+    passed = np.zeros_like(beta)
+    for shift in range(1, count if order == "interleaved" else 0):
+        passed ^= beta << shift
+    matrix = np.zeros((len(alpha), len(beta)))
+    matrix[rows, columns] = psi * (1 - 2 * parities(alpha[rows] & passed[columns]))
+    return matrix

@@ -1,0 +1,1 @@
+"""Gates and operators on a list of determinants that is short enough to stay in the cache."""
