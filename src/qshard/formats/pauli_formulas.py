@@ -4,6 +4,7 @@
 """
 
 import re
+from functools import reduce
 from typing import TypeAlias
 
 import numpy as np
@@ -17,12 +18,18 @@ _Terms: TypeAlias = list[tuple[complex, int, int]]
 """Each term's coefficient and its masks x and z."""
 
 _REAL = r"(?:\d++\.?\d*+|\.\d+)(?:[eEdD][+-]?\d+)?"
+_QUBIT = r"(?:[_ ]?+[0-9]++(?![\d.])|\((?:[0-9]++|q\([0-9]++\)|(?:wires=)?+\[?+[0-9]++\]?+)\))"
+_NUMBER = rf"{_REAL}(?:j| *[+-] *{_REAL}j)?"
+_MORE_PAULIS = rf"{_QUBIT}(?: *+[*@]?+ *+(?:[XYZ]|Pauli[XYZ]){_QUBIT})*+"
 _TOKEN = re.compile(
-    r"(?P<identity>I(?:dentity)?(?:\((?:wires=)?\[?[\d, ]*\]?\)|(?![\w(])(?! \d+(?![\d.]))))"
-    r"|(?:Pauli)?(?P<letter>[IXYZ])(?:[_ ]?(?P<bare>\d+)(?![\d.])"
-    r"|\((?:wires=)?\[?(?P<wire>\d+)\]?\)|\(q\((?P<line_qubit>\d+)\)\))"
-    rf"|(?P<number>{_REAL}(?:j| *[+-] *{_REAL}j)?)|np\.\w+\(|[A-Za-z]\w*|\S"
+    rf"(\s*+)(?:(?P<number>{_NUMBER})|(?P<enclosed_number>\(-?{_NUMBER}\))"
+    r"|(?P<identity>I(?:dentity)?(?:\((?:wires=)?\[?[\d, ]*\]?\)|(?![\w(])(?! \d+(?![\d.]))))"
+    rf"|(?P<paulis>(?:Pauli)?[IXYZ]{_MORE_PAULIS})|(?P<enclosed_paulis>\([XYZ]{_MORE_PAULIS}\))"
+    r"|(?P<other>np\.\w+\(|[A-Za-z]\w*|\S|\Z))"
 )
+"""A product of Pauli operators on one line is one token, since those are most of a large file."""
+_PUNCTUATION = str.maketrans("", "", " _*@()[]q" + "Pauli" + "wires=")
+_OPERATORS = "paulis", "identity"
 _OBSERVABLE = re.compile(r"\s*<SparseObservable with [^:]*:(.*)>\s*", re.DOTALL)
 _MAX_EXPANDED_TERMS = 2_000_000
 
@@ -42,9 +49,9 @@ def parse_formula(text: str, source: str) -> PauliSum:
             "format(operator, '.17g') keeps every digit.",
             source,
         )
-    x, z = np.array([masks for _, *masks in terms], np.int64).T
+    values, x, z = ([term[column] for term in terms] for column in range(3))
     try:
-        return PauliSum.from_masks(x, z, [value for value, _, _ in terms])
+        return PauliSum.from_masks(np.array(x), np.array(z), np.array(values))
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
 
@@ -54,8 +61,7 @@ class _FormulaReader:
 
     def __init__(self, text: str) -> None:
         self._text, self._matches = text, _TOKEN.finditer(text)
-        self._token: re.Match[str] | None = None
-        self._word, self._starts_line, self._place = "", False, 0
+        self._word, self._kind, self._starts_line, self._place = "", "", False, 0
         self._expanded = 0
         self._advance()
 
@@ -69,14 +75,12 @@ class _FormulaReader:
         return 1 + self._text.count("\n", 0, self._place)
 
     def _advance(self) -> None:
-        end = self._token.end() if self._token else 0
-        self._token = next(self._matches, None)
-        self._word = self._token[0] if self._token else ""
-        self._place = self._token.start() if self._token else self._place
-        self._starts_line = self._text.find("\n", end, self._place) >= 0
-
-    def _at_pauli(self) -> bool:
-        return self._token is not None and bool(self._token["letter"] or self._token["identity"])
+        """The word is empty at the end of the text."""
+        token = next(self._matches)
+        self._kind = kind = token.lastgroup or ""
+        self._word, self._starts_line = token[kind], "\n" in token[1]
+        if self._word:
+            self._place = token.end(1)
 
     def _sum(self, depth: int) -> _Terms:
         if depth > MAX_DEPTH:
@@ -87,19 +91,19 @@ class _FormulaReader:
         return terms
 
     def _product(self, depth: int) -> _Terms:
-        starts_with_pauli = self._at_pauli()
+        starts_with_pauli = self._kind in _OPERATORS
         terms = self._factor(depth)
         while self._word not in ("", ")", "+", "-"):
             if self._word in ("*", "@"):
                 self._advance()
             elif self._starts_line:
-                if self._at_pauli() and not starts_with_pauli:
+                if self._kind in _OPERATORS and not starts_with_pauli:
                     raise InputError(
-                        f"nothing stands before {self._word!r}, so it may be a factor or a new "
-                        "term; write '*' or '+'"
+                        f"nothing stands before {self._word[:40]!r}, so it may be a factor or a "
+                        "new term; write '*' or '+'"
                     )
                 break
-            elif self._token and self._token["number"]:
+            elif self._kind == "number":
                 raise InputError(f"'+' or '*' is missing before {self._word[:40]!r}")
             terms = self._multiplied(terms, self._factor(depth))
         return terms
@@ -109,36 +113,48 @@ class _FormulaReader:
         while self._word in ("+", "-"):
             sign = -sign if self._word == "-" else sign
             self._advance()
-        token, word = self._token, self._word
-        if token is None:
+        kind, word = self._kind, self._word
+        if not word:
             raise InputError("the file ends in the middle of a term, so it seems to be cut short")
-        if word.endswith("("):
+        if kind == "number":
+            self._advance()
+            return [(parse_complex(word if sign > 0 else f"-{word}"), 0, 0)]
+        if kind in ("paulis", "enclosed_paulis"):
+            terms = self._paulis(word)
+        elif kind == "enclosed_number":
+            terms = [(parse_complex(word), 0, 0)]
+        elif kind == "identity":
+            terms = [(1.0, 0, 0)]
+        elif word.endswith("("):
             self._advance()
             terms = self._sum(depth + 1)
             if self._word != ")":
                 raise InputError("a '(' is never closed, so the file seems to be cut short")
-            if not any(x or z for _, x, z in terms):
+            if len(terms) > 1 and not any(x or z for _, x, z in terms):
                 terms = [(sum(value for value, _, _ in terms), 0, 0)]
-        elif token["number"]:
-            self._advance()
-            return [(parse_complex(word if sign > 0 else f"-{word}"), 0, 0)]
-        elif token["letter"]:
-            qubit = token["bare"] or token["wire"] or token["line_qubit"]
-            terms = [(1.0, *string_masks(token["letter"] + qubit))]
-        elif token["identity"]:
-            terms = [(1.0, 0, 0)]
         else:
             raise InputError(
                 f"expected a number, or a Pauli operator on a numbered qubit such as X(0) or X0, "
-                f"but found {self._text[token.start() : token.start() + 20].splitlines()[0]!r}"
+                f"but found {self._text[self._place : self._place + 20].splitlines()[0]!r}"
             )
         self._advance()
         return terms if sign > 0 else [(-value, x, z) for value, x, z in terms]
+
+    def _paulis(self, word: str) -> _Terms:
+        string = word.translate(_PUNCTUATION)
+        string = string.replace("X", " X").replace("Y", " Y").replace("Z", " Z")
+        try:
+            return [(1.0, *string_masks(string))]
+        except InputError:  # A formula may name a qubit twice. Any other error is raised again.
+            factors: list[_Terms] = [[(1.0, *string_masks(each))] for each in string.split()]
+            return reduce(self._multiplied, factors)
 
     def _multiplied(self, left: _Terms, right: _Terms) -> _Terms:
         self._expanded += len(left) * len(right) - 1
         if self._expanded > _MAX_EXPANDED_TERMS:
             raise InputError(f"the products of sums have more than {_MAX_EXPANDED_TERMS:,} terms")
+        if len(left) == 1 and left[0][1:] == (0, 0):
+            return [(left[0][0] * value, x, z) for value, x, z in right]
         product: _Terms = []
         for a, ax, az in left:
             for b, bx, bz in right:
