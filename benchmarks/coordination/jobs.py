@@ -1,9 +1,13 @@
-"""The leader's cost with many jobs: `python -m benchmarks.coordination.jobs [MACHINES [JOBS]]`.
+"""The leader's cost with many jobs.
+
+`python -m benchmarks.coordination.jobs [MACHINES [JOBS [OLD_RUNS]]]`
 
 The coordinator and its ledger are real, and the machines are the stand-ins of `machines.py`, with
 one slot each. The jobs fill every slot, and each step takes 2 s. Then as many jobs again wait.
+The ledger also holds OLD_RUNS runs that were stopped.
 """
 
+import shutil
 import statistics
 import sys
 import tempfile
@@ -23,7 +27,7 @@ STEP_S = 2.0
 WINDOW_S = 10
 
 
-def measure(folder, machines=1000, jobs=100):
+def measure(folder, machines=1000, jobs=100, old_runs=2000):
     cluster, leader = start_cluster(folder, machines, Traffic(step_s=STEP_S))
     client, ranks = cluster.client, machines // jobs
     start = problem_of(20), np.zeros(ANGLES), OptimizerSettings(), ENDLESS, "never"
@@ -50,6 +54,12 @@ def measure(folder, machines=1000, jobs=100):
 
     try:
         eventually(lambda: len(client.cluster_status().nodes) > machines)
+        client.train("old", *start, Options(ranks=1))
+        client.stop("old")
+        old = Path(cluster.file.ledger.path, "runs", "old")
+        for number in range(1, old_runs):
+            shutil.copytree(old, old.with_name(f"old{number}"))
+        eventually(lambda: len(client.cluster_status().runs) >= old_runs)
         report_load(f"{machines} idle machines")
         submit(range(jobs))
         eventually(lambda: min(steps()) > 1)
@@ -59,9 +69,10 @@ def measure(folder, machines=1000, jobs=100):
         lengths = [step.seconds for n in range(jobs) for step in steps_in(client.history(f"r{n}"))]
         median, worst = statistics.median(lengths), np.quantile(lengths, 0.99)
         print(f"a step of {STEP_S:g} s is committed every {median:.3f} s (99%: {worst:.3f} s)")
-        began = time.perf_counter()
-        client.cluster_status(with_runs=True)
-        print(f"cluster status: {1e3 * (time.perf_counter() - began):.0f} ms")
+        for _ in range(4):
+            began = time.perf_counter()
+            listed = len(client.cluster_status(with_runs=True).jobs)
+            print(f"cluster status of {listed} runs: {1e3 * (time.perf_counter() - began):.0f} ms")
         client.stop("r0")
         stopped_at = time.perf_counter()
         eventually(lambda: client.status(f"r{jobs}").ranks)

@@ -9,7 +9,7 @@ import pytest
 
 from qshard.storage.directory import DirectoryLedger, DirectoryLog, RunFolder
 from qshard.storage.ledger import FencedError, UnavailableError
-from qshard.storage.names import RunList
+from qshard.storage.names import is_taken
 from qshard.storage.view import RunView
 from tests.support.runs import begun_run, commit_step, make_state
 
@@ -186,7 +186,7 @@ def test_the_copy_of_a_deleted_entry_keeps_its_step_and_its_number(tmp_path):
     for each in log, run.log:
         for number in each.entries():
             Path(each.locate(number)).unlink()
-    assert RunList(ledger).names() == ["run"] and not run.log.append(2, b"rival")
+    assert [*ledger.run_logs()] == ["run"] and is_taken(log) and not run.log.append(2, b"rival")
     assert RunView(log).verify()[-1] == f"{run.log.locate(2)} is missing, but its copy is intact"
     assert commit_step(begun_run(log)).step == 2
 

@@ -18,7 +18,7 @@ from qshard.storage.growth import Growth
 from qshard.storage.history import PAGE_ROWS, page_name
 from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.manifest import RunEntry, RunSpec
-from qshard.storage.names import RunList, RunName
+from qshard.storage.names import RunName, is_taken
 from qshard.storage.register import Register
 from qshard.storage.retention import Retention, collect_garbage
 from qshard.storage.run import Run
@@ -197,17 +197,17 @@ def test_a_late_deletion_spares_a_resumed_run_and_the_next_one(log, create):
 @pytest.mark.parametrize("damaged", [None, "name", "run"])
 def test_deleting_leaves_only_the_names_log(ledger, log, create, damaged):
     create(log)
-    run, names = Run(log), RunList(ledger)
+    run = Run(log)
     name = Path(log.locate(0)).parts[-3]
     if harmed := {"name": log, "run": run.log}.get(damaged):
         for number in harmed.entries():
             flip_a_bit(harmed, number)
-    assert name in names.names()
+    assert name in ledger.run_logs() and is_taken(log)
     delete_run(log)
-    assert name not in names.names() and not log.nested_identities()
+    assert not is_taken(log) and not log.nested_identities()
     assert run.log.get(run.spec.plan) is None
     assert set(RunName(log).read().deleted) & set(run.retention().runs)
-    assert commit_step(begun_run(log, problem=b"another")).step == 1 and name in names.names()
+    assert commit_step(begun_run(log, problem=b"another")).step == 1 and is_taken(log)
 
 
 def test_a_deletion_counts_from_its_first_write(log):

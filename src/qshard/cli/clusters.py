@@ -1,6 +1,8 @@
 """`cluster init|up|status|probe|drain|lift|clear|down` and `node`."""
 
+import itertools
 import shlex
+from collections import Counter
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Literal, TypeAlias
 
@@ -18,6 +20,8 @@ if TYPE_CHECKING:
 
 _DEFAULT_FILE = Path("cluster.toml")
 _MOST_NAMES = 6
+_MOST_IDLE_JOBS = 10
+"""Of those that wait, and again of those that have left the queue."""
 
 File: TypeAlias = Annotated[Path | None, Argument(help="The same as --cluster.")]
 FileOption: TypeAlias = Annotated[Path, Option(help="The cluster file.")]
@@ -81,11 +85,12 @@ def status(
     cluster: FileOption = _DEFAULT_FILE,
     wait_for: Annotated[int, Option(metavar="N", help="First wait until N nodes have joined.")] = 0,
     timeout: Annotated[float, Option(min=0, help="Seconds to wait, before exit code 3.")] = 120,
+    every_run: Annotated[bool, Option("--all", help="List every run.")] = False,
     json: Json = False,
 ) -> None:
     """Show the leader, the ledger's health, the nodes and the runs."""
     found = qshard.cluster_status(file or cluster, wait_for=wait_for, timeout=timeout)
-    _show(found, json)
+    _show(found, json, every_run)
     if len(found.nodes) < wait_for:
         raise RefusedError(f"only {len(found.nodes)} of {wait_for} nodes joined in {timeout:g} s")
 
@@ -173,14 +178,16 @@ def node(
     run_node(cluster, name, slots, coordinator, data_folder, advertise, rank_port, cores, memory)
 
 
-def _show(cluster: "ClusterStatus", as_json: bool) -> None:
+def _show(cluster: "ClusterStatus", as_json: bool, every_run: bool = False) -> None:
     if as_json:
         print_json(cluster)
         return
     leader = cluster.coordinator
     rows = [("leader", f"{leader.host}, pid {leader.pid}, term {cluster.term}")]
     rows.append(("ledger", _describe_ledger(cluster.ledger)))
-    rows.append(("queue", ", ".join(cluster.queue) or "empty"))
+    is_long = len(cluster.queue) > _MOST_NAMES and not every_run
+    queue = counted(len(cluster.queue), "job") if is_long else ", ".join(cluster.queue)
+    rows.append(("queue", queue or "empty"))
     if absent := sorted(set(cluster.drained) - {each.name for each in cluster.nodes}):
         rows.append(("drained and away", ", ".join(absent)))
     print_table(rows)
@@ -190,7 +197,19 @@ def _show(cluster: "ClusterStatus", as_json: bool) -> None:
     if cluster.jobs:
         print()
         job_heads = "run", "state", "step", "priority", "ranks", ""
-        print_table([job_heads, *map(_job_row, cluster.jobs)])
+        shown = cluster.jobs if every_run else _jobs_to_show(cluster)
+        print_table([job_heads, *map(_job_row, shown)])
+        if rest := Counter(job.state for job in cluster.jobs) - Counter(job.state for job in shown):
+            states = ", ".join(f"{count:,} {state}" for state, count in rest.most_common())
+            print(f"Not listed: {states}. --all lists every run.")
+
+
+def _jobs_to_show(cluster: "ClusterStatus") -> list["JobStatus"]:
+    """Those that have ranks, the next in the queue, and the latest of the others."""
+    queue, resting = cluster.jobs[: len(cluster.queue)], cluster.jobs[len(cluster.queue) :]
+    waiting = itertools.count(1)
+    shown = [job for job in queue if job.machines or next(waiting) <= _MOST_IDLE_JOBS]
+    return [*shown, *resting[:_MOST_IDLE_JOBS]]
 
 
 def _describe_ledger(ledger: "LedgerStatus") -> str:

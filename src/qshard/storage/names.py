@@ -12,7 +12,7 @@ from functools import partial
 
 from qshard.errors import InputError
 from qshard.faults import fault_point
-from qshard.storage.ledger import KEPT_ENTRIES, DamagedError, FencedError, Ledger, Log
+from qshard.storage.ledger import KEPT_ENTRIES, DamagedError, FencedError, Log
 from qshard.storage.manifest import Name, RunEntry, identity_of
 from qshard.storage.register import Register
 from qshard.storage.retention import UNMARKED
@@ -117,25 +117,10 @@ def store_name(register: Register[RunEntry | Name], name: Name) -> None:
             register.store(name)
 
 
-class RunList:
-    """The names that point to a run. A name's log is read again only when it has grown."""
-
-    def __init__(self, ledger: Ledger) -> None:
-        self._ledger = ledger
-        self._is_taken: dict[tuple[str, int], bool] = {}
-
-    def names(self) -> list[str]:
-        known = self._is_taken
-        self._is_taken = found = {
-            key: known[key] if key in known else self._read(key[0])
-            for key in self._ledger.run_logs().items()
-        }
-        return sorted(name for (name, _), is_taken in found.items() if is_taken)
-
-    def _read(self, name: str) -> bool:
-        """A run whose deletion was interrupted is listed, so that somebody repeats that."""
-        try:
-            stored = entries_in(self._ledger.run_log(name)).load() or Name()
-        except (DamagedError, InputError):
-            return True
-        return isinstance(stored, RunEntry) or bool(stored.identity)
+def is_taken(log: Log) -> bool:
+    """Whether a name is listed. One whose deletion was interrupted is, so that it is repeated."""
+    try:
+        stored = entries_in(log).load() or Name()
+    except (DamagedError, InputError):
+        return True
+    return isinstance(stored, RunEntry) or bool(stored.identity)

@@ -64,7 +64,7 @@ class CallHandler:
     ) -> None:
         self.scheduler = scheduler = Scheduler(settings, membership, election)
         self._surveyor = Surveyor(settings, ledger, membership, election, scheduler, ledger_news)
-        scheduler.on_removal = self._surveyor.forget
+        scheduler.on_removal = self._surveyor.mark_changed
         self._ledger, self._election = ledger, election
         self._process = Process(settings.name, os.getpid())
         store, ledger_s = ShardStore(settings, membership), settings.cluster.timeouts.ledger_s
@@ -91,6 +91,10 @@ class CallHandler:
     async def keep_removing_deleted(self) -> None:
         """From the disks of machines that missed a deletion."""
         await self._context.store.keep_removing(self._deleted_runs_of)
+
+    async def keep_reading_runs(self) -> None:
+        assert self._surveyor.runs
+        await self._surveyor.runs.keep_reading()
 
     async def answer(self, call: calls.Call, tell: Tell) -> calls.Reply:
         """It is cancelled if the client leaves. A change to the queue is then still completed."""
@@ -148,6 +152,8 @@ class CallHandler:
                 return await asyncio.to_thread(Run.create, run_log, *made_of, ref.vacancy)
             except NoSuchRunError:
                 raise records.RunGoneError(ref, is_replaced=False) from None
+            finally:
+                self._surveyor.mark_changed(ref.name)
         run = await asyncio.to_thread(records.open_run, Run, run_log, ref)
         run.require_same(creation.spec)
         if creation.problem:
@@ -242,7 +248,7 @@ class CallHandler:
             await self.scheduler.store_queue()  # A later leader may have the run.
             if run and not (is_overtaken or self._context.is_private):
                 await asyncio.to_thread(self._stop_at_rest, run, call.request)
-                self._surveyor.forget(name)
+                self._surveyor.mark_changed(name)
             return calls.Done()
 
     async def _stop_job(self, job: RunJob, request: str) -> None:
@@ -308,7 +314,7 @@ class CallHandler:
                     raise NotYetError("a node was lost while it removed the run's files")
                 await asyncio.to_thread(name.tidy)
             finally:
-                self._surveyor.forget(run.name)
+                self._surveyor.mark_changed(run.name)
         return calls.Done()
 
     async def _watch(self, call: calls.Watch, tell: Tell) -> calls.Done:

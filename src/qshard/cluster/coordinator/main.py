@@ -134,7 +134,7 @@ class CoordinatorProcess:
             self._schedule(election.lease.term, membership, handler),
         ]
         if ledger:
-            duties.append(handler.keep_removing_deleted())
+            duties += handler.keep_removing_deleted(), handler.keep_reading_runs()
         if ledger and isinstance(self._settings.cluster.ledger, OwnEtcd):
             duties.append(self._recorder.keep_recording(ledger, membership))
         await self._exit_after_first(*duties)

@@ -13,16 +13,14 @@ from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.rank_group import RankGroup
+from qshard.cluster.coordinator.run_list import RunList
 from qshard.cluster.coordinator.scheduler import Scheduler
 from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.node.settings import NodeSettings
-from qshard.cluster.protocol import calls, records
+from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.events import Process
 from qshard.cluster.protocol.status import ClusterStatus, JobStatus, LedgerStatus, NodeStatus
-from qshard.errors import InputError
-from qshard.storage.ledger import DamagedError, Ledger, UnavailableError
-from qshard.storage.names import RunList
-from qshard.storage.view import RunView
+from qshard.storage.ledger import Ledger, UnavailableError
 from qshard.wire import clock
 from qshard.wire.cluster_file import SharedDirectory
 
@@ -39,31 +37,30 @@ class Surveyor:
         scheduler: Scheduler,
         ledger_news: Callable[[], tuple[dict[str, str], str]],
     ) -> None:
-        self._settings, self._ledger, self._ledger_news = settings, ledger, ledger_news
+        self._settings, self._ledger_news = settings, ledger_news
         self._membership, self._election, self._scheduler = membership, election, scheduler
-        self._runs = RunList(ledger) if ledger else None
-        self._resting: dict[str, asyncio.Future[JobStatus]] = {}
-        """Only a job or a deletion changes a run, so the others are read once."""
+        self.runs = RunList(ledger) if ledger else None
 
-    def forget(self, run: str) -> None:
-        """The run has changed."""
-        self._resting.pop(run, None)
+    def mark_changed(self, run: str) -> None:
+        if self.runs and run:
+            self.runs.mark_changed(run)
 
     async def survey(self, call: calls.Survey) -> ClusterStatus:
         if call.settled:
             await self._membership.await_quiet()
             while self._membership.adopting:  # Until then it is not known where jobs have ranks.
                 await asyncio.sleep(self._settings.cluster.timeouts.heartbeat_s / 10)
-        names, resting, ledger = await self._read_ledger(call.with_runs)
+        runs, ledger = await self._read_ledger(call.with_runs)
         queue = [self._describe(job) for job in self._scheduler.jobs]
         queued = {job.run for job in queue}
+        resting = [each for each in runs if call.with_runs and each.run not in queued]
         return ClusterStatus(
             coordinator=Process(self._settings.name, os.getpid()),
             term=self._election.lease.term,
             nodes=self._nodes(),
             queue=tuple(job.run or "(request)" for job in queue),
-            runs=tuple(names),
-            jobs=(*queue, *(each for each in resting if each.run not in queued)),
+            runs=tuple(each.run for each in runs),
+            jobs=(*queue, *sorted(resting, key=lambda each: -(each.committed_at or 0))),
             ledger=ledger,
             drained=tuple(sorted(self._membership.drained)),
         )
@@ -87,48 +84,23 @@ class Surveyor:
         )
         return sum(room_on(offer, group.placed) for offer in offers)
 
-    async def _read_ledger(
-        self, with_runs: bool
-    ) -> tuple[list[str], list[JobStatus], LedgerStatus]:
-        if self._runs is None:
-            return [], [], LedgerStatus("none")
+    async def _read_ledger(self, with_runs: bool) -> tuple[list[JobStatus], LedgerStatus]:
+        if self.runs is None:
+            return [], LedgerStatus("none")
         place, (members, trouble) = self._settings.cluster.ledger, self._ledger_news()
         is_folder = isinstance(place, SharedDirectory)
         health = LedgerStatus("directory" if is_folder else "etcd", None, members, None, trouble)
-        began = clock.now()
         try:
-            names = await asyncio.to_thread(self._runs.names)
-            health = replace(health, read_s=clock.now() - began)
-            if not with_runs:
-                return names, [], health
-            if isinstance(place, SharedDirectory):
+            runs = await self.runs.current()
+            health = replace(health, read_s=self.runs.listing_s)
+            if with_runs and isinstance(place, SharedDirectory):
                 disk = await asyncio.to_thread(shutil.disk_usage, place.path)
                 health = replace(health, free_bytes=disk.free)
-            queued = {job.run for job in self._scheduler.runners}
-            return names, [await self._at_rest(n) for n in names if n not in queued], health
+            return runs, health
         except (UnavailableError, OSError) as error:
             if not with_runs:
                 raise
-            return [], [], replace(health, trouble=trouble or str(error))
-
-    async def _at_rest(self, name: str) -> JobStatus:
-        def read() -> JobStatus:
-            assert self._ledger
-            try:
-                entry = RunView(self._ledger.run_log(name)).entry
-            except (InputError, DamagedError):
-                return JobStatus(name, "failed")
-            goal, state = records.goal_of(entry), records.resting_state(entry)
-            priority = goal.options.priority if goal else 0
-            return JobStatus(name, state, entry.steps.length, entry.activity.total_steps, priority)
-
-        if name not in self._resting:
-            self._resting[name] = asyncio.ensure_future(asyncio.to_thread(read))
-        try:
-            return await asyncio.shield(self._resting[name])
-        except UnavailableError:
-            self.forget(name)
-            raise
+            return [], replace(health, trouble=trouble or str(error))
 
     def _describe(self, job: Job) -> JobStatus:
         group = self._scheduler.runners[job].group

@@ -238,6 +238,10 @@ def has_stalled(entry: RunEntry) -> bool:
     return state.stalled or (manifest.converged and ended_without_evidence(state))
 
 
+def committed_at(entry: RunEntry) -> float | None:
+    return entry.steps.recent[-1].unix_time if entry.steps.recent else None
+
+
 def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
     manifest = entry.manifest
     return RunStatus(
@@ -256,7 +260,7 @@ def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
         round=entry.growth.round if entry.growth else None,
         pool_gradient=entry.growth.pool_gradient if entry.growth else None,
         progress=live.progress,
-        committed_at=entry.steps.recent[-1].unix_time if entry.steps.recent else None,
+        committed_at=committed_at(entry),
         steps_per_hour=3600 / live.step_s if live.step_s else None,
         expected_end=_expected_end(entry, live),
         failures=live.failures,

@@ -44,6 +44,8 @@ class JobStatus(Struct, frozen=True):
     machines: dict[str, int] = {}
     """Its ranks on each."""
     progress: Progress | None = None
+    committed_at: float | None = None
+    """The Unix time of the last commit, for a run that is not in the queue."""
 
 
 class LedgerStatus(Struct, frozen=True):
@@ -70,7 +72,7 @@ class ClusterStatus(Struct, frozen=True, tag=True):
     """The jobs that run or wait, by priority and then in the order of submission."""
     runs: tuple[str, ...]
     jobs: tuple[JobStatus, ...]
-    """Those of the queue in its order, and then the other runs."""
+    """Those of the queue in its order, and then the other runs, the latest commit first."""
     ledger: LedgerStatus
     drained: tuple[str, ...]
     """Also those that are not connected."""

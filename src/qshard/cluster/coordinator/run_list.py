@@ -1,0 +1,106 @@
+"""The runs of a cluster's ledger, as the leader remembers them for `cluster status`."""
+
+import asyncio
+from contextlib import suppress
+
+from qshard.cluster.protocol import records
+from qshard.cluster.protocol.status import JobStatus
+from qshard.errors import InputError
+from qshard.storage.ledger import DamagedError, Ledger, UnavailableError
+from qshard.storage.names import is_taken
+from qshard.storage.view import RunView
+from qshard.wire import clock
+
+_QUICK_LISTING_S = 0.05
+"""A listing that takes longer goes on in the background, and is not repeated for a while."""
+_SLOW_LISTING_SERVES_S = 30
+
+
+class RunList:
+    """Reads a run when the leader has changed it, so that no caller waits for thousands of reads.
+
+    A deposed leader may still create or delete a run. Only listing the ledger finds that.
+    """
+
+    def __init__(self, ledger: Ledger) -> None:
+        self.listing_s: float | None = None
+        """How long the last listing took. None before the first."""
+        self._ledger = ledger
+        self._runs: dict[str, JobStatus] = {}
+        self._newest_entries: dict[str, int] = {}
+        """Of each name's log, when it was read."""
+        self._changed: set[str] = set()
+        self._has_changed, self._reading = asyncio.Event(), asyncio.Lock()
+        self._listing: asyncio.Task[Exception | None] | None = None
+        self._list_again_at = 0.0
+
+    def mark_changed(self, name: str) -> None:
+        self._changed.add(name)
+        self._has_changed.set()
+
+    async def keep_reading(self) -> None:
+        """What cannot be read now is read, or reported, by `current`."""
+        while True:
+            with suppress(UnavailableError):
+                await (self.current() if self.listing_s is None else self._read_changed())
+            await self._has_changed.wait()
+            self._has_changed.clear()
+
+    async def current(self) -> list[JobStatus]:
+        """By name, each in the state that it has without a job."""
+        if self._listing is None or (self._listing.done() and clock.now() >= self._list_again_at):
+            self._listing = asyncio.create_task(self._list())
+        listing = self._listing
+        await asyncio.wait([listing], timeout=None if self.listing_s is None else _QUICK_LISTING_S)
+        if listing.done() and (error := listing.result()):
+            raise error
+        await self._read_changed()
+        return [self._runs[name] for name in sorted(self._runs)]
+
+    async def _list(self) -> Exception | None:
+        began = clock.now()
+        try:
+            found = await asyncio.to_thread(self._ledger.run_logs)
+        except UnavailableError as error:
+            return error
+        self.listing_s = clock.now() - began
+        if self.listing_s > _QUICK_LISTING_S:
+            self._list_again_at = clock.now() + _SLOW_LISTING_SERVES_S
+        self._changed |= {name for name, _ in found.items() ^ self._newest_entries.items()}
+        return None
+
+    async def _read_changed(self) -> None:
+        async with self._reading:
+            for name in sorted(self._changed):
+                self._changed.remove(name)
+                try:
+                    newest, status = await asyncio.to_thread(self._read, name)
+                except BaseException:
+                    self._changed.add(name)
+                    raise
+                self._newest_entries.pop(name, None)
+                self._runs.pop(name, None)
+                if newest is not None:
+                    self._newest_entries[name] = newest
+                if status:
+                    self._runs[name] = status
+
+    def _read(self, name: str) -> tuple[int | None, JobStatus | None]:
+        newest = None
+        try:
+            log = self._ledger.run_log(name)
+            newest = max(log.entries(), default=None)
+            if not is_taken(log):
+                return newest, None
+            entry = RunView(log).entry
+        except (InputError, DamagedError):
+            return newest, JobStatus(name, "failed")
+        goal, state = records.goal_of(entry), records.resting_state(entry)
+        return newest, JobStatus(
+            name,
+            state,
+            entry.steps.length,
+            entry.activity.total_steps,
+            goal.options.priority if goal else 0,
+            committed_at=records.committed_at(entry),
+        )

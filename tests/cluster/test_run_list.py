@@ -1,0 +1,111 @@
+"""What `cluster status` says of the runs that are not in the queue."""
+
+import asyncio
+import shutil
+import threading
+
+import pytest
+
+from qshard.cli.clusters import _show
+from qshard.cluster.coordinator.run_list import RunList
+from qshard.cluster.protocol.events import Process
+from qshard.cluster.protocol.status import ClusterStatus, JobStatus, LedgerStatus
+from qshard.storage.directory import DirectoryLedger
+from qshard.storage.ledger import UnavailableError
+from tests.support.runs import begun_run, commit_step, delete_run
+
+
+class WatchedLedger(DirectoryLedger):
+    def __init__(self, folder):
+        super().__init__(folder)
+        self.opened, self.may_list, self.is_down = [], threading.Event(), False
+        self.may_list.set()
+
+    def run_log(self, name):
+        self.opened.append(name)
+        if self.is_down:
+            raise UnavailableError("it is down")
+        return super().run_log(name)
+
+    def run_logs(self):
+        assert self.may_list.wait(60)
+        return super().run_logs()
+
+
+async def steps_of(runs):
+    return {each.run: each.step for each in await runs.current()}
+
+
+def test_a_run_is_read_once_for_each_change_and_no_caller_waits_for_a_slow_listing(tmp_path):
+    async def check():
+        ledger, plain = WatchedLedger(tmp_path), DirectoryLedger(tmp_path)
+        runs, first = RunList(ledger), begun_run(plain.run_log("a"))
+        begun_run(plain.run_log("b"))
+        assert await steps_of(runs) == await steps_of(runs) == {"a": 0, "b": 0}
+        ledger.may_list.clear()
+        commit_step(first)
+        delete_run(plain.run_log("b"))
+        for name in "ab":
+            runs.mark_changed(name)
+        assert await steps_of(runs) == {"a": 1}
+        assert ledger.opened == [*"abab"]
+        ledger.may_list.set()
+
+    asyncio.run(check())
+
+
+def test_what_a_deposed_leader_created_or_deleted_is_found(tmp_path, monkeypatch):
+    monkeypatch.setattr("qshard.cluster.coordinator.run_list._QUICK_LISTING_S", 60)
+
+    async def check():
+        runs = RunList(ledger := DirectoryLedger(tmp_path))
+        begun_run(ledger.run_log("a"))
+        assert await steps_of(runs) == {"a": 0}
+        delete_run(ledger.run_log("a"))
+        commit_step(begun_run(ledger.run_log("b")))
+        assert await steps_of(runs) == {"b": 1}
+
+    asyncio.run(check())
+
+
+def test_a_run_that_could_not_be_read_is_read_again(tmp_path):
+    async def check():
+        runs = RunList(ledger := WatchedLedger(tmp_path))
+        run = begun_run(ledger.run_log("a"))
+        assert await steps_of(runs) == {"a": 0}
+        commit_step(run)
+        runs.mark_changed("a")
+        ledger.is_down = True
+        with pytest.raises(UnavailableError):
+            await runs.current()
+        ledger.is_down = False
+        assert await steps_of(runs) == {"a": 1}
+
+    asyncio.run(check())
+
+
+def test_a_folder_that_somebody_copied_into_the_ledger_shows_as_failed(tmp_path):
+    begun_run((ledger := DirectoryLedger(tmp_path)).run_log("a"))
+    shutil.copytree(tmp_path / "runs/a", tmp_path / "runs/a (copy)")
+    assert asyncio.run(RunList(ledger).current())[1] == JobStatus("a (copy)", "failed")
+
+
+def test_a_long_list_is_cut_short_but_names_every_job_that_has_ranks(capsys):
+    queue = [JobStatus(f"q{k}", "queued") for k in range(30)]
+    queue.append(JobStatus("late", "running", machines={"n0": 1}))
+    jobs = (*queue, *(JobStatus(f"d{k}", "done" if k < 1500 else "failed") for k in range(1502)))
+    names = tuple(each.run for each in jobs)
+    cluster = ClusterStatus(
+        Process("n0", 1), 1, (), names[:31], names, jobs, LedgerStatus("etcd"), ()
+    )
+
+    def listed(**options):
+        _show(cluster, as_json=False, **options)
+        lines = capsys.readouterr().out.splitlines()
+        return [line.split()[0] for line in lines if line.split(" ")[0] in names], lines[-1]
+
+    assert listed() == (
+        [*names[:10], "late", *names[31:41]],
+        "Not listed: 1,490 done, 20 queued, 2 failed. --all lists every run.",
+    )
+    assert listed(every_run=True)[0] == [*names]
