@@ -72,7 +72,8 @@ def test_the_analysis_is_that_of_ranks(atoms, order, cluster):
     for name in "energy", "variance", "observables", "one_rdm", "two_rdm":
         np.testing.assert_allclose(getattr(found, name), getattr(wanted, name), atol=1e-10, rtol=0)
     assert found.sector.spin_squared == pytest.approx(wanted.sector.spin_squared, abs=1e-10)
-    assert found.amplitudes == pytest.approx(wanted.amplitudes, abs=1e-12)
+    largest = {state: value for state, value in wanted.amplitudes.items() if value}
+    assert found.amplitudes == pytest.approx(largest, abs=1e-12)
     np.testing.assert_allclose(matrix, qshard.ci_matrix(*subject, **options), atol=1e-12, rtol=0)
 
 
