@@ -155,7 +155,9 @@ def test_a_sectors_traffic_agrees_with_following_every_amplitude(counts, ranks, 
     sent = np.zeros(ranks)
     for rank in range(ranks):
         indices = logical_indices(ownership, rank, remap.layout_after(range(14)))
-        receivers = ownership.locate(ownership.format.find(indices, tuple(range(14)))[0])[0]
+        receivers = ownership.locate(ownership.format.shards_with(indices >> ownership.shard_bits))[
+            0
+        ]
         sent[rank] = np.count_nonzero(receivers // together != rank // together)
     predicted = Traffic(ownership, together).sent(remap, Phase("gates")) * ownership.most_doubles
     np.testing.assert_allclose(predicted, sent, atol=1e-9, rtol=0)

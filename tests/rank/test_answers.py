@@ -5,9 +5,11 @@ from qshard.compiler.planner import make_plan
 from qshard.errors import InputError
 from qshard.model import reference
 from qshard.model.builder import CircuitBuilder
+from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.rank.queries import (
     Amplitudes,
+    Block,
     Counts,
     Expectations,
     Largest,
@@ -15,9 +17,9 @@ from qshard.rank.queries import (
     Samples,
     check_query,
 )
-from qshard.rank.requests import Prepare
+from qshard.rank.requests import Evaluate, Prepare
 from tests.support import random_problems as random
-from tests.support.ranks import outcome_of
+from tests.support.ranks import outcome_of, run_ranks
 
 
 @pytest.mark.parametrize(("qubits", "real"), [(3, False), (9, True), (15, False), (19, True)])
@@ -105,3 +107,22 @@ def test_only_states_that_occur_are_sampled():
 def test_queries_out_of_range_are_refused(query):
     with pytest.raises(InputError):
         check_query(query, 4)
+
+
+@pytest.mark.parametrize("ranks", [1, 3])
+def test_reading_on_runs_the_circuit_unless_its_state_is_still_there(ranks):
+    rng = np.random.default_rng(ranks)
+    circuit = random.random_circuit(rng, 8, 30, 4)
+    plan = make_plan(Problem(circuit, PauliSum.from_terms([(1.0, "X0 Z5")])), ranks)
+    one, other = (random.random_params(rng, circuit) for _ in range(2))
+    block = (Block(np.arange(16) << 4, np.arange(16)),)
+    first, again, changed = (
+        Prepare(each, None, block, reads_on=True) for each in (one, one, other)
+    )
+    requests = [first, again, changed, Evaluate(other, gradient=True), changed]
+    reports = run_ranks(plan, ranks, requests)
+    for number, runs_circuit in {0: True, 1: False, 2: True, 4: True}.items():
+        report = reports[number][0]
+        expected = reference.state(circuit, requests[number].params)
+        np.testing.assert_allclose(report.outcome.answers[0].values, expected, 0, 1e-10)
+        assert ("forward" in report.seconds) == runs_circuit

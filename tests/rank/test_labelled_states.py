@@ -70,15 +70,16 @@ def test_digests_and_answers_are_those_of_the_plain_sector(order, counts, real):
 
     def serve(state):
         fill(state, psi)
-        answers = [each for answer in answer_all(state, 1.0, queries) for each in astuple(answer)]
-        return state.whole_digest(), state.digest()[1], *answers
+        every, *others = answer_all(state, 1.0, queries)
+        answers = [each for answer in others for each in astuple(answer)]
+        return state.whole_digest(), state.digest()[1], every.values, *answers
 
     plain = replace(shape, sector=replace(shape.sector, labels=(), irrep=0))
     wanted = on_ranks(rng, plain, 1, serve)[0]
     np.testing.assert_array_equal(wanted[2], psi)
     np.testing.assert_array_equal(wanted[4], psi[indices])
     for ranks in 1, 3, 7:
-        for found, expected in zip(on_ranks(rng, shape, ranks, serve)[-1], wanted, strict=True):
+        for found, expected in zip(on_ranks(rng, shape, ranks, serve)[0], wanted, strict=True):
             np.testing.assert_array_equal(found, expected)
 
 

@@ -68,11 +68,12 @@ def test_queries_are_answered_in_the_users_qubits(model, ranks):
     chosen, indices = (3, plan.shape.tapering[0].qubit, 5), rng.integers(1 << 12, size=50)
     queries = ask.Samples(5000, 7), ask.Counts(5000, 7), ask.AllAmplitudes(), ask.Largest(8)
     queries += ask.Amplitudes(indices), ask.Marginals(chosen), ask.Expectations()
+    queries += (ask.Block(indices, indices[:7]),)
     found, whole = (
         outcome_of(each, ranks, Prepare(params, queries=queries)).answers
         for each in (plan, make_plan(problem, ranks))
     )
-    samples, counts, every, largest, some, marginals, expectations = found
+    samples, counts, every, largest, some, marginals, expectations, block = found
     assert (samples.indices == whole[0].indices).all()
     assert (counts.indices == whole[1].indices).all() and (counts.counts == whole[1].counts).all()
 
@@ -81,6 +82,7 @@ def test_queries_are_answered_in_the_users_qubits(model, ranks):
     outcomes = sum((np.arange(1 << 12) >> qubit & 1) << k for k, qubit in enumerate(chosen))
     for ours, theirs in [
         (every.values, state),
+        (block.values, state[indices[:, None] ^ indices[:7]].ravel()),
         (some.amplitudes, state[indices]),
         (largest.amplitudes, state[largest.indices]),
         (weights[largest.indices], np.sort(weights)[:-9:-1]),

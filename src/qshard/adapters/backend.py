@@ -78,8 +78,8 @@ class AdapterBackend:
 
     def state(self, circuit: Circuit, params: Floats) -> Complexes:
         answer = self._ask(Problem(circuit), params, queries.AllAmplitudes())
-        assert isinstance(answer, queries.Values)
-        return answer.values
+        assert isinstance(answer, queries.NonZeros)
+        return answer.values.astype(complex, copy=False)
 
     def _ask(self, problem: Problem, params: Floats, query: queries.Query) -> queries.Answer:
         queries.check_query(query, problem.circuit.qubits)

@@ -15,10 +15,12 @@ from qshard.chemistry.molecule import check_size, electron_counts
 from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.numerics.bit_tables import deposit_bits
-from qshard.rank.queries import MAX_STATES, Amplitudes, States
+from qshard.rank.queries import MAX_STATES, Block, NonZeros
 from qshard.rank.requests import Prepare
 
 _TOLERATED_LEAK = 1e-8
+_SMALLEST_PIECE, _USUAL_PIECES = 1 << 20, 32
+"""Small pieces reuse the memory of every process on their way, but each checks the whole state."""
 
 
 def ci_matrix(
@@ -54,23 +56,18 @@ def ci_matrix(
         for shift in range(1, qubits // 2 if order == "interleaved" else 0):
             passed ^= beta << shift
         session = connection.session(Problem(subject.circuit), options)
-        matrix, height = np.empty((len(rows), len(columns))), max(MAX_STATES // len(columns), 1)
+        matrix = np.empty((len(rows), len(columns)))
+        piece = min(max(matrix.size // _USUAL_PIECES, _SMALLEST_PIECE), MAX_STATES)
+        height = max(piece // len(columns), 1)
         for first in range(0, len(rows), height):
             part = slice(first, first + height)
-            indices = (rows[part, None] | columns).ravel()
-            queries = [
-                Amplitudes(indices[k : k + MAX_STATES]) for k in range(0, len(indices), MAX_STATES)
-            ]
-            answers = session.request(Prepare(values, queries=tuple(queries))).outcome.answers
-            found = np.concatenate(
-                [each.amplitudes for each in answers if isinstance(each, States)]
-            )
-            found[np.bitwise_count(alpha[part, None] & passed).ravel() % 2 == 1] *= -1
-            if found.imag.any():
-                matrix = matrix.astype(complex, copy=False)
-            matrix[part] = (found if np.iscomplexobj(matrix) else found.real).reshape(
-                -1, len(columns)
-            )
+            request = Prepare(values, queries=(Block(rows[part], columns),), reads_on=first > 0)
+            (answer,) = session.request(request).outcome.answers
+            assert isinstance(answer, NonZeros)
+            found = answer.values.reshape(-1, len(columns))
+            matrix = matrix.astype(np.result_type(matrix, found), copy=False)
+            is_odd = np.bitwise_count(alpha[part, None] & passed).view(np.int8) & 1
+            np.multiply(found, 1 - 2 * is_odd, out=matrix[part])
     if (missing := 1 - np.vdot(matrix, matrix).real) > _TOLERATED_LEAK:
         log.warning("warning: a weight of %.3g lies outside %d+%d electrons.", missing, *counts)
     return matrix

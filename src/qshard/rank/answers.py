@@ -1,4 +1,4 @@
-"""Answering queries on the sharded state. All ranks take part, and all get the answer."""
+"""Answering queries on the sharded state. All ranks take part, and rank 0 gets the answer."""
 
 import math
 from collections.abc import Sequence
@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from qshard.arrays import Complexes, Floats, Ints
+from qshard.arrays import Complexes, Floats, Ints, Numbers
 from qshard.codec import decode, encode
 from qshard.compiler.operators.density import DensityElements
 from qshard.kernels.state.probabilities import (
@@ -25,12 +25,14 @@ from qshard.rank.queries import (
     AllAmplitudes,
     Amplitudes,
     Answer,
+    Block,
     Counts,
     DensityMatrices,
     Expectations,
     Largest,
     Marginals,
     Matrices,
+    NonZeros,
     Query,
     Samples,
     Shots,
@@ -40,11 +42,13 @@ from qshard.rank.queries import (
 )
 from qshard.rank.sector_density import measure_densities
 from qshard.rank.state import LocalState
-from qshard.state.tapering import Tapering, basis_states, copies, find_stored
+from qshard.state.tapering import basis_states, copies, find_stored
 
 _MARGINAL_ENTRIES = 1 << 20
 """For all threads together."""
 _ARRIVALS_AT_ONCE = 512
+_FOUND_AT_ONCE = 1 << 16
+"""So that the indices and offsets stay in the cache."""
 
 
 def answer_all(state: LocalState, norm: float, queries: tuple[Query, ...]) -> tuple[Answer, ...]:
@@ -67,8 +71,10 @@ def _read(state: LocalState, norm: float, query: Query) -> Answer:
     match query:
         case Amplitudes(indices):
             return States(indices, _amplitudes(state, indices))
+        case Block(rows, columns):
+            return NonZeros.of(_block(state, rows, columns))
         case AllAmplitudes():
-            return Values(_all_amplitudes(state))
+            return NonZeros.of(_all_amplitudes(state))
         case Largest(count):
             indices = _largest(state, min(count, 1 << state.program.plan.qubits))
             return States(indices, _amplitudes(state, indices))
@@ -109,45 +115,64 @@ def _density_matrices(state: LocalState, phase: str, norm: float) -> Matrices:
 
 
 def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
-    shape, parts = state.program.plan.shape, np.zeros((len(indices), 2))
-    indices, powers = find_stored(shape.tapering, shape.qubits, indices ^ shape.flipped)
-    physical = deposit_bits(indices, np.argsort(state.layout).tolist())
-    for plane, bit in enumerate(sorted({0, state.imaginary_bit})):
-        offsets = state.ownership.offsets_in(state.mesh.rank, physical | bit, state.layout)
-        parts[:, plane] = np.where(offsets < 0, 0.0, state.work.psi[offsets])
-    _untaper(parts, shape.tapering, powers)
-    return _collected(state, parts)
+    return _block(state, indices, np.zeros(1, np.int64))[:, 0].astype(complex, copy=False)
 
 
-def _all_amplitudes(state: LocalState) -> Complexes:
+def _block(state: LocalState, rows: Ints, columns: Ints) -> Numbers:
+    shape, places = state.program.plan.shape, np.argsort(state.layout).tolist()
+    rows = rows ^ shape.flipped
+    # A basis state's physical index is linear in its bits, so each side is mapped only once.
+    of_rows, of_columns = (
+        deposit_bits(find_stored(shape.tapering, shape.qubits, each)[0], places)
+        for each in (rows, columns)
+    )
+    parts = np.empty((len(rows), len(columns), 1 if shape.real else 2))
+    for first in range(0, len(rows), height := max(_FOUND_AT_ONCE // len(columns), 1)):
+        physical = (of_rows[first : first + height, None] ^ of_columns).ravel()
+        for plane, bit in enumerate(sorted({0, state.imaginary_bit})):
+            offsets = state.ownership.offsets_in(state.mesh.rank, physical | bit, state.layout)
+            found = np.where(offsets < 0, 0.0, state.work.psi[offsets])
+            parts[first : first + height, :, plane] = found.reshape(-1, len(columns))
+    return _collected(state, parts, rows[:, None] ^ columns if shape.tapering else None)
+
+
+def _all_amplitudes(state: LocalState) -> Numbers:
     shape, parts = state.program.plan.shape, np.zeros((1 << state.program.plan.qubits, 2))
     _scan(state, copy_amplitudes, parts, threads=state.team.size)
-    powers = None
-    if any(each.x and (each.z or each.negative) for each in shape.tapering):
-        _, powers = find_stored(shape.tapering, shape.qubits, np.arange(len(parts)) ^ shape.flipped)
-    _untaper(parts, shape.tapering, powers)
-    return _collected(state, parts)
+    has_factors = any(each.x and (each.z or each.negative) for each in shape.tapering)
+    states = np.arange(len(parts)) ^ shape.flipped if has_factors else None
+    return _collected(state, parts, states)
 
 
-def _untaper(parts: Floats, tapering: Tapering, powers: Ints | None) -> None:
-    """Turns stored amplitudes into the user's, in place. `powers` are those of `find_stored`."""
-    if not tapering:
-        return
-    if powers is not None:
-        parts.view(np.complex128)[:, 0] *= np.array([1, 1j, -1, -1j, 0])[powers]
-    parts /= math.sqrt(len(copies(tapering)))
-    parts += 0.0
+def _collected(state: LocalState, parts: Floats, states: Ints | None) -> Numbers:
+    """The user's amplitudes, from each rank's stored real parts and any imaginary ones.
 
-
-def _collected(state: LocalState, parts: Floats) -> Complexes:
-    """From all ranks' real and imaginary parts, times the global phase."""
-    # One rank holds each value and the others add zero, so adding the bits is exact.
-    parts = state.mesh.all_reduce(parts.view(np.int64)).view(np.float64)
+    Their basis `states` are needed if tapering puts factors on them.
+    """
+    shape = state.program.plan.shape
+    _add_to_first_rank(state, parts)
+    found: Numbers = (parts.view(np.complex128) if parts.shape[-1] == 2 else parts)[..., 0]
+    if states is not None:
+        _, powers = find_stored(shape.tapering, shape.qubits, states.ravel())
+        found = found * np.array([1, 1j, -1, -1j, 0])[powers].reshape(found.shape)
+    if (count := len(copies(shape.tapering))) > 1:
+        found.view(np.float64)[...] /= math.sqrt(count)
     if state.phase:
-        cosine, sine = cos(state.phase), sin(state.phase)
-        parts = cosine * parts + np.array([-sine, sine]) * parts[:, ::-1]
-    parts += 0.0
-    return parts.view(np.complex128)[:, 0]
+        # Each product is by a real or an imaginary number, so no CPU can round it otherwise.
+        found = cos(state.phase) * found + 1j * sin(state.phase) * found
+    found += 0.0
+    return found
+
+
+def _add_to_first_rank(state: LocalState, parts: Floats) -> None:
+    """Along a binary tree. One rank holds each value and the others add zero, which is exact."""
+    rank, ranks, others = state.mesh.rank, state.mesh.ranks, np.empty_like(parts)
+    for step in (1 << level for level in range((ranks - 1).bit_length())):
+        sends = {rank - step: parts} if rank % (2 * step) == step else {}
+        receives = {rank + step: others} if rank % (2 * step) == 0 and rank + step < ranks else {}
+        state.work.exchange_buffers(sends, receives)
+        if receives:
+            parts += others
 
 
 def _scan(

@@ -3,12 +3,13 @@
 A basis state is an index whose bit k is the user's qubit k.
 """
 
-from typing import Any, TypeAlias
+from typing import Any, Self, TypeAlias
 
+import numpy as np
 from msgspec import Struct
 from numpy.typing import NDArray
 
-from qshard.arrays import Complexes, Ints
+from qshard.arrays import Complexes, Ints, Numbers
 from qshard.errors import InputError
 
 MAX_STATES = 1 << 22
@@ -23,8 +24,15 @@ class Amplitudes(Struct, frozen=True, tag=True, eq=False):
     indices: Ints
 
 
+class Block(Struct, frozen=True, tag=True, eq=False):
+    """The matrix of the basis states `rows[i] ^ columns[j]`. Answered by `NonZeros`."""
+
+    rows: Ints
+    columns: Ints
+
+
 class AllAmplitudes(Struct, frozen=True, tag=True):
-    """Of a small state, without sending their indices there and back. Answered by `Values`."""
+    """Of a small state, without sending their indices there and back. Answered by `NonZeros`."""
 
 
 class Largest(Struct, frozen=True, tag=True):
@@ -63,6 +71,7 @@ class DensityMatrices(Struct, frozen=True, tag=True):
 
 Query: TypeAlias = (
     Amplitudes
+    | Block
     | AllAmplitudes
     | Largest
     | Samples
@@ -76,6 +85,30 @@ Query: TypeAlias = (
 class States(Struct, frozen=True, tag=True, eq=False):
     indices: Ints
     amplitudes: Complexes
+
+
+class NonZeros(Struct, frozen=True, tag=True, eq=False):
+    """Many amplitudes, without the zeros outside a sector or the imaginary parts of real ones."""
+
+    length: int
+    bitmap: NDArray[np.uint8]
+    numbers: NDArray[Any]
+
+    @classmethod
+    def of(cls, amplitudes: Numbers) -> Self:
+        is_kept = amplitudes.ravel() != 0
+        kept = amplitudes.ravel()[is_kept]
+        is_complex = np.iscomplexobj(kept) and kept.imag.any()
+        return cls(len(is_kept), np.packbits(is_kept), kept if is_complex else kept.real)
+
+    @property
+    def values(self) -> Numbers:
+        """All of them, in one dimension."""
+        if len(self.numbers) == self.length:
+            return self.numbers
+        every = np.zeros(self.length, self.numbers.dtype)
+        every[np.unpackbits(self.bitmap, count=self.length).view(bool)] = self.numbers
+        return every
 
 
 class Shots(Struct, frozen=True, tag=True, eq=False):
@@ -101,7 +134,7 @@ class Matrices(Struct, frozen=True, tag=True, eq=False):
     two: NDArray[Any]
 
 
-Answer: TypeAlias = States | Shots | Tally | Values | Matrices
+Answer: TypeAlias = States | NonZeros | Shots | Tally | Values | Matrices
 
 
 def check_query(query: Query, qubits: int) -> None:

@@ -45,6 +45,8 @@ class Prepare(Struct, frozen=True, tag=True):
     """The state before `start_pass`, if the last request did not leave it in memory."""
     stop_pass: int | None = None
     """One of the forward phase's `stops`. None runs to the end."""
+    reads_on: bool = False
+    """Whether the state may be read as it is, if the last request left it with these `params`."""
 
 
 class Probe(Struct, frozen=True, tag=True):

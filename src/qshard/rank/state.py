@@ -14,6 +14,7 @@ from qshard.exchange.column_shuffle import shuffle_columns
 from qshard.exchange.mesh import Mesh
 from qshard.exchange.shuffle import shuffle
 from qshard.faults import fault_context, memory_fault_point
+from qshard.kernels.state import lookup  # noqa: F401  It must be loaded before ranks are forked.
 from qshard.kernels.state.digest import COARSE_BITS, FINE_BITS, KEY_MULTIPLIER, digest_grid
 from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team

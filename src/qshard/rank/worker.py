@@ -22,7 +22,7 @@ from qshard.rank.padding import check_padding
 from qshard.rank.pool_model import LARGEST_AMPLITUDES
 from qshard.rank.probe import probe
 from qshard.rank.program import Program
-from qshard.rank.queries import Largest, States, Values
+from qshard.rank.queries import Block, Largest, States, Values
 from qshard.rank.requests import Evaluate, Grow, Outcome, Prepare, Probe, Report, Request, Step
 from qshard.rank.saving import load_state, run_forward_between, shard_records
 from qshard.rank.screening import screen
@@ -47,6 +47,8 @@ class Worker:
         self._point = np.zeros(0)
         self._optimizer: OptimizerState | None = None
         self._shards: tuple[ShardRecord, ...] = ()
+        self._held: Floats | None = None
+        """The parameters of the state in memory, if the last request only read amplitudes."""
 
     @property
     def progress(self) -> int:
@@ -55,13 +57,14 @@ class Worker:
     def handle(self, request: Request) -> Report:
         self._state.stopwatch.lap()
         sent_before = self._mesh.bytes_sent
+        held, self._held = self._held, None
         match request:
             case Step():
                 outcome = self._step(request)
             case Evaluate():
                 outcome = self._evaluate(request)
             case Prepare():
-                outcome = self._prepare(request)
+                outcome = self._prepare(request, held)
             case Grow():
                 outcome = self._grow(request)
             case Probe():
@@ -105,15 +108,18 @@ class Worker:
             outcome = replace(outcome, gradient=self._gather(found.gradient))
         return replace(outcome, variance=found.variance)
 
-    def _prepare(self, request: Prepare) -> Outcome:
+    def _prepare(self, request: Prepare, held: Floats | None) -> Outcome:
         state = self._state
-        state.begin(request.params)
-        if request.start is not None:
-            load_state(state, self._folder, request.start, request.start_pass)
-        elif request.start_pass == 0:
-            state.reset()
-        run_forward_between(state, request.start_pass, request.stop_pass)
+        if not (request.reads_on and held is not None and np.array_equal(held, request.params)):
+            state.begin(request.params)
+            if request.start is not None:
+                load_state(state, self._folder, request.start, request.start_pass)
+            elif request.start_pass == 0:
+                state.reset()
+            run_forward_between(state, request.start_pass, request.stop_pass)
         outcome = self._record(request.save_as)
+        if {*map(type, request.queries)} == {Block}:
+            self._held = request.params
         return replace(outcome, answers=answer_all(state, outcome.norm, request.queries))
 
     def _grow(self, request: Grow) -> Outcome:

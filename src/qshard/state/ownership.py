@@ -126,10 +126,9 @@ class Ownership(Struct, frozen=True, omit_defaults=True):
 
     def offsets_in(self, rank: int, indices: Ints, layout: Layout) -> Ints:
         """Where these physical indices lie in the rank's vectors, or -1."""
-        shards, within = self.format.find(indices, layout)
-        own, starts = self.shard_offsets(rank), np.full(self.shards + 1, -1)
+        own, starts = self.shard_offsets(rank), np.full(self.shards, -1)
         starts[list(own)] = list(own.values())
-        return np.where(starts[shards] < 0, -1, starts[shards] + within)
+        return self.format.find(indices, layout, starts)
 
     def _first_overflow(self, rank: int) -> int:
         return self.bounds[rank] + (self.ranks - rank) * self.home

@@ -260,29 +260,26 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
                     columns = columns | (column_prefix << self.shard_bits)
                     yield Grid(starts[:, own].ravel(), rows[:, own].ravel(), columns)
 
-    def find(self, indices: Ints, layout: Layout) -> tuple[Ints, Ints]:
-        prefixes, columns = indices >> self.shard_bits, indices & self.column_mask
-        rows, labelling = (indices & self.row_mask) >> self.column_bits, self.labelling(layout)
-        planes = (indices >> (self.column_bits + self.row_bits)) & (self.planes - 1)
-        row_ones, column_ones = np.bitwise_count(rows), np.bitwise_count(columns)
-        labels = labels_of(columns, labelling.columns)
-        others = labels_of(rows, labelling.rows) ^ labels_of(prefixes, labelling.prefix)
-        kinds = np.where(labels ^ others == self.irrep, prefixes * labelling.order + labels, -1)
-        shards, offsets = np.full(len(indices), -1), np.zeros(len(indices), np.int64)
-        order = np.argsort(kinds, kind="stable")
-        present, firsts = np.unique(kinds[order], return_index=True)
-        for kind, group in zip(present.tolist(), np.split(order, firsts[1:]), strict=False):
-            prefix, label = divmod(kind, labelling.order)
-            for each in self.matrices(prefix) if kind >= 0 else ():
-                own = group[
-                    (row_ones[group] == each.row_ones) & (column_ones[group] == each.column_ones)
-                ]
-                row = np.searchsorted(strings(self.row_bits, each.row_ones), rows[own])
-                held = labelling.column_strings(each.column_ones)[label]
-                column = np.searchsorted(held, columns[own])
-                shards[own] = self.shard_of_prefix[prefix]
-                offsets[own] = each.offset + (planes[own] * each.height + row) * each.width + column
-        return shards, offsets
+    def find(self, indices: Ints, layout: Layout, starts: Ints) -> Ints:
+        from qshard.kernels.state.lookup import find_in_sector  # Clients load no Numba.
+
+        prefixes, labelling = np.arange(1 << self.global_bits), self.labelling(layout)
+        matrices = np.full((len(prefixes), self.row_bits + 1, self.column_bits + 1), -1)
+        for shard in np.flatnonzero(starts >= 0).tolist():
+            for each in self.matrices(self.prefixes[shard], int(starts[shard])):
+                matrices[each.prefix, each.row_ones, each.column_ones] = each.offset
+        find_in_sector(
+            indices,
+            self.shard_bits,
+            labelling.column_table,
+            labelling.row_table,
+            string_table((0,) * self.row_bits, 1),
+            labels_of(prefixes, labelling.prefix) ^ self.irrep,
+            self.block_widths(0, np.arange(self.column_bits + 1)),
+            matrices,
+            offsets := np.empty_like(indices),
+        )
+        return offsets
 
     def prefixes_of(self, shards: Ints) -> Ints:
         return np.array(self.prefixes)[shards]

@@ -68,8 +68,8 @@ class ShardFormat(Protocol):
     def grids(self, shard: int, layout: Layout) -> Iterator[Grid]:
         """Together they hold each double of the shard once, but for padding."""
 
-    def find(self, indices: Ints, layout: Layout) -> tuple[Ints, Ints]:
-        """The shard of each physical index, or -1 if it is not stored, and its offset there."""
+    def find(self, indices: Ints, layout: Layout, starts: Ints) -> Ints:
+        """Each physical index's offset in a vector, or -1. Each shard `starts` there, or at -1."""
 
     def prefixes_of(self, shards: Ints) -> Ints:
         """`prefix` for many shards."""
@@ -103,8 +103,9 @@ class FullFormat(NamedTuple):
         starts = np.arange(0, 1 << self.shard_bits, width)
         yield Grid(starts, starts + self.start(shard), np.arange(width))
 
-    def find(self, indices: Ints, layout: Layout) -> tuple[Ints, Ints]:
-        return indices >> self.shard_bits, indices & ((1 << self.shard_bits) - 1)
+    def find(self, indices: Ints, layout: Layout, starts: Ints) -> Ints:
+        first = starts[indices >> self.shard_bits]
+        return np.where(first < 0, -1, first + (indices & ((1 << self.shard_bits) - 1)))
 
     def prefixes_of(self, shards: Ints) -> Ints:
         return shards
