@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import combinations_with_replacement, product
+from itertools import combinations_with_replacement
 from typing import TypeAlias
 
 import numpy as np
@@ -28,9 +28,9 @@ def jordan_wigner(molecule: Molecule, spin_order: SpinOrder = "interleaved") -> 
     for modes, coefficients in _molecular_products(molecule, spin_order):
         modes, coefficients = modes[:, coefficients != 0], coefficients[coefficients != 0]
         actions = [1] * (len(modes) // 2) + [0] * (len(modes) // 2)
-        for x, z, weight, imaginary in _expand(modes, actions):
-            values = weight * np.where(imaginary, -coefficients.imag, coefficients.real)
-            strings.append((x[values != 0], z[values != 0], values[values != 0]))
+        x, z, weight, imaginary = _expand(modes, actions)
+        values = weight * np.where(imaginary, -coefficients.imag, coefficients.real)
+        strings.append((x[values != 0], z[values != 0], values[values != 0]))
     x, z, values = map(np.concatenate, zip(*strings, strict=True))
     return PauliSum.from_masks(x, z, values, molecule.constant)
 
@@ -56,10 +56,10 @@ def from_ladder_terms(terms: Iterable[LadderTerm]) -> PauliSum:
         for start in range(0, len(values), batch):
             modes, actions = table[start : start + batch].T.astype(np.int64, order="C")
             part = values[start : start + batch]
-            for x, z, weight, times_i in _expand(modes, actions):
-                products = weight * np.where(times_i, 1j * part, part)
-                real.add(x, z, products.real)
-                imaginary.add(x, z, products.imag)
+            x, z, weight, times_i = _expand(modes, actions)
+            products = weight * np.where(times_i, 1j * part, part)
+            real.add(x, z, products.real)
+            imaginary.add(x, z, products.imag)
     (x, z, real_parts), (more_x, more_z, imaginary_parts) = real.merged(), imaginary.merged()
     parts = np.append(real_parts, 1j * imaginary_parts)
     return PauliSum.from_masks(np.append(x, more_x), np.append(z, more_z), parts)
@@ -88,9 +88,9 @@ class _PartialSums:
         self._count, self._merge_at = 0, _BATCH_STRINGS
 
     def add(self, x: Ints, z: Ints, values: Floats) -> None:
-        kept = np.flatnonzero(values)
+        kept = values != 0
         self._rows.append((x[kept], z[kept], values[kept]))
-        self._count += len(kept)
+        self._count += int(np.count_nonzero(kept))
         if self._count > self._merge_at:
             self._rows = [self.merged()]
             self._count = len(self._rows[0][0])
@@ -146,16 +146,15 @@ def _molecular_products(
 
 def _expand(
     modes: Ints, actions: Sequence[int] | Ints
-) -> Iterator[tuple[Ints, Ints, Floats, np.typing.NDArray[np.bool_]]]:
+) -> tuple[Ints, Ints, Floats, np.typing.NDArray[np.bool_]]:
     """Each column of `modes` as 2^rows strings: x, z, a weight, and whether it is times i.
 
     A ladder operator is X (1 + Z)/2 or X (1 - Z)/2 on its mode, with Z on all lower modes.
     """
-    for choices in product((0, 1), repeat=len(actions)):
-        x, z, turns = np.zeros((3, modes.shape[1]), np.int64)
-        for mode, action, with_z in zip(modes, actions, choices, strict=True):
-            turns += 2 * (z >> mode) + 2 * with_z * (1 - action)
-            x ^= 1 << mode
-            z ^= (1 << (mode + with_z)) - 1
-        turns -= np.bitwise_count(x & z)
-        yield x, z, (1 - (turns & 2)) / (1 << len(actions)), (turns & 1) == 1
+    z, turns = np.zeros((2, 1, modes.shape[1]), np.int64)
+    for mode, action in zip(modes, actions, strict=True):
+        turns, z = turns + 2 * (z >> mode), z ^ ((1 << mode) - 1)
+        turns, z = np.vstack([turns, turns + 2 * (1 - action)]), np.vstack([z, z ^ (1 << mode)])
+    x = np.broadcast_to(np.bitwise_xor.reduce(1 << modes), z.shape)
+    turns -= np.bitwise_count(x & z)
+    return x, z, (1 - (turns & 2)) / len(z), (turns & 1) == 1
