@@ -1,5 +1,6 @@
 """Electron number and spin, as observables and as penalties."""
 
+from functools import lru_cache
 from itertools import product
 
 from qshard.chemistry.axial import AxialMomentum
@@ -47,11 +48,14 @@ def penalty_operator(
     if spin_squared and not molecule.restricted:
         raise InputError("S^2 needs the same orbitals for both spins, but these are unrestricted")
     count, (alpha, beta) = molecule.orbitals, molecule.electrons
-    return (
-        number * (number_operator(count, spin_order) - (alpha + beta)).squared()
-        + sz * (sz_operator(count, spin_order) - (alpha - beta) / 2).squared()
-        + spin_squared * _there_and_back(count, spin_order, towards=int(beta > alpha))
-    )
+    penalty = PauliSum.from_terms([])
+    if number:
+        penalty += number * (number_operator(count, spin_order) - (alpha + beta)).squared()
+    if sz:
+        penalty += sz * (sz_operator(count, spin_order) - (alpha - beta) / 2).squared()
+    if spin_squared:
+        penalty += spin_squared * _there_and_back(count, spin_order, int(beta > alpha))
+    return penalty
 
 
 def state_penalty(
@@ -73,6 +77,7 @@ def _counter(orbitals: int, spin_order: SpinOrder, weights: tuple[float, float])
     return from_ladder_terms((weight, [(k, 1), (k, 0)]) for weight, row in rows for k in row)
 
 
+@lru_cache(4)
 def _there_and_back(orbitals: int, spin_order: SpinOrder, towards: int) -> PauliSum:
     """Flips one spin towards alpha (0) or beta (1), and then one back."""
     qubits = qubit_map(orbitals, spin_order).tolist()
