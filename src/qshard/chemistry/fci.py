@@ -13,10 +13,10 @@ from typing import Any, TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
-from threadpoolctl import threadpool_limits
 
 from qshard import progress
 from qshard.arrays import Floats, Ints, Numbers
+from qshard.chemistry.blas import one_blas_thread
 from qshard.chemistry.molecule import Molecule
 from qshard.chemistry.occupation import diagonal_energies
 from qshard.chemistry.point_groups import Target
@@ -156,7 +156,7 @@ def lowest_eigenvalue(apply: _Operator, diagonal: Floats, is_complex: bool = Fal
 def _lowest_by_own(
     apply: _Operator, diagonal: Floats, project: _Operator, is_complex: bool
 ) -> _Eigenpair:
-    with threadpool_limits(1, "blas"):  # Its products are too small to share out.
+    with one_blas_thread():
         return _davidson(apply, diagonal, project, is_complex)
 
 
@@ -222,7 +222,7 @@ def density_matrices(
     column, vector = np.arange(orbitals**2).reshape(orbitals, orbitals), matrix.ravel()
     alpha, beta = (single_moves(strings_of(orbitals, n), column, n) for n in electrons)
     products = np.zeros((column.size + 1,) * 2)
-    with threadpool_limits(1, "blas"):
+    with one_blas_thread():
         for first in range(0, len(vector), _BLOCK_DETERMINANTS):
             own = vector[first : first + _BLOCK_DETERMINANTS]
             block = np.zeros((len(own), len(products)))

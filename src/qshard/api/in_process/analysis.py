@@ -7,7 +7,7 @@ from functools import lru_cache
 import numpy as np
 
 from qshard.api.analysis import Analysis
-from qshard.api.in_process.sector import SmallSector
+from qshard.api.in_process.sector import SmallSector, mean_of
 from qshard.api.notes import ChemistryNotes
 from qshard.api.sector import sector_from, sector_operators
 from qshard.arrays import Floats
@@ -21,7 +21,7 @@ _LARGEST = 8
 
 def mean_and_variance(sector: SmallSector, psi: Floats, operator: PauliSum) -> tuple[float, float]:
     lam = sector.matrix(operator).times(psi)
-    mean = float(psi @ lam / (psi @ psi))
+    mean = mean_of(psi, lam)
     return operator.constant + mean, float(np.sum((lam - mean * psi) ** 2))
 
 

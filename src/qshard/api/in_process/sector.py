@@ -144,6 +144,11 @@ class SmallSector:
         return _by_owner(self.pool, slopes, int(self.pool.owners.max()) + 1)
 
 
+def mean_of(psi: Floats, lam: Floats) -> float:
+    """Of the operator that made `lam`. BLAS would wake its threads for so short a sum."""
+    return float(np.sum(psi * lam) / np.sum(psi * psi))
+
+
 def _by_owner(gates: Rotations, slopes: Floats, count: int) -> Floats:
     return np.bincount(gates.owners, 2 * gates.factors * slopes, count + 1)[:count].astype(float)
 

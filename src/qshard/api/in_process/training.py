@@ -5,7 +5,7 @@ import math
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.api.in_process.sector import Rotations, SmallSector
+from qshard.api.in_process.sector import Rotations, SmallSector, mean_of
 from qshard.arrays import Floats, Ints
 from qshard.chemistry import Ansatz
 from qshard.cluster.coordinator.growing import after_step
@@ -33,7 +33,7 @@ def trained(
         point = state.point
         psi = sector.state(gates, point)
         lam = matrix.times(psi)
-        found = hamiltonian.constant + float(psi @ lam / (psi @ psi))
+        found = hamiltonian.constant + mean_of(psi, lam)
         gradient = sector.gradient(gates, point, psi.copy(), lam.copy())
         state, accepted, converged, stalled = update(
             settings, state, step, found, gradient, 0, alone, weight

@@ -10,6 +10,7 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.arrays import Floats, Ints, Numbers
+from qshard.chemistry.blas import one_blas_thread
 from qshard.chemistry.fci import strings_of
 from qshard.chemistry.molecule import Molecule
 from qshard.chemistry.occupation import diagonal_energies
@@ -131,8 +132,9 @@ class SelectedCi:
         """The least energy, without the penalty, of a state that the penalty raises."""
         hamiltonian, penalty = self._matrices
         nudge = 1e-6  # It keeps degenerate states of different spin apart.
-        energies, vectors = np.linalg.eigh(hamiltonian + nudge * penalty)
-        return float(energies[_means(penalty, vectors) >= 0.5].min(initial=np.inf))
+        with one_blas_thread():
+            energies, vectors = np.linalg.eigh(hamiltonian + nudge * penalty)
+            return float(energies[_means(penalty, vectors) >= 0.5].min(initial=np.inf))
 
     def _perturb(self, energies: Floats, vectors: Numbers) -> Floats:
         """Epstein-Nesbet corrections. It also ranks the determinants that give them."""

@@ -8,10 +8,10 @@ from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
-from threadpoolctl import threadpool_limits
 
 from qshard.arrays import Ints, Numbers
 from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.blas import one_blas_thread
 from qshard.chemistry.fci import determinant_count, strings_of, target_energy
 from qshard.chemistry.mapping import jordan_wigner
 from qshard.chemistry.molecule import Molecule, Occupation
@@ -71,7 +71,7 @@ def lowest_levels(molecule: Molecule) -> list[Level]:
 
     They have the target's multiplicity, or else any that the molecule's Sz allows.
     """
-    with threadpool_limits(1, "blas"):
+    with one_blas_thread():
         hamiltonian = Couplings(jordan_wigner(molecule, "blocked"))
         spaces = [
             space
