@@ -50,9 +50,15 @@ def accumulate_all(total: Ints, values: Floats) -> None:
 
 def carry(totals: Ints) -> None:
     """Bring rows to their one canonical form, in place."""
-    for digit in range(_DIGITS - 1):
-        totals[..., digit + 1] += totals[..., digit] >> 32
-        totals[..., digit] &= _DIGIT_MASK
+    _carry_rows(totals.reshape(-1, LIMBS, copy=False))
+
+
+@entry("void(i8[:, :])")
+def _carry_rows(totals: Ints) -> None:
+    for row in range(len(totals)):
+        for digit in range(_DIGITS - 1):
+            totals[row, digit + 1] += totals[row, digit] >> 32
+            totals[row, digit] &= _DIGIT_MASK
 
 
 def to_integer(total: Ints) -> int:

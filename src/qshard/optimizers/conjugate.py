@@ -73,8 +73,8 @@ def updated(
 
 def padded(hessian: ReducedHessian, length: float) -> ReducedHessian:
     """With one more coordinate, and a direction of `length` along it."""
-    directions = np.pad(hessian.directions, (0, 1))
-    directions[-1, -1] = length
+    directions = np.zeros((len(hessian.directions) + 1,) * 2, np.float32)
+    directions[:-1, :-1], directions[-1, -1] = hessian.directions, length
     return ReducedHessian(directions, np.append(hessian.weights, 0), np.append(hessian.change, 0))
 
 
