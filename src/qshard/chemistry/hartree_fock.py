@@ -59,7 +59,7 @@ def solve_with_free_symmetry(pyscf: Any, system: Any, is_truncated: bool = False
     the result is never above PySCF's own.
     """
     first = _diis(pyscf.scf.RHF(system))
-    symmetric = [_diis(pyscf.scf.RHF(each)) for each in _symmetric_copies(pyscf, system)]
+    symmetric = [_diis(_sharing(pyscf.scf.RHF(x), first)) for x in _symmetric_copies(pyscf, system)]
     symmetric = [each for each in symmetric if overlap_error(each) < _NEARLY_ORTHONORMAL]
     if is_truncated and first.converged:  # Then the search for broken solutions is of no use.
         alike = (x for x in symmetric if x.converged and x.e_tot < first.e_tot + SAME_ENERGY)
@@ -87,6 +87,13 @@ def solve_with_free_symmetry(pyscf: Any, system: Any, is_truncated: bool = False
             " It breaks the point group, which a Mole with symmetry=True keeps." * bool(symmetric),
         )
     return _with_fixed_signs(plain)
+
+
+def _sharing(mean_field: Any, other: Any) -> Any:
+    """With the two-electron integrals of `other`, unless symmetry has moved the atoms."""
+    if np.array_equal(mean_field.mol.atom_coords(), other.mol.atom_coords()):
+        mean_field._eri = other._eri
+    return mean_field
 
 
 def _has_degenerate_levels(mean_field: Any) -> bool:
