@@ -37,6 +37,9 @@ class PoolModel:
         self._qubits, self._states = pool.qubits, largest.indices
         self._parts = largest.amplitudes.view(np.float64).reshape(-1, 2)
         self._weights = self._parts[:, 0] ** 2 + self._parts[:, 1] ** 2
+        if not largest.amplitudes.imag.any():
+            self._parts = self._parts[:, :1].copy()
+        self._filled = _by_qubit(self._states, pool.qubits)
         self._squares = self._factors * self._factors / 4
         self._unseen = _ACTING_SHARE * max(0.0, 1 - math.fsum(self._weights))
         self.flips = np.zeros(self._count, np.int64)
@@ -56,9 +59,17 @@ class PoolModel:
                 couplings[ends[0], ends[-1]] = couplings[ends[-1], ends[0]] = coefficient
         flips, _, sources = self._gates.T.copy()
         totals = np.full(len(flips), self._unseen * np.abs(above[self._weights > 0]).max())
-        fields = np.zeros(self._qubits)
+        fields = np.empty((len(above), self._qubits))
         add_excitation_energies(
-            self._states, self._weights, above, couplings, flips, sources, fields, totals
+            self._states,
+            self._filled,
+            self._weights,
+            above,
+            couplings,
+            flips,
+            sources,
+            fields,
+            totals,
         )
         parabolas = self._by_generator(2 * self._squares * totals)
         bounding = 4 * slopes * slopes * self._by_generator(self._squares)
@@ -71,6 +82,7 @@ class PoolModel:
         room, left = self._parts.size * int(np.diff(bounds).max()), scaled_slopes.copy()
         remove_overlaps(
             self._states,
+            self._filled,
             self._parts,
             self._gates[by_owner],
             (self._signs * self._factors / 2)[by_owner],
@@ -86,3 +98,10 @@ class PoolModel:
 
     def _by_generator(self, values: Floats) -> Floats:
         return np.bincount(self._owners, values, self._count).astype(float)
+
+
+def _by_qubit(states: Ints, qubits: int) -> Ints:
+    """The kernels' table `filled`."""
+    bits = np.zeros((qubits + 1, len(states) + -len(states) % 64), np.uint8)
+    bits[:, : len(states)] = (states | 1 << qubits) >> np.arange(qubits + 1)[:, None] & 1
+    return np.packbits(bits, 1, "little").view("<i8").T.astype(np.int64, order="C")

@@ -1,9 +1,12 @@
 """Estimates of the energy's second derivatives by a pool's gates, from a state's largest part.
 
 A gate acts where its qubits `flips` are its `sources` or the opposite, or else `EVERYWHERE`.
+`filled[w, q]` has qubit q of 64 states from number 64 w on, and its last column those that exist.
 """
 
 import math
+
+import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import bit_count, parity, trailing_zeros
@@ -14,8 +17,17 @@ SKETCH_SLOTS = 1 << 20
 
 
 @inlined
-def _acts(flip: int, source: int, state: int) -> bool:
-    return source == EVERYWHERE or state & flip == source or state & flip == source ^ flip
+def _acting(filled: Ints, word: int, flip: int, source: int) -> int:
+    """The bits of 64 states on which a gate acts."""
+    forward = backward = filled[word, -1]
+    left = 0 if source == EVERYWHERE else flip
+    while left:
+        qubit = trailing_zeros(left)
+        left &= left - 1
+        differs = filled[word, qubit] ^ -(source >> qubit & 1)
+        forward &= ~differs
+        backward &= differs
+    return int(forward | backward)
 
 
 @inlined
@@ -24,9 +36,12 @@ def _hash(value: int) -> int:
     return (mixed ^ (mixed >> 29)) * 0x1E3779B97F4A7C15
 
 
-@entry("void(i8[::1], f8[::1], f8[::1], f8[:, ::1], i8[::1], i8[::1], f8[::1], f8[::1])")
+@entry(
+    "void(i8[::1], i8[:, ::1], f8[::1], f8[::1], f8[:, ::1], i8[::1], i8[::1], f8[:, ::1], f8[::1])"
+)
 def add_excitation_energies(
     states: Ints,
+    filled: Ints,
     weights: Floats,
     energies: Floats,
     couplings: Floats,
@@ -41,34 +56,69 @@ def add_excitation_energies(
     coefficient of Z_p Z_q, and `couplings[p, p]` that of Z_p. `fields` is scratch.
     """
     for number, state in enumerate(states):
-        for p in range(len(fields)):
+        for p in range(len(couplings)):
             field = couplings[p, p]
-            for q in range(len(fields)):
+            for q in range(len(couplings)):
                 if q != p:
                     field += couplings[p, q] * (1 - 2 * (state >> q & 1))
-            fields[p] = field * (1 - 2 * (state >> p & 1))
-        for gate, flip in enumerate(flips):
-            if not _acts(flip, sources[gate], state):
-                continue
-            energy, left = energies[number], flip
-            while left:
-                p = trailing_zeros(left)
-                left &= left - 1
-                energy -= 2 * fields[p]
-                others = left
-                while others:
-                    q = trailing_zeros(others)
-                    others &= others - 1
-                    energy += couplings[p, q] * (4 - 8 * ((state >> p ^ state >> q) & 1))
-            totals[gate] += weights[number] * abs(energy)
+            fields[number, p] = 2 * (field * (1 - 2 * (state >> p & 1)))
+    for gate, flip in enumerate(flips):
+        total, source = totals[gate], sources[gate]
+        is_double = source != EVERYWHERE and bit_count(flip) == 4
+        p, q, r, s = _lowest(flip, 0), _lowest(flip, 1), _lowest(flip, 2), _lowest(flip, 3)
+        pq = pr = ps = qr = qs = rs = 0.0
+        if is_double:  # Its couplings are the same in all states that it acts on.
+            pq, pr = _coupling(couplings, source, p, q), _coupling(couplings, source, p, r)
+            ps, qr = _coupling(couplings, source, p, s), _coupling(couplings, source, q, r)
+            qs, rs = _coupling(couplings, source, q, s), _coupling(couplings, source, r, s)
+        for word in range(len(filled)):
+            acting = _acting(filled, word, flip, source)
+            while acting:
+                number = 64 * word + trailing_zeros(acting)
+                acting &= acting - 1
+                energy, own = energies[number], fields[number]
+                if is_double:
+                    energy = (
+                        energy - own[p] + pq + pr + ps - own[q] + qr + qs - own[r] + rs - own[s]
+                    )
+                else:
+                    energy = _flipped(energy, own, couplings, states[number], flip)
+                total += weights[number] * abs(energy)
+        totals[gate] = total
+
+
+@inlined
+def _lowest(mask: int, skipped: int) -> int:
+    for _ in range(skipped):
+        mask &= mask - 1
+    return int(trailing_zeros(mask))
+
+
+@inlined
+def _coupling(couplings: Floats, state: int, p: int, q: int) -> float:
+    return float(couplings[p, q] * (4 - 8 * ((state >> p ^ state >> q) & 1)))
+
+
+@inlined
+def _flipped(energy: float, fields: Floats, couplings: Floats, state: int, flip: int) -> float:
+    while flip:
+        p = trailing_zeros(flip)
+        flip &= flip - 1
+        energy -= fields[p]
+        others = flip
+        while others:
+            energy += _coupling(couplings, state, p, trailing_zeros(others))
+            others &= others - 1
+    return energy
 
 
 @entry(
-    "void(i8[::1], f8[:, ::1], i8[:, ::1], f8[::1], i8[::1], i8[::1], f8[::1], f8[::1], f8[::1],"
-    " i8[::1], f8[::1])"
+    "void(i8[::1], i8[:, ::1], f8[:, ::1], i8[:, ::1], f8[::1], i8[::1], i8[::1], f8[::1], f8[::1],"
+    " f8[::1], i8[::1], f8[::1])"
 )
 def remove_overlaps(
     states: Ints,
+    filled: Ints,
     amplitudes: Floats,
     gates: Ints,
     factors: Floats,
@@ -92,20 +142,24 @@ def remove_overlaps(
         for gate in range(bounds[generator], bounds[generator + 1]):
             flip, signs, source = gates[gate, 0], gates[gate, 1], gates[gate, 2]
             turns = bit_count(flip & signs) + 3  # -iP is i to this power, times X Z.
-            for number, state in enumerate(states):
-                if not _acts(flip, source, state):
-                    continue
-                for part in range(2):
-                    value = amplitudes[number, part] * factors[gate]
-                    if value != 0:
-                        key = _hash(2 * (state ^ flip) + (turns + part) % 2)
-                        is_negative = ((turns + part) // 2 + parity(state & signs) + (key < 0)) % 2
-                        slots[count] = (key >> 32) & (SKETCH_SLOTS - 1)
-                        values[count] = -value if is_negative else value
-                        covered += values[count] * sketch[slots[count]]
-                        square += value * value
-                        count += 1
+            for word in range(len(filled)):
+                acting = _acting(filled, word, flip, source)
+                while acting:
+                    number = 64 * word + trailing_zeros(acting)
+                    acting &= acting - 1
+                    for part in range(amplitudes.shape[1]):
+                        value, state = amplitudes[number, part] * factors[gate], states[number]
+                        if value != 0:
+                            key = _hash(2 * (state ^ flip) + ((turns + part) & 1))
+                            odd = (((turns + part) >> 1) + parity(state & signs) + (key < 0)) & 1
+                            slots[count] = (key >> 32) & (SKETCH_SLOTS - 1)
+                            values[count] = value * (1 - 2 * odd)
+                            count += 1
+        for each in range(count):
+            covered += values[each] * sketch[np.uint64(slots[each])]
+            square += values[each] * values[each]
         if count:
             slopes[generator] -= covered / math.sqrt(square)
+            move = slopes[generator] / math.sqrt(square)
             for each in range(count):
-                sketch[slots[each]] += values[each] * (slopes[generator] / math.sqrt(square))
+                sketch[np.uint64(slots[each])] += values[each] * move
