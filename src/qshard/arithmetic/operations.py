@@ -71,3 +71,5 @@ class LoweredCircuit(Struct, frozen=True):
     """Disjoint masks whose number of ones no operation changes, such as one spin's orbitals."""
     phase: Angle = 0.0
     """The circuit's state is exp(i phase) times the state that the operations make."""
+    rounding: float = 0.0
+    """A bound on the change of the state by the rounding errors that lowering removed."""

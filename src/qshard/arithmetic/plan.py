@@ -112,6 +112,8 @@ class Plan(Struct, frozen=True):
     """Further angles, numbered on from `angles`."""
     planner_version: int = field(name="planner_version", default=1)
     """A circuit that grows is planned again by the same rules, so that its run keeps its bits."""
+    rounding: float = field(name="rounding", default=0.0)
+    """A bound on the change of the state by the rounding errors taken out of the circuit."""
 
     @property
     def chains(self) -> tuple[tuple[str, ...], ...]:

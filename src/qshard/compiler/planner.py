@@ -189,6 +189,7 @@ def _plan_for(
         start_layout=layout,
         phases={},
         planner_version=version,
+        rounding=circuit.rounding,
     )
     if shape.tapering:
         return _with_tapered_phases(plan, problem, circuit, gradient)

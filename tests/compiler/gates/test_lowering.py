@@ -9,7 +9,6 @@ from numpy.testing import assert_allclose
 
 from qshard import codec
 from qshard.arithmetic.operations import LoweredCircuit, Rotation
-from qshard.compiler.lowering.alignment import align_blocks
 from qshard.compiler.lowering.angles import AngleTable
 from qshard.compiler.lowering.folding import fold_constants
 from qshard.compiler.lowering.lower import lower
@@ -24,7 +23,6 @@ from tests.support.random_problems import (
     random_gate,
     random_params,
     random_pauli_sum,
-    random_state,
 )
 
 MIXTURES = {
@@ -188,20 +186,6 @@ def test_folding_constants_keeps_the_state(names):
         actual = reference.state(replace(circuit, gates=folded), params)
         assert_allclose(actual, reference.state(circuit, params), rtol=0, atol=1e-13)
     assert changed > 10
-
-
-def test_aligning_blocks_keeps_the_state_even_where_it_gives_up():
-    names = ["givens", "xx_plus_yy", "cp", "rzz", "x", "rz", "iswap", "cz"] * 3 + ["cx", "ccx", "h"]
-    rng, changed = np.random.default_rng(7), 0
-    for trial in range(300):
-        circuit = random_circuit(rng, 5, 25, int(trial % 5 == 0), names=names, dense=False)
-        gates, params = primitive_gates(circuit), random_params(rng, circuit)
-        aligned = align_blocks(gates, circuit.qubits, AngleTable())
-        changed += aligned is not gates
-        start = random_state(rng, 5)
-        actual = reference.state(replace(circuit, gates=aligned), params, start)
-        assert_allclose(actual, reference.state(circuit, params, start), rtol=0, atol=1e-13)
-    assert changed > 100
 
 
 def test_random_strings_on_all_qubits_get_few_changes_of_basis():

@@ -71,7 +71,13 @@ def test_double_excitation(body, angle):
     assert lowered.real and sum(lowered.conserved) == 0b111111
 
 
-@pytest.mark.parametrize("angle", [*ANGLES, "pi"])
+@pytest.mark.parametrize("body", GIVENS)
+def test_a_givens_rotation_by_pi_is_a_clifford_gate_among_others(body):
+    lowered = lowered_from(f"{GIVENS[1]} {body.replace('T', 'pi')} {GIVENS[2].replace('T', 'u')}")
+    assert lowered.real and 0b11 in lowered.conserved and len(shapes(lowered)) <= 3
+
+
+@pytest.mark.parametrize("angle", ANGLES)
 @pytest.mark.parametrize("body", GIVENS)
 def test_givens(body, angle):
     lowered = lowered_from(body, angle)

@@ -65,6 +65,11 @@ class AngleTable:
         self._eighths = 0
         self._rounding_left, self._residue_left = _ROUNDING_BUDGET, _RESIDUE_BUDGET
 
+    @property
+    def removed(self) -> float:
+        """The total of the errors that have been ignored."""
+        return (_ROUNDING_BUDGET - self._rounding_left) + (_RESIDUE_BUDGET - self._residue_left)
+
     def split(self, angle: Angle) -> tuple[int, float, int]:
         """Whole quarter turns, and the scale and base of the rest."""
         offset, atoms = linear_form(angle)

@@ -9,17 +9,17 @@ becomes one rotation by t about X0 X1, since the six Clifford gates then meet an
 are then merged and constant gates fused. docs/internals/lowering.md lists the steps in order.
 """
 
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 from copy import deepcopy
-from itertools import takewhile
+from itertools import chain, takewhile
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import Flip, LoweredCircuit, Operation, Rotation, Unitary
-from qshard.compiler.lowering.alignment import align_blocks
 from qshard.compiler.lowering.angles import AngleTable, exact_quarters
 from qshard.compiler.lowering.basis_start import as_x_gates
+from qshard.compiler.lowering.blocks.rebuilding import rebuild
 from qshard.compiler.lowering.cliffords import remove_cliffords
 from qshard.compiler.lowering.conservation import conserved_sets
 from qshard.compiler.lowering.diagonals import merge_diagonals
@@ -27,7 +27,7 @@ from qshard.compiler.lowering.folding import fold_constants
 from qshard.compiler.lowering.fusion import fuse
 from qshard.compiler.lowering.merging import merge_rotations
 from qshard.compiler.lowering.routing import closing_gates
-from qshard.compiler.lowering.split_circuit import SplitCircuit, primitive_gates, qubits_of
+from qshard.compiler.lowering.split_circuit import SplitCircuit, primitive_gates
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation, is_real, support
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle
@@ -61,14 +61,14 @@ def lower_whole(circuit: Circuit) -> LoweredCircuit:
     Constant angles within rounding of a multiple of pi/2, or of each other, are taken as exact,
     until the differences exhaust the budgets in `AngleTable`.
     """
-    split, initial, symbolic = _best_candidate(circuit)
-    symbolic = merge_diagonals(fuse(symbolic, split.angles), split.angles)
+    table, start_wires, initial, symbolic = _best_candidate(circuit)
+    symbolic = merge_diagonals(fuse(symbolic, table), table)
     operations: list[Operation] = []
     angles: list[Angle] = []
     for each in symbolic:
         if isinstance(each, SymbolicRotation):
             operations.append(Rotation(each.x, each.z, each.conditions, len(angles)))
-            angles.append(split.angles.angle(each.scale, each.base))
+            angles.append(table.angle(each.scale, each.base))
         else:
             operations.append(each)
     return LoweredCircuit(
@@ -77,36 +77,33 @@ def lower_whole(circuit: Circuit) -> LoweredCircuit:
         operations=tuple(operations),
         angles=tuple(angles),
         real=all(map(is_real, symbolic)),
-        start_axes=split.start_wires,
+        start_axes=start_wires,
         conserved=conserved_sets(symbolic, circuit.qubits),
-        phase=split.angles.phase(),
+        phase=table.phase(),
+        rounding=table.removed,
     )
 
 
 class _LoweringCandidate(NamedTuple):
     """The result of one way to prepare a circuit and remove its Clifford gates."""
 
-    split: SplitCircuit
+    angles: AngleTable
+    start_wires: tuple[int, ...]
     initial: int
     operations: list[SymbolicOperation]
 
     def score(self) -> tuple[int, bool, int]:
         """Qubits with a conserved count matter most, then realness, then few and narrow flips."""
-        conserved = conserved_sets(self.operations, len(self.split.start_wires))
+        conserved = conserved_sets(self.operations, len(self.start_wires))
         costly = (op for op in self.operations if isinstance(op, SymbolicRotation | Unitary))
         cost = sum(1 + op.x.bit_count() if isinstance(op, SymbolicRotation) else 2 for op in costly)
         return sum(conserved).bit_count(), all(map(is_real, self.operations)), -cost
 
 
 def _best_candidate(circuit: Circuit) -> _LoweringCandidate:
-    """The circuit as written if it leaves no constant gates, or else the best-scoring candidate.
-
-    The search stops once every qubit belongs to a conserved set.
-    """
+    """The search stops once every qubit belongs to a conserved set."""
     candidates = _candidates(circuit.qubits, primitive_gates(circuit))
     best = next(candidates)
-    if not any(isinstance(op, Flip | Unitary) for op in best.operations):
-        return best
     score = best.score()
     while score[0] < circuit.qubits and (candidate := next(candidates, None)):
         if (other := candidate.score()) > score:
@@ -115,8 +112,25 @@ def _best_candidate(circuit: Circuit) -> _LoweringCandidate:
 
 
 def _candidates(qubits: int, gates: list[Gate]) -> Iterator[_LoweringCandidate]:
-    """The circuit as written, and then with each kind of a transpiler's rewriting undone."""
-    yield (latest := _candidate(qubits, gates, AngleTable(), any_width=False))
+    """Gates with several controls were not transpiled, and are best kept whole."""
+    split = SplitCircuit(qubits, gates, AngleTable())
+    yield (first := _candidate(split, any_width=False))
+    searches = [_rebuilt(qubits, gates)]
+    if any(isinstance(op, Flip | Unitary) for op in first.operations):
+        is_transpiled = all(len(gate.controls) < 2 for gate in gates)
+        searches.insert(is_transpiled, _with_fewer_cliffords(split, gates))
+    yield from chain(*searches)
+
+
+def _rebuilt(qubits: int, gates: list[Gate]) -> Iterator[_LoweringCandidate]:
+    if (rebuilt := rebuild(qubits, gates, angles := AngleTable())) and not rebuilt.opening:
+        operations = _merged(rebuilt.operations, angles)
+        yield _LoweringCandidate(angles, rebuilt.start_wires, rebuilt.initial, operations)
+
+
+def _with_fewer_cliffords(split: SplitCircuit, gates: list[Gate]) -> Iterator[_LoweringCandidate]:
+    """With scattered rotations cancelled, and then also with routing undone."""
+    qubits = len(split.start_wires)
     constants = (angle for gate in gates for angle in gate.angles if isinstance(angle, float))
     is_resynthesised = None in map(exact_quarters, constants) or any(
         g.name == "unitary" for g in gates
@@ -124,22 +138,18 @@ def _candidates(qubits: int, gates: list[Gate]) -> Iterator[_LoweringCandidate]:
     angles = AngleTable()
     folded = fold_constants(gates, angles) if is_resynthesised else gates
     if folded is not gates:
-        yield (latest := _candidate(qubits, folded, deepcopy(angles), any_width=False))
-    yield _candidate(qubits, folded + closing_gates(latest.split), angles, any_width=True)
-    if kept := _enclosed_right_angles(gates):
-        yield _candidate(qubits, gates, AngleTable(), any_width=True, kept=kept)
-    angles = AngleTable()
-    if is_resynthesised and (aligned := align_blocks(gates, qubits, angles)) is not gates:
-        yield _candidate(qubits, fold_constants(aligned, angles), angles, any_width=True)
+        yield _candidate(split := SplitCircuit(qubits, folded, deepcopy(angles)), any_width=False)
+    yield _candidate(SplitCircuit(qubits, folded + closing_gates(split), angles), any_width=True)
 
 
-def _candidate(
-    qubits: int, gates: list[Gate], angles: AngleTable, any_width: bool, kept: Container[int] = ()
-) -> _LoweringCandidate:
-    split = SplitCircuit(qubits, gates, kept, angles)
+def _candidate(split: SplitCircuit, any_width: bool) -> _LoweringCandidate:
     initial, operations = remove_cliffords(split, any_width)
-    operations = merge_diagonals(merge_rotations(operations, angles), angles)
-    return _LoweringCandidate(split, *_fold_classical_start(initial, operations))
+    start = _fold_classical_start(initial, _merged(operations, split.angles))
+    return _LoweringCandidate(split.angles, split.start_wires, *start)
+
+
+def _merged(operations: list[SymbolicOperation], angles: AngleTable) -> list[SymbolicOperation]:
+    return merge_diagonals(merge_rotations(operations, angles), angles)
 
 
 def _fold_classical_start(
@@ -154,26 +164,3 @@ def _fold_classical_start(
             touched |= support(op)
             rest.append(op)
     return initial, rest
-
-
-def _enclosed_right_angles(gates: list[Gate]) -> frozenset[int]:
-    """Positions of rotations by an odd multiple of pi/2 between two CX or CZ on the same pair.
-
-    They may be Clifford gates by accident, as in a Givens rotation by pi. Removing them as such
-    would hide the block that they belong to.
-    """
-    wires: dict[int, list[int]] = {}
-    for position, gate in enumerate(gates):
-        for qubit in qubits_of(gate):
-            wires.setdefault(qubit, []).append(position)
-    return frozenset(
-        middle
-        for positions in wires.values()
-        for before, middle, after in zip(positions, positions[1:], positions[2:], strict=False)
-        if gates[middle].angles
-        and isinstance(angle := gates[middle].angles[0], float)
-        and gates[before].name in ("x", "z")
-        and gates[before].controls
-        and qubits_of(gates[before]) == qubits_of(gates[after])
-        and (exact_quarters(angle) or 0) % 2
-    )

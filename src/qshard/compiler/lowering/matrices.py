@@ -28,11 +28,11 @@ class FusedMatrix(NamedTuple):
 def product_of(run: list[SymbolicOperation], mask: int) -> FusedMatrix:
     """A matrix on the qubits in `mask`, real if it can be, and a global phase."""
     qubits = members_of(mask)
-    matrix, phase, residue = _product(np.array([_matrix(op, qubits) for op in run], complex))
+    matrix, phase, residue = _product(np.array([matrix_of(op, qubits) for op in run], complex))
     return FusedMatrix(Unitary(qubits, matrix), phase_rotation(phase), residue)
 
 
-def _matrix(op: SymbolicOperation, qubits: tuple[int, ...]) -> list[list[complex]]:
+def matrix_of(op: SymbolicOperation, qubits: tuple[int, ...]) -> list[list[complex]]:
     states = [combine([1 << qubit for qubit in qubits], k) for k in range(2 * len(qubits))]
     matrix = [[0j] * len(states) for _ in states]
     for column, state in enumerate(states):

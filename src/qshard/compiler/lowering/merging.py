@@ -7,6 +7,7 @@ two qubits differ. For the eight strings of a double excitation it is zero on al
 
 from collections.abc import Iterator
 from itertools import islice
+from typing import TypeVar
 
 from msgspec import Struct
 
@@ -15,6 +16,8 @@ from qshard.compiler.lowering.angles import AngleTable, total_of
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation
 from qshard.numerics.gf2 import Basis, dot, echelon_form, restrict, units
 from qshard.state.layout import mask_of
+
+_Number = TypeVar("_Number", int, float, complex)
 
 _LOOK_BACK = 256
 _LARGEST_GROUP = 128
@@ -93,7 +96,7 @@ def _merged(rotations: list[SymbolicRotation], angles: AngleTable) -> Iterator[S
         for other, total in totals.items():
             index = restrict(other ^ z, pivots)
             values[index] = -total if ((x & other).bit_count() - (x & z).bit_count()) & 2 else total
-        table = enumerate(_walsh_transform(values))
+        table = enumerate(walsh_transform(values))
         patterns = [(k, value) for k, value in table if not angles.cancels(value, scales, base)]
         if 2 * len(patterns) <= len(totals):
             for pattern, value in patterns:
@@ -105,7 +108,7 @@ def _merged(rotations: list[SymbolicRotation], angles: AngleTable) -> Iterator[S
             yield SymbolicRotation(x, other, conditions, total, base)
 
 
-def _walsh_transform(values: list[float]) -> list[float]:
+def walsh_transform(values: list[_Number]) -> list[_Number]:
     for _ in range(len(values).bit_length() - 1):
         pairs = list(zip(values[::2], values[1::2], strict=True))
         values = [a + b for a, b in pairs] + [a - b for a, b in pairs]

@@ -1,5 +1,6 @@
 """Products of one-qubit rotations, kept as unit quaternions so that their sign is exact."""
 
+import math
 from collections.abc import Iterable
 from functools import cache
 from typing import TypeAlias
@@ -11,6 +12,14 @@ AxisRotation: TypeAlias = tuple[str, float]
 """A rotation about X, Y or Z, and its angle."""
 Quaternion: TypeAlias = tuple[float, float, float, float]
 
+UNITS: tuple[Quaternion, ...] = (
+    (1.0, 0.0, 0.0, 0.0),
+    (0.0, 1.0, 0.0, 0.0),
+    (0.0, 0.0, 1.0, 0.0),
+    (0.0, 0.0, 0.0, 1.0),
+)
+"""The identity, and the rotations by pi about X, Y and Z."""
+
 _NEARLY_ONE = 1 - 1e-9
 
 
@@ -21,7 +30,7 @@ def simplified(rotations: list[AxisRotation], angles: AngleTable) -> list[AxisRo
         return None
     rests = []
     for (w, x, y, z), word in _cliffords():
-        scalar, *vector = _times((w, -x, -y, -z), product)
+        scalar, *vector = times((w, -x, -y, -z), product)
         if sorted(map(abs, vector))[1] < 1e-9:
             rests.append((scalar, vector, word))
     if not rests:
@@ -44,15 +53,40 @@ def _keeps_an_axis(w: float, x: float, y: float, z: float) -> bool:
 
 
 def _product(rotations: Iterable[AxisRotation]) -> Quaternion:
-    product = 1.0, 0.0, 0.0, 0.0
+    product = UNITS[0]
     for axis, angle in rotations:
-        sine = softmath.sin(angle / 2)
-        x, y, z = (sine * (axis == each) for each in "XYZ")
-        product = _times((softmath.cos(angle / 2), x, y, z), product)
+        product = times(about("XYZ".index(axis), angle), product)
     return product
 
 
-def _times(left: Quaternion, right: Quaternion) -> Quaternion:
+def about(axis: int, angle: float) -> Quaternion:
+    """The rotation about X, Y or Z, which are numbered from 0."""
+    sine = softmath.sin(angle / 2)
+    return softmath.cos(angle / 2), sine * (axis == 0), sine * (axis == 1), sine * (axis == 2)
+
+
+def inverse(rotation: Quaternion) -> Quaternion:
+    w, x, y, z = rotation
+    return w, -x, -y, -z
+
+
+def normalised(rotation: Quaternion) -> Quaternion:
+    w, x, y, z = rotation
+    length = math.sqrt(w * w + x * x + y * y + z * z)
+    return w / length, x / length, y / length, z / length
+
+
+def axis_before(rotation: Quaternion, axis: int) -> tuple[float, float, float]:
+    """The direction that the rotation takes to this axis."""
+    w, x, y, z = rotation
+    if axis == 0:
+        return w * w + x * x - y * y - z * z, 2 * (x * y - w * z), 2 * (x * z + w * y)
+    if axis == 1:
+        return 2 * (x * y + w * z), w * w - x * x + y * y - z * z, 2 * (y * z - w * x)
+    return 2 * (x * z - w * y), 2 * (y * z + w * x), w * w - x * x - y * y + z * z
+
+
+def times(left: Quaternion, right: Quaternion) -> Quaternion:
     (a, b, c, d), (w, x, y, z) = left, right
     return (
         a * w - b * x - c * y - d * z,

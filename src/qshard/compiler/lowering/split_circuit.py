@@ -6,7 +6,7 @@ Swaps disappear, because gates act on *wires*, which are named after the qubit o
 """
 
 import math
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from itertools import chain
 from typing import TypeAlias
 
@@ -25,7 +25,7 @@ from qshard.model.expression import Angle
 from qshard.model.gates import primitives
 
 HADAMARD_MATRIX = np.array([[1, 1], [1, -1]], complex) * math.sqrt(0.5)
-_SWAP_MATRIX = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
+SWAP_MATRIX = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 _WIDEST_MATRIX = 4
 _MOST_MOVING_CONTROLS = 6
 """Controls that conjugation makes non-diagonal are multiplied out into 2^controls rotations."""
@@ -94,14 +94,9 @@ def pauli_masks(gate: Gate, wires: Sequence[int] = ()) -> tuple[int, int]:
 
 
 class SplitCircuit:
-    """The items, and `rows` of (kind, a, b, item): Clifford gates, and operands (x, z) = (a, b).
+    """The items, and `rows` of (kind, a, b, item): Clifford gates, and operands (x, z) = (a, b)."""
 
-    `kept` holds the positions of gates that stay rotations even if they are Clifford gates.
-    """
-
-    def __init__(
-        self, qubits: int, gates: list[Gate], kept: Container[int], angles: AngleTable
-    ) -> None:
+    def __init__(self, qubits: int, gates: list[Gate], angles: AngleTable) -> None:
         self.angles = angles
         self.items: list[CircuitItem] = []
         self._rows: list[int] = []
@@ -112,15 +107,15 @@ class SplitCircuit:
         self.start_wires = tuple(self._wires)
         self.row_stops: list[int] = []
         """For each gate, the number of rows up to its last."""
-        for position, gate in enumerate(gates):
-            self._add(gate, position in kept)
+        for gate in gates:
+            self._add(gate)
             self.row_stops.append(len(self._rows) // 4)
         self.rows: Ints = np.array(self._rows, np.int64).reshape(-1, 4)
 
     def _swap(self, a: int, b: int) -> None:
         self._wires[a], self._wires[b] = self._wires[b], self._wires[a]
 
-    def _add(self, gate: Gate, kept: bool) -> None:
+    def _add(self, gate: Gate) -> None:
         wires = [self._wires[qubit] for qubit in gate.qubits]
         controls = [(self._wires[qubit], value) for qubit, value in gate.controls]
         match gate.name:
@@ -128,15 +123,15 @@ class SplitCircuit:
                 self._pauli(gate.name == "x", wires[0], controls)
             case "pauli_rotation":
                 x, z = pauli_masks(gate, wires)
-                self._rotation(x, z, gate.angles[0], controls, kept)
+                self._rotation(x, z, gate.angles[0], controls)
             case "gphase":
-                self._phase(gate.angles[0], controls, kept)
+                self._phase(gate.angles[0], controls)
             case "h" if not controls:
                 self._rows += kinds.HADAMARD, wires[0], 0, 0
             case "swap" if not controls:
                 self._swap(*gate.qubits)
             case "swap":
-                self._matrix(wires, _SWAP_MATRIX, controls)
+                self._matrix(wires, SWAP_MATRIX, controls)
             case _:
                 matrix = HADAMARD_MATRIX if gate.matrix is None else gate.matrix.astype(complex)
                 self._matrix(wires, matrix, controls)
@@ -154,26 +149,26 @@ class SplitCircuit:
             self._rows += kinds.FACTOR, flips << wire, (not flips) << wire, len(self.items)
             self.items.append(SignItem((1, *self._controls(kinds.FACTOR, controls))))
 
-    def _phase(self, angle: Angle, controls: Controls, kept: bool = False) -> None:
+    def _phase(self, angle: Angle, controls: Controls) -> None:
         if not controls:
             self.angles.add_phase(*self.angles.whole(angle))
             return
         (wire, value), *others = controls
         if not others:
             self.angles.add_phase(*self.angles.whole(0.5 * angle))
-            self._rotation(0, 1 << wire, angle if value else -angle, (), kept)
+            self._rotation(0, 1 << wire, angle if value else -angle, ())
             return
         quarters = self.angles.whole_quarters(angle) if isinstance(angle, float) else None
         if quarters is None or quarters % 2:
-            self._rotation(0, 0, -2.0 * angle, controls, kept)
+            self._rotation(0, 0, -2.0 * angle, controls)
         elif quarters % 4:
             self._pauli(False, wire, others)
             if not value:
                 self._phase(math.pi, others)
 
-    def _rotation(self, x: int, z: int, angle: Angle, controls: Controls, kept: bool) -> None:
+    def _rotation(self, x: int, z: int, angle: Angle, controls: Controls) -> None:
         support = x | z
-        if controls or kept or support.bit_count() != 1:
+        if controls or support.bit_count() != 1:
             scale, base = self.angles.whole(angle)
         else:
             quarters, scale, base = self.angles.split(angle)
@@ -210,7 +205,7 @@ class SplitCircuit:
             return
         if both:
             self._pauli(True, low, [(high, 1)])
-        self._rotation(factor.x ^ (both << low), factor.z, factor.scale, controls, False)
+        self._rotation(factor.x ^ (both << low), factor.z, factor.scale, controls)
         if both:
             self._pauli(True, low, [(high, 1)])
 

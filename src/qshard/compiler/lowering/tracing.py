@@ -28,7 +28,7 @@ class GateTrace:
     def __init__(self, circuit: Circuit) -> None:
         parts = list(expansions(circuit))
         gates = [gate for expansion in parts for gate in expansion]
-        split = SplitCircuit(circuit.qubits, gates, (), AngleTable())
+        split = SplitCircuit(circuit.qubits, gates, AngleTable())
         positions = np.repeat(np.arange(len(parts)), list(map(len, parts)))
         self._rows, self._qubits = split.rows, circuit.qubits
         self._positions = np.repeat(positions, np.diff(split.row_stops, prepend=0))

@@ -1,0 +1,228 @@
+"""Writes a circuit's inverse as Pauli rotations, whatever bases a transpiler chose for its qubits.
+
+Constant one-qubit gates are multiplied into a *basis* for each qubit, and move on. Every other
+gate turns about some axes of its qubits. Seen through the bases, these are mostly X, Y or Z again.
+Only where one is not does a constant rotation remain, by the angle between successive axes. That
+angle is the same however the gates were spelled, so all that a transpiler inserted is gone.
+"""
+
+import math
+from collections.abc import Iterator
+from functools import cache
+from typing import TypeAlias
+
+import numpy as np
+
+from qshard.compiler.lowering.angles import CONSTANT, QUARTER, AngleTable
+from qshard.compiler.lowering.blocks.cartan import Cartan, cartan
+from qshard.compiler.lowering.blocks.factors import factors_of, grouped, pair_matrices
+from qshard.compiler.lowering.blocks.rounding import NEGLIGIBLE, remove, snapped, tidied
+from qshard.compiler.lowering.quaternions import (
+    UNITS,
+    Quaternion,
+    about,
+    axis_before,
+    inverse,
+    times,
+)
+from qshard.model.circuit import Gate
+from qshard.model.expression import Angle, linear_form
+from qshard.numerics import softmath
+from qshard.state.layout import members_of
+
+Turn: TypeAlias = tuple[int, int, int, float]
+"""A rotation: its string (x, z), and the base and scale of its angle."""
+
+CLIFFORD = -1
+"""In place of a base. The scale is then a whole number of quarter turns."""
+_X, _Y, _Z = range(3)
+_AXES = {(1, 0): _X, (1, 1): _Y, (0, 1): _Z}
+_FIRM = 0.3
+"""A rotation by less does not fix its axis well enough to correct a basis."""
+
+
+class AxisFollower:
+    """Reads primitive gates from the last to the first. Wires are named as in `SplitCircuit`."""
+
+    def __init__(self, qubits: int, angles: AngleTable) -> None:
+        self.wires = list(range(qubits))
+        self._angles = angles
+        self._bases = [UNITS[0]] * qubits
+        self._last_axes = [_Z] * qubits
+        self._turns: list[Turn] = []
+        self._single, self._cartan = cache(_single), cache(self._decomposed)
+        self._matrices = cache(pair_matrices)
+
+    def turns(self, gates: list[Gate]) -> Iterator[Turn]:
+        """Undoing them on |0...0>, last first, makes the circuit's state, but for its phase.
+
+        That goes to the table of angles.
+        """
+        for mask, group in grouped(reversed(gates)):
+            if not mask:
+                for x, z, angle in reversed(factors_of(group[0])):
+                    self._rotate(x, z, -angle)
+            elif mask & (mask - 1):
+                decompose = self._cartan if _is_hashable(group) else self._decomposed
+                low, high = qubits = members_of(mask)
+                self._interact(decompose(tuple(group), qubits), high, low)
+            else:
+                qubit = mask.bit_length() - 1
+                for gate in group:
+                    undone, phase = self._single(gate) if gate.matrix is None else _single(gate)
+                    self._bases[qubit] = tidied(times(undone, self._bases[qubit]))
+                    self._add_phase(phase)
+            yield from self._turns
+            self._turns.clear()
+        for qubit in range(len(self.wires)):
+            self._return_to_zero(qubit)
+        yield from self._turns
+
+    def _decomposed(self, gates: tuple[Gate, ...], qubits: tuple[int, ...]) -> Cartan:
+        matrices = self._matrices if _is_hashable(gates) else pair_matrices
+        factors = np.array([each for gate in gates for each in matrices(gate, qubits)[::-1]])
+        return cartan(np.ascontiguousarray(factors.conj().transpose(0, 2, 1)))
+
+    def _add_phase(self, phase: float) -> None:
+        """Multiples of pi/4 are counted, so that their rounding does not add up."""
+        eighths = round(2 * phase / QUARTER)
+        rest = phase - eighths * QUARTER / 2
+        self._angles.add_eighths(eighths)
+        if abs(rest) > 1e-15:
+            self._angles.add_phase(rest)
+
+    def _rotate(self, x: int, z: int, angle: Angle) -> None:
+        if not x | z:
+            scale, base = self._angles.whole(angle)
+            self._angles.add_phase(scale / 2, base)
+            return
+        offset, atoms = linear_form(angle)
+        axes = {qubit: _AXES[(x >> qubit) & 1, (z >> qubit) & 1] for qubit in members_of(x | z)}
+        if len(axes) == 1:
+            ((qubit, axis),) = axes.items()
+            self._bases[qubit], offset = times(about(axis, offset), self._bases[qubit]), 0.0
+        for qubit, axis in axes.items():
+            self._align(qubit, axis)
+        for atom, coefficient in atoms.items():
+            self._emit(axes, coefficient, self._angles.whole(atom)[1])
+        self._emit(axes, offset)
+
+    def _interact(self, block: Cartan, *qubits: int) -> None:
+        """Where angles are equal, the axes may turn together. They then follow the first basis."""
+        bases, (first, second) = self._bases, qubits
+        for qubit, before in zip(qubits, block.before, strict=True):
+            bases[qubit] = times(before, bases[qubit])
+        x, y, z = map(abs, block.angles)
+        largest, joint = max(x, y, z), UNITS[0]
+        if largest - min(x, y, z) <= NEGLIGIBLE:
+            remove(largest - min(x, y, z), self._angles)
+            joint = self._turn_together(bases[first], qubits)
+        if largest > NEGLIGIBLE:
+            for qubit in qubits:
+                self._align(qubit, _Z, largest)
+        if max(x, y) > NEGLIGIBLE:
+            axis = _nearest(axis_before(bases[first], _X))
+            along = axis_before(inverse(bases[first]), axis)
+            angle = math.remainder(softmath.atan2(along[_Y], along[_X]), QUARTER)
+            if abs(angle * (x - y)) <= NEGLIGIBLE:
+                remove(abs(angle * (x - y)), self._angles)
+                joint = times(joint, self._turn_together(about(_Z, angle), qubits))
+            for qubit in qubits:
+                self._align(qubit, _X, max(x, y))
+        for axis, angle in enumerate(block.angles):
+            self._emit(dict.fromkeys(qubits, axis), angle)
+        if block.swaps:
+            wires, axes = self.wires, self._last_axes
+            bases[first], bases[second] = bases[second], bases[first]
+            wires[first], wires[second] = wires[second], wires[first]
+            axes[first], axes[second] = axes[second], axes[first]
+        for qubit, after in zip(qubits, block.after, strict=True):
+            bases[qubit] = tidied(times(after, times(joint, bases[qubit])))
+        self._add_phase(-block.phase)
+
+    def _turn_together(self, joint: Quaternion, qubits: tuple[int, ...]) -> Quaternion:
+        for qubit in qubits:
+            self._bases[qubit] = times(inverse(joint), self._bases[qubit])
+        return joint
+
+    def _align(self, qubit: int, axis: int, size: float = 1.0) -> None:
+        """Split rotations off the basis until it sees this axis, of a rotation, as X, Y or Z."""
+        size = 1.0 if size > _FIRM else size
+        direction = axis_before(self._bases[qubit], axis)
+        missing = [k for k in range(3) if abs(direction[k]) * size <= NEGLIGIBLE]
+        if not missing:
+            self._split_off(qubit, direction, self._last_axes[qubit])
+            direction = axis_before(self._bases[qubit], axis)
+        if len(missing) < 2:
+            self._split_off(qubit, direction, min(range(3), key=lambda k: abs(direction[k])))
+            direction = axis_before(self._bases[qubit], axis)
+        near = self._last_axes[qubit] = _nearest(direction)
+        one, two = direction[near - 2], direction[near - 1]
+        remove(size * math.sqrt(one * one + two * two) / 2, self._angles)
+        if size == 1 and (one or two):
+            tilt = [0.0, 0.0, 0.0]
+            tilt[near - 2], tilt[near - 1] = -two / direction[near] / 2, one / direction[near] / 2
+            x, y, z = tilt
+            self._bases[qubit] = tidied(times(self._bases[qubit], (1.0, x, y, z)))
+
+    def _split_off(self, qubit: int, direction: tuple[float, float, float], axis: int) -> None:
+        """The least rotation about this axis that turns the direction into a coordinate plane."""
+        one, two = direction[axis - 2], direction[axis - 1]
+        angle = softmath.atan(-two / one if abs(one) > abs(two) else one / two)
+        self._peel(qubit, axis, angle)
+        angle = snapped(angle, self._angles)
+        self._turns.append((*self._string(qubit, axis), CONSTANT, angle))
+
+    def _peel(self, qubit: int, axis: int, angle: float) -> None:
+        self._bases[qubit] = tidied(times(self._bases[qubit], about(axis, -angle)))
+
+    def _string(self, qubit: int, axis: int) -> tuple[int, int]:
+        return (axis != _Z) << self.wires[qubit], (axis != _X) << self.wires[qubit]
+
+    def _emit(self, axes: dict[int, int], scale: float, base: int = CONSTANT) -> None:
+        if base == CONSTANT:
+            scale = snapped(scale, self._angles)
+            if scale == (quarters := round(scale / QUARTER)) * QUARTER:
+                scale, base = quarters, CLIFFORD
+        if not scale:
+            return
+        x = z = 0
+        for qubit, axis in axes.items():
+            direction = axis_before(self._bases[qubit], axis)
+            near = _nearest(direction)
+            own_x, own_z = self._string(qubit, near)
+            x, z, scale = x | own_x, z | own_z, scale if direction[near] > 0 else -scale
+        self._turns.append((x, z, base, scale))
+
+    def _return_to_zero(self, qubit: int) -> None:
+        """Leave a basis that is a rotation about Z, and so only a phase on |0>."""
+        self._align(qubit, _Z)
+        direction = axis_before(self._bases[qubit], _Z)
+        near = _nearest(direction)
+        sign = round(direction[near])
+        axis, quarters = ((_Y, -sign), (_X, sign), (_X, 1 - sign))[near]
+        self._peel(qubit, axis, quarters * QUARTER)
+        self._turns.append((*self._string(qubit, axis), CLIFFORD, quarters))
+        w, _, _, z = self._bases[qubit]
+        self._add_phase(softmath.atan2(z, w))
+
+
+def _nearest(direction: tuple[float, float, float]) -> int:
+    x, y, _ = direction
+    return _X if abs(x) > 0.7 else _Y if abs(y) > 0.7 else _Z
+
+
+def _is_hashable(gates: list[Gate] | tuple[Gate, ...]) -> bool:
+    return all(gate.matrix is None for gate in gates)
+
+
+def _single(gate: Gate) -> tuple[Quaternion, float]:
+    """The inverse of a constant gate on one qubit, and the phase that the gate has besides."""
+    product, phase = UNITS[0], 0.0
+    for x, z, angle in factors_of(gate):
+        assert isinstance(angle, float)
+        if x | z:
+            product = times(about(_AXES[bool(x), bool(z)], angle), product)
+        else:
+            phase -= angle / 2
+    return inverse(product), phase

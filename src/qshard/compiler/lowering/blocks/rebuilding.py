@@ -1,0 +1,197 @@
+"""Rebuilds a circuit block by block, from its end, where each qubit's 1 is known to be a particle.
+
+The work is done on the circuit's inverse. Clifford gates that a block turns out to contain join the
+others, which in the end only pick the initial state.
+"""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arrays import Floats, Ints
+from qshard.compiler.lowering.angles import CONSTANT, QUARTER, AngleTable
+from qshard.compiler.lowering.blocks import pauli_sums
+from qshard.compiler.lowering.blocks.axes import AxisFollower
+from qshard.compiler.lowering.blocks.excitations import excitations, parts_of
+from qshard.compiler.lowering.blocks.frame import BASE, CliffordFrame, X
+from qshard.compiler.lowering.blocks.output import RotationList
+from qshard.compiler.lowering.blocks.pauli_sums import Terms
+from qshard.compiler.lowering.blocks.rounding import (
+    NEGLIGIBLE,
+    NotConservingError,
+    remove,
+    remove_relative,
+)
+from qshard.compiler.lowering.blocks.search import Block, take_block
+from qshard.compiler.lowering.blocks.tables import decomposed
+from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation
+from qshard.model.circuit import Gate
+from qshard.numerics.gf2 import Basis, dot
+
+_MOST_OPENING_FLIPS = 20
+"""Independent ones. The state that they make has at most 2^flips determinants."""
+
+
+class Rebuilt(NamedTuple):
+    """A basis state, constant rotations that prepare a start from it, and conserving ones."""
+
+    initial: int
+    opening: list[SymbolicOperation]
+    operations: list[SymbolicOperation]
+    start_wires: tuple[int, ...]
+
+
+def rebuild(qubits: int, gates: list[Gate], angles: AngleTable) -> Rebuilt | None:
+    """From primitive gates. The phase goes to `angles`. None if they seem not to conserve."""
+    try:
+        return _Rebuilder(qubits, gates, angles).result()
+    except NotConservingError:
+        return None
+
+
+class _Rebuilder:
+    """Lists the rotations of the inverse. Diagonal ones are delayed, since most of them cancel."""
+
+    def __init__(self, qubits: int, gates: list[Gate], angles: AngleTable) -> None:
+        self._qubits, self._angles = qubits, angles
+        self._follower = AxisFollower(qubits, angles)
+        self._frame = CliffordFrame(qubits, self._follower.turns(gates))
+        self._output = RotationList(angles)
+
+    def result(self) -> Rebuilt:
+        frame = self._frame
+        while len(frame.scales) or frame.read():
+            if not len(frame.scales):
+                continue
+            x, z, base = frame.strings[0].tolist()
+            if not x:
+                scale = float(frame.scales[0])
+                frame.keep(slice(1, None))
+                self._output.add_diagonal(z, scale, base)
+            elif block := take_block(frame, self._qubits):
+                self._add_block(block)
+            elif self._output.rotations:
+                break
+            else:
+                raise NotConservingError
+            for z, quarters in self._output.take_cliffords():
+                frame.absorb(0, z, quarters)
+        self._output.finish()
+        opening = self._opening()
+        initial, eighths = frame.start()
+        self._angles.add_eighths(eighths)
+        phases = self._output.constants.items()
+        if opening:
+            opening[:0] = [SymbolicRotation(0, z, (), angle) for z, angle in phases]
+        else:
+            for z, angle in phases:
+                self._angles.add_phase(angle * (0.5 - dot(z, initial)))
+        wires = tuple(self._follower.wires)
+        return Rebuilt(initial, _undone(opening), _undone(self._output.rotations), wires)
+
+    def _opening(self) -> list[SymbolicRotation]:
+        """The rotations that still wait, and Clifford rotations that leave a basis state."""
+        frame, flips, rotations = self._frame, Basis(), []
+        while len(frame.scales) or frame.read():
+            for (x, z, base), scale in zip(
+                frame.strings.tolist(), frame.scales.tolist(), strict=True
+            ):
+                rotations.append(SymbolicRotation(x, z, (), scale, base))
+                if base != CONSTANT or (flips.add(x) and len(flips) > _MOST_OPENING_FLIPS):
+                    raise NotConservingError
+            frame.keep(slice(0))
+        while flipping := [each for each in frame.stabilisers() if each[X]]:
+            x, z = min(flipping, key=lambda each: each[X].bit_count())
+            z ^= x & -x
+            rotations.append(SymbolicRotation(x, z, (), QUARTER))
+            frame.absorb(x, z, -1)
+        return rotations
+
+    def _add_block(self, block: Block) -> None:
+        """Rotations with parameters are commuted to its front, which leaves a constant unitary."""
+        is_constant = block.strings[:, BASE] == CONSTANT
+        axes = block.strings[is_constant, :BASE].copy()
+        angles = block.scales[is_constant]
+        units: dict[int, float] = {}
+        for base, scale in zip(block.strings[:, BASE].tolist(), block.scales.tolist(), strict=True):
+            units[base] = max(units.get(base, 0.0), 2.0 ** math.frexp(scale)[1])
+        for base, generator in self._generators(block, units, axes, angles):
+            self._add_generated(generator, base, units[base], len(block.scales))
+        if not len(angles) and not block.corrections:
+            return
+        corrections = np.array(block.corrections, np.int64).reshape(-1, 3)
+        product = pauli_sums.product_of_rotations(
+            np.concatenate([axes, corrections[:, :2]]),
+            np.concatenate([angles, QUARTER * corrections[:, 2]]),
+        )
+        found = decomposed(_finished(product))
+        remove(found.error, self._angles, len(angles) + 1)
+        for x, z, quarters in block.corrections:
+            self._frame.absorb(x, z, -quarters)
+        for pair in found.swaps:
+            for x, z in (pair, 0), (pair, pair), (0, pair):
+                self._frame.absorb(x, z, 1)
+            self._angles.add_eighths(-1)
+        for each in found.excitations:
+            self._output.add_excitation(each, CONSTANT)
+        for z, angle in found.phases.items():
+            self._output.add_diagonal(z, angle)
+
+    def _generators(
+        self, block: Block, units: dict[int, float], axes: Ints, angles: Floats
+    ) -> list[tuple[int, Terms]]:
+        """Of the rotations with parameters, in order. Those of one base add up where they can.
+
+        A base may have any size, so each is divided by its unit, and its errors are relative.
+        """
+        generators: list[tuple[int, Terms]] = []
+        earlier = 0
+        for (x, z, base), scale in zip(block.strings.tolist(), block.scales.tolist(), strict=True):
+            if base == CONSTANT:
+                earlier += 1
+                continue
+            own = pauli_sums.terms_of((x, z, scale / units[base]))
+            if earlier:
+                undone = axes[:earlier][::-1].copy(), -angles[:earlier][::-1]
+                own = _finished(pauli_sums.conjugated(own, *undone))
+            bases = [each for each, _ in generators]
+            place = len(bases) - 1 - bases[::-1].index(base) if base in bases else len(bases)
+            passed = [pauli_sums.commutator_size(own, each) for _, each in generators[place:]]
+            if passed and sum(passed) <= NEGLIGIBLE:
+                remove_relative(sum(passed), self._angles, len(block.scales))
+                generators[place] = base, pauli_sums.total(generators[place][1], own)
+            else:
+                generators.append((base, own))
+        return generators
+
+    def _add_generated(self, generator: Terms, base: int, unit: float, steps: int) -> None:
+        """The parts that flip different qubits must commute."""
+        strings, values = generator
+        parts, error = parts_of(generator), 0.0
+        for x in sorted(parts)[1:]:
+            own, before = strings[:, X] == x, strings[:, X] < x
+            error += pauli_sums.commutator_size(
+                (strings[own], values[own]), (strings[before], values[before])
+            )
+        for z, value in parts.pop(0, {}).items():
+            if abs(value.real) > NEGLIGIBLE:
+                self._output.add_diagonal(z, unit * value.real, base)
+            else:
+                error += abs(value.real)
+        for x, part in parts.items():
+            found, left_out = excitations(x, part)
+            error += left_out
+            for each in found:
+                self._output.add_excitation(each._replace(size=unit * each.size), base)
+        remove_relative(error / 2, self._angles, steps)
+
+
+def _finished(terms: Terms) -> Terms:
+    if len(terms[1]) > pauli_sums.MOST_TERMS:
+        raise NotConservingError
+    return terms
+
+
+def _undone(rotations: list[SymbolicRotation]) -> list[SymbolicOperation]:
+    return [SymbolicRotation(r.x, r.z, r.conditions, -r.scale, r.base) for r in reversed(rotations)]
