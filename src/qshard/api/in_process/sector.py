@@ -130,9 +130,11 @@ class SmallSector:
         return psi
 
     def gradient(self, gates: Rotations, params: Floats, psi: Floats, lam: Floats) -> Floats:
-        """Of <psi|H|psi>, from the state and H times it, which are both overwritten."""
+        """Of <psi|H|psi>, from the state and H times it."""
         turns = gates.sines_and_cosines(params)
-        slopes = kernels.rotate_back(*self._tables, gates.moves, *turns, psi, lam)
+        slopes = kernels.rotate_back(
+            *self._tables, gates.moves, *turns, np.column_stack([psi, lam])
+        )
         return _by_owner(gates, slopes, len(params))
 
     def largest(self, psi: Floats, count: int) -> States:

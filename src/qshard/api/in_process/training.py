@@ -34,7 +34,7 @@ def trained(
         psi = sector.state(gates, point)
         lam = matrix.times(psi)
         found = hamiltonian.constant + mean_of(psi, lam)
-        gradient = sector.gradient(gates, point, psi.copy(), lam.copy())
+        gradient = sector.gradient(gates, point, psi, lam)
         state, accepted, converged, stalled = update(
             settings, state, step, found, gradient, 0, alone, weight
         )

@@ -5,18 +5,22 @@ are in rising order, so the k-th that has the source turns into the k-th that ha
 Move m has the pairs from `bounds[m]` to `bounds[m + 1]`. Ranks never call these functions.
 """
 
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
+from llvmlite import ir
+from numba import types
 from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import bit_count, next_within, parity
+from qshard.kernels.vector import ARRAY, broadcast, instruction
 from qshard.numerics.jit import compiled
 
 Pairs: TypeAlias = NDArray[np.uint16]
 
 MOST_DETERMINANTS = 1 << 16
+_TWO = ir.VectorType(ir.DoubleType(), 2)
 
 
 @compiled
@@ -102,27 +106,34 @@ def rotate(
             psi[i], psi[j] = cosine * a - sine * b, cosine * b + sine * a
 
 
+@instruction(types.float64, ARRAY, types.intp, types.intp, types.float64, types.float64)
+def _turn_back(builder: Any, both: Any, i: Any, j: Any, sine: Any, cosine: Any) -> Any:
+    """One pair of psi and of lam, in vectors of two. It gives lam[j] psi[i] - lam[i] psi[j]."""
+    rows = builder.bitcast(both, _TWO.as_pointer())
+    left, right = builder.gep(rows, [i]), builder.gep(rows, [j])
+    a, b = builder.load(left, align=8), builder.load(right, align=8)
+
+    def shuffled(value: Any, *lanes: int) -> Any:
+        return builder.shuffle_vector(value, value, ir.VectorType(ir.IntType(32), 2)([*lanes]))
+
+    s, c = (shuffled(broadcast(builder, each), 0, 0) for each in (sine, cosine))
+    builder.store(builder.fadd(builder.fmul(c, a), builder.fmul(s, b)), left, align=8)
+    builder.store(builder.fsub(builder.fmul(c, b), builder.fmul(s, a)), right, align=8)
+    crossed = builder.fmul(a, shuffled(b, 1, 0))
+    return builder.fsub(*(builder.extract_element(crossed, ir.IntType(32)(k)) for k in (0, 1)))
+
+
 @compiled
 def rotate_back(
-    bounds: Ints,
-    pairs: Pairs,
-    moves: Ints,
-    sines: Floats,
-    cosines: Floats,
-    psi: Floats,
-    lam: Floats,
+    bounds: Ints, pairs: Pairs, moves: Ints, sines: Floats, cosines: Floats, both: Floats
 ) -> Floats:
-    """The adjoint sweep. It gives <lam|G|psi> at each gate, whose generator is G."""
+    """The adjoint sweep on the columns psi and lam. It gives <lam|G|psi> for each generator G."""
     slopes = np.empty(len(moves))
     for gate in range(len(moves) - 1, -1, -1):
         own = pairs[bounds[moves[gate]] : bounds[moves[gate] + 1]]
         sine, cosine, slope = sines[gate], cosines[gate], 0.0
         for k in range(len(own)):
-            i, j = own[k, 0], own[k, 1]
-            a, b, c, d = psi[i], psi[j], lam[i], lam[j]
-            slope += d * a - c * b
-            psi[i], psi[j] = cosine * a + sine * b, cosine * b - sine * a
-            lam[i], lam[j] = cosine * c + sine * d, cosine * d - sine * c
+            slope += _turn_back(both, own[k, 0], own[k, 1], sine, cosine)
         slopes[gate] = slope
     return slopes
 
