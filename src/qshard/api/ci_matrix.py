@@ -8,7 +8,7 @@ from qshard.api.analysis import subject_of
 from qshard.api.connection import Resources, RunLike, log, started
 from qshard.api.inputs import CircuitLike, OperatorLike, ParamsLike
 from qshard.api.notes import ChemistryNotes
-from qshard.arrays import Numbers
+from qshard.arrays import Ints, Numbers
 from qshard.chemistry import SpinOrder, qubit_map
 from qshard.chemistry.fci import strings_of
 from qshard.chemistry.molecule import check_size, electron_counts
@@ -48,13 +48,7 @@ def ci_matrix(
                 "a CI matrix needs two qubits for each orbital, and a molecule or electrons="
             )
         check_size(qubits // 2, counts)
-        alpha, beta = (strings_of(qubits // 2, count) for count in counts)
-        up, down = qubit_map(qubits // 2, order).tolist()
-        rows, columns = deposit_bits(alpha, up), deposit_bits(beta, down)
-        # PySCF puts alpha operators first, so each changes places with the beta ones below it.
-        passed = np.zeros_like(beta)
-        for shift in range(1, qubits // 2 if order == "interleaved" else 0):
-            passed ^= beta << shift
+        rows, columns, passed = ci_strings(qubits // 2, counts, order)
         session = connection.session(Problem(subject.circuit), options)
         matrix = np.empty((len(rows), len(columns)))
         piece = min(max(matrix.size // _USUAL_PIECES, _SMALLEST_PIECE), MAX_STATES)
@@ -66,8 +60,21 @@ def ci_matrix(
             assert isinstance(answer, NonZeros)
             found = answer.values.reshape(-1, len(columns))
             matrix = matrix.astype(np.result_type(matrix, found), copy=False)
-            is_odd = np.bitwise_count(alpha[part, None] & passed).view(np.int8) & 1
+            is_odd = np.bitwise_count(rows[part, None] & passed).view(np.int8) & 1
             np.multiply(found, 1 - 2 * is_odd, out=matrix[part])
     if (missing := 1 - np.vdot(matrix, matrix).real) > _TOLERATED_LEAK:
         log.warning("warning: a weight of %.3g lies outside %d+%d electrons.", missing, *counts)
     return matrix
+
+
+def ci_strings(orbitals: int, counts: tuple[int, int], order: SpinOrder) -> tuple[Ints, Ints, Ints]:
+    """The qubits of each row and each column, and for each column those of rows that negate it.
+
+    PySCF puts alpha operators first, so each changes places with the beta ones below it.
+    """
+    alpha, beta = (strings_of(orbitals, count) for count in counts)
+    up, down = qubit_map(orbitals, order).tolist()
+    passed = np.zeros_like(beta)
+    for shift in range(1, orbitals if order == "interleaved" else 0):
+        passed ^= beta << shift
+    return deposit_bits(alpha, up), deposit_bits(beta, down), deposit_bits(passed, up)

@@ -7,14 +7,15 @@ from functools import lru_cache
 import numpy as np
 
 from qshard.api.analysis import Analysis
+from qshard.api.ci_matrix import ci_strings
 from qshard.api.in_process.sector import SmallSector, mean_of
 from qshard.api.notes import ChemistryNotes
 from qshard.api.sector import sector_from, sector_operators
 from qshard.arrays import Floats
-from qshard.chemistry import Molecule, SpinOrder, qubit_map
-from qshard.chemistry.fci import density_matrices, strings_of
+from qshard.chemistry import Molecule, SpinOrder
+from qshard.chemistry.fci import density_matrices
 from qshard.model.pauli import PauliSum
-from qshard.numerics.bit_tables import deposit_bits, parities
+from qshard.numerics.bit_tables import parities
 
 _LARGEST = 8
 
@@ -68,14 +69,9 @@ def _spin_operators(orbitals: int, order: SpinOrder) -> list[PauliSum]:
 
 
 def _ci_matrix(sector: SmallSector, psi: Floats, molecule: Molecule, order: SpinOrder) -> Floats:
-    count, determinants = molecule.orbitals, sector.determinants
-    up, down = qubit_map(count, order).tolist()
-    alpha, beta = (strings_of(count, each) for each in molecule.electrons)
-    rows = deposit_bits(alpha, up).searchsorted(determinants & sum(1 << k for k in up))
-    columns = deposit_bits(beta, down).searchsorted(determinants & sum(1 << k for k in down))
-    passed = np.zeros_like(beta)
-    for shift in range(1, count if order == "interleaved" else 0):
-        passed ^= beta << shift
-    matrix = np.zeros((len(alpha), len(beta)))
-    matrix[rows, columns] = psi * (1 - 2 * parities(alpha[rows] & passed[columns]))
+    rows, columns, passed = ci_strings(molecule.orbitals, molecule.electrons, order)
+    up = sector.determinants & np.bitwise_or.reduce(rows)
+    across = columns.searchsorted(sector.determinants ^ up)
+    matrix = np.zeros((len(rows), len(columns)))
+    matrix[rows.searchsorted(up), across] = psi * (1 - 2 * parities(up & passed[across]))
     return matrix
