@@ -87,6 +87,11 @@ def fault_context(**where: int | str) -> None:
     _context.update(where)
 
 
+def clear_fault_context(but: str) -> None:
+    for name in _context.keys() - {but}:
+        del _context[name]
+
+
 def fault_point(name: str, **where: int | str) -> bool:
     """Mark a dangerous point, such as `fault_point("remap.halfway", rank=3)`.
 

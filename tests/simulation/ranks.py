@@ -181,7 +181,7 @@ class StandInJobServer(JobServerMonitor):
             self.process.world.complain(f"{self._settings.name} has more ranks than slots")
         if sum(each.reserved_bytes for each in running) > _MEMORY_BYTES:
             self.process.world.complain(f"{self._settings.name} has too little memory")
-        self._hear(orders.Launched(launch.ticket, (0,) * self._count))
+        self._hear(orders.Launched(launch.ticket, (0,) * self._count, len(launch.addresses) == 1))
 
     def _finish(self):
         work, self._timer = self._work.popleft(), None

@@ -111,14 +111,19 @@ class Mesh:
             tcp.limit_in_flight(machine_bytes and machine_bytes // len(self._local_ranks))
 
     def allocate(self, ownership: Ownership, count: int, team: Team) -> list[Floats]:
-        """Zeroed vectors that remap faster than any others. Call it once, alike on all ranks."""
+        """Zeroed vectors that remap faster than any others. Call it alike on all ranks.
+
+        They take the place of those from an earlier call, which no rank may use any more.
+        """
+        self.exchanger.schedules.clear()  # They hold addresses.
+        self._arena = None
         is_large = 8 * ownership.most_doubles >= HUGE_PAGE_BYTES
         if not (self._arena_file and is_large):
             return [allocate(ownership.doubles_of(self.rank)) for _ in range(count)]
-        assert self._arena is None
         descriptor = self._arena_file.fileno()
         self._arena = Arena(descriptor, ownership, count, self.rank, self._local_ranks)
         team.run(self._arena.back, self._is_arena_stale)
+        self._is_arena_stale = True
         return self._arena.vectors
 
     def remap(

@@ -10,8 +10,11 @@ class TableCache(Generic[T]):
     """Keeps the first tables that fit. Evicting the least recent would never give a hit."""
 
     def __init__(self, most_bytes: int, bytes_of: Callable[[T], int]) -> None:
-        self._room, self._bytes_of = most_bytes, bytes_of
+        self._most_bytes, self._room, self._bytes_of = most_bytes, most_bytes, bytes_of
         self._tables: dict[Hashable, T] = {}
+
+    def clear(self) -> None:
+        self._tables, self._room = {}, self._most_bytes
 
     def get(self, key: Hashable, make: Callable[[], T]) -> T:
         if (table := self._tables.get(key)) is None:

@@ -55,8 +55,11 @@ def entry(signature: str) -> Callable[[F], F]:
 
 def load_entries(
     skipped: Collection[object] = (), while_compiling: Callable[[], object] = lambda: None
-) -> None:
-    """Load all other imported entries, first compiling those that are not cached, side by side."""
+) -> bool:
+    """Load all other imported entries, first compiling those that are not cached, side by side.
+
+    False if they were all loaded already.
+    """
     wanted = [name for name, (dispatcher, _) in _unloaded.items() if dispatcher not in skipped]
     if missing := [name for name in wanted if not _is_cached(name)]:
         with ThreadPoolExecutor(1) as pool:
@@ -66,6 +69,7 @@ def load_entries(
             compiling.result()
     for name in wanted:
         _load(name)
+    return bool(wanted)
 
 
 def load_a_cached_entry() -> bool:

@@ -40,7 +40,9 @@ _DENSITY_PARTS = 16
 
 
 class LocalState:
-    def __init__(self, program: Program, mesh: Mesh, threads: int) -> None:
+    """`threads` is their number, or a team that has served an earlier program."""
+
+    def __init__(self, program: Program, mesh: Mesh, threads: int | Team) -> None:
         self.program = program
         self.mesh = mesh
         self.ownership = program.placement.ownership
@@ -51,7 +53,7 @@ class LocalState:
         self.timeline = Timeline(
             mesh.rank, lambda: (self.stopwatch.total("exchange"), mesh.bytes_sent)
         )
-        self.team = Team(threads)
+        self.team = threads if isinstance(threads, Team) else Team(threads)
         self.team.scratch(program.scratch_doubles)
         self._instructions = cache(self._arrange)
         self._compare_pieces_once = cache(self._compare_pieces)

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from qshard.arrays import Floats
 from qshard.exchange.mesh import Mesh
 from qshard.faults import fault_context
+from qshard.kernels.team import Team
 from qshard.numerics.exact import accumulate_all, to_float, zero_sums
 from qshard.optimizers.settings import needs_gradient
 from qshard.optimizers.state import OptimizerState, as_reported, block_of
@@ -37,7 +38,9 @@ class Worker:
     After an error it must not be used again: ranks are replaced, never repaired.
     """
 
-    def __init__(self, program: Program, mesh: Mesh, threads: int, shard_folder: Path) -> None:
+    def __init__(
+        self, program: Program, mesh: Mesh, threads: int | Team, shard_folder: Path
+    ) -> None:
         mesh.limit_in_flight(program.placement.costs.in_flight_bytes)
         self._state = LocalState(program, mesh, threads)
         self.team, self.timeline = self._state.team, self._state.timeline

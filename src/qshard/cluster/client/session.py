@@ -12,6 +12,9 @@ from qshard.cluster.protocol.events import Notice, Result
 from qshard.cluster.protocol.options import JobOptions
 from qshard.rank.requests import Evaluate, Prepare, Probe
 
+_MOST_UNASKED_BYTES = 1 << 18
+"""A new plan of up to this size is sent without asking whether the leader has it."""
+
 
 class Session:
     """Its ranks stay alive between requests, unless another job needs their room.
@@ -38,10 +41,12 @@ class Session:
         two_vectors = isinstance(request, Probe) or (
             isinstance(request, Evaluate) and (request.gradient or request.variance)
         )
-        if not self._plan or two_vectors > self._has_two_vectors:
+        is_new = not self._plan or two_vectors > self._has_two_vectors
+        if is_new:
             self._plan, self._has_two_vectors = self._make_plan(two_vectors), two_vectors
             self._plan_hash = codec.content_hash(self._plan)
-        call = calls.Compute(self._plan_hash, self._options, request)
+        unasked = self._plan if is_new and len(self._plan) <= _MOST_UNASKED_BYTES else b""
+        call = calls.Compute(self._plan_hash, self._options, request, unasked)
         leader = self._backend.leader()
         result = leader.ask(call, object, self._announce)
         if not isinstance(result, Result):

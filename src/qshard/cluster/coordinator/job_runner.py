@@ -110,7 +110,7 @@ class JobRunner:
                     self.group.rest()
                     return
                 log.info("%s ends its ranks: %s", job.run, reason.value)
-                self.halt()
+                self.halt(reason is Reason.NEW_PLAN)
                 await self.reservation.make_room(job)
             except RestartOnOtherRanks:
                 self.halt()
@@ -120,10 +120,10 @@ class JobRunner:
                     raise QshardError(f"the job cannot be set up: {error}") from None
                 await self._recover(job, error, began_at)
 
-    def halt(self) -> None:
-        """End the ranks. The job keeps its room."""
+    def halt(self, is_between_plans: bool = False) -> None:
+        """End the epoch. The job keeps its room."""
         if self.group:
-            self.group.halt()
+            self.group.halt(is_between_plans)
         self.group = None
 
     def close(self) -> None:

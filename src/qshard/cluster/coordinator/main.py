@@ -224,7 +224,7 @@ class CoordinatorProcess:
             while True:
                 if isinstance(call, calls.Compute):
                     if computed and computed != (call.plan_hash, call.options):
-                        handler.scheduler.release_idle(*computed)
+                        handler.scheduler.release_idle(*computed, is_between_plans=True)
                     computed = call.plan_hash, call.options
                 answering = asyncio.create_task(self._answer(handler, channel, call))
                 try:
@@ -233,7 +233,7 @@ class CoordinatorProcess:
                     answering.cancel()
         finally:
             if computed:
-                handler.scheduler.release_idle(*computed)
+                handler.scheduler.release_idle(*computed, is_between_plans=False)
 
     async def _answer(self, handler: CallHandler, channel: Channel[Any], call: calls.Call) -> None:
         told_position = NOWHERE

@@ -208,9 +208,9 @@ class RankGroup:
             placed.shape, outcome.layout, placed.ownership, records, nodes, outcome.phase
         )
 
-    def halt(self) -> None:
+    def halt(self, is_between_plans: bool = False) -> None:
         self.rest()
-        self._broadcast(orders.Halt(keeps_memory=True, job=self.job))
+        self._broadcast(orders.Halt(True, is_between_plans, job=self.job))
 
     def rest(self) -> None:
         """No work is in flight any more."""

@@ -135,10 +135,11 @@ class Scheduler:
         )
         return await self.store_queue()
 
-    def release_idle(self, plan_hash: str, options: JobOptions) -> None:
+    def release_idle(self, plan_hash: str, options: JobOptions, is_between_plans: bool) -> None:
         """A client that ranks were kept for has left, or has turned to another plan."""
         for runner, use in list(self.idle.items()):
             if use == (plan_hash, options):
+                runner.halt(is_between_plans)
                 return self._discard(runner)
         return None
 
@@ -213,7 +214,7 @@ class Scheduler:
             self.idle[self.runners.pop(job)] = job.load.plan_hash, job.options
             runner.reservation.rest()
         else:
-            runner.halt()
+            runner.halt(is_between_plans=self._private and not error)
             runner.reservation.give_up()
         if isinstance(error, FencedError) and not self._private:
             raise error

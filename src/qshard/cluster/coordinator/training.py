@@ -236,8 +236,9 @@ class TrainingJob(RunJob):
                 break
             if not begun:
                 begun.append(group.begin(self._request(step + 1)))
-        if begun and self._is_due_to_grow:
-            # A rank that is sending a long report cannot read the long request that comes next.
+        if begun and (self._is_due_to_grow or self.is_complete):
+            # A rank that is sending a long report cannot read the long request that comes next,
+            # and only one that is idle is kept for another plan.
             await group.finish(begun.pop())
         return reason
 

@@ -21,6 +21,7 @@ from qshard.cluster.protocol import orders
 
 _FALSE_STARTS = 4
 """A fork server that dies this often in a row before it is ready makes the machine "broken"."""
+_KEPT_SERVER_S = 30
 _REPLACING = orders.Failed(0, "crash", "the fork server is being replaced")
 
 _ForkResult: TypeAlias = orders.Forked | orders.Failed
@@ -42,6 +43,8 @@ class ForkServerMonitor:
         self._jobs: dict[str, JobServerMonitor] = {}
         self._monitors: dict[JobServerMonitor, asyncio.Task[None]] = {}
         """Also of released jobs, until their processes have been reaped."""
+        self._kept: tuple[JobServerMonitor, asyncio.TimerHandle] | None = None
+        """The server of a job that has left, whose ranks wait for the next job's plan."""
         self._pid = 0
         self._line: socket.socket | None = None
         """To the fork server, while it is ready."""
@@ -84,10 +87,14 @@ class ForkServerMonitor:
     def order(self, order: orders.JobOrder | orders.Release) -> None:
         monitor = self._jobs.get(order.job)
         if isinstance(order, orders.Release):
-            if monitor:
+            if monitor and monitor.awaits_plan:
+                self._keep(self._jobs.pop(order.job))
+            elif monitor:
                 self._jobs.pop(order.job).release()
         elif monitor or not isinstance(order, orders.Halt):
             (monitor or self._add(order.job)).order(order)
+        if isinstance(order, orders.Open):  # The leader counts their memory as free.
+            self._release_kept()
         if isinstance(order, orders.Release | orders.Open):
             self._share_cores()
 
@@ -115,6 +122,7 @@ class ForkServerMonitor:
         """Returns once every process of every job has been reaped."""
         for job in list(self._jobs):
             self.order(orders.Release(job=job))
+        self._release_kept()
         await asyncio.gather(*self._monitors.values())
 
     async def _run_fork_server(self) -> tuple[str, int]:
@@ -144,7 +152,27 @@ class ForkServerMonitor:
             code = process.returncode = await kill_group(process.pid)
         return complaint, code
 
+    def _keep(self, monitor: JobServerMonitor) -> None:
+        self._release_kept()
+        monitor.leave_job()
+        expiry = asyncio.get_running_loop().call_later(_KEPT_SERVER_S, self._release_kept)
+        self._kept = monitor, expiry
+
+    def _take_kept(self) -> JobServerMonitor | None:
+        if self._kept is None:
+            return None
+        (monitor, expiry), self._kept = self._kept, None
+        expiry.cancel()
+        return monitor
+
+    def _release_kept(self) -> None:
+        if monitor := self._take_kept():
+            monitor.release()
+
     def _add(self, job: str) -> JobServerMonitor:
+        if monitor := self._take_kept():
+            self._jobs[job] = monitor
+            return monitor
         monitor = self.job_monitor(self._settings, self._fork, self._await_memory, self._tell)
         self._jobs[job] = monitor
         self._monitors[monitor] = task = asyncio.create_task(monitor.run())

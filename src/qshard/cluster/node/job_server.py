@@ -1,6 +1,9 @@
 """A job server builds one job's tables, then forks the job's ranks, which share them.
 
 It has one thread, so forking is safe. It sends `Halt` whenever it is left without ranks.
+
+New processes take far longer than a small plan does. So between two small plans the ranks are
+*kept*, and each builds the next plan's tables for itself.
 """
 
 import io
@@ -36,6 +39,10 @@ from qshard.numerics.jit import load_entries
 from qshard.placement.placement import Placement, cost, place
 from qshard.rank.program import Program
 
+_MOST_SMALL_STATE_BYTES = 64 << 20
+_MOST_SMALL_PLAN_BYTES = 2 << 20
+"""For all ranks together, since kept ranks do not share their tables."""
+
 
 class JobServer:
     """Carries out one job's orders on one machine, until the agent kills it."""
@@ -48,8 +55,11 @@ class JobServer:
         self._plan = b""
         self._thread_limit = np.frombuffer(mmap.mmap(-1, 8), np.int64)
         self._progress = SharedProgress()
-        self._opened: tuple[Program, Fabric, orders.Open] | None = None
+        self._opened: tuple[Fabric, orders.Open] | None = None
         self._ranks: LocalRanks | None = None
+        self._is_reusable = False
+        self._kept: LocalRanks | None = None
+        """Of no job, until the next plan is launched."""
         self._vector_file: io.FileIO | None = None
         """Its pages pass from one epoch's ranks to the next, which are spared their first touch."""
         self._reserved_bytes = 0
@@ -64,6 +74,9 @@ class JobServer:
                     for order in self._agent.read():
                         self._obey(order)
                     break  # The other events may be of ranks that are gone now.
+                if self._kept:  # One of them has died.
+                    self._end_kept_ranks()
+                    break
                 for answer in self._ranks.hear(key.data) if self._ranks else ():
                     self._answer(answer)
             if time.monotonic() >= next_tick:
@@ -80,13 +93,16 @@ class JobServer:
             self._failure = answer
             if answer.cause in ("corruption", "limit", "resource"):  # The pages may be the cause.
                 self._drop_vectors()
+            self._end_kept_ranks()
             self._halt()
 
     def _obey(self, order: orders.JobOrder) -> None:
         if isinstance(order, orders.Halt):
             if not order.keeps_memory:
                 self._drop_vectors()
-            self._halt()
+            if not order.is_between_plans:
+                self._end_kept_ranks()
+            self._halt(order.is_between_plans)
         elif isinstance(order, orders.Load):
             self._plan = order.plan
         elif isinstance(order, orders.LimitThreads):
@@ -140,20 +156,45 @@ class JobServer:
         self._reserved_bytes = order.memory_bytes
         self._halt()
         fault_point("job_server.open")
-        program = _build_program(self._plan, order.placement)
-        unused = unused_kernels(program.plan, program.placement.ownership.ranks)
-        load_entries(unused, partial(self._agent.send, orders.Compiling()))
+        plan, ownership = _decode_plan(self._plan), _decode_placement(order.placement).ownership
+        self._is_reusable = (
+            order.count == ownership.ranks
+            and order.count * len(self._plan) <= _MOST_SMALL_PLAN_BYTES
+            and 8 * plan.vectors * ownership.stored_doubles <= _MOST_SMALL_STATE_BYTES
+        )
+        unused = unused_kernels(plan, ownership.ranks)
+        has_new_kernels = load_entries(unused, partial(self._agent.send, orders.Compiling()))
+        suitable = self._is_reusable and self._kept and self._kept.suit(order.count, order.threads)
+        if has_new_kernels or not suitable:
+            self._end_kept_ranks()
+            _build_program(self._plan, order.placement)
         bind, ports = self._settings.cluster.listen, self._settings.rank_ports
         is_alone = self._settings.private and order.count == 1
         if self._vector_file is None and not is_alone and arena.is_supported():
             self._vector_file = open_memory_file()
         fabric = Fabric(order.count, bind, order.address, ports, order.threads, self._vector_file)
-        self._opened = program, fabric, order
+        self._opened = fabric, order
         return orders.Opened(order.ticket, codec.encode(fabric.addresses))
 
     def _launch(
-        self, order: orders.Launch, program: Program, fabric: Fabric, opened: orders.Open
-    ) -> orders.Launched:
+        self, order: orders.Launch, fabric: Fabric, opened: orders.Open
+    ) -> orders.Launched | orders.Failed:
+        self._is_reusable &= order.transport == "auto" or opened.count == 1
+        if self._kept and self._is_reusable:
+            self._ranks, self._kept = self._kept, None
+            if failure := self._ranks.change_plan(
+                orders.NextPlan(order, self._plan, opened.placement)
+            ):
+                return replace(failure, ticket=order.ticket)
+        else:
+            self._end_kept_ranks()
+            self._fork_ranks(order, fabric, opened)
+        assert self._ranks
+        fabric.close()
+        self._opened = None
+        return orders.Launched(order.ticket, self._ranks.pids, self._is_reusable)
+
+    def _fork_ranks(self, order: orders.Launch, fabric: Fabric, opened: orders.Open) -> None:
         addresses = [one for each in order.addresses for one in codec.decode(each, list[Address])]
         for rank in order.probes:
             _probe(rank, addresses[rank], self._settings.cluster.timeouts.silence_s / 3)
@@ -162,7 +203,7 @@ class JobServer:
         setup = RankSetup(
             self._settings,
             order,
-            program,
+            _build_program(self._plan, opened.placement),
             fabric,
             addresses,
             opened.threads,
@@ -172,25 +213,29 @@ class JobServer:
         )
         self._ranks = LocalRanks(setup, opened.count, self._selector)
         self._ranks.fork(inherited=self._agent.socket)
-        fabric.close()
-        self._opened = None
-        return orders.Launched(order.ticket, self._ranks.pids)
 
     def _drop_vectors(self) -> None:
         if self._vector_file:
             self._vector_file.close()
         self._vector_file = None
 
-    def _halt(self) -> None:
+    def _halt(self, may_keep_ranks: bool = False) -> None:
         if not (self._ranks or self._opened):
             return
-        if self._ranks:
+        if self._ranks and may_keep_ranks and self._is_reusable and self._ranks.is_idle:
+            self._kept = self._ranks
+        elif self._ranks:
             self._ranks.kill()
-            self._progress.clear()
+        self._progress.clear()
         if self._opened:
-            self._opened[1].close()
+            self._opened[0].close()
         self._ranks = self._opened = None
         self._agent.send(orders.Halt())
+
+    def _end_kept_ranks(self) -> None:
+        if self._kept:
+            self._kept.kill()
+        self._kept = None
 
 
 def _probe(rank: int, address: Address, timeout_s: float) -> None:
@@ -223,6 +268,11 @@ def _decode_plan(encoded: bytes) -> Plan:
     return plan
 
 
+@lru_cache(maxsize=1)
+def _decode_placement(encoded: bytes) -> Placement:
+    return codec.decode(encoded, Placement)
+
+
 _programs: dict[tuple[bytes, bytes], Program] = {}
 
 
@@ -230,5 +280,5 @@ def _build_program(plan: bytes, placement: bytes) -> Program:
     """The last tables are kept, and freed before others are built."""
     if (plan, placement) not in _programs:
         _programs.clear()
-        _programs[plan, placement] = Program(_decode_plan(plan), codec.decode(placement, Placement))
+        _programs[plan, placement] = Program(_decode_plan(plan), _decode_placement(placement))
     return _programs[plan, placement]

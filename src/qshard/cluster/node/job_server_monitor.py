@@ -35,6 +35,9 @@ class JobServerMonitor:
     ) -> None:
         self.ranks = self.reserved_bytes = 0
         self.is_compiling = False
+        self.awaits_plan = False
+        """Whether it has kept its ranks, as far as the agent knows. Any job may then have them."""
+        self._is_reusable = False
         self.memory_is_back = asyncio.Event()
         """Clear while processes that were ordered to end may still hold memory."""
         self.memory_is_back.set()
@@ -82,6 +85,10 @@ class JobServerMonitor:
             self._launch.note_order(order)
         elif isinstance(order, orders.Launch | orders.Open | orders.Halt):
             self._launch = LaunchRecord(order) if isinstance(order, orders.Launch) else None
+        if isinstance(order, orders.Halt | orders.Open):
+            is_between_plans = isinstance(order, orders.Halt) and order.is_between_plans
+            self.awaits_plan = is_between_plans and self._is_reusable and not self._unanswered
+            self._is_reusable = False
         if isinstance(order, orders.Load):
             self._load = order
         elif isinstance(order, orders.Halt):
@@ -107,6 +114,9 @@ class JobServerMonitor:
         activity = self._activity
         self._activity = replace(activity, advanced=False, busy=False)
         return activity
+
+    def leave_job(self) -> None:
+        self._load, self.awaits_plan = None, False
 
     def release(self) -> None:
         self.memory_is_back.clear()
@@ -196,4 +206,6 @@ class JobServerMonitor:
             self._unanswered.discard(message.ticket)
             self._answered_at = 0.0 if isinstance(message, orders.Failed) else clock.now()
             self._has_ranks |= isinstance(message, orders.Opened)
+            if isinstance(message, orders.Launched | orders.Failed):
+                self._is_reusable = isinstance(message, orders.Launched) and message.reusable
             self._tell(message)

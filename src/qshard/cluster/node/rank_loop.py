@@ -1,14 +1,19 @@
 """The life of a rank process: one request after another, until it is killed."""
 
+import gc
 import logging
 import threading
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
+from typing import TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
 
+from qshard import codec
+from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats, Ints
 from qshard.cluster.node.gauges import Gauges, GaugeWriter
 from qshard.cluster.node.limits import lasting_cause
@@ -20,8 +25,10 @@ from qshard.errors import AttemptError, CorruptionError, InputError, RefusedErro
 from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.mesh import Mesh
 from qshard.exchange.metered_links import MeteredLinks
-from qshard.faults import fault_context, fault_point
+from qshard.faults import clear_fault_context, fault_context, fault_point
+from qshard.kernels.team import Team
 from qshard.optimizers.update import initial_state
+from qshard.placement.placement import Placement
 from qshard.rank.due_work import DueWork
 from qshard.rank.program import Program
 from qshard.rank.progress import ProgressEstimator
@@ -31,6 +38,8 @@ from qshard.storage.ledger import DamagedError
 
 PROGRESS_WORDS = 8
 """Shared with the job server: a progress count, then the awaited ranks plus one, then zeros."""
+
+RankOrder: TypeAlias = orders.Work | orders.NextPlan
 
 log = logging.getLogger(__name__)
 
@@ -52,63 +61,99 @@ class RankSetup:
     """Shared with the job server: when each slot last got data from each machine of the roster."""
 
 
-def run_rank(
-    setup: RankSetup, slot: int, server: Pipe[orders.Work], progress: Ints, gauges: Gauges
-) -> None:
-    launch, cluster = setup.launch, setup.settings.cluster
-    rank, ticket = launch.first_rank + slot, launch.ticket
-    fault_context(rank=rank, epoch=launch.epoch)
-    try:
-        fault_point("rank.start")
-        name = f"{launch.run} {launch.ticket}"
-        mesh = Mesh(
+class Rank:
+    """A rank's connections and threads. They may serve several small plans in turn."""
+
+    def __init__(self, setup: RankSetup, slot: int) -> None:
+        self._setup, self._slot, self._launch = setup, slot, setup.launch
+        self._rank, self._ticket = setup.launch.first_rank + slot, setup.launch.ticket
+        self._timeouts = setup.settings.cluster.timeouts
+        self._gauge_writer: GaugeWriter | None = None
+
+    def run(self, server: Pipe[RankOrder], progress: Ints, gauges: Gauges) -> None:
+        try:
+            self._start(progress, gauges)
+            while True:
+                for order in server.read():
+                    if isinstance(order, orders.NextPlan):
+                        self._change_plan(order)
+                    else:
+                        server.send(self._work(order))
+        except Exception as error:
+            launch, failure = self._launch, failure_of(error, self._ticket, f"rank {self._rank}")
+            # The job server passes on only the first report of this machine's ranks.
+            log.warning("%s, epoch %d: %s", launch.run or "request", launch.epoch, failure.message)
+            server.send(failure)
+            # Exiting would break links, and the neighbours would report that as the cause.
+            time.sleep(self._timeouts.silence_s)
+
+    def _start(self, progress: Ints, gauges: Gauges) -> None:
+        setup, launch, cluster = self._setup, self._launch, self._setup.settings.cluster
+        self._begin_epoch(launch)
+        self._mesh = mesh = Mesh(
             setup.fabric,
-            rank,
+            self._rank,
             setup.addresses,
             launch.epoch,
             cluster.key,
-            name,
+            f"{launch.run} {launch.ticket}",
             launch.transport,
             encrypt=cluster.encrypt_chunks,
         )
-        worker = Worker(setup.program, mesh, setup.threads, setup.settings.shard_folder(launch.run))
-        worker.team.limit = setup.thread_limit
-        show = worker, mesh, progress, cluster.timeouts.heartbeat_s
-        threading.Thread(target=_show_progress, args=show, daemon=True).start()
-        estimator = ProgressEstimator(setup.program, worker.timeline, setup.threads)
-        if rank == 0:
-            write, interval_s = setup.shared_progress.keep_writing, cluster.timeouts.heartbeat_s
-            threading.Thread(target=write, args=(estimator, interval_s), daemon=True).start()
-        writer = None
+        self._team = Team(setup.threads)
+        self._team.limit = setup.thread_limit
+        self._take(setup.program)
+        _in_background(self._show_progress, progress)
+        if self._rank == 0:
+            write, interval_s = setup.shared_progress.keep_writing, self._timeouts.heartbeat_s
+            _in_background(write, lambda least_s: self._estimator.estimate(least_s), interval_s)
         if mesh.links and len(launch.roster.counts) > 1:
-            listen = mesh.links, launch.roster, setup.heard_at[slot], cluster.timeouts.silence_s / 4
-            threading.Thread(target=_show_peers_heard, args=listen, daemon=True).start()
-            measure = slot, worker.timeline, DueWork(setup.program, rank), mesh.links
-            writer = GaugeWriter(partial(gauges.write, *measure))
-            threading.Thread(target=writer.keep_writing, daemon=True).start()
+            heard_at, interval_s = setup.heard_at[self._slot], self._timeouts.silence_s / 4
+            _in_background(_show_peers_heard, mesh.links, launch.roster, heard_at, interval_s)
+            due = DueWork(setup.program, self._rank)
+            measure = partial(gauges.write, self._slot, self._worker.timeline, due, mesh.links)
+            self._gauge_writer = GaugeWriter(measure)
+            _in_background(self._gauge_writer.keep_writing)
+
+    def _begin_epoch(self, launch: orders.Launch) -> None:
+        self._launch, self._ticket = launch, launch.ticket
+        clear_fault_context(but="node")
+        fault_context(rank=self._rank, epoch=launch.epoch)
+        fault_point("rank.start")
+
+    def _take(self, program: Program) -> None:
+        folder = self._setup.settings.shard_folder(self._launch.run)
+        self._worker = Worker(program, self._mesh, self._team, folder)
+        self._estimator = ProgressEstimator(program, self._worker.timeline, self._setup.threads)
+
+    def _change_plan(self, order: orders.NextPlan) -> None:
+        self._begin_epoch(order.launch)
+        plan, placement = codec.decode(order.plan, Plan), codec.decode(order.placement, Placement)
+        self._take(Program(plan, placement))
+        gc.collect()  # The last plan's vectors are in cycles. What was forked is frozen.
+
+    def _work(self, work: orders.Work) -> orders.Worked:
+        self._ticket, request, mesh = work.ticket, work.request, self._mesh
+        if isinstance(request, Step) and work.initial is not None:
+            start = initial_state(request.optimizer, work.initial, request.curvatures)
+            request = replace(request, start=start)
+        mesh.step = request.step if isinstance(request, Step) else 0
+        fault_context(step=mesh.step, request=type(request).__name__.lower())
+        fault_point("rank.request")
+        self._estimator.begin(request)
+        report = self._worker.handle(request)
+        self._estimator.end()
+        if self._gauge_writer:
+            self._gauge_writer.write_if_due()
+        fault_point("rank.report")
+        return orders.Worked(work.ticket, (report,))
+
+    def _show_progress(self, progress: Ints) -> None:
         while True:
-            for work in server.read():
-                ticket, request = work.ticket, work.request
-                if isinstance(request, Step) and work.initial is not None:
-                    start = initial_state(request.optimizer, work.initial, request.curvatures)
-                    request = replace(request, start=start)
-                mesh.step = request.step if isinstance(request, Step) else 0
-                fault_context(step=mesh.step, request=type(request).__name__.lower())
-                fault_point("rank.request")
-                estimator.begin(request)
-                report = worker.handle(request)
-                estimator.end()
-                if writer:
-                    writer.write_if_due()
-                fault_point("rank.report")
-                server.send(orders.Worked(ticket, (report,)))
-    except Exception as error:
-        failure = failure_of(error, ticket, f"rank {rank}")
-        # The job server passes on only the first report of this machine's ranks.
-        log.warning("%s, epoch %d: %s", launch.run or "request", launch.epoch, failure.message)
-        server.send(failure)
-        # Exiting would break links, and the neighbours would report that as the cause.
-        time.sleep(cluster.timeouts.silence_s)
+            time.sleep(self._timeouts.heartbeat_s)
+            awaited = [peer + 1 for peer in self._mesh.waiting_on[: PROGRESS_WORDS - 1]]
+            progress[1:] = awaited + [0] * (PROGRESS_WORDS - 1 - len(awaited))
+            progress[0] = self._worker.progress & (1 << 63) - 1
 
 
 def failure_of(error: Exception, ticket: int, who: str) -> orders.Failed:
@@ -129,12 +174,8 @@ def failure_of(error: Exception, ticket: int, who: str) -> orders.Failed:
     return orders.Failed(ticket, "defect", f"{who}: {error!r}")
 
 
-def _show_progress(worker: Worker, mesh: Mesh, progress: Ints, interval_s: float) -> None:
-    while True:
-        time.sleep(interval_s)
-        awaited = [peer + 1 for peer in mesh.waiting_on[: PROGRESS_WORDS - 1]]
-        progress[1:] = awaited + [0] * (PROGRESS_WORDS - 1 - len(awaited))
-        progress[0] = worker.progress & (1 << 63) - 1
+def _in_background(function: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=function, args=arguments, daemon=True).start()
 
 
 def _show_peers_heard(

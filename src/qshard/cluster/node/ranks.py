@@ -19,7 +19,7 @@ from qshard.cluster.node.forking import fork_all
 from qshard.cluster.node.gauges import Gauges
 from qshard.cluster.node.limits import ForkError
 from qshard.cluster.node.pipe import Pipe
-from qshard.cluster.node.rank_loop import PROGRESS_WORDS, RankSetup, run_rank
+from qshard.cluster.node.rank_loop import PROGRESS_WORDS, Rank, RankOrder, RankSetup
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.gauge import REQUEST_SAMPLE_S
 from qshard.rank.requests import Report
@@ -45,10 +45,23 @@ class LocalRanks:
         self._stopped_s: dict[int, float] = {}
         """By pid, for how long a signal has kept a rank stopped without a break."""
         self._runnable: set[int] = set()
+        self._has_worked = False
 
     @property
     def pids(self) -> tuple[int, ...]:
         return tuple(self._pids.values())
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether all have set their plan up, and have finished every request."""
+        return self._has_worked and not self._tickets
+
+    def suit(self, count: int, threads: int) -> bool:
+        return (count, threads) == (len(self._pids), self._setup.threads)
+
+    def change_plan(self, order: orders.NextPlan) -> orders.Failed | None:
+        self._has_worked = False
+        return self._send(order)
 
     def fork(self, inherited: socket.socket) -> None:
         with ExitStack() as theirs:
@@ -61,8 +74,8 @@ class LocalRanks:
                 self._selector.register(ours, selectors.EVENT_READ, slot)
 
             def main(slot: int) -> None:
-                server = Pipe[orders.Work](lines[slot], orders.Work)
-                run_rank(self._setup, slot, server, self._shared_progress[slot], self._gauges)
+                server = Pipe[RankOrder](lines[slot], RankOrder)
+                Rank(self._setup, slot).run(server, self._shared_progress[slot], self._gauges)
 
             pids = fork_all(lines, [inherited, *(pipe.socket for pipe in self._pipes)], main)
         self._pids = {slot: pid for slot, pid in enumerate(pids) if pid}
@@ -71,7 +84,10 @@ class LocalRanks:
 
     def give(self, work: orders.Work) -> orders.Failed | None:
         self._tickets.append(work.ticket)
-        encoded = codec.encode(work)
+        return self._send(work)
+
+    def _send(self, order: RankOrder) -> orders.Failed | None:
+        encoded = codec.encode(order)
         for slot, pipe in enumerate(self._pipes):
             try:
                 pipe.send(encoded)
@@ -96,7 +112,7 @@ class LocalRanks:
             self._reports[slot] = message.reports[0]
             if len(self._reports) == len(self._pipes):
                 reports = tuple(self._reports.pop(each) for each in range(len(self._pipes)))
-                gauge = self._gauges.read(self.pids[0], REQUEST_SAMPLE_S)
+                gauge, self._has_worked = self._gauges.read(self.pids[0], REQUEST_SAMPLE_S), True
                 yield orders.Worked(self._tickets.popleft(), reports, gauge)
 
     def look(self, tick_s: float) -> orders.JobActivity | orders.Failed:

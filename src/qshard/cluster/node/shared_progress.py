@@ -3,11 +3,12 @@
 import math
 import mmap
 import time
+from collections.abc import Callable
 
 import numpy as np
 
 from qshard.progress import Progress
-from qshard.rank.progress import PHASES, ProgressEstimator
+from qshard.rank.progress import PHASES
 
 
 class SharedProgress:
@@ -16,10 +17,10 @@ class SharedProgress:
     def __init__(self) -> None:
         self._words = np.frombuffer(mmap.mmap(-1, 32), np.float64)
 
-    def keep_writing(self, estimator: ProgressEstimator, interval_s: float) -> None:
+    def keep_writing(self, estimate: Callable[[float], Progress | None], interval_s: float) -> None:
         while True:
             time.sleep(interval_s / 2)
-            if found := estimator.estimate(interval_s):
+            if found := estimate(interval_s):
                 number = 1 + PHASES.index(found.phase)
                 self._words[:] = np.array([number, found.share, found.left_s, found.step], float)
             else:

@@ -144,7 +144,7 @@ class Compute(_ClientMessage, frozen=True):
     options: JobOptions
     request: Evaluate | Prepare | Probe
     plan: bytes = b""
-    """Sent only after `PlanWanted`."""
+    """A large one is sent only after `PlanWanted`."""
 
 
 class Simulate(_ClientMessage, frozen=True):

@@ -158,10 +158,20 @@ class Halt(_JobMessage, frozen=True):
 
     keeps_memory: bool = False
     """The leader still reserves it for the job, so the pages of the vectors stay too."""
+    is_between_plans: bool = False
+    """Nothing has failed, and another plan may follow. So `reusable` ranks wait for that."""
+
+
+class NextPlan(_NodeMessage, frozen=True):
+    """From a job server to ranks that it has kept: all that they would be forked with."""
+
+    launch: Launch
+    plan: bytes
+    placement: bytes
 
 
 class Release(_JobMessage, frozen=True):
-    """End the job's server with its ranks, and forget its plan."""
+    """End the job's server with its ranks, unless they wait for a plan, and forget its plan."""
 
 
 class LimitThreads(_JobMessage, frozen=True):
@@ -334,6 +344,8 @@ class Launched(_NodeMessage, frozen=True):
 
     ticket: int
     pids: tuple[int, ...]
+    reusable: bool = False
+    """Their plan is small, and they are all on this machine. Such ranks can take another plan."""
 
 
 class Worked(_NodeMessage, frozen=True):
