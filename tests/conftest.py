@@ -5,6 +5,8 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
+
 # Workers run side by side, so the threads of PySCF and BLAS would only wait for each other.
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 
@@ -26,6 +28,13 @@ QUICK = (
     "wire",
 )
 """A sample of every layer, with no faults and no etcd."""
+
+
+@pytest.fixture(autouse=True)
+def fresh_planner():
+    """Some tests change a planner's limits, which remembered plans would not follow."""
+    if recent := sys.modules.get("qshard.compiler.recent"):
+        recent.recent_results.cache_clear()
 
 
 def pytest_addoption(parser):

@@ -3,7 +3,7 @@
 Clients and coordinators import this, so it loads no planner.
 """
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from typing import NamedTuple
 
 from qshard.forecast.hardware import Hardware
@@ -22,8 +22,8 @@ class Machines(NamedTuple):
     cores: int = 1
     memory_bytes: int | None = None
     """Like `cores`, of the smallest machine."""
-    memory_limit_bytes: int | None = None
-    """All the memory there is, if no machine can be added."""
+    free_bytes: Callable[[], int] | None = None
+    """Reads all the memory there is, if no machine can be added."""
 
     def hardware(self, ranks: int, threads: int | None) -> Hardware:
         """With the ranks spread evenly."""

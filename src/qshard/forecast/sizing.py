@@ -18,6 +18,7 @@ from qshard.placement.placement import place
 from qshard.units import size
 
 _NETWORKS = tuple(map(speeds_at, (1, 10, 100)))
+_MARGIN = 1 << 30
 
 
 def plan_for_job(
@@ -36,9 +37,11 @@ def plan_for_job(
 
 def _far_too_large(planner: Planner, machines: Machines) -> str | None:
     """It is known before the long part of planning. Close calls are left to the coordinator."""
-    free, shape = machines.memory_limit_bytes, planner.shapes(machines.most_ranks)[0]
-    needed = 8 * planner.vectors * shape.stored_doubles
-    if free is None or needed <= 2 * free + (1 << 30):
+    vector_bytes = 8 * planner.vectors
+    if not machines.free_bytes or vector_bytes * planner.full_shape(1).stored_doubles <= _MARGIN:
+        return None
+    free, shape = machines.free_bytes(), planner.shapes(machines.most_ranks)[0]
+    if (needed := vector_bytes * shape.stored_doubles) <= 2 * free + _MARGIN:
         return None
     qubits = shape.qubits + len(shape.tapering)
     return (

@@ -37,15 +37,23 @@ class Basis:
 
     def add(self, vector: int) -> bool:
         """False, and no change, if `vector` is in the span already."""
-        rest, coordinates = self.divide(vector)
-        if rest:
-            self._rows.append((rest, coordinates | (1 << len(self.vectors))))
-            self.vectors.append(vector)
-        return bool(rest)
+        return bool(self.extend((vector,), len(self.vectors) + 1))
 
     def extend(self, vectors: Iterable[int], size: int = 64) -> list[int]:
         """Add vectors up to `size` in all, and return those that were added."""
-        return [vector for vector in vectors if len(self.vectors) < size and self.add(vector)]
+        rows, kept, before = self._rows, self.vectors, len(self.vectors)
+        for vector in vectors:  # `divide` is written out, since planning is mostly this.
+            if len(kept) >= size:
+                break
+            rest, coordinates = vector, 1 << len(kept)
+            for row, combination in rows:
+                if (reduced := rest ^ row) < rest:
+                    rest = reduced
+                    coordinates ^= combination
+            if rest:
+                rows.append((rest, coordinates))
+                kept.append(vector)
+        return kept[before:]
 
     @property
     def rows(self) -> list[int]:
@@ -68,7 +76,10 @@ def combine(vectors: Sequence[int], coordinates: int) -> int:
 
 def restrict(functional: int, vectors: Sequence[int]) -> int:
     """The functional in the coordinates that `vectors` define."""
-    return sum(((functional & each).bit_count() & 1) << place for place, each in enumerate(vectors))
+    total = 0
+    for each in reversed(vectors):
+        total += total + ((functional & each).bit_count() & 1)
+    return total
 
 
 def null_space(vectors: Iterable[int], functionals: Iterable[int]) -> list[int]:

@@ -4,6 +4,7 @@ from collections.abc import Iterator, Sequence
 from itertools import accumulate, pairwise
 from typing import Any
 
+from qshard import codec
 from qshard.arithmetic.angle_combinations import AngleCombinations
 from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.plan import Phase, Plan
@@ -24,7 +25,9 @@ from qshard.sweeps.workspace import Sweep
 
 
 class Program:
-    def __init__(self, plan: Plan, placement: Placement) -> None:
+    """Phases that are as in an `earlier` program share its tables."""
+
+    def __init__(self, plan: Plan, placement: Placement, earlier: "Program | None" = None) -> None:
         self.plan = plan
         self.placement = placement
         self.tape = AngleTape(plan.angles, plan.parameter_count)
@@ -39,12 +42,21 @@ class Program:
             phase = plan.phases[name]
             runs = [action for action in placed.actions if isinstance(action, PassRange)]
             parts = (part for run in runs for part in _with_drops_apart(phase, run))
-            self.sweeps[name] = Chain(self._bind(phase, part) for part in parts)
+            if earlier and earlier._source_of(name) == self._source_of(name):
+                self.sweeps[name] = earlier.sweeps[name]
+            else:
+                self.sweeps[name] = Chain(self._bind(phase, part) for part in parts)
             self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
 
     @property
     def scratch_doubles(self) -> int:
         return max(sweep.scratch_doubles for sweep in self.sweeps.values())
+
+    def _source_of(self, name: str) -> bytes:
+        """All that a phase's tables are built from."""
+        plan, placement = self.plan, self.placement
+        phase, placed = plan.phases.get(name), placement.phases.get(name)
+        return codec.encode((phase, placed, placement.ownership, plan.shape, plan.qubits))
 
     def _bind(self, phase: Phase, run: PassRange) -> Sweep:
         passes: Sequence[Any] = phase.passes[run.start : run.stop]

@@ -70,7 +70,7 @@ class PrivateBackend:
 
     def machines_for(self, options: JobOptions) -> Machines:
         ranks = options.ranks or options.min_ranks
-        return Machines(ranks, ranks, memory_limit_bytes=available_memory_bytes())
+        return Machines(ranks, ranks, free_bytes=available_memory_bytes)
 
     def read(self, call: calls.Reading, kind: type[R]) -> R:
         found = records.read(RunFolder(Path(call.run.name)), call)

@@ -100,7 +100,7 @@ class PlanMaker:
 
         machines, (last_key, plan), key = self._backend.machines_for(options), self._last, None
         if is_for_run:  # The limit changes no plan, and the leader applies it too.
-            inputs = problem, options, gradient, machines._replace(memory_limit_bytes=None)
+            inputs = problem, options, gradient, machines._replace(free_bytes=None)
             key = codec.content_hash(codec.encode(inputs))
         if key != last_key:
             planner = Planner(problem, options.layout, gradient=gradient, storage=options.storage)

@@ -38,6 +38,7 @@ from qshard.memory_file import open_memory_file
 from qshard.numerics.jit import load_entries
 from qshard.placement.placement import Placement, cost, place
 from qshard.rank.program import Program
+from qshard.state.ownership import Ownership
 
 _MOST_SMALL_STATE_BYTES = 64 << 20
 _MOST_SMALL_PLAN_BYTES = 2 << 20
@@ -74,7 +75,7 @@ class JobServer:
                     for order in self._agent.read():
                         self._obey(order)
                     break  # The other events may be of ranks that are gone now.
-                if self._kept:  # One of them has died.
+                if self._kept:  # One of them has failed.
                     self._end_kept_ranks()
                     break
                 for answer in self._ranks.hear(key.data) if self._ranks else ():
@@ -136,9 +137,12 @@ class JobServer:
         placement = place(
             plan, order.ranks, max_doubles=most, ranks_per_machine=together, costs=hardware.costs
         )
+        encoded = codec.encode(placement)
+        if self._kept and self._kept.suit(placement.ownership.ranks, order.threads):
+            self._prepare_kept_ranks(encoded, placement.ownership)  # While the leader decides.
         return orders.Placed(
             order.ticket,
-            codec.encode(placement),
+            encoded,
             placement.ownership.ranks,
             max(Memory(plan, placement.ownership, order.threads).by_rank),
             MACHINE_BYTES,
@@ -157,16 +161,14 @@ class JobServer:
         self._halt()
         fault_point("job_server.open")
         plan, ownership = _decode_plan(self._plan), _decode_placement(order.placement).ownership
-        self._is_reusable = (
-            order.count == ownership.ranks
-            and order.count * len(self._plan) <= _MOST_SMALL_PLAN_BYTES
-            and 8 * plan.vectors * ownership.stored_doubles <= _MOST_SMALL_STATE_BYTES
-        )
+        self._is_reusable = order.count == ownership.ranks and self._is_small(ownership)
         unused = unused_kernels(plan, ownership.ranks)
         has_new_kernels = load_entries(unused, partial(self._agent.send, orders.Compiling()))
         suitable = self._is_reusable and self._kept and self._kept.suit(order.count, order.threads)
         if has_new_kernels or not suitable:
             self._end_kept_ranks()
+        self._prepare_kept_ranks(order.placement, ownership)
+        if not self._kept:
             _build_program(self._plan, order.placement)
         bind, ports = self._settings.cluster.listen, self._settings.rank_ports
         is_alone = self._settings.private and order.count == 1
@@ -182,9 +184,7 @@ class JobServer:
         self._is_reusable &= order.transport == "auto" or opened.count == 1
         if self._kept and self._is_reusable:
             self._ranks, self._kept = self._kept, None
-            if failure := self._ranks.change_plan(
-                orders.NextPlan(order, self._plan, opened.placement)
-            ):
+            if failure := self._ranks.relaunch(order):
                 return replace(failure, ticket=order.ticket)
         else:
             self._end_kept_ranks()
@@ -231,6 +231,16 @@ class JobServer:
             self._opened[0].close()
         self._ranks = self._opened = None
         self._agent.send(orders.Halt())
+
+    def _is_small(self, ownership: Ownership) -> bool:
+        state_bytes = 8 * _decode_plan(self._plan).vectors * ownership.stored_doubles
+        is_short = ownership.ranks * len(self._plan) <= _MOST_SMALL_PLAN_BYTES
+        return is_short and state_bytes <= _MOST_SMALL_STATE_BYTES
+
+    def _prepare_kept_ranks(self, placement: bytes, ownership: Ownership) -> None:
+        order = orders.NextPlan(self._plan, placement)
+        if self._kept and (not self._is_small(ownership) or self._kept.prepare(order)):
+            self._end_kept_ranks()
 
     def _end_kept_ranks(self) -> None:
         if self._kept:

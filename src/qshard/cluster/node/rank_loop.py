@@ -39,7 +39,7 @@ from qshard.storage.ledger import DamagedError
 PROGRESS_WORDS = 8
 """Shared with the job server: a progress count, then the awaited ranks plus one, then zeros."""
 
-RankOrder: TypeAlias = orders.Work | orders.NextPlan
+RankOrder: TypeAlias = orders.Work | orders.NextPlan | orders.Launch
 
 log = logging.getLogger(__name__)
 
@@ -68,6 +68,7 @@ class Rank:
         self._setup, self._slot, self._launch = setup, slot, setup.launch
         self._rank, self._ticket = setup.launch.first_rank + slot, setup.launch.ticket
         self._timeouts = setup.settings.cluster.timeouts
+        self._program, self._has_garbage = setup.program, False
         self._gauge_writer: GaugeWriter | None = None
 
     def run(self, server: Pipe[RankOrder], progress: Ints, gauges: Gauges) -> None:
@@ -75,10 +76,7 @@ class Rank:
             self._start(progress, gauges)
             while True:
                 for order in server.read():
-                    if isinstance(order, orders.NextPlan):
-                        self._change_plan(order)
-                    else:
-                        server.send(self._work(order))
+                    self._obey(order, server)
         except Exception as error:
             launch, failure = self._launch, failure_of(error, self._ticket, f"rank {self._rank}")
             # The job server passes on only the first report of this machine's ranks.
@@ -86,6 +84,20 @@ class Rank:
             server.send(failure)
             # Exiting would break links, and the neighbours would report that as the cause.
             time.sleep(self._timeouts.silence_s)
+
+    def _obey(self, order: RankOrder, server: Pipe[RankOrder]) -> None:
+        if isinstance(order, orders.NextPlan):
+            plan = codec.decode(order.plan, Plan)
+            self._program = Program(plan, codec.decode(order.placement, Placement), self._program)
+        elif isinstance(order, orders.Launch):
+            self._begin_epoch(order)
+            self._make_worker()
+            self._has_garbage = True
+        else:
+            server.send(self._work(order))
+            if self._has_garbage:  # The last plan's vectors, in cycles. What was forked is frozen.
+                self._has_garbage = False
+                gc.collect()
 
     def _start(self, progress: Ints, gauges: Gauges) -> None:
         setup, launch, cluster = self._setup, self._launch, self._setup.settings.cluster
@@ -102,7 +114,7 @@ class Rank:
         )
         self._team = Team(setup.threads)
         self._team.limit = setup.thread_limit
-        self._take(setup.program)
+        self._make_worker()
         _in_background(self._show_progress, progress)
         if self._rank == 0:
             write, interval_s = setup.shared_progress.keep_writing, self._timeouts.heartbeat_s
@@ -121,16 +133,10 @@ class Rank:
         fault_context(rank=self._rank, epoch=launch.epoch)
         fault_point("rank.start")
 
-    def _take(self, program: Program) -> None:
-        folder = self._setup.settings.shard_folder(self._launch.run)
+    def _make_worker(self) -> None:
+        program, folder = self._program, self._setup.settings.shard_folder(self._launch.run)
         self._worker = Worker(program, self._mesh, self._team, folder)
         self._estimator = ProgressEstimator(program, self._worker.timeline, self._setup.threads)
-
-    def _change_plan(self, order: orders.NextPlan) -> None:
-        self._begin_epoch(order.launch)
-        plan, placement = codec.decode(order.plan, Plan), codec.decode(order.placement, Placement)
-        self._take(Program(plan, placement))
-        gc.collect()  # The last plan's vectors are in cycles. What was forked is frozen.
 
     def _work(self, work: orders.Work) -> orders.Worked:
         self._ticket, request, mesh = work.ticket, work.request, self._mesh

@@ -46,6 +46,7 @@ class LocalRanks:
         """By pid, for how long a signal has kept a rank stopped without a break."""
         self._runnable: set[int] = set()
         self._has_worked = False
+        self._next_plan = b"", b""
 
     @property
     def pids(self) -> tuple[int, ...]:
@@ -59,7 +60,13 @@ class LocalRanks:
     def suit(self, count: int, threads: int) -> bool:
         return (count, threads) == (len(self._pids), self._setup.threads)
 
-    def change_plan(self, order: orders.NextPlan) -> orders.Failed | None:
+    def prepare(self, order: orders.NextPlan) -> orders.Failed | None:
+        """Have them build the tables, unless they have those."""
+        last, self._next_plan = self._next_plan, (order.plan, order.placement)
+        return None if last == self._next_plan else self._send(order)
+
+    def relaunch(self, order: orders.Launch) -> orders.Failed | None:
+        """On the plan that they have prepared."""
         self._has_worked = False
         return self._send(order)
 

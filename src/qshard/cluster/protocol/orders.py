@@ -163,9 +163,8 @@ class Halt(_JobMessage, frozen=True):
 
 
 class NextPlan(_NodeMessage, frozen=True):
-    """From a job server to ranks that it has kept: all that they would be forked with."""
+    """From a job server to ranks that it has kept: build these tables. A `Launch` may follow."""
 
-    launch: Launch
     plan: bytes
     placement: bytes
 

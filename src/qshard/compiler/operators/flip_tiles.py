@@ -133,11 +133,12 @@ def _improved(start: int, flips: Ints, fixed: int, free: Ints) -> int:
     A flip weighs more the wider it is, since narrow ones will fit some later tile anyway.
     """
     inside, outside = np.array(units(start & ~fixed)), 1 << free
-    if not (len(inside) and len(outside) and (flips & ~start == 0).any()):
+    held = flips & ~start == 0
+    if not (len(inside) and len(outside) and held.any()) or held.all():
         return start
     weights = 3 ** np.minimum(bit_counts(flips & ~fixed), _MAX_TILE_BITS)
     tile = best = start
-    most, recent = weights @ (flips & ~start == 0), [0] * min(3, len(inside) - 1, len(outside) - 1)
+    most, recent = weights @ held, [0] * min(3, len(inside) - 1, len(outside) - 1)
     for _ in range(_SWAPS):
         near = np.bitwise_count(flips & ~tile) <= 1
         missing, kept = flips[near] & ~tile, flips[near] & inside[:, None] == 0

@@ -27,6 +27,7 @@ from qshard.compiler.operators.excitations import Excitations, find_excitations,
 from qshard.compiler.operators.flip_tiles import FlipGroup, fill_layout, plan_groups
 from qshard.compiler.operators.parity_frames import ParityAxes, in_parity_frames
 from qshard.compiler.operators.tile_order import PlacedTile
+from qshard.compiler.recent import remembered
 from qshard.model.pauli import PauliSum
 from qshard.state.layout import Shape, mask_of, members_of
 
@@ -71,6 +72,7 @@ class _Visit(NamedTuple):
     passes: list[ElectronPass]
 
 
+@remembered
 def plan_hamiltonian(
     operator: PauliSum, shape: Shape, *, entry_global_mask: int = 0, tour: Tour = "closed"
 ) -> HamiltonianPlan:
@@ -101,7 +103,7 @@ def _shares(terms: Terms, shape: Shape, entry: int, is_tour: bool) -> Iterator[_
 
     If the second kind has more doubles, it takes in the first.
     """
-    if shape.axes < _FEWEST_AXES:
+    if shape.axes < _FEWEST_AXES or len(terms) <= _DOUBLES_A_QUBIT * shape.qubits:
         return
     is_small = shape.axes <= _MOST_PACKED_AXES or shape.shard_bits <= _MOST_PACKED_SHARD_BITS
     costs, fewest = CostModel(shape, is_small), _DOUBLES_A_QUBIT * shape.qubits

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from qshard.arithmetic.terms import Terms
 from qshard.arrays import Floats, Ints
 from qshard.compiler.operators.excitations import lowest_members
+from qshard.compiler.recent import remembered
 from qshard.compiler.sector.paulis import flip_widths, reaches
 from qshard.model.pauli import group_equal_strings
 from qshard.numerics.bit_tables import bit_counts
@@ -36,6 +37,7 @@ class _Elements(NamedTuple):
     """Of its matrix element, for each pattern of those qubits before the flip."""
 
 
+@remembered
 def leaving_terms(terms: Terms, sector: Sector) -> Terms:
     """All those with a flip whose terms do not cancel outside the sector, as XX + YY do.
 

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import Terms
 from qshard.arrays import Ints
+from qshard.compiler.recent import remembered
 from qshard.numerics.bit_tables import bit_counts
 from qshard.placement.costs import PLANNED
 from qshard.placement.rates import NANOSECONDS
@@ -28,6 +29,7 @@ _FEWEST_LOCAL_BITS = 4
 """A side with more keeps one out of its tiles, so that twice the ranks can run the plan."""
 
 
+@remembered
 def plan_paulis(
     terms: Terms, shape: Shape, entry_global_mask: int, closed: bool = False
 ) -> tuple[SectorPauliPass, ...]:

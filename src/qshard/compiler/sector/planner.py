@@ -21,6 +21,7 @@ from qshard.compiler.sector.paulis import plan_paulis
 from qshard.compiler.sector.symmetry_noise import without_symmetry_noise
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
+from qshard.numerics.gf2 import echelon_form
 from qshard.placement.sector_walk import sector_layout
 from qshard.state.layout import mask_of
 
@@ -34,7 +35,7 @@ def with_sector_phases(
     gates = plan_gates(circuit, shape, start, by_bytes=plan.planner_version > 1)
     assert shape.sector
     assert not any(map(shape.sector.label_of, _flips(gates, problem))), "a gate leaves the irrep"
-    flips = sorted(set(map(flipped_qubits, circuit.operations)))
+    flips = echelon_form(set(map(flipped_qubits, circuit.operations)))
 
     def plan_operator(operator: PauliSum, entry: int, vectors: int) -> tuple[Phase, float]:
         """The phase, and the weight of the rounding residue that it leaves out.

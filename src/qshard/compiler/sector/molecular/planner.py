@@ -13,6 +13,7 @@ from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.plan import PLANNER_VERSION
 from qshard.arithmetic.sector_molecular import MolecularPass, PairPass, SameSpinPass
 from qshard.arithmetic.terms import Terms
+from qshard.compiler.recent import remembered
 from qshard.compiler.sector.molecular import version_1
 from qshard.compiler.sector.molecular.block_planner import tour_passes
 from qshard.compiler.sector.molecular.costs import typical_electrons
@@ -37,6 +38,8 @@ _PAULI_TERM_NS = 40
 """What they take once for each term."""
 _EXTRA_CALLS_NS = 30_000
 """For three calls of a kernel in place of one."""
+_UNSEARCHED_NS = 300_000
+"""If a pair pass takes less, no blocks are sought. The search takes a hundred times as long."""
 
 
 class MolecularPlan(NamedTuple):
@@ -58,6 +61,7 @@ _Blocks = Callable[
 ]
 
 
+@remembered
 def plan_molecular(
     terms: Terms,
     shape: Shape,
@@ -84,7 +88,8 @@ def plan_molecular(
     if (time := _product_nanoseconds(shape, product_ns)) < _pauli_nanoseconds(terms, shape):
         integrals = integrals_of(terms, shape, shape.sides[1].axes)
         blocks = version_1.block_passes if is_first else partial(tour_passes, vectors=vectors)
-        plan = _by_spin(integrals, shape, entry_global_mask, priced, blocks)
+        enough = 0.0 if is_first or shape.global_bits else _UNSEARCHED_NS / shape.stored_doubles
+        plan = _by_spin(integrals, shape, entry_global_mask, priced, blocks, enough)
         options.append((time * len(integrals.one_body), plan))
         options += _mixing_spins(terms, shape, entry_global_mask, priced)
     return min(options, key=lambda each: each[0] + _pauli_nanoseconds(each[1].rest, shape))[1]
@@ -108,7 +113,12 @@ def _product_nanoseconds(shape: Shape, product_ns: float) -> float:
 
 
 def _by_spin(
-    integrals: Integrals, shape: Shape, entry_global_mask: int, priced: _Pricing, blocks: _Blocks
+    integrals: Integrals,
+    shape: Shape,
+    entry_global_mask: int,
+    priced: _Pricing,
+    blocks: _Blocks,
+    quick_enough: float,
 ) -> MolecularPlan:
     spins = [same_spin_pass(integrals, shape, on_rows=each) for each in (False, True)]
     passes: list[MolecularPass | ClearPass] = [replace(spins[0], overwrites=True), spins[1]]
@@ -117,7 +127,11 @@ def _by_spin(
         assert shape.sector
         pairs = opposite_spin_pairs(integrals, shape)
         time, pairs = (math.inf, pairs) if shape.sector.labels else priced(pairs)
-        blocks_time, by_blocks, after_blocks = blocks(terms, spins, shape, entry_global_mask)
+        blocks_time, by_blocks, after_blocks = (
+            (math.inf, (), 0)
+            if time < quick_enough
+            else blocks(terms, spins, shape, entry_global_mask)
+        )
         if time < blocks_time:
             passes.append(pairs)
         else:
