@@ -7,7 +7,8 @@ cluster share one connection, which ends with the process.
 import atexit
 import os
 import threading
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from typing import TypeAlias, cast
 
 import numpy as np
 
@@ -18,7 +19,14 @@ from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.rank import queries
-from qshard.rank.requests import Evaluate, Outcome, Prepare
+from qshard.rank.requests import Evaluate, Outcome, Prepare, Series
+
+Draw: TypeAlias = tuple[Floats, int]
+"""The parameters at which to sample, and the seed."""
+
+_LONGEST_SERIES = 128
+_SERIES_NUMBERS = 1 << 21
+"""The amplitudes, shots and gates of all its requests. This bounds a retry, and the reply."""
 
 _lock = threading.Lock()
 _connections: dict[str | None, Connection] = {}
@@ -33,6 +41,10 @@ def _renew_lock() -> None:
 os.register_at_fork(after_in_child=_renew_lock)
 
 
+def tally_of(states: Ints) -> queries.Tally:
+    return queries.Tally(*np.unique(states, return_counts=True))
+
+
 class AdapterBackend:
     """Evaluates and samples circuits with one set of resource keywords."""
 
@@ -42,39 +54,44 @@ class AdapterBackend:
         self.has_layout = resources.get("layout") is not None
 
     def evaluate(self, circuit: Circuit, operator: PauliSum, request: Evaluate) -> Outcome:
-        return self._request(Problem(circuit, operator), request)
+        [outcome] = self._outcomes(Problem(circuit, operator), [request])
+        return outcome
 
-    def expectations(self, circuit: Circuit, params: Floats, of: Sequence[PauliSum]) -> Floats:
-        """All from one forward pass."""
+    def expectations(
+        self, circuit: Circuit, points: Sequence[Floats], of: Sequence[PauliSum]
+    ) -> Floats:
+        """A row for each point, which takes one forward pass."""
         if len(of) == 1:
-            return np.array([self.evaluate(circuit, of[0], Evaluate(params)).energy])
-        answer = self._ask(Problem(circuit, observables=tuple(of)), params, queries.Expectations())
-        assert isinstance(answer, queries.Values)
-        return answer.values
+            outcomes = self._outcomes(Problem(circuit, of[0]), list(map(Evaluate, points)))
+            return np.array([[each.energy] for each in outcomes])
+        asked = [(point, queries.Expectations()) for point in points]
+        answers = self._ask_all(Problem(circuit, observables=tuple(of)), asked)
+        return np.array([cast(queries.Values, each).values for each in answers])
 
     def probabilities(self, circuit: Circuit, params: Floats, qubits: Sequence[int]) -> Floats:
         answer = self._ask(Problem(circuit), params, queries.Marginals(tuple(qubits)))
         assert isinstance(answer, queries.Values)
         return answer.values
 
-    def samples(self, circuit: Circuit, params: Floats, shots: int, seed: int) -> Ints:
+    def samples(self, circuit: Circuit, draws: Sequence[Draw], shots: int) -> Iterator[Ints]:
         """A basis state for each shot. Shots beyond one query's limit take the next seeds."""
-        states = np.empty(shots, np.int64)
-        for number, first in enumerate(range(0, shots, queries.MAX_STATES)):
-            part = states[first : first + queries.MAX_STATES]
-            query = queries.Samples(len(part), (seed + number) % (1 << 63))
-            answer = self._ask(Problem(circuit), params, query)
-            assert isinstance(answer, queries.Shots)
-            part[:] = answer.indices
-        return states
+        sizes = [min(queries.MAX_STATES, left) for left in range(shots, 0, -queries.MAX_STATES)]
+        asked = [
+            (point, queries.Samples(size, (seed + number) % (1 << 63)))
+            for point, seed in draws
+            for number, size in enumerate(sizes)
+        ]
+        answers = cast("Iterator[queries.Shots]", self._ask_all(Problem(circuit), asked, shots))
+        for _ in draws:
+            yield np.concatenate([next(answers).indices for _ in sizes]).astype(np.int64)
 
-    def tally(self, circuit: Circuit, params: Floats, shots: int, seed: int) -> queries.Tally:
+    def tallies(
+        self, circuit: Circuit, draws: Sequence[Draw], shots: int
+    ) -> Iterator[queries.Tally]:
         if shots > queries.MAX_STATES:
-            states = self.samples(circuit, params, shots, seed)
-            return queries.Tally(*np.unique(states, return_counts=True))
-        answer = self._ask(Problem(circuit), params, queries.Counts(shots, seed))
-        assert isinstance(answer, queries.Tally)
-        return answer
+            return map(tally_of, self.samples(circuit, draws, shots))
+        asked = [(point, queries.Counts(shots, seed)) for point, seed in draws]
+        return cast("Iterator[queries.Tally]", self._ask_all(Problem(circuit), asked, shots))
 
     def state(self, circuit: Circuit, params: Floats) -> Complexes:
         answer = self._ask(Problem(circuit), params, queries.AllAmplitudes())
@@ -82,14 +99,30 @@ class AdapterBackend:
         return answer.values.astype(complex, copy=False)
 
     def _ask(self, problem: Problem, params: Floats, query: queries.Query) -> queries.Answer:
-        queries.check_query(query, problem.circuit.qubits)
-        return self._request(problem, Prepare(params, queries=(query,))).answers[0]
+        return next(self._ask_all(problem, [(params, query)]))
 
-    def _request(self, problem: Problem, request: Evaluate | Prepare) -> Outcome:
-        if not np.isfinite(request.params).all():
+    def _ask_all(
+        self, problem: Problem, asked: Sequence[tuple[Floats, queries.Query]], shots: int = 0
+    ) -> Iterator[queries.Answer]:
+        for _, query in asked:
+            queries.check_query(query, problem.circuit.qubits)
+        requests = [Prepare(params, queries=(query,)) for params, query in asked]
+        return (each.answers[0] for each in self._outcomes(problem, requests, shots))
+
+    def _outcomes(
+        self, problem: Problem, requests: Sequence[Evaluate | Prepare], shots: int = 0
+    ) -> Iterator[Outcome]:
+        """Small requests share a round trip, which takes longer than one of them does."""
+        if not all(np.isfinite(each.params).all() for each in requests):
             raise InputError("a parameter is not a finite number")
-        with _lock:
-            return self._connection().session(problem, self._options).request(request).outcome
+        size = (1 << problem.circuit.qubits) + shots + len(problem.circuit.gates)
+        together = max(1, min(_LONGEST_SERIES, _SERIES_NUMBERS // size))
+        for first in range(0, len(requests), together):
+            part = tuple(requests[first : first + together])
+            with _lock:
+                session = self._connection().session(problem, self._options)
+                outcome = session.request(Series(part) if part[1:] else part[0]).outcome
+            yield from outcome.parts or [outcome]
 
     def _connection(self) -> Connection:
         if isinstance(self._cluster, Connection):

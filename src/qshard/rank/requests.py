@@ -49,6 +49,12 @@ class Prepare(Struct, frozen=True, tag=True):
     """Whether the state may be read as it is, if the last request left it with these `params`."""
 
 
+class Series(Struct, frozen=True, tag=True):
+    """Short requests in one round trip. The outcome has their outcomes as its `parts`."""
+
+    requests: tuple[Evaluate | Prepare, ...]
+
+
 class Probe(Struct, frozen=True, tag=True):
     """Time the cores and the network. The answer has a `RankProbe` for each rank."""
 
@@ -70,7 +76,7 @@ class Grow(Struct, frozen=True, tag=True, eq=False):
     state: OptimizerState
 
 
-Request: TypeAlias = Step | Evaluate | Prepare | Probe | Grow
+Request: TypeAlias = Step | Evaluate | Prepare | Series | Probe | Grow
 
 
 class Grown(Struct, frozen=True, eq=False):
@@ -103,6 +109,7 @@ class Outcome(Struct, frozen=True):
     stalled: bool = False
     answers: tuple[Answer, ...] = ()
     grown: Grown | None = None
+    parts: tuple["Outcome", ...] = ()
 
 
 class Report(Struct, frozen=True):

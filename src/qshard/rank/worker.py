@@ -1,6 +1,7 @@
 """One rank's answer to each request. A training step reads top to bottom in `_step`."""
 
 import math
+from collections import Counter
 from functools import partial
 from pathlib import Path
 
@@ -24,7 +25,17 @@ from qshard.rank.pool_model import LARGEST_AMPLITUDES
 from qshard.rank.probe import probe
 from qshard.rank.program import Program
 from qshard.rank.queries import Block, Largest, States, Values
-from qshard.rank.requests import Evaluate, Grow, Outcome, Prepare, Probe, Report, Request, Step
+from qshard.rank.requests import (
+    Evaluate,
+    Grow,
+    Outcome,
+    Prepare,
+    Probe,
+    Report,
+    Request,
+    Series,
+    Step,
+)
 from qshard.rank.saving import load_state, run_forward_between, shard_records
 from qshard.rank.screening import screen
 from qshard.rank.state import LocalState
@@ -58,6 +69,8 @@ class Worker:
         return self._state.progress
 
     def handle(self, request: Request) -> Report:
+        if isinstance(request, Series):
+            return _joined(list(map(self.handle, request.requests)))
         self._state.stopwatch.lap()
         sent_before = self._mesh.bytes_sent
         held, self._held = self._held, None
@@ -176,3 +189,14 @@ class Worker:
         square = zero_sums()
         accumulate_all(square, block * block)
         return math.sqrt(to_float(total(self._state, square)))
+
+
+def _joined(reports: list[Report]) -> Report:
+    seconds: Counter[str] = Counter()
+    for each in reports:
+        seconds.update(each.seconds)
+    parts = tuple(each.outcome for each in reports if each.outcome)
+    sent = sum(each.bytes_sent for each in reports)
+    return Report(
+        reports[0].rank, sent, dict(seconds), outcome=Outcome(parts=parts) if parts else None
+    )

@@ -1,6 +1,7 @@
 """One preprocessed tape on the ranks: its measurements, and their derivatives."""
 
 from collections.abc import Iterator, Sequence
+from itertools import groupby, product
 from typing import Any, cast
 
 import numpy as np
@@ -10,21 +11,28 @@ from pennylane import measurements as kinds
 from qshard.adapters.backend import AdapterBackend
 from qshard.adapters.pennylane.decomposition import native_operations
 from qshard.adapters.pennylane.gates import TapeTranslation
-from qshard.adapters.pennylane.observables import Moment, sorted_if_numbers, to_pauli_sum
+from qshard.adapters.pennylane.observables import (
+    FixedHamiltonian,
+    Moment,
+    sorted_if_numbers,
+    to_pauli_sum,
+)
 from qshard.adapters.pennylane.reduced_states import OF_REDUCED_STATE, from_state
+from qshard.adapters.pennylane.sampled_sums import TermGroup, term_groups
 from qshard.adapters.pennylane.sampling import (
     BasisGroup,
     WireRotation,
-    as_rows,
+    as_tally,
     follows_from_tally,
-    from_tally,
     group_by_basis,
+    results_of,
+    rotations_for,
 )
-from qshard.arrays import Complexes, Floats
+from qshard.arrays import Complexes, Floats, Ints
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
-from qshard.rank.queries import MAX_MARGINAL_QUBITS
+from qshard.rank.queries import MAX_MARGINAL_QUBITS, Tally
 from qshard.rank.requests import Evaluate
 
 _MOST_SQUARED_TERMS = 4096
@@ -102,7 +110,10 @@ class TapeExecution:
     def _exact(self) -> list[Any]:
         wanted = self._tape.measurements
         means = [self._operator(each) for each in wanted if _is_plain_mean(each)]
-        values = iter(self._backend.expectations(*self._prepared(), means) if means else ())
+        values: Iterator[float] = iter(())
+        if means:
+            circuit, point = self._prepared()
+            values = iter(self._backend.expectations(circuit, [point], means)[0])
         return [next(values) if _is_plain_mean(each) else self._measure(each) for each in wanted]
 
     def _measure(self, measurement: Any) -> Any:
@@ -133,42 +144,59 @@ class TapeExecution:
     def _sampled(self, rng: np.random.Generator) -> list[list[Any]]:
         """For each measurement, its result in each shot bin. Those in one basis share samples."""
         shots, wanted = self._tape.shots, self._tape.measurements
-        results: list[list[Any]] = [[] for _ in wanted]
-        groups = group_by_basis(wanted)
-        for group, prepared in zip(groups, self._in_bases(groups), strict=True):
-            asked = *prepared, shots.total_shots, int(rng.integers(1 << 63))
-            members = [wanted[number] for number in group.members]
-            if shots.num_copies == 1 and all(map(follows_from_tally, members)):
-                tally = self._backend.tally(*asked)
-                for number in group.members:
-                    results[number] = [from_tally(wanted[number], tally, self._wires)]
-                continue
-            rows = as_rows(self._backend.samples(*asked), len(self._wires))
-            for number in group.members:
-                process = wanted[number].process_samples
-                results[number] = [process(rows[a:b], self._wires) for a, b in shots.bins()]
-        return results
+        sums = {k: self._operator(each) for k, each in enumerate(wanted) if _is_fixed_sum(each)}
+        terms = [(k, group) for k, operator in sums.items() for group in term_groups(operator)]
+        groups = group_by_basis({k: each for k, each in enumerate(wanted) if k not in sums})
+        in_order = shots.num_copies > 1 or not all(
+            follows_from_tally(wanted[number]) for group in groups for number in group.members
+        )
+        drawn = self._drawn([*groups, *(group for _, group in terms)], rng, in_order)
+        results: dict[int, Any] = {}
+        for group, bins in zip(groups, drawn, strict=False):
+            by_bin = [results_of([wanted[k] for k in group.members], b, self._wires) for b in bins]
+            results.update(zip(group.members, zip(*by_bin, strict=True), strict=True))
+        results |= {k: np.full(shots.num_copies, each.constant) for k, each in sums.items()}
+        for (number, own), bins in zip(terms, drawn, strict=True):
+            results[number] += [own.mean(as_tally(each)) for each in bins]
+        return [results[number] for number in range(len(wanted))]
 
-    def _in_bases(self, groups: list[BasisGroup]) -> Iterator[tuple[Circuit, Floats]]:
-        """Changes among X, Y and Z become parameters, so that one plan serves all groups."""
-        angles = [group.angles() for group in groups]
-        if len(groups) == 1 or None in angles:
-            yield from (self._prepared(group.gates) for group in groups)
-            return
-        by_group = cast("list[dict[WireRotation, float]]", angles)
-        # RZ comes before RY, and only where some group needs it, so real circuits can stay real.
-        needed = [
-            (name, wire)
-            for name in ("rz", "ry")
-            for wire in self._wires
-            if any((name, wire) in each for each in by_group)
-        ]
+    def _drawn(
+        self, bases: list[BasisGroup | TermGroup], rng: np.random.Generator, in_order: bool
+    ) -> Iterator[list[Ints] | list[Tally]]:
+        """For each basis, the samples of each shot bin."""
+        shots = self._tape.shots
+        for circuit, points in self._in_bases(bases):
+            draws = [(point, int(rng.integers(1 << 63))) for point in points]
+            if in_order:
+                for states in self._backend.samples(circuit, draws, shots.total_shots):
+                    yield [states[start:stop] for start, stop in shots.bins()]
+            else:
+                for tally in self._backend.tallies(circuit, draws, shots.total_shots):
+                    yield [tally]
+
+    def _in_bases(
+        self, bases: list[BasisGroup | TermGroup]
+    ) -> Iterator[tuple[Circuit, list[Floats]]]:
+        """Changes among X, Y and Z become parameters, so that one plan serves a run of them."""
+        angles = [rotations_for(each, self._wires) for each in bases]
+        pairs = zip(bases, angles, strict=True)
+        for is_pauli, run in groupby(pairs, lambda pair: pair[1] is not None):
+            if is_pauli:
+                yield self._rotated([own for _, own in run if own is not None])
+                continue
+            for basis, _ in run:
+                circuit, point = self._prepared(cast(BasisGroup, basis).gates)
+                yield circuit, [point]
+
+    def _rotated(self, angles: list[dict[WireRotation, float]]) -> tuple[Circuit, list[Floats]]:
+        # RZ comes before RY, and only where some basis needs it, so real circuits can stay real.
+        used = set[WireRotation]().union(*angles)
+        needed = [each for each in product(("rz", "ry"), self._wires) if each in used]
         translated = self._translate()
         for name, wire in needed:
             translated.add_rotation(name, wire)
-        for each in by_group:
-            own = [each.get(rotation, 0.0) for rotation in needed]
-            yield translated.circuit, np.array(translated.values + own, float)
+        rows = ([each.get(rotation, 0.0) for rotation in needed] for each in angles)
+        return translated.circuit, [np.array(translated.values + own, float) for own in rows]
 
     def _operator(self, measurement: Any) -> PauliSum:
         observable = measurement.obs
@@ -185,6 +213,11 @@ class TapeExecution:
         translated.extend(self._tape.operations)
         translated.extend(native_operations(basis_change))
         return translated
+
+
+def _is_fixed_sum(measurement: Any) -> bool:
+    is_mean = isinstance(measurement, kinds.ExpectationMP)
+    return is_mean and isinstance(measurement.obs, FixedHamiltonian)
 
 
 def _is_plain_mean(measurement: Any) -> bool:

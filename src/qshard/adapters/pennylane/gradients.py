@@ -1,6 +1,7 @@
 """Gradients by PennyLane's transforms, such as parameter shifts, with their faults avoided."""
 
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import Any
 
 import pennylane as qml
@@ -57,7 +58,9 @@ def _shift(tape: Any, *args: Any, **options: Any) -> Any:
         return (is_modified or type(op) is qml.GlobalPhase) and is_scalar and is_native(op)
 
     def with_gates(source: Any, operations: list[Any]) -> Any:
-        return source.copy(operations=operations, trainable_params=tape.trainable_params)
+        """`copy` would also copy each term of each observable."""
+        wanted, trainable = source.measurements, tape.trainable_params
+        return type(source)(operations, wanted, source.shots, trainable)
 
     with qml.QueuingManager.stop_recording():
         gates = [
@@ -140,14 +143,19 @@ class DeviceGradient(qml.transforms.core.Transform):  # type: ignore[misc]
     """A gradient transform that the device has already prepared."""
 
 
+@lru_cache(maxsize=16)
 def for_device(method: Any, wires: Any, order: int) -> Any:
-    """`method`, applied only to native gates and to fixed observables."""
+    """`method`, applied only to native gates and to fixed observables.
+
+    It is kept, since making a transform takes PennyLane longer than a small circuit does.
+    """
     if method is qml.gradients.param_shift:
         method = param_shift
     stages = [refuse_torch_second_derivatives] if order == 1 else []
     stages += [check_wires(wires=wires), defer_measurements, scale_by_norm, decompose]
     stages += [linearise_measurements, _split_batches]
     stages += [_split_measurements] if order > 1 else []
+    own_stage = method.expand_transform and qml.transform(method.expand_transform)
 
     def expand(tape: Any, *args: Any, **options: Any) -> Any:
         if isinstance(tape, _PreparedTape):
@@ -155,8 +163,8 @@ def for_device(method: Any, wires: Any, order: int) -> Any:
                 return (tape,), null_postprocessing
             return method.expand_transform(tape, *args, **options)
         pipeline = qml.CompilePipeline(*stages)
-        if method.expand_transform is not None:
-            pipeline.add_transform(qml.transform(method.expand_transform), *args, **options)
+        if own_stage is not None:
+            pipeline.add_transform(own_stage, *args, **options)
         tapes, postprocessing = pipeline([tape])
         prepared = [
             _prepared(each, tape.trainable_params if each is tape else _trained_slots(each))

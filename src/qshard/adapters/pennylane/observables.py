@@ -20,7 +20,7 @@ class FixedHamiltonian(qml.operation.Operator):  # type: ignore[misc]
     """A Pauli sum as one observable, whose terms PennyLane does not walk at every call.
 
     It takes PennyLane's observable, or a `PauliSum` whose qubit k is wire k or `wires[k]`. It is
-    for exact `expval` and `var` on this device.
+    for `expval` and exact `var` on this device.
     """
 
     num_params = 0
@@ -101,7 +101,8 @@ def to_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int] | None = None
         return PauliSum.from_masks(x, z, fixed.coefficients, fixed.constant)
     if isinstance(observable, Moment):
         base, centre, _ = observable.hyperparameters.values()
-        return to_pauli_sum(base, qubit_of) - float(centre)
+        whole = to_pauli_sum(base, qubit_of)
+        return whole - float(centre) if centre else whole
     if (sentence := observable.pauli_rep) is not None:
         return _from_sentence(sentence, qubit_of)
     if isinstance(observable, qml.ops.Sum):

@@ -39,7 +39,7 @@ def pack_gates(tape: Any) -> Any:
 @qml.transform  # type: ignore[untyped-decorator]
 def hide_terms(tape: Any) -> Any:
     """Pauli sums whose coefficients are plain numbers become observables with no parameters."""
-    if tape.shots or not all(map(_has_fixed_terms, tape.measurements)):
+    if tape.shots or not all(map(has_fixed_terms, tape.measurements)):
         return (tape,), null_postprocessing
     with qml.QueuingManager.stop_recording():
         wanted = [_hidden(each) for each in tape.measurements]
@@ -77,7 +77,7 @@ def _packed(rows: list[Any]) -> Gates:
         return Gates(*all_numbers, wires=list(places), gates=tuple(gates))
 
 
-def _has_fixed_terms(measurement: Any) -> bool:
+def has_fixed_terms(measurement: Any) -> bool:
     if not isinstance(measurement, ExpectationMP | VarianceMP) or measurement.obs is None:
         return False
     if (sentence := measurement.obs.pauli_rep) is None:

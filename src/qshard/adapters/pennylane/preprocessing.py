@@ -10,7 +10,8 @@ from pennylane.devices.preprocess import null_postprocessing
 from pennylane.exceptions import DeviceError
 
 from qshard.adapters.pennylane.autodiff import is_trained
-from qshard.adapters.pennylane.observables import Moment, constant_of
+from qshard.adapters.pennylane.observables import FixedHamiltonian, Moment, constant_of
+from qshard.adapters.pennylane.packing import has_fixed_terms
 
 
 @qml.transform  # type: ignore[untyped-decorator]
@@ -57,17 +58,23 @@ def scale_by_norm(tape: Any) -> Any:
 
 @qml.transform  # type: ignore[untyped-decorator]
 def split_sampled_sums(tape: Any) -> Any:
-    """A sum's mean is sampled term by term. A variance is wrapped, so that it stays whole."""
+    """A sum's mean is sampled term by term. PennyLane splits only those that are no Pauli sums."""
     if not tape.shots or not any(isinstance(m, kinds.ExpectationMP) for m in tape.measurements):
         return (tape,), null_postprocessing
     with qml.QueuingManager.stop_recording():
-        wanted = [
-            qml.var(Moment(each.obs, constant_of(each.obs), 1))
-            if isinstance(each, kinds.VarianceMP) and each.obs is not None
-            else each
-            for each in tape.measurements
-        ]
-    return qml.transforms.split_to_single_terms(tape.copy(measurements=wanted))
+        wanted = list(map(_kept_whole, tape.measurements))
+    whole = qml.tape.QuantumScript(tape.operations, wanted, tape.shots)
+    return qml.transforms.split_to_single_terms(whole)
+
+
+def _kept_whole(measurement: Any) -> Any:
+    observable = measurement.obs
+    if isinstance(measurement, kinds.VarianceMP) and observable is not None:
+        return qml.var(Moment(observable, constant_of(observable), 1))
+    is_sum = isinstance(observable, qml.ops.Sum) and observable.wires
+    if is_sum and isinstance(measurement, kinds.ExpectationMP) and has_fixed_terms(measurement):
+        return qml.expval(FixedHamiltonian(observable))
+    return measurement
 
 
 @qml.transform  # type: ignore[untyped-decorator]

@@ -1,7 +1,7 @@
 """Measurements with shots: which can share samples, and their results."""
 
 import math
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from typing import Any, NamedTuple, TypeAlias
 
 import numpy as np
@@ -9,16 +9,21 @@ from pennylane import measurements as kinds
 from pennylane.exceptions import DeviceError, DiagGatesUndefinedError
 from pennylane.ops import Prod, X, Y, Z
 
+from qshard.adapters.backend import tally_of
+from qshard.adapters.pennylane.sampled_sums import TermGroup
 from qshard.arrays import Ints
 from qshard.rank.queries import Tally
+from qshard.state.layout import members_of
 
 WireRotation: TypeAlias = tuple[str, Hashable]
 """The name of a rotation, and its wire."""
 
+_TO_X: tuple[object, ...] = ("Hadamard",)
+_TO_Y: tuple[object, ...] = "PauliZ", "S", "Hadamard"
 _PAULI_BASES: dict[tuple[object, ...], dict[str, float]] = {
     (): {},
-    ("Hadamard",): {"ry": -math.pi / 2},
-    ("PauliZ", "S", "Hadamard"): {"rz": -math.pi / 2, "ry": -math.pi / 2},
+    _TO_X: {"ry": -math.pi / 2},
+    _TO_Y: {"rz": -math.pi / 2, "ry": -math.pi / 2},
 }
 _FIXED_NAMES = {name for names in _PAULI_BASES for name in names}
 
@@ -30,21 +35,27 @@ class BasisGroup(NamedTuple):
     gates: list[Any]
     members: list[int]
 
-    def angles(self) -> dict[WireRotation, float] | None:
-        """Rotations that give the same probabilities as the gates, if each basis is X, Y or Z."""
-        if not all(names in _PAULI_BASES for names in self.basis.values()):
-            return None
-        return {
-            (name, wire): angle
-            for wire, names in self.basis.items()
-            for name, angle in _PAULI_BASES[names].items()
-        }
+
+def rotations_for(group: BasisGroup | TermGroup, wires: Any) -> dict[WireRotation, float] | None:
+    """Those that give the probabilities of the group's basis, if that is X, Y or Z on each wire."""
+    if isinstance(group, TermGroup):
+        flipped = members_of(group.x)
+        basis = {wires.labels[k]: _TO_Y if (group.z >> k) & 1 else _TO_X for k in flipped}
+    elif all(names in _PAULI_BASES for names in group.basis.values()):
+        basis = group.basis
+    else:
+        return None
+    return {
+        (name, wire): angle
+        for wire, names in basis.items()
+        for name, angle in _PAULI_BASES[names].items()
+    }
 
 
-def group_by_basis(wanted: Sequence[Any]) -> list[BasisGroup]:
+def group_by_basis(wanted: Mapping[int, Any]) -> list[BasisGroup]:
     groups: list[BasisGroup] = []
-    everywhere = {wire for each in wanted for wire in each.wires}
-    for number, measurement in enumerate(wanted):
+    everywhere = {wire for each in wanted.values() for wire in each.wires}
+    for number, measurement in wanted.items():
         try:
             gates = measurement.diagonalizing_gates()
         except DiagGatesUndefinedError:
@@ -67,7 +78,20 @@ def group_by_basis(wanted: Sequence[Any]) -> list[BasisGroup]:
     return groups
 
 
-def as_rows(states: Ints, qubits: int) -> Ints:
+def as_tally(drawn: Ints | Tally) -> Tally:
+    return drawn if isinstance(drawn, Tally) else tally_of(drawn)
+
+
+def results_of(wanted: Sequence[Any], drawn: Ints | Tally, wires: Any) -> list[Any]:
+    """Of measurements in one basis. They get a tally only if they all follow from one."""
+    if isinstance(drawn, Tally) or all(map(follows_from_tally, wanted)):
+        tally = as_tally(drawn)
+        return [_from_tally(each, tally, wires) for each in wanted]
+    rows = _as_rows(drawn, len(wires))
+    return [each.process_samples(rows, wires) for each in wanted]
+
+
+def _as_rows(states: Ints, qubits: int) -> Ints:
     """A bit for each qubit."""
     octets = states.astype("<i8", copy=False).view(np.uint8).reshape(-1, 8)
     return np.unpackbits(octets, axis=1, count=max(qubits, 1), bitorder="little").astype(np.int64)
@@ -82,7 +106,7 @@ def follows_from_tally(measurement: Any) -> bool:
     return type(measurement) in (kinds.ExpectationMP, kinds.VarianceMP, kinds.ProbabilityMP)
 
 
-def from_tally(measurement: Any, tally: Tally, wires: Any) -> Any:
+def _from_tally(measurement: Any, tally: Tally, wires: Any) -> Any:
     outcomes, width = np.zeros_like(tally.indices), len(measurement.wires)
     for qubit in wires.indices(measurement.wires):
         outcomes = (outcomes << 1) | ((tally.indices >> qubit) & 1)

@@ -53,12 +53,20 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
         )
         values = np.zeros(pub.shape)
         operators: dict[tuple[int, ...], list[PauliSum]] = {}
-        for number, (compact, point) in enumerate(circuits_and_values(pub, self.backend)):
+        for compact, points in circuits_and_values(pub, self.backend):
             if (qubits := tuple(compact.qubits)) not in operators:
                 operators[qubits] = [restricted(each, qubits) for each in observables]
-            here = point_numbers == number
-            if paired := [operators[qubits][k] for k in observable_numbers[here]]:
-                values[here] = self.backend.expectations(compact.circuit, point, paired)
+            alike: dict[tuple[int, ...], list[int]] = {}
+            for number in points:
+                alike.setdefault(tuple(observable_numbers[point_numbers == number]), []).append(
+                    number
+                )
+            for chosen, numbers in alike.items():
+                if paired := [operators[qubits][k] for k in chosen]:
+                    own = [points[number] for number in numbers]
+                    rows = self.backend.expectations(compact.circuit, own, paired)
+                    for number, row in zip(numbers, rows, strict=True):
+                        values[point_numbers == number] = row
         data = DataBin(evs=values, stds=np.zeros_like(values), shape=values.shape)
         metadata = {"target_precision": pub.precision, "circuit_metadata": pub.circuit.metadata}
         return PubResult(data, metadata=metadata)

@@ -53,11 +53,14 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
             register: np.zeros((pub.size, pub.shots, (len(register) + 7) // 8), np.uint8)
             for register in pub.circuit.cregs
         }
-        for number, (compact, point) in enumerate(circuits_and_values(pub, self._backend)):
-            own_seed = int(np.random.default_rng(seed).integers(1 << 63))
-            states = self._backend.samples(compact.circuit, point, pub.shots, own_seed)
-            for register, array in arrays.items():
-                _pack(states, [compact.measured.get(bit, -1) for bit in register], array[number])
+        for compact, points in circuits_and_values(pub, self._backend):
+            seeds = (int(np.random.default_rng(seed).integers(1 << 63)) for _ in points)
+            draws = list(zip(points.values(), seeds, strict=True))
+            samples = self._backend.samples(compact.circuit, draws, pub.shots)
+            for number, states in zip(points, samples, strict=True):
+                for register, array in arrays.items():
+                    qubits = [compact.measured.get(bit, -1) for bit in register]
+                    _pack(states, qubits, array[number])
         registers = {
             register.name: _VectorisedBitArray(
                 array.reshape(*pub.shape, *array.shape[1:]), len(register)

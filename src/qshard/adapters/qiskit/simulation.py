@@ -52,8 +52,8 @@ class CompactCircuit:
 
 def circuits_and_values(
     pub: Any, backend: AdapterBackend
-) -> Iterator[tuple[CompactCircuit, Floats]]:
-    """For each of a pub's sets of parameter values, in the order of `np.ndindex`.
+) -> Iterator[tuple[CompactCircuit, dict[int, Floats]]]:
+    """Circuits with a pub's sets of parameter values, numbered in the order of `np.ndindex`.
 
     One circuit serves them all, unless it can be converted only with its parameters bound.
     """
@@ -62,7 +62,7 @@ def circuits_and_values(
     try:
         shared = CompactCircuit(source, backend)
     except UnboundParameterError:
-        for point in points:
-            yield CompactCircuit(source.assign_parameters(point), backend), np.zeros(0)
+        for number, point in enumerate(points):
+            yield CompactCircuit(source.assign_parameters(point), backend), {number: np.zeros(0)}
     else:
-        yield from ((shared, point) for point in points)
+        yield shared, dict(enumerate(points))

@@ -10,7 +10,7 @@ from qshard.cluster.client.backend import ClusterBackend
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.events import Notice, Result
 from qshard.cluster.protocol.options import JobOptions
-from qshard.rank.requests import Evaluate, Prepare, Probe
+from qshard.rank.requests import Evaluate, Prepare, Probe, Series
 
 _MOST_UNASKED_BYTES = 1 << 18
 """A new plan of up to this size is sent without asking whether the leader has it."""
@@ -35,12 +35,10 @@ class Session:
         self._plan_hash = ""
         self._has_two_vectors = False
 
-    def request(self, request: Evaluate | Prepare | Probe) -> Result:
+    def request(self, request: Evaluate | Prepare | Series | Probe) -> Result:
         """Retried through failures."""
         started = time.perf_counter()
-        two_vectors = isinstance(request, Probe) or (
-            isinstance(request, Evaluate) and (request.gradient or request.variance)
-        )
+        two_vectors = _needs_two_vectors(request)
         is_new = not self._plan or two_vectors > self._has_two_vectors
         if is_new:
             self._plan, self._has_two_vectors = self._make_plan(two_vectors), two_vectors
@@ -52,6 +50,14 @@ class Session:
         if not isinstance(result, Result):
             result = leader.ask(replace(call, plan=self._plan), Result, self._announce)
         return with_setup_since(started, result)
+
+
+def _needs_two_vectors(request: Evaluate | Prepare | Series | Probe) -> bool:
+    if isinstance(request, Series):
+        return any(map(_needs_two_vectors, request.requests))
+    if isinstance(request, Evaluate):
+        return request.gradient or request.variance
+    return isinstance(request, Probe)
 
 
 def with_setup_since(started: float, result: Result) -> Result:

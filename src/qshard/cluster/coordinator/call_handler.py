@@ -29,7 +29,7 @@ from qshard.cluster.protocol.events import Event, Process, Result, Verdict
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.faults import fault_point
 from qshard.progress import Progress
-from qshard.rank.requests import Prepare
+from qshard.rank.requests import Prepare, Series
 from qshard.storage.directory import RunFolder
 from qshard.storage.history import Receipt, StoredEvent
 from qshard.storage.ledger import DamagedError, FencedError, Ledger, Log, UnavailableError
@@ -375,7 +375,8 @@ class CallHandler:
             raise NotYetError(f"a node was lost while it read the files: {failure}") from None
 
     async def _compute(self, call: calls.Compute, tell: Tell) -> Result | calls.PlanWanted:
-        if isinstance(call.request, Prepare) and (call.request.save_as or call.request.start):
+        parts = call.request.requests if isinstance(call.request, Series) else [call.request]
+        if any(isinstance(each, Prepare) and (each.save_as or each.start) for each in parts):
             raise InputError("only a run can save a state or start from one")
         load = self._plans.pop(call.plan_hash, None)
         if load is None and not call.plan:
