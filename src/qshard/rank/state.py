@@ -266,7 +266,8 @@ class LocalState:
                 self.layout = self.program.layouts_after[phase][action.stop - 1]
                 with_data = self.program.plan.phases[phase].vectors_before(action.stop)
                 for name, vector in zip(("psi", "lam")[:with_data], self._live, strict=False):
-                    memory_fault_point("memory.amplitude", vector, vector=name)
+                    shards = vector[: len(vector) - self.ownership.format.padded(0)]
+                    memory_fault_point("memory.amplitude", shards, vector=name)
 
     def scan(
         self, kernel: Any, values: Floats, *arguments: Any, threads: int | None = None
