@@ -23,3 +23,21 @@ killing all nodes, it had every step that the client had seen, agreed with the r
 
 The report called all time between the ranks' steps "commit and recovery", which included screening the pool and starting ranks for the new circuit.
 A "grown" notice marks those gaps, also in stored runs, so no new field was needed. A gap that also has a failure stays recovery as a whole.
+
+## `cluster status` with thousands of runs
+
+`python -m benchmarks.coordination.jobs` keeps 2,000 old runs in a folder ledger while 100 jobs commit on 1,000 stand-in machines. The host was busy.
+The leader read an old run when it was first asked, and listed every run's folder at each call. Each of those system calls gives up the
+interpreter's lock, and waits for a busy event loop to return it.
+
+| The leader | First call, s | Later calls, s |
+| --- | --- | --- |
+| Release 0.2.0 | 8.6 | 0.16 to 0.36 |
+| Reads a run when it changes, and lists in the background at each call | 0.58 | 0.37 to 1.4 |
+| **And repeats a listing that took over 50 ms only after 30 s** | 0.08 | 0.02 to 0.08 |
+
+We expected the second row to be enough. But the listing's thread took the lock from the answer that was not waiting for it.
+The listing cannot go altogether, because a deposed leader may still create or delete a run. A small ledger is listed at every call, and a large one may show
+such a change half a minute late. Just after a change of leader a call still waits until every run has been read once.
+
+The same profile shows the leader spending about 3 ms on each second's sample of a job's machines, which is a quarter of a core for 100 such jobs.

@@ -162,6 +162,21 @@ Slowing the trial's links until its steps last a second would have passed it, an
 holds whole steps, so it may be as short as 0.35 s, and three of them convict a link that has cost three steps. Cores still need 3 s, since other programs often take
 one for less. The trial then passed 4 times of 4 on a loaded machine. The price is that a link which falters for a second and a half can send a job of short steps to a spare.
 
+## A slow core in a step that is mostly exchange
+
+The trial `slow/cores/one` set the right machine aside after six slow steps, for a limit of five. Its steps went from 2.1 to 4.8 s, and nearly
+all of that was in exchange, since one core packs, encrypts and sends. Only passes counted as a slow core's delay, so the notice said that
+a step "could take 4.16 s". With a little less arithmetic the machine would have stayed for good.
+
+| Counted beside the passes | Result |
+| --- | --- |
+| Nothing | Six steps. The delay is put at 13%, and is 56% |
+| The forecast's processor time for the machine's bytes, at its measured speed | In the model of `test_stragglers.py` it named a slow core that delays nobody, since that work hides behind a slower link |
+| **That time, multiplied by the share of the exchange that it fills** | Four steps, in one run. The delay is put at 26%, and is 61% |
+| The time for which the rank's threads could run, from the kernel | Not built. It needs a new field in the gauge, and scheduler statistics that not every kernel keeps |
+
+The estimate stays low here because the forecast has 0.9 ns a byte, and the namespaces take 2.9. That errs toward keeping a machine.
+
 ## The probe on many machines
 
 On 512 ranks the probe gave 0.34 Gbit/s where a step moved 1.45. On 32 machines the automatic one gave 0.21 for 0.65 to 0.9.

@@ -227,3 +227,11 @@ def test_a_core_that_is_taken_for_three_seconds_is_not_named_however_short_the_s
     for slowness in 1, 1, 2.5, 2.5, 2.5, 1, 1, 1:
         watch.second(np.array([0.4, 0.4, 0.4, 0.4 * slowness]), 0.4)
     assert not watch.blamed
+
+
+@pytest.mark.parametrize(("pair_bytes", "is_named"), [(8e7, True), (1e7, False)])
+def test_slow_cores_with_little_arithmetic_are_named_if_they_move_many_bytes(pair_bytes, is_named):
+    watch, sent = Watch(4, step_s=2), pair_bytes * (1 - np.eye(4))
+    for _ in range(10):
+        watch.second(np.array([0.04, 0.04, 0.04, 0.12]), 0.04, sent, sent / pair_bytes)
+    assert [*watch.blamed] == ["n3"] * is_named

@@ -8,6 +8,8 @@ from qshard.placement.costs import PLANNED, PLANNED_BYTES_PER_S, Costs
 
 SMALL_MESSAGE_BYTES = 128 << 10
 """A link loses less on a smaller message, in proportion."""
+CORE_S_PER_BYTE = 0.9e-9
+"""Processor time to send a byte over encrypted TCP and receive one, at a core speed of 1."""
 
 _TOLERATED_LOSS = 0.003
 _QUEUE_S = 0.015
@@ -31,8 +33,7 @@ class Hardware(Struct, frozen=True):
     """If it has fewer than its ranks ask for, they share them."""
     round_trip_s: float = 1e-4
     """Between two idle machines."""
-    core_s_per_byte: float = 0.9e-9
-    """Processor time to send a byte over encrypted TCP and receive one, at a core speed of 1."""
+    core_s_per_byte: float = CORE_S_PER_BYTE
     core_s_per_message: float = 3.2e-5
     """The same for each message, whatever its size."""
     slow_machines_per_day: float = 0.0

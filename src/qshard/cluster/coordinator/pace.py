@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from qshard.arrays import Floats
 from qshard.cluster.protocol.gauge import STEPS_PER_DOUBLING, Gauge, Totals
+from qshard.forecast.hardware import CORE_S_PER_BYTE
 
 _LEAST_BUSY_S = 0.02
 """In a sample."""
@@ -31,7 +32,7 @@ class Sample(NamedTuple):
     slowness: Floats
     """A machine's time for the same work, where the others take 1. NaN where it did not show."""
     busy_s: Floats
-    """In passes that have ended, and waiting for its link at most."""
+    """In passes that have ended and in moving bytes, and waiting for its link at most."""
 
 
 class PaceMeter:
@@ -79,7 +80,12 @@ class PaceMeter:
         skew = abs(waiting - median_of_others(waiting)) + _SKEW_WITHIN_PHASES * (1 - waiting)
         link = np.where(skew <= _MOST_SKEW * waiting, np.fmax(out, in_), np.minimum(out, in_))
         link[transfer_s < np.maximum(_LEAST_BUSY_S, _LEAST_TRANSFER_S * (requests - 1))] = np.nan
-        return Sample(seconds, np.array([arithmetic, link]), np.array([passes_s, transfer_s]))
+        # Slow cores also pack, encrypt and send slowly, which no pass shows.
+        moving_due_s = CORE_S_PER_BYTE * np.mean(moved, axis=0) / loads
+        moving_s = np.minimum(exchange_s, np.nan_to_num(self._usual_passes) * moving_due_s)
+        # The link waits for that work about as often as it fills the time in exchange.
+        cores_s = passes_s + moving_s * np.nan_to_num(_ratio(moving_s, exchange_s))
+        return Sample(seconds, np.array([arithmetic, link]), np.array([cores_s, transfer_s]))
 
     def _arithmetic(self, passes_s: Floats, due_s: Floats) -> Floats:
         per_due = _ratio(passes_s, due_s)
