@@ -11,14 +11,13 @@ are then merged and constant gates fused. docs/internals/lowering.md lists the s
 
 from collections.abc import Iterator
 from copy import deepcopy
-from itertools import chain, takewhile
+from itertools import chain
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import Flip, LoweredCircuit, Operation, Rotation, Unitary
 from qshard.compiler.lowering.angles import AngleTable, exact_quarters
-from qshard.compiler.lowering.basis_start import as_x_gates
 from qshard.compiler.lowering.blocks.rebuilding import rebuild
 from qshard.compiler.lowering.cliffords import remove_cliffords
 from qshard.compiler.lowering.conservation import conserved_sets
@@ -29,30 +28,33 @@ from qshard.compiler.lowering.merging import merge_rotations
 from qshard.compiler.lowering.routing import closing_gates
 from qshard.compiler.lowering.split_circuit import SplitCircuit, primitive_gates
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation, is_real, support
+from qshard.compiler.starts.leading import with_conserving_front
+from qshard.compiler.starts.opening import replacements
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle
 
 
 def lower(circuit: Circuit) -> LoweredCircuit:
-    """As `lower_whole`, or with X gates for the opening if more counts are conserved then.
-
-    CX gates that only prepare a basis state may otherwise mix with those inside later gates.
-    """
-    whole, gates = lower_whole(circuit), circuit.gates
-    opening = list(takewhile(lambda gate: not gate.angles and gate.matrix is None, gates))
-    counted = sum(whole.conserved).bit_count()
-    if counted == circuit.qubits or len(opening) == len(gates) or all(map(_is_x, opening)):
-        return whole
-    if start := as_x_gates(lower_whole(Circuit(circuit.qubits, [], opening))):
-        rest = gates[len(opening) :]
-        plain = lower_whole(Circuit(circuit.qubits, circuit.parameters, [*start, *rest]))
-        if sum(plain.conserved).bit_count() > counted:
-            return replace(plain, start_axes=whole.start_axes)
-    return whole
+    """As `lower_whole`, or with another opening for the same state, if more is conserved then."""
+    best = whole = lower_whole(circuit)
+    others = _with_other_openings(circuit, whole)
+    while _counted(best) < circuit.qubits and (other := next(others, None)):
+        best = max(best, other, key=_counted)
+    return replace(best, start_axes=whole.start_axes)
 
 
-def _is_x(gate: Gate) -> bool:
-    return gate.name == "x" and not gate.controls
+def _with_other_openings(circuit: Circuit, whole: LoweredCircuit) -> Iterator[LoweredCircuit]:
+    if found := with_conserving_front(whole, lower_whole):
+        yield found
+    for other, dropped in replacements(circuit):
+        lowered = lower_whole(other)
+        yield (lowered := replace(lowered, rounding=lowered.rounding + dropped))
+        if found := with_conserving_front(lowered, lower_whole):
+            yield found
+
+
+def _counted(circuit: LoweredCircuit) -> int:
+    return sum(circuit.conserved).bit_count()
 
 
 def lower_whole(circuit: Circuit) -> LoweredCircuit:

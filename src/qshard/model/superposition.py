@@ -1,0 +1,105 @@
+"""Gates that prepare a superposition of basis states, each of which moves weight between two.
+
+The states are joined in a tree whose edges flip the fewest qubits. For 0.8|0011> + 0.6|1100>, X
+gates make 0011, and one double excitation moves 0.6 of it to 1100. Controls keep each rotation off
+the states that were made before it. No other basis state ever gets an amplitude, so the gates
+conserve whatever count or parity the given states share.
+"""
+
+import math
+from collections.abc import Callable, Iterator, Sequence
+
+import numpy as np
+
+from qshard.arrays import Complexes, Ints
+from qshard.model.circuit import Gate
+from qshard.model.definitions import cx
+from qshard.model.expression import Angle
+
+_ROUNDING = 1e-15
+"""A smaller phase between two amplitudes is what rounding leaves of a common factor."""
+
+
+def superposition_gates(
+    states: Ints,
+    amplitudes: Complexes,
+    qubits: Sequence[int],
+    angle: Callable[[float], Angle] = float,
+) -> list[Gate]:
+    """Takes |0...0> to these distinct `states`, normalised. `qubits[k]` is bit k of a state.
+
+    X gates make the first of them. No amplitude may be zero. Every angle passes through `angle`.
+    """
+    order, parents = _spanning_tree(states)
+    states, values = states[order], amplitudes[order].astype(complex).tolist()
+    phases, sizes = _phases_and_sizes(values, parents)
+    turns = [0.0] * len(states)
+    for child in range(len(states) - 1, 0, -1):
+        kept, moved = sizes[parents[child]], sizes[child]
+        turns[child] = 2 * _atan2(moved, kept)
+        sizes[parents[child]] = math.sqrt(kept * kept + moved * moved)
+    first, numbers = int(states[0]), states.tolist()
+    gates = [Gate("x", (qubit,)) for bit, qubit in enumerate(qubits) if first >> bit & 1]
+    if phase := phases[0] + math.pi * (sizes[0] < 0):
+        gates.append(Gate("gphase", (), (angle(phase),)))
+    for child, parent in enumerate(parents[1:], 1):
+        old, new = numbers[parent], numbers[child]
+        target, *others = (bit for bit in range(len(qubits)) if (old ^ new) >> bit & 1)
+        low = new if old >> target & 1 else old
+        tested = (*others, *_telling_apart(states[:child], old, new))
+        controls = tuple((qubits[bit], low >> bit & 1) for bit in tested)
+        frame = [cx(qubits[target], qubits[bit]) for bit in others]
+        turn = turns[child] if low == old else -turns[child]
+        gates += *frame, Gate("ry", (qubits[target],), (angle(turn),), controls)
+        if phase := phases[child] - phases[parent]:
+            own = *controls, (qubits[target], new >> target & 1)
+            gates.append(Gate("gphase", (), (angle(phase),), own))
+        gates += reversed(frame)
+    return gates
+
+
+def _spanning_tree(states: Ints) -> tuple[Ints, list[int]]:
+    """By Prim's algorithm: an order of the states, and the place of each one's parent in it."""
+    order, parents = [0], [0]
+    distances, nearest = np.bitwise_count(states ^ states[0]), np.zeros(len(states), np.int64)
+    taken = np.zeros(len(states), np.uint8)
+    for place in range(1, len(states)):
+        taken[order[-1]] = 255
+        order.append(int((distances | taken).argmin()))
+        parents.append(int(nearest[order[-1]]))
+        own = np.bitwise_count(states ^ states[order[-1]])
+        nearer = np.flatnonzero(own < distances)
+        distances[nearer], nearest[nearer] = own[nearer], place
+    return np.array(order), parents
+
+
+def _phases_and_sizes(values: list[complex], parents: list[int]) -> tuple[list[float], list[float]]:
+    """The sizes have signs, so that a state keeps its parent's phase if their ratio is real."""
+    phases, sizes = [0.0], list[float]()
+    for value, parent in zip(values, parents, strict=True):
+        sign = math.copysign(1.0, value.real)
+        phase, near = _atan2(sign * value.imag, sign * value.real), phases[parent]
+        if abs(abs(phase - near) - math.pi) < _ROUNDING:
+            phase, sign = near, -sign
+        phases[len(sizes) :] = [near if abs(phase - near) < _ROUNDING else phase]
+        sizes.append(sign * math.sqrt(value.real * value.real + value.imag * value.imag))
+    return phases, sizes
+
+
+def _telling_apart(earlier: Ints, old: int, new: int) -> Iterator[int]:
+    """Few bits, in which each other state that the rotation would move differs from `old`."""
+    flip, differences = old ^ new, earlier ^ old
+    inside = differences & flip
+    left = differences[(inside == 0) | (inside == flip)] & ~flip
+    left = left[left != 0]
+    while len(left):
+        bits = np.unpackbits(left.astype("<i8").view(np.uint8), bitorder="little").reshape(-1, 64)
+        yield (bit := int(bits.sum(axis=0).argmax()))
+        left = left[bits[:, bit] == 0]
+
+
+def _atan2(y: float, x: float) -> float:
+    """With the same bits on every machine, since a run is known by its circuit."""
+    from qshard.numerics.softmath import atan2
+
+    return float(atan2(y, x))
