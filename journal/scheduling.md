@@ -20,7 +20,7 @@ there loses no arithmetic and changes no bit. It costs only the launch.
 | **Backfilling, and displacing those that passed** | Chosen |
 
 A later job may pass one that does not fit, and is displaced once the earlier one would fit without it.
-That needs no clock and no estimate, so `allocation.py` is a pure function of the claims and the machines.
+That needs no clock and no estimate, so `allocation.py` decides from the claims and the machines alone. It does change the claims that it is given.
 Priorities do not age. A low priority can wait for as long as higher ones keep coming, which is what a
 user who gives it asks for.
 

@@ -1,5 +1,7 @@
 # A scalar kernel for conserved electron numbers
 
+This kernel was removed in commit `a768a38`, when [sector storage](sector-storage.md) took its place.
+
 ## Problem
 
 `excite-24` is 1,200 excitations on random qubits. Only 853,776 of its 16.8 million amplitudes are

@@ -6,6 +6,8 @@ The score is that gain times the root of c. By gain alone, a round would take ma
 act on little of the state, and all correct the same amplitudes.
 
 Nothing here sums in an order that depends on the CPU, so every machine makes the same choice.
+
+It imports from qshard as of commit d56dca0.
 """
 
 import math

@@ -5,6 +5,8 @@ number is never sent. Both ends count, and the tag covers the count and the exch
 a record that is repeated, dropped, reordered or sent for another exchange is refused.
 
 The cipher is libsodium's. Compiled code calls it directly, so that no link waits for the GIL.
+
+It imports from qshard as of commit e1f887a.
 """
 
 import nacl.bindings  # noqa: F401  (It lets libsodium choose the code for this processor.)

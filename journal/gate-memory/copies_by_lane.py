@@ -1,6 +1,6 @@
 """The first tile copies: a vector at a time, and lane by lane whenever the lanes changed.
 
-They read the pass table of their day, so they no longer import.
+It imports from qshard as of commit 8baf578.
 """
 
 from typing import Any

@@ -1,6 +1,8 @@
 """Global bits chosen level by level, dearest first. It lost to guest shards: see ../two-plans.md.
 
 With `patched([9, 1, 1, 1])`, `place` keeps the top nine bits longest, then the next one, and so on.
+
+It imports from qshard as of commit 86ec48c.
 """
 
 from unittest.mock import patch

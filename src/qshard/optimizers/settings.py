@@ -29,7 +29,11 @@ class OptimizerSettings(Struct, frozen=True):
     beta2: float = 0.999
     epsilon: float = 1e-8
     history: int | None = None
-    """Chooses classical L-BFGS with so many pairs of vectors, instead of a reduced Hessian."""
+    """Chooses classical L-BFGS with so many pairs of vectors, instead of a reduced Hessian.
+
+    A step saves about 3 ms at 1,200 angles, but over twice as many are needed. Use it to repeat
+    an older run, or where the default ends in a higher minimum (journal/quasi-newton.md).
+    """
     perturbation: float = 1e-3
     """How far SPSA moves each parameter to probe."""
     seed: int = 0

@@ -1,4 +1,4 @@
-"""How amplitudes are laid out in shards. This is the only place that knows a shard's size.
+"""How amplitudes are laid out in shards, and how large each shard is.
 
 Every amplitude has a *physical index*, whose bits the layout assigns to axes. Its lowest
 `shard_bits` bits are local, and the others are the *prefix* that names its shard. The *stored

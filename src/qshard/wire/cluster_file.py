@@ -99,7 +99,11 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
     shard_folder: str | None = None
     """A folder that all nodes share. Without it, shard files go to each node's own folder."""
     encrypt_chunks: bool = True
-    """False sends amplitudes between ranks in the clear, with only a checksum against damage."""
+    """False sends amplitudes between ranks in the clear, with only a checksum against damage.
+
+    That saves 15 to 45% of the processor time of an exchange, but whoever is on the network can
+    read and alter them. Use it only on a network of the cluster's own (journal/encryption.md).
+    """
     coordinators: Annotated[tuple[Coordinator, ...], Meta(min_length=1)]
     ledger: LedgerChoice
     timeouts: Timeouts = field(default_factory=Timeouts)
