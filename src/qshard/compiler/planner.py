@@ -149,18 +149,12 @@ class Planner:
 def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
     """For `plan`'s problem after it has grown. It keeps the shape, whatever ranks there are.
 
-    Lowered as a whole, the start's Clifford gates may mix with the generators into operations that
-    the storage cannot hold. It was chosen for the two lowered apart, so those always fit.
+    The generators' rotations follow the lowered start, as they did when the storage was chosen.
     """
-    problem = start.grown(generators)
-    circuit, screening = lower_whole(problem.circuit), plan.screening
+    problem, screening = start.grown(generators), plan.screening
     assert screening
-    parities = label_parities(plan.shape.sector) if plan.shape.sector else []
-    conserving = all(
-        conserves(each, screening.conserved) and keeps_parities(each, parities)
-        for each in circuit.operations
-    )
-    if plan.shape.tapering or not conserving or (plan.shape.real and not circuit.real):
+    circuit = _lowered_by_version_1(plan, problem) if plan.planner_version == 1 else None
+    if circuit is None:
         added = problem.circuit.gates[len(start.circuit.gates) :]
         circuit = followed_by(lower(start.circuit), added)
     if plan.shape.tapering:
@@ -168,6 +162,18 @@ def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
     circuit = replace(circuit, conserved=screening.conserved)
     longer = _plan_for(problem, circuit, plan.shape, plan.start_layout, True, plan.planner_version)
     return _with_screening(longer, screening, plan.phases["pool"])
+
+
+def _lowered_by_version_1(plan: Plan, problem: Problem) -> LoweredCircuit | None:
+    """As a whole, unless the start's Clifford gates then make operations that leave the storage."""
+    assert plan.screening
+    circuit = lower_whole(problem.circuit)
+    parities = label_parities(plan.shape.sector) if plan.shape.sector else []
+    conserving = all(
+        conserves(each, plan.screening.conserved) and keeps_parities(each, parities)
+        for each in circuit.operations
+    )
+    return circuit if conserving and (circuit.real or not plan.shape.real) else None
 
 
 def _plan_for(

@@ -47,17 +47,23 @@ def excitation_table(gates: Sequence[Gate]) -> tuple[Ints, Floats]:
 
 def with_pool(circuit: LoweredCircuit, rotations: list[Rotation]) -> LoweredCircuit:
     """What storage is chosen by: it must hold the state whichever gates are added."""
-    operations = (*circuit.operations, *rotations)
+    both = _joined(circuit, rotations)
+    return replace(both, conserved=conserved_sets(both.operations, circuit.qubits))
+
+
+def _joined(circuit: LoweredCircuit, rotations: list[Rotation]) -> LoweredCircuit:
     is_real = circuit.real and all((each.x & each.z).bit_count() % 2 for each in rotations)
-    conserved = conserved_sets(operations, circuit.qubits)
-    return replace(circuit, operations=operations, real=is_real, conserved=conserved)
+    return replace(circuit, operations=(*circuit.operations, *rotations), real=is_real)
 
 
 def followed_by(circuit: LoweredCircuit, gates: Sequence[Gate]) -> LoweredCircuit:
-    """With these gates of a pool at its end, each as the rotation that `with_pool` allowed for."""
+    """With these gates of a pool at its end, each as the rotation that `with_pool` allowed for.
+
+    The caller sets which counts are conserved.
+    """
     rotations = [_rotation(number, gate) for number, gate in enumerate(gates, len(circuit.angles))]
     angles = (rotation_sign(gate) * gate.angles[0] for gate in gates)
-    return replace(with_pool(circuit, rotations), angles=(*circuit.angles, *angles))
+    return replace(_joined(circuit, rotations), angles=(*circuit.angles, *angles))
 
 
 def with_open_pool(circuit: LoweredCircuit, rotations: list[Rotation]) -> LoweredCircuit:
