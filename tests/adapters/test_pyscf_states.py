@@ -146,3 +146,27 @@ def test_a_symmetry_is_not_ignored_for_want_of_labels(cluster):
     inside = pair_of(WATER, 4, 4, FciSolver(cluster=cluster).set(wfnsym="B1"))[1]
     with pytest.raises(qshard.InputError, match="symmetry=True"):
         inside.run()
+
+
+@pytest.mark.parametrize("ansatz", ["adapt", {"spin_order": "blocked", "pool": "qubit-excitation"}])
+@pytest.mark.parametrize("orbitals", [1, 2, 3])
+def test_every_filling_of_a_few_orbitals_with_random_integrals(orbitals, ansatz):
+    random = np.random.default_rng(orbitals)
+    one, factors = random.normal(size=(orbitals,) * 2), random.normal(size=(4, orbitals, orbitals))
+    one, factors = one + one.T, factors + factors.transpose(0, 2, 1)
+    two = np.einsum("kpq,krs->pqrs", factors, factors) / 20
+    for electrons in np.ndindex(orbitals + 1, orbitals + 1):
+        if sum(electrons):
+            solver, shape = FciSolver(ansatz), (orbitals, electrons)
+            energy, ci = solver.kernel(one, two, *shape)
+            wanted = fci.direct_spin1.kernel(one, two, *shape)[0]
+            assert solver.converged and energy == pytest.approx(wanted, abs=1e-5)
+            assert fci.direct_spin1.energy(one, two, ci, *shape) == pytest.approx(energy, abs=1e-3)
+            matrices = fci.direct_spin1.make_rdm12(np.array(ci), *shape)
+            np.testing.assert_allclose(solver.make_rdm12(ci, *shape)[1], matrices[1], atol=1e-2)
+
+
+@pytest.mark.parametrize("options", [{"steps": 0}, {"steps": 2.5}, {"threads": -1}])
+def test_bad_options_are_refused_though_no_ranks_would_read_them(options):
+    with pytest.raises(qshard.InputError, match=next(iter(options))):
+        FciSolver(**options).kernel(np.eye(2), np.ones((2,) * 4), 2, (1, 1))

@@ -12,7 +12,7 @@ from qshard.adapters.pyscf_target import electrons_of, with_target_of
 from qshard.api.analysis import analyze
 from qshard.api.choices import Fields, completed
 from qshard.api.ci_matrix import ci_matrix
-from qshard.api.connection import Connection, Resources, log
+from qshard.api.connection import Connection, Resources, log, options_of
 from qshard.api.lowest_state import StateSearch, TrainedState
 from qshard.api.molecules import AnsatzSettings
 from qshard.arrays import Floats, Numbers
@@ -21,6 +21,7 @@ from qshard.chemistry.ansatz.builder import MolecularBuilder
 from qshard.chemistry.ansatz.jastrow import rotate_real_orbitals
 from qshard.chemistry.orbital_matching import transform_indices
 from qshard.chemistry.pyscf_integrals import without_noise
+from qshard.cluster.protocol.options import Options, check_schedule
 from qshard.errors import InputError
 
 __all__ = ["CiVector", "FciSolver", "TrainedState"]
@@ -50,8 +51,9 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
 
     That is the lowest which `wfnsym` and `mc.fix_spin_()` allow. `ansatz` is as for `solve`, and by
     default ADAPT-VQE until the state has converged. Each solution starts from the last, and each
-    of its runs may take `steps` steps. All use one cluster, which ends with `close`, the `with`
-    block or the process. `spin_penalty` holds the lowest total spin, with at least that weight.
+    of its runs may take `steps` steps. `spin_penalty` holds the lowest total spin, with at least
+    that weight. Small active spaces are simulated in this process, unless a `cluster`, ranks or a
+    storage is given. All others use one cluster, which ends with `close`, `with` or the process.
     """
 
     _keys = frozenset({"ansatz", "steps", "spin_penalty"})
@@ -70,9 +72,8 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         limits = _LIMITS | dict(given.limits) if given.name == "adapt" else {}
         self.ansatz, self.steps, self.spin_penalty = replace(given, **limits), steps, spin_penalty
         self._last: TrainedState | None = None
-        asked = {name: each for name, each in resources.items() if each is not None}
-        self._stays_here = asked.pop("ranks", 1) == 1 and asked.keys() <= {"threads"}
-        cluster = resources.get("cluster")
+        cluster, options = resources.get("cluster"), replace(options_of(resources), threads=None)
+        self._stays_here = cluster is None and options in (Options(), Options(ranks=1))
         self._owns_connection = not isinstance(cluster, Connection)
         self._connection = cluster if isinstance(cluster, Connection) else Connection(cluster)
         self._resources: Resources = {**resources, "cluster": self._connection}
@@ -196,6 +197,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
 
     @property
     def _search(self) -> StateSearch:
+        check_schedule(self.steps, None)
         choices = self.ansatz, self.steps, self._persists, self.spin_penalty
         return StateSearch(*choices, self._connection, self._resources, self._stays_here)
 
