@@ -95,10 +95,11 @@ def test_a_short_pi_is_named_with_its_line(quarter, caplog):
 
 
 @pytest.mark.parametrize("stray", ["h q[2];", "sx q[11];"])
-def test_a_clifford_gate_among_its_likes_is_not_blamed_on_another(stray, caplog):
-    lines, line = uccsd_lines(stray)
-    advice = advice_for(parsed(lines), caplog)
-    assert "a gate that flips" in advice or f"line {line})" in advice
+def test_a_clifford_gate_among_its_likes_is_named_or_one_that_does_the_same(stray, caplog):
+    lines, _ = uccsd_lines(stray)
+    named = int(re.search(r"line (\d+)", advice_for(parsed(lines), caplog))[1])
+    assert lines.pop(named - 1) == stray
+    assert Planner(Problem(parsed(lines)), storage="auto").shapes(1)[0].sector
 
 
 def test_a_string_with_the_wrong_weight_leads_to_its_excitation(caplog):
@@ -114,7 +115,7 @@ def test_a_spin_flip_is_named_although_the_total_count_is_kept(caplog):
     for pair in *pairs, (4, 5), *pairs:
         builder.givens(builder.parameter(), *pair)
     advice = advice_for(builder.build(), caplog, "sector")
-    assert f"gate {4 + len(pairs)}, givens on qubits 4, 5, is the first" in advice
+    assert f"gate {4 + len(pairs)}, givens on qubits 4, 5, does not conserve" in advice
     assert f"{math.comb(12, 4) / math.comb(6, 2) ** 2:.1f} times the memory" in advice
 
 

@@ -47,3 +47,12 @@ def test_a_gate_of_the_library(gate, version, cluster, tmp_path):
 def test_a_random_circuit(seed, version, cluster, tmp_path):
     circuit = random_circuit(4 + seed % 7, 8, max_operands=4, seed=seed)
     assert_same_state(circuit, version, cluster, tmp_path)
+
+
+def test_a_global_phase_that_is_exported_as_a_gate_on_no_qubits(cluster, tmp_path):
+    circuit = QuantumCircuit(2)
+    circuit.h(0)
+    circuit.append(library.GlobalPhaseGate(0.3))
+    circuit.ry(0.4, 1)
+    assert_same_state(circuit, qasm3, cluster, tmp_path)
+    assert "gate global_phase" in (tmp_path / "circuit.qasm").read_text()

@@ -15,10 +15,14 @@ from qshard.cluster.client.backend import ClusterBackend
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.options import DEFAULTS, JobOptions, Options, SaveState, check_schedule
 from qshard.errors import InputError, RefusedError
+from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.optimizers.curvatures import estimate_curvatures
 from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian, needs_gradient
 from qshard.storage.manifest import RunEntry, RunSpec, identity_of
+
+_FEWEST_REVIEWED_QUBITS = 22
+"""With fewer, a single call takes less time than finding out why it has no sector."""
 
 
 def job_options_for(backend: ClusterBackend, entry: RunEntry | None, given: Options) -> JobOptions:
@@ -91,6 +95,7 @@ class PlanMaker:
     def __init__(self, backend: ClusterBackend) -> None:
         self._backend = backend
         self._last = "", b""
+        self._reviewed: set[tuple[int, int]] = set()
 
     def plan(
         self, problem: Problem, options: JobOptions, is_for_run: bool, gradient: bool
@@ -104,9 +109,18 @@ class PlanMaker:
             key = codec.content_hash(codec.encode(inputs))
         if key != last_key:
             planner = Planner(problem, options.layout, gradient=gradient, storage=options.storage)
-            plan = codec.encode(plan_for_job(planner, machines, options.threads, advise=is_for_run))
+            advise = is_for_run or self._is_new_and_large(problem.circuit)
+            plan = codec.encode(plan_for_job(planner, machines, options.threads, advise=advise))
             self._last = (key, plan) if key else self._last
         return plan
+
+    def _is_new_and_large(self, circuit: Circuit) -> bool:
+        """An optimizer may send the same gates with other numbers at every call."""
+        size = circuit.qubits, len(circuit.gates)
+        if circuit.qubits < _FEWEST_REVIEWED_QUBITS or size in self._reviewed:
+            return False
+        self._reviewed.add(size)
+        return True
 
 
 def require_storage(entry: RunEntry | None, given: Options) -> None:

@@ -9,8 +9,6 @@ from qshard.compiler.lowering.angles import AngleTable
 from qshard.compiler.lowering.row_kinds import (
     AXIS,
     CONTROL,
-    CX,
-    CZ,
     FACTOR,
     FIXED_X,
     ROOT_X,
@@ -53,28 +51,6 @@ class GateTrace:
         x, z = bits * (kinds[turns] != ROOT_Z), bits * (kinds[turns] != ROOT_X)
         flipping = turns[self._probed(turns, x, z)[:, X] != 0]
         return int(self._positions[flipping[0]]) if len(flipping) else None
-
-    def lasting_changes(self, wires: Sequence[int]) -> list[int]:
-        """The Clifford gates that may have changed the Z of one of these wires for good.
-
-        Between the blocks of a decomposed circuit, Z pulls back as it did before the first block.
-        The likeliest gates come first. They best part the long rests in that image from those in
-        the final one.
-        """
-        kinds, scores = self._rows[:, 0], []
-        targets = np.where(kinds == CX, self._rows[:, 2], self._rows[:, 1])
-        is_flip = (kinds == ROOT_X) & (self._rows[:, 2] == 2)
-        for wire in wires:
-            places = np.flatnonzero((kinds < CZ) & (targets == wire))
-            is_prepared = len(places) > 0 and is_flip[places[0]]
-            probes = np.append(places[int(is_prepared) :], len(kinds))
-            images = self._probed(probes, 0, 1 << wire)
-            is_old, is_new = ((images == images[end]).all(axis=1) for end in (0, -1))
-            rests = np.diff(probes, prepend=0) ** 2
-            lead = np.cumsum(rests * is_old) - np.cumsum(rests * is_new)
-            for change in np.flatnonzero(is_old[:-1] & ~is_old[1:] & ~is_old[-1]).tolist():
-                scores.append((not is_new[change + 1], lead.max() - lead[change], -probes[change]))
-        return [int(self._positions[-place]) for *_, place in sorted(scores)]
 
     def _probed(self, places: Ints, x: Ints | int, z: Ints | int) -> Ints:
         """The Pauli strings (x, z), pulled back from just before these rows."""

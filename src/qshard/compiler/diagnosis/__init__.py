@@ -1,0 +1,1 @@
+"""Why a circuit that nearly conserves something gets no sector. Nothing here affects a plan."""
