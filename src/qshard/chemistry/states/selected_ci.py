@@ -111,11 +111,13 @@ class SelectedCi:
             lowest = self._candidates[: size // 8]
             wanted = self.determinants, lowest, self._promising[:size], self._candidates[:size]
             self.determinants = self._with_spin_partners(np.concatenate(wanted), size)
-        self._matrices = [op.matrix(self.determinants) for op in (self._hamiltonian, self._penalty)]
-        hamiltonian, penalty = self._matrices
+        hamiltonian, penalty = (
+            x.matrix(self.determinants) for x in (self._hamiltonian, self._penalty)
+        )
         for raises in range(_MOST_RAISES + 1):
             self.shift = _FIRST_SHIFT * 4**raises
             energies, vectors = np.linalg.eigh(hamiltonian + self.shift * penalty)
+            self._spectrum = energies, vectors, penalty
             energies, vectors = energies[:_ROOTS], vectors[:, :_ROOTS]
             is_wanted = _means(penalty, vectors) < 0.5
             if is_wanted[0]:
@@ -130,11 +132,10 @@ class SelectedCi:
 
     def lowest_unwanted(self) -> float:
         """The least energy, without the penalty, of a state that the penalty raises."""
-        hamiltonian, penalty = self._matrices
-        nudge = 1e-6  # It keeps degenerate states of different spin apart.
+        energies, vectors, penalty = self._spectrum
         with one_blas_thread():
-            energies, vectors = np.linalg.eigh(hamiltonian + nudge * penalty)
-            return float(energies[_means(penalty, vectors) >= 0.5].min(initial=np.inf))
+            means = _means(penalty, vectors)
+        return float((energies - self.shift * means)[means >= 0.5].min(initial=np.inf))
 
     def _perturb(self, energies: Floats, vectors: Numbers) -> Floats:
         """Epstein-Nesbet corrections. It also ranks the determinants that give them."""
