@@ -2,11 +2,11 @@
 
 from typing import TypeAlias
 
-from msgspec import Struct
+from msgspec import Struct, field
 
-from qshard.arrays import Complexes
+from qshard.arrays import Complexes, Ints
 from qshard.model.expression import Angle
-from qshard.numerics.gf2 import union
+from qshard.numerics.gf2 import Basis, union
 
 Condition: TypeAlias = tuple[int, int]
 """(mask, value): holds on the basis states whose bits in mask have that parity."""
@@ -54,6 +54,18 @@ class Unitary(Struct, frozen=True, array_like=True, tag=True):
 Operation: TypeAlias = Rotation | Flip | Sign | Unitary
 
 
+class Superposition(Struct, frozen=True):
+    """A state as distinct basis states, which are masks of qubits, and their amplitudes."""
+
+    states: Ints = field(name="states")
+    amplitudes: Complexes = field(name="amplitudes")
+
+    @property
+    def flips(self) -> list[int]:
+        """A basis of the masks by which its states differ."""
+        return Basis((self.states ^ self.states[0]).tolist()).vectors
+
+
 class LoweredCircuit(Struct, frozen=True):
     """A circuit as `operations` on the basis state `initial`, and a global `phase`.
 
@@ -73,3 +85,10 @@ class LoweredCircuit(Struct, frozen=True):
     """The circuit's state is exp(i phase) times the state that the operations make."""
     rounding: float = 0.0
     """A bound on the change of the state by the rounding errors that lowering removed."""
+    start: Superposition | None = None
+    """What the operations act on, if not just `initial`, which is then one of its states. Only
+    the plan of a sector takes such a circuit."""
+
+    @property
+    def start_flips(self) -> list[int]:
+        return self.start.flips if self.start else []

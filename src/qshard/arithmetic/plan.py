@@ -9,6 +9,7 @@ from msgspec import Struct, field
 
 from qshard.arithmetic.angle_combinations import Combination
 from qshard.arithmetic.gate_passes import DropPass, GatePass
+from qshard.arithmetic.operations import Superposition
 from qshard.arithmetic.operator_passes import DensityPass, FramePass, HamiltonianPass
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arithmetic.sector_gates import SectorSweepPass
@@ -114,6 +115,8 @@ class Plan(Struct, frozen=True):
     """A circuit that grows is planned again by the same rules, so that its run keeps its bits."""
     rounding: float = field(name="rounding", default=0.0)
     """A bound on the change of the state by the rounding errors taken out of the circuit."""
+    start: Superposition | None = field(name="start", default=None)
+    """If the forward sweep starts, and the adjoint sweep ends, at more than their basis state."""
 
     @property
     def chains(self) -> tuple[tuple[str, ...], ...]:

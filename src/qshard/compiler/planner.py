@@ -26,6 +26,7 @@ from qshard.compiler.pool import (
 )
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.splits import full_splits, promising_splits
+from qshard.compiler.starts.loading import with_loaded_start
 from qshard.compiler.storage import sector_shapes, worthwhile_sector
 from qshard.compiler.tapering.circuits import tapered_circuit
 from qshard.compiler.tapering.operators import leaving_terms, with_tapered_operators
@@ -73,12 +74,19 @@ class Planner:
         self._real = self.circuit.real and all(map(is_real, problem.operators))
 
     def with_operations(self, operations: tuple[Operation, ...]) -> "Planner":
-        """For the same operations in another order. Its plans serve only to compare costs."""
+        """For those of `loaded` in another order. Its plans serve only to compare costs."""
         other = copy.copy(self)
-        other._own = replace(self._own, operations=operations)
+        other.loaded = replace(self.loaded, operations=operations)
+        if not self.loaded.start:
+            other._own = other.loaded
         other._plan = cache(other._make_plan)
         vars(other).pop("_tapering", None)
         return other
+
+    @cached_property
+    def loaded(self) -> LoweredCircuit:
+        """The circuit as the plan of a sector takes it, without the pool."""
+        return with_loaded_start(self._own) if self._own.conserved else self._own
 
     def full_shape(self, ranks: int) -> Shape:
         if ranks < 1:
@@ -95,7 +103,8 @@ class Planner:
         )
         if is_asked_for and (tapered := self.tapered_splits(ranks)):
             return tapered
-        if sectors := sector_shapes(self.problem, self.circuit, full, ranks, self.storage):
+        swept = [*self.loaded.operations, *self._pool]
+        if sectors := sector_shapes(self.problem, self.circuit, swept, full, ranks, self.storage):
             return sectors
         tapered = self.tapered_splits(ranks)
         is_small = ranks == 1 and full.qubits <= _MOST_UNCOMPARED_QUBITS
@@ -120,7 +129,7 @@ class Planner:
 
     def plan(self, ranks: int) -> Plan:
         """The one whose step is quickest at the prices of `PLANNED`."""
-        shapes = promising_splits(self.shapes(ranks), ranks, self._own.operations, self.vectors)
+        shapes = promising_splits(self.shapes(ranks), ranks, self.loaded.operations, self.vectors)
         plans = list(map(self._plan, shapes))
         if len(plans) == 1:
             return plans[0]
@@ -132,7 +141,8 @@ class Planner:
         return best[0]
 
     def _make_plan(self, shape: Shape) -> Plan:
-        problem, circuit = self.problem, replace(self._own, conserved=self.circuit.conserved)
+        own = self.loaded if shape.sector else self._own
+        problem, circuit = self.problem, replace(own, conserved=self.circuit.conserved)
         pool, negated = self._pool, tuple[int, ...]()
         if shape.tapering:
             pool, negated = tapered_pool(circuit, pool, shape.tapering) if pool else ([], ())
@@ -159,6 +169,8 @@ def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
         circuit = followed_by(lower(start.circuit), added)
     if plan.shape.tapering:
         circuit = tapered_circuit(circuit, plan.shape.tapering)
+    elif plan.start:
+        circuit = with_loaded_start(circuit)
     circuit = replace(circuit, conserved=screening.conserved)
     longer = _plan_for(problem, circuit, plan.shape, plan.start_layout, True, plan.planner_version)
     return _with_screening(longer, screening, plan.phases["pool"])

@@ -1,11 +1,12 @@
 """Whether a plan stores the full vector, one sector, or one irrep of it."""
 
+from collections.abc import Sequence
 from math import comb, prod
 
 import numpy as np
 from msgspec.structs import replace
 
-from qshard.arithmetic.operations import Flip, LoweredCircuit, Sign
+from qshard.arithmetic.operations import Flip, LoweredCircuit, Operation, Sign
 from qshard.arrays import Ints
 from qshard.chemistry.molecule import qubit_map
 from qshard.compiler.gates.footprints import flipped_qubits
@@ -97,13 +98,21 @@ def _has_quicker_gates(circuit: LoweredCircuit) -> bool:
 
 
 def sector_shapes(
-    problem: Problem, circuit: LoweredCircuit, full: Shape, ranks: int, storage: Storage
+    problem: Problem,
+    circuit: LoweredCircuit,
+    swept: Sequence[Operation],
+    full: Shape,
+    ranks: int,
+    storage: Storage,
 ) -> list[Shape]:
-    """The splits of the sector that are worth planning. None at all means the `full` vector."""
+    """The splits of the sector that are worth planning. None at all means the `full` vector.
+
+    `swept` are the circuit's operations but for those whose result is loaded.
+    """
     if storage == "full":
         return []
     sector = (worthwhile_sector if storage == "auto" else sector_of)(problem, circuit, full.qubits)
-    tiles = set(map(flipped_qubits, circuit.operations))
+    tiles = set(map(flipped_qubits, swept))
     widest = max(map(int.bit_count, tiles), default=0)
     if sector is None or widest > MOST_FLIPPED_QUBITS:
         if storage == "auto":

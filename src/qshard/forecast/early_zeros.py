@@ -40,7 +40,9 @@ def early_shares(plan: Plan) -> Iterator[float]:
 def _listed(plan: Plan, sector: Sector, axes: int) -> Iterator[float]:
     """Before each pass: the share of the sector whose strings on these axes can be reached."""
     forward, others = plan.phases["forward"], ((1 << plan.shape.axes) - 1) ^ axes
-    strings = np.array([forward.basis_state & axes])
+    strings = np.unique(
+        np.bitwise_and(plan.start.states if plan.start else forward.basis_state, axes)
+    )
     applied: set[tuple[int, Parities]] = set()  # These gates would add nothing to the strings.
     for each in forward.passes:
         if not isinstance(each, SectorGatePass | SectorDirectPass):

@@ -21,7 +21,7 @@ _MOST_REPEATS = 2
 
 def reordered_bytes(planner: Planner, plan: Plan, found: Forecast) -> int | None:
     """For a step with the gates in the order of `qshard ansatz`, if that is far less."""
-    operations = planner.circuit.operations
+    operations = planner.loaded.operations
     flips = list(filter(None, map(flipped_qubits, operations)))
     is_product = planner.circuit.conserved and len(flips) <= _MOST_REPEATS * len(set(flips))
     if not (is_product and found.bytes_sent):

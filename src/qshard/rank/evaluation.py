@@ -72,10 +72,10 @@ def evaluate_gradient(
     lam_before = state.moments(work.lam)
     state.run("backward")
 
-    start = state.offsets_of_basis_state("backward")
+    offsets, start = state.start_of("backward")
     overlap = zero_sums()
-    accumulate_all(overlap, work.lam[start])
-    work.psi[start] -= 1.0
+    accumulate_all(overlap, work.lam[offsets] * start)
+    work.psi[offsets] -= start
     squares_after = work.dropped_squares + [state.moments(each)[1] for each in (work.psi, work.lam)]
     rows = np.stack([work.energy_sum, work.lam_sum, overlap, *lam_before, *squares_after])
     expectation, added, returned, held, square, psi_error, square_after = map(

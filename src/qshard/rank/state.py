@@ -18,6 +18,7 @@ from qshard.kernels.state import lookup  # noqa: F401  It must be loaded before 
 from qshard.kernels.state.digest import COARSE_BITS, FINE_BITS, KEY_MULTIPLIER, digest_grid
 from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
+from qshard.numerics.bit_tables import extract_bits
 from qshard.numerics.exact import zero_sums
 from qshard.placement.costs import MOST_CORE_SHARE
 from qshard.placement.direct_runs import Travelling
@@ -102,21 +103,25 @@ class LocalState:
         self.file_progress += 1
 
     def reset(self) -> None:
-        """Make psi the plan's initial basis state."""
+        """Make psi the state at which the plan starts."""
         self.layout = self.program.placement.start_layout
         self.scan(clear, self.work.psi)
-        self.work.psi[self.offsets_of_basis_state("forward")] = 1.0
+        offsets, values = self.start_of("forward")
+        self.work.psi[offsets] = values
 
-    def offsets_of_basis_state(self, phase: str) -> list[int]:
-        """Where the phase's basis state lies in this rank's vectors: one place, or none."""
-        axes = self.program.plan.phases[phase].basis_state
-        return self._offsets(axes, self.layout)
+    def start_of(self, phase: str) -> tuple[Ints, Floats]:
+        """This rank's offsets and values of the state at which a sweep starts, or is undone."""
+        return self._offsets(self.program.plan.phases[phase].basis_state, self.layout)
 
-    def _find_offsets(self, axes: int, layout: Layout) -> list[int]:
-        offset = self.ownership.offsets_in(
-            self.mesh.rank, np.array([bits_of(axes, layout)]), layout
-        )
-        return [int(each) for each in offset if each >= 0]
+    def _find_offsets(self, basis_state: int, layout: Layout) -> tuple[Ints, Floats]:
+        plan, axes, values = self.program.plan, np.array([basis_state]), np.ones(1)
+        if plan.start:
+            axes, values = plan.start.states, plan.start.amplitudes.real
+        if plan.start and not plan.shape.real:
+            axes = np.append(axes, axes | plan.shape.imaginary_mask)
+            values = np.append(values, plan.start.amplitudes.imag)
+        offsets = self.ownership.offsets_in(self.mesh.rank, extract_bits(axes, layout), layout)
+        return offsets[offsets >= 0], values[offsets >= 0]
 
     def run(self, phase: str, label: str | None = None, part: slice = slice(None)) -> None:
         """Run a phase, or `part` of its actions, and charge the time to `label`."""

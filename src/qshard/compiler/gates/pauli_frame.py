@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from qshard.arithmetic import gate_passes as stored
 from qshard.arithmetic.gate_passes import RealRotation, pauli_image, pauli_product
 from qshard.arithmetic.operations import Condition, Flip, Operation, Rotation, Sign, Unitary
-from qshard.arrays import Floats
+from qshard.arrays import Floats, Ints
 from qshard.numerics.gf2 import combine, dot
 from qshard.state.layout import Shape, members_of
 
@@ -87,6 +87,14 @@ class PauliFrame:
             elif state & operation.qubits == operation.qubits:
                 sign = -sign
         return state, sign
+
+    def signs_of(self, states: Ints) -> Floats:
+        """What many basis states get, if no flip was absorbed."""
+        is_negative = np.zeros(len(states), bool)
+        for operation in self._absorbed:
+            assert isinstance(operation, Sign)
+            is_negative ^= states & operation.qubits == operation.qubits
+        return 1.0 - 2.0 * is_negative
 
 
 def real_rotations(operation: Operation, shape: Shape) -> list[RealRotation]:

@@ -10,7 +10,7 @@ from msgspec.structs import asdict, replace
 
 from qshard.arithmetic.angle_combinations import Combination
 from qshard.arithmetic.gate_passes import DropPass, RealRotation
-from qshard.arithmetic.operations import LoweredCircuit, Rotation, Sign
+from qshard.arithmetic.operations import LoweredCircuit, Rotation, Sign, Superposition
 from qshard.arithmetic.sector_gates import (
     PhasedRotation,
     SectorDirectPass,
@@ -54,6 +54,8 @@ class GatePlan(NamedTuple):
     last_global_mask: int
     """The qubits that are global after the forward sweep."""
     combinations: tuple[Combination, ...]
+    start: Superposition | None
+    """The circuit's, with the signs that were commuted to it."""
 
 
 def plan_gates(
@@ -69,14 +71,15 @@ def plan_gates(
     Not `by_bytes`, the plan has the fewest remaps and no other way to send less.
     """
     phased, combinations = without_z_rotations(circuit, not is_pool)
-    rotations = _real_rotations(phased, circuit.initial, shape)
+    rotations, start = _real_rotations(phased, circuit, shape)
+    spread = circuit.start_flips
     operations = [_for_search(each, number, shape) for number, each in enumerate(rotations)]
     table = footprints(operations)
     table[:, NEEDS] &= ~shape.imaginary_mask
     table[:, WEIGHT] = table[:, NEEDS] != 0
     initial = None if is_pool else circuit.initial
     if by_bytes:
-        segments = plan_segments(rotations, table, shape, initial, start_global_mask)
+        segments = plan_segments(rotations, table, shape, initial, start_global_mask, spread)
     else:
         stages = plan_stages(operations, shape, start_global_mask=start_global_mask)
         segments = list(map(_as_segment, stages))
@@ -87,8 +90,8 @@ def plan_gates(
 
     @cache
     def passes_within(limits: TileLimits) -> list[SectorSweepPass]:
-        passes = _passes(segments, rotations, table, shape, limits, free)
-        return list(passes if initial is None else _from_basis_state(passes, initial, shape))
+        passes = _passes(segments, rotations, table, shape, limits, free, union(spread))
+        return list(passes if initial is None else _from_start(passes, initial, spread, shape))
 
     def best_limits(vectors: int) -> TileLimits:
         large, small = (tile_limits(shape, each // vectors, flips, free) for each in block_bytes)
@@ -102,9 +105,9 @@ def plan_gates(
     adjoint: Sequence[SectorSweepPass | DropPass]
     adjoint = undone = list(_ordered(passes_within(two)[::-1], two))
     if by_bytes and shape.global_bits and initial is not None:
-        forward = with_reach(forward, initial, shape)
-        adjoint = list(with_drops(undone, initial, shape))
-    return GatePlan(tuple(forward), tuple(adjoint), segments[-1].global_mask, combinations)
+        forward = with_reach(forward, initial, spread, shape)
+        adjoint = list(with_drops(undone, initial, spread, shape))
+    return GatePlan(tuple(forward), tuple(adjoint), segments[-1].global_mask, combinations, start)
 
 
 def ending_with(
@@ -128,9 +131,10 @@ def _passes(
     shape: Shape,
     limits: TileLimits,
     free: int,
+    flipped: int,
 ) -> Iterator[SectorSweepPass]:
     """A tile keeps the columns that it does not flip, since they lengthen its runs."""
-    flipped = previous = 0
+    previous = 0
     effort = _effort(shape) // max(1, sum(not each.is_direct for each in segments))
     for top, numbers, is_direct in segments:
         transposed = is_transposed(top, shape)
@@ -162,11 +166,11 @@ def _passes(
                 flipped |= union(each.x for each in own)
 
 
-def _from_basis_state(
-    passes: Iterable[SectorSweepPass], initial: int, shape: Shape
+def _from_start(
+    passes: Iterable[SectorSweepPass], initial: int, spread: Sequence[int], shape: Shape
 ) -> Iterator[SectorSweepPass]:
     """Each acts only where the qubits that are still unflipped have their `initial` values."""
-    unflipped = (1 << shape.qubits) - 1
+    unflipped = ((1 << shape.qubits) - 1) & ~union(spread)
     for each in passes:
         if isinstance(each, SectorDirectPass):
             more = unflipped & ~each.fixed
@@ -192,9 +196,9 @@ def _for_search(rotation: RealRotation, number: int, shape: Shape) -> Rotation:
 
 
 def _real_rotations(
-    operations: Sequence[PhasedOperation], initial: int, shape: Shape
-) -> list[RealRotation]:
-    """In order. Z and CZ are commuted to the start, where they are at most a sign."""
+    operations: Sequence[PhasedOperation], circuit: LoweredCircuit, shape: Shape
+) -> tuple[list[RealRotation], Superposition | None]:
+    """In order. Z and CZ are commuted to the start, where they are signs of its basis states."""
     frame = PauliFrame(shape.axes)
     backwards = [
         frame.conjugate(rotation if axis < 0 else PhasedRotation(**asdict(rotation), axis=axis))
@@ -202,9 +206,11 @@ def _real_rotations(
         if not (isinstance(each, Sign) and frame.absorb(each, 0))
         for rotation in reversed(real_rotations(each, shape))
     ]
-    if frame.apply_to(initial)[1] < 0:
+    if start := circuit.start:
+        start = replace(start, amplitudes=start.amplitudes * frame.signs_of(start.states))
+    elif frame.apply_to(circuit.initial)[1] < 0:
         backwards.append(RealRotation(0, 0, (), -1.0, 0.0))
-    return backwards[::-1]
+    return backwards[::-1], start
 
 
 def _effort(shape: Shape) -> int:

@@ -12,7 +12,7 @@ from qshard.arithmetic.angle_combinations import Combination
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.lowering.conservation import tied_flips
-from qshard.numerics.gf2 import units
+from qshard.numerics.gf2 import union, units
 
 _AXIS_COST = 0.6
 """What an axis adds to the time of a rotation."""
@@ -36,6 +36,7 @@ def without_z_rotations(
         return plain, ()
     frame = _PhaseFrame(len(circuit.angles))
     backwards = [found for each in reversed(circuit.operations) for found in frame.pass_over(each)]
+    backwards += frame.released(union(circuit.start_flips))
     backwards += frame.applied_to(circuit.initial)
     if _cost(backwards) < _cost(plain):
         return backwards[::-1], tuple(frame.combinations)
@@ -78,10 +79,14 @@ class _PhaseFrame:
                 ]
                 yield PhasedOperation(operation, self._combined(terms) if terms else -1)
             case _:
-                for qubit in units(flipped_qubits(operation)):
-                    if qubit in self._phases:
-                        yield PhasedOperation(Rotation(0, qubit, (), self._phases.pop(qubit)))
+                yield from self.released(flipped_qubits(operation))
                 yield PhasedOperation(operation)
+
+    def released(self, qubits: int) -> Iterator[PhasedOperation]:
+        """The Z rotations of these qubits, which leave the frame."""
+        for qubit in units(qubits):
+            if qubit in self._phases:
+                yield PhasedOperation(Rotation(0, qubit, (), self._phases.pop(qubit)))
 
     def applied_to(self, state: int) -> list[PhasedOperation]:
         """The global phase that the frame gives a basis state."""

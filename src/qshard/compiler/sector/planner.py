@@ -35,7 +35,7 @@ def with_sector_phases(
     gates = plan_gates(circuit, shape, start, by_bytes=plan.planner_version > 1)
     assert shape.sector
     assert not any(map(shape.sector.label_of, _flips(gates, problem))), "a gate leaves the irrep"
-    flips = echelon_form(set(map(flipped_qubits, circuit.operations)))
+    flips = echelon_form({*map(flipped_qubits, circuit.operations), *circuit.start_flips})
 
     def plan_operator(operator: PauliSum, entry: int, vectors: int) -> tuple[Phase, float]:
         """The phase, and the weight of the rounding residue that it leaves out.
@@ -76,12 +76,13 @@ def with_sector_phases(
     if spins := problem.density_matrices:
         passes = plan_density(problem.circuit.qubits // 2, shape, gates.last_global_mask)
         analysis["density"] = Phase("density", passes, spin_order=spins)
-    plan = replace(plan, combinations=gates.combinations)
+    plan = replace(plan, combinations=gates.combinations, start=gates.start)
     return replace(plan, phases=step | analysis, analysis=tuple(analysis), cleanup=cleanup)
 
 
 def _flips(gates: GatePlan, problem: Problem) -> Iterator[int]:
-    """Of the circuit's rotations, and of those that may be added to it."""
+    """Of the circuit's start and rotations, and of those that may be added to it."""
+    yield from gates.start.flips if gates.start else ()
     yield from {rotation.x for each in gates.forward for rotation in each.rotations}
     if problem.adaptation:
         yield from {each.x for each in pool_rotations(problem.adaptation.pool)}

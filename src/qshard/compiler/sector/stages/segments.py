@@ -45,25 +45,29 @@ def plan_segments(
     shape: Shape,
     initial: int | None,
     start_global_mask: int | None,
+    spread: Sequence[int] = (),
 ) -> list[Segment]:
     """At least one, and the last is not transposed.
 
-    Without an `initial` basis state, the rotations may meet any state.
+    Without an `initial` basis state, the rotations may meet any state. With one, the others of
+    the start differ from it by sums of the masks in `spread`.
     """
     if not (shape.global_bits and rotations):
         top = sum(sum(units(side.axes)[side.local_bits :]) for side in shape.sides)
         return [Segment(start_global_mask or top, np.arange(len(rotations)))]
     qubits = (1 << shape.qubits) - 1
-    flips = np.array([each.x & qubits for each in rotations])
+    flips = np.array([*spread, *(each.x & qubits for each in rotations)])
     lasting = [] if initial is None else _lasting_parities(flips, shape)
     breaks = flips.copy()
     for bit, mask in enumerate(lasting, shape.qubits):
         breaks |= parities(flips & mask) << bit
+    broken, flips, breaks = breaks[: len(spread)], flips[len(spread) :], breaks[len(spread) :]
     shares = [reached_share(shape, [(each, dot(each, initial or 0))]) for each in units(qubits)]
     shares += [0.5] * len(lasting)
     touched = np.array([_touched(each, shape) for each in rotations])
 
     top, unbroken = start_global_mask or 0, 0 if initial is None else (1 << len(shares)) - 1
+    unbroken &= ~union(broken.tolist())
     choices = [[shape.sides]]
     if initial is not None and can_swap_spins(shape):
         choices.append([shape.sides, shape.oriented(True).sides])

@@ -1,0 +1,33 @@
+"""Writes a start of many basis states straight into a sector, in place of its rotations.
+
+Each rotation would cost a share of a pass through the whole state, in both sweeps, and ranks would
+exchange for it. Their result is as short as their list. journal/starts.md has the times.
+"""
+
+from msgspec.structs import replace
+
+from qshard.arithmetic.operations import LoweredCircuit, Superposition
+from qshard.compiler.starts.leading import constant_front
+from qshard.compiler.starts.pair_gates import of_operation
+from qshard.compiler.starts.sparse_state import SparseState
+
+_FEWEST_STATES, _MOST_FLIPS = 8, 4
+"""A start with fewer states and no wider rotation costs next to nothing, and stays as it is."""
+
+
+def with_loaded_start(circuit: LoweredCircuit) -> LoweredCircuit:
+    """Without the constant operations at its front, for as long as each adds at most one state."""
+    state, loaded, widest = SparseState.basis(circuit.initial), set(), 0
+    for place in constant_front(circuit):
+        longer, gates = state, list(of_operation(circuit.operations[place], circuit.angles))
+        for gate in gates:
+            longer, _ = longer.after(gate)
+        if longer.size > state.size + 1:
+            break
+        state, widest = longer, max([widest, *(gate.x.bit_count() for gate in gates)])
+        loaded.add(place)
+    if state.size < _FEWEST_STATES and widest <= _MOST_FLIPS:
+        return circuit
+    rest = tuple(op for place, op in enumerate(circuit.operations) if place not in loaded)
+    start = Superposition(state.states, state.amplitudes)
+    return replace(circuit, initial=int(state.states[0]), operations=rest, start=start)
