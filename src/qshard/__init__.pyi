@@ -33,6 +33,7 @@ from .api.runs import verify as verify
 from .api.runs import watch as watch
 from .api.solution import Solution as Solution
 from .api.sources import load_molecule as load_molecule
+from .api.starts import start_from as start_from
 from .api.training import resume as resume
 from .api.training import train as train
 from .chemistry import Molecule as Molecule

@@ -18,6 +18,7 @@ from qshard.errors import InputError
 from qshard.model.circuit import Gate
 from qshard.model.expression import Angle
 from qshard.model.gates import MAX_UNITARY_QUBITS, modified
+from qshard.model.superposition import superposition_gates
 
 ROUNDING_TOLERANCE = 1e-5
 """How far from unitary or normalised an input may be. Single precision is well within it."""
@@ -25,6 +26,8 @@ MAX_DIAGONALISED_QUBITS = 8
 
 _EXACT = 1e-13
 _DENSE_FRACTION = 1 / 8
+_MOST_FLIPS, _MOST_FREE_STATES = 16, 64
+"""Beyond these the angles stay constants, so that the plan can load the state."""
 
 
 def check_unitary(matrix: Complexes, name: str) -> float:
@@ -80,13 +83,19 @@ def state_gates(
     where the high one is 1. A sparse state takes at most a gate for each amplitude and qubit. A
     dense one keeps its zeros, so that its gates differ from another's only in the numbers that
     are passed through `angle`.
+
+    Basis states with equally many ones get `superposition_gates`, which keep their sector.
     """
     values = np.asarray(amplitudes, complex)
     if not abs((norm := np.linalg.norm(values)) - 1) <= ROUNDING_TOLERANCE:
         raise InputError(f"a prepared state has the norm {norm:.6g}; normalise it")
+    states, sizes = indices[values != 0], values[values != 0]
+    if not np.ptp(np.bitwise_count(states)):
+        is_plain = len(qubits) <= _MOST_FLIPS and len(states) <= _MOST_FREE_STATES
+        return superposition_gates(states, sizes, qubits, angle if is_plain else float)
     sparse = np.count_nonzero(values) < _DENSE_FRACTION * 2 ** len(qubits)
     if sparse:
-        indices, values = indices[values != 0], values[values != 0]
+        indices, values = states, sizes
     gates = []
     weights = values.real
     if values.imag.any():

@@ -1,10 +1,10 @@
 """Warns when a circuit was evidently not written for the molecule that it is given."""
 
-from itertools import takewhile
 from typing import get_args
 
 from qshard.api.connection import log
 from qshard.chemistry import Molecule, SpinOrder, qubit_map, reference_qubits
+from qshard.chemistry.determinants import reference_flips
 from qshard.compiler.lowering.lower import lower
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
@@ -61,7 +61,7 @@ def check_circuit_fits(circuit: Circuit, molecule: Molecule, spin_order: SpinOrd
 
 def _first_determinant(circuit: Circuit) -> int | None:
     """The qubits that X gates flip at the start, unless later ones flip more."""
-    flips = list(takewhile(lambda gate: gate.name == "x" and not gate.controls, circuit.gates))
+    flips = reference_flips(circuit)
     if any(gate.name == "x" and not gate.controls for gate in circuit.gates[len(flips) :]):
         return None
     determinant = 0

@@ -16,9 +16,11 @@ from qshard.api.inputs import (
     load_problem,
 )
 from qshard.api.questions import Questions
+from qshard.api.starts import start_from
 from qshard.arrays import Floats
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.events import Result
+from qshard.formats.determinants import DeterminantsLike
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.rank.requests import Evaluate, Prepare
@@ -63,13 +65,19 @@ def evaluate(
     params: ParamsLike = None,
     *,
     gradient: bool = False,
+    determinants: DeterminantsLike | None = None,
     spin_order: SpinOrder = "interleaved",
     **resources: Unpack[Resources],
 ) -> Evaluation:
-    """The energy, and if asked its adjoint gradient, which needs twice the memory."""
+    """The energy, and if asked its adjoint gradient, which needs twice the memory.
+
+    `determinants` replace the circuit's reference, as in `start_from`.
+    """
     began = time.perf_counter()
     with started(resources) as (connection, options):
-        problem = load_problem(circuit, hamiltonian, spin_order)
+        problem = load_problem(
+            start_from(determinants, circuit, spin_order), hamiltonian, spin_order
+        )
         request = Evaluate(load_params(params, problem.circuit), gradient)
         result = connection.session(problem, options).request(request)
         assert result.outcome.energy is not None

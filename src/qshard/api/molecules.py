@@ -28,16 +28,19 @@ from qshard.api.pools import with_pool
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.solution import Solution, solution_from
 from qshard.api.sources import load_system
+from qshard.api.starts import start_of_system
 from qshard.api.targets import aim_at, aim_of_run
 from qshard.api.warm_start import continued_circuit, lowest_start, warm_starts
 from qshard.api.yardsticks import PendingYardstick
 from qshard.chemistry import AmplitudeSource, Ansatz, AnsatzName, Molecule, SpinLattice, SpinOrder
+from qshard.chemistry.determinants import Determinants
 from qshard.chemistry.pools import PoolName, build_pool
 from qshard.chemistry.yardsticks import require_exact_in_reach
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import SaveState, check_schedule
 from qshard.errors import InputError, RefusedError
+from qshard.formats.determinants import DeterminantsLike
 from qshard.model.adaptation import AdaptLimits
 from qshard.model.problem import Problem
 from qshard.optimizers.scale import tolerance_scale
@@ -46,6 +49,8 @@ from qshard.paths import FilePath
 from qshard.units import UNLIMITED_STEPS, counted
 
 DEFAULT_STEPS = 200
+MULTIREFERENCE_DEFAULTS = {"amplitudes": "zero"}
+"""MP2 would add once more the correlation that the determinants have."""
 _GRADIENT_TOLERANCE = 1e-5
 _INTEGRAL_NOISE = 1e-7
 
@@ -90,6 +95,7 @@ def solve(
     ansatz: AnsatzName | AnsatzSettings | Fields | None = None,
     optimizer: OptimizerChoice = None,
     penalties: Penalties | Fields | None = None,
+    determinants: DeterminantsLike | None = None,
     warm_start: FilePath | None = None,
     exact: bool | None = None,
     save_state: SaveState | None = None,
@@ -106,6 +112,7 @@ def solve(
     ansatz: AnsatzName | AnsatzSettings | Fields | None = None,
     optimizer: OptimizerChoice = None,
     penalties: Penalties | Fields | None = None,
+    determinants: DeterminantsLike | None = None,
     warm_start: FilePath | None = None,
     exact: bool | None = None,
     save_state: SaveState | None = None,
@@ -121,6 +128,7 @@ def solve(
     ansatz: AnsatzName | AnsatzSettings | Fields | None = None,
     optimizer: OptimizerChoice = None,
     penalties: Penalties | Fields | None = None,
+    determinants: DeterminantsLike | None = None,
     warm_start: FilePath | None = None,
     exact: bool | None = None,
     save_state: SaveState | None = None,
@@ -136,6 +144,9 @@ def solve(
     is not given stays as the run has stored it. A new run trains `uccsd`, or on a lattice `hva`,
     by `lbfgs` for up to 200 steps.
 
+    `determinants`, as `start_from` takes them, are a multireference start. The heaviest is then the
+    ansatz's reference, and the amplitudes start at zero.
+
     With `detach` it returns the run's status as soon as a standing cluster has started or queued
     the run. The same call without it then waits for the end, and gives the solution.
     """
@@ -147,20 +158,25 @@ def solve(
         ref, entry = client.look_up(run_name(run))
         earlier = client.problem(ref) if entry else None
         stored = ChemistryNotes.of(earlier) if earlier else ChemistryNotes()
-        defaults = {"name": usual_ansatz(loaded), "spin_order": stored.spin_order}
-        choice = completed(AnsatzSettings, ansatz, defaults | stored.ansatz)
+        defaults: Fields = {"name": usual_ansatz(loaded), "spin_order": stored.spin_order}
+        if determinants is not None:
+            defaults = {**defaults, **MULTIREFERENCE_DEFAULTS}
+        choice = completed(AnsatzSettings, ansatz, {**defaults, **stored.ansatz})
         grows = choice.name == "adapt"
+        first, system = start_of_system(determinants, loaded, choice.name, choice.spin_order)
+        if earlier and first:
+            _require_same_start(run, stored.determinants, first)
         aim = (
-            aim_of_run(loaded, stored.state)
+            aim_of_run(system, stored.state)
             if earlier
-            else aim_at(loaded, grows, choice.spin_order)
+            else aim_at(system, grows, choice.spin_order)
         )
         weights = _weights(penalties, stored.penalties if earlier else aim.penalties)
         asked, loaded = _asked_of(loaded, aim.state is not None), aim.system
         reference = _reference_of(loaded, aim.state, weights)
         built = choice.build(loaded)
-        built = aim.start or built
-        circuit = built.circuit
+        built = built if first else aim.start or built
+        circuit = first.before(built.circuit) if first else built.circuit
         sizes = (
             (circuit.qubits, "qubit"),
             (len(circuit.gates), "gate"),
@@ -186,20 +202,26 @@ def solve(
             events = client.resume(ref, total, save_state, options)
         else:
             notes = replace(
-                notes, reference_energy=reference, ansatz=asdict(choice), warm_start=origin
+                notes,
+                reference_energy=reference,
+                ansatz=asdict(choice),
+                warm_start=origin,
+                determinants=first,
             )
             start = built.params
             if warm_start is not None and grows:
                 ways = partial(aim.ways_on_from, spin_order=choice.spin_order)
                 problem, start = continued_circuit(
-                    connection, options, warm_start, problem, start, ways
+                    connection, options, warm_start, problem, start, ways, first
                 )
             elif warm_start is not None:
                 starts = warm_starts(connection, warm_start, problem, start)
                 start = lowest_start(connection, options, problem, starts, cold=start)
             if grows:
                 usual = "fermionic" if isinstance(loaded, Molecule) else "qubit-excitation"
-                pool = build_pool(choice.pool or usual, loaded, choice.spin_order, not aim.start)
+                pool = build_pool(
+                    choice.pool or usual, loaded, choice.spin_order, not (aim.start or first)
+                )
                 log.info("The pool has %s.", counted(len(pool.parameters), "generator"))
                 if pool.parameters:  # Otherwise the reference is exact.
                     ceiling = None if choice.limits else aim.ceiling
@@ -265,6 +287,15 @@ def _recipes(choice: AnsatzSettings, optimizer: OptimizerSettings, *rest: object
         for a, b in ((with_floats(choice), with_floats(optimizer)), (choice, optimizer))
     )
     return [codec.content_hash(codec.encode((*each, *rest))) for each in fields]
+
+
+def _require_same_start(run: FilePath, stored: Determinants | None, given: Determinants) -> None:
+    """PySCF's last digits and overall sign vary, so the run keeps its own start if it is close."""
+    if stored is None or stored.distance(given) >= _INTEGRAL_NOISE:
+        raise InputError(
+            f"the run {run} was started from other determinants. Go on with it as it is "
+            f"(qshard resume {shlex.quote(os.fspath(run))}), or choose another --run"
+        )
 
 
 def _require_alike(run: FilePath, earlier: Problem, problem: Problem, recipes: list[str]) -> None:

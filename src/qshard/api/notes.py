@@ -9,6 +9,7 @@ from msgspec import Struct, field
 
 from qshard.chemistry import Molecule, SpinOrder, penalty_operator
 from qshard.chemistry.axial import AxialMomentum, axial_momentum
+from qshard.chemistry.determinants import Determinants
 from qshard.chemistry.molecule import Occupation
 from qshard.chemistry.states.evidence import Expectation
 from qshard.cluster.protocol.events import Event, Notice
@@ -83,6 +84,8 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
     state: ChosenState | None = field(name="state", default=None)
     axial: AxialMomentum | None = field(name="axial", default=None)
     """What a penalty on Lz is made of."""
+    determinants: Determinants | None = field(name="determinants", default=None)
+    """The start that `solve` was given."""
 
     @classmethod
     def of(cls, problem: Problem) -> Self:

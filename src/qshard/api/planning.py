@@ -5,8 +5,9 @@ from collections.abc import Sequence
 from msgspec.structs import asdict, replace
 
 from qshard.api.choices import Fields, completed
-from qshard.api.inputs import CircuitLike, OperatorLike, load_circuit, load_operator
+from qshard.api.inputs import CircuitLike, OperatorLike, load_operator
 from qshard.api.probing import read_probe
+from qshard.api.starts import start_from
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.options import (
     DEFAULTS,
@@ -22,6 +23,7 @@ from qshard.forecast.forecast import Forecast
 from qshard.forecast.gate_order import reordered_bytes
 from qshard.forecast.hardware import Hardware
 from qshard.forecast.machine_counts import MachineSearch, fitting_forecast
+from qshard.formats.determinants import DeterminantsLike
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.state.sector import Storage
@@ -44,6 +46,7 @@ def plan(
     layout: Sequence[int] | None = None,
     spin_order: SpinOrder = "interleaved",
     storage: Storage | None = None,
+    determinants: DeterminantsLike | None = None,
 ) -> Forecast:
     """Predict memory, traffic and time on described machines, without making a state.
 
@@ -53,6 +56,7 @@ def plan(
     The forecast is then for the latter, or else for all of the `cluster`, or else for the former.
     The machines are as `probe` found the `cluster`, but for what `hardware` gives.
     `planned_ranks` asks about a run that began on that many ranks and goes on with `ranks`.
+    `determinants` replace the circuit's reference, as in `start_from`.
     """
     ranks, planned_ranks = (
         None if value is None else whole_number(name, value, 1, MAX_RANKS)
@@ -67,7 +71,7 @@ def plan(
     site = None if cluster is None else read_probe(cluster)
     described = completed(Hardware, hardware, asdict(site.hardware) if site else {})
     operator = None if hamiltonian is None else load_operator(hamiltonian, spin_order)
-    problem = Problem(load_circuit(circuit), operator)
+    problem = Problem(start_from(determinants, circuit, spin_order), operator)
     planner = Planner(problem, options.layout, gradient=gradient, storage=options.storage)
     review_storage(planner, warn=True)
     if ranks:

@@ -27,12 +27,14 @@ from qshard.api.inputs import (
 from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.pools import PoolLike, with_pool
 from qshard.api.runs import OnStep, detach_from, follow
+from qshard.api.starts import start_from
 from qshard.api.warm_start import is_among, lowest_start, warm_starts
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import SaveState, check_schedule
 from qshard.errors import InputError, QshardError
+from qshard.formats.determinants import DeterminantsLike
 from qshard.model.adaptation import AdaptLimits
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import Method
@@ -50,6 +52,7 @@ def train(
     save_state: SaveState | None = None,
     spin_order: SpinOrder | None = None,
     penalties: Penalties | Fields | None = None,
+    determinants: DeterminantsLike | None = None,
     warm_start: FilePath | None = None,
     pool: PoolLike | None = None,
     limits: AdaptLimits | Fields | None = None,
@@ -62,6 +65,7 @@ def train(
     Whatever is not given stays as the run has stored it. A new run uses Adam, interleaved spins
     and no penalties. Parameters that the run `warm_start` also has, by name, start from its result,
     adapted to this molecule's orbitals if both circuits are qshard's ansatz circuits.
+    `determinants` replace the circuit's reference, as in `start_from`, and so are part of it.
 
     With a `pool` this is ADAPT-VQE: its generators are added after the circuit, within `limits`.
     A new run then uses L-BFGS.
@@ -79,7 +83,7 @@ def train(
         notes = ChemistryNotes.of(earlier) if earlier and is_molecular else ChemistryNotes()
         weights = completed(Penalties, penalties, asdict(notes.penalties))
         problem = load_problem(
-            circuit,
+            start_from(determinants, circuit, spin_order or notes.spin_order),
             hamiltonian if isinstance(hamiltonian, SpinLattice) else content,
             spin_order or notes.spin_order,
             weights,

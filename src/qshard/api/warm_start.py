@@ -6,6 +6,7 @@ lowest energy is taken.
 """
 
 from collections.abc import Callable
+from itertools import dropwhile
 
 import numpy as np
 from msgspec.structs import replace
@@ -14,10 +15,11 @@ from qshard.api.connection import Connection, log, run_name
 from qshard.api.notes import ChemistryNotes
 from qshard.arrays import Floats
 from qshard.chemistry.ansatz.transfer import MolecularCircuit, relabelled, transferred_params
+from qshard.chemistry.determinants import Determinants, reference_flips
 from qshard.chemistry.orbital_matching import match_orbitals, orbital_integrals, refine_match
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
-from qshard.model.circuit import Circuit
+from qshard.model.circuit import Circuit, Gate
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.rank.requests import Evaluate
@@ -84,8 +86,12 @@ def continued_circuit(
     problem: Problem,
     cold: Floats,
     ways_on_from: Callable[[Circuit], list[Circuit]],
+    start: Determinants | None,
 ) -> tuple[Problem, Floats]:
-    """For ADAPT-VQE: `problem` with the trained circuit of `run`, if that is lower than its own."""
+    """For ADAPT-VQE: `problem` with the trained circuit of `run`, if that is lower than its own.
+
+    A `start` takes the place of the run's.
+    """
     earlier, params = connection.client.result(run_name(run))
     before, now = (ChemistryNotes.of(each) for each in (earlier, problem))
     if any(getattr(before, key) != getattr(now, key) for key in _SAME_QUBITS):
@@ -95,19 +101,23 @@ def continued_circuit(
         )
     if earlier.circuit.qubits != problem.circuit.qubits:
         raise InputError(f"adapt goes on from the circuit of {run}, which has other qubits")
+    if start:
+        grown = dropwhile(_is_constant, earlier.circuit.gates)
+        gates = [*reference_flips(problem.circuit), *grown]
+        earlier = replace(earlier, circuit=replace(earlier.circuit, gates=gates))
     old = MolecularCircuit(earlier.circuit, now.spin_order)
     circuits: list[Circuit | None] = [earlier.circuit]
     if not now.spin_sites:
         circuits = [relabelled(old, each) for each in _orbital_maps(earlier, problem)]
     candidates = [(problem, cold)]
     candidates += [
-        (replace(problem, circuit=way), params)
+        (replace(problem, circuit=start.before(way) if start else way), params)
         for each in filter(None, circuits)
         for way in ways_on_from(each)
     ]
     energies = [
-        connection.session(each, options).request(Evaluate(start)).outcome.energy or 0.0
-        for each, start in candidates
+        connection.session(each, options).request(Evaluate(values)).outcome.energy or 0.0
+        for each, values in candidates
     ]
     best = next(k for k, energy in enumerate(energies) if energy < min(energies) + _SMALLEST_GAIN)
     if best:
@@ -118,6 +128,10 @@ def continued_circuit(
             "The reference is used instead."
         )
     return candidates[best]
+
+
+def _is_constant(gate: Gate) -> bool:
+    return all(isinstance(angle, float) for angle in gate.angles)
 
 
 def is_among(start: Floats, others: list[Floats]) -> bool:

@@ -7,6 +7,7 @@ from typer import Argument, Option
 import qshard
 from qshard.cli.options import (
     CircuitFile,
+    DeterminantsFile,
     HamiltonianFile,
     Json,
     ParamsFile,
@@ -26,6 +27,7 @@ def evaluate(
     hamiltonian: HamiltonianFile,
     *,
     params: ParamsFile = None,
+    determinants: DeterminantsFile = None,
     gradient: Annotated[bool, Option("--gradient", help="Also every derivative.")] = False,
     spin_order: SpinOrderOption = "interleaved",
     json: Json = False,
@@ -33,7 +35,13 @@ def evaluate(
 ) -> None:
     """Compute the energy at one point."""
     found = qshard.evaluate(
-        circuit, hamiltonian, params, gradient=gradient, spin_order=spin_order, **resources.keywords
+        circuit,
+        hamiltonian,
+        params,
+        gradient=gradient,
+        determinants=determinants,
+        spin_order=spin_order,
+        **resources.keywords,
     )
     if json:
         print_json(found)

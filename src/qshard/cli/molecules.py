@@ -12,6 +12,7 @@ from qshard.cli.analysis import analysis_rows
 from qshard.cli.options import (
     STEPS_HELP,
     Detach,
+    DeterminantsFile,
     Json,
     OptimizerOption,
     PenaltyOptions,
@@ -162,6 +163,7 @@ def solve(
     steps: Annotated[
         int | None, Option(help=STEPS_HELP, show_default="200; no limit for adapt")
     ] = None,
+    determinants: DeterminantsFile = None,
     warm_start: WarmStart = None,
     exact: Annotated[
         bool | None, Option(help="Compare with full CI, not CCSD(T). By default, if it is cheap.")
@@ -195,6 +197,7 @@ def solve(
                 ansatz=circuit.fields(tuning.seed),
                 optimizer=tuning.fields(optimizer),
                 penalties=penalties.weights,
+                determinants=determinants,
                 warm_start=warm_start,
                 exact=exact,
                 save_state=save_state_of(save_state),
@@ -212,6 +215,7 @@ def ansatz(
     source: MoleculeOptions,
     *,
     output: Annotated[Path, Option("--output", "-o", help="The folder to write to.")],
+    determinants: DeterminantsFile = None,
     circuit: AnsatzOptions,
     seed: Annotated[int, _about("Ansatz", "For starting values that are random.")] = 0,
     force: Annotated[bool, Option("--force", help="Overwrite files that differ.")] = False,
@@ -221,17 +225,20 @@ def ansatz(
     from qshard import chemistry, formats
     from qshard.api.choices import completed
     from qshard.api.inputs import load_operator, show_reference
-    from qshard.api.molecules import usual_ansatz
+    from qshard.api.molecules import MULTIREFERENCE_DEFAULTS, usual_ansatz
+    from qshard.api.starts import start_of_system
     from qshard.api.targets import aim_at
 
     if circuit.ansatz == "adapt":
         raise InputError("adapt's circuit grows in training. Use qshard solve, then qshard export")
     molecule = source.load()
-    settings = completed(
-        qshard.AnsatzSettings, circuit.fields(seed), {"name": usual_ansatz(molecule)}
-    )
+    defaults = {"name": usual_ansatz(molecule)} | (MULTIREFERENCE_DEFAULTS if determinants else {})
+    settings = completed(qshard.AnsatzSettings, circuit.fields(seed), defaults)
+    start, molecule = start_of_system(determinants, molecule, settings.name, settings.spin_order)
     molecule = aim_at(molecule, False, settings.spin_order).system
     built = settings.build(molecule)
+    if start:
+        built = chemistry.Ansatz(start.before(built.circuit), built.params)
     operator = load_operator(molecule, settings.spin_order)
     files = {
         output / "circuit.qasm": formats.write_qasm(built.circuit).encode(),

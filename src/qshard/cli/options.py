@@ -23,6 +23,9 @@ ParamsFile: TypeAlias = Annotated[
     Path | None,
     Option(help="Text, JSON or .npy, in the order of the circuit's inputs. Zeros if not given."),
 ]
+DeterminantsFile: TypeAlias = Annotated[
+    Path | None, Option(help="Start from these, not from one determinant. Lines like 0.9 2ud0.")
+]
 _SPIN_HELP = "How an FCIDUMP's spin orbitals become qubits: alternating, or all up first."
 SpinOrderOption: TypeAlias = Annotated[Literal["interleaved", "blocked"], Option(help=_SPIN_HELP)]
 RunSpinOrder: TypeAlias = Annotated[

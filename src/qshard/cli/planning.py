@@ -10,6 +10,7 @@ import qshard
 from qshard.cli.options import (
     HAMILTONIAN,
     CircuitFile,
+    DeterminantsFile,
     Json,
     LayoutOption,
     SpinOrderOption,
@@ -100,6 +101,7 @@ def plan(
     optimizer: Annotated[Method, Option(help="spsa needs no gradient.")] = "adam",
     layout: LayoutOption = None,
     storage: StorageOption = None,
+    determinants: DeterminantsFile = None,
     spin_order: SpinOrderOption = "interleaved",
     json: Json = False,
     hardware: HardwareOptions,
@@ -116,6 +118,7 @@ def plan(
         steps=steps,
         planned_ranks=planned_ranks,
         layout=integers(layout, "--layout"),
+        determinants=determinants,
         spin_order=spin_order,
         storage=storage,
     )

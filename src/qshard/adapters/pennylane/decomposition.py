@@ -75,6 +75,8 @@ def native_operations(
 def _parts(op: Any, used_wires: set[Any] | None) -> list[Any]:
     if isinstance(op, _STATE_PREPARATIONS):
         return _state_preparation(op, used_wires is not None and used_wires.isdisjoint(op.wires))
+    if isinstance(op, qml.Superposition) and _is_fixed_start(op, used_wires):
+        return [_superposed(op)]
     if isinstance(op, qml.ops.Controlled):
         parts = native_operations([op.base], None if used_wires is None else set(used_wires))
         return [controlled(part, op.control_wires, op.control_values) for part in parts]
@@ -154,6 +156,18 @@ def _state_preparation(op: Any, is_first: bool) -> list[Any]:
     if is_differentiated(state):
         return trained_state(state, wires)
     return [FixedState(as_array(state), wires)]
+
+
+def _is_fixed_start(op: Any, used_wires: set[Any] | None) -> bool:
+    return used_wires is not None and used_wires.isdisjoint(op.wires) and not is_trained(op)
+
+
+def _superposed(op: Any) -> Any:
+    """Its work wire ends in 0, and so is not needed."""
+    wires, bases = op.hyperparameters["target_wires"], np.array(op.hyperparameters["bases"], int)
+    indices = bases @ (1 << np.arange(len(wires)))[::-1]
+    order = np.argsort(indices)
+    return FixedState(as_array(op.data[0])[order], wires, indices=indices[order])
 
 
 def _pauli_exponential(op: Any) -> list[Any]:

@@ -3,7 +3,6 @@
 import re
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import takewhile
 from math import prod
 from operator import add
 
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 
 from qshard.arrays import Complexes, Floats
 from qshard.chemistry.ansatz.jastrow import givens_decomposition
+from qshard.chemistry.determinants import reference_flips
 from qshard.chemistry.molecule import SpinOrder, qubit_map
 from qshard.chemistry.orbital_matching import transform_indices
 from qshard.model.adaptation import EXCITATIONS
@@ -48,8 +48,7 @@ class MolecularCircuit(Struct, frozen=True, eq=False):
     @property
     def filled(self) -> Floats:
         """The reference determinant: 1 at each filled [spin, orbital]."""
-        flips = takewhile(lambda gate: gate.name == "x", self.circuit.gates)
-        modes = [self.modes[gate.qubits[0]] for gate in flips]
+        modes = [self.modes[gate.qubits[0]] for gate in reference_flips(self.circuit)]
         return np.isin(np.arange(self.circuit.qubits), modes).reshape(2, -1).astype(float)
 
     @property

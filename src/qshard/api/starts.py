@@ -1,0 +1,51 @@
+"""Starts a circuit from several determinants."""
+
+from qshard.api.inputs import CircuitLike, load_circuit
+from qshard.chemistry import Molecule, SpinLattice, SpinOrder
+from qshard.chemistry.determinants import Determinants
+from qshard.errors import InputError
+from qshard.formats.determinants import DeterminantsLike, load_determinants
+from qshard.model.circuit import Circuit
+
+
+def start_from(
+    determinants: DeterminantsLike | None,
+    circuit: CircuitLike,
+    spin_order: SpinOrder = "interleaved",
+) -> Circuit:
+    """The circuit with these determinants in place of the X gates that make its reference.
+
+    They are a file, a mapping such as {"2200": 0.9, "2020": -0.3}, or the result of PySCF's
+    `large_ci`, whose signs they have. They are normalised. None leaves the circuit as it is.
+    """
+    loaded = load_circuit(circuit)
+    if determinants is None:
+        return loaded
+    return load_determinants(determinants, loaded.qubits, spin_order).before(loaded)
+
+
+def start_of_system(
+    determinants: DeterminantsLike | None,
+    system: Molecule | SpinLattice,
+    ansatz: str,
+    spin_order: SpinOrder,
+) -> tuple[Determinants | None, Molecule | SpinLattice]:
+    """The start, and the system with the heaviest determinant as its reference."""
+    if determinants is None:
+        return None, system
+    if ansatz == "hva":
+        raise InputError("hva prepares its own start; with determinants, choose another --ansatz")
+    start = load_determinants(determinants, system.qubits, spin_order)
+    if isinstance(system, SpinLattice):
+        return start, system
+    up, down = start.occupation(system.orbitals, spin_order)
+    counts = len(up), len(down)
+    if counts != system.electrons and not (system.spinors and sum(counts) == sum(system.electrons)):
+        raise InputError(
+            "the determinants have {}+{} electrons, and the molecule has {}+{} in its {} active "
+            "orbitals".format(*counts, *system.electrons, system.orbitals)
+        )
+    molecule = system.with_occupation(up, down)
+    if system.target.irrep is not None and molecule.target.irrep is None:
+        raise InputError("the heaviest determinant does not have the symmetry that was asked for")
+    return start, molecule

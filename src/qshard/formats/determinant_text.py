@@ -1,0 +1,82 @@
+"""Reads a list of determinants with coefficients, one on each line, into rows of plain values."""
+
+import re
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from qshard.errors import InputError
+from qshard.formats.text import located, parse_complex, without_comments
+from qshard.paths import FilePath
+
+Spelling = tuple[str | list[int], ...]
+"""One string for all orbitals or qubits, or a string or a list of filled orbitals for each spin."""
+
+_SETTINGS = {
+    "orbital 0 first": "is_reversed",
+    "qubit 0 first": "is_reversed",
+    "interleaved signs": "is_interleaved",
+}
+_STRING = re.compile(r"[01]{2,}|[02udab]{2,}|0b[01]+", re.IGNORECASE)
+_ORBITALS = re.compile(r"(?:array\()?\[([\d\s,]*)\](?:, dtype=\w+)?\)?")
+_TUPLE_ENDS = re.compile(r"""(?<=['"\]])\)+\s*,\s*(?=\()""")
+_COMPLEX = re.compile(r"(?<=[\d.])\s*([+-])\s*([\d.]+(?:[eE][+-]?\d+)?)[ij]\b")
+_WRAPPING = re.compile(r"""np\.\w+|['"(){}\[\]|>\N{MATHEMATICAL RIGHT ANGLE BRACKET}*]""")
+_DIGIT = re.compile(r"\d")
+_LETTERS = re.compile(r"[^\W\d_]{3}")
+
+
+class Row(NamedTuple):
+    """A determinant as it was given, and where."""
+
+    place: str
+    determinant: Spelling
+    coefficient: complex
+
+
+class Listing(NamedTuple):
+    rows: list[Row]
+    is_reversed: bool = False
+    """Whether strings of 0 and 1 begin with orbital or qubit 0."""
+    is_interleaved: bool = False
+    """Whether the signs are for operators in the order of the orbitals, and not up ones first."""
+
+
+def parse_determinants(text: str, source: FilePath) -> Listing:
+    """Titles and column names may stand above the first determinant."""
+    rows, settings = list[Row](), {}
+    for number, line in enumerate(without_comments(text).split("\n"), 1):
+        if (words := " ".join(line.lower().strip(" \t,;\"'").split())) in _SETTINGS:
+            settings[_SETTINGS[words]] = True
+            continue
+        try:
+            rows += _rows_of(line, f"{source}, line {number}", is_first=not rows)
+        except InputError as error:
+            raise located(source, number, error) from None
+    if not rows:
+        raise InputError(f"{source} has no line with a coefficient and a determinant: 0.9 2ud0")
+    return Listing(rows, **settings)
+
+
+def _rows_of(line: str, place: str, is_first: bool) -> Iterator[Row]:
+    """Python prints a whole list of tuples on one line."""
+    for entry in _TUPLE_ENDS.split(line):
+        lists = [list(map(int, re.findall(r"\d+", each))) for each in _ORBITALS.findall(entry)]
+        rest = _ORBITALS.sub(" ", entry) if len(lists) == 2 else entry
+        rest = _COMPLEX.sub(r"\1\2j", _WRAPPING.sub(" ", rest))
+        has_commas = not re.search(r"[;\t]", rest.strip()) or re.search(r",\s", rest)
+        words = [each for each in re.split(r"[\s;:,]" if has_commas else r"[\s;:]", rest) if each]
+        strings = [word.lower() for word in words if _STRING.fullmatch(word)]
+        numbers = [word for word in words if not _STRING.fullmatch(word)]
+        determinant = (*strings, *lists) if len(lists) == 2 else tuple(strings)
+        is_title = is_first and any(_LETTERS.search(k) and not _DIGIT.search(k) for k in numbers)
+        if not words or (is_title and not (determinant and len(numbers) == 1)):
+            continue
+        if numbers[:1] in (["+"], ["-"]) and len(numbers) > 1:
+            numbers[:2] = [numbers[0] + numbers[1]]
+        if not (0 < len(determinant) <= 2 and 0 < len(numbers) <= 2):
+            raise InputError(
+                f"expected a coefficient and a determinant, such as 0.9 2ud0 or 0.9 0b11 0b101, "
+                f"not {entry.strip()[:60]!r}"
+            )
+        real, *imaginary = map(parse_complex, numbers)
+        yield Row(place, determinant, real + 1j * sum(imaginary))
