@@ -21,11 +21,10 @@ _ORBITALS = re.compile(r"(?:array\()?\[([\d\s,]*)\](?:, dtype=\w+)?\)?")
 _TUPLE_ENDS = re.compile(r"""(?<=['"\]])\)+\s*,\s*(?=\()""")
 _COMPLEX = re.compile(r"(?<=[\d.])\s*([+-])\s*([\d.]+(?:[eE][+-]?\d+)?)[ij]\b")
 _WRAPPING = re.compile(r"""np\.\w+|['"(){}\[\]|>\N{MATHEMATICAL RIGHT ANGLE BRACKET}*]""")
-_DIGIT = re.compile(r"\d")
-_LETTERS = re.compile(r"[^\W\d_]{3}")
+_NAME = re.compile(r"[^\W\d][^\d.]*")
 
 
-class Row(NamedTuple):
+class GivenDeterminant(NamedTuple):
     """A determinant as it was given, and where."""
 
     place: str
@@ -33,17 +32,17 @@ class Row(NamedTuple):
     coefficient: complex
 
 
-class Listing(NamedTuple):
-    rows: list[Row]
+class DeterminantList(NamedTuple):
+    rows: list[GivenDeterminant]
     is_reversed: bool = False
     """Whether strings of 0 and 1 begin with orbital or qubit 0."""
     is_interleaved: bool = False
     """Whether the signs are for operators in the order of the orbitals, and not up ones first."""
 
 
-def parse_determinants(text: str, source: FilePath) -> Listing:
+def parse_determinants(text: str, source: FilePath) -> DeterminantList:
     """Titles and column names may stand above the first determinant."""
-    rows, settings = list[Row](), {}
+    rows, settings = list[GivenDeterminant](), {}
     for number, line in enumerate(without_comments(text).split("\n"), 1):
         if (words := " ".join(line.lower().strip(" \t,;\"'").split())) in _SETTINGS:
             settings[_SETTINGS[words]] = True
@@ -54,10 +53,10 @@ def parse_determinants(text: str, source: FilePath) -> Listing:
             raise located(source, number, error) from None
     if not rows:
         raise InputError(f"{source} has no line with a coefficient and a determinant: 0.9 2ud0")
-    return Listing(rows, **settings)
+    return DeterminantList(rows, **settings)
 
 
-def _rows_of(line: str, place: str, is_first: bool) -> Iterator[Row]:
+def _rows_of(line: str, place: str, is_first: bool) -> Iterator[GivenDeterminant]:
     """Python prints a whole list of tuples on one line."""
     for entry in _TUPLE_ENDS.split(line):
         lists = [list(map(int, re.findall(r"\d+", each))) for each in _ORBITALS.findall(entry)]
@@ -68,8 +67,7 @@ def _rows_of(line: str, place: str, is_first: bool) -> Iterator[Row]:
         strings = [word.lower() for word in words if _STRING.fullmatch(word)]
         numbers = [word for word in words if not _STRING.fullmatch(word)]
         determinant = (*strings, *lists) if len(lists) == 2 else tuple(strings)
-        is_title = is_first and any(_LETTERS.search(k) and not _DIGIT.search(k) for k in numbers)
-        if not words or (is_title and not (determinant and len(numbers) == 1)):
+        if not words or (is_first and _is_title(words)):
             continue
         if numbers[:1] in (["+"], ["-"]) and len(numbers) > 1:
             numbers[:2] = [numbers[0] + numbers[1]]
@@ -79,4 +77,10 @@ def _rows_of(line: str, place: str, is_first: bool) -> Iterator[Row]:
                 f"not {entry.strip()[:60]!r}"
             )
         real, *imaginary = map(parse_complex, numbers)
-        yield Row(place, determinant, real + 1j * sum(imaginary))
+        yield GivenDeterminant(place, determinant, real + 1j * sum(imaginary))
+
+
+def _is_title(words: list[str]) -> bool:
+    """It is mostly names, as a line with one mistyped determinant is not."""
+    names = [word for word in words if _NAME.fullmatch(word) and not _STRING.fullmatch(word)]
+    return 2 * len(names) > len(words) or len(names) > 2

@@ -2,6 +2,7 @@
 
 import cmath
 import math
+import re
 from collections.abc import Iterable, Iterator, Mapping
 from numbers import Integral
 from operator import index
@@ -14,7 +15,12 @@ from qshard.arrays import Ints
 from qshard.chemistry.determinants import Determinants, interleaving_signs
 from qshard.chemistry.molecule import SpinOrder, qubit_map
 from qshard.errors import InputError
-from qshard.formats.determinant_text import Listing, Row, Spelling, parse_determinants
+from qshard.formats.determinant_text import (
+    DeterminantList,
+    GivenDeterminant,
+    Spelling,
+    parse_determinants,
+)
 from qshard.formats.text import log, read_text
 from qshard.numerics.bit_tables import deposit_bits
 from qshard.paths import FilePath
@@ -25,6 +31,7 @@ DeterminantsLike: TypeAlias = FilePath | Mapping[Any, complex] | Iterable[Any]
 
 MOST_DETERMINANTS = 100_000
 _LEAST_WEIGHT, _MOST_WEIGHT, _ROUNDING = 0.5, 1.01, 1e-12
+_FILLED_FROM_THE_LEFT = re.compile("(11+0+)?1+0+")
 _SPINS = {"0": (0, 0), "u": (1, 0), "a": (1, 0), "d": (0, 1), "b": (0, 1), "2": (1, 1)}
 
 
@@ -33,13 +40,13 @@ def load_determinants(source: DeterminantsLike, qubits: int, spin_order: SpinOrd
     if isinstance(source, str | PathLike):
         listing = parse_determinants(read_text(source), source)
     else:
-        listing = Listing(list(_rows_of(source)))
+        listing = DeterminantList(list(_rows_of(source)))
     rows = listing.rows
     if not 0 < len(rows) <= MOST_DETERMINANTS:
         raise InputError(f"a start has 1 to {MOST_DETERMINANTS:,} determinants, not {len(rows):,}")
     masks = _checked_masks(listing, qubits)
     amplitudes = np.array([row.coefficient for row in rows]) * (1 / math.sqrt(_weight(rows)))
-    _warn_of_other_meanings(listing, masks, qubits)
+    _warn_of_other_meanings(listing)
     states = masks[:, 0]
     if masks.shape[1] == 2:
         up, down = qubit_map(qubits // 2, spin_order).tolist()
@@ -53,7 +60,7 @@ def load_determinants(source: DeterminantsLike, qubits: int, spin_order: SpinOrd
     return Determinants(*(tuple(each.tolist()) for each in parts))
 
 
-def _rows_of(source: Any) -> Iterator[Row]:
+def _rows_of(source: Any) -> Iterator[GivenDeterminant]:
     if not isinstance(source, Iterable) or isinstance(source, np.ndarray):
         raise InputError(
             "give determinants as a file, as a mapping such as {'2200': 0.9, '2020': -0.3}, or as "
@@ -65,7 +72,7 @@ def _rows_of(source: Any) -> Iterator[Row]:
             key, value = (others, first) if len(others) == 2 else (first, *others)
             if not cmath.isfinite(value):
                 raise TypeError
-            yield Row(f"determinant {number}", _spelling(key), complex(value))
+            yield GivenDeterminant(f"determinant {number}", _spelling(key), complex(value))
         except (TypeError, ValueError):
             raise InputError(
                 f"determinant {number}: expected a determinant and a finite coefficient, or a "
@@ -87,7 +94,7 @@ def _spelling(key: Any) -> Spelling:
     )
 
 
-def _checked_masks(listing: Listing, qubits: int) -> Ints:
+def _checked_masks(listing: DeterminantList, qubits: int) -> Ints:
     """A row for each determinant: its qubits, or else its up orbitals and its down orbitals."""
     seen: dict[tuple[int, ...], str] = {}
     for place, determinant, _ in listing.rows:
@@ -152,7 +159,7 @@ def _require_width(text: str | list[int], width: int, unit: str) -> None:
         )
 
 
-def _weight(rows: list[Row]) -> float:
+def _weight(rows: list[GivenDeterminant]) -> float:
     parts = (part for row in rows for part in (row.coefficient.real, row.coefficient.imag))
     weight = math.fsum(min(part * part, 1e200) for part in parts)
     if not _LEAST_WEIGHT * (1 - _ROUNDING) <= weight <= _MOST_WEIGHT:
@@ -165,7 +172,7 @@ def _weight(rows: list[Row]) -> float:
     return weight
 
 
-def _warn_of_other_meanings(listing: Listing, masks: Ints, qubits: int) -> None:
+def _warn_of_other_meanings(listing: DeterminantList) -> None:
     """The same letters serve other programs for spin couplings, and digits in the other order."""
     texts = [row.determinant[0] for row in listing.rows if isinstance(row.determinant[0], str)]
     if any("d" in text for text in texts) and all(map(_could_be_coupling, texts)):
@@ -173,15 +180,13 @@ def _warn_of_other_meanings(listing: Listing, masks: Ints, qubits: int) -> None:
             "warning: u and d are read as the spins of a determinant, but these strings may be "
             "configuration state functions. Expand those into determinants, or write a and b."
         )
-    if texts and not listing.is_reversed and all(set(text) <= set("01") for text in texts):
-        width = qubits // masks.shape[1]
-        filled = np.nonzero((masks.reshape(-1, 1) >> np.arange(width)) & 1)[1]
-        if filled.sum() > len(filled) * width / 2:
-            log.warning(
-                "warning: the determinants fill the highest orbitals, since the last digit is "
-                "orbital or qubit 0. In a file, the line 'orbital 0 first' reverses that. "
-                "0b before the digits confirms it."
-            )
+    heaviest = max(listing.rows, key=lambda row: abs(row.coefficient)).determinant[0]
+    if not listing.is_reversed and _FILLED_FROM_THE_LEFT.fullmatch(str(heaviest)):
+        log.warning(
+            "warning: %s fills the highest orbitals, since its last digit is orbital or qubit 0. "
+            "In a file, the line 'orbital 0 first' reverses that, and a leading 0b confirms it.",
+            heaviest,
+        )
 
 
 def _could_be_coupling(text: str) -> bool:

@@ -31,6 +31,10 @@ _MOST_EXPANDED_ZEROS = 6
 _INVERSES = {"H": (HADAMARD, 0), "S": (ROOT_Z, 3), "X": (ROOT_X, 2), "Z": (ROOT_Z, 2)}
 
 
+class TooManyTermsError(Exception):
+    """Too many controls of one rotation are no longer diagonal to multiply them out."""
+
+
 def remove_cliffords(split: SplitCircuit, any_width: bool) -> tuple[int, list[SymbolicOperation]]:
     """The initial basis state and the operations on it. The phase goes to `split.angles`.
 
@@ -111,6 +115,8 @@ class _BackwardPropagator:
         self, item: parts.RotationItem, axis: SignedPauli, controls: list[SignedPauli]
     ) -> None:
         terms, scale, conditions = [axis], item.scale, []
+        if sum(bool(x) for x, _, _ in controls) > parts.MOST_MOVING_CONTROLS:
+            raise TooManyTermsError
         for control in controls:
             if control[0]:
                 terms, scale = terms + [_product(term, control) for term in terms], scale / 2

@@ -10,6 +10,7 @@ are then merged and constant gates fused. docs/internals/lowering.md lists the s
 """
 
 from collections.abc import Iterator
+from contextlib import suppress
 from copy import deepcopy
 from itertools import chain
 from typing import NamedTuple
@@ -19,14 +20,18 @@ from msgspec.structs import replace
 from qshard.arithmetic.operations import Flip, LoweredCircuit, Operation, Rotation, Unitary
 from qshard.compiler.lowering.angles import AngleTable, exact_quarters
 from qshard.compiler.lowering.blocks.rebuilding import rebuild
-from qshard.compiler.lowering.cliffords import remove_cliffords
+from qshard.compiler.lowering.cliffords import TooManyTermsError, remove_cliffords
 from qshard.compiler.lowering.conservation import conserved_sets
 from qshard.compiler.lowering.diagonals import merge_diagonals
 from qshard.compiler.lowering.folding import fold_constants
 from qshard.compiler.lowering.fusion import fuse
 from qshard.compiler.lowering.merging import merge_rotations
 from qshard.compiler.lowering.routing import closing_gates
-from qshard.compiler.lowering.split_circuit import SplitCircuit, primitive_gates
+from qshard.compiler.lowering.split_circuit import (
+    MOST_MOVING_CONTROLS,
+    SplitCircuit,
+    primitive_gates,
+)
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation, is_real, support
 from qshard.compiler.starts.leading import with_conserving_front
 from qshard.compiler.starts.opening import replacements
@@ -117,6 +122,9 @@ def _candidates(qubits: int, gates: list[Gate]) -> Iterator[_LoweringCandidate]:
     """Gates with several controls were not transpiled, and are best kept whole."""
     split = SplitCircuit(qubits, gates, AngleTable())
     yield (first := _candidate(split, any_width=False))
+    if any(len(gate.controls) > MOST_MOVING_CONTROLS and gate.angles for gate in gates):
+        with suppress(TooManyTermsError):
+            yield _candidate(SplitCircuit(qubits, gates, AngleTable(), True), any_width=False)
     searches = [_rebuilt(qubits, gates)]
     if any(isinstance(op, Flip | Unitary) for op in first.operations):
         is_transpiled = all(len(gate.controls) < 2 for gate in gates)

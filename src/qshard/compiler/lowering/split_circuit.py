@@ -27,7 +27,7 @@ from qshard.model.gates import primitives
 HADAMARD_MATRIX = np.array([[1, 1], [1, -1]], complex) * math.sqrt(0.5)
 SWAP_MATRIX = np.eye(4, dtype=complex)[[0, 2, 1, 3]]
 _WIDEST_MATRIX = 4
-_MOST_MOVING_CONTROLS = 6
+MOST_MOVING_CONTROLS = 6
 """Controls that conjugation makes non-diagonal are multiplied out into 2^controls rotations."""
 
 Controls: TypeAlias = Sequence[tuple[int, int]]
@@ -96,8 +96,11 @@ def pauli_masks(gate: Gate, wires: Sequence[int] = ()) -> tuple[int, int]:
 class SplitCircuit:
     """The items, and `rows` of (kind, a, b, item): Clifford gates, and operands (x, z) = (a, b)."""
 
-    def __init__(self, qubits: int, gates: list[Gate], angles: AngleTable) -> None:
-        self.angles = angles
+    def __init__(
+        self, qubits: int, gates: list[Gate], angles: AngleTable, moves_all: bool = False
+    ) -> None:
+        """With `moves_all`, a rotation may have any number of controls that leave their wires."""
+        self.angles, self._most_moving = angles, qubits if moves_all else MOST_MOVING_CONTROLS
         self.items: list[CircuitItem] = []
         self._rows: list[int] = []
         self._wires = list(range(qubits))
@@ -180,7 +183,7 @@ class SplitCircuit:
                 self.angles.add_eighths(-quarters)
         if scale:
             self._rows += kinds.AXIS, x, z, len(self.items)
-            kind = kinds.CONTROL if len(controls) <= _MOST_MOVING_CONTROLS else kinds.FIXED_Z
+            kind = kinds.CONTROL if len(controls) <= self._most_moving else kinds.FIXED_Z
             self.items.append(RotationItem(scale, base, self._controls(kind, controls)))
 
     def _matrix(self, wires: list[int], matrix: Complexes, controls: Controls) -> None:

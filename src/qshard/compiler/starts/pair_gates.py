@@ -20,12 +20,12 @@ from qshard.numerics import softmath
 from qshard.numerics.gf2 import units
 from qshard.state.layout import mask_of
 
-Matrix: TypeAlias = tuple[complex, complex, complex, complex]
+PairMatrix: TypeAlias = tuple[complex, complex, complex, complex]
 """Row by row."""
 
-IDENTITY: Matrix = (1, 0, 0, 1)
+IDENTITY: PairMatrix = (1, 0, 0, 1)
 _ROOT_HALF = math.sqrt(0.5)
-_MATRICES: dict[str, Matrix] = {
+_MATRICES: dict[str, PairMatrix] = {
     "x": (0, 1, 1, 0),
     "z": (1, 0, 0, -1),
     "h": (_ROOT_HALF, _ROOT_HALF, _ROOT_HALF, -_ROOT_HALF),
@@ -43,7 +43,7 @@ class PairGate(NamedTuple):
     x: int
     z: int
     conditions: tuple[Condition, ...]
-    matrix: Matrix
+    matrix: PairMatrix
 
     @property
     def qubits(self) -> int:
@@ -79,12 +79,12 @@ def of_operation(op: Operation, angles: Sequence[Angle]) -> Iterator[PairGate]:
             yield each._replace(conditions=each.conditions + op.conditions)
 
 
-def product(later: Matrix, earlier: Matrix) -> Matrix:
+def product(later: PairMatrix, earlier: PairMatrix) -> PairMatrix:
     (a, b, c, d), (e, f, g, h) = later, earlier
     return a * e + b * g, a * f + b * h, c * e + d * g, c * f + d * h
 
 
-def adjoint(matrix: Matrix) -> Matrix:
+def adjoint(matrix: PairMatrix) -> PairMatrix:
     a, b, c, d = (entry.conjugate() for entry in matrix)
     return a, c, b, d
 

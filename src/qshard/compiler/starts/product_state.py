@@ -12,7 +12,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from qshard.arrays import Ints
-from qshard.compiler.starts.pair_gates import IDENTITY, Matrix, PairGate, adjoint, product
+from qshard.compiler.starts.pair_gates import IDENTITY, PairGate, PairMatrix, adjoint, product
 from qshard.compiler.starts.sparse_state import SparseState, scaled
 from qshard.numerics.gf2 import units
 from qshard.state.layout import members_of
@@ -41,7 +41,7 @@ class ProductState:
         self._usual_states = _SPARE_STATES
         self._factors = {1 << qubit: SparseState.basis(0) for qubit in range(qubits)}
         """By the mask of their qubits."""
-        self._waiting: list[Matrix] = [IDENTITY] * qubits
+        self._waiting: list[PairMatrix] = [IDENTITY] * qubits
         """For each qubit, the gate that has yet to act on its factor."""
 
     def copy(self) -> "ProductState":

@@ -12,7 +12,7 @@ import numpy as np
 from qshard.arithmetic.operations import Condition
 from qshard.arithmetic.reach import fixed_by
 from qshard.arrays import Complexes, Floats, Ints
-from qshard.compiler.starts.pair_gates import Matrix, PairGate
+from qshard.compiler.starts.pair_gates import PairGate, PairMatrix
 
 
 class SparseState(NamedTuple):
@@ -70,7 +70,7 @@ class SparseState(NamedTuple):
         )
         return result, math.sqrt(math.fsum(squares[~kept].tolist()))
 
-    def aligning(self, x: int) -> Matrix | None:
+    def aligning(self, x: int) -> PairMatrix | None:
         """The matrix that empties one state of the heaviest pair. None if there is no pair."""
         firsts, pairs = _paired(self.states, self.amplitudes, x)
         if len(firsts) == self.size:
