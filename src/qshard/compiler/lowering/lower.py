@@ -124,7 +124,7 @@ def _candidates(qubits: int, gates: list[Gate]) -> Iterator[_LoweringCandidate]:
     yield (first := _candidate(split, any_width=False))
     if any(len(gate.controls) > MOST_MOVING_CONTROLS and gate.angles for gate in gates):
         with suppress(TooManyTermsError):
-            yield _candidate(SplitCircuit(qubits, gates, AngleTable(), True), any_width=False)
+            yield _candidate(SplitCircuit(qubits, gates, AngleTable(), True), any_width=True)
     searches = [_rebuilt(qubits, gates)]
     if any(isinstance(op, Flip | Unitary) for op in first.operations):
         is_transpiled = all(len(gate.controls) < 2 for gate in gates)
