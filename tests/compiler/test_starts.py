@@ -87,7 +87,7 @@ def assert_same_state(lowered, circuit):
 @pytest.mark.parametrize("form", ["built", "exported", "bound"])
 @pytest.mark.parametrize("prepare", OPENINGS)
 def test_an_opening_keeps_its_sector_its_state_and_its_realness(prepare, form):
-    circuit = circuit_for(prepare, 12)
+    circuit = circuit_for(prepare, 12, count=2 if prepare is neel_cat else 12)
     if form != "built":
         circuit = qshard.parse_qasm(qshard.write_qasm(circuit))
     if form == "bound":

@@ -27,14 +27,14 @@ _MOST_UNDONE_GATES_A_QUBIT = 128
 _MOST_ENDS = 8
 
 
-class Replacement(NamedTuple):
+class Reopened(NamedTuple):
     """A circuit with the same state, but for amplitudes of the length `dropped`."""
 
     circuit: Circuit
     dropped: float
 
 
-def replacements(circuit: Circuit) -> Iterator[Replacement]:
+def replacements(circuit: Circuit) -> Iterator[Reopened]:
     """With the opening's end told by the later Clifford gates, and then by its state alone."""
     constant = _constant_gates(circuit)
     if all(len(qubits_of(circuit.gates[place])) < 2 for place in constant):
@@ -46,10 +46,10 @@ def replacements(circuit: Circuit) -> Iterator[Replacement]:
     cliffords = list(map(clifford_part, gates))
     unguided: list[Gate | None] = [None] * len(gates)
     for guides in cliffords, unguided:
-        walk = _Walk(circuit.qubits, gates, is_constant, guides)
+        walk = _OpeningWalk(circuit.qubits, gates, is_constant, guides)
         if found := next(filter(None, map(walk.replacement, walk.ends(cliffords))), None):
             start, dropped = found
-            yield Replacement(Circuit(circuit.qubits, circuit.parameters, start), dropped)
+            yield Reopened(Circuit(circuit.qubits, circuit.parameters, start), dropped)
         elif not walk.has_failed:
             return
 
@@ -77,7 +77,7 @@ class _End(NamedTuple):
     """The number of gates that the walk has taken."""
 
 
-class _Walk:
+class _OpeningWalk:
     """Takes gates, each after those before it on its wires, and simulates them.
 
     `guides` has the Clifford part of each gate, by which the walk knows the open wires.
