@@ -34,6 +34,7 @@ from qshard.adapters.synthesis import check_diagonalisable, commuting_blocks
 
 _MOST_MATRIX_WIRES = 10
 _STATE_PREPARATIONS = (qml.StatePrep, qml.MottonenStatePreparation)
+_SUPERPOSITIONS = (qml.Superposition, qml.SumOfSlatersPrep)
 _DEFINED_BY_MATRIX = (qml.QubitUnitary, qml.SpecialUnitary, qml.BlockEncode)
 
 
@@ -75,7 +76,7 @@ def native_operations(
 def _parts(op: Any, used_wires: set[Any] | None) -> list[Any]:
     if isinstance(op, _STATE_PREPARATIONS):
         return _state_preparation(op, used_wires is not None and used_wires.isdisjoint(op.wires))
-    if isinstance(op, qml.Superposition) and _is_fixed_start(op, used_wires):
+    if isinstance(op, _SUPERPOSITIONS) and _is_fixed_start(op, used_wires):
         return [_superposed(op)]
     if isinstance(op, qml.ops.Controlled):
         parts = native_operations([op.base], None if used_wires is None else set(used_wires))
@@ -163,9 +164,12 @@ def _is_fixed_start(op: Any, used_wires: set[Any] | None) -> bool:
 
 
 def _superposed(op: Any) -> Any:
-    """Its work wire ends in 0, and so is not needed."""
-    wires, bases = op.hyperparameters["target_wires"], np.array(op.hyperparameters["bases"], int)
-    indices = bases @ (1 << np.arange(len(wires)))[::-1]
+    """Work wires end in 0, and so are not needed."""
+    fields = op.hyperparameters
+    wires = fields.get("target_wires", op.wires)
+    indices = np.array(fields["indices" if "indices" in fields else "bases"], np.int64)
+    if indices.ndim == 2:
+        indices = indices @ (1 << np.arange(len(wires)))[::-1]
     order = np.argsort(indices)
     return FixedState(as_array(op.data[0])[order], wires, indices=indices[order])
 

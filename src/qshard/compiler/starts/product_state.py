@@ -21,8 +21,11 @@ NEGLIGIBLE = 1e-13
 """A smaller amplitude is taken for what rounding has left of a zero."""
 BUDGET = 1e-11
 """For the length of all such amplitudes."""
+_ROUNDING = 2e-15
+"""Once a quarter of the budget is spent, only these are left out until the end. A synthesis with
+larger errors would otherwise pay for the same ones at every gate."""
 _FEW_STATES = 16
-"""A factor with no more is not worth shortening."""
+"""Factors with no more states in all are joined without first trying to split them."""
 _SPARE_STATES, _STATES_A_ROTATION, _PASSING_FACTOR = 64, 2, 8
 """An opening has a rotation for nearly each of its states, and so many times more on the way. What
 grows faster is the circuit itself."""
@@ -76,9 +79,22 @@ class ProductState:
         for mask in list(self._factors):
             for qubit in members_of(mask):
                 self._catch_up(mask, qubit)
+            self._prune(mask)
             self._split(mask)
         self._require_sparse(0)
         return sorted(self._factors.items(), key=lambda each: each[0] & -each[0])
+
+    @property
+    def _negligible(self) -> float:
+        return NEGLIGIBLE if self.dropped < BUDGET / 4 else _ROUNDING
+
+    def _prune(self, mask: int) -> None:
+        """Leaves out the states below the rest of the budget, if it covers them all."""
+        state, left = self._factors[mask], BUDGET - self.dropped
+        is_light = state.weights <= left * left
+        if (length := math.sqrt(math.fsum(state.weights[is_light].tolist()))) <= left:
+            self._factors[mask] = SparseState(state.states[~is_light], state.amplitudes[~is_light])
+            self.dropped += length
 
     def _collect(self, gate: PairGate) -> None:
         qubit, (a, b, c, d) = max(gate.qubits.bit_length() - 1, 0), gate.matrix
@@ -88,7 +104,7 @@ class ProductState:
         self._waiting[qubit] = product((a, b, c, d), self._waiting[qubit])
 
     def _act(self, mask: int, step: PairGate) -> None:
-        self._factors[mask], dropped = self._factors[mask].after(step, NEGLIGIBLE)
+        self._factors[mask], dropped = self._factors[mask].after(step, self._negligible)
         self.dropped += dropped
         self._require_sparse(self._factors[mask].size)
 
@@ -105,8 +121,8 @@ class ProductState:
 
     def _shorten(self, mask: int, qubit: int) -> None:
         state = self._factors[mask]
-        if state.size > _FEW_STATES and (matrix := state.aligning(1 << qubit)):
-            shorter, dropped = state.after(PairGate(1 << qubit, 0, (), matrix), NEGLIGIBLE)
+        if state.size > 2 and (matrix := state.aligning(1 << qubit)):
+            shorter, dropped = state.after(PairGate(1 << qubit, 0, (), matrix), self._negligible)
             if 4 * shorter.size <= 3 * state.size:
                 self._factors[mask], self._waiting[qubit] = shorter, adjoint(matrix)
                 self.dropped += dropped
