@@ -87,7 +87,7 @@ def assert_same_state(lowered, circuit):
 @pytest.mark.parametrize("form", ["built", "exported", "bound"])
 @pytest.mark.parametrize("prepare", OPENINGS)
 def test_an_opening_keeps_its_sector_its_state_and_its_realness(prepare, form):
-    circuit = circuit_for(prepare, 12, count=2 if prepare is neel_cat else 12)
+    circuit = circuit_for(prepare, 12)
     if form != "built":
         circuit = qshard.parse_qasm(qshard.write_qasm(circuit))
     if form == "bound":
@@ -167,7 +167,7 @@ def test_many_determinants_are_loaded_and_cost_no_rotation():
     rng = np.random.default_rng(3)
     body = excitations(38, rng, count=100)
     circuit = qshard.start_from(random_determinants(rng, 19, (9, 9), 300), body)
-    planner = Planner(Problem(circuit), storage="auto")
+    planner = Planner(Problem(qshard.parse_qasm(qshard.write_qasm(circuit))), storage="auto")
     assert planner.shapes(16)[0].sector.size == comb(19, 9) ** 2
     assert len(planner.loaded.start.states) == 300
     assert len(planner.loaded.operations) <= len(body.gates)

@@ -35,6 +35,9 @@ from qshard.compiler.lowering.split_circuit import (
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation, is_real, support
 from qshard.compiler.starts.leading import with_conserving_front
 from qshard.compiler.starts.opening import replacements
+from qshard.compiler.starts.product_state import NotSparseError
+from qshard.compiler.starts.rebuilt import rebuilt_start
+from qshard.compiler.starts.sparse_state import SparseState
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle
 
@@ -49,13 +52,18 @@ def lower(circuit: Circuit) -> LoweredCircuit:
 
 
 def _with_other_openings(circuit: Circuit, whole: LoweredCircuit) -> Iterator[LoweredCircuit]:
-    if found := with_conserving_front(whole, lower_whole):
+    import os; M=os.environ.get("MODE","ogr")
+    if "o" in M and (found := with_conserving_front(whole, lower_whole)):
         yield found
-    for other, dropped in replacements(circuit):
-        lowered = lower_whole(other)
-        yield (lowered := replace(lowered, rounding=lowered.rounding + dropped))
-        if found := with_conserving_front(lowered, lower_whole):
+    for state, start, rest in replacements(circuit) if "g" in M else ():
+        lowered = lower_whole(replace(circuit, gates=[*start, *rest]))
+        yield (lowered := replace(lowered, rounding=lowered.rounding + state.dropped))
+        if "o" in M and (found := with_conserving_front(lowered, lower_whole)):
             yield found
+        with suppress(NotSparseError):
+            for each in _rebuilt(circuit.qubits, rest, state.whole()):
+                lowered = _finished(circuit.qubits, each)
+                yield replace(lowered, rounding=lowered.rounding + state.dropped)
 
 
 def _counted(circuit: LoweredCircuit) -> int:
@@ -132,10 +140,23 @@ def _candidates(qubits: int, gates: list[Gate]) -> Iterator[_LoweringCandidate]:
     yield from chain(*searches)
 
 
-def _rebuilt(qubits: int, gates: list[Gate]) -> Iterator[_LoweringCandidate]:
-    if (rebuilt := rebuild(qubits, gates, angles := AngleTable())) and not rebuilt.opening:
-        operations = _merged(rebuilt.operations, angles)
-        yield _LoweringCandidate(angles, rebuilt.start_wires, rebuilt.initial, operations)
+def _rebuilt(
+    qubits: int, gates: list[Gate], given: SparseState | None = None
+) -> Iterator[_LoweringCandidate]:
+    """The gates act on the `given` state, or else on |0...0>."""
+    if not (rebuilt := rebuild(qubits, gates, angles := AngleTable(), on_zeros=given is None)):
+        return
+    initial, operations = rebuilt.initial, _merged(rebuilt.operations, angles)
+    if given or rebuilt.opening:
+        import os
+        if "r" not in os.environ.get("MODE","r"): return
+        if not (start := rebuilt_start(rebuilt, given or SparseState.basis(0))):
+            return
+        angles.removed += start.dropped
+        parts = primitive_gates(Circuit(qubits, [], start.gates))
+        _, _, initial, opening = _candidate(SplitCircuit(qubits, parts, angles, True), True)
+        operations = opening + operations
+    yield _LoweringCandidate(angles, rebuilt.start_wires, initial, operations)
 
 
 def _with_fewer_cliffords(split: SplitCircuit, gates: list[Gate]) -> Iterator[_LoweringCandidate]:

@@ -11,6 +11,7 @@ from qshard.compiler.lowering.symbolic import is_real, support
 from qshard.compiler.starts.pair_gates import of_operation
 from qshard.compiler.starts.preparing import conserving_gates
 from qshard.compiler.starts.product_state import NotSparseError, ProductState
+from qshard.compiler.starts.sparse_state import SparseState
 from qshard.model.circuit import Circuit
 
 
@@ -46,8 +47,8 @@ def with_conserving_front(
     imaginary = {place for place in front if not is_real(operations[place])}
     choices = [breaking | imaginary] if imaginary - breaking and all(map(is_real, later)) else []
     for needed in *choices, breaking:
-        taken, state = _with_earlier(circuit, front, needed), ProductState(circuit.qubits)
-        state.flip(circuit.initial)
+        taken = _with_earlier(circuit, front, needed)
+        state = ProductState.of(circuit.qubits, SparseState.basis(circuit.initial))
         try:
             for place in taken:
                 state.apply(of_operation(operations[place], circuit.angles), is_rotation=True)

@@ -28,10 +28,11 @@ _MOST_ENDS = 8
 
 
 class Reopened(NamedTuple):
-    """A circuit with the same state, but for amplitudes of the length `dropped`."""
+    """The state at the end of an opening, conserving gates for it, and the gates that follow."""
 
-    circuit: Circuit
-    dropped: float
+    state: ProductState
+    start: list[Gate]
+    rest: list[Gate]
 
 
 def replacements(circuit: Circuit) -> Iterator[Reopened]:
@@ -48,8 +49,7 @@ def replacements(circuit: Circuit) -> Iterator[Reopened]:
     for guides in cliffords, unguided:
         walk = _OpeningWalk(circuit.qubits, gates, is_constant, guides)
         if found := next(filter(None, map(walk.replacement, walk.ends(cliffords))), None):
-            start, dropped = found
-            yield Reopened(Circuit(circuit.qubits, circuit.parameters, start), dropped)
+            yield found
         elif not walk.has_failed:
             return
 
@@ -115,8 +115,8 @@ class _OpeningWalk:
             self.has_failed = any(len(self._wires[place]) > 1 for place in self._taken)
         return reversed(ends)
 
-    def replacement(self, end: _End) -> tuple[list[Gate], float] | None:
-        """The new circuit's gates and what was dropped, unless the state there has no counts."""
+    def replacement(self, end: _End) -> Reopened | None:
+        """None if the state there has no counts."""
         taken, state = list(self._taken)[: end.taken], end.state.copy()
         if all(len(self._wires[place]) < 2 for place in taken):
             return None
@@ -130,9 +130,9 @@ class _OpeningWalk:
         if gates is None:
             return None
         simulated = {place for place in taken if self._is_constant[place]}
-        gates += [modified(gate, (), True) for gate in [*filter(None, guesses), *turns][::-1]]
-        gates += [gate for place, gate in enumerate(self._gates) if place not in simulated]
-        return gates, state.dropped
+        rest = [modified(gate, (), True) for gate in [*filter(None, guesses), *turns][::-1]]
+        rest += [gate for place, gate in enumerate(self._gates) if place not in simulated]
+        return Reopened(state, gates, rest)
 
     def _end(self) -> _End:
         return _End(self._state.copy(), self._basis.copy(), len(self._taken))

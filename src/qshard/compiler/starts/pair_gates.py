@@ -55,7 +55,7 @@ def of_gate(gate: Gate) -> Iterator[PairGate]:
     x, conditions = mask_of(gate.qubits), tuple((1 << k, value) for k, value in gate.controls)
     if gate.angles:
         factor = -2.0 if gate.name == "gphase" else 1.0
-        yield _rotation(*pauli_masks(gate), conditions, factor * gate.angles[0])
+        yield of_rotation(*pauli_masks(gate), conditions, factor * gate.angles[0])
     elif gate.name == "swap":
         yield PairGate(x, 0, (*conditions, (x, 1)), _MATRICES["x"])
     elif gate.matrix is None:
@@ -69,7 +69,7 @@ def of_gate(gate: Gate) -> Iterator[PairGate]:
 
 def of_operation(op: Operation, angles: Sequence[Angle]) -> Iterator[PairGate]:
     if isinstance(op, Rotation):
-        yield _rotation(op.x, op.z, op.conditions, angles[op.angle])
+        yield of_rotation(op.x, op.z, op.conditions, angles[op.angle])
     elif isinstance(op, Flip):
         yield PairGate(1 << op.target, 0, _all_ones(op.controls), _MATRICES["x"])
     elif isinstance(op, Sign):
@@ -89,7 +89,7 @@ def adjoint(matrix: PairMatrix) -> PairMatrix:
     return a, c, b, d
 
 
-def _rotation(x: int, z: int, conditions: tuple[Condition, ...], angle: Angle) -> PairGate:
+def of_rotation(x: int, z: int, conditions: tuple[Condition, ...], angle: Angle) -> PairGate:
     assert isinstance(angle, float)
     cos, sin = float(softmath.cos(angle / 2)), float(softmath.sin(angle / 2))
     if not x:

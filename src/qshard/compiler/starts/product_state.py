@@ -8,6 +8,7 @@ collected, and after a wider gate each of its qubits is turned to the basis with
 import copy
 import math
 from collections.abc import Iterable
+from functools import reduce
 
 import numpy as np
 
@@ -47,6 +48,14 @@ class ProductState:
         self._waiting: list[PairMatrix] = [IDENTITY] * qubits
         """For each qubit, the gate that has yet to act on its factor."""
 
+    @classmethod
+    def of(cls, qubits: int, state: SparseState) -> "ProductState":
+        result = cls(qubits)
+        result._factors = {(1 << qubits) - 1: state}
+        result._usual_states += state.size
+        result._split((1 << qubits) - 1)
+        return result
+
     def copy(self) -> "ProductState":
         other = copy.copy(self)
         other._factors, other._waiting = dict(self._factors), list(self._waiting)
@@ -57,8 +66,11 @@ class ProductState:
         """Whether it has no more states than an opening with so many rotations may leave."""
         return all(each.size <= self._usual_states for each in self._factors.values())
 
-    def flip(self, qubits: int) -> None:
-        self.apply(PairGate(qubit, 0, (), (0, 1, 1, 0)) for qubit in units(qubits))
+    def whole(self) -> SparseState:
+        """The product of its factors."""
+        factors = [each for _, each in self.factors()]
+        self._require_sparse(math.prod(each.size for each in factors))
+        return reduce(SparseState.times, factors)
 
     def apply(self, gates: Iterable[PairGate], is_rotation: bool = False) -> None:
         for gate in gates:

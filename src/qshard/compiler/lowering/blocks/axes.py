@@ -46,6 +46,8 @@ class AxisFollower:
 
     def __init__(self, qubits: int, angles: AngleTable) -> None:
         self.wires = list(range(qubits))
+        self.phases = [0.0] * qubits
+        """What each qubit's 1 at the start gains beside its 0, which the turns leave out."""
         self._angles = angles
         self._bases = [UNITS[0]] * qubits
         self._last_axes = [_Z] * qubits
@@ -204,7 +206,8 @@ class AxisFollower:
         self._peel(qubit, axis, quarters * QUARTER)
         self._turns.append((*self._string(qubit, axis), CLIFFORD, quarters))
         w, _, _, z = self._bases[qubit]
-        self._add_phase(softmath.atan2(z, w))
+        self._add_phase(phase := softmath.atan2(z, w))
+        self.phases[qubit] = -2 * phase
 
 
 def _nearest(direction: tuple[float, float, float]) -> int:

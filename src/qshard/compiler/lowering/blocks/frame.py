@@ -62,6 +62,11 @@ class CliffordFrame:
         strings: list[list[int]] = self._images[1::2, :BASE].tolist()
         return strings
 
+    def image_of_x(self, wire: int) -> tuple[int, int, float]:
+        """W†XW, as its string (x, z) and its sign."""
+        x, z = self._images[2 * wire, :BASE].tolist()
+        return x, z, float(self._signs[2 * wire])
+
     def start(self) -> tuple[int, int]:
         """The basis state W†|0...0>, if it is one, and its phase in units of pi/4."""
         turns, rows_of = [*reversed(self._late), *self._early], cache(_rows)

@@ -37,15 +37,20 @@ class Rebuilt(NamedTuple):
     """A basis state, constant rotations that prepare a start from it, and conserving ones."""
 
     initial: int
-    opening: list[SymbolicOperation]
+    opening: list[SymbolicRotation]
     operations: list[SymbolicOperation]
     start_wires: tuple[int, ...]
+    inputs: list[tuple[int, int, float, float]]
+    """What an X before the circuit does to `initial`, by qubit: a string, its sign and a phase."""
 
 
-def rebuild(qubits: int, gates: list[Gate], angles: AngleTable) -> Rebuilt | None:
-    """From primitive gates. The phase goes to `angles`. None if they seem not to conserve."""
+def rebuild(qubits: int, gates: list[Gate], angles: AngleTable, on_zeros: bool = True) -> Rebuilt | None:
+    """From primitive gates. The phase goes to `angles`. None if they seem not to conserve.
+
+    Unless they act `on_zeros`, the opening also keeps what is a mere phase on a basis state.
+    """
     try:
-        return _Rebuilder(qubits, gates, angles).result()
+        return _Rebuilder(qubits, gates, angles).result(on_zeros)
     except NotConservingError:
         return None
 
@@ -59,7 +64,7 @@ class _Rebuilder:
         self._frame = CliffordFrame(qubits, self._follower.turns(gates))
         self._output = RotationList(angles)
 
-    def result(self) -> Rebuilt:
+    def result(self, on_zeros: bool) -> Rebuilt:
         frame = self._frame
         while len(frame.scales) or frame.read():
             if not len(frame.scales):
@@ -82,13 +87,15 @@ class _Rebuilder:
         initial, eighths = frame.start()
         self._angles.add_eighths(eighths)
         phases = self._output.constants.items()
-        if opening:
+        if opening or not on_zeros:
             opening[:0] = [SymbolicRotation(0, z, (), angle) for z, angle in phases]
         else:
             for z, angle in phases:
                 self._angles.add_phase(angle * (0.5 - dot(z, initial)))
         wires = tuple(self._follower.wires)
-        return Rebuilt(initial, _undone(opening), _undone(self._output.rotations), wires)
+        pairs = zip(wires, self._follower.phases, strict=True)
+        inputs = [(*frame.image_of_x(wire), phase) for wire, phase in pairs]
+        return Rebuilt(initial, _undone(opening), [*_undone(self._output.rotations)], wires, inputs)
 
     def _opening(self) -> list[SymbolicRotation]:
         """The rotations that still wait, and Clifford rotations that leave a basis state."""
@@ -193,5 +200,5 @@ def _finished(terms: Terms) -> Terms:
     return terms
 
 
-def _undone(rotations: list[SymbolicRotation]) -> list[SymbolicOperation]:
+def _undone(rotations: list[SymbolicRotation]) -> list[SymbolicRotation]:
     return [SymbolicRotation(r.x, r.z, r.conditions, -r.scale, r.base) for r in reversed(rotations)]
