@@ -108,7 +108,7 @@ def test_at_38_qubits_the_sector_is_that_of_one_determinant(prepare, is_bound):
     planner = Planner(Problem(circuit), storage="sector")
     ones = planner.circuit.initial.bit_count() // 2
     assert planner.shapes(16)[0].sector.size == comb(19, ones) ** 2
-    assert len(planner.circuit.operations) < 3 * 150 + 100
+    assert len(planner.loaded.operations) < 3 * 150 + 100
 
 
 @pytest.mark.parametrize("leak", [1e-9, 1e-6, 0.1])

@@ -52,13 +52,12 @@ def lower(circuit: Circuit) -> LoweredCircuit:
 
 
 def _with_other_openings(circuit: Circuit, whole: LoweredCircuit) -> Iterator[LoweredCircuit]:
-    import os; M=os.environ.get("MODE","ogr")
-    if "o" in M and (found := with_conserving_front(whole, lower_whole)):
+    if found := with_conserving_front(whole, lower_whole):
         yield found
-    for state, start, rest in replacements(circuit) if "g" in M else ():
+    for state, start, rest in replacements(circuit):
         lowered = lower_whole(replace(circuit, gates=[*start, *rest]))
         yield (lowered := replace(lowered, rounding=lowered.rounding + state.dropped))
-        if "o" in M and (found := with_conserving_front(lowered, lower_whole)):
+        if found := with_conserving_front(lowered, lower_whole):
             yield found
         with suppress(NotSparseError):
             for each in _rebuilt(circuit.qubits, rest, state.whole()):
@@ -76,7 +75,11 @@ def lower_whole(circuit: Circuit) -> LoweredCircuit:
     Constant angles within rounding of a multiple of pi/2, or of each other, are taken as exact,
     until the differences exhaust the budgets in `AngleTable`.
     """
-    table, start_wires, initial, symbolic = _best_candidate(circuit)
+    return _finished(circuit.qubits, _best_candidate(circuit))
+
+
+def _finished(qubits: int, candidate: "_LoweringCandidate") -> LoweredCircuit:
+    table, start_wires, initial, symbolic = candidate
     symbolic = merge_diagonals(fuse(symbolic, table), table)
     operations: list[Operation] = []
     angles: list[Angle] = []
@@ -87,13 +90,13 @@ def lower_whole(circuit: Circuit) -> LoweredCircuit:
         else:
             operations.append(each)
     return LoweredCircuit(
-        qubits=circuit.qubits,
+        qubits=qubits,
         initial=initial,
         operations=tuple(operations),
         angles=tuple(angles),
         real=all(map(is_real, symbolic)),
         start_axes=start_wires,
-        conserved=conserved_sets(symbolic, circuit.qubits),
+        conserved=conserved_sets(symbolic, qubits),
         phase=table.phase(),
         rounding=table.removed,
     )
@@ -148,11 +151,9 @@ def _rebuilt(
         return
     initial, operations = rebuilt.initial, _merged(rebuilt.operations, angles)
     if given or rebuilt.opening:
-        import os
-        if "r" not in os.environ.get("MODE","r"): return
-        if not (start := rebuilt_start(rebuilt, given or SparseState.basis(0))):
+        start = rebuilt_start(rebuilt, given or SparseState.basis(0))
+        if not (start and angles.may_round(start.dropped)):
             return
-        angles.removed += start.dropped
         parts = primitive_gates(Circuit(qubits, [], start.gates))
         _, _, initial, opening = _candidate(SplitCircuit(qubits, parts, angles, True), True)
         operations = opening + operations

@@ -44,7 +44,12 @@ class Rebuilt(NamedTuple):
     """What an X before the circuit does to `initial`, by qubit: a string, its sign and a phase."""
 
 
-def rebuild(qubits: int, gates: list[Gate], angles: AngleTable, on_zeros: bool = True) -> Rebuilt | None:
+def rebuild(
+    qubits: int,
+    gates: list[Gate],
+    angles: AngleTable,
+    on_zeros: bool = True,
+) -> Rebuilt | None:
     """From primitive gates. The phase goes to `angles`. None if they seem not to conserve.
 
     Unless they act `on_zeros`, the opening also keeps what is a mere phase on a basis state.
