@@ -34,6 +34,7 @@ nav:
       - guide/tutorial.md
       - guide/chemistry.md
       - guide/states.md
+      - guide/multireference.md
       - guide/accuracy.md
       - guide/adapt.md
       - guide/materials.md
@@ -63,6 +64,7 @@ nav:
   - Internals:
       - internals/architecture.md
       - internals/lowering.md
+      - internals/starts.md
       - internals/remapping.md
       - internals/sector-sweeps.md
       - internals/symmetry.md

@@ -23,7 +23,7 @@ def composed(first: Circuit, second: Circuit, qubits: Iterable[int] | None, pref
         raise InputError(f"the circuit needs {second.qubits} different qubits, not {places}")
     own = [f"{prefix}{name}" for name in second.parameters]
     numbers = {name: k for k, name in enumerate(dict.fromkeys([*first.parameters, *own]))}
-    gates = _substituted(second.gates, tuple(parameter(numbers[name]) for name in own))
+    gates = substituted(second.gates, tuple(parameter(numbers[name]) for name in own))
     width = max(first.qubits, max(places) + 1)
     result = Circuit(width, list(numbers), [*first.gates, *_moved(gates, places)])
     validate(result)
@@ -48,13 +48,13 @@ def bound(circuit: Circuit, values: Mapping[str, float] | Iterable[float]) -> Ci
     angles: dict[str, Angle] = {name: parameter(k) for k, name in enumerate(free)}
     angles |= {name: real_number(value, f"the value of {name}") for name, value in values.items()}
     result = Circuit(
-        circuit.qubits, free, _substituted(circuit.gates, tuple(map(angles.__getitem__, names)))
+        circuit.qubits, free, substituted(circuit.gates, tuple(map(angles.__getitem__, names)))
     )
     validate(result)
     return result
 
 
-def _substituted(gates: list[Gate], arguments: tuple[Angle, ...]) -> list[Gate]:
+def substituted(gates: list[Gate], arguments: tuple[Angle, ...]) -> list[Gate]:
     return [replace(g, angles=tuple(substitute(x, arguments) for x in g.angles)) for g in gates]
 
 

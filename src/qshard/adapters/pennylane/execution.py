@@ -211,6 +211,7 @@ class TapeExecution:
     def _translate(self, basis_change: Sequence[Any] = ()) -> TapeTranslation:
         translated = TapeTranslation(self._qubit_of, set(self._tape.trainable_params))
         translated.extend(self._tape.operations)
+        translated.fix_opening()
         translated.extend(native_operations(basis_change))
         return translated
 

@@ -15,6 +15,7 @@ from qshard.adapters.synthesis import state_gates, unitary_gates
 from qshard.arrays import Ints
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit, Gate
+from qshard.model.composition import substituted
 from qshard.model.expression import Angle, parameter
 from qshard.model.gates import modified
 
@@ -29,6 +30,8 @@ _SAME_CONVENTION = {
 }
 # fmt: on
 
+_EXCITATIONS = {"single_excitation", "double_excitation", "xx_plus_yy"}
+_FLIPPING = {"rx", "ry", "crx", "cry", "u2", "u3"}
 _IMAGINARY_RESIDUE = 1e-12
 
 _Qubits = tuple[int, ...]
@@ -159,6 +162,18 @@ class TapeTranslation:
     def extend(self, operations: Iterable[Any]) -> None:
         for op in operations:
             self.circuit.gates += self._gates(op)
+
+    def fix_opening(self) -> None:
+        """Rotations that are not trained and precede all excitations get their numbers.
+
+        Only then can the planner see that they prepare a start inside the excitations' sector.
+        """
+        gates = self.circuit.gates
+        first = next((k for k, gate in enumerate(gates) if gate.name in _EXCITATIONS), 0)
+        if any(gate.angles and gate.name in _FLIPPING for gate in gates[:first]):
+            pairs = enumerate(zip(self.values, self.slots, strict=True))
+            known = tuple(parameter(k) if slot in self._trainable else x for k, (x, slot) in pairs)
+            gates[:first] = substituted(gates[:first], known)
 
     def add_rotation(self, name: str, wire: Hashable) -> None:
         """By a further parameter, whose value the caller puts after `values`."""
