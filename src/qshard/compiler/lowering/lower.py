@@ -33,7 +33,6 @@ from qshard.compiler.lowering.split_circuit import (
     primitive_gates,
 )
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation, is_real, support
-from qshard.compiler.starts.leading import with_conserving_front
 from qshard.compiler.starts.opening import replacements
 from qshard.compiler.starts.product_state import NotSparseError
 from qshard.compiler.starts.rebuilt import rebuilt_start
@@ -45,20 +44,16 @@ from qshard.model.expression import Angle
 def lower(circuit: Circuit) -> LoweredCircuit:
     """As `lower_whole`, or with another opening for the same state, if more is conserved then."""
     best = whole = lower_whole(circuit)
-    others = _with_other_openings(circuit, whole)
+    others = _with_other_openings(circuit)
     while _counted(best) < circuit.qubits and (other := next(others, None)):
         best = max(best, other, key=_counted)
     return replace(best, start_axes=whole.start_axes)
 
 
-def _with_other_openings(circuit: Circuit, whole: LoweredCircuit) -> Iterator[LoweredCircuit]:
-    if found := with_conserving_front(whole, lower_whole):
-        yield found
+def _with_other_openings(circuit: Circuit) -> Iterator[LoweredCircuit]:
     for state, start, rest in replacements(circuit):
         lowered = lower_whole(replace(circuit, gates=[*start, *rest]))
-        yield (lowered := replace(lowered, rounding=lowered.rounding + state.dropped))
-        if found := with_conserving_front(lowered, lower_whole):
-            yield found
+        yield replace(lowered, rounding=lowered.rounding + state.dropped)
         with suppress(NotSparseError):
             for each in _rebuilt(circuit.qubits, rest, state.whole()):
                 lowered = _finished(circuit.qubits, each)

@@ -4,10 +4,13 @@ Each rotation would cost a share of a pass through the whole state, in both swee
 exchange for it. Their result is as short as their list. journal/starts.md has the times.
 """
 
+from collections.abc import Iterator
+
 from msgspec.structs import replace
 
-from qshard.arithmetic.operations import LoweredCircuit, Superposition
-from qshard.compiler.starts.leading import constant_front
+from qshard.arithmetic.operations import LoweredCircuit, Rotation, Superposition
+from qshard.compiler.gates.footprints import flipped_qubits
+from qshard.compiler.lowering.symbolic import support
 from qshard.compiler.starts.pair_gates import of_operation
 from qshard.compiler.starts.sparse_state import SparseState
 
@@ -18,7 +21,7 @@ _FEWEST_STATES, _MOST_FLIPS = 8, 4
 def with_loaded_start(circuit: LoweredCircuit) -> LoweredCircuit:
     """Without the constant operations at its front, for as long as each adds at most one state."""
     state, loaded, widest = SparseState.basis(circuit.initial), set(), 0
-    for place in constant_front(circuit):
+    for place in _constant_front(circuit):
         longer, gates = state, list(of_operation(circuit.operations[place], circuit.angles))
         for gate in gates:
             longer, _ = longer.after(gate)
@@ -31,3 +34,16 @@ def with_loaded_start(circuit: LoweredCircuit) -> LoweredCircuit:
     rest = tuple(op for place, op in enumerate(circuit.operations) if place not in loaded)
     start = Superposition(state.states, state.amplitudes)
     return replace(circuit, initial=int(state.states[0]), operations=rest, start=start)
+
+
+def _constant_front(circuit: LoweredCircuit) -> Iterator[int]:
+    """The positions of the constant operations that commute with all others before them."""
+    flipped = touched = 0
+    for place, op in enumerate(circuit.operations):
+        is_constant = not isinstance(op, Rotation) or isinstance(circuit.angles[op.angle], float)
+        if is_constant and not (flipped_qubits(op) & touched or support(op) & flipped):
+            yield place
+            continue
+        flipped, touched = flipped | flipped_qubits(op), touched | support(op)
+        if flipped.bit_count() == circuit.qubits:
+            return
