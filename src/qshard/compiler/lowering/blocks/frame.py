@@ -48,7 +48,7 @@ class CliffordFrame:
         self.scales = np.concatenate([self.scales, scales[waiting]])
         return bool(turns)
 
-    def keep(self, kept: NDArray[np.bool_] | slice) -> None:
+    def keep(self, kept: NDArray[np.bool_] | Ints | slice) -> None:
         self.strings, self.scales = self.strings[kept], self.scales[kept]
 
     def absorb(self, x: int, z: int, quarters: int) -> None:

@@ -14,7 +14,7 @@ from qshard.compiler.lowering.angles import CONSTANT, QUARTER, AngleTable
 from qshard.compiler.lowering.blocks import pauli_sums
 from qshard.compiler.lowering.blocks.axes import AxisFollower
 from qshard.compiler.lowering.blocks.excitations import excitations, parts_of
-from qshard.compiler.lowering.blocks.frame import BASE, CliffordFrame, X
+from qshard.compiler.lowering.blocks.frame import BASE, CliffordFrame, X, Z
 from qshard.compiler.lowering.blocks.output import RotationList
 from qshard.compiler.lowering.blocks.pauli_sums import Terms
 from qshard.compiler.lowering.blocks.rounding import (
@@ -27,10 +27,8 @@ from qshard.compiler.lowering.blocks.search import Block, take_block
 from qshard.compiler.lowering.blocks.tables import decomposed
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation
 from qshard.model.circuit import Gate
+from qshard.numerics.bit_tables import parities
 from qshard.numerics.gf2 import Basis, dot
-
-_MOST_OPENING_FLIPS = 20
-"""Independent ones. The state that they make has at most 2^flips determinants."""
 
 
 class Rebuilt(NamedTuple):
@@ -81,10 +79,10 @@ class _Rebuilder:
                 self._output.add_diagonal(z, scale, base)
             elif block := take_block(frame, self._qubits):
                 self._add_block(block)
-            elif self._output.rotations:
-                break
-            else:
+            elif not self._output.rotations:
                 raise NotConservingError
+            elif not self._put_off_first():
+                break
             for z, quarters in self._output.take_cliffords():
                 frame.absorb(0, z, quarters)
         self._output.finish()
@@ -102,16 +100,35 @@ class _Rebuilder:
         inputs = [(*frame.image_of_x(wire), phase) for wire, phase in pairs]
         return Rebuilt(initial, _undone(opening), [*_undone(self._output.rotations)], wires, inputs)
 
+    def _put_off_first(self) -> bool:
+        """The first rotation is the opening's. Parameters on other qubits may still lie behind it.
+
+        If so, it moves to the end with all that must follow it.
+        """
+        frame = self._frame
+        while frame.read():
+            pass
+        is_free = frame.strings[:, BASE] != CONSTANT
+        if not is_free.any():
+            return False
+        moved, span = np.arange(len(is_free)) == 0, Basis()
+        for place, (x, z, _) in enumerate(frame.strings.tolist()):
+            if moved[place] and span.add(x << 64 | z):
+                later = frame.strings[place:]
+                moved[place:] |= parities((later[:, X] & z) ^ (later[:, Z] & x)) == 1
+        if (moved & is_free).any():
+            raise NotConservingError
+        frame.keep(np.argsort(moved, kind="stable"))
+        return True
+
     def _opening(self) -> list[SymbolicRotation]:
         """The rotations that still wait, and Clifford rotations that leave a basis state."""
-        frame, flips, rotations = self._frame, Basis(), []
+        frame, rotations = self._frame, []
         while len(frame.scales) or frame.read():
             for (x, z, base), scale in zip(
                 frame.strings.tolist(), frame.scales.tolist(), strict=True
             ):
                 rotations.append(SymbolicRotation(x, z, (), scale, base))
-                if base != CONSTANT or (flips.add(x) and len(flips) > _MOST_OPENING_FLIPS):
-                    raise NotConservingError
             frame.keep(slice(0))
         while flipping := [each for each in frame.stabilisers() if each[X]]:
             x, z = min(flipping, key=lambda each: each[X].bit_count())
