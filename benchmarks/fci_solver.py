@@ -1,6 +1,6 @@
 """Times `FciSolver` beside PySCF's own solver, in CASCI, CASSCF and geometry optimisation.
 
-    python -m benchmarks.fci_solver [tuning | held-out | NAME ...] [--threads 1]
+    python -m benchmarks.fci_solver [tuning | held-out | NAME ...] [--threads 1] [--storage auto]
 
 Each time runs from a converged mean field to the solver's end, with the start of its processes.
 """
@@ -65,13 +65,13 @@ def energy_of(task: Task, field: Any, solver: Any = None) -> float:
     return float(minimize(energy_and_gradient, start, jac=True, method="BFGS", tol=3e-4).fun)
 
 
-def compare(task: Task, threads: int | None) -> dict[str, Any]:
+def compare(task: Task, **resources: Any) -> dict[str, Any]:
     keys = {name: getattr(task, name) for name in ("basis", "spin", "symmetry")}
     field = gto.M(atom=task.atoms, verbose=0, **keys).RHF().run()
     began = time.perf_counter()
     exact = energy_of(task, field)
     between = time.perf_counter()
-    with FciSolver(threads=threads) as solver:
+    with FciSolver(**resources) as solver:
         found = energy_of(task, field, solver)
     return {
         "seconds": round(time.perf_counter() - between, 2),
@@ -84,12 +84,13 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", default=["tuning"])
     parser.add_argument("--threads", type=int)
+    parser.add_argument("--storage", help="with one, such as auto, small spaces run on ranks too")
     options = parser.parse_args()
     lib.num_threads(1)
     logging.basicConfig(level=logging.WARNING)
     sets = {"tuning": TUNING, "held-out": HELD_OUT}
     for name in (each for given in options.names for each in sets.get(given, [given])):
-        row = compare((TUNING | HELD_OUT)[name], options.threads)
+        row = compare((TUNING | HELD_OUT)[name], threads=options.threads, storage=options.storage)
         print(json.dumps({"name": name, **row}), flush=True)
 
 
