@@ -55,6 +55,8 @@ class PauliFrame:
         return True
 
     def conjugate(self, gate: _Gate) -> _Gate:
+        if not self._absorbed:
+            return gate
         if isinstance(gate, stored.DenseBlock):
             strings = tuple(map(self._image, gate.strings))
             return replace(gate, strings=strings, zeros=self._conditions(gate.zeros))
