@@ -6,6 +6,7 @@ pattern with itself. The kernel rotates every combination of a row pair and a co
 Pairs are grouped by their patterns' numbers of ones and labels.
 """
 
+from dataclasses import dataclass
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -39,8 +40,14 @@ class _Action(NamedTuple):
     """This side's part of each condition that also reads other axes."""
 
 
+@dataclass(unsafe_hash=True)
 class PatternSide:
     """A tile's row axes with the imaginary axis, or its column axes."""
+
+    mask: int
+    imaginary: int
+    labels: Labels
+    order: int
 
     def __init__(self, sector: Sector, qubits: int, imaginary: int = 0) -> None:
         self.mask, self.planes = qubits | imaginary, 1 + bool(imaginary)
@@ -76,31 +83,10 @@ class RotationTables:
         )
 
     def add(self, rotation: RealRotation, rows: PatternSide, columns: PatternSide) -> None:
-        conditions, x, axis = list(rotation.conditions), rotation.x, -1
-        flipped = x & rows.mask or x
-        if isinstance(rotation, PhasedRotation):
-            x = flipped = x & ~rows.imaginary
-            conditions, axis = [*conditions, (rows.imaginary, 0)], rotation.axis
-        if flipped:
-            # Each pair is listed once, from the pattern that has a zero at this axis.
-            conditions.append((flipped & -flipped, 0))
-        tests = [eliminate(conditions, ~side.mask)[1] for side in (rows, columns)]
-        met = Basis((mask << 1) | value for each in tests for mask, value in each)
-        shared = [(mask, value) for mask, value in conditions if met.add((mask << 1) | value)]
-        groups = [
-            self._groups_of(
-                _Action(
-                    side.labels,
-                    side.order,
-                    side.planes,
-                    side.pattern(x),
-                    side.pattern(rotation.z),
-                    tuple((side.pattern(mask), value) for mask, value in own),
-                    tuple(side.pattern(mask) for mask, _ in shared),
-                )
-            )
-            for side, own in zip((rows, columns), tests, strict=True)
-        ]
+        axis = rotation.axis if isinstance(rotation, PhasedRotation) else -1
+        masks = rotation.x, rotation.z, rotation.conditions, isinstance(rotation, PhasedRotation)
+        actions, shared = _actions(*masks, rows, columns)
+        groups = map(self._groups_of, actions)
         first, mirror = len(self._conditions), -dot(rotation.x, rotation.z)
         self._conditions += shared
         self.rows.append(
@@ -114,6 +100,44 @@ class RotationTables:
             first_bucket = self._buckets.add(buckets + np.array([first_pair] * 3 + [0, 0]))
             self._known[action] = self._groups.add(groups + first_bucket)
         return self._known[action]
+
+
+@lru_cache(8192)
+def _actions(
+    x: int,
+    z: int,
+    given: tuple[Condition, ...],
+    is_phased: bool,
+    rows: PatternSide,
+    columns: PatternSide,
+) -> tuple[list[_Action], list[Condition]]:
+    """On each side, and the conditions that read both or other axes.
+
+    The adjoint sweep, and the next round of a circuit that grows, ask for most of them again.
+    """
+    conditions, flipped = list(given), x & rows.mask or x
+    if is_phased:
+        x = flipped = x & ~rows.imaginary
+        conditions.append((rows.imaginary, 0))
+    if flipped:
+        # Each pair is listed once, from the pattern that has a zero at this axis.
+        conditions.append((flipped & -flipped, 0))
+    tests = [eliminate(conditions, ~side.mask)[1] for side in (rows, columns)]
+    met = Basis((mask << 1) | value for each in tests for mask, value in each)
+    shared = [(mask, value) for mask, value in conditions if met.add((mask << 1) | value)]
+    actions = [
+        _Action(
+            side.labels,
+            side.order,
+            side.planes,
+            side.pattern(x),
+            side.pattern(z),
+            tuple((side.pattern(mask), value) for mask, value in own),
+            tuple(side.pattern(mask) for mask, _ in shared),
+        )
+        for side, own in zip((rows, columns), tests, strict=True)
+    ]
+    return actions, shared
 
 
 @lru_cache(2048)
