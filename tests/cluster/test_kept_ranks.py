@@ -85,6 +85,15 @@ def test_a_rank_may_fail_between_two_runs(client, tmp_path, number):
     assert are_gone(first)
 
 
+def test_runs_and_requests_in_turn_share_their_ranks(client, tmp_path):
+    expected = evaluate(client, 0, ranks=4)
+    first = ranks_of(client)
+    events = list(train(client, tmp_path / "run", 3))
+    assert_matches_reference_run(client, tmp_path / "run", events)
+    assert bits_of(evaluate(client, 0, ranks=4)) == bits_of(expected)
+    assert len(first) == 4 and ranks_of(client) == first
+
+
 def test_a_standing_cluster_keeps_ranks_only_while_their_client_stays(standing):
     cluster = standing()
     cluster.start(0, slots=2)

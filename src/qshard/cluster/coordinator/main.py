@@ -222,10 +222,13 @@ class CoordinatorProcess:
         computed: tuple[str, JobOptions] | None = None
         try:
             while True:
-                if isinstance(call, calls.Compute):
-                    if computed and computed != (call.plan_hash, call.options):
+                if isinstance(call, calls.Compute | calls.Submit):
+                    use = (
+                        (call.plan_hash, call.options) if isinstance(call, calls.Compute) else None
+                    )
+                    if computed and computed != use:
                         handler.scheduler.release_idle(*computed, is_between_plans=True)
-                    computed = call.plan_hash, call.options
+                    computed = use
                 answering = asyncio.create_task(self._answer(handler, channel, call))
                 try:
                     call = await channel.receive(_FOR_EVER_S)
