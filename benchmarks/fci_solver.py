@@ -45,7 +45,7 @@ HELD_OUT = {
     "hf-20": Task("casci", "F 0 0 0; H 0 0 0.95", 10, 8),
     "beh2-20": Task("casci", "Be 0 0 0; H 0 0 1.4; H 0 0 -1.4", 10, 4, symmetry=True),
     "ch2-casscf": Task("casscf", "C 0 0 0; H 0 0.99 0.6; H 0 -0.99 0.6", 6, 6, spin=2),
-    "h2s-geometry": Task("geometry", "S 0 0 0; H 0 1.0 0.95; H 0 -1.0 0.95", 4, 4),
+    "co-geometry": Task("geometry", "C 0 0 0; O 0 0 1.2", 6, 6, symmetry=True),
 }
 
 
