@@ -148,6 +148,15 @@ def test_a_symmetry_is_not_ignored_for_want_of_labels(cluster):
         inside.run()
 
 
+def test_ranks_and_this_process_find_the_same_circuit_and_orbitals():
+    atoms = "H 0 0 0; H 0 0 1; H 0 1 2; H 1 0 3"
+    with FciSolver() as here, FciSolver(ranks=2) as there:
+        one, two = (pair_of(atoms, 3, 2, x, mcscf.CASSCF)[1].run() for x in (here, there))
+    assert (one.ci.analysis.active_ranks, one.ci.circuit) == (0, two.ci.circuit)
+    assert two.ci.analysis.active_ranks and one.e_tot == pytest.approx(two.e_tot, abs=1e-8)
+    np.testing.assert_allclose(one.make_rdm1(), two.make_rdm1(), atol=1e-4, rtol=0)
+
+
 @pytest.mark.parametrize("ansatz", ["adapt", {"spin_order": "blocked", "pool": "qubit-excitation"}])
 @pytest.mark.parametrize("orbitals", [1, 2, 3])
 def test_every_filling_of_a_few_orbitals_with_random_integrals(orbitals, ansatz):

@@ -29,7 +29,7 @@ from qshard.state.layout import mask_of
 _REAL_EXCITATIONS = "fermionic_single", "fermionic_double", "single_excitation", "double_excitation"
 _MOST_OF_ALL_IRREPS = 1 << 20
 _MOST_PAIRS = 1 << 24
-"""Of a Hamiltonian. Each takes 12 bytes, and 4 more for the pool."""
+"""Of a Hamiltonian. With the pool's, each takes up to 26 bytes. With more, a rank is as quick."""
 _NOISE = 1e-9
 """A smaller term that leaves the irrep adds only its square to a variance, and is left out."""
 
@@ -51,12 +51,13 @@ class SparseOperator(NamedTuple):
     """Symmetric, and without the constant of its Pauli sum."""
 
     diagonal: Floats
-    pairs: Pairs
+    starts: Ints
+    columns: Pairs
     elements: Floats
 
     def times(self, psi: Floats) -> Floats:
         lam = self.diagonal * psi
-        kernels.add_product(self.pairs, self.elements, psi, lam)
+        kernels.add_product(self.starts, self.columns, self.elements, psi, lam)
         return lam
 
 
@@ -122,7 +123,7 @@ class SmallSector:
         bounds, pairs = kernels.list_pairs(self.determinants, flips[numbers], sources, 0 * sources)
         terms = np.column_stack([firsts, firsts + sizes])[numbers]
         elements = kernels.pair_elements(self.determinants, bounds, pairs, terms, z, weights)
-        return SparseOperator(diagonal, pairs, elements)
+        return SparseOperator(diagonal, *kernels.by_rows(pairs, elements, len(diagonal)))
 
     def state(self, gates: Rotations, params: Floats) -> Floats:
         psi: Floats = self._start.copy()

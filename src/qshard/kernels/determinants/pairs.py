@@ -87,11 +87,31 @@ def pair_elements(
 
 
 @compiled
-def add_product(pairs: Pairs, elements: Floats, psi: Floats, lam: Floats) -> None:
+def by_rows(pairs: Pairs, elements: Floats, size: int) -> tuple[Ints, Pairs, Floats]:
+    """A counting sort by the first determinant: where each row starts, columns, and elements."""
+    starts = np.zeros(size + 2, np.int64)
     for k in range(len(pairs)):
-        i, j = pairs[k, 0], pairs[k, 1]
-        lam[i] += elements[k] * psi[j]
-        lam[j] += elements[k] * psi[i]
+        starts[pairs[k, 0] + 2] += 1
+    for row in range(size):
+        starts[row + 2] += starts[row + 1]
+    columns, ordered = np.empty(len(pairs), np.uint16), np.empty(len(pairs))
+    for k in range(len(pairs)):
+        place = starts[pairs[k, 0] + 1]
+        columns[place], ordered[place] = pairs[k, 1], elements[k]
+        starts[pairs[k, 0] + 1] = place + 1
+    return starts, columns, ordered
+
+
+@compiled
+def add_product(starts: Ints, columns: Pairs, elements: Floats, psi: Floats, lam: Floats) -> None:
+    """Each element also stands for its mirror image."""
+    for i in range(len(psi)):
+        row = slice(starts[i], starts[i + 1])
+        own, values, amplitude, total = columns[row], elements[row], psi[i], 0.0
+        for k in range(len(own)):
+            total += values[k] * psi[own[k]]
+            lam[own[k]] += values[k] * amplitude
+        lam[i] += total
 
 
 @compiled
