@@ -1,8 +1,12 @@
 import numpy as np
 import pytest
 from pyscf import fci
+from qiskit import QuantumCircuit, transpile
+from qiskit.circuit.library import XXPlusYYGate
+from qiskit.quantum_info import Statevector
 
 import qshard
+from qshard.adapters.qiskit import to_circuit
 from qshard.compiler.planner import Planner
 from qshard.model import reference
 from qshard.model.problem import Problem
@@ -73,6 +77,27 @@ def test_the_recipe_and_the_call_store_what_one_state_does():
     one, *both = (Planner(each, storage="irrep").plan(2).shape for each in problems)
     assert one.real and one.group_order == 4
     assert [(each.sector, each.real) for each in both] == [(one.sector, True)] * 2
+
+
+def transpiled(seed):
+    """A Qiskit circuit whose X gates are merged with the gates after them."""
+    rng, circuit = np.random.default_rng(seed), QuantumCircuit(8)
+    circuit.x([0, 1, 4, 5])
+    for qubit in 1, 5, 0, 2, 4, 6, 1, 5:
+        circuit.append(XXPlusYYGate(*rng.uniform(0, 2, 2)), [qubit, qubit + 1])
+    circuit.cp(0.4, 1, 6)
+    return transpile(circuit, basis_gates=["u", "cx"], optimization_level=2, seed_transpiler=seed)
+
+
+def test_the_recipe_keeps_the_sector_of_transpiled_circuits(cluster):
+    bra, ket = transpiled(1), transpiled(2)
+    both = to_circuit(ket).compose(to_circuit(bra).inverse())
+    options = {"storage": "sector", "ranks": 2, "cluster": cluster}
+    alone = qshard.simulate(both, amplitudes=[0], **options).amplitudes[0]
+    every = qshard.simulate(both, amplitudes=range(256), **options).amplitudes
+    np.testing.assert_allclose(alone, Statevector(bra).inner(Statevector(ket)), 0, 1e-10)
+    expected = Statevector(ket.compose(bra.inverse())).data
+    np.testing.assert_allclose(list(every.values()), expected, 0, 1e-10)
 
 
 @pytest.mark.parametrize("saved", [False, True])

@@ -21,6 +21,7 @@ from qshard.arrays import Floats
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.events import Result
 from qshard.formats.determinants import DeterminantsLike
+from qshard.model.composition import as_overlap
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.rank.requests import Evaluate, Prepare
@@ -111,6 +112,8 @@ def simulate(
         questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
         request = Prepare(load_params(params, problem.circuit), queries=questions.queries)
         if run is None:
+            if questions.is_first_amplitude and (parts := as_overlap(problem.circuit)):
+                problem = Problem(parts[1], bra=parts[0])
             result = connection.session(problem, options).request(request)
         else:
             result = connection.client.simulate(run_name(run), problem, request, options, announce)

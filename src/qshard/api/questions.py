@@ -53,6 +53,7 @@ class Questions:
             (shots, Counts(operator.index(shots), self._seed or 0)),
         ]
         self.queries = tuple(query for wanted, query in asked if wanted)
+        self.is_first_amplitude = indices == [0] and len(self.queries) == 1
         for query in self.queries:
             check_query(query, qubits)
 

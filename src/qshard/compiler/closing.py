@@ -4,12 +4,15 @@ The last gates of such a circuit turn the reference determinant into |0...0>, an
 nothing. They need not be executed, since they only decide which amplitudes are read.
 """
 
+from collections.abc import Iterator
+
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation, Unitary
 from qshard.compiler.lowering.conservation import conserved_sets
 from qshard.compiler.lowering.lower import lower
 from qshard.model.circuit import Circuit, Gate
+from qshard.model.composition import as_overlap
 from qshard.model.problem import Problem
 from qshard.state.layout import mask_of, members_of
 
@@ -20,20 +23,30 @@ def lower_problem(problem: Problem) -> tuple[Problem, LoweredCircuit, int]:
     if problem.bra:
         bra = lower(problem.bra)
         return problem, _undone_by(lower(circuit), bra), bra.initial
-    if problem.operators or problem.density_matrices or not (flipped := _closing_flips(circuit)):
-        return problem, lower(circuit), 0
-    undoing = [Gate("x", (qubit,)) for qubit in members_of(flipped)]
-    opened = replace(circuit, gates=[*circuit.gates, *undoing])
-    lowered = lower(opened)
-    if _counted(lowered) < circuit.qubits and _counted(whole := lower(circuit)) >= _counted(
-        lowered
-    ):
-        return problem, whole, 0
-    return replace(problem, circuit=opened), lowered, flipped
+    is_measured = problem.operators or problem.density_matrices
+    options = []
+    for flipped in [0] if is_measured else _likely_flips(circuit):
+        undoing = [Gate("x", (qubit,)) for qubit in members_of(flipped)]
+        opened = replace(circuit, gates=[*circuit.gates, *undoing]) if flipped else circuit
+        options.append((replace(problem, circuit=opened), lowered := lower(opened), flipped))
+        if _counted(lowered) == circuit.qubits:
+            break
+    return max(options, key=lambda each: (_counted(each[1]), not each[2]))
 
 
 def _counted(circuit: LoweredCircuit) -> int:
     return sum(circuit.conserved).bit_count()
+
+
+def _likely_flips(circuit: Circuit) -> Iterator[int]:
+    """Any mask gives the right state. A transpiler may have merged the X gates with others."""
+    if plain := _closing_flips(circuit):
+        yield plain
+    yield 0
+    if (parts := as_overlap(circuit)) and _counted(bra := lower(parts[0])):
+        filled = (k for k, axis in enumerate(bra.start_axes) if bra.initial >> axis & 1)
+        if (reference := mask_of(filled)) not in (0, plain):
+            yield reference
 
 
 def _closing_flips(circuit: Circuit) -> int:
@@ -60,6 +73,7 @@ def _undone_by(ket: LoweredCircuit, bra: LoweredCircuit) -> LoweredCircuit:
         real=ket.real and bra.real,
         conserved=conserved_sets(operations, ket.qubits),
         phase=ket.phase - bra.phase,
+        rounding=ket.rounding + bra.rounding,
     )
 
 

@@ -117,7 +117,7 @@ def checked_circuit(circuit: Circuit) -> Circuit:
     """
     qubits = whole_number(circuit.qubits, "the number of qubits")
     result = Circuit(qubits, list(circuit.parameters), []).with_lines(circuit.find_line)
-    validate(result)
+    validate(result.with_junction(circuit.junction))
     gates, key = list(circuit.gates), (qubits, tuple(result.parameters))
     old_key, old_gates, checked = vars(circuit).get("_checked", (None, [], []))
     if old_key != key or len(old_gates) != len(gates) or not all(map(is_, old_gates, gates)):

@@ -71,3 +71,14 @@ class Circuit(Struct, dict=True):
         """Attach a way to find each gate's line in its file, for messages."""
         vars(self)["_find_line"] = finder
         return self
+
+    @property
+    def junction(self) -> int:
+        """The number of gates of its first part if `compose` made it, or 0. It is no field."""
+        position: int = vars(self).get("_junction", 0)
+        return position
+
+    def with_junction(self, position: int) -> "Circuit":
+        """Note where two circuits were joined. That can save memory, and changes no result."""
+        vars(self)["_junction"] = position
+        return self

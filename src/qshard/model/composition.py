@@ -27,7 +27,15 @@ def composed(first: Circuit, second: Circuit, qubits: Iterable[int] | None, pref
     width = max(first.qubits, max(places) + 1)
     result = Circuit(width, list(numbers), [*first.gates, *_moved(gates, places)])
     validate(result)
-    return result
+    return result.with_junction(len(first.gates))
+
+
+def as_overlap(circuit: Circuit) -> tuple[Circuit, Circuit] | None:
+    """If it was composed: a bra and a ket whose overlap is its first amplitude."""
+    if not (position := circuit.junction):
+        return None
+    second = replace(circuit, gates=circuit.gates[position:])
+    return inverted(second), replace(circuit, gates=circuit.gates[:position])
 
 
 def inverted(circuit: Circuit) -> Circuit:
@@ -51,7 +59,7 @@ def bound(circuit: Circuit, values: Mapping[str, float] | Iterable[float]) -> Ci
         circuit.qubits, free, substituted(circuit.gates, tuple(map(angles.__getitem__, names)))
     )
     validate(result)
-    return result
+    return result.with_junction(circuit.junction)
 
 
 def substituted(gates: list[Gate], arguments: tuple[Angle, ...]) -> list[Gate]:
