@@ -1,0 +1,1 @@
+"""Every documented call, timed beside a yardstick. `python -m benchmarks.calls --help` says how."""
