@@ -100,6 +100,25 @@ def test_the_recipe_keeps_the_sector_of_transpiled_circuits(cluster):
     np.testing.assert_allclose(list(every.values()), expected, 0, 1e-10)
 
 
+def from_determinants(seed):
+    rng, circuit = np.random.default_rng(seed), QuantumCircuit(8)
+    start = np.zeros(256, complex)
+    start[[0b00110011, 0b01010101, 0b10010110]] = rng.normal(size=(3, 2)) @ [1, 1j]
+    circuit.prepare_state(start / np.linalg.norm(start))
+    for qubit in 1, 5, 0, 2, 4, 6:
+        circuit.append(XXPlusYYGate(*rng.uniform(0, 2, 2)), [qubit, qubit + 1])
+    return circuit
+
+
+def test_states_that_start_from_several_determinants(cluster):
+    sources = from_determinants(1), from_determinants(2)
+    bra, ket = map(to_circuit, sources)
+    options = {"storage": "sector", "ranks": 2, "cluster": cluster}
+    by_recipe = qshard.simulate(ket.compose(bra.inverse()), amplitudes=[0], **options).amplitudes[0]
+    expected = np.vdot(*(Statevector(each).data for each in sources))
+    np.testing.assert_allclose([qshard.overlap(bra, ket, **options), by_recipe], expected, 0, 1e-10)
+
+
 @pytest.mark.parametrize("saved", [False, True])
 def test_every_read_sees_the_closing_gates(saved, cluster, tmp_path):
     bra, ket = PAIRS["complex"]
