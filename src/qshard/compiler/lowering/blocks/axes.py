@@ -16,7 +16,7 @@ import numpy as np
 from qshard.compiler.lowering.angles import CONSTANT, QUARTER, AngleTable
 from qshard.compiler.lowering.blocks.cartan import Cartan, cartan
 from qshard.compiler.lowering.blocks.factors import factors_of, grouped, pair_matrices
-from qshard.compiler.lowering.blocks.rounding import NEGLIGIBLE, remove, snapped, tidied
+from qshard.compiler.lowering.blocks.rounding import NEGLIGIBLE, STEP, noise, remove, snapped, tidied
 from qshard.compiler.lowering.quaternions import (
     UNITS,
     Quaternion,
@@ -37,6 +37,7 @@ CLIFFORD = -1
 """In place of a base. The scale is then a whole number of quarter turns."""
 _X, _Y, _Z = range(3)
 _AXES = {(1, 0): _X, (1, 1): _Y, (0, 1): _Z}
+_NOISE = noise(64)
 _FIRM = 0.3
 """A rotation by less does not fix its axis well enough to correct a basis."""
 
@@ -51,6 +52,11 @@ class AxisFollower:
         self._angles = angles
         self._bases = [UNITS[0]] * qubits
         self._last_axes = [_Z] * qubits
+        self._doubts = [0] * qubits
+        """After an angle that was poorly determined, so many changes of axis may correct it.
+
+        Tiny rotations are kept until then, since they are no errors of the circuit.
+        """
         self._turns: list[Turn] = []
         self._single, self._cartan = cache(_single), cache(self._decomposed)
         self._matrices = cache(pair_matrices)
@@ -134,10 +140,9 @@ class AxisFollower:
         for axis, angle in enumerate(block.angles):
             self._emit(dict.fromkeys(qubits, axis), angle)
         if block.swaps:
-            wires, axes = self.wires, self._last_axes
+            wires = self.wires
             bases[first], bases[second] = bases[second], bases[first]
             wires[first], wires[second] = wires[second], wires[first]
-            axes[first], axes[second] = axes[second], axes[first]
         for qubit, after in zip(qubits, block.after, strict=True):
             bases[qubit] = tidied(times(after, times(joint, bases[qubit])))
         self._add_phase(-block.phase)
@@ -149,16 +154,23 @@ class AxisFollower:
 
     def _align(self, qubit: int, axis: int, size: float = 1.0) -> None:
         """Split rotations off the basis until it sees this axis, of a rotation, as X, Y or Z."""
-        size = 1.0 if size > _FIRM else size
+        size, wire = 1.0 if size > _FIRM else size, self.wires[qubit]
+        small = (_NOISE if self._doubts[wire] else NEGLIGIBLE) / size
         direction = axis_before(self._bases[qubit], axis)
-        missing = [k for k in range(3) if abs(direction[k]) * size <= NEGLIGIBLE]
+        missing = sum(abs(each) <= small for each in direction)
         if not missing:
-            self._split_off(qubit, direction, self._last_axes[qubit])
+            self._split_off(qubit, direction, self._last_axes[wire], small)
             direction = axis_before(self._bases[qubit], axis)
-        if len(missing) < 2:
-            self._split_off(qubit, direction, min(range(3), key=lambda k: abs(direction[k])))
+        if missing < 2:
+            sizes = list(map(abs, direction))
+            self._split_off(qubit, direction, sizes.index(min(sizes)), small)
+            if size < 1 or (not missing and sorted(sizes)[1] < _FIRM):
+                self._doubts[wire] = 3
             direction = axis_before(self._bases[qubit], axis)
-        near = self._last_axes[qubit] = _nearest(direction)
+        near = _nearest(direction)
+        if self._doubts[wire] and size == 1 and near != self._last_axes[wire]:
+            self._doubts[wire] -= 1
+        self._last_axes[wire] = near
         one, two = direction[near - 2], direction[near - 1]
         remove(size * math.sqrt(one * one + two * two) / 2, self._angles)
         if size == 1 and (one or two):
@@ -167,13 +179,16 @@ class AxisFollower:
             x, y, z = tilt
             self._bases[qubit] = tidied(times(self._bases[qubit], (1.0, x, y, z)))
 
-    def _split_off(self, qubit: int, direction: tuple[float, float, float], axis: int) -> None:
+    def _split_off(self, qubit: int, direction: tuple[float, float, float], axis: int, small: float) -> None:
         """The least rotation about this axis that turns the direction into a coordinate plane."""
         one, two = direction[axis - 2], direction[axis - 1]
         angle = softmath.atan(-two / one if abs(one) > abs(two) else one / two)
+        exact = round(angle / STEP) * STEP
+        if abs(angle - exact) * math.sqrt(one * one + two * two) <= small:
+            angle = exact  # Close to the axis, the direction tells the angle only roughly.
         self._peel(qubit, axis, angle)
-        angle = snapped(angle, self._angles)
-        self._turns.append((*self._string(qubit, axis), CONSTANT, angle))
+        if angle:
+            self._turns.append((*self._string(qubit, axis), CONSTANT, angle))
 
     def _peel(self, qubit: int, axis: int, angle: float) -> None:
         self._bases[qubit] = tidied(times(self._bases[qubit], about(axis, -angle)))

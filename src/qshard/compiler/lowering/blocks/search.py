@@ -21,6 +21,8 @@ from qshard.numerics.jit import compiled
 
 _MOST_TERMS = 1024
 _MOST_ROTATIONS = 2048
+_FORGOTTEN = NEGLIGIBLE / 256
+"""Terms that are left out must not add up to one that seems split."""
 _GOLDEN = 0.6180339887498949
 _WHOLE, _UNMENDED = -1, -2
 
@@ -42,7 +44,7 @@ def take_block(frame: CliffordFrame, qubits: int) -> Block | None:
     while place != _WHOLE:
         if place != _UNMENDED:
             axes, angles = _take(frame.strings, frame.scales, taken, place)
-            number = conjugated(number, axes, angles, NEGLIGIBLE / 2)
+            number = conjugated(number, axes, angles, _FORGOTTEN)
         elif frame.read():
             taken = np.append(taken, np.zeros(len(frame.scales) - len(taken), bool))
         else:
@@ -50,8 +52,10 @@ def take_block(frame: CliffordFrame, qubits: int) -> Block | None:
         if len(number[1]) > _MOST_TERMS or np.count_nonzero(taken) > _MOST_ROTATIONS:
             return None
         place = _first_that_mends(frame.strings, taken, *number)
-    if len(number[1]) != qubits:
+    whole = np.abs(number[1].real) > 0.5
+    if np.count_nonzero(whole) != qubits:
         return None
+    number = number[0][whole], number[1][whole]
     block = Block(frame.strings[taken], frame.scales[taken], _corrections(*number))
     frame.keep(~taken)
     return block
@@ -85,7 +89,7 @@ def _first_that_mends(
 ) -> int:
     split, count, every_x, every_z = np.empty(len(values), np.int64), 0, 0, 0
     for term in range(len(values)):
-        if abs(values[term].real) < 1 - 1e-9:
+        if NEGLIGIBLE < abs(values[term].real) < 1 - 1e-9:
             split[count], count = term, count + 1
             every_x, every_z = every_x | terms[term, X], every_z | terms[term, Z]
     if not count:

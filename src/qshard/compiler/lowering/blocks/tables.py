@@ -43,7 +43,7 @@ class _Decomposer:
     def __init__(self, parts: dict[int, Part]) -> None:
         self._error = 0.0
         for x, part in list(parts.items()):
-            if (size := math.fsum(map(modulus, part.values()))) <= NEGLIGIBLE:
+            if (size := math.fsum(map(modulus, part.values()))) <= NEGLIGIBLE / 256:
                 self._error += size
                 del parts[x]
         self._flipped = units(union(parts))
