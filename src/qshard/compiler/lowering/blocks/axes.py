@@ -16,7 +16,14 @@ import numpy as np
 from qshard.compiler.lowering.angles import CONSTANT, QUARTER, AngleTable
 from qshard.compiler.lowering.blocks.cartan import Cartan, cartan
 from qshard.compiler.lowering.blocks.factors import factors_of, grouped, pair_matrices
-from qshard.compiler.lowering.blocks.rounding import NEGLIGIBLE, STEP, noise, remove, snapped, tidied
+from qshard.compiler.lowering.blocks.rounding import (
+    NEGLIGIBLE,
+    STEP,
+    noise,
+    remove,
+    snapped,
+    tidied,
+)
 from qshard.compiler.lowering.quaternions import (
     UNITS,
     Quaternion,
@@ -30,7 +37,7 @@ from qshard.model.expression import Angle, linear_form
 from qshard.numerics import softmath
 from qshard.state.layout import members_of
 
-Turn: TypeAlias = tuple[int, int, int, float]
+StringRotation: TypeAlias = tuple[int, int, int, float]
 """A rotation: its string (x, z), and the base and scale of its angle."""
 
 CLIFFORD = -1
@@ -57,11 +64,11 @@ class AxisFollower:
 
         Tiny rotations are kept until then, since they are no errors of the circuit.
         """
-        self._turns: list[Turn] = []
+        self._turns: list[StringRotation] = []
         self._single, self._cartan = cache(_single), cache(self._decomposed)
         self._matrices = cache(pair_matrices)
 
-    def turns(self, gates: list[Gate]) -> Iterator[Turn]:
+    def turns(self, gates: list[Gate]) -> Iterator[StringRotation]:
         """Undoing them on |0...0>, last first, makes the circuit's state, but for its phase.
 
         That goes to the table of angles.
@@ -179,7 +186,9 @@ class AxisFollower:
             x, y, z = tilt
             self._bases[qubit] = tidied(times(self._bases[qubit], (1.0, x, y, z)))
 
-    def _split_off(self, qubit: int, direction: tuple[float, float, float], axis: int, small: float) -> None:
+    def _split_off(
+        self, qubit: int, direction: tuple[float, float, float], axis: int, small: float
+    ) -> None:
         """The least rotation about this axis that turns the direction into a coordinate plane."""
         one, two = direction[axis - 2], direction[axis - 1]
         angle = softmath.atan(-two / one if abs(one) > abs(two) else one / two)

@@ -6,7 +6,7 @@ from typing import NamedTuple, TypeAlias
 
 from qshard.arithmetic.operations import Condition
 from qshard.compiler.lowering.angles import QUARTER
-from qshard.compiler.lowering.blocks.pauli_sums import Terms
+from qshard.compiler.lowering.blocks.pauli_sums import StringSum
 from qshard.compiler.lowering.blocks.rounding import NEGLIGIBLE, NotConservingError
 from qshard.compiler.lowering.conservation import tied_flips
 from qshard.compiler.lowering.euler import argument, modulus
@@ -20,7 +20,7 @@ MOST_PARITIES = 10
 _POWERS_OF_I = (1, 1j, -1, -1j)
 
 
-class Excitation(NamedTuple):
+class ConservingRotation(NamedTuple):
     """A rotation by `size` about X^x Z^z, with its lowest X turned towards Y by `axis`.
 
     The conditions fix which two patterns of x are mixed, and z has no qubit of x.
@@ -32,7 +32,7 @@ class Excitation(NamedTuple):
     size: float
     axis: float
 
-    def before(self, phases: Iterable[tuple[int, float]]) -> tuple["Excitation", float]:
+    def before(self, phases: Iterable[tuple[int, float]]) -> tuple["ConservingRotation", float]:
         """The same, commuted before rotations about strings of Z that anticommute with it.
 
         If it is to stay one excitation, the returned angle must be removed from those.
@@ -50,14 +50,14 @@ class Excitation(NamedTuple):
         return self._replace(z=z, axis=axis), error
 
 
-def parts_of(terms: Terms) -> dict[int, Part]:
+def parts_of(terms: StringSum) -> dict[int, Part]:
     parts: dict[int, Part] = {}
     for (x, z), value in zip(terms[0].tolist(), terms[1].tolist(), strict=True):
         parts.setdefault(x, {})[z] = value * _POWERS_OF_I[(x & z).bit_count() % 4]
     return parts
 
 
-def excitations(x: int, part: Part) -> tuple[list[Excitation], float]:
+def excitations(x: int, part: Part) -> tuple[list[ConservingRotation], float]:
     """Commuting ones that a Hermitian part generates, and the norm of what they leave out."""
     large = {z: value for z, value in part.items() if modulus(value) > NEGLIGIBLE / 8}
     left_out = math.fsum(modulus(value) for z, value in part.items() if z not in large)
@@ -77,7 +77,7 @@ def excitations(x: int, part: Part) -> tuple[list[Excitation], float]:
     for pattern, value in enumerate(walsh_transform(values)):
         conditions = tuple((mask, (pattern >> k) & 1) for k, mask in enumerate(basis))
         if (size := modulus(value)) > NEGLIGIBLE and _conserves(x, conditions):
-            found.append(Excitation(x, z, conditions, size, argument(value)))
+            found.append(ConservingRotation(x, z, conditions, size, argument(value)))
         else:
             largest = max(largest, size)
     return found, left_out + largest

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints
 from qshard.compiler.lowering import row_kinds as kinds
-from qshard.compiler.lowering.blocks.axes import CLIFFORD, Turn
+from qshard.compiler.lowering.blocks.axes import CLIFFORD, StringRotation
 from qshard.compiler.lowering.blocks.pauli_sums import anticommute, product_power
 from qshard.compiler.lowering.tableau import CliffordTableau
 from qshard.kernels.bits import bit_count, trailing_zeros
@@ -26,7 +26,7 @@ class CliffordFrame:
     `strings` has a row (x, z, base) for each rotation, and `scales` has its scale.
     """
 
-    def __init__(self, wires: int, turns: Iterator[Turn]) -> None:
+    def __init__(self, wires: int, turns: Iterator[StringRotation]) -> None:
         self.strings, self.scales = np.empty((0, 3), np.int64), np.empty(0)
         self._turns = turns
         self._images, self._signs = np.zeros((2 * wires, 3), np.int64), np.ones(2 * wires)

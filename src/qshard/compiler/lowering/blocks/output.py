@@ -1,7 +1,7 @@
 """Lists the rebuilt rotations. Diagonal ones are delayed, since most of them cancel."""
 
 from qshard.compiler.lowering.angles import CONSTANT, QUARTER, AngleTable
-from qshard.compiler.lowering.blocks.excitations import Excitation
+from qshard.compiler.lowering.blocks.excitations import ConservingRotation
 from qshard.compiler.lowering.blocks.phases import shortened
 from qshard.compiler.lowering.blocks.rounding import NEGLIGIBLE, noise, remove, snapped
 from qshard.compiler.lowering.symbolic import SymbolicRotation
@@ -35,18 +35,16 @@ class RotationList:
         if scale:
             delayed[z] = scale
 
-    def add_excitation(self, excitation: Excitation, base: int) -> None:
+    def add_excitation(self, excitation: ConservingRotation, base: int) -> None:
         """Constant phases stay delayed if it is real before them, or else are listed."""
         x, lowest = excitation.x, excitation.x & -excitation.x
         for each in [k for k, own in self._variables.items() if any(dot(z, x) for z in own)]:
             self._list(self._variables.pop(each), each)
         if self._passes(excitation, base):
             return
-        if (shorter := shortened(self.constants)) is not self.constants:
-            self.add_diagonal(0, shorter.pop(0))
-            self.constants = shorter
-            if self._passes(excitation, base):
-                return
+        self.shorten()
+        if self._passes(excitation, base):
+            return
         quarters, misfit = _axis_of(excitation, base)
         if misfit > NEGLIGIBLE:
             self.add_diagonal(lowest, QUARTER - excitation.axis)
@@ -56,6 +54,11 @@ class RotationList:
             self.add_diagonal(lowest, excitation.axis - QUARTER)
         else:
             self._add_turned(excitation, quarters, misfit, base)
+
+    def shorten(self) -> None:
+        """Cancel delayed rotations whose product is a Clifford gate."""
+        self.constants = shortened(self.constants)
+        self.add_diagonal(0, self.constants.pop(0, 0.0))
 
     def take_cliffords(self) -> list[tuple[int, int]]:
         """The delayed rotations by whole quarter turns, as (z, quarters). They are forgotten."""
@@ -69,7 +72,7 @@ class RotationList:
         for base, delayed in self._variables.items():
             self._list(delayed, base)
 
-    def _passes(self, excitation: Excitation, base: int) -> bool:
+    def _passes(self, excitation: ConservingRotation, base: int) -> bool:
         """Lists it before the constant phases, if it is real there."""
         in_the_way = [each for each in self.constants.items() if dot(each[0], excitation.x)]
         moved, error = excitation.before(in_the_way)
@@ -78,7 +81,9 @@ class RotationList:
             self._add_turned(moved, quarters, error, base)
         return passes
 
-    def _add_turned(self, excitation: Excitation, quarters: int, error: float, base: int) -> None:
+    def _add_turned(
+        self, excitation: ConservingRotation, quarters: int, error: float, base: int
+    ) -> None:
         remove(error, self._angles)
         x, z, conditions, size, _ = excitation
         z, size = z | (x & -x) * (quarters % 2), -size if quarters & 2 else size
@@ -88,7 +93,7 @@ class RotationList:
         self.rotations += [SymbolicRotation(0, z, (), scale, base) for z, scale in scales.items()]
 
 
-def _axis_of(excitation: Excitation, base: int, spread: float = 0.0) -> tuple[int, float]:
+def _axis_of(excitation: ConservingRotation, base: int, spread: float = 0.0) -> tuple[int, float]:
     """In quarter turns, and the error of taking that for exact if it is uncertain by `spread`."""
     quarters = round(excitation.axis / QUARTER)
     sine = min(1.0, abs(excitation.size) / 2) if base == CONSTANT else 1.0

@@ -10,14 +10,14 @@ from qshard.kernels.state.indices import mix
 from qshard.numerics import softmath
 from qshard.numerics.jit import compiled, inlined
 
-Terms: TypeAlias = tuple[Ints, Complexes]
+StringSum: TypeAlias = tuple[Ints, Complexes]
 
 POWERS_OF_I = np.array([1, 1j, -1, -1j])
 _ZERO = 3e-16
 """Smaller coefficients are errors of this arithmetic."""
 
 
-def terms_of(*terms: tuple[int, int, complex]) -> Terms:
+def terms_of(*terms: tuple[int, int, complex]) -> StringSum:
     strings = np.array([(x, z) for x, z, _ in terms], np.int64).reshape(-1, 2)
     return strings, np.array([value for *_, value in terms], complex)
 
@@ -35,7 +35,7 @@ def product_power(x: int, z: int, right_x: int, right_z: int) -> int:
 
 
 @compiled
-def _collected(strings: Ints, values: Complexes, count: int, zero: float) -> Terms:
+def _collected(strings: Ints, values: Complexes, count: int, zero: float) -> StringSum:
     """Adds up like terms among the first `count`, in place, with an open-addressed hash table."""
     table, distinct, kept = np.full(2 * count + 1, -1), 0, 0
     for term in range(count):
@@ -60,7 +60,7 @@ def _collected(strings: Ints, values: Complexes, count: int, zero: float) -> Ter
 @compiled
 def _rotated(
     strings: Ints, values: Complexes, axes: Ints, angles: Floats, both_sides: bool, zero: float
-) -> Terms:
+) -> StringSum:
     for k in range(len(angles)):
         x, z, angle = axes[k, 0], axes[k, 1], angles[k] if both_sides else angles[k] / 2
         cosine, sine, count = softmath.cos(angle), softmath.sin(angle), len(values)
@@ -84,23 +84,23 @@ MOST_TERMS = 4096
 """A sum that outgrows this is returned unfinished, and must not be used."""
 
 
-def conjugated(terms: Terms, axes: Ints, angles: Floats, zero: float = _ZERO) -> Terms:
+def conjugated(terms: StringSum, axes: Ints, angles: Floats, zero: float = _ZERO) -> StringSum:
     """R S R† for the sum S and the product R of these rotations, of which the first acts first."""
     return _rotated(*terms, axes, angles, True, zero)
 
 
-def product_of_rotations(axes: Ints, angles: Floats) -> Terms:
+def product_of_rotations(axes: Ints, angles: Floats) -> StringSum:
     """The first acts first."""
     return _rotated(*terms_of((0, 0, 1)), axes, angles, False, _ZERO)
 
 
-def total(one: Terms, other: Terms) -> Terms:
+def total(one: StringSum, other: StringSum) -> StringSum:
     strings, values = (np.concatenate(pair) for pair in zip(one, other, strict=True))
     return _collected(strings, values, len(values), 0.0)
 
 
 @compiled
-def commutator_size(one: Terms, other: Terms) -> float:
+def commutator_size(one: StringSum, other: StringSum) -> float:
     """At least half the norm of the commutator of two Hermitian sums."""
     (left, left_values), (right, right_values) = one, other
     strings, count = np.empty((len(left) * len(right), 2), np.int64), 0

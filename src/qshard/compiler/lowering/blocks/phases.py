@@ -5,9 +5,9 @@ import math
 from qshard.compiler.lowering.angles import QUARTER
 from qshard.compiler.lowering.blocks.rounding import NEGLIGIBLE, STEP
 from qshard.compiler.lowering.merging import walsh_transform
-from qshard.numerics.gf2 import combine, restrict, units
+from qshard.numerics.gf2 import Basis, combine, units
 
-_MOST_QUBITS = 8
+_MOST_PARITIES = 6
 _FEWEST_THAT_CANCEL = 7
 
 
@@ -40,19 +40,22 @@ def cost_of(angles: dict[int, float]) -> int:
 
 
 def shortened(angles: dict[int, float]) -> dict[int, float]:
-    """The same product, without the likes of all 15 strings on 4 qubits by pi/4, which is 1."""
+    """The same product, without the likes of all 15 strings on 4 qubits by pi/4, which is 1.
+
+    They are sought in the span of the latest strings. It is `angles` itself if none is found.
+    """
     exact = {z: angle for z, angle in angles.items() if angle == round(angle / STEP) * STEP}
-    groups: list[int] = []
-    for z in exact:
-        groups = [*(g for g in groups if not g & z), z | sum(g for g in groups if g & z)]
-    for qubits in map(units, groups):
-        own = {z: angle for z, angle in exact.items() if z & sum(qubits)}
-        if len(qubits) <= _MOST_QUBITS and len(own) >= _FEWEST_THAT_CANCEL:
-            halves = [0.0] * (1 << len(qubits))
-            for z, angle in own.items():
-                halves[restrict(z, qubits)] = -angle / 2
-            other, _ = as_strings(walsh_transform(halves), qubits)
-            if cost_of(other) < cost_of(own):
-                other[0] = other.get(0, 0.0) + angles.get(0, 0.0)
-                angles = {z: angle for z, angle in angles.items() if z not in own} | other
-    return angles
+    wide = [z for z in reversed(exact) if z & (z - 1)]
+    if len(wide) < _FEWEST_THAT_CANCEL:
+        return angles
+    span = Basis()
+    span.extend(wide, _MOST_PARITIES)
+    own = {z: angle for z, angle in exact.items() if z in span}
+    basis = Basis(sorted(own, key=lambda z: (round(own[z] / STEP) % 8 == 0, z.bit_count())))
+    halves = [0.0] * (1 << len(basis))
+    for z, angle in own.items():
+        halves[basis.coordinates(z)] = -angle / 2
+    other, _ = as_strings(walsh_transform(halves), basis.vectors)
+    if cost_of(other) >= cost_of(own):
+        return angles
+    return {z: angle for z, angle in angles.items() if z not in own} | other

@@ -16,14 +16,15 @@ from qshard.compiler.lowering.blocks.axes import AxisFollower
 from qshard.compiler.lowering.blocks.excitations import excitations, parts_of
 from qshard.compiler.lowering.blocks.frame import BASE, CliffordFrame, X, Z
 from qshard.compiler.lowering.blocks.output import RotationList
-from qshard.compiler.lowering.blocks.pauli_sums import Terms
+from qshard.compiler.lowering.blocks.pauli_sums import StringSum
 from qshard.compiler.lowering.blocks.rounding import (
     NEGLIGIBLE,
     NotConservingError,
+    noise,
     remove,
     remove_relative,
 )
-from qshard.compiler.lowering.blocks.search import Block, take_block
+from qshard.compiler.lowering.blocks.search import ProposedBlock, take_block
 from qshard.compiler.lowering.blocks.tables import decomposed
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation
 from qshard.model.circuit import Gate
@@ -78,6 +79,7 @@ class _Rebuilder:
                 frame.keep(slice(1, None))
                 self._output.add_diagonal(z, scale, base)
             elif block := take_block(frame, self._qubits):
+                self._output.shorten()
                 self._add_block(block)
             elif not self._output.rotations:
                 raise NotConservingError
@@ -137,7 +139,7 @@ class _Rebuilder:
             frame.absorb(x, z, -1)
         return rotations
 
-    def _add_block(self, block: Block) -> None:
+    def _add_block(self, block: ProposedBlock) -> None:
         """Rotations with parameters are commuted to its front, which leaves a constant unitary."""
         is_constant = block.strings[:, BASE] == CONSTANT
         axes = block.strings[is_constant, :BASE].copy()
@@ -168,13 +170,13 @@ class _Rebuilder:
             self._output.add_diagonal(z, angle)
 
     def _generators(
-        self, block: Block, units: dict[int, float], axes: Ints, angles: Floats
-    ) -> list[tuple[int, Terms]]:
+        self, block: ProposedBlock, units: dict[int, float], axes: Ints, angles: Floats
+    ) -> list[tuple[int, StringSum]]:
         """Of the rotations with parameters, in order. Those of one base add up where they can.
 
         A base may have any size, so each is divided by its unit, and its errors are relative.
         """
-        generators: list[tuple[int, Terms]] = []
+        generators: list[tuple[int, StringSum]] = []
         earlier = 0
         for (x, z, base), scale in zip(block.strings.tolist(), block.scales.tolist(), strict=True):
             if base == CONSTANT:
@@ -183,7 +185,9 @@ class _Rebuilder:
             own = pauli_sums.terms_of((x, z, scale / units[base]))
             if earlier:
                 undone = axes[:earlier][::-1].copy(), -angles[:earlier][::-1]
-                own = _finished(pauli_sums.conjugated(own, *undone))
+                strings, values = _finished(pauli_sums.conjugated(own, *undone))
+                is_term = np.abs(values.real) > noise(earlier)
+                own = strings[is_term], values[is_term]
             bases = [each for each, _ in generators]
             place = len(bases) - 1 - bases[::-1].index(base) if base in bases else len(bases)
             passed = [pauli_sums.commutator_size(own, each) for _, each in generators[place:]]
@@ -194,7 +198,7 @@ class _Rebuilder:
                 generators.append((base, own))
         return generators
 
-    def _add_generated(self, generator: Terms, base: int, unit: float, steps: int) -> None:
+    def _add_generated(self, generator: StringSum, base: int, unit: float, steps: int) -> None:
         """The parts that flip different qubits must commute."""
         strings, values = generator
         parts, error = parts_of(generator), 0.0
@@ -216,7 +220,7 @@ class _Rebuilder:
         remove_relative(error / 2, self._angles, steps)
 
 
-def _finished(terms: Terms) -> Terms:
+def _finished(terms: StringSum) -> StringSum:
     if len(terms[1]) > pauli_sums.MOST_TERMS:
         raise NotConservingError
     return terms

@@ -22,12 +22,12 @@ from qshard.numerics.jit import compiled
 _MOST_TERMS = 1024
 _MOST_ROTATIONS = 2048
 _FORGOTTEN = NEGLIGIBLE / 256
-"""Terms that are left out must not add up to one that seems split."""
+"""StringSum that are left out must not add up to one that seems split."""
 _GOLDEN = 0.6180339887498949
 _WHOLE, _UNMENDED = -1, -2
 
 
-class Block(NamedTuple):
+class ProposedBlock(NamedTuple):
     """Rotations as in `CliffordFrame`. They conserve the number if `corrections` follow them."""
 
     strings: Ints
@@ -36,7 +36,7 @@ class Block(NamedTuple):
     """Clifford rotations (x, z, quarter turns)."""
 
 
-def take_block(frame: CliffordFrame, qubits: int) -> Block | None:
+def take_block(frame: CliffordFrame, qubits: int) -> ProposedBlock | None:
     """The one that begins with the first waiting rotation. It no longer waits then."""
     number = np.zeros((qubits, 2), np.int64), np.ones(qubits, complex)
     number[0][:, Z] = 1 << np.arange(qubits)
@@ -56,7 +56,7 @@ def take_block(frame: CliffordFrame, qubits: int) -> Block | None:
     if np.count_nonzero(whole) != qubits:
         return None
     number = number[0][whole], number[1][whole]
-    block = Block(frame.strings[taken], frame.scales[taken], _corrections(*number))
+    block = ProposedBlock(frame.strings[taken], frame.scales[taken], _corrections(*number))
     frame.keep(~taken)
     return block
 

@@ -6,12 +6,12 @@ from typing import NamedTuple, TypeAlias
 
 from qshard.compiler.lowering.blocks.excitations import (
     MOST_PARITIES,
-    Excitation,
+    ConservingRotation,
     Part,
     excitations,
     parts_of,
 )
-from qshard.compiler.lowering.blocks.pauli_sums import Terms
+from qshard.compiler.lowering.blocks.pauli_sums import StringSum
 from qshard.compiler.lowering.blocks.phases import as_strings, cost_of
 from qshard.compiler.lowering.blocks.rounding import NEGLIGIBLE, NotConservingError
 from qshard.compiler.lowering.euler import argument, modulus
@@ -19,20 +19,20 @@ from qshard.compiler.lowering.merging import walsh_transform
 from qshard.numerics import softmath
 from qshard.numerics.gf2 import Basis, combine, dot, restrict, union, units
 
-_Table: TypeAlias = dict[int, list[complex]]
+_Amplitudes: TypeAlias = dict[int, list[complex]]
 """For each x, the amplitude with which each state goes to itself flipped by x."""
 
 
 class ConstantBlock(NamedTuple):
     """Excitations, then rotations about strings of Z, and then swaps of pairs of qubits."""
 
-    excitations: list[Excitation]
+    excitations: list[ConservingRotation]
     phases: dict[int, float]
     swaps: list[int]
     error: float
 
 
-def decomposed(terms: Terms) -> ConstantBlock:
+def decomposed(terms: StringSum) -> ConstantBlock:
     """Of a unitary sum that conserves the number of ones."""
     return _Decomposer(parts_of(terms)).result()
 
@@ -52,7 +52,7 @@ class _Decomposer:
         if len(self._parities) > MOST_PARITIES:
             raise NotConservingError
         self._states = range(1 << len(self._parities))
-        self._table: _Table = {}
+        self._table: _Amplitudes = {}
         for x, part in parts.items():
             values = [0j] * len(self._states)
             for z, value in part.items():
@@ -80,7 +80,7 @@ class _Decomposer:
             sizes = {x: modulus(values[state]) for x, values in self._table.items()}
             if sizes.get(0, 0.0) < 1e-9:
                 pair = max(sizes, key=sizes.__getitem__)
-                table: _Table = {}
+                table: _Amplitudes = {}
                 for x, values in self._table.items():
                     for source, value in enumerate(values):
                         flip = x ^ pair * dot(source ^ x, pair)
@@ -88,7 +88,7 @@ class _Decomposer:
                 self._table = table
                 yield combine(self._flipped, pair)
 
-    def _peeled(self, x: int, flips: int) -> tuple[list[Excitation], _Table] | None:
+    def _peeled(self, x: int, flips: int) -> tuple[list[ConservingRotation], _Amplitudes] | None:
         """The excitations by x that act first and the rest, if that has fewer kinds of flip.
 
         A further turn by 2 pi is a sign on the states that move, which may simplify the phases.
@@ -125,7 +125,7 @@ class _Decomposer:
         masks = self._parities.vectors
         return {combine(masks, k): v / len(values) for k, v in enumerate(walsh_transform(values))}
 
-    def _divided(self, table: _Table, x: int, excitation: Excitation) -> _Table:
+    def _divided(self, table: _Amplitudes, x: int, excitation: ConservingRotation) -> _Amplitudes:
         """The table times the inverse of the excitation."""
         coordinates = self._parities.coordinates
         tests = [(coordinates(mask), value) for mask, value in excitation.conditions]
@@ -148,5 +148,5 @@ class _Decomposer:
         return as_strings(list(map(argument, values)), self._parities.vectors)
 
 
-def _flips(table: _Table) -> list[int]:
+def _flips(table: _Amplitudes) -> list[int]:
     return [x for x, values in table.items() if x and max(map(modulus, values)) > 2 * NEGLIGIBLE]
