@@ -65,10 +65,12 @@ def plan_gates(
     *,
     is_pool: bool = False,
     by_bytes: bool = True,
+    is_trained: bool = True,
 ) -> GatePlan:
     """A pool meets any state, and reads only its own angles. A circuit's passes may read more.
 
-    Not `by_bytes`, the plan has the fewest remaps and no other way to send less.
+    Not `by_bytes`, the plan has the fewest remaps and no other way to send less. Unless the
+    circuit `is_trained`, long searches would cost more than they save.
     """
     phased, combinations = without_z_rotations(circuit, not is_pool)
     rotations, start = _real_rotations(phased, circuit, shape)
@@ -79,7 +81,9 @@ def plan_gates(
     table[:, WEIGHT] = table[:, NEEDS] != 0
     initial = None if is_pool else circuit.initial
     if by_bytes:
-        segments = plan_segments(rotations, table, shape, initial, start_global_mask, spread)
+        segments = plan_segments(
+            rotations, table, shape, initial, start_global_mask, spread, is_trained
+        )
     else:
         stages = plan_stages(operations, shape, start_global_mask=start_global_mask)
         segments = list(map(_as_segment, stages))
@@ -90,7 +94,7 @@ def plan_gates(
 
     @cache
     def passes_within(limits: TileLimits) -> list[SectorSweepPass]:
-        passes = _passes(segments, rotations, table, shape, limits, free, union(spread))
+        passes = _passes(segments, rotations, table, shape, limits, free, union(spread), is_trained)
         return list(passes if initial is None else _from_start(passes, initial, spread, shape))
 
     def best_limits(vectors: int) -> TileLimits:
@@ -132,10 +136,11 @@ def _passes(
     limits: TileLimits,
     free: int,
     flipped: int,
+    is_trained: bool = True,
 ) -> Iterator[SectorSweepPass]:
     """A tile keeps the columns that it does not flip, since they lengthen its runs."""
     previous = 0
-    effort = _effort(shape) // max(1, sum(not each.is_direct for each in segments))
+    effort = is_trained * _effort(shape) // max(1, sum(not each.is_direct for each in segments))
     for top, numbers, is_direct in segments:
         transposed = is_transposed(top, shape)
         sides = limits.oriented(transposed)

@@ -32,7 +32,13 @@ def with_sector_phases(
     """`plan` has everything but its phases."""
     shape, order = plan.shape, plan.start_layout
     start = None if order is None else mask_of(sector_layout(shape, order)[shape.shard_bits :])
-    gates = plan_gates(circuit, shape, start, by_bytes=plan.planner_version > 1)
+    gates = plan_gates(
+        circuit,
+        shape,
+        start,
+        by_bytes=plan.planner_version > 1,
+        is_trained=problem.hamiltonian is not None,
+    )
     assert shape.sector
     assert not any(map(shape.sector.label_of, _flips(gates, problem))), "a gate leaves the irrep"
     flips = echelon_form({*map(flipped_qubits, circuit.operations), *circuit.start_flips})

@@ -46,6 +46,7 @@ def plan_segments(
     initial: int | None,
     start_global_mask: int | None,
     spread: Sequence[int] = (),
+    is_trained: bool = True,
 ) -> list[Segment]:
     """At least one, and the last is not transposed.
 
@@ -80,7 +81,7 @@ def plan_segments(
             cut = union(side.axes for sides in splits for side in sides if side.global_bits)
             graph = GateGraph(footprints[own], flips[own] & cut, breaks[own], touched[own])
             search = StageSearch(graph, splits, _prices(shape), shares)
-            found.append((search.cheapest(top, unbroken, effort), graph))
+            found.append((search.cheapest(top, unbroken, is_trained * effort), graph))
         path, graph = min(found, key=lambda each: each[0].price)
         stages = put_off_until_swaps(path.stages(), graph, flips[own], shape)
         for (mask, _), alike in groupby(stages, lambda each: (each.top, each.unbroken)):
