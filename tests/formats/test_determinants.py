@@ -76,6 +76,8 @@ def test_a_truncated_vector_is_normalised_and_that_is_said(tmp_path, caplog):
         ("0.3 2xy0z\n0.9 220", "line 1: expected a coefficient and a determinant"),
         ("0.3 2uxd\n0.9 220", "line 1: expected a coefficient and a determinant"),
         ("0.3 uxd\n0.9 220", "line 1: expected a coefficient and a determinant"),
+        ("0.8 220\n(0.6) 202", r"line 2: \(0.6\) may be a negative number"),
+        ("220 0.7 0.49\n202 -0.3 0.09", "weights beside its coefficients"),
         ("nan 220\n1 202", "line 1: .*not a finite number"),
         ("# nothing", "has no line with a coefficient"),
         ({}, "1 to 100,000 determinants"),

@@ -21,6 +21,8 @@ _ORBITALS = re.compile(r"(?:array\()?\[([\d\s,]*)\](?:, dtype=\w+)?\)?")
 _TUPLE_ENDS = re.compile(r"""(?<=['"\]])\)+\s*,\s*(?=\()""")
 _COMPLEX = re.compile(r"(?<=[\d.])\s*([+-])\s*([\d.]+(?:[eE][+-]?\d+)?)[ij]\b")
 _WRAPPING = re.compile(r"""np\.\w+|['"(){}\[\]|>\N{MATHEMATICAL RIGHT ANGLE BRACKET}*]""")
+_BRACKETED = re.compile(r"(?<!\w)\(\d*\.\d+\)")
+_PRINTED_WEIGHT = 1e-3
 _NAME = re.compile(r"[^\W\d][^\d.]*")
 
 
@@ -53,11 +55,19 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
             raise located(source, number, error) from None
     if not rows:
         raise InputError(f"{source} has no line with a coefficient and a determinant: 0.9 2ud0")
+    values = sorted((row.coefficient for row in rows), key=abs, reverse=True)
+    if all(z.imag and abs(z.imag - z.real * z.real) < _PRINTED_WEIGHT for z in values[:2]):
+        raise InputError(
+            f"{source} seems to have weights beside its coefficients. A second number is an "
+            "imaginary part, so leave that column out"
+        )
     return DeterminantList(rows, **settings)
 
 
 def _rows_of(line: str, place: str, is_first: bool) -> Iterator[GivenDeterminant]:
     """Python prints a whole list of tuples on one line."""
+    if found := _BRACKETED.search(line):
+        raise InputError(f"{found[0]} may be a negative number; write it without brackets")
     for entry in _TUPLE_ENDS.split(line):
         lists = [list(map(int, re.findall(r"\d+", each))) for each in _ORBITALS.findall(entry)]
         rest = _ORBITALS.sub(" ", entry) if len(lists) == 2 else entry

@@ -93,6 +93,8 @@ class ProductState:
                 self._catch_up(mask, qubit)
             self._prune(mask)
             self._split(mask)
+        for mask in self._factors:
+            self._make_real(mask)
         self._require_sparse(0)
         return sorted(self._factors.items(), key=lambda each: each[0] & -each[0])
 
@@ -106,6 +108,17 @@ class ProductState:
         is_light = state.weights <= left * left
         if (length := math.sqrt(math.fsum(state.weights[is_light].tolist()))) <= left:
             self._factors[mask] = SparseState(state.states[~is_light], state.amplitudes[~is_light])
+            self.dropped += length
+
+    def _make_real(self, mask: int) -> None:
+        """But for one phase, if the budget covers that."""
+        state = self._factors[mask]
+        weights = state.weights
+        phase = complex(state.amplitudes[weights.argmax()]) / math.sqrt(weights.max())
+        turned = scaled(state.amplitudes, phase.conjugate())
+        length = math.sqrt(math.fsum(np.square(turned.imag).tolist()))
+        if state.size > 1 and 0 < length <= BUDGET - self.dropped:
+            self._factors[mask] = state._replace(amplitudes=scaled(turned.real + 0j, phase))
             self.dropped += length
 
     def _collect(self, gate: PairGate) -> None:

@@ -1,16 +1,20 @@
 """The start of a circuit that was rebuilt from its end, block by block."""
 
+from collections.abc import Iterator
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
 
 from qshard.compiler.lowering.blocks.rebuilding import Rebuilt
+from qshard.compiler.lowering.symbolic import SymbolicRotation
 from qshard.compiler.starts.pair_gates import of_rotation
 from qshard.compiler.starts.preparing import conserving_gates
 from qshard.compiler.starts.product_state import NotSparseError, ProductState
 from qshard.compiler.starts.sparse_state import SparseState, scaled
 from qshard.model.circuit import Gate
 from qshard.numerics.bit_tables import parities
+from qshard.numerics.gf2 import dot
 
 
 class RebuiltStart(NamedTuple):
@@ -23,13 +27,31 @@ class RebuiltStart(NamedTuple):
 def rebuilt_start(rebuilt: Rebuilt, given: SparseState) -> RebuiltStart | None:
     """For the state that the rebuilt operations meet, if the circuit itself meets `given`."""
     state = ProductState.of(len(rebuilt.inputs), _carried(rebuilt, given))
-    turns = (of_rotation(each.x, each.z, (), each.scale) for each in rebuilt.opening)
+    turns = (of_rotation(each.x, each.z, (), each.scale) for each in _in_pairs(rebuilt.opening))
     try:
         state.apply(turns, is_rotation=True)
         gates = conserving_gates(state)
     except NotSparseError:
         return None
     return None if gates is None else RebuiltStart(gates, state.dropped)
+
+
+def _in_pairs(rotations: list[SymbolicRotation]) -> Iterator[SymbolicRotation]:
+    """Each waits for as long as it can, or until another flips the same qubits.
+
+    Two halves of a controlled rotation may lie far apart, and the state is dense between them.
+    """
+    waiting: list[SymbolicRotation] = []
+    for new in rotations:
+        is_second = any(each.x == new.x for each in waiting)
+        is_due = [each.x == new.x or dot(each.x, new.z) != dot(each.z, new.x) for each in waiting]
+        yield from compress(waiting, is_due)
+        waiting = [each for each, due in zip(waiting, is_due, strict=True) if not due]
+        if is_second:
+            yield new
+        else:
+            waiting.append(new)
+    yield from waiting
 
 
 def _carried(rebuilt: Rebuilt, given: SparseState) -> SparseState:
