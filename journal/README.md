@@ -87,6 +87,8 @@ Start with the first two.
 | | [adapters.md](adapters.md) | PennyLane and Qiskit |
 | | [host-parity.md](host-parity.md) | Giving the answers that the host framework's own simulator gives |
 | | [clients.md](clients.md) | One client for private and standing clusters |
+| | [state-overlaps.md](state-overlaps.md) | The overlap of two states in the sector of one, and planning a single pass |
+| | [reading-amplitudes.md](reading-amplitudes.md) | Bringing a CI matrix or a whole state to the client |
 | | [sampling.md](sampling.md) | A million shots without sorting them |
 | | [slurm.md](slurm.md) | The batch script |
 | | [operating.md](operating.md) | Watching a run of two weeks |
