@@ -118,7 +118,9 @@ class ProductState:
         turned = scaled(state.amplitudes, phase.conjugate())
         length = math.sqrt(math.fsum(np.square(turned.imag).tolist()))
         if state.size > 1 and 0 < length <= BUDGET - self.dropped:
-            self._factors[mask] = state._replace(amplitudes=scaled(turned.real + 0j, phase))
+            self._factors[mask] = state._replace(
+                amplitudes=scaled(turned.real.astype(complex), phase)
+            )
             self.dropped += length
 
     def _collect(self, gate: PairGate) -> None:
