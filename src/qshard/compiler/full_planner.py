@@ -40,6 +40,14 @@ def with_full_phases(plan: Plan, problem: Problem, circuit: LoweredCircuit, grad
     return ordered_for_remaps(max(options, key=_headroom))
 
 
+def with_largest_tiles(
+    plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool
+) -> Plan:
+    """For one shard that will never be divided."""
+    gates = framed(plan_stages(circuit.operations, plan.shape), plan.shape, circuit.initial)
+    return _with_phases(plan, problem, gates._replace(has_headroom=False), gradient)
+
+
 def _circuits_by_cost(plan: Plan, circuit: LoweredCircuit) -> list[FramedCircuit]:
     """The cheapest first. The last has plain stages of qubits, whose tiles always fit a shard."""
     operations, initial = circuit.operations, circuit.initial

@@ -12,7 +12,7 @@ from qshard.arithmetic.plan import ARITHMETIC_VERSION, PLANNER_VERSION, Phase, P
 from qshard.arithmetic.reach import label_parities
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.closing import lower_problem
-from qshard.compiler.full_planner import with_full_phases
+from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
 from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.parities import keeps_parities
@@ -45,12 +45,17 @@ _MOST_UNCOMPARED_QUBITS = 18
 """Up to here, on one rank, a second plan for the whole vector takes longer than several steps."""
 _MOST_COMPARED_QUBITS = 28
 """Beyond this, the whole vector might not fit where the tapered one does."""
+_MOST_TINY_WORK = 1 << 22
+"""Gates times amplitudes."""
+_TERMS_A_GATE = 8
 
 
 class Planner:
     """Plans one problem for any number of ranks, and lowers its circuit only once.
 
     `layout` is the user's qubit at each bit at the start. A `gradient` needs two vectors.
+    A `hasty` plan is for one rank, and for a problem that `is_tiny`. It takes the circuit as it
+    was written, tapers nothing, and has tiles as large as the state, so no more ranks can use it.
     """
 
     def __init__(
@@ -60,10 +65,15 @@ class Planner:
         *,
         gradient: bool = True,
         storage: Storage = "full",
+        hasty: bool = False,
     ) -> None:
         _check(problem, layout)
-        self.problem, self.circuit, self._flipped = lower_problem(problem)
-        self.storage = storage
+        self.storage, self._hasty = storage, hasty
+        if hasty:
+            self.problem, self._flipped = problem, 0
+            self.circuit = lower_whole(problem.circuit, searches=False)
+        else:
+            self.problem, self.circuit, self._flipped = lower_problem(problem)
         self._own, self._pool = self.circuit, list[Rotation]()
         if problem.adaptation:
             self._pool = pool_rotations(problem.adaptation.pool)
@@ -114,7 +124,7 @@ class Planner:
 
     def tapered_splits(self, ranks: int) -> list[Shape]:
         """They keep enough qubits to give work to as many ranks as the whole vector does."""
-        if self.storage not in ("auto", "irrep"):
+        if self._hasty or self.storage not in ("auto", "irrep"):
             return []
         full = self.full_shape(ranks)
         tapering = self._tapering[: full.qubits - full.global_bits - MIN_SHARD_QUBITS]
@@ -148,12 +158,19 @@ class Planner:
             pool, negated = tapered_pool(circuit, pool, shape.tapering) if pool else ([], ())
             circuit = tapered_circuit(circuit, shape.tapering)
         layout = None if self._layout is None else _start_layout(self._layout, circuit, shape)
-        plan = _plan_for(problem, circuit, shape, layout, self._gradient)
+        plan = _plan_for(problem, circuit, shape, layout, self._gradient, hasty=self._hasty)
         if not (problem.adaptation and problem.hamiltonian):
             return plan
         bound = math.fsum(abs(problem.hamiltonian.coefficients))
         screening = Screening((), len(self._pool), circuit.conserved, bound, negated)
         return _with_screening(plan, screening, plan_pool(problem.adaptation.pool, pool, shape))
+
+
+def is_tiny(problem: Problem) -> bool:
+    """Whether its full vector takes about a millisecond, and so less than any search would."""
+    terms = sum(len(each.coefficients) for each in problem.operators)
+    work = (len(problem.circuit.gates) + terms // _TERMS_A_GATE + 1) << problem.circuit.qubits
+    return work <= _MOST_TINY_WORK and not (problem.bra or problem.adaptation)
 
 
 def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
@@ -195,6 +212,7 @@ def _plan_for(
     layout: Layout | None,
     gradient: bool,
     version: int = PLANNER_VERSION,
+    hasty: bool = False,
 ) -> Plan:
     plan = Plan(
         arithmetic_version=ARITHMETIC_VERSION,
@@ -211,8 +229,9 @@ def _plan_for(
     )
     if shape.tapering:
         return _with_tapered_phases(plan, problem, circuit, gradient)
-    with_phases = with_sector_phases if shape.sector else with_full_phases
-    return with_phases(plan, problem, circuit, gradient)
+    if shape.sector:
+        return with_sector_phases(plan, problem, circuit, gradient)
+    return (with_largest_tiles if hasty else with_full_phases)(plan, problem, circuit, gradient)
 
 
 def _with_tapered_phases(

@@ -100,9 +100,14 @@ class PlanMaker:
     def plan(
         self, problem: Problem, options: JobOptions, is_for_run: bool, gradient: bool
     ) -> bytes:
-        from qshard.compiler.planner import Planner
+        from qshard.compiler.planner import Planner, is_tiny
         from qshard.forecast.sizing import plan_for_job
 
+        is_free = options.storage == "auto" and options.layout is None and options.min_ranks == 1
+        is_alone = options.ranks == 1 or options.chooses_ranks
+        if not is_for_run and is_free and is_alone and is_tiny(problem):
+            hasty = Planner(problem, gradient=gradient, storage="auto", hasty=True)
+            return codec.encode(hasty.plan(1))
         machines, (last_key, plan), key = self._backend.machines_for(options), self._last, None
         if is_for_run:  # The limit changes no plan, and the leader applies it too.
             inputs = problem, options, gradient, machines._replace(free_bytes=None)

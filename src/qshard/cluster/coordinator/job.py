@@ -101,7 +101,7 @@ class Job:
 
     @property
     def chooses_ranks(self) -> bool:
-        return self.options.ranks_by_forecast and not self.options.ranks
+        return self.options.chooses_ranks
 
     def limit_on(self, machine: Machine) -> str | None:
         return self.limited.get(machine.hello.instance)

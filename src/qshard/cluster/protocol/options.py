@@ -47,6 +47,10 @@ class JobOptions(Struct, frozen=True):
     priority: int = field(name="priority", default=0)
     """A job displaces runs of a lower one."""
 
+    @property
+    def chooses_ranks(self) -> bool:
+        return self.ranks_by_forecast and not self.ranks
+
 
 DEFAULTS = JobOptions(
     ranks=None,

@@ -21,6 +21,8 @@ class FramedCircuit(NamedTuple):
     last: Stage
     """The operations at the circuit's end, the latest first, and the qubits that end global."""
     operations: list[Operation]
+    has_headroom: bool = True
+    """Whether its tiles must stay small enough for shards to be halved a few times."""
 
 
 def framed(stages: Sequence[Stage], shape: Shape, initial: int) -> FramedCircuit:
@@ -42,6 +44,7 @@ def followed_by(circuit: FramedCircuit, stages: Sequence[Stage], shape: Shape) -
         stages=added.stages[:-1] + earlier,
         sign=added.sign * circuit.sign,
         operations=circuit.operations + added.operations,
+        has_headroom=circuit.has_headroom,
     )
 
 

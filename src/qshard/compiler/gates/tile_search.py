@@ -49,17 +49,19 @@ class TileSizes(NamedTuple):
         return self.tile_bits - self.lowest_bits
 
 
-def tile_sizes(shape: Shape, adjoint: bool, operations: Sequence[Operation]) -> TileSizes:
+def tile_sizes(
+    shape: Shape, adjoint: bool, operations: Sequence[Operation], has_headroom: bool = True
+) -> TileSizes:
     """A larger tile saves passes, but spills from a core's cache, and leaves fewer for threads."""
-    bits = shape.shard_bits
+    bits, headroom = shape.shard_bits, _HEADROOM_BITS * has_headroom
     largest = 14 if bits < 22 else 15 if adjoint or bits < 25 else 16
-    tile_bits = max(6, min(bits - _HEADROOM_BITS, largest))
+    tile_bits = max(6, min(bits - headroom, largest))
     flips = sum(flipped_qubits(each).bit_count() for each in operations)
     # Wide rotations need a new dimension each, which is worth shorter runs in memory.
     is_wide = flips > _MOST_NARROW_FLIPS * len(operations) and not shape.global_bits
     new_bits = 8 if tile_bits < 15 else 9 + is_wide
     lowest_bits = max(LANE_BITS, tile_bits - new_bits)
-    excess = max(0, min(bits - _HEADROOM_BITS - tile_bits, 4))
+    excess = max(0, min(bits - headroom - tile_bits, 4))
     paths = min(
         1 << max(0, bits // 2 - 9), _MOST_PATHS, 1 + _SEARCH_BUDGET // (1 + len(operations))
     )

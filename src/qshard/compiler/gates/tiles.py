@@ -32,7 +32,8 @@ def plan_sweep(
     qubits: see `basis_state`. `lowest` is what the pass beyond its end has at the lowest bits.
     Without `drops` the passes know nothing of what the gates have reached.
     """
-    sizes, parts = tile_sizes(shape, adjoint, circuit.operations), circuit.stages
+    sizes = tile_sizes(shape, adjoint, circuit.operations, circuit.has_headroom)
+    parts = circuit.stages
     lowest = _lowest(circuit.last, shape, sizes.lowest_bits, lowest)
     search = TileSearch([1 << axis for axis in lowest], sizes, movable=True)
     stages = [search.schedule_stage(part, then.global_parities) for part, then in pairwise(parts)]

@@ -64,13 +64,14 @@ def _counted(circuit: LoweredCircuit) -> int:
     return sum(circuit.conserved).bit_count()
 
 
-def lower_whole(circuit: Circuit) -> LoweredCircuit:
+def lower_whole(circuit: Circuit, *, searches: bool = True) -> LoweredCircuit:
     """The lowered circuit. Composite gates are recognised by what they do, not by their names.
 
     Constant angles within rounding of a multiple of pi/2, or of each other, are taken as exact,
-    until the differences exhaust the budgets in `AngleTable`.
+    until the differences exhaust the budgets in `AngleTable`. Unless it `searches`, it takes the
+    first candidate, which is the circuit as it was written.
     """
-    return _finished(circuit.qubits, _best_candidate(circuit))
+    return _finished(circuit.qubits, _best_candidate(circuit, searches))
 
 
 def _finished(qubits: int, candidate: "_LoweringCandidate") -> LoweredCircuit:
@@ -113,10 +114,12 @@ class _LoweringCandidate(NamedTuple):
         return sum(conserved).bit_count(), all(map(is_real, self.operations)), -cost
 
 
-def _best_candidate(circuit: Circuit) -> _LoweringCandidate:
+def _best_candidate(circuit: Circuit, searches: bool) -> _LoweringCandidate:
     """The search stops once every qubit belongs to a conserved set."""
     candidates = _candidates(circuit.qubits, primitive_gates(circuit))
     best = next(candidates)
+    if not searches:
+        return best
     score = best.score()
     while score[0] < circuit.qubits and (candidate := next(candidates, None)):
         if (other := candidate.score()) > score:

@@ -24,30 +24,36 @@ def copy_table(sources: Sequence[int], targets: Sequence[int]) -> Ints:
     old_lanes, new_lanes = Basis(kept + old), Basis(kept + new)
     swaps = [a ^ b for a, b in zip(old_lanes.vectors, new_lanes.vectors, strict=True) if a != b]
     rest = swaps + Basis(old + swaps).extend(units((1 << len(sources)) - 1))
-    roles = [old_lanes.coordinates(combine(old, lane)) for lane in range(LANES)]
-    landing = [combine(targets, combine(new_lanes.vectors, role)) for role in roles]
+    roles = _span(map(old_lanes.coordinates, old))
+    landing = _span(combine(targets, each) for each in new_lanes.vectors)
+    landing = [landing[role] for role in roles]
+    places = [[combine(side, each) for each in rest] for side in (sources, targets)]
+    offsets = [_span(side[:LANE_BITS]) for side in places]
 
-    table = np.zeros(t.COPY_COLUMNS, np.int64)
+    table = [0] * t.COPY_COLUMNS
     table[t.BLOCK_COUNT] = 1 << (len(rest) - LANE_BITS)
-    lane_sources = [combine(sources, combine(new, lane)) for lane in range(LANES)]
-    block = [combine(rest, row) for row in range(LANES)]
+    lane_sources = _span(combine(sources, each) for each in new)
     put(table, t.LANE_SOURCES, lane_sources)
-    firsts = (
-        combine(sources, each) ^ lane_sources[combine(targets, each) % LANES] for each in block
-    )
+    firsts = [read ^ lane_sources[written % LANES] for read, written in zip(*offsets, strict=True)]
     put(table, t.ROW_SOURCES, firsts)
     for bit in range(len(swaps)):
         flags = ((role >> (len(kept) + bit)) & 1 for role in roles)
         table[t.SWAPPED_LANES + bit] = sum(flag << lane for lane, flag in enumerate(flags))
-    for side, places, lanes in (t.FROM, sources, range(LANES)), (t.TO, targets, landing):
-        offsets = [combine(places, each) for each in block]
-        put(table, side + t.OFFSETS, (offset & -LANES for offset in offsets))
-        put(table, side + t.STRIDES, strides(combine(places, each) for each in rest[LANE_BITS:]))
-        orders = (
-            lanes.index(lane ^ (offset % LANES)) for offset in offsets for lane in range(LANES)
-        )
+    all_lanes = range(LANES), [landing.index(lane) for lane in range(LANES)]
+    for side, own, rows, lanes in zip((t.FROM, t.TO), places, offsets, all_lanes, strict=True):
+        put(table, side + t.OFFSETS, [offset & -LANES for offset in rows])
+        put(table, side + t.STRIDES, strides(own[LANE_BITS:]))
+        orders = [lanes[lane ^ (offset % LANES)] for offset in rows for lane in range(LANES)]
         put(table, side + t.LANE_ORDERS, orders)
-    return table
+    return np.array(table, np.int64)
+
+
+def _span(vectors: Iterable[int]) -> list[int]:
+    """Entry k is the sum of the vectors that the bits of k choose."""
+    sums = [0]
+    for vector in vectors:
+        sums += [each ^ vector for each in sums]
+    return sums
 
 
 def strides(vectors: Iterable[int]) -> list[int]:
@@ -55,6 +61,5 @@ def strides(vectors: Iterable[int]) -> list[int]:
     return list(accumulate(vectors, xor))
 
 
-def put(row: Ints, first: int, values: Iterable[int]) -> None:
-    entries = list(values)
+def put(row: list[int], first: int, entries: list[int]) -> None:
     row[first : first + len(entries)] = entries
