@@ -51,7 +51,8 @@ def decompose(tape: Any) -> Any:
     with qml.QueuingManager.stop_recording():
         native = [list(native_operations(each.operations, used_wires=set())) for each in tapes]
     pairs = zip(tapes, native, strict=True)
-    return [each.copy(operations=operations) for each, operations in pairs], postprocessing
+    # `copy` would also copy each term of each observable.
+    return [type(each)(own, each.measurements, each.shots) for each, own in pairs], postprocessing
 
 
 def _is_batch_of_states(op: Any) -> bool:
