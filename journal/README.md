@@ -31,6 +31,7 @@ Start with the first two.
 | | [adapt.md](adapt.md) | Growing a circuit inside a durable run, and which generators to add |
 | | [target-states.md](target-states.md) | Reaching the wanted spin and symmetry, and knowing it |
 | Circuits | [recognising-gates.md](recognising-gates.md) | Finding rotations in exported and transpiled circuits |
+| | [conserving-blocks.md](conserving-blocks.md) | Keeping the sector whatever a transpiler has done |
 | | [stage-search.md](stage-search.md) | The search for few remaps |
 | | [gate-tiles.md](gate-tiles.md) | The search for few trips through memory |
 | | [gate-memory.md](gate-memory.md) | Tile sizes, copies and registers |

@@ -67,6 +67,9 @@ form at once. The other ten had two causes.
 | Heisenberg, bound, level 2 | 208 | 716, no charges | 319 | `alignment.py`: follow each qubit's conserved axis numerically |
 | LUCJ, bound, level 2 | 254 | 695, no charges | 313 | The same |
 
+`alignment.py` and the reading with enclosed quarter turns have since been replaced by
+[a general method](conserving-blocks.md).
+
 ## Constant gates
 
 The first version fused constant runs into one- and two-qubit matrices, counting multiplications. The

@@ -104,6 +104,13 @@ def test_excitations_of_whole_pairs_keep_the_spins_apart(pairs, spins):
     assert assert_same_state(Circuit(8, [], gates)).conserved == spins
 
 
+def test_two_spins_are_found_in_any_order_of_the_qubits():
+    filled, *empty = (0, 2), (1, 7), (3, 5), (4, 6)
+    gates = [Gate("x", (qubit,)) for qubit in filled]
+    gates += [Gate("double_excitation", (*pair, *filled), (0.3,)) for pair in empty]
+    assert list(map(int.bit_count, assert_same_state(Circuit(8, [], gates)).conserved)) == [4, 4]
+
+
 def test_gradients_survive_merging():
     rng = np.random.default_rng(3)
     for names in MIXTURES.values():

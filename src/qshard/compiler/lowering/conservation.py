@@ -15,6 +15,7 @@ _Transition: TypeAlias = tuple[int, int]
 """The qubits that an operation can raise while it lowers the others."""
 
 _PRIME = (1 << 31) - 1
+_MOST_CHOICES = 4096
 
 
 def conserved_sets(
@@ -23,7 +24,8 @@ def conserved_sets(
     """Disjoint masks. Classes of alike qubits are merged until no operation changes their counts.
 
     An orbital that only ever gains and loses pairs makes a class of each of its two qubits. So if
-    a usual spin order is conserved, classes merge within their spin and never across.
+    a usual spin order is conserved, classes merge within their spin and never across. After
+    routing the order is another, and a spin is searched for.
     """
     transitions = list(dict.fromkeys(each for op in operations for each in _transitions(op)))
     classes = _alike_qubits(transitions, qubits)
@@ -31,12 +33,36 @@ def conserved_sets(
     counted, every = sum(classes), (1 << qubits) - 1
     spins = *spin_up_masks(counted), *(counted & up for up in spin_up_masks(every))
     up = next((up for up in spins if not any(_changes(up, *t) for t in transitions)), 0)
+    up = up or _conserved_half(classes, transitions)
     for (raised, lowered), side in product(transitions, (up, ~up)):
         unbalanced = [mask for mask in classes if mask & side and _changes(mask, raised, lowered)]
         if unbalanced:
             classes = [mask for mask in classes if mask not in unbalanced] + [sum(unbalanced)]
     kept = (mask for mask in classes if not any(_changes(mask, *each) for each in transitions))
     return tuple(sorted(kept))
+
+
+def _conserved_half(classes: list[int], transitions: list[_Transition]) -> int:
+    """A union of classes that is conserved and nearest to half of them, by backtracking."""
+    due: list[list[_Transition]] = [[] for _ in classes]
+    for raised, lowered in transitions:
+        if any(_changes(mask, raised, lowered) for mask in classes):
+            last = max(k for k, mask in enumerate(classes) if mask & (raised | lowered))
+            due[last].append((raised, lowered))
+    if not any(due):
+        return 0
+    found, stack, size = [0], [(classes[0], 0)], sum(classes).bit_count()
+    for _ in range(_MOST_CHOICES):
+        if not stack:
+            break
+        up, last = stack.pop()
+        if any(_changes(up, *each) for each in due[last]):
+            continue
+        if last + 1 == len(classes):
+            found.append(up)
+        else:
+            stack += (up, last + 1), (up | classes[last + 1], last + 1)
+    return min(found, key=lambda up: abs(2 * up.bit_count() - size))
 
 
 def spin_up_masks(qubits: int) -> list[int]:
