@@ -39,6 +39,11 @@ class SectorGatePass(Pass, frozen=True, kw_only=True, tag="SectorGatePass"):
     order_after: tuple[int, ...] = field(name="order_after", default=())
     """Column axes of the tile, which are written back to their bits in this order."""
 
+    def runs_in_place(self, column_axes: int) -> bool:
+        """Whether its blocks have all counted columns, and are not copied. That changes no bit."""
+        has_all = not column_axes & ~self.tile & ~self.free
+        return has_all and bool(self.tile & column_axes) and not self.order_after
+
     def layout_after(self, layout: Layout) -> Layout:
         ordered = iter(self.order_after)
         return tuple(next(ordered) if axis in self.order_after else axis for axis in layout)

@@ -223,6 +223,40 @@ def test_z_rotations_become_the_axes_of_excitations(case, scale):
     assert other_psi.tobytes() + other_sums.tobytes() == psi.tobytes() + sums.tobytes()
 
 
+@pytest.mark.parametrize("real", [True, False])
+@pytest.mark.parametrize("case", CASES)
+def test_rotating_in_place_gives_the_reference_and_the_bits_of_a_copy(case, real, monkeypatch):
+    rng, circuit, shape, angles, lam = drawn(case, real, 5)
+    circuit = circuit if real else with_z_rotations(circuit, rng)
+    monkeypatch.setattr(gate_tiles, "_IN_PLACE_STATES", range(1 << 20))
+    monkeypatch.setattr(gate_tiles, "_FEWEST_ROWS_IN_PLACE", 1)
+    monkeypatch.setattr("qshard.compiler.sector.gates._IN_PLACE_COST", 0)
+    plan = plan_gates(circuit, shape, None)
+    assert all(each.runs_in_place(shape.sector.column_axes) for each in plan.forward + plan.adjoint)
+    check_sweeps(rng, circuit, shape, angles, lam, 9, monkeypatch)
+
+    in_place = both_sweeps(plan, circuit, shape, angles, lam, rng)
+    monkeypatch.setattr(SectorGatePass, "runs_in_place", lambda *_: False)
+    copied = both_sweeps(plan, circuit, shape, angles, lam, rng)
+    for part in 0, -1:
+        assert in_place[part].tobytes() == copied[part].tobytes()
+
+
+def test_many_free_qubits_do_not_shrink_the_tiles_or_the_rows():
+    """One idle qubit is all that this circuit conserves."""
+    operations = [Rotation(2 << k % 21, 2 << k % 21, (), k) for k in range(63)]
+    circuit, shape = circuit_and_shape(22, operations, 0, [1], True)
+    sector = find_sector(circuit, 22, np.array([0b11, 0b101]))
+    assert sector.row_axes.bit_count() == 11
+    assert len(plan_gates(circuit, replace(shape, sector=sector), None).forward) <= 4
+
+
+def test_a_few_counted_qubits_beside_many_free_ones_are_the_rows():
+    circuit, _ = circuit_and_shape(24, [], 0b11, [0x155, 0x2AA], True)
+    sector = find_sector(circuit, 24, np.zeros(1, np.int64))
+    assert sector.row_axes.bit_count() == 5 and sector.size < (1 << 24) // 6
+
+
 def test_a_gate_wider_than_the_usual_tile_gets_a_tile_of_its_own():
     rng, _, shape, angles, lam = drawn("interleaved", True, 0, 3)
     wide = Rotation(0xFFF, 1, tuple((1 | 1 << k, int(k >= 6)) for k in range(1, 12)), 1)

@@ -17,6 +17,8 @@ _MOST_STRINGS = 1 << 23
 _MOLECULAR_FLIPS_A_QUBIT = 8
 _COST_OF_SPLIT_SPINS = 30
 """For an operator with that many distinct flips, if the sides are not its spins."""
+_COST_OF_FEW_ROWS = 1
+"""The tables of a pass then serve few amplitudes. journal/small-sectors.md has the times."""
 
 
 def find_sector(
@@ -43,7 +45,9 @@ def _row_choices(conserved: Sequence[int], qubits: int) -> Iterator[int]:
     every, counted = (1 << qubits) - 1, sum(conserved)
     yield from spin_up_masks(every)
     # Qubits in no count add the fewest pairs of counts if they are all on one side.
-    yield from (every ^ counted | up for up in spin_up_masks(counted))
+    for down in (counted ^ up for up in spin_up_masks(counted) if up != counted):
+        # Kernels work along rows, so few rows cost much less than short ones.
+        yield down if down.bit_count() < qubits // 4 else every ^ down
     rows = columns = 0
     for mask in sorted(conserved, key=int.bit_count, reverse=True):
         if rows.bit_count() <= columns.bit_count():
@@ -89,4 +93,5 @@ def _cost(sector: Sector, flips: Ints) -> float:
     crossing = int((np.bitwise_count(flips & sector.row_axes) & 1).sum()) / max(1, len(flips))
     is_molecular = len(flips) > _MOLECULAR_FLIPS_A_QUBIT * (rows + columns)
     penalty = crossing * (_COST_OF_SPLIT_SPINS if is_molecular else 0.5)
+    penalty += _COST_OF_FEW_ROWS * (rows < (rows + columns) // 4)
     return sector.size * (1 + penalty) * (1 + abs(rows - columns) / (rows + columns))

@@ -24,6 +24,14 @@ _SMALL_HALF = 11
 """Up to about twice so many local qubits, fewer passes gain more than those further lanes."""
 _MOST_COUNTED = 16
 """A tile holds all counted qubits up to so many, if free qubits are left for lanes and ranks."""
+_IN_PLACE_STATES = range(1 << 11, 3 << 14)
+"""Of the counted qubits. journal/small-sectors.md has the times."""
+_IN_PLACE_SPECTATORS = 2
+"""They leave room for four ranks."""
+_MOST_FREE_IN_PLACE = 4
+"""More of them fill the lanes of a copy, and give blocks to all threads."""
+_FEWEST_ROWS_IN_PLACE, _MOST_SIDE_IN_PLACE = 4, 12
+"""A tile must hold a double excitation, and each pass lists all patterns of a side."""
 _MOST_SHARED = 8
 """Each bit of a label halves the runs, and so adds one."""
 _FEWEST_SHARING = 1 << 15
@@ -52,6 +60,10 @@ class TileLimits(NamedTuple):
     """If so, a pass can reorder only the columns that are at the lowest bits."""
     costs: tuple[int, ...]
     """Of a pass, by its row axes, if shuffles are priced. Otherwise the fewest passes are best."""
+    in_place: bool = False
+    """If so, a tile has all counted columns, and leaves them in their order."""
+    free: int = 0
+    """In place, these qubits enter a tile only for their own gates, since they add zeros to it."""
 
     def oriented(self, transposed: bool) -> "TileLimits":
         exchanged = self._replace(row_axes=self.column_axes, column_axes=self.row_axes)
@@ -60,6 +72,10 @@ class TileLimits(NamedTuple):
     def rules(self, global_mask: int, previous: int) -> list[SubsetRules]:
         """For a stage, after a tile with the column axes `previous`."""
         local = (self.row_axes | self.column_axes) & ~global_mask
+        if self.in_place:
+            columns = self.column_axes & ~self.free
+            short = SubsetRules(self.most_columns, local, forced=columns, may_grow=True)
+            return [short, SubsetRules(self.size, local & ~self.free, forced=columns)]
         mixed = SubsetRules(
             self.size,
             local,
@@ -83,7 +99,28 @@ class TileLimits(NamedTuple):
         return [*priced, rows_alone._replace(cost=_ROWS_ALONE_COST)]
 
 
-def tile_limits(shape: Shape, block_bytes: int, flips: Collection[int], free: int) -> TileLimits:
+def in_place_limits(shape: Shape, free: int) -> TileLimits | None:
+    """Tiles of whole rows, if the sector is too small to fill lanes and to keep threads busy."""
+    sector = shape.sector
+    assert sector
+    if shape.global_bits or sector.labels:
+        return None
+    counted = Sector(
+        sector.row_axes & ~free, sector.column_axes & ~free, sector.without_ones_in(free).counts
+    )
+    if counted.size not in _IN_PLACE_STATES or free.bit_count() > _MOST_FREE_IN_PLACE:
+        return None
+    rows = counted.row_axes.bit_count() - max(0, _IN_PLACE_SPECTATORS - free.bit_count())
+    columns = counted.column_axes.bit_count()
+    if rows < _FEWEST_ROWS_IN_PLACE or max(rows, columns) > _MOST_SIDE_IN_PLACE:
+        return None
+    sides = sector.row_axes, sector.column_axes
+    return TileLimits(*sides, rows + columns, rows, columns, 0, False, False, (), True, free)
+
+
+def tile_limits(
+    shape: Shape, block_bytes: int, flips: Collection[int], free: int, is_first_version: bool
+) -> TileLimits:
     """`block_bytes` bounds the block of a typical amplitude, for one vector.
     The `free` qubits belong to no count, and are taken to be spectators.
 
@@ -107,8 +144,10 @@ def tile_limits(shape: Shape, block_bytes: int, flips: Collection[int], free: in
     ):
         size, most_rows, most_columns = rows + columns, rows, columns
     counted = (sector.row_axes & ~free).bit_count(), (sector.column_axes & ~free).bit_count()
-    if free.bit_count() > 1 and sum(counted) <= _MOST_COUNTED and not shape.global_bits:
-        size, (most_rows, most_columns) = sum(counted), map(max, (most_rows, most_columns), counted)
+    pays = free.bit_count() > (1 if is_first_version else _MOST_FREE_IN_PLACE)
+    if pays and sum(counted) <= _MOST_COUNTED and not shape.global_bits:
+        size = sum(counted) if is_first_version else max(size, sum(counted))
+        most_rows, most_columns = map(max, (most_rows, most_columns), counted)
     while not fits(most_rows, 0):
         most_rows -= 1
     while not fits(0, most_columns):

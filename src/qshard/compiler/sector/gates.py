@@ -23,7 +23,7 @@ from qshard.compiler.gates.footprints import NEEDS, WEIGHT, footprints
 from qshard.compiler.gates.pauli_frame import PauliFrame, real_rotations
 from qshard.compiler.gates.stages import Stage, plan_stages
 from qshard.compiler.gates.subset_search import search_subsets
-from qshard.compiler.sector.gate_tiles import TileLimits, tile_limits
+from qshard.compiler.sector.gate_tiles import TileLimits, in_place_limits, tile_limits
 from qshard.compiler.sector.phase_frame import PhasedOperation, without_z_rotations
 from qshard.compiler.sector.skipping import with_drops, with_reach
 from qshard.compiler.sector.stages.segments import Segment, plan_segments
@@ -37,6 +37,9 @@ _LABELLED_BLOCK_BYTES = 3200 << 10, 300 << 10
 """Here more passes also mean more shuffles."""
 _SMALL_BLOCK_SAVING = 0.035
 """For each rotation of all amplitudes, in units of the copies of one pass."""
+_IN_PLACE_COST = 0.5
+"""In the same units, if the amplitudes are rotated one by one and not copied. Free qubits halve
+it, since their few passes can use threads."""
 _FEWEST_TILE_QUBITS = 12
 """With fewer, finding a block takes longer than copying it."""
 _FEWEST_SKIPPING = 5
@@ -89,7 +92,8 @@ def plan_gates(
         segments = list(map(_as_segment, stages))
     flips = {each.x for each in rotations}
     free = ((1 << circuit.qubits) - 1) & ~sum(circuit.conserved) if circuit.conserved else 0
-    saving = _SMALL_BLOCK_SAVING * sum(1 / (1 << len(each.conditions)) for each in rotations)
+    turns = sum(1 / (1 << len(each.conditions)) for each in rotations)
+    saving, in_place = _SMALL_BLOCK_SAVING * turns, by_bytes and in_place_limits(shape, free)
     block_bytes = _LABELLED_BLOCK_BYTES if shape.sector and shape.sector.labels else _BLOCK_BYTES
 
     @cache
@@ -98,8 +102,12 @@ def plan_gates(
         return list(passes if initial is None else _from_start(passes, initial, spread, shape))
 
     def best_limits(vectors: int) -> TileLimits:
-        large, small = (tile_limits(shape, each // vectors, flips, free) for each in block_bytes)
+        large, small = (
+            tile_limits(shape, each // vectors, flips, free, not by_bytes) for each in block_bytes
+        )
         count = sum(isinstance(each, SectorGatePass) for each in passes_within(large))
+        if in_place and count > _IN_PLACE_COST * turns / (1 + bool(free)):
+            return in_place
         # Small blocks seldom take fewer than a third more passes.
         pays = 3 * saving > count and len(passes_within(small)) - len(passes_within(large)) < saving
         return small if pays else large
@@ -225,6 +233,9 @@ def _effort(shape: Shape) -> int:
 
 
 def _ordered(passes: Sequence[SectorSweepPass], limits: TileLimits) -> Iterator[SectorSweepPass]:
+    if limits.in_place:
+        yield from passes
+        return
     for transposed, alike in groupby(passes, lambda each: each.transposed):
         yield from _with_column_orders(list(alike), limits.oriented(transposed))
 

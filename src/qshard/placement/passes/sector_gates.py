@@ -80,6 +80,9 @@ def _unskipped(each: SectorGatePass, site: Site) -> Floats:
 
 
 def _scratch_doubles(each: SectorGatePass, setting: PassSetting) -> int:
+    assert setting.shape.sector
+    if each.runs_in_place(setting.shape.sector.column_axes):
+        return 0
     lanes = LANES * setting.phase.vectors * (1 if setting.shape.real else 2)
     return setting.threads * lanes * largest_block(each, setting)
 

@@ -46,6 +46,19 @@ def store_lanes(builder: Any, data: Any, index: Any, value: Any, mask: Any) -> N
     call_llvm(builder, "llvm.masked.store.v8f64.p0", ir.VoidType(), *operands)
 
 
+@instruction(vector, ARRAY, types.intp)
+def load_one(builder: Any, data: Any, index: Any) -> Any:
+    """One double, in every lane."""
+    return broadcast(builder, builder.load(builder.gep(data, [index])))
+
+
+@instruction(types.void, ARRAY, types.intp, vector)
+def store_one(builder: Any, data: Any, index: Any, value: Any) -> None:
+    """The first lane. Adding zero clears a zero's sign, as the copy out of a block does."""
+    first = builder.extract_element(value, _I32(0))
+    builder.store(builder.fadd(first, first.type(0.0)), builder.gep(data, [index]))
+
+
 @instruction(types.int64, ARRAY, types.intp, types.int64)
 def odd_lanes(builder: Any, data: Any, index: Any, mask: Any) -> Any:
     """The lane mask of those of 8 words that have an odd number of the bits in `mask`."""

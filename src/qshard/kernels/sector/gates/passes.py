@@ -1,13 +1,15 @@
 """Runs the gate passes of a sector. Threads take blocks, the largest first."""
 
+import numpy as np
+
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import bit_count, next_within
 from qshard.kernels.sector.gates import tables as t
 from qshard.kernels.sector.gates.copies import read_block, write_block
 from qshard.kernels.sector.gates.lanes import LaneSource, find_lanes, select_block
 from qshard.kernels.sector.gates.patterns import prepare_pass, prepare_tile
-from qshard.kernels.sector.gates.places import PlaceTables, locate_block, set_start
-from qshard.kernels.sector.gates.rotations import PairTables, rotate_block
+from qshard.kernels.sector.gates.places import PlaceTables, list_offsets, locate_block, set_start
+from qshard.kernels.sector.gates.rotations import Block, PairTables, Variant, rotate_block
 from qshard.kernels.strings.numbers import number_after
 from qshard.kernels.team import fetch_add, finish, load_acquire, wait_until
 from qshard.kernels.vector import LANES, Vector, splat, store
@@ -16,39 +18,51 @@ from qshard.numerics.jit import entry, inlined, kernel
 
 _JOBS_A_THREAD = 32
 _MOST_BLOCKS_A_JOB = 16
+_Rotations = tuple[Ints, Floats, PairTables]
+"""Those of a pass, their factors, and their pairs."""
+
+
+@inlined
+def _rotate_each(
+    sizes: Ints,
+    rotations: _Rotations,
+    submatrices: Ints,
+    lanes: int,
+    block: Block,
+    variant: Variant,
+) -> None:
+    """In the adjoint, each of the first `lanes` adds its own terms to each rotation's two sums."""
+    (rows, factors, tables), sums = rotations, block[2][sizes[t.SUMS] :]
+    scratch = block[2].view(np.float64)
+    for number in range(len(rows)):
+        rotation, own = rows[number], factors[number]
+        if rotation[t.AXIS] >= 0:
+            slopes = rotate_block(rotation, own, tables, submatrices, sizes, block, variant, True)
+            if variant[0] == 2:
+                _add_lanes(sums[LIMBS * (2 * number + 1) :], slopes[1], lanes, scratch)
+        else:
+            slopes = rotate_block(rotation, own, tables, submatrices, sizes, block, variant, False)
+        if variant[0] == 2 and rotation[t.ANGLE] >= 0:
+            terms = slopes[0] * splat(own[t.SLOPE_WEIGHT])
+            _add_lanes(sums[LIMBS * 2 * number :], terms, lanes, scratch)
 
 
 @kernel
-def _rotate_all(
-    sizes: Ints,
-    rotations: Ints,
-    factors: Floats,
-    tables: PairTables,
-    submatrices: Ints,
-    lanes: int,
-    words: Ints,
-    scratch: Floats,
-    block: Floats,
+def _rotate_copy(
+    sizes: Ints, rotations: _Rotations, submatrices: Ints, lanes: int, copy: Floats, words: Ints
 ) -> None:
-    """In the adjoint, each of the first `lanes` adds its own terms to each rotation's two sums."""
-    sums = words[sizes[t.SUMS] :]
-    for number in range(len(rotations)):
-        rotation, own = rotations[number], factors[number]
-        is_phased = rotation[t.AXIS] >= 0
-        if sizes[t.VECTORS] == 1:
-            if is_phased:
-                rotate_block(rotation, own, tables, submatrices, sizes, words, block, 1, True)
-            else:
-                rotate_block(rotation, own, tables, submatrices, sizes, words, block, 1, False)
-            continue
-        if is_phased:
-            slopes = rotate_block(rotation, own, tables, submatrices, sizes, words, block, 2, True)
-            _add_lanes(sums[LIMBS * (2 * number + 1) :], slopes[1], lanes, scratch)
-        else:
-            slopes = rotate_block(rotation, own, tables, submatrices, sizes, words, block, 2, False)
-        if rotation[t.ANGLE] >= 0:
-            terms = slopes[0] * splat(own[t.SLOPE_WEIGHT])
-            _add_lanes(sums[LIMBS * 2 * number :], terms, lanes, scratch)
+    if sizes[t.VECTORS] == 1:
+        _rotate_each(sizes, rotations, submatrices, lanes, (copy, LANES, words), (1, False))
+    else:
+        _rotate_each(sizes, rotations, submatrices, lanes, (copy, LANES, words), (2, False))
+
+
+@kernel
+def _rotate_in_place(sizes: Ints, rotations: _Rotations, submatrices: Ints, block: Block) -> None:
+    if sizes[t.VECTORS] == 1:
+        _rotate_each(sizes, rotations, submatrices, 1, block, (1, True))
+    else:
+        _rotate_each(sizes, rotations, submatrices, 1, block, (2, True))
 
 
 @inlined
@@ -80,9 +94,7 @@ def _run_blocks(
     first: int,
     end: int,
     places: PlaceTables,
-    rotations: Ints,
-    factors: Floats,
-    tables: PairTables,
+    rotations: _Rotations,
     psi: Floats,
     lam: Floats,
     words: Ints,
@@ -105,16 +117,19 @@ def _run_blocks(
         length = select_block(sizes, row, counts, source[1], before, value, words)
         submatrices = words[sizes[t.SUBMATRICES] :][:length]
         before, value = value, next_within(value, row[t.SEQUENTIAL])
-        locate_block(sizes, row, submatrices, places, words, copied)
-        read_block(sizes, submatrices, words, psi, lam, room, copied)
-        for each in range(blocks - 1 if len(submatrices) else -1, -1, -1):
-            if blocks > 1:
-                find_lanes(sizes, row, source, first + LANES * each, words)
-            lanes, block = min(LANES, end - first), room[each * sizes[t.BLOCK_DOUBLES] :]
-            _rotate_all(
-                sizes, rotations, factors, tables, submatrices, lanes, words, scratch, block
-            )
-        write_block(sizes, submatrices, words, psi, lam, room, copied)
+        if row[t.IN_PLACE]:
+            list_offsets(sizes, row, submatrices, places, words)
+            apart = (np.int64(lam.ctypes.data) - np.int64(psi.ctypes.data)) // psi.itemsize
+            _rotate_in_place(sizes, rotations, submatrices, (psi, apart, words))
+        else:
+            locate_block(sizes, row, submatrices, places, words, copied)
+            read_block(sizes, submatrices, words, psi, lam, room, copied)
+            for each in range(blocks - 1 if len(submatrices) else -1, -1, -1):
+                if blocks > 1:
+                    find_lanes(sizes, row, source, first + LANES * each, words)
+                lanes, copy = min(LANES, end - first), room[each * sizes[t.BLOCK_DOUBLES] :]
+                _rotate_copy(sizes, rotations, submatrices, lanes, copy, words)
+            write_block(sizes, submatrices, words, psi, lam, room, copied)
         for number in range(0, len(submatrices), t.SUBMATRIX_WORDS):
             set_start(sizes, submatrices[number:], -1, words)
     return blocks
@@ -162,13 +177,14 @@ def run_gate_passes(
             continue
         fixed, value = row[t.FIXED] | slice_fixed, row[t.FIXED_VALUE] | slice_value
         own_classes, blocks = classes[row[t.FIRST_CLASS] : row[t.END_CLASS]], 0
+        step = 1 if row[t.IN_PLACE] else LANES
         prepare_pass(sizes, row, fixed, words)
         for each in range(len(own_classes)):
             spectators = counts[own_classes[each, t.FIRST_COUNT] : own_classes[each, t.END_COUNT]]
             for label in range(order):
                 lanes = find_lanes(sizes, row, (spectators, label, shards, fixed, value), -1, words)
                 words[t.CLASS_LANES + each * order + label] = lanes
-                blocks += -(-lanes // LANES)
+                blocks += -(-lanes // step)
         blocks_a_job = max(1, min(_MOST_BLOCKS_A_JOB, blocks // (_JOBS_A_THREAD * threads)))
         jobs = -(-blocks // blocks_a_job)
         jobs_before += jobs
@@ -186,12 +202,12 @@ def run_gate_passes(
         while job < jobs:
             block, last = job * blocks_a_job, min(blocks, (job + 1) * blocks_a_job)
             while block < last:
-                lanes, first = words[t.CLASS_LANES + current], LANES * (block - first_block)
+                lanes, first = words[t.CLASS_LANES + current], step * (block - first_block)
                 if first >= lanes:
-                    current, first_block = current + 1, first_block - (-lanes // LANES)
+                    current, first_block = current + 1, first_block - (-lanes // step)
                     continue
                 ranges = own_classes[current >> sizes[t.LABEL_BITS]]
-                end = min(lanes, LANES * (last - first_block))
+                end = min(lanes, step * (last - first_block))
                 spectators = counts[ranges[t.FIRST_COUNT] : ranges[t.END_COUNT]]
                 source = spectators, current & (order - 1), shards, fixed, value
                 inside = counts[ranges[t.FIRST_SUBMATRIX] : ranges[t.END_SUBMATRIX]]
@@ -203,9 +219,7 @@ def run_gate_passes(
                     first,
                     end,
                     places,
-                    rotations[own],
-                    factors[own],
-                    tables,
+                    (rotations[own], factors[own], tables),
                     psi,
                     lam,
                     words,

@@ -6,7 +6,7 @@ from qshard.kernels.sector.gates import tables as t
 from qshard.kernels.sector.gates.instructions import entry_at, set_entry
 from qshard.kernels.sector.gates.patterns import label_at, run_bits_of
 from qshard.kernels.strings.numbers import count_below, number_after, number_of
-from qshard.kernels.vector import LANES
+from qshard.kernels.vector import LANE_BITS, LANES
 from qshard.numerics.jit import inlined, kernel
 
 PlaceTables = tuple[Ints, Ints, Ints]
@@ -79,6 +79,52 @@ def set_start(sizes: Ints, submatrix: Ints, start: int, words: Ints) -> None:
     words[sizes[t.SUBMATRIX_STARTS] + submatrix[t.ROW_KIND] * t.MOST_ONES + ones] = start
 
 
+@inlined
+def _find_matrices(sizes: Ints, submatrix: Ints, places: PlaceTables, words: Ints) -> None:
+    """The stored matrix in which each lane has this submatrix."""
+    shards, matrix_numbers, _ = places
+    for lane in range(LANES):
+        matrix = matrix_numbers[
+            words[t.LANE_ROW_ONES + lane] + (submatrix[t.ROW_KIND] >> sizes[t.LABEL_BITS]),
+            words[t.LANE_COLUMN_ONES + lane] + (submatrix[t.COLUMN_KIND] >> sizes[t.LABEL_BITS]),
+        ]
+        shard, first = words[t.LANE_SHARDS + lane], t.MATRICES + t.MATRIX_WORDS * matrix
+        words[t.LANE_MATRICES + lane] = shards[shard, first + t.OFFSET]
+        words[t.LANE_WIDTHS + lane] = shards[shard, first + t.STRIDE]
+        words[t.LANE_PLANES + lane] = shards[shard, first + t.PLANE_DOUBLES]
+
+
+@kernel
+def list_offsets(
+    sizes: Ints, row: Ints, submatrices: Ints, places: PlaceTables, words: Ints
+) -> None:
+    """For the first lane's block, to rotate it in place. The lists take the room of a copy.
+
+    A submatrix starts with the offset of each column in a row, and then has that of each row.
+    The distance to its imaginary parts stands before them.
+    """
+    start, runs, slots = sizes[t.BLOCKS] + 1, words[sizes[t.RUNS] :], words[sizes[t.READ_SLOTS] :]
+    for number in range(0, len(submatrices), t.SUBMATRIX_WORDS):
+        own = submatrices[number:]
+        _find_matrices(sizes, own, places, words)
+        length, width = (
+            _list_runs(sizes, row, own[t.COLUMN_KIND], words, runs),
+            words[t.WIDTHS + own[t.COLUMN_KIND]],
+        )
+        _list_rows(
+            sizes, own[t.ROW_KIND], 1, 1, places[2], runs[:length], words, words[start + width :]
+        )
+        for run in range(0, length, t.RUN_WORDS):
+            for column in range(runs[run + LANES + 1]):
+                position = entry_at(slots, runs[run + LANES] + column) >> (
+                    LANE_BITS + sizes[t.VECTORS] - 1
+                )
+                set_entry(words, start + position, runs[run] + column)
+        words[start - 1], own[t.START] = words[t.LANE_PLANES], start
+        set_start(sizes, own, start, words)
+        start += width + sizes[t.PLANES] * words[t.HEIGHTS + own[t.ROW_KIND]] + 1
+
+
 @kernel
 def locate_block(
     sizes: Ints, row: Ints, submatrices: Ints, places: PlaceTables, words: Ints, lanes: int
@@ -87,20 +133,11 @@ def locate_block(
 
     More `lanes` than a vector has fill several blocks, and must be adjacent columns.
     """
-    shards, matrix_numbers, row_table = places
     start = first_row = first_run = 0
     for number in range(0, len(submatrices), t.SUBMATRIX_WORDS):
         own = submatrices[number:]
         row_kind, column_kind = own[t.ROW_KIND], own[t.COLUMN_KIND]
-        for lane in range(LANES):
-            matrix = matrix_numbers[
-                words[t.LANE_ROW_ONES + lane] + (row_kind >> sizes[t.LABEL_BITS]),
-                words[t.LANE_COLUMN_ONES + lane] + (column_kind >> sizes[t.LABEL_BITS]),
-            ]
-            shard, first = words[t.LANE_SHARDS + lane], t.MATRICES + t.MATRIX_WORDS * matrix
-            words[t.LANE_MATRICES + lane] = shards[shard, first + t.OFFSET]
-            words[t.LANE_WIDTHS + lane] = shards[shard, first + t.STRIDE]
-            words[t.LANE_PLANES + lane] = shards[shard, first + t.PLANE_DOUBLES]
+        _find_matrices(sizes, own, places, words)
         runs, width = words[sizes[t.RUNS] + first_run :], words[t.WIDTHS + column_kind]
         length = _list_runs(sizes, row, column_kind, words, runs)
         squares = length // t.RUN_WORDS + width // LANES + 1
@@ -110,7 +147,7 @@ def locate_block(
         elif lanes * width < sizes[t.SQUARE_COST] * squares:
             method, listed = t.BY_LANE, lanes
         starts = words[sizes[t.ROW_STARTS] + first_row :]
-        _list_rows(sizes, row_kind, listed, step, row_table, runs[:length], words, starts)
+        _list_rows(sizes, row_kind, listed, step, places[2], runs[:length], words, starts)
         height = sizes[t.PLANES] * words[t.HEIGHTS + row_kind]
         own[t.START], own[t.METHOD] = start, method
         own[t.FIRST_ROW], own[t.END_ROW] = first_row, first_row + step * height

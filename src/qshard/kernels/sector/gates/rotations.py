@@ -1,19 +1,26 @@
 """Applies one rotation to a block: every pair of rows times every pair of columns.
 
-`vectors` and `is_phased` must be constants, so that each case gets loops of its own.
+The block is a copy in scratch, or else it is rotated *in place*: an amplitude at a time, where the
+rank stores it. Both give the same bits. The entries of a `Variant` and `is_phased` must be
+constants, so that each case gets loops of its own.
 """
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.sector.gates import tables as t
-from qshard.kernels.sector.gates.instructions import entry_at, odd_lanes
+from qshard.kernels.sector.gates.instructions import entry_at, load_one, odd_lanes, store_one
 from qshard.kernels.vector import LANES, Vector, fma, load, negate_lanes, select, splat, store
 from qshard.numerics.jit import inlined
 
 _ALL_LANES = (1 << LANES) - 1
+Block = tuple[Floats, int, Ints]
+"""Its amplitudes, the distance from one of psi to that of lam, and the thread's scratch."""
+Variant = tuple[int, bool]
+"""The number of vectors, and whether the block is rotated in place."""
 _Both = tuple[int, int]
 """For the first elements of the pairs, and for the second."""
 _Side = tuple[_Both, _Both]
-"""A range of pairs, and the doubles from one rank to the next."""
+"""A range of pairs, and the doubles from one position to the next. In place: where scratch lists
+the offset of each position."""
 _Complex = tuple[Vector, Vector]
 _Slopes = tuple[Vector, Vector]
 """Each lane's <lam|G psi>, and its derivative by the axis."""
@@ -22,8 +29,32 @@ PairTables = tuple[Ints, Ints, Ints, Ints]
 
 
 @inlined
+def _read(block: Block, at: int, variant: Variant) -> Vector:
+    return load_one(block[0], at) if variant[1] else load(block[0], at)
+
+
+@inlined
+def _write(block: Block, at: int, value: Vector, variant: Variant) -> None:
+    if variant[1]:
+        store_one(block[0], at, value)
+    else:
+        store(block[0], at, value)
+
+
+@inlined
+def _pair_at(
+    block: Block, pairs: Ints, pair: int, steps: _Both, starts: _Both, variant: Variant
+) -> _Both:
+    first, second = entry_at(pairs, 2 * pair), entry_at(pairs, 2 * pair + 1)
+    if variant[1]:
+        first, second = entry_at(block[2], steps[0] + first), entry_at(block[2], steps[1] + second)
+        return starts[0] + first, starts[1] + second
+    return starts[0] + first * steps[0], starts[1] + second * steps[1]
+
+
+@inlined
 def _rotate_pairs(
-    block: Floats,
+    block: Block,
     pairs: Ints,
     starts: _Both,
     outer: _Side,
@@ -31,50 +62,49 @@ def _rotate_pairs(
     cos: Vector,
     there: Vector,
     back: Vector,
-    vectors: int,
+    variant: Variant,
 ) -> _Slopes:
     """The slope lacks its sign."""
-    (outer_range, outer_steps), (inner_range, inner_steps) = outer, inner
+    (outer_range, outer_steps), (inner_range, inner_steps), lam = outer, inner, block[1]
     gained = lost = splat(0.0)
     for line in range(outer_range[0], outer_range[1]):
-        first_line = starts[0] + entry_at(pairs, 2 * line) * outer_steps[0]
-        second_line = starts[1] + entry_at(pairs, 2 * line + 1) * outer_steps[1]
+        lines = _pair_at(block, pairs, line, outer_steps, starts, variant)
         for pair in range(inner_range[0], inner_range[1]):
-            first = first_line + entry_at(pairs, 2 * pair) * inner_steps[0]
-            second = second_line + entry_at(pairs, 2 * pair + 1) * inner_steps[1]
-            x, y = load(block, first), load(block, second)
-            if vectors == 2:
-                u, v = load(block, first + LANES), load(block, second + LANES)
+            first, second = _pair_at(block, pairs, pair, inner_steps, lines, variant)
+            x, y = _read(block, first, variant), _read(block, second, variant)
+            if variant[0] == 2:
+                u, v = _read(block, first + lam, variant), _read(block, second + lam, variant)
                 gained, lost = fma(u, y, gained), fma(v, x, lost)
-                store(block, first + LANES, fma(there, v, cos * u))
-                store(block, second + LANES, fma(back, u, cos * v))
-            store(block, first, fma(there, y, cos * x))
-            store(block, second, fma(back, x, cos * y))
+                _write(block, first + lam, fma(there, v, cos * u), variant)
+                _write(block, second + lam, fma(back, u, cos * v), variant)
+            _write(block, first, fma(there, y, cos * x), variant)
+            _write(block, second, fma(back, x, cos * y), variant)
     return gained - lost, splat(0.0)
 
 
 @inlined
 def _rotate_complex(
-    block: Floats, first: int, second: int, planes: _Both, cos: Vector, sin: _Complex
+    block: Block, at: _Both, planes: _Both, cos: Vector, sin: _Complex, variant: Variant
 ) -> tuple[_Complex, _Complex, _Complex]:
     """(x, y) becomes (cos x + sin y, cos y - conj(sin) x). Returns x, y and the new y."""
-    x = load(block, first), load(block, first + planes[0])
-    y = load(block, second), load(block, second + planes[1])
+    first, second = at
+    x = _read(block, first, variant), _read(block, first + planes[0], variant)
+    y = _read(block, second, variant), _read(block, second + planes[1], variant)
     minus = negate_lanes(-1, sin[0]), negate_lanes(-1, sin[1])
     new = (
         fma(minus[1], x[1], fma(minus[0], x[0], cos * y[0])),
         fma(sin[1], x[0], fma(minus[0], x[1], cos * y[1])),
     )
-    store(block, first, fma(minus[1], y[1], fma(sin[0], y[0], cos * x[0])))
-    store(block, first + planes[0], fma(sin[1], y[0], fma(sin[0], y[1], cos * x[1])))
-    store(block, second, new[0])
-    store(block, second + planes[1], new[1])
+    _write(block, first, fma(minus[1], y[1], fma(sin[0], y[0], cos * x[0])), variant)
+    _write(block, first + planes[0], fma(sin[1], y[0], fma(sin[0], y[1], cos * x[1])), variant)
+    _write(block, second, new[0], variant)
+    _write(block, second + planes[1], new[1], variant)
     return x, y, new
 
 
 @inlined
 def _rotate_complex_pairs(
-    block: Floats,
+    block: Block,
     pairs: Ints,
     starts: _Both,
     planes: _Both,
@@ -83,26 +113,23 @@ def _rotate_complex_pairs(
     cos: Vector,
     sin: Vector,
     axis: _Complex,
-    vectors: int,
+    variant: Variant,
 ) -> _Slopes:
     """With (x, y) from psi and (u, v) from lam, the slope is Re(axis (conj(u) y - v conj(x))).
 
     The derivative by the axis is what the rotation changes of Im(conj(v) y).
     """
-    (outer_range, outer_steps), (inner_range, inner_steps) = outer, inner
+    (outer_range, outer_steps), (inner_range, inner_steps), lam = outer, inner, block[1]
     gained = lost = plus = minus = added = removed = splat(0.0)
     turned = sin * axis[0], sin * axis[1]
     for line in range(outer_range[0], outer_range[1]):
-        first_line = starts[0] + entry_at(pairs, 2 * line) * outer_steps[0]
-        second_line = starts[1] + entry_at(pairs, 2 * line + 1) * outer_steps[1]
+        lines = _pair_at(block, pairs, line, outer_steps, starts, variant)
         for pair in range(inner_range[0], inner_range[1]):
-            first = first_line + entry_at(pairs, 2 * pair) * inner_steps[0]
-            second = second_line + entry_at(pairs, 2 * pair + 1) * inner_steps[1]
-            x, y, new_y = _rotate_complex(block, first, second, planes, cos, turned)
-            if vectors == 2:
-                u, v, new_v = _rotate_complex(
-                    block, first + LANES, second + LANES, planes, cos, turned
-                )
+            at = _pair_at(block, pairs, pair, inner_steps, lines, variant)
+            x, y, new_y = _rotate_complex(block, at, planes, cos, turned, variant)
+            if variant[0] == 2:
+                at = at[0] + lam, at[1] + lam
+                u, v, new_v = _rotate_complex(block, at, planes, cos, turned, variant)
                 gained = fma(u[1], y[1], fma(u[0], y[0], gained))
                 lost = fma(v[1], x[1], fma(v[0], x[0], lost))
                 plus = fma(v[0], x[1], fma(u[0], y[1], plus))
@@ -114,7 +141,7 @@ def _rotate_complex_pairs(
 
 @inlined
 def _rotate_buckets(
-    block: Floats,
+    block: Block,
     pairs: Ints,
     starts: _Both,
     down: Ints,
@@ -125,30 +152,37 @@ def _rotate_buckets(
     sin: Vector,
     axis: _Complex,
     mirror: int,
-    vectors: int,
+    variant: Variant,
     is_phased: bool,
 ) -> _Slopes:
     """Each bucket has its positive pairs first, so there are up to four loops of one sign."""
-    element, total, by_axis = LANES * vectors, splat(0.0), splat(0.0)
-    planes = element * heights[0] * widths[0], element * heights[1] * widths[1]
+    element, total, by_axis = LANES * variant[0], splat(0.0), splat(0.0)
+    if variant[1]:
+        column_steps, row_steps = starts, (starts[0] + widths[0], starts[1] + widths[1])
+        planes, starts = (
+            (entry_at(block[2], starts[0] - 1), entry_at(block[2], starts[1] - 1)),
+            (0, 0),
+        )
+    else:
+        column_steps, row_steps = (element, element), (element * widths[0], element * widths[1])
+        planes = row_steps[0] * heights[0], row_steps[1] * heights[1]
     for row_sign in range(2):
         first_row, end_row = entry_at(down, row_sign), entry_at(down, row_sign + 1)
         for column_sign in range(2 if first_row < end_row else 0):
             first, end = entry_at(across, column_sign), entry_at(across, column_sign + 1)
             if first == end:
                 continue
-            outer = (first_row, end_row), (element * widths[0], element * widths[1])
-            inner = (first, end), (element, element)
+            outer, inner = ((first_row, end_row), row_steps), ((first, end), column_steps)
             if end_row - first_row > end - first:
                 outer, inner = inner, outer
             negative = -(row_sign ^ column_sign)
             there, back = negate_lanes(negative, sin), negate_lanes(negative ^ mirror, sin)
             if is_phased:
                 part = _rotate_complex_pairs(
-                    block, pairs, starts, planes, outer, inner, cos, there, axis, vectors
+                    block, pairs, starts, planes, outer, inner, cos, there, axis, variant
                 )
             else:
-                part = _rotate_pairs(block, pairs, starts, outer, inner, cos, there, back, vectors)
+                part = _rotate_pairs(block, pairs, starts, outer, inner, cos, there, back, variant)
             total, by_axis = total + negate_lanes(negative, part[0]), by_axis + part[1]
     return total, by_axis
 
@@ -160,12 +194,11 @@ def rotate_block(
     tables: PairTables,
     submatrices: Ints,
     sizes: Ints,
-    words: Ints,
-    block: Floats,
-    vectors: int,
+    block: Block,
+    variant: Variant,
     is_phased: bool,
 ) -> _Slopes:
-    conditions, groups, buckets, pairs = tables
+    (conditions, groups, buckets, pairs), words = tables, block[2]
     places, label_bits = words[sizes[t.SUBMATRIX_STARTS] :], sizes[t.LABEL_BITS]
     heights, widths = words[t.HEIGHTS :], words[t.WIDTHS :]
     negative = odd_lanes(words, t.LANE_AXES, rotation[t.Z])
@@ -180,7 +213,7 @@ def rotate_block(
             for column_bucket in range(entry_at(groups, columns), entry_at(groups, columns + 1)):
                 down, across = buckets[row_bucket], buckets[column_bucket]
                 other = down[t.OTHER_KIND] * t.MOST_ONES + (across[t.OTHER_KIND] >> label_bits)
-                starts, active = (start, entry_at(places, other)), _ALL_LANES
+                starts, active = (start, entry_at(places, other)), 1 if variant[1] else _ALL_LANES
                 parities = down[t.PARITIES] ^ across[t.PARITIES]
                 for each in range(rotation[t.FIRST_CONDITION], rotation[t.END_CONDITION]):
                     odd = odd_lanes(words, t.LANE_AXES, conditions[each, 0])
@@ -200,7 +233,7 @@ def rotate_block(
                     select(active, sines, splat(0.0)),
                     axis,
                     rotation[t.MIRROR],
-                    vectors,
+                    variant,
                     is_phased,
                 )
                 total = total + select(active, part[0], splat(0.0))

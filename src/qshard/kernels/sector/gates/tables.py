@@ -44,7 +44,9 @@ LABEL_MASKS = 90
 """For each bit of a label, the bits of the physical index whose labels have it."""
 AXES = 98
 """For each bit of the physical index, its axis."""
-PASS_COLUMNS = AXES + 52
+IN_PLACE = AXES + 52
+"""Whether its blocks are rotated one by one where they are stored, and not as lanes of a copy."""
+PASS_COLUMNS = IN_PLACE + 1
 
 # classes: the spectator values whose blocks have the same submatrices
 FIRST_COUNT, END_COUNT, FIRST_SUBMATRIX, END_SUBMATRIX = range(4)

@@ -64,6 +64,7 @@ class SectorGateSweep:
         )
         self._passes = np.array(list(map(self._add_pass, passes, layouts)))
         self._sizes, self.scratch_doubles = self._plan_scratch(passes)
+        self._most_threads = max(map(self._useful_threads, passes))
         matrix_numbers = np.zeros((33, 33), np.int64)
         matrix_numbers[tuple(np.transpose(self._sector.counts))] = range(len(self._sector.counts))
         self._tables = (
@@ -82,7 +83,7 @@ class SectorGateSweep:
         scratch, rows = work.team.scratch(self.scratch_doubles), self._passes[passes]
         rotations = int(rows[-1, t.END_ROTATION] - rows[0, t.FIRST_ROTATION]) // len(rows)
         steps = (len(work.psi) >> part.bits) * (_COPY_ROTATIONS + rotations)
-        threads = min(work.team.size, 1 + steps // _STEPS_A_THREAD)
+        threads = min(work.team.size, 1 + steps // _STEPS_A_THREAD, self._most_threads)
         work.team.run(
             run_gate_passes,
             np.zeros(len(rows), np.int64),
@@ -101,6 +102,16 @@ class SectorGateSweep:
             threads=threads,
         )
 
+    def _useful_threads(self, each: SectorGatePass) -> int:
+        """Every pass moves the state between cores, which only a full set of lanes repays.
+
+        In place that holds only for the long passes that free qubits allow.
+        """
+        if each.runs_in_place(self._sector.column_axes):
+            return 1 << each.free.bit_count()
+        spectators = self._binding.shape.qubits - each.tile.bit_count()
+        return max(LANES, (1 << spectators) // LANES)
+
     def _add_pass(self, each: SectorGatePass, layout: Layout) -> Ints:
         rows, columns = each.tile & self._sector.row_axes, each.tile & self._sector.column_axes
         row, column_bits = np.zeros(t.PASS_COLUMNS, np.int64), self._binding.format.column_bits
@@ -116,6 +127,7 @@ class SectorGateSweep:
         row[t.FIXED] = bits_of(each.unflipped & ~each.tile, layout)
         row[t.FIXED_VALUE] = bits_of(each.initial & ~each.tile, layout)
         row[t.FREE] = bits_of(each.free, layout)
+        row[t.IN_PLACE] = each.runs_in_place(self._sector.column_axes)
         sequential = self._sequential(each, layout)
         row[t.SEQUENTIAL] = sum(sequential)
         counted = rows.bit_count(), columns.bit_count() + len(sequential)
@@ -176,13 +188,14 @@ class SectorGateSweep:
     def _plan_scratch(self, passes: Sequence[SectorGatePass]) -> tuple[Ints, int]:
         """The kernel's `sizes`, and the length of a thread's scratch."""
         stored, vectors = self._binding.format, 1 + self._binding.is_adjoint
-        sector, order, masks = self._sector, self._sector.order, {each.tile for each in passes}
+        sector, order = self._sector, self._sector.order
+        masks = {each.tile for each in passes if not each.runs_in_place(sector.column_axes)}
         sides = np.bitwise_count(self._passes[:, [t.TILE_ROWS, t.TILE_COLUMNS]])
         tiles, (rows, columns) = np.unique(sides, axis=0).tolist(), sides.max(axis=0).tolist()
         element = LANES * vectors * stored.planes
         doubles = {tile: element * largest_block(sector, tile) for tile in masks}
         of_rows = [own for tile, own in doubles.items() if not tile & sector.column_axes]
-        largest = max(doubles.values())
+        largest = max(doubles.values(), default=0)
         block = max(of_rows, default=largest) | (LANES * vectors)
         blocks = min(_MOST_BLOCKS, (largest + _SPARE_DOUBLES) // block) if of_rows else 1
         shapes = [
@@ -191,6 +204,7 @@ class SectorGateSweep:
             for each in block_classes(sector, down, across)
         ]
         submatrices, heights, widths = np.max([np.sum(each, axis=0) for each in shapes], axis=0)
+        offsets = int(order * submatrices + stored.planes * heights + widths)
         column_bits, row_bits = stored.column_bits, stored.row_bits
         free_bits = max(each.free.bit_count() for each in passes)
         lengths = (
@@ -206,7 +220,7 @@ class SectorGateSweep:
             LANES * stored.planes * int(heights),
             t.RUN_WORDS * int(widths),
             2 * LIMBS * max(len(each.rotations) for each in passes),
-            max(largest, blocks * block, 3 << max(rows, columns)),
+            max(largest, blocks * block, 3 << max(rows, columns), offsets),
         )
         *starts, end = accumulate(length + -length % LANES for length in lengths)
         square = _TRANSPOSE_COST if self._binding.ownership.most_doubles < _CACHED_DOUBLES else 0
