@@ -224,12 +224,13 @@ def test_z_rotations_become_the_axes_of_excitations(case, scale):
 
 
 @pytest.mark.parametrize("real", [True, False])
-@pytest.mark.parametrize("case", CASES)
+@pytest.mark.parametrize("case", [each for each in CASES if each != "total count and free qubits"])
 def test_rotating_in_place_gives_the_reference_and_the_bits_of_a_copy(case, real, monkeypatch):
+    """The case that is left out may have no counted columns."""
     rng, circuit, shape, angles, lam = drawn(case, real, 5)
     circuit = circuit if real else with_z_rotations(circuit, rng)
     monkeypatch.setattr(gate_tiles, "_IN_PLACE_STATES", range(1 << 20))
-    monkeypatch.setattr(gate_tiles, "_FEWEST_ROWS_IN_PLACE", 1)
+    monkeypatch.setattr(gate_tiles, "_FEWEST_SIDE_IN_PLACE", 1)
     monkeypatch.setattr("qshard.compiler.sector.gates._IN_PLACE_COST", 0)
     plan = plan_gates(circuit, shape, None)
     assert all(each.runs_in_place(shape.sector.column_axes) for each in plan.forward + plan.adjoint)

@@ -30,7 +30,7 @@ _IN_PLACE_SPECTATORS = 2
 """They leave room for four ranks."""
 _MOST_FREE_IN_PLACE = 4
 """More of them fill the lanes of a copy, and give blocks to all threads."""
-_FEWEST_ROWS_IN_PLACE, _MOST_SIDE_IN_PLACE = 4, 12
+_FEWEST_SIDE_IN_PLACE, _MOST_SIDE_IN_PLACE = 4, 12
 """A tile must hold a double excitation, and each pass lists all patterns of a side."""
 _MOST_SHARED = 8
 """Each bit of a label halves the runs, and so adds one."""
@@ -112,7 +112,7 @@ def in_place_limits(shape: Shape, free: int) -> TileLimits | None:
         return None
     rows = counted.row_axes.bit_count() - max(0, _IN_PLACE_SPECTATORS - free.bit_count())
     columns = counted.column_axes.bit_count()
-    if rows < _FEWEST_ROWS_IN_PLACE or max(rows, columns) > _MOST_SIDE_IN_PLACE:
+    if min(rows, columns) < _FEWEST_SIDE_IN_PLACE or max(rows, columns) > _MOST_SIDE_IN_PLACE:
         return None
     sides = sector.row_axes, sector.column_axes
     return TileLimits(*sides, rows + columns, rows, columns, 0, False, False, (), True, free)

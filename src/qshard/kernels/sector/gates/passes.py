@@ -119,7 +119,7 @@ def _run_blocks(
         before, value = value, next_within(value, row[t.SEQUENTIAL])
         if row[t.IN_PLACE]:
             list_offsets(sizes, row, submatrices, places, words)
-            apart = (np.int64(lam.ctypes.data) - np.int64(psi.ctypes.data)) // psi.itemsize
+            apart = int(np.int64(lam.ctypes.data) - np.int64(psi.ctypes.data)) // psi.itemsize
             _rotate_in_place(sizes, rotations, submatrices, (psi, apart, words))
         else:
             locate_block(sizes, row, submatrices, places, words, copied)
