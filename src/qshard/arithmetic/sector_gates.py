@@ -40,9 +40,8 @@ class SectorGatePass(Pass, frozen=True, kw_only=True, tag="SectorGatePass"):
     """Column axes of the tile, which are written back to their bits in this order."""
 
     def runs_in_place(self, column_axes: int) -> bool:
-        """Whether its blocks have all counted columns, and are not copied. That changes no bit."""
-        has_all = not column_axes & ~self.tile & ~self.free
-        return has_all and bool(self.tile & column_axes) and not self.order_after
+        """Whether its blocks are whole rows, which are not copied. That changes no bit."""
+        return bool(column_axes) and not column_axes & ~self.tile and not self.order_after
 
     def layout_after(self, layout: Layout) -> Layout:
         ordered = iter(self.order_after)

@@ -226,7 +226,7 @@ def test_z_rotations_become_the_axes_of_excitations(case, scale):
 @pytest.mark.parametrize("real", [True, False])
 @pytest.mark.parametrize("case", [each for each in CASES if each != "total count and free qubits"])
 def test_rotating_in_place_gives_the_reference_and_the_bits_of_a_copy(case, real, monkeypatch):
-    """The case that is left out may have no counted columns."""
+    """The case that is left out has free qubits among its columns."""
     rng, circuit, shape, angles, lam = drawn(case, real, 5)
     circuit = circuit if real else with_z_rotations(circuit, rng)
     monkeypatch.setattr(gate_tiles, "_IN_PLACE_STATES", range(1 << 20))

@@ -61,7 +61,7 @@ class TileLimits(NamedTuple):
     costs: tuple[int, ...]
     """Of a pass, by its row axes, if shuffles are priced. Otherwise the fewest passes are best."""
     in_place: bool = False
-    """If so, a tile has all counted columns, and leaves them in their order."""
+    """If so, a tile has all columns, and leaves them in their order."""
     free: int = 0
     """In place, these qubits enter a tile only for their own gates, since they add zeros to it."""
 
@@ -73,9 +73,8 @@ class TileLimits(NamedTuple):
         """For a stage, after a tile with the column axes `previous`."""
         local = (self.row_axes | self.column_axes) & ~global_mask
         if self.in_place:
-            columns = self.column_axes & ~self.free
-            short = SubsetRules(self.most_columns, local, forced=columns, may_grow=True)
-            return [short, SubsetRules(self.size, local & ~self.free, forced=columns)]
+            short = SubsetRules(self.most_columns, local, self.column_axes, may_grow=True)
+            return [short, SubsetRules(self.size, local & ~self.free, self.column_axes)]
         mixed = SubsetRules(
             self.size,
             local,
@@ -103,10 +102,10 @@ def in_place_limits(shape: Shape, free: int) -> TileLimits | None:
     """Tiles of whole rows, if the sector is too small to fill lanes and to keep threads busy."""
     sector = shape.sector
     assert sector
-    if shape.global_bits or sector.labels:
+    if shape.global_bits or sector.labels or free & sector.column_axes:
         return None
     counted = Sector(
-        sector.row_axes & ~free, sector.column_axes & ~free, sector.without_ones_in(free).counts
+        sector.row_axes & ~free, sector.column_axes, sector.without_ones_in(free).counts
     )
     if counted.size not in _IN_PLACE_STATES or free.bit_count() > _MOST_FREE_IN_PLACE:
         return None
@@ -144,7 +143,7 @@ def tile_limits(
     ):
         size, most_rows, most_columns = rows + columns, rows, columns
     counted = (sector.row_axes & ~free).bit_count(), (sector.column_axes & ~free).bit_count()
-    pays = free.bit_count() > (1 if is_first_version else _MOST_FREE_IN_PLACE)
+    pays = free.bit_count() > 1 and (is_first_version or not in_place_limits(shape, free))
     if pays and sum(counted) <= _MOST_COUNTED and not shape.global_bits:
         size = sum(counted) if is_first_version else max(size, sum(counted))
         most_rows, most_columns = map(max, (most_rows, most_columns), counted)
