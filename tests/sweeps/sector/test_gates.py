@@ -253,7 +253,7 @@ def test_many_free_qubits_do_not_shrink_the_tiles_or_the_rows():
 
 
 def test_a_few_counted_qubits_beside_many_free_ones_are_the_rows():
-    circuit, _ = circuit_and_shape(24, [], 0b11, [0x155, 0x2AA], True)
+    circuit, _ = circuit_and_shape(24, [], 0b11, [0x500015, 0xA8000A], True)
     sector = find_sector(circuit, 24, np.zeros(1, np.int64))
     assert sector.row_axes.bit_count() == 5 and sector.size < (1 << 24) // 6
 
