@@ -53,10 +53,10 @@ def leak_of(sample, state):
     return float(np.linalg.norm(state[np.any(outside, axis=0)]))
 
 
-def dropped_by(sector, state):
-    if sector is None:
+def dropped_by(shape, state):
+    if (sector := shape.sector) is None:
         return 0.0
-    index = np.arange(len(state))
+    index = np.arange(len(state)) ^ shape.flipped
     rows, columns = (np.bitwise_count(index & m) for m in (sector.row_axes, sector.column_axes))
     inside = np.any([(rows == k) & (columns == m) for k, m in sector.counts], axis=0)
     return float(np.linalg.norm(state[~inside]))
@@ -72,7 +72,7 @@ def verdict_on(sample, circuit, state=None):
     ratio = (shape.sector.size if shape.sector else 1 << shape.qubits) / sample.sector_size
     return Verdict(
         0.0 if state is None else leak_of(sample, state.data),
-        0.0 if state is None else dropped_by(shape.sector, state.data),
+        0.0 if state is None else dropped_by(shape, state.data),
         shape.sector is not None and ratio <= LARGEST_RATIO,
         ratio,
         len(planner.circuit.operations) / len(plain.operations),

@@ -48,5 +48,5 @@ def test_a_prepared_state_with_1e_9_in_another_sector_keeps_it(outside):
     vector[[0b000011, 0b001100, 0b100001, outside]] = 0.8, -0.48, 0.36, 1e-9
     circuit = QuantumCircuit(6)
     circuit.initialize(vector)
-    sector = Planner(Problem(to_circuit(circuit)), storage="auto").shapes(1)[0].sector
-    assert judge.dropped_by(sector, vector) == 0
+    shape = Planner(Problem(to_circuit(circuit)), storage="auto").shapes(1)[0]
+    assert judge.dropped_by(shape, vector) == 0

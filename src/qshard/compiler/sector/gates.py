@@ -122,6 +122,21 @@ def plan_gates(
     return GatePlan(tuple(forward), tuple(adjoint), segments[-1].global_mask, combinations, start)
 
 
+def sign_passes(exchanged: Sequence[int], shape: Shape, top: int) -> tuple[SectorSweepPass, ...]:
+    """A CZ between each qubit and those of its mask, on any state. They undo themselves."""
+    rotations = [
+        RealRotation(0, 0, ((1 << qubit, 1), (others, 1)), -1.0, 0.0)
+        for qubit, others in enumerate(exchanged)
+        if others
+    ]
+    if not rotations:
+        return ()
+    table = footprints([_for_search(each, k, shape) for k, each in enumerate(rotations)])
+    limits = tile_limits(shape, _BLOCK_BYTES[-1], set(), 0)
+    segments, every = [Segment(top, np.arange(len(rotations)))], (1 << shape.qubits) - 1
+    return tuple(_passes(segments, rotations, table, shape, limits, 0, every))
+
+
 def ending_with(
     forward: Sequence[SectorSweepPass], global_axes: int
 ) -> tuple[SectorSweepPass, ...]:

@@ -14,8 +14,9 @@ from qshard.arithmetic.terms import terms_of
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.pool import pool_rotations
 from qshard.compiler.sector.density import plan_density
-from qshard.compiler.sector.gates import GatePlan, ending_with, plan_gates
+from qshard.compiler.sector.gates import GatePlan, ending_with, plan_gates, sign_passes
 from qshard.compiler.sector.leaving import leaving_terms
+from qshard.compiler.sector.mode_order import conjugated, exchanged_modes
 from qshard.compiler.sector.molecular.planner import plan_molecular
 from qshard.compiler.sector.paulis import plan_paulis
 from qshard.compiler.sector.symmetry_noise import without_symmetry_noise
@@ -43,12 +44,16 @@ def with_sector_phases(
     assert not any(map(shape.sector.label_of, _flips(gates, problem))), "a gate leaves the irrep"
     flips = echelon_form({*map(flipped_qubits, circuit.operations), *circuit.start_flips})
 
-    def plan_operator(operator: PauliSum, entry: int, vectors: int) -> tuple[Phase, float]:
-        """The phase, and the weight of the rounding residue that it leaves out.
+    def plan_operator(
+        operator: PauliSum, entry: int, vectors: int
+    ) -> tuple[Phase, float, list[int]]:
+        """The phase, the weight of the rounding residue that it leaves out, and the CZ before it.
 
         With two vectors it ends in the layout of the `entry`, where the adjoint sweep begins.
         """
         terms = without_symmetry_noise(terms_of(operator, shape), shape, _flips(gates, problem))
+        if exchanged := [] if problem.adaptation else exchanged_modes(terms, shape):
+            terms = conjugated(terms, exchanged)
         molecular = plan_molecular(terms, shape, entry, flips, vectors, plan.planner_version)
         is_closed = vectors == 2 and plan.planner_version > 1
         paulis = plan_paulis(molecular.rest, shape, molecular.last_global_mask, is_closed)
@@ -60,25 +65,37 @@ def with_sector_phases(
             reached = reached_by([*sorted(moves), shape.imaginary_mask], circuit.initial, shape)
             every = tuple(replace(each, reached=reached) for each in every)
         phase = Phase("operator", every, vectors, constant=operator.constant)
-        return phase, molecular.cleanup
+        return phase, molecular.cleanup, exchanged
 
     changes = (a.global_axes != b.global_axes for a, b in pairwise(gates.forward))
     stops, cleanup = tuple(compress(count(1), changes)), 0.0
     step = {"forward": Phase("gates", gates.forward, stops=stops, basis_state=circuit.initial)}
     if problem.hamiltonian is not None:
-        operator, cleanup = plan_operator(problem.hamiltonian, gates.last_global_mask, 1 + gradient)
+        home = gates.last_global_mask
+        operator, cleanup, exchanged = plan_operator(problem.hamiltonian, home, 1 + gradient)
         if gradient and shape.sector:
             leaving = leaving_terms(terms_of(problem.hamiltonian, shape), shape.sector)
             operator = replace(operator, leaving=leaving)
-        step |= {"basis": Phase("gates"), "hamiltonian": operator}
+        signs = sign_passes(exchanged, shape, home)
+        step |= {"basis": Phase("gates", signs), "hamiltonian": operator}
         if gradient:
             forward = ending_with(gates.forward, operator.passes[0].global_axes)
             step["forward"] = replace(step["forward"], passes=forward)
-            step["backward"] = Phase("adjoint", gates.adjoint, 2, basis_state=circuit.initial)
+            if signs and forward:
+                step["basis"] = Phase(
+                    "gates", sign_passes(exchanged, shape, forward[-1].global_axes)
+                )
+            adjoint = *signs, *gates.adjoint
+            step["backward"] = Phase("adjoint", adjoint, 2, basis_state=circuit.initial)
     analysis, entry = {}, gates.last_global_mask
     for number, observable in enumerate(problem.observables):
-        analysis[f"observable {number}"] = phase = plan_operator(observable, entry, 1)[0]
+        phase, _, exchanged = plan_operator(observable, entry, 1)
+        if before := sign_passes(exchanged, shape, entry):
+            analysis[f"basis {number}"] = Phase("gates", before)
+        analysis[f"observable {number}"] = phase
         entry = phase.passes[-1].global_axes or entry
+        if after := sign_passes(exchanged, shape, entry):
+            analysis[f"basis {number} undone"] = Phase("gates", after)
     if spins := problem.density_matrices:
         passes = plan_density(problem.circuit.qubits // 2, shape, gates.last_global_mask)
         analysis["density"] = Phase("density", passes, spin_order=spins)
