@@ -67,6 +67,8 @@ class _Rebuilder:
         self._follower = AxisFollower(qubits, angles)
         self._frame = CliffordFrame(qubits, self._follower.turns(gates))
         self._output = RotationList(angles)
+        self._put_off = self._tries = 0
+        """The rotations at the end that belong to the opening, and how often some were moved."""
 
     def result(self, on_zeros: bool) -> Rebuilt:
         frame = self._frame
@@ -103,16 +105,14 @@ class _Rebuilder:
         return Rebuilt(initial, _undone(opening), [*_undone(self._output.rotations)], wires, inputs)
 
     def _put_off_first(self) -> bool:
-        """The first rotation is the opening's. Parameters on other qubits may still lie behind it.
+        """The first rotation is the opening's. Blocks on other qubits may still lie behind it.
 
-        If so, it moves to the end with all that must follow it.
+        It moves to the end with all that must follow it. False if that leaves nothing to try.
         """
         frame = self._frame
         while frame.read():
             pass
         is_free = frame.strings[:, BASE] != CONSTANT
-        if not is_free.any():
-            return False
         moved, span = np.arange(len(is_free)) == 0, Basis()
         for place, (x, z, _) in enumerate(frame.strings.tolist()):
             if moved[place] and span.add(x << 64 | z):
@@ -121,7 +121,9 @@ class _Rebuilder:
         if (moved & is_free).any():
             raise NotConservingError
         frame.keep(np.argsort(moved, kind="stable"))
-        return True
+        untried = np.count_nonzero(~moved[: max(0, len(moved) - self._put_off)])
+        self._put_off, self._tries = len(moved) - int(untried), self._tries + 1
+        return bool(is_free.any() or (untried and self._tries < 2 * self._qubits))
 
     def _opening(self) -> list[SymbolicRotation]:
         """The rotations that still wait, and Clifford rotations that leave a basis state."""
