@@ -30,6 +30,7 @@ Start with the first two.
 | | [ansatz-order.md](ansatz-order.md) | The order of excitations, and starting points |
 | | [adapt.md](adapt.md) | Growing a circuit inside a durable run, and which generators to add |
 | | [target-states.md](target-states.md) | Reaching the wanted spin and symmetry, and knowing it |
+| | [small-solutions.md](small-solutions.md) | Small active spaces without a plan, and the cost of a round |
 | Circuits | [recognising-gates.md](recognising-gates.md) | Finding rotations in exported and transpiled circuits |
 | | [conserving-blocks.md](conserving-blocks.md) | Keeping the sector whatever a transpiler has done |
 | | [explaining-lost-sectors.md](explaining-lost-sectors.md) | A corpus of transpiled circuits, true causes for a lost sector, and routed Hamiltonians |

@@ -140,8 +140,8 @@ A second run was killed three times in its first ten steps, and made its third r
 Storage is chosen from the lowered start and the pool's rotations, side by side. A round then lowered the whole
 circuit, where a start's CX gates can close a block with the CX gates inside an excitation. The result is
 the same state by operations that conserve nothing, and the round was refused, for ever. Now such a round
-appends the generators' rotations to the lowered start, which fits by construction. Doing so in every round would be
-simpler, but would change the roundings of stored runs, so the whole circuit is still tried first.
+appends the generators' rotations to the lowered start, which fits by construction. Runs since format 3 do so in every round,
+which is [three times as quick](small-solutions.md#each-change-by-itself). Older ones try the whole circuit first, to keep their roundings.
 
 The finished circuit then still lost its sector in `analyze` and `--replan`, which lower it anew. So the lowering now also tries
 X gates in place of an opening that prepares a basis state, and takes them if more qubits are in conserved counts.
