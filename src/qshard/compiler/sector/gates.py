@@ -132,7 +132,7 @@ def sign_passes(exchanged: Sequence[int], shape: Shape, top: int) -> tuple[Secto
     if not rotations:
         return ()
     table = footprints([_for_search(each, k, shape) for k, each in enumerate(rotations)])
-    limits = tile_limits(shape, _BLOCK_BYTES[-1], set(), 0)
+    limits = tile_limits(shape, _BLOCK_BYTES[-1], set(), 0, is_first_version=False)
     segments, every = [Segment(top, np.arange(len(rotations)))], (1 << shape.qubits) - 1
     return tuple(_passes(segments, rotations, table, shape, limits, 0, every))
 
