@@ -2,7 +2,7 @@
 
     python -m benchmarks.kept_sectors [PATTERN] [--qubits 38] [--ranks 16] [--steps 0]
 
-Each line has the forecast memory of a rank, the forecast time of a training step, and the time to
+Each line has the forecast memory of a rank, the forecast time of a training step, and the CPU time to
 plan, each with its ratio to the plain circuit's. With `--steps`, that many gradients are also
 computed on this machine, and the least time is compared. Circuits with two spins get the
 Hamiltonian of a hydrogen chain, and the others that of a Heisenberg chain.
@@ -203,12 +203,12 @@ KINDS: dict[str, Callable[[int, bool], Input]] = {
 
 def measure(given: Input, options: argparse.Namespace) -> dict[str, float]:
     hardware = {"cores_per_rank": options.threads}
-    began = time.perf_counter()
+    began = time.process_time()
     plan = qshard.plan(*given, ranks=options.ranks, hardware=hardware)
     figures = {
         "GiB": plan.memory_per_rank_bytes / 2**30,
         "s forecast": plan.step_seconds,
-        "s planning": time.perf_counter() - began,
+        "s planning": time.process_time() - began,
     }
     if options.steps:
         params = np.random.default_rng(0).uniform(-1, 1, len(given.circuit.parameters))

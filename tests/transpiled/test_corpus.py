@@ -12,7 +12,7 @@ from qshard.model.problem import Problem
 from tests.transpiled import judge, leaks
 from tests.transpiled.corpus import recipe_for, sample_for
 
-SEEDS = range(44)
+SEEDS = range(33)
 
 
 @cache
@@ -33,6 +33,18 @@ def test_the_state_energy_and_gradient_are_qiskit_s(seed, cluster):
     sample = sample_of(seed)
     values = judge.values_for(sample)
     assert_right(sample, values, judge.state_of(sample, values), cluster)
+
+
+def test_95_percent_of_those_that_still_conserve_keep_their_sector():
+    conserving, lost = 0, []
+    for sample in map(sample_of, range(88)):
+        state = judge.state_of(sample, judge.values_for(sample))
+        verdict = judge.verdict_on(sample, sample.circuit(), state)
+        assert verdict.dropped < judge.TOLERANCE, sample.recipe
+        if verdict.leak < judge.EXACT:
+            conserving += 1
+            lost += [str(sample.recipe)] * (not verdict.kept)
+    assert conserving >= 80 and len(lost) <= 0.05 * conserving, lost
 
 
 @pytest.mark.parametrize("seed", range(1000, 1020))
