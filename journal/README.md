@@ -34,6 +34,7 @@ Start with the first two.
 | Circuits | [recognising-gates.md](recognising-gates.md) | Finding rotations in exported and transpiled circuits |
 | | [conserving-blocks.md](conserving-blocks.md) | Keeping the sector whatever a transpiler has done |
 | | [explaining-lost-sectors.md](explaining-lost-sectors.md) | A corpus of transpiled circuits, true causes for a lost sector, and routed Hamiltonians |
+| | [starts.md](starts.md) | Starts of several determinants: finding them, loading them, and reading them |
 | | [stage-search.md](stage-search.md) | The search for few remaps |
 | | [gate-tiles.md](gate-tiles.md) | The search for few trips through memory |
 | | [gate-memory.md](gate-memory.md) | Tile sizes, copies and registers |

@@ -1,4 +1,4 @@
-"""The constant operations at the front of a lowered circuit, and their replacement."""
+"""Method A of starts.md, which lost. It ran as compiler/starts/leading.py, from `lower`."""
 
 from collections.abc import Callable, Collection, Iterator
 
