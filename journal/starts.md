@@ -25,7 +25,10 @@ and changes to the reach, the phase frame and the signs. Forecasts for 38 qubits
 | 30,000 | not planned | 22.3 s | 658 |
 
 What is left over one determinant is not the load. A spread start flips every qubit, so the first gates no longer meet a nearly empty state.
-TIMED
+
+Measured gradients at 24 qubits, on 2 ranks of one thread on busy cores, three times each in turn: one determinant 0.19 to 0.28 s. 100 took 0.27 to 0.33 s
+by rotations and 0.15 to 0.25 s loaded, and 3,000 took 3.2 to 3.9 s and 0.15 to 0.16 s.
+
 The tree is Prim's, by Hamming distance. Making it and its controls is quadratic: 0.4 s for 3,000 determinants and 16 s for 30,000, on a busy core. Hence the limit of 100,000.
 
 A wrong guess: that lowering would take these gates as they are. It kept more than six controls on their wires, so the CX gates around them
@@ -59,7 +62,7 @@ Later steps, each by itself:
 | --- | --- |
 | C in place of B alone, 8 to 10 qubits, routed | 99 to 129 of 136 |
 | C puts off a rotation of the opening, with all that follows it, and goes on with blocks on other qubits | All 9 losses that we examined. Then 117 of 117 fresh seeds |
-| The same without parameters | 2 of 2 losses at 24 qubits. Then 35 of 37 fresh ones there |
+| The same without parameters | 2 of 2 losses at 24 qubits. Then 35 of 37 fresh ones there, and one of the two is lost with one determinant too |
 | Rotations that flip the same qubits are simulated together | A W state of 38 qubits at level 3, whose halves of controlled rotations lay 70 rotations apart |
 | The gates after a long start are rebuilt alone, and the start is carried through their Clifford part | 300 determinants before an exported circuit |
 

@@ -139,6 +139,13 @@ def test_a_circuit_that_conserves_as_it_is_written_is_not_searched(monkeypatch):
     assert is_conserving(lower(circuit))
 
 
+def test_an_angle_whose_parameter_cancels_is_no_constant():
+    builder = two_determinants(qshard.CircuitBuilder(8), 8)
+    theta = builder.parameter()
+    circuit = builder.rx(theta - theta + math.pi / 2, 1).ry(theta, 2).cx(2, 6).build()
+    assert_same_state(lower(circuit), circuit)
+
+
 def test_openings_of_x_and_cx_keep_the_sector_of_any_excitations():
     """As when a run of ADAPT-VQE is planned anew, with all that it has grown."""
     for seed in range(100):

@@ -25,11 +25,11 @@ def clifford_part(gate: Gate) -> Gate | None:
     width = len(gate.qubits) + len(gate.controls)
     if width > 1 + (gate.name == "gphase"):
         return None
-    constant, atoms = linear_form(gate.angles[0])
+    constant, _ = linear_form(gate.angles[0])
     quarters = round(constant / QUARTER)
     if width and (abs(constant - quarters * QUARTER) > _NEAR or (width == 2 and quarters % 2)):
         return None
-    if atoms:
+    if not isinstance(gate.angles[0], float):
         angles = (quarters * QUARTER,)
         return Gate(gate.name, gate.qubits, angles, gate.controls, paulis=gate.paulis)
     return gate
