@@ -21,6 +21,7 @@ from benchmarks.calls.yardsticks import (
     known,
     local,
     node_gradient,
+    node_value,
     share_of_ones,
     solved_by,
 )
@@ -43,6 +44,11 @@ ROWS = {
         f"PennyLane {name}": Row(partial(call, "qshard.qubit"), f"Lightning {name}", None, SAMPLED)
         for name, call in SAMPLED_NODES.items()
     },
+    "PennyLane vn_entropy": Row(
+        partial(node_value, lambda i: qml.vn_entropy([1, 4]), "qshard.qubit"),
+        "Lightning density_matrix",  # Its own entropy forms the density matrix of all wires.
+        lambda i, found: (found, qml.math.vn_entropy(known("Lightning density_matrix", i), [0, 1])),
+    ),
     "PennyLane gradient, molecule": Row(
         lambda i: node_gradient("qshard.qubit", i, lambda i: qml.expval(i.many_terms[1])),
         "gradient, Python",

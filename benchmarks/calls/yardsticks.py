@@ -124,7 +124,6 @@ NODES = {
     "each Z": partial(node_value, lambda i: [qml.expval(qml.Z(k)) for k in range(i.size.spins)]),
     "probs": partial(node_value, lambda i: qml.probs()),
     "state": partial(node_value, lambda i: qml.state()),
-    "vn_entropy": partial(node_value, lambda i: qml.vn_entropy([1, 4])),
     "density_matrix": partial(node_value, lambda i: qml.density_matrix([1, 4])),
 }
 SAMPLED_NODES = {
