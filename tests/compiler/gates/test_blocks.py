@@ -97,6 +97,14 @@ def test_a_small_leak_is_kept(fault, params):
     assert sum(lowered.conserved) != 0b111111
 
 
+def test_a_product_of_parameters_is_recognised_in_any_spelling():
+    t, u = parameter(0), parameter(1)
+    lowered = lower(circuit := layers(0.37, givens((0.5 * t) * u, -0.25 * (u * (-2.0 * t)), 0, 2)))
+    expected = reference.state(circuit, (0.7, -1.3))
+    assert_allclose(run_lowered(lowered, (0.7, -1.3)), expected, rtol=0, atol=1e-13)
+    assert sum(lowered.conserved) == 0b111111
+
+
 def test_the_plan_records_what_was_removed():
     circuit = layers(parameter(0), [Gate("rx", (2,), (2e-12,))])
     lowered = lower(circuit)

@@ -15,7 +15,12 @@ import numpy as np
 
 from qshard.compiler.lowering.angles import CONSTANT, QUARTER, AngleTable
 from qshard.compiler.lowering.blocks.cartan import Cartan, cartan
-from qshard.compiler.lowering.blocks.factors import factors_of, grouped, pair_matrices
+from qshard.compiler.lowering.blocks.factors import (
+    factors_of,
+    grouped,
+    pair_matrices,
+    plain_product,
+)
 from qshard.compiler.lowering.blocks.rounding import (
     NEGLIGIBLE,
     STEP,
@@ -119,7 +124,9 @@ class AxisFollower:
         for qubit, axis in axes.items():
             self._align(qubit, axis)
         for atom, coefficient in atoms.items():
-            self._emit(axes, coefficient, self._angles.whole(atom)[1])
+            number, product = plain_product(atom)
+            scale, base = self._angles.whole(product)
+            self._emit(axes, coefficient * number * scale, base)
         self._emit(axes, offset)
 
     def _interact(self, block: Cartan, *qubits: int) -> None:

@@ -12,7 +12,13 @@ import numpy as np
 
 from qshard.arrays import Complexes, Floats
 from qshard.compiler.lowering.angles import QUARTER
-from qshard.compiler.lowering.blocks.rounding import NEGLIGIBLE, STEP, noise, tidied
+from qshard.compiler.lowering.blocks.rounding import (
+    NEGLIGIBLE,
+    STEP,
+    NotConservingError,
+    noise,
+    tidied,
+)
 from qshard.compiler.lowering.quaternions import UNITS, Quaternion, inverse, normalised, times
 from qshard.numerics import softmath
 from qshard.numerics.jit import compiled
@@ -49,7 +55,9 @@ class Cartan(NamedTuple):
 def cartan(factors: Complexes) -> Cartan:
     """Of the product of these 4 x 4 matrices, of which the first acts first."""
     tolerance = noise(len(factors) + _OWN_STEPS)
-    quaternions, phases = _decompose(factors, _MAGIC, _PRODUCTS, tolerance)
+    quaternions, phases, residue = _decompose(factors, _MAGIC, _PRODUCTS, tolerance)
+    if not residue <= 8 * tolerance:
+        raise NotConservingError
     high, low, last_high, last_low = (normalised(tuple(each)) for each in quaternions.tolist())
     first, *others = phases.tolist()
     phase = (first + sum(others)) / 4
@@ -112,8 +120,8 @@ def _turn_columns(matrix: Complexes, p: int, q: int, cosine: float, sine: float)
 @compiled
 def _decompose(
     factors: Complexes, magic: Complexes, products: Floats, tolerance: float
-) -> tuple[Floats, Floats]:
-    """The quaternions before and after, and the phases of the diagonal matrix between them."""
+) -> tuple[Floats, Floats, float]:
+    """The quaternions before and after, the phases between them, and the largest entry left."""
     matrix, back = magic.copy(), magic.copy()
     for factor in range(len(factors)):
         matrix = _times(factors[factor], matrix)
@@ -140,7 +148,7 @@ def _decompose(
                     _turn_columns(turns, p, q, softmath.cos(angle), softmath.sin(angle))
         if settled:
             break
-    phases, real = np.empty(4), np.empty((2, 4, 4))
+    phases, real, residue = np.empty(4), np.empty((2, 4, 4)), 0.0
     for column in range(4):
         square = 0j
         for row in range(4):
@@ -150,6 +158,7 @@ def _decompose(
         for row in range(4):
             real[0, column, row] = turns[row, column].real
             real[1, row, column] = (matrix[row, column] * unit).real
+            residue = max(residue, abs((matrix[row, column] * unit).imag))
     quaternions = np.empty((4, 4))
     _factor(real[0], products, quaternions[0], quaternions[1])
     if not _factor(real[1], products, quaternions[2], quaternions[3]):
@@ -157,7 +166,7 @@ def _decompose(
         for row in range(4):
             real[1, row, 0] = -real[1, row, 0]
         _factor(real[1], products, quaternions[2], quaternions[3])
-    return quaternions, phases
+    return quaternions, phases, residue
 
 
 @compiled

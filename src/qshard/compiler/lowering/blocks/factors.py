@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable
+from functools import reduce
 from typing import TypeAlias, cast
 
 import numpy as np
@@ -20,7 +21,7 @@ from qshard.compiler.lowering.split_circuit import (
 )
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation
 from qshard.model.circuit import Gate
-from qshard.model.expression import Angle
+from qshard.model.expression import Angle, Expression, linear_form
 from qshard.state.layout import mask_of
 
 Factor: TypeAlias = tuple[int, int, Angle]
@@ -87,6 +88,26 @@ def factors_of(gate: Gate) -> list[Factor]:
         for op in cast(list[SymbolicRotation], parts)
         for factor in _multiplied_out([(op.x, op.z, op.scale)], list(op.conditions))
     ]
+
+
+def plain_product(atom: Expression) -> tuple[float, Expression]:
+    """Its numerical factor, and the others in a fixed order, so that (-a) b equals -(b a)."""
+    number, factors, rest = 1.0, [], [atom]
+    while rest:
+        offset, atoms = linear_form(whole := rest.pop())
+        if offset or len(atoms) != 1:
+            factors.append(whole)
+            continue
+        ((factor, coefficient),) = atoms.items()
+        number *= coefficient
+        if factor.operator == "multiply" and all(
+            isinstance(x, Expression) for x in factor.operands
+        ):
+            rest += cast(tuple[Expression, ...], factor.operands)
+        else:
+            factors.append(factor)
+    ordered = sorted(factors, key=repr) if len(factors) > 1 else factors
+    return number, reduce(lambda left, right: Expression("multiply", (left, right)), ordered)
 
 
 def _multiplied_out(factors: list[Factor], conditions: list[tuple[int, int]]) -> list[Factor]:
