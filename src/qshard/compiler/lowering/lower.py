@@ -54,8 +54,9 @@ def _with_other_openings(circuit: Circuit) -> Iterator[LoweredCircuit]:
     for state, start, rest in replacements(circuit):
         lowered = lower_whole(replace(circuit, gates=[*start, *rest]))
         yield replace(lowered, rounding=lowered.rounding + state.dropped)
+        parts = primitive_gates(replace(circuit, gates=rest))
         with suppress(NotSparseError):
-            for each in _rebuilt(circuit.qubits, rest, state.whole()):
+            for each in _rebuilt(circuit.qubits, parts, state.whole()):
                 lowered = _finished(circuit.qubits, each)
                 yield replace(lowered, rounding=lowered.rounding + state.dropped)
 
