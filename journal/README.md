@@ -89,6 +89,7 @@ Start with the first two.
 | Front ends | [optimizers.md](optimizers.md) | Optimizers that resume inside a line search |
 | | [quasi-newton.md](quasi-newton.md) | A reduced Hessian, for fewer steps than L-BFGS |
 | | [adapters.md](adapters.md) | PennyLane and Qiskit |
+| | [small-calls.md](small-calls.md) | The fixed cost of a new circuit, and of shots |
 | | [host-parity.md](host-parity.md) | Giving the answers that the host framework's own simulator gives |
 | | [clients.md](clients.md) | One client for private and standing clusters |
 | | [state-overlaps.md](state-overlaps.md) | The overlap of two states in the sector of one, and planning a single pass |
