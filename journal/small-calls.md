@@ -73,6 +73,8 @@ The savings are from profiles of the caller, and leave out its waiting.
 
 ## What is left
 
+- The goal was a fifth of 0.2.0's time, or Lightning's. A new random circuit just meets it (5.0), and misses with a gradient (4.3) or `probs` (4.7).
+  `sample` takes 1.8 times Lightning's time.
 - On several ranks a tiny new circuit still gets every search: 50 ms, against 176 on two ranks and 253 on eight in 0.2.0.
 - A rank spends about 1 ms of Python on each basis, which is most of a sampled energy.
 - Tapes of one batch still go one by one.
