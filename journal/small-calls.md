@@ -64,7 +64,7 @@ The 184 terms of H4 fall into 68 bases. Each was a round trip, and each term sev
 
 | Change | Milliseconds saved of about 430, or 750 with a shot vector |
 | --- | --- |
-| Up to 128 small requests go as one `Series` | Not timed apart here. Qiskit's 100 points fell from 279 to 48, together with the hasty tiles |
+| Up to 128 small requests go as one `RequestSeries` | Not timed apart here. Qiskit's 100 points fell from 279 to 48, together with the hasty tiles |
 | Terms are grouped and averaged as masks (`sampled_sums.py`) | 35, and 300 with a shot vector, where PennyLane listed each term's eigenvalues for each bin |
 | The gradient transform is made once | 7. Making one retries an import that fails with this JAX |
 | Shifted tapes share their measurements | 180 of a gradient's 3,100 |

@@ -19,7 +19,7 @@ from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.rank import queries
-from qshard.rank.requests import Evaluate, Outcome, Prepare, Series
+from qshard.rank.requests import Evaluate, Outcome, Prepare, RequestSeries
 
 Draw: TypeAlias = tuple[Floats, int]
 """The parameters at which to sample, and the seed."""
@@ -121,7 +121,7 @@ class AdapterBackend:
             part = tuple(requests[first : first + together])
             with _lock:
                 session = self._connection().session(problem, self._options)
-                outcome = session.request(Series(part) if part[1:] else part[0]).outcome
+                outcome = session.request(RequestSeries(part) if part[1:] else part[0]).outcome
             yield from outcome.parts or [outcome]
 
     def _connection(self) -> Connection:

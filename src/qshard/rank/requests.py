@@ -49,7 +49,7 @@ class Prepare(Struct, frozen=True, tag=True):
     """Whether the state may be read as it is, if the last request left it with these `params`."""
 
 
-class Series(Struct, frozen=True, tag=True):
+class RequestSeries(Struct, frozen=True, tag=True):
     """Short requests in one round trip. The outcome has their outcomes as its `parts`."""
 
     requests: tuple[Evaluate | Prepare, ...]
@@ -76,7 +76,7 @@ class Grow(Struct, frozen=True, tag=True, eq=False):
     state: OptimizerState
 
 
-Request: TypeAlias = Step | Evaluate | Prepare | Series | Probe | Grow
+Request: TypeAlias = Step | Evaluate | Prepare | RequestSeries | Probe | Grow
 
 
 class Grown(Struct, frozen=True, eq=False):

@@ -33,7 +33,7 @@ from qshard.rank.requests import (
     Probe,
     Report,
     Request,
-    Series,
+    RequestSeries,
     Step,
 )
 from qshard.rank.saving import load_state, run_forward_between, shard_records
@@ -69,7 +69,7 @@ class Worker:
         return self._state.progress
 
     def handle(self, request: Request) -> Report:
-        if isinstance(request, Series):
+        if isinstance(request, RequestSeries):
             return _joined(list(map(self.handle, request.requests)))
         self._state.stopwatch.lap()
         sent_before = self._mesh.bytes_sent

@@ -10,7 +10,7 @@ from qshard.cluster.client.backend import ClusterBackend
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.events import Notice, Result
 from qshard.cluster.protocol.options import JobOptions
-from qshard.rank.requests import Evaluate, Prepare, Probe, Series
+from qshard.rank.requests import Evaluate, Prepare, Probe, RequestSeries
 
 _MOST_UNASKED_BYTES = 1 << 18
 """A new plan of up to this size is sent without asking whether the leader has it."""
@@ -35,7 +35,7 @@ class Session:
         self._plan_hash = ""
         self._has_two_vectors = False
 
-    def request(self, request: Evaluate | Prepare | Series | Probe) -> Result:
+    def request(self, request: Evaluate | Prepare | RequestSeries | Probe) -> Result:
         """Retried through failures."""
         started = time.perf_counter()
         two_vectors = _needs_two_vectors(request)
@@ -52,8 +52,8 @@ class Session:
         return with_setup_since(started, result)
 
 
-def _needs_two_vectors(request: Evaluate | Prepare | Series | Probe) -> bool:
-    if isinstance(request, Series):
+def _needs_two_vectors(request: Evaluate | Prepare | RequestSeries | Probe) -> bool:
+    if isinstance(request, RequestSeries):
         return any(map(_needs_two_vectors, request.requests))
     if isinstance(request, Evaluate):
         return request.gradient or request.variance

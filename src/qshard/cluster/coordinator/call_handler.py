@@ -29,7 +29,7 @@ from qshard.cluster.protocol.events import Event, Process, Result, Verdict
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.faults import fault_point
 from qshard.progress import Progress
-from qshard.rank.requests import Prepare, Series
+from qshard.rank.requests import Prepare, RequestSeries
 from qshard.storage.directory import RunFolder
 from qshard.storage.history import Receipt, StoredEvent
 from qshard.storage.ledger import DamagedError, FencedError, Ledger, Log, UnavailableError
@@ -375,7 +375,7 @@ class CallHandler:
             raise NotYetError(f"a node was lost while it read the files: {failure}") from None
 
     async def _compute(self, call: calls.Compute, tell: Tell) -> Result | calls.PlanWanted:
-        parts = call.request.requests if isinstance(call.request, Series) else [call.request]
+        parts = call.request.requests if isinstance(call.request, RequestSeries) else [call.request]
         if any(isinstance(each, Prepare) and (each.save_as or each.start) for each in parts):
             raise InputError("only a run can save a state or start from one")
         load = self._plans.pop(call.plan_hash, None)

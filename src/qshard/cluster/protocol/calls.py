@@ -14,7 +14,7 @@ from qshard.cluster.protocol.options import JobOptions, SaveState
 from qshard.cluster.protocol.orders import KeepAlive, Shutdown
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.progress import Progress
-from qshard.rank.requests import Evaluate, Prepare, Probe, Series
+from qshard.rank.requests import Evaluate, Prepare, Probe, RequestSeries
 from qshard.storage.ledger import Position
 from qshard.storage.manifest import RunEntry, RunSpec
 from qshard.storage.view import Gap
@@ -142,7 +142,7 @@ class Compute(_ClientMessage, frozen=True):
 
     plan_hash: str
     options: JobOptions
-    request: Evaluate | Prepare | Series | Probe
+    request: Evaluate | Prepare | RequestSeries | Probe
     plan: bytes = b""
     """A large one is sent only after `PlanWanted`."""
 
