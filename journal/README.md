@@ -41,6 +41,7 @@ Start with the first two.
 | | [dense-kernels.md](dense-kernels.md) | How near the peak the dense kernels are, and what helped AVX2, matrices and Pauli sums |
 | | [dense-work.md](dense-work.md) | The search for less work in a dense step: light cones, tile sizes, and H psi with fewer products |
 | | [sector-gates.md](sector-gates.md) | Gates on a stored sector: phases, ancillas and small states |
+| | [small-sectors.md](small-sectors.md) | Why threads lose on small sectors, rotating in place, lopsided sides, and slow variances |
 | | [sector-sweeps.md](sector-sweeps.md) | A sector's stages, priced by their bytes, with direct exchanges |
 | | [irrep-gates.md](irrep-gates.md) | Gates on one irrep |
 | | [spin-swap.md](spin-swap.md) | Swapping which spin is global |

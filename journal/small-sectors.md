@@ -55,7 +55,8 @@ With ancillas among the columns, threads share cache lines: `excite-22-free3` ro
 **Threads** are now limited to the full sets of lanes that a pass has, but not to fewer than eight. On the busy machine `excite-20` on 32 threads took 51 to 55 ms
 with the limit, 56 to 58 in release 0.2.0, and 50 to 52 in 0.1.0. That is too close to call.
 
-**Not reached.** From 18 qubits, spin-orbit circuits on 8 threads are as slow as they were. What is left to try is a scalar block in scratch with five spectators, as 0.1.0 had, or
+**Not reached.** On a busy machine one thread shares its core, and the gain in place shrinks. On 8 threads spin-orbit circuits are level with release 0.1.0 only at 14 qubits, and
+at 18 as slow as they were ([the figures](../docs/reference/performance.md#circuits-that-conserve-electrons)). The slow case with ancillas proved to be `spinorbit-22-free3`, which is too large to run in place. What is left to try is a scalar block in scratch with five spectators, as 0.1.0 had, or
 vector compression of the column pairs in place, whose sums would need an order that no layout changes.
 
 ## A forced sector with no columns
@@ -80,7 +81,7 @@ An empty or a full spin also gives one column, but at 22 qubits such a sector ha
 
 ## The variance in 34 qubits
 
-Of 60 problems from the differential tests, only one kind was slow in release 0.2.0: two-electron terms that mix the spins, on a circuit that keeps them. About 150,000 Pauli terms then
+Of 59 problems from the differential tests, only one kind was slow in release 0.2.0: two-electron terms that mix the spins, on a circuit that keeps them. About 150,000 Pauli terms then
 leave a sector of 18,000 states, and a variance took 10 to 16 s where a gradient takes 0.06. The 97 s themselves were not seen again. [Images on fewer counts](irrep-observables.md#the-variance) had
 already brought those to 1.1 to 1.9 s.
 
