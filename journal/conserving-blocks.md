@@ -53,6 +53,10 @@ fresh seeds of every kind of start kept their sector.
 - *Fifteen T gates.* All 15 strings on four qubits, by pi/4 each, are the identity. Toffoli gates leave them behind, and
   they made the state complex. Cancelling them by qubits worked on 10 qubits and failed on 38, where the four are long
   strings: UCCSD of 1,200 excitations had 4,602 operations. In the span of the latest strings it has 1,200.
+- *Two wrong states,* both found by random circuits and not by the corpus. Cancelled phases overwrote another angle on the same
+  string, in 2 of 1,641 rebuilt circuits. And gates marked as inverses reached a step that takes only primitive gates.
+- *Products of parameters.* A transpiler writes one angle as `a*b` and as `(-a)*b`, which were two bases. Putting factors in one
+  order took 164 circuits with special and nonlinear angles from 145 kept to 162. The other two have angles of 1e-11.
 - *Charging our own arithmetic.* Twelve excitations spent 2e-13 of the budget, so 1,200 would have exceeded it. Most was
   the drift of quaternions and of the KAK decomposition of Clifford blocks. Restoring exact entries, and not counting
   what any product of so many doubles gets wrong, left 1e-14. Adding up a generator's noise term by term cost

@@ -119,3 +119,15 @@ def test_fifteen_phases_that_multiply_to_one_cancel_on_any_four_strings():
     for generator in 0b1, 0b110, 0b1000, (1 << 30) - 16:
         strings = np.append(strings, strings ^ generator)
     assert cost_of(shortened(dict.fromkeys(strings[1:].tolist(), math.pi / 4))) == 0
+
+
+@pytest.mark.parametrize("string", range(1, 16))
+def test_cancelling_phases_keeps_any_other_angle_on_their_strings(string):
+    def diagonal(angles):
+        signs = (-1.0) ** np.bitwise_count(np.arange(16)[:, None] & list(angles))
+        return np.exp(-0.5j * signs @ list(angles.values()))
+
+    angles = dict.fromkeys(range(1, 16), math.pi / 4) | {string: 0.3}
+    shorter = shortened(angles)
+    assert cost_of(shorter) == 1 or string == 15  # The widest string has no shorter form.
+    assert_allclose(diagonal(shorter), diagonal(angles), rtol=0, atol=1e-14)

@@ -58,4 +58,5 @@ def shortened(angles: dict[int, float]) -> dict[int, float]:
     other, _ = as_strings(walsh_transform(halves), basis.vectors)
     if cost_of(other) >= cost_of(own):
         return angles
-    return {z: angle for z, angle in angles.items() if z not in own} | other
+    rest = {z: angle for z, angle in angles.items() if z not in own}
+    return rest | {z: rest.get(z, 0.0) + angle for z, angle in other.items()}
