@@ -56,6 +56,7 @@ C came from the rebuilding of transpiled circuits from their end, which stops by
 | C and B | 55 |
 
 So A went. B stays, since C cannot take gates with many controls, and B alone mends X and CX gates that pair up with later ones.
+Openings of X, CX and a few RZ before grown excitations lost their sector in 238 of 600 cases with the old search for one basis state, and in none now.
 Later steps, each by itself:
 
 | Change | Gain |
@@ -64,6 +65,7 @@ Later steps, each by itself:
 | C puts off a rotation of the opening, with all that follows it, and goes on with blocks on other qubits | All 9 losses that we examined. Then 117 of 117 fresh seeds |
 | The same without parameters | 2 of 2 losses at 24 qubits. Then 35 of 37 fresh ones there, and one of the two is lost with one determinant too |
 | Rotations that flip the same qubits are simulated together | A W state of 38 qubits at level 3, whose halves of controlled rotations lay 70 rotations apart |
+| B always tries the last point that it reached, however long its list | Starts followed by a dense circuit and its inverse: 88 to 100 of 100 |
 | The gates after a long start are rebuilt alone, and the start is carried through their Clifford part | 300 determinants before an exported circuit |
 
 ## Rounding

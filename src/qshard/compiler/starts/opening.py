@@ -112,6 +112,8 @@ class _OpeningWalk:
                     self._close(self._take(place))
                     if self._state.is_short:
                         ends.append(self._end())
+            if ends[-1].taken < len(self._taken):
+                ends.append(self._end())  # It may be long only in the bases that it is kept in.
             self.has_failed = any(len(self._wires[place]) > 1 for place in self._taken)
         return reversed(ends)
 
