@@ -2,8 +2,8 @@
 
     python -m benchmarks.kept_sectors [PATTERN] [--qubits 38] [--ranks 16] [--steps 0]
 
-Each line has the forecast memory of a rank, the forecast time of a training step, and the CPU time to
-plan, each with its ratio to the plain circuit's. With `--steps`, that many gradients are also
+Each line has the forecast memory of a rank, the forecast time of a training step, and the CPU time
+to plan, each with its ratio to the plain circuit's. With `--steps`, that many gradients are also
 computed on this machine, and the least time is compared. Circuits with two spins get the
 Hamiltonian of a hydrogen chain, and the others that of a Heisenberg chain.
 

@@ -31,6 +31,7 @@ def outcome(recipe, options, families):
     sample = sample_for(recipe, families)
     values = judge.values_for(sample)
     if options.leak:
+        sample = sample._replace(recipe=recipe._replace(text="memory"))  # Text rounds tiny angles.
         fault = leaks.SMALL_LEAKS[recipe.seed % len(leaks.SMALL_LEAKS)]
         sample, _, values, _ = leaks.spoiled(sample, fault, options.leak)
     circuit = sample.circuit()
