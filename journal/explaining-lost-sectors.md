@@ -11,6 +11,11 @@ written apart from the lowering that it measures.
 | --- | --- | --- | --- | --- |
 | Before | 0 to 439 | 177 of 440 | 177 of 295 | 0 of 145 |
 | With rebuilt blocks and the first simulated openings | 2000 to 2439 | 402 of 440 | 303 of 304 | 99 of 136 |
+| Final, on seeds that had been held back | 100000 to 100329 | 329 of 329 | all | all |
+| Final, on two families that had been held back | 100000 to 100059 | 60 of 60 | 43 of 43 | 17 of 17 |
+
+Qiskit's own transpiler did not finish seed 100198 in five minutes. The two families were PennyLane's fermionic swap networks, and ffsim's
+unbalanced UCJ and double-factorized Trotter steps. None of the held-back circuits had over twice the plain circuit's operations.
 
 - The largest class was in none of the ten: excitations on four qubits, routed, at any level. They also took 40 to 290 times the operations.
   Next came bases without CX.
