@@ -79,3 +79,10 @@ few could be dead by then, at intervals that grow with the job.
 
 Our first test of this failed although the script was right. It killed the script before `srun`, and the kernel
 woke the stopped `srun`, which then cancelled the tasks. A power cut gives it no such chance.
+
+## A child that is forked just after a Qiskit job
+
+One of three forked workers once sent no request for two minutes. Forking straight after a result, with a traceback on a timer, gave one such child in 558 rounds of
+three: it stood in OpenSSL's `SSL_new`. Qiskit runs each job on a new thread, which ends just after the result. We infer that the fork caught it in OpenSSL's handler for
+an ending thread, which takes a lock and does not hold the interpreter's. Jobs now do their work on threads that stay alive, and 1,763 rounds had no hang.
+A user's own thread that calls qshard and ends during a fork could still do this.

@@ -109,6 +109,22 @@ def test_workers_that_are_forked_after_a_call_get_their_own_values(cluster_file,
         assert energy_at(0.7) == pytest.approx(math.cos(0.7), abs=1e-10, rel=0)
 
 
+def test_no_thread_that_has_used_tls_ends_with_a_qiskit_job(monkeypatch):
+    """OpenSSL takes a lock then, which a child that is forked after the result could inherit."""
+    users, receive = set(), BlockingChannel.receive
+    energy_at, before = with_qiskit(None, None), set(threading.enumerate())
+
+    def receive_and_note(channel, timeout_s):
+        users.add(threading.current_thread())
+        return receive(channel, timeout_s)
+
+    monkeypatch.setattr(BlockingChannel, "receive", receive_and_note)
+    energy_at(0.1)
+    for thread in set(threading.enumerate()) - before:
+        thread.join(1)
+    assert users and all(thread.is_alive() for thread in users)
+
+
 def test_a_fork_beside_a_busy_thread_does_not_inherit_its_locks(arm):
     energy_at, errors, done = with_pennylane(None, None), [], threading.Event()
     energy_at(0.1)

@@ -5,10 +5,11 @@ from typing import Any, NamedTuple, Unpack
 
 import numpy as np
 from qiskit import QuantumCircuit
-from qiskit.primitives import BaseEstimatorV2, DataBin, PrimitiveJob, PrimitiveResult, PubResult
+from qiskit.primitives import BaseEstimatorV2, DataBin, PrimitiveResult, PubResult
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 
 from qshard.adapters.backend import AdapterBackend
+from qshard.adapters.qiskit.jobs import started_job
 from qshard.adapters.qiskit.observables import as_terms, flattened, restricted
 from qshard.adapters.qiskit.simulation import circuits_and_values
 from qshard.api.connection import Resources
@@ -37,9 +38,7 @@ class Estimator(BaseEstimatorV2):  # type: ignore[misc]
     def run(self, pubs: Iterable[Any], *, precision: float | None = None) -> Any:
         """Compute each pub's expectation values, as `BaseEstimatorV2.run` does."""
         precision = self.default_precision if precision is None else precision
-        job = PrimitiveJob(self._run, [_checked(pub, precision) for pub in pubs])
-        job._submit()
-        return job
+        return started_job(self._run, [_checked(pub, precision) for pub in pubs])
 
     def _run(self, pubs: list[_CheckedPub]) -> Any:
         return PrimitiveResult([self._run_pub(*pub) for pub in pubs], metadata={"version": 2})

@@ -9,13 +9,13 @@ from qiskit.primitives import (
     BaseSamplerV2,
     BitArray,
     DataBin,
-    PrimitiveJob,
     PrimitiveResult,
     SamplerPubResult,
 )
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 
 from qshard.adapters.backend import AdapterBackend
+from qshard.adapters.qiskit.jobs import started_job
 from qshard.adapters.qiskit.simulation import circuits_and_values
 from qshard.api.connection import Resources
 from qshard.arrays import Ints
@@ -41,9 +41,7 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
         coerced = [SamplerPub.coerce(pub, shots) for pub in pubs]
         # A generator is advanced now, so that jobs that run side by side do not race for it.
         seed = self.seed.spawn(1)[0] if isinstance(self.seed, np.random.Generator) else self.seed
-        job = PrimitiveJob(self._run, coerced, seed)
-        job._submit()
-        return job
+        return started_job(self._run, coerced, seed)
 
     def _run(self, pubs: list[Any], seed: Any) -> Any:
         return PrimitiveResult([self._run_pub(pub, seed) for pub in pubs], metadata={"version": 2})
