@@ -29,3 +29,13 @@ circuit's energy and gradient. Only the tapered one needs a peer of its own.
   on a slower, quiet one. Ratios from a busy machine flatter qshard, and none is published.
 - We took the quiet machine for a copy of the development one, and its 200 G FMA/s for a fault in the
   measurement. It had no AVX-512. That gave figures for both instruction sets.
+
+## Every call beside a yardstick
+
+Slow calls used to be found by chance, so `benchmarks/calls` has a row for each, and took the place of `adapter_cost.py`. A time alone
+says nothing, and an earlier release hides what was always slow. So each row is set beside another library's call for the same answer, which also checks it.
+
+- The first yardstick of `write_report` was `history`, and gave a ratio of 100 to 270. That measured Matplotlib, so it is now five plain charts.
+- Eight ranks on cores that other programs use are meaningless for small calls: `overlap` of 8 qubits took 240 ms there, and 33 ms on reserved cores.
+- Lightning's `vn_entropy` asked for 16 TiB at 20 qubits, so its `density_matrix` stands in.
+- Sizes that every peer can run stop at 24 qubits. The slow planning of single passes at 38 qubits ([state-overlaps.md](state-overlaps.md)) did not show in the table.

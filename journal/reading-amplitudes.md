@@ -33,6 +33,13 @@ change does not touch. So it was taken back.
 
 The bitmap gains nothing on this dense matrix. It leaves out seven eighths of a CI matrix of one irrep in D2h, and over nine tenths of PennyLane's `state` of a circuit that conserves electrons.
 
+Against release 0.2.0, for the UCCSD state, on 8 reserved cores while the machine's other cores were heavily loaded:
+
+| Ranks | Release 0.2.0 | Now | A gradient, now |
+| --- | --- | --- | --- |
+| 1 | 32.6 and 22.9 | 3.4, 2.5 and 2.9 | 1.3 |
+| 8 | 32.1 | 3.2, 2.9 and 3.7 | 1.7 |
+
 ## Keeping the state between pieces
 
 `Prepare.start_pass` could have skipped the circuit, but then a rank that was replaced, or another client's request on the same plan, would
