@@ -16,13 +16,15 @@ _SETTINGS = {
     "qubit 0 first": "is_reversed",
     "interleaved signs": "is_interleaved",
 }
+_NEARLY_A_SETTING = re.compile(r"interleav|(?:orbital|qubit)s? ?\d+ (?:first|last)")
 _STRING = re.compile(r"[01]{2,}|[02udab]{2,}|0b[01]+", re.IGNORECASE)
 _ORBITALS = re.compile(r"(?:array\()?\[([\d\s,]*)\](?:, dtype=\w+)?\)?")
 _TUPLE_ENDS = re.compile(r"""(?<=['"\]])\)+\s*,\s*(?=\()""")
 _COMPLEX = re.compile(r"(?<=[\d.])\s*([+-])\s*([\d.]+(?:[eE][+-]?\d+)?)[ij]\b")
 _WRAPPING = re.compile(r"""np\.\w+|['"(){}\[\]|>\N{MATHEMATICAL RIGHT ANGLE BRACKET}*]""")
 _BRACKETED = re.compile(r"(?<!\w)\(\d*\.\d+\)")
-_PRINTED_WEIGHT = 1e-3
+_PRINTED_WEIGHT = 0.015
+"""How far a weight may be from its coefficient's square, if both have two decimals."""
 _NAME = re.compile(r"[^\W\d][^\d.]*")
 
 
@@ -46,9 +48,12 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
     """Titles and column names may stand above the first determinant."""
     rows, settings = list[GivenDeterminant](), {}
     for number, line in enumerate(without_comments(text).split("\n"), 1):
-        if (words := " ".join(line.lower().strip(" \t,;\"'").split())) in _SETTINGS:
+        if (words := " ".join(line.lower().strip(" \t,;:.\"'").split())) in _SETTINGS:
             settings[_SETTINGS[words]] = True
             continue
+        if _NEARLY_A_SETTING.search(words):
+            known = " or ".join(map(repr, _SETTINGS))
+            raise located(source, number, f"write {known} on a line of its own, or # for a comment")
         try:
             rows += _rows_of(line, f"{source}, line {number}", is_first=not rows)
         except InputError as error:
@@ -93,4 +98,6 @@ def _rows_of(line: str, place: str, is_first: bool) -> Iterator[GivenDeterminant
 def _is_title(words: list[str]) -> bool:
     """It is mostly names, as a line with one mistyped determinant is not."""
     names = [word for word in words if _NAME.fullmatch(word) and not _STRING.fullmatch(word)]
+    if set(names) <= {*"udab"} and re.search(r"\d\.\d", " ".join(words)):
+        return False
     return 2 * len(names) > len(words) or len(names) > 2
