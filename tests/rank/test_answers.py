@@ -8,8 +8,8 @@ from qshard.model.builder import CircuitBuilder
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.rank.queries import (
+    AmplitudeBlock,
     Amplitudes,
-    Block,
     Counts,
     Expectations,
     Largest,
@@ -115,7 +115,7 @@ def test_reading_on_runs_the_circuit_unless_its_state_is_still_there(ranks):
     circuit = random.random_circuit(rng, 8, 30, 4)
     plan = make_plan(Problem(circuit, PauliSum.from_terms([(1.0, "X0 Z5")])), ranks)
     one, other = (random.random_params(rng, circuit) for _ in range(2))
-    block = (Block(np.arange(16) << 4, np.arange(16)),)
+    block = (AmplitudeBlock(np.arange(16) << 4, np.arange(16)),)
     first, again, changed = (
         Prepare(each, None, block, reads_on=True) for each in (one, one, other)
     )

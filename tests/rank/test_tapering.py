@@ -68,7 +68,7 @@ def test_queries_are_answered_in_the_users_qubits(model, ranks):
     chosen, indices = (3, plan.shape.tapering[0].qubit, 5), rng.integers(1 << 12, size=50)
     queries = ask.Samples(5000, 7), ask.Counts(5000, 7), ask.AllAmplitudes(), ask.Largest(8)
     queries += ask.Amplitudes(indices), ask.Marginals(chosen), ask.Expectations()
-    queries += (ask.Block(indices, indices[:7]),)
+    queries += (ask.AmplitudeBlock(indices, indices[:7]),)
     found, whole = (
         outcome_of(each, ranks, Prepare(params, queries=queries)).answers
         for each in (plan, make_plan(problem, ranks))

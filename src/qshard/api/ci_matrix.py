@@ -15,7 +15,7 @@ from qshard.chemistry.molecule import check_size, electron_counts
 from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.numerics.bit_tables import deposit_bits
-from qshard.rank.queries import MAX_STATES, Block, NonZeros
+from qshard.rank.queries import MAX_STATES, AmplitudeBlock, NonZeros
 from qshard.rank.requests import Prepare
 
 _TOLERATED_LEAK = 1e-8
@@ -55,7 +55,9 @@ def ci_matrix(
         height = max(piece // len(columns), 1)
         for first in range(0, len(rows), height):
             part = slice(first, first + height)
-            request = Prepare(values, queries=(Block(rows[part], columns),), reads_on=first > 0)
+            request = Prepare(
+                values, queries=(AmplitudeBlock(rows[part], columns),), reads_on=first > 0
+            )
             (answer,) = session.request(request).outcome.answers
             assert isinstance(answer, NonZeros)
             found = answer.values.reshape(-1, len(columns))

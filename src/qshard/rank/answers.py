@@ -23,9 +23,9 @@ from qshard.numerics.softmath import cos, sin
 from qshard.rank.evaluation import total
 from qshard.rank.queries import (
     AllAmplitudes,
+    AmplitudeBlock,
     Amplitudes,
     Answer,
-    Block,
     Counts,
     DensityMatrices,
     Expectations,
@@ -71,7 +71,7 @@ def _read(state: LocalState, norm: float, query: Query) -> Answer:
     match query:
         case Amplitudes(indices):
             return States(indices, _amplitudes(state, indices))
-        case Block(rows, columns):
+        case AmplitudeBlock(rows, columns):
             return NonZeros.of(_block(state, rows, columns))
         case AllAmplitudes():
             return NonZeros.of(_all_amplitudes(state))

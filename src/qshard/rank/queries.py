@@ -24,7 +24,7 @@ class Amplitudes(Struct, frozen=True, tag=True, eq=False):
     indices: Ints
 
 
-class Block(Struct, frozen=True, tag=True, eq=False):
+class AmplitudeBlock(Struct, frozen=True, tag=True, eq=False):
     """The matrix of the basis states `rows[i] ^ columns[j]`. Answered by `NonZeros`."""
 
     rows: Ints
@@ -71,7 +71,7 @@ class DensityMatrices(Struct, frozen=True, tag=True):
 
 Query: TypeAlias = (
     Amplitudes
-    | Block
+    | AmplitudeBlock
     | AllAmplitudes
     | Largest
     | Samples

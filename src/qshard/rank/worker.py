@@ -24,7 +24,7 @@ from qshard.rank.padding import check_padding
 from qshard.rank.pool_model import LARGEST_AMPLITUDES
 from qshard.rank.probe import probe
 from qshard.rank.program import Program
-from qshard.rank.queries import Block, Largest, States, Values
+from qshard.rank.queries import AmplitudeBlock, Largest, States, Values
 from qshard.rank.requests import (
     Evaluate,
     Grow,
@@ -134,7 +134,7 @@ class Worker:
                 state.reset()
             run_forward_between(state, request.start_pass, request.stop_pass)
         outcome = self._record(request.save_as)
-        if {*map(type, request.queries)} == {Block}:
+        if {*map(type, request.queries)} == {AmplitudeBlock}:
             self._held = request.params
         return replace(outcome, answers=answer_all(state, outcome.norm, request.queries))
 
