@@ -55,3 +55,20 @@ On 14 wide public and exported circuits and our six families at 38 qubits, all w
 needs more remaps, even from Qulacs's fixed first layout. It ties on 15 and wins on five:
 `scramble` (21 to 36), `excite` (60 to 131), `volume` (4 to 5), quantum volume at 32 qubits (12 to 32)
 and an adder (0 to 3, which is classical and folds into the initial state).
+
+## Other simulators
+
+We read the programs' source and documentation. Of the papers we read only abstracts and openings.
+
+| Work | How it treats global qubits | What qshard takes or does otherwise |
+| --- | --- | --- |
+| QuEST 4.1 (`QuEST-Kit/QuEST`), and the reference code of Jones, Koczor and Benjamin (`TysonRayJones/Distributed-Full-State-Algorithms`) | Each gate exchanges with one partner, through a buffer as large as the shard | Only for gates too wide for any layout, and in small chunks |
+| Intel-QS (`intel/intel-qs`) | Exchange for each gate; the user may ask for a permutation | The permutation is planned |
+| Qulacs (`qulacs/qulacs`) | Looks ahead greedily, after pulling forward gates that commute. Swaps in place, with partners in XOR order | Commutation, free diagonals and the in-place exchange; a search instead of one greedy choice |
+| Qiskit Aer (`Qiskit/qiskit-aer`) | Fills the local set from the first waiting gates. Deals many chunks to any number of processes | More shards than ranks, so that any rank count works |
+| Lightning-Kokkos (`PennyLaneAI/pennylane-lightning`) | Swaps on demand, and keeps the new layout | The layout is never restored |
+| HyQuas (`thu-pacman/HyQuas`) | Greedy groups over the gates' dependencies | |
+| Atlas (`quantum-compiler/quartz`) | An integer program for the fewest stages, and then the fewest qubits moved, with each qubit's gates kept in order | The same two goals and the free first layout. A heuristic search, which takes seconds and may reorder gates that commute |
+| phase2 (arXiv:2504.17881) | No remaps; Pauli rotations with the same global part share one exchange | Pauli rotations as the basic operation |
+| Lazy qubit reordering (arXiv:2410.04252) | Delays remaps so that they merge, and groups a Hamiltonian's strings by layout | Few layouts for the whole Hamiltonian |
+| Häner and Steiger (arXiv:1704.01127) | Scheduled a 45-qubit circuit to cut its communication | |
