@@ -130,3 +130,11 @@ def test_the_commands_take_a_file_and_a_changed_one_is_refused(tmp_path):
     start.write_text("1 220000")
     refused = commands.qshard("train", *plain, *given, "--run", run, "--steps", 3, expect=2)
     assert "the circuit or the Hamiltonian differs" in refused.stderr
+
+
+def test_lucj_does_not_start_where_its_gradient_is_zero(cluster, tmp_path):
+    given = {"220000": 1.0}
+    options = {"steps": 5, "cluster": cluster, **ONE}
+    found = qshard.solve(LIH, ansatz="lucj", run=tmp_path / "run", determinants=given, **options)
+    start = qshard.evaluate(qshard.Circuit(12), LIH, determinants=given, cluster=cluster, **ONE)
+    assert found.energy < start.energy - 1e-3

@@ -32,6 +32,8 @@ def loaded(tmp_path, source, order="interleaved"):
         "[(np.float64(0.8), '0b11', '0b11'), (-0.48, '0b11', '0b101'), (0.36, '0b101', '0b11')]",
         " [alpha occ-orbitals] [beta occ-orbitals]  CI coefficient\n"
         " [0 1]  [0 1]  0.8\n [0 1]  [0 2]  -0.48\n [0 2]  [0 1]  0.36\n",
+        "[(0.8, OIndexList([0, 1], dtype=int32), OIndexList([0, 1], dtype=int32)), "
+        "(-0.48, array([0, 1]), array([0, 2], dtype=int32)), (0.36, [0, 2], [0, 1])]",
         "interleaved signs\n-0.8 220\n0.48 2ab\n0.36 2ba\n",
         "-0.8 001111\n0.48 100111\n0.36 011011\n",
         {(3, 3): 0.8, (3, 5): -0.48, (5, 3): 0.36},

@@ -49,8 +49,6 @@ from qshard.paths import FilePath
 from qshard.units import UNLIMITED_STEPS, counted
 
 DEFAULT_STEPS = 200
-MULTIREFERENCE_DEFAULTS = {"amplitudes": "zero"}
-"""MP2 would add once more the correlation that the determinants have."""
 _GRADIENT_TOLERANCE = 1e-5
 _INTEGRAL_NOISE = 1e-7
 
@@ -145,7 +143,7 @@ def solve(
     by `lbfgs` for up to 200 steps.
 
     `determinants`, as `start_from` takes them, are a multireference start. The heaviest is then the
-    ansatz's reference, and the amplitudes start at zero.
+    ansatz's reference, and cluster amplitudes start at zero.
 
     With `detach` it returns the run's status as soon as a standing cluster has started or queued
     the run. The same call without it then waits for the end, and gives the solution.
@@ -159,9 +157,7 @@ def solve(
         earlier = client.problem(ref) if entry else None
         stored = ChemistryNotes.of(earlier) if earlier else ChemistryNotes()
         defaults: Fields = {"name": usual_ansatz(loaded), "spin_order": stored.spin_order}
-        if determinants is not None:
-            defaults = {**defaults, **MULTIREFERENCE_DEFAULTS}
-        choice = completed(AnsatzSettings, ansatz, {**defaults, **stored.ansatz})
+        choice = chosen_ansatz(ansatz, {**defaults, **stored.ansatz}, determinants is not None)
         grows = choice.name == "adapt"
         first, system = start_of_system(determinants, loaded, choice.name, choice.spin_order)
         if earlier and first:
@@ -287,6 +283,19 @@ def _recipes(choice: AnsatzSettings, optimizer: OptimizerSettings, *rest: object
         for a, b in ((with_floats(choice), with_floats(optimizer)), (choice, optimizer))
     )
     return [codec.content_hash(codec.encode((*each, *rest))) for each in fields]
+
+
+def chosen_ansatz(
+    given: AnsatzSettings | Fields | str | None, defaults: Fields, has_determinants: bool
+) -> AnsatzSettings:
+    """MP2 would add once more the correlation that a start of determinants has.
+
+    LUCJ starts from MP2 all the same, since its gradient can be zero at zero.
+    """
+    choice = completed(AnsatzSettings, given, defaults)
+    if has_determinants and choice.name != "lucj":
+        return completed(AnsatzSettings, given, {"amplitudes": "zero", **defaults})
+    return choice
 
 
 def _require_same_start(run: FilePath, stored: Determinants | None, given: Determinants) -> None:

@@ -223,17 +223,16 @@ def ansatz(
 ) -> None:
     """Write a molecule's circuit, starting parameters and Hamiltonian, for `train` or elsewhere."""
     from qshard import chemistry, formats
-    from qshard.api.choices import completed
     from qshard.api.inputs import load_operator, show_reference
-    from qshard.api.molecules import MULTIREFERENCE_DEFAULTS, usual_ansatz
+    from qshard.api.molecules import chosen_ansatz, usual_ansatz
     from qshard.api.starts import start_of_system
     from qshard.api.targets import aim_at
 
     if circuit.ansatz == "adapt":
         raise InputError("adapt's circuit grows in training. Use qshard solve, then qshard export")
     molecule = source.load()
-    defaults = {"name": usual_ansatz(molecule)} | (MULTIREFERENCE_DEFAULTS if determinants else {})
-    settings = completed(qshard.AnsatzSettings, circuit.fields(seed), defaults)
+    defaults = {"name": usual_ansatz(molecule)}
+    settings = chosen_ansatz(circuit.fields(seed), defaults, determinants is not None)
     start, molecule = start_of_system(determinants, molecule, settings.name, settings.spin_order)
     molecule = aim_at(molecule, False, settings.spin_order).system
     built = settings.build(molecule)

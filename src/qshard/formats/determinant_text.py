@@ -18,8 +18,8 @@ _SETTINGS = {
 }
 _NEARLY_A_SETTING = re.compile(r"interleav|(?:orbital|qubit)s? ?\d+ (?:first|last)")
 _STRING = re.compile(r"[01]{2,}|[02udab]{2,}|0b[01]+", re.IGNORECASE)
-_ORBITALS = re.compile(r"(?:array\()?\[([\d\s,]*)\](?:, dtype=\w+)?\)?")
-_TUPLE_ENDS = re.compile(r"""(?<=['"\]])\)+\s*,\s*(?=\()""")
+_ORBITALS = re.compile(r"(?:(?:array|OIndexList)\()?\[([\d\s,]*)\](?:, dtype=\w+)?\)?")
+_TUPLE_ENDS = re.compile(r"""(?:(?<=['"\]])|(?<=int\d\d))\)+\s*,\s*(?=\()""")
 _COMPLEX = re.compile(r"(?<=[\d.])\s*([+-])\s*([\d.]+(?:[eE][+-]?\d+)?)[ij]\b")
 _WRAPPING = re.compile(r"""np\.\w+|['"(){}\[\]|>\N{MATHEMATICAL RIGHT ANGLE BRACKET}*]""")
 _BRACKETED = re.compile(r"(?<!\w)\(\d*\.\d+\)")
