@@ -74,3 +74,18 @@ cost is now 1.1 KiB a term, and 36,000 random terms over 25 orders of magnitude 
 
 A parameter is only an index, so one taken from another `CircuitBuilder` is read as this builder's
 parameter of that index. Marking it would change the stored form of an expression.
+
+## Two million terms as formulas
+
+The parser for formulas took a token and a multiplication for each factor, and so 12 to 17 times as long as the reader of OpenFermion's text.
+These are seconds for the 670,000 terms of 26 hydrogen atoms, on a busy machine. That reader took 4.6 to 7.2.
+
+| A token is | `0.5 X0 Y1` | PennyLane's | Cirq's | `SparseObservable` |
+| --- | --- | --- | --- | --- |
+| One factor | 63 | 88 | 77 | 60 |
+| All factors that follow each other on a line | 9.1 | 15 | 13 | 14 |
+| **That, with the brackets around them or around a number** | 10 | 14 | 11 | 12 |
+
+The last step is within the noise, but for the last column. One pattern for a whole term would come closer to OpenFermion's reader, but it would be a second
+grammar, and would not help `0.5 * (X0 Y1 + Y0 X1)`. On 200,000 random strings of tokens, the old and the new parser gave the same operator or the same error.
+A Python dictionary of those terms still takes 16 s and 2 GiB, in the standard library's `ast`.
