@@ -107,3 +107,36 @@ No workload of the fault catalogue had a frame pass, so `script/frames` was adde
 after the first frame pass, before any pass had written it. The point now strikes only vectors that hold data.
 
 Nothing here reached index bits above 31 on the full vector. One UCC-like circuit lost its sector on the way through `write_qasm`, as it does in release 0.2.0.
+
+## Starts, overlaps and reused ranks
+
+A third round tested starts of several determinants, openings, overlaps, and what is now kept between small problems. It found no wrong computed value.
+Most problems came in series of two to six on one connection or device, on 1 to 4 ranks. In the first, second and seventh rows each differed from the one before in one thing:
+a coefficient (by as little as 1e-6), a sign, a gate, a matrix, the operator, the closing X gates, the layout, the wires' labels or the ranks.
+
+| Test | Problems | Worst error |
+| --- | --- | --- |
+| 1 to 100 determinants on 8 to 12 qubits, real and complex, in both spin orders, against PySCF: energy, variance, density matrices, CI matrix, overlap, export and import. 467 came from files, in every form, with BOM, CRLF, quotes and titles | 657 | 4.8e-12 |
+| Qiskit circuits with seven kinds of opening, over half of them transpiled at levels 0 to 3 and some routed: amplitudes, marginals, samples, overlaps and the primitives | 765 | 2.3e-12 in the last 360 |
+| Starts in any irrep or in two, on 12 and 16 qubits, against ffsim | 159 | 4.3e-14 |
+| ffsim's circuits on 8 to 22 qubits, after up to 500 determinants, with closing X gates and a saved simulation | 152 | 1.9e-13 |
+| Dilute starts on 8 to 50 qubits, against a sparse simulation | 162 | 2.0e-13 |
+| Molecular Hamiltonians on permuted or routed qubits, of which 66 needed CZ gates to regain their form. A third were also trained, resumed and grown | 84 | 1.2e-12 |
+| PennyLane's preparations, measurements and Jacobians against `default.qubit`. Means from shots were within 3.2 of their estimated standard errors | 540 | 3.7e-14 |
+| Shard files read as the format's page says, 56 of them with `flipped` | 60 | 8.9e-15 |
+| `solve --determinants` on the command line, resumed on other ranks (the same bits), planned again, exported, and in `overlap` | 6 | 5.7e-14 |
+| `FciSolver`'s energy and density matrices, against PySCF's for the same vector | 100 | 2.6e-13 |
+
+Most gradients were compared with finite differences, and agreed within 7.6e-11. `FciSolver` stops at its own limits, so its CASCI energies were up to
+1.1e-6 above PySCF's, and NEVPT2 differed by up to 6.3e-6. For OH without symmetry, its CASSCF ended 0.84 mHa higher, at a point where PySCF's also stays when it starts there.
+
+| Finding | Now |
+| --- | --- |
+| `Interleaved signs:` or `orbital 0 first, interleaved signs` was skipped as a title, so the signs or the order of orbitals were wrong without a message | It is read, or refused |
+| Weights with two decimals were read as imaginary parts, and a first line `a b a b 0.3` was skipped | Both are refused |
+| The printed result of `large_ci(return_strs=False)` was refused, since PySCF calls its arrays `OIndexList` | It is read |
+| `lucj` after determinants started at zero amplitudes, which for O2 is a stationary point, so it never trained | It starts from MP2, and in 200 steps the error falls to 5 mHa, where it stayed at 22 |
+
+One alarm was false. ADAPT-VQE's second energy changed by up to 14 mHa when the qubits were permuted. It had chosen the same generators, but a round orders them by their qubits.
+
+Of 214 conserving circuits with openings, two lost their sector, both after transpiling. Standing clusters, TCP, more than four ranks, warm starts and lattices were not tested in this round.
