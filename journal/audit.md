@@ -424,3 +424,91 @@ PySCF's `fix_spin_` that ended 0.96 hartree high, so the comparison is with Sz =
 | The deleted log, whose late deletion moved to `test_names`; `of_run=1`; the mutants; the silent leader; the drained machine; `tests/compat` | Yes |
 
 Not checked: separate machines, partitions, power cuts, full disks, damaged pages in etcd, and active spaces above six orbitals.
+
+## Fifth audit: one irrep, tapering, busy links and kept ranks
+
+Storage of one irrep, tapered vectors, the limit on bytes in flight and whole remaps had no independent check. Loaded starts,
+rebuilt blocks, overlaps, kept ranks and the leader's list of runs were written during the audit, and were added to it.
+
+The audit has its own workloads, recorder and checker, and takes only the namespaces from `faultlab`. The checker imports nothing of qshard. A molecule's values come
+from gates applied to PySCF's CI matrix, and a spin model's from Qiskit Aer, with gradients from Qulacs. Qiskit also reads the circuits that ADAPT-VQE exports. Those oracles were first
+compared with each other. A *twin* is the same command without a cluster or faults.
+
+| Load | Clients, all at once on five nodes |
+| --- | --- |
+| Many | Three train: N2, water and NH2 on irreps of 14 to 24 qubits, tapered XYZ and QAOA circuits, and ADAPT-VQE with three pools. They use 3 to 16 ranks and all four optimizers. One evaluates and simulates, and one polls |
+| Large | One trains states of 94 and 134 MB, an irrep of 28 qubits and a tapered vector of 24. One evaluates, and one polls |
+| New | Two train starts of 12 to 400 determinants, transpiled circuits and ADAPT-VQE, some without `--cluster`. Four ask for overlaps and for circuits that never recur, also through Qiskit's `Estimator`. One trains, lists and deletes a run of one name over and over |
+
+Faults are drawn from a shuffled list: killed, paused, slow and emptied machines, all killed at once, killed and paused leaders and other processes, cuts in one direction and both, lost replies and packets,
+killed clients, and the fault points in remaps, memory, saves, commits, growths, deletions and recovery. Only a fault that struck is counted. About half of the records have the default timeouts.
+
+| Promise | Checked as |
+| --- | --- |
+| 1, 2, 15 | Every evaluation, amplitude and overlap, and each run's last energy, against the oracle. Also last gradient norms, and some variances and statuses |
+| 4, 5, 9 | Steps are told in order, and are in the history once with the same commit time. Neither `status` nor `cluster status` is behind a step told before it, and no deleted run is listed |
+| 6 | Each run's last shard files are decoded by [formats.md](../docs/reference/formats.md) alone, and compared with the oracle up to a global phase. Padding is zero. `verify` fails only after a disk was lost, and then repairs. Altered, short and swapped files are named, and a changed start is refused |
+| 7, 10 | Every run ends. A command fails only if no leader answers it during a fault, and never after it was told a step. Nothing hangs for 300 s or prints a traceback |
+| 8 | Every energy and gradient norm, and the last parameters, optimizer state, plan and digest, have the twin's bits |
+| 11, 12, 13 | No step is below `--min-ranks`, or on fewer ranks without a notice. No machine is overbooked, and no process is left |
+
+The checker rejects 21 falsified copies of a record, each under the right promise. It also rejects a copy of the product that changes the last bit of the optimizer's vectors in a recovery.
+
+### Reaching the new paths
+
+Three of them are not reached by simply running a job, and the first attempts missed them. Two lines of logging in the sandbox's copy of the product showed that.
+
+| Path | How it was reached |
+| --- | --- |
+| Both spins split | The planner chose it for one of twelve cases. So some clients, and their twins, plan with a copy that considers only such splits. The nodes are unchanged |
+| The limit in flight | Links of 600 Mbit/s with 1% loss. The ranks then logged limits of 0.5 to 0.8 MB |
+| Whole remaps in place of pieces | Never by itself, even with one core a machine: the pieces were too small to be timed. The sandbox's copy times smaller ones, and picks whole or pieces from the last digits of the measurement, so that they alternate |
+
+### Results
+
+No promise was broken in any record. The largest error was 6e-12, in `analyze`.
+
+| Commit | Where | Records | Faults | Steps | Evaluations |
+| --- | --- | --- | --- | --- | --- |
+| 576682d | Namespaces, many and large | 7 | 243 | 6,400 | 674 |
+| 576682d | Six virtual machines of two cores, many and large | 2 | 27 | 5,126 | 426 |
+| 4e5352e, 81875cd | Namespaces, new | 2 | 226 | 5,446 | 5,334 |
+| d990e3f | Namespaces, new and large | 3 | 180 | 1,352 | 1,466 |
+| 16f6687, the repeat after the last change | Namespaces, all three | 3 | 113 | 2,036 | 1,113 |
+
+The last two commits differ only in the defaults of `solve` and in the reader of determinants. The repeat added a routed circuit with its permuted Hamiltonian, and 15 CI matrices of 28 qubits, which are read in pieces while ranks are killed.
+
+The virtual machines lost power twelve times, which drops unsynced writes; nine of those hit all five nodes. The leader was destroyed with its disk, and replaced. Twelve runs had shard files there, and `verify` named and repaired them.
+
+The audit had two faults of its own. Its poller read a manifest wrongly, so the first two records have no statuses. And it demanded equal bits of equal evaluations, which is not promised:
+from its first gradient on, a `Connection` uses the plan with two vectors, and an energy then changed in its last bit. Evaluations are now compared within one plan.
+
+### Two tests that failed
+
+**The mutant without memory checks gave no wrong value on an irrep.** We suspected padding, or a row that kernels skip. It was neither. The fault point damaged the double a third of the way into a rank's vector, and a sector's
+vector ends in 64 spare doubles. On two of four ranks the shards were at most 24 of 88 doubles, so the damage lay behind them. The sound product still reported it, since the check after the adjoint sums the whole vector, and that hid the mistake in the scripts.
+The point now chooses among the shards' doubles (19c5e4e), and the unchanged test passes.
+
+**`slow/cores/one` replaced the slow machine after six steps, not five.** A step went from 2.1 to 4.8 s, nearly all of it in exchange, but only arithmetic counted as delay: the notice said that it "could take 4.16 s". 1a6f26c counts the time to move bytes too.
+
+| Commit | `cores/one` | `cores/all` | `link/one` | `link/all` |
+| --- | --- | --- | --- | --- |
+| 576682d | Failed: 6 slow steps | Passed | Passed | Passed |
+| 4e5352e | Failed: 2 slow steps, but later ones took 2.13 s against 1.93 s before, just over the limit of 1.1 times | Passed | | |
+| d990e3f | Passed: 3 slow steps, and 1.01 times | | | |
+
+No trial ran twice on one commit, and an empty cell was not run. No fix lies between the last two rows, so the second failure is probably noise: its steps scattered from 1.8 to 2.5 s. The trials of cores had cores of their own, on a machine whose others were loaded, with load averages of up to 80 in the second row.
+
+### Changes to tests
+
+| Change | As strict? |
+| --- | --- |
+| `test_molecular_plans`: 256 ranks for the split (4, 4), and 2.2 MiB for every plan | No, and the old test was right: the planner had changed. That plan sends half as much, but can no longer be cut finer, so its fullest rank holds 1.24 times the mean and not 1.01. The bound of 2 MiB is back for the other six. The 256 stay, since a whole plan for 256 ranks that we tried could still be placed on 1,024 |
+| `wide` has 24 qubits on an irrep | Yes. With 20, its forward sweep has no remap in pieces to strike |
+| The frozen node of `test_rollback` may report later entries | Yes, since 7b381e5: only if its file shows that it learned of some. It must still wait, and lose nothing |
+| The three tests of 4e1ac26 | Yes. One named runs that format 2 never stored, and two had races in their set-up. No assertion or bound changed |
+| `faultlab` on irreps and tapered vectors | Yes. The twenty workloads of the other storages are the same to the byte. The checker takes an irrep's row widths from the manifest, so there it shows only that shards fit together; this audit decoded them |
+| The simulation's ranks may be kept; the storage tests without `RunList` | Yes |
+
+Not checked: promises 3, 14 and 16, the real memory of ranks, 20,000 steps, a full ledger disk, more than five nodes or 18 ranks, states over 134 MB, and whole remaps chosen by the product's own rule.
+The virtual machines ran only the first commit, and their shard files were decoded only for the small runs.
