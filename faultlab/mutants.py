@@ -52,6 +52,9 @@ MUTANTS = {
         {
             "max(entries, default=-1) == number - 1": "True",
             "os.link(": "os.replace(",
+            # Otherwise a quick rival removes the late write, which is then fenced after all.
+            "if wanted < number:": "if False:",
+            "if old <= number - KEPT_ENTRIES:": "if False:",
         },
         partial(restarts.two_commands, point="commit.before"),
         promise=4,

@@ -30,7 +30,7 @@ def rotations_on_whole_state(passes):
 def test_a_circuit_with_its_light_cone_split_off_matches_numpy(real, global_bits, monkeypatch):
     splits, split = [], tiles.split_off_light_cone
     monkeypatch.setattr(
-        tiles, "tile_sizes", lambda _, adjoint, __: TileSizes(7, 3, 2, 2, 4 - adjoint)
+        tiles, "tile_sizes", lambda _, adjoint, *__: TileSizes(7, 3, 2, 2, 4 - adjoint)
     )
     monkeypatch.setattr(
         tiles, "split_off_light_cone", lambda *given: splits.append(split(*given)) or splits[-1]

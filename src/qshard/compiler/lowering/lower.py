@@ -135,7 +135,10 @@ def _candidates(qubits: int, gates: list[Gate]) -> Iterator[_LoweringCandidate]:
     if any(len(gate.controls) > MOST_MOVING_CONTROLS and gate.angles for gate in gates):
         with suppress(TooManyTermsError):
             yield _candidate(SplitCircuit(qubits, gates, AngleTable(), True), any_width=True)
-    searches = [_rebuilt(qubits, gates)]
+    # Rebuilding drops differences of the size of its own rounding, so only a sector justifies it.
+    searches: list[Iterator[_LoweringCandidate]] = [
+        (each for each in _rebuilt(qubits, gates) if each.score()[0] > first.score()[0])
+    ]
     if any(isinstance(op, Flip | Unitary) for op in first.operations):
         is_transpiled = all(len(gate.controls) < 2 for gate in gates)
         searches.insert(is_transpiled, _with_fewer_cliffords(split, gates))
