@@ -106,3 +106,13 @@ def test_a_request_that_fails_on_lent_slots_keeps_the_loan_until_it_gives_them_u
     request.give_up()
     allocate([run, request], MACHINES, {})
     assert not run.borrowers
+
+
+def test_idle_ranks_give_back_lent_room_also_while_their_machines_are_away():
+    run, request, demand = Claim(), Claim(is_request=True), Demand(8, 1, 1)
+    for claim in run, request:
+        claim.grant(demand, dict.fromkeys(MACHINES, 2))
+    run.borrowers.add(request)
+    request.rest()
+    allocate([run, request], {}, {})
+    assert request.must == "vacate" and not run.borrowers

@@ -95,6 +95,7 @@ class _AllocationPass:
 
     def run(self) -> None:
         active = {each for each in self._claims if each.state is not ClaimState.IDLE}
+        borrowed = {each for claim in self._claims for each in claim.borrowers}
         for claim in self._claims:
             claim.must, claim.lenders = None, []
             claim.borrowers &= active
@@ -114,7 +115,9 @@ class _AllocationPass:
                 admits_runs = False
         for claim in self._idle:
             held = self._held[claim]
-            if ((held > 0) & (held > self._now)).any():
+            # The loan has ended. The run also wants its room on machines that are away just now.
+            is_away = claim in borrowed and not claim.counts.keys() <= self._index.keys()
+            if is_away or ((held > 0) & (held > self._now)).any():
                 claim.must = "vacate"
             else:
                 self._now = self._now - held

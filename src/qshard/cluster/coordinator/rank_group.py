@@ -1,6 +1,7 @@
 """The ranks of one epoch, as the leader drives them."""
 
 import asyncio
+import math
 from bisect import bisect_right
 from collections import Counter, deque
 from collections.abc import Callable, Iterable
@@ -232,7 +233,8 @@ class RankGroup:
 
     async def _answers(self, round_: Round) -> list[Any]:
         if not round_.failures:
-            self.worked_at = round_.first_answer_at
+            # The work came before its answer, and so before a loss that is read at the same time.
+            self.worked_at = math.nextafter(round_.first_answer_at, 0)
             return list(round_.answers.values())
         if round_.awaited:
             await asyncio.sleep(_LATE_REPORTS_S)
