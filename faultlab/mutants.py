@@ -31,6 +31,14 @@ def _script(name: str, transport: str = "auto") -> Callable[[Lab], None]:
     return partial(scripts.on_one_machine, faults=faults, transport=transport)
 
 
+def _two_patient_commands(lab: Lab) -> None:
+    """A client that is frozen for `silence_s` hangs up, and then never hears of its late commit."""
+    edit_product(
+        lab, "wire/cluster_file.py", {"silence_s: Seconds = 8.0": "silence_s: Seconds = 60.0"}
+    )
+    restarts.two_commands(lab, "commit.before")
+
+
 _ONE_JOB_A_NODE = Setup(memory_gib=0.5)
 _COMMIT = "        await self.write(\n            lambda run, events: run.commit("
 _ANNOUNCE = """\
@@ -56,7 +64,7 @@ MUTANTS = {
             "if wanted < number:": "if False:",
             "if old <= number - KEPT_ENTRIES:": "if False:",
         },
-        partial(restarts.two_commands, point="commit.before"),
+        _two_patient_commands,
         promise=4,
     ),
     "no-chunk-checksum": Mutant(
