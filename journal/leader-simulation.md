@@ -64,3 +64,12 @@ each change checks where it starts from. Lending stayed a set of borrowers and d
 lend and ask for room at once. The change was meant to alter nothing, and the simulation showed that: 292 of 297 seeds
 had the same log before and after. In the others two reasons to end a term came at once, and a set's order chose which
 was logged. That was the last thing that a seed did not decide.
+
+## Two more, after the schedule changed
+
+A new task in the leader shifted every seed's order of events, and two of 10,000 then failed. So one clean run of all seeds does not show that none is left.
+
+- A request ended on room that a run had lent it, while all machines were away. Idle ranks are told to leave when their room is short, but on no machines nothing is.
+  The client's next request took the room again, and later ran beside the run. An idle borrower now also leaves if one of its machines is away.
+- A paused leader read a job's answer and the loss of its machine in the same instant. That looked like work after the loss, so the loss counted once more.
+  Only a virtual clock gives such a tie. The work is now dated just before its answer.
