@@ -55,7 +55,7 @@ With a fix taken out, the first seed that shows the fault is:
 | Counting a crash once | A quarantine after one crash | 18 |
 | Extending loans | Runs and requests wait for each other | 105 |
 
-No seed found an overbooked machine, or a hang in the allocation as it is.
+No seed then found an overbooked machine, or a hang in the allocation.
 
 ## A claim's states
 
