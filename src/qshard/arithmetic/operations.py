@@ -90,5 +90,10 @@ class LoweredCircuit(Struct, frozen=True):
     the plan of a sector takes such a circuit."""
 
     @property
+    def counted_qubits(self) -> int:
+        """How many qubits belong to a conserved set."""
+        return sum(self.conserved).bit_count()
+
+    @property
     def start_flips(self) -> list[int]:
         return self.start.flips if self.start else []

@@ -29,13 +29,9 @@ def lower_problem(problem: Problem) -> tuple[Problem, LoweredCircuit, int]:
         undoing = [Gate("x", (qubit,)) for qubit in members_of(flipped)]
         opened = replace(circuit, gates=[*circuit.gates, *undoing]) if flipped else circuit
         options.append((replace(problem, circuit=opened), lowered := lower(opened), flipped))
-        if _counted(lowered) == circuit.qubits:
+        if lowered.counted_qubits == circuit.qubits:
             break
-    return max(options, key=lambda each: (_counted(each[1]), not each[2]))
-
-
-def _counted(circuit: LoweredCircuit) -> int:
-    return sum(circuit.conserved).bit_count()
+    return max(options, key=lambda each: (each[1].counted_qubits, not each[2]))
 
 
 def _likely_flips(circuit: Circuit) -> Iterator[int]:
@@ -43,7 +39,7 @@ def _likely_flips(circuit: Circuit) -> Iterator[int]:
     if plain := _closing_flips(circuit):
         yield plain
     yield 0
-    if (parts := as_overlap(circuit)) and _counted(bra := lower(parts[0])):
+    if (parts := as_overlap(circuit)) and (bra := lower(parts[0])).counted_qubits:
         filled = (k for k, axis in enumerate(bra.start_axes) if bra.initial >> axis & 1)
         if (reference := mask_of(filled)) not in (0, plain):
             yield reference

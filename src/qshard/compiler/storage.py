@@ -71,7 +71,7 @@ def _is_small(sector: Sector) -> bool:
 def worthwhile_sector(problem: Problem, circuit: LoweredCircuit, qubits: int) -> Sector | None:
     """The same, unless it saves too little memory and no time."""
     sector = sector_of(problem, circuit, qubits)
-    is_partial = sum(circuit.conserved).bit_count() < circuit.qubits
+    is_partial = circuit.counted_qubits < circuit.qubits
     if sector and is_partial and _LEAST_GAIN * sector.size > 1 << qubits:
         return (
             sector if qubits >= _FEWEST_QUBITS_FOR_SPEED and _has_quicker_gates(circuit) else None

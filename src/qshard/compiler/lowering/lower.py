@@ -45,8 +45,8 @@ def lower(circuit: Circuit) -> LoweredCircuit:
     """As `lower_whole`, or with another opening for the same state, if more is conserved then."""
     best = whole = lower_whole(circuit)
     others = _with_other_openings(circuit)
-    while _counted(best) < circuit.qubits and (other := next(others, None)):
-        best = max(best, other, key=_counted)
+    while best.counted_qubits < circuit.qubits and (other := next(others, None)):
+        best = max(best, other, key=lambda each: each.counted_qubits)
     return replace(best, start_axes=whole.start_axes)
 
 
@@ -59,10 +59,6 @@ def _with_other_openings(circuit: Circuit) -> Iterator[LoweredCircuit]:
             for each in _rebuilt(circuit.qubits, parts, state.whole()):
                 lowered = _finished(circuit.qubits, each)
                 yield replace(lowered, rounding=lowered.rounding + state.dropped)
-
-
-def _counted(circuit: LoweredCircuit) -> int:
-    return sum(circuit.conserved).bit_count()
 
 
 def lower_whole(circuit: Circuit, *, searches: bool = True) -> LoweredCircuit:
