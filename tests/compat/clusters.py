@@ -13,7 +13,11 @@ from tests.support.commands import qshard, qshard_json
 from tests.support.programs import require_programs
 
 LEDGERS = "directory", "etcd"
-RUNS = {1: ("real-adam", "complex-sgd"), 2: ("sector-adam", "adapt-sector-sweep")}
+RUNS = {
+    1: ("real-adam", "complex-sgd"),
+    2: ("sector-adam", "adapt-sector-sweep"),
+    3: ("adapt-start", "irrep-real"),
+}
 """By format. The first was at its `stored_steps`, on the way to its `steps`."""
 FOLDER_MARK = "@FOLDER@"
 """Stands for the cluster's folder in the stored cluster file."""

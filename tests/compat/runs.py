@@ -1,6 +1,6 @@
 """The runs that releases stored, and how to read a run without qshard's own readers.
 
-Release 0.1.0 (efa06bf) wrote format 1, release 0.2.0 (d89085f) format 2, and 0.3.0.dev0 format 3.
+Release 0.1.0 (efa06bf) wrote format 1, release 0.2.0 (d89085f) format 2, and 4f6ec22 format 3.
 """
 
 import hashlib
@@ -124,7 +124,7 @@ TRAININGS |= {
     "adapt-sector-sweep": _second("solve lih --ansatz adapt --pool qubit-excitation", 2, 6, 18),
     "adapt-full": _second("solve lih --ansatz adapt --pool pauli", 2, 6, 18),
 }
-_IRREP = "--storage irrep"
+_IRREP, _START = "--storage irrep", "--determinants"
 TRAININGS |= {
     name: Training(command, *numbers, format=3)
     for name, command, *numbers in [
@@ -132,6 +132,12 @@ TRAININGS |= {
         ("irrep-complex", _train("ozone-16", "ozone-16.fcidump", f"{_IRREP} --optimizer sgd"), 8),
         ("adapt-irrep", f"solve h2o --ansatz adapt {_IRREP}", 2, 9, 16),
         ("tapered", _train("ising-12", "ising-12.txt", _IRREP), 3),
+        (
+            "start-sector",
+            _train(_first("sector"), _first("seven.fcidump"), f"{_SECTOR} {_START} seven.txt"),
+            2,
+        ),
+        ("adapt-start", f"solve lih --ansatz adapt {_SECTOR} {_START} lih.txt", 2, 6, 18),
     ]
 }
 ADAPTIVE = [name for name in TRAININGS if name.startswith("adapt")]
@@ -143,12 +149,16 @@ SIMULATE = {
     1: "simulate deep.qasm --params deep.params --amplitudes 0,1,77,511 --shots 40 --seed 3",
     2: f"simulate long-12.qasm --params long-12.params {_SECTOR} --amplitudes 63,1386,4032 "
     "--shots 40 --seed 3",
+    3: f"simulate flipped-12.qasm --params ../../format-2/inputs/long-12.params {_SECTOR} "
+    "--amplitudes 0,1365,4095 --shots 40 --seed 3",
 }
 SIMULATIONS = {
     "simulation-finished": 1,
     "simulation-interrupted": 1,
     "sector-simulation-finished": 2,
     "sector-simulation-interrupted": 2,
+    "flipped-simulation-finished": 3,
+    "flipped-simulation-interrupted": 3,
 }
 """With their formats."""
 
@@ -222,7 +232,7 @@ def assert_as_expected(name, moment, *run):
 
 
 def simulation_key(number):
-    return "simulation" if number == 1 else "sector-simulation"
+    return {1: "simulation", 2: "sector-simulation", 3: "flipped-simulation"}[number]
 
 
 def simulation_outcome(number, run, ranks):
@@ -273,6 +283,8 @@ def plan_features(plan):
     found = {"start layout"} if plan["start_layout"] else set()
     if plan["phases"].get("basis", {}).get("passes"):
         found.add("basis change")
+    found |= {"start"} if plan.get("start") else set()
+    found |= {"flipped"} if plan["shape"].get("flipped") else set()
     if plan.get("combinations"):
         found.add("angle combinations")
     for name, phase in plan["phases"].items():

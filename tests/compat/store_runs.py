@@ -5,6 +5,7 @@
 
 Runs record their host's name, so the script sets a neutral one in a namespace of its own.
 To pin a later format, add its folder and its trainings to `runs`, and run this with that release.
+It adds only what the folder lacks.
 """
 
 import json
@@ -18,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-from tests.compat import inputs, irrep_inputs, runs, sector_inputs
+from tests.compat import growing, inputs, irrep_inputs, runs, sector_inputs, start_inputs
 from tests.support.commands import QSHARD, qshard
 
 
@@ -40,6 +41,13 @@ def store_python_run():
         return {"stored": runs.outcome(run), "resumed": runs.outcome(copy)}
 
 
+def store_growing_run(name):
+    growing.train(name, run := runs.FOLDERS[3] / "runs" / name, growing.STORED_STEPS)
+    with tempfile.TemporaryDirectory() as scratch:
+        growing.train(name, copy := shutil.copytree(run, Path(scratch, "run")), growing.STEPS)
+        return {"stored": runs.outcome(run), "resumed": runs.outcome(copy)}
+
+
 def interrupt_simulation(number, run):
     options = "--run", run, "--ranks", "4", "--threads", "1"
     command = *QSHARD, *runs.SIMULATE[number].split(), *options
@@ -55,19 +63,26 @@ def interrupt_simulation(number, run):
 def main(number):
     assert Path("/proc/self/uid_map").read_text().split()[2] == "1", "run this under unshare"
     socket.sethostname("example")
-    (folder := runs.FOLDERS[number] / "runs").mkdir(parents=True)
-    {1: inputs, 2: sector_inputs, 3: irrep_inputs}[number].write_inputs(runs.inputs(number))
-    names = [name for name, each in runs.TRAININGS.items() if each.format == number]
+    (folder := runs.FOLDERS[number] / "runs").mkdir(parents=True, exist_ok=True)
+    if not runs.inputs(number).exists():
+        {1: inputs, 2: sector_inputs, 3: irrep_inputs}[number].write_inputs(runs.inputs(number))
+    if number == 3:
+        start_inputs.write_inputs(runs.inputs(number))
+    file = folder.with_name("expected.json")
+    expected = json.loads(file.read_text()) if file.exists() else {}
+    stores = {n: store_training for n, each in runs.TRAININGS.items() if each.format == number}
+    if number == 3:
+        stores |= dict.fromkeys(growing.PROBLEMS, store_growing_run)
     with ThreadPoolExecutor(6) as pool:
-        expected = dict(zip(names, pool.map(store_training, names), strict=True))
-    if number in runs.SIMULATE:
-        key = runs.simulation_key(number)
+        results = {n: pool.submit(store, n) for n, store in stores.items() if n not in expected}
+    expected |= {name: result.result() for name, result in results.items()}
+    if (key := runs.simulation_key(number)) not in expected:
         expected[key] = runs.simulation_outcome(number, folder / f"{key}-finished", ranks=4)
         interrupt_simulation(number, folder / f"{key}-interrupted")
-    if number == 1:
+    if number == 1 and "python" not in expected:
         expected["python"] = store_python_run()
     lines = (f"{json.dumps(name)}: {json.dumps(value)}" for name, value in expected.items())
-    folder.with_name("expected.json").write_text("{\n" + ",\n".join(lines) + "\n}\n")
+    file.write_text("{\n" + ",\n".join(lines) + "\n}\n")
 
 
 if __name__ == "__main__":

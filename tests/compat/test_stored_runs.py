@@ -11,7 +11,7 @@ import pytest
 from qshard import load_molecule, trained_circuit
 from qshard.chemistry import jordan_wigner
 from qshard.model import reference
-from tests.compat import runs
+from tests.compat import growing, runs
 from tests.compat.test_specification import stored_doubles
 from tests.support.commands import qshard, qshard_json
 
@@ -70,6 +70,20 @@ def test_the_program_that_began_a_run_extends_it(tmp_path):
     runs.assert_as_expected("python", "stored", run)
     runs.train_in_python(run, steps=4)
     runs.assert_as_expected("python", "resumed", run)
+
+
+@pytest.mark.parametrize("by_its_program", [False, True])
+@pytest.mark.parametrize("name", growing.PROBLEMS)
+def test_a_run_inside_a_round_lowers_its_start_as_before(name, by_its_program, tmp_path):
+    run = copy_of(name, tmp_path)
+    runs.assert_as_expected(name, "stored", run)
+    before = runs.newest_entry(run)["growth"]
+    if by_its_program:
+        growing.train(name, run, growing.STEPS)
+    else:
+        qshard("resume", run, "--steps", growing.STEPS, "--ranks", 1, "--threads", 2)
+    runs.assert_as_expected(name, "resumed", run)
+    assert not before["is_due"] and 0 < before["round"] < runs.newest_entry(run)["growth"]["round"]
 
 
 @each_training
@@ -191,9 +205,8 @@ def test_the_runs_of_format_2_hold_every_kind_of_pass_and_every_way_to_stop():
 
 
 def test_the_runs_of_format_3_hold_labels_on_both_kinds_of_split():
-    shapes = {
-        name: runs.stored_object(run, "plan")["shape"] for name, run in runs.stored_runs(3).items()
-    }
+    names = "irrep-real", "irrep-complex", "adapt-irrep", "tapered"
+    shapes = {name: runs.stored_object(runs.stored_runs()[name], "plan")["shape"] for name in names}
     assert shapes.pop("tapered")["tapering"]
     assert {max(each["sector"]["labels"]).bit_length() for each in shapes.values()} == {2, 3}
     assert {each["global_bits"] > each.get("global_row_bits", 0) for each in shapes.values()} == {
@@ -205,6 +218,16 @@ def test_the_runs_of_format_3_hold_labels_on_both_kinds_of_split():
         for numbers in ("real", "complex")
         for tag in ("SectorGatePass", "SameSpinPass", "OppositeSpinPass")
     }
+
+
+def test_the_runs_of_format_3_hold_loaded_starts_and_flipped_qubits():
+    for name, feature in [
+        ("start-sector", "start"),
+        ("adapt-start", "start"),
+        ("flipped-simulation-finished", "flipped"),
+        ("flipped-simulation-interrupted", "flipped"),
+    ]:
+        assert feature in runs.plan_features(runs.stored_object(runs.stored_runs()[name], "plan"))
 
 
 def test_the_runs_of_format_1_hold_every_kind_of_pass_and_step():
