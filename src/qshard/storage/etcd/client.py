@@ -3,7 +3,7 @@
 import ssl
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from http.client import HTTPException, HTTPSConnection
 from typing import Any
 from urllib.parse import urlsplit
@@ -22,13 +22,13 @@ _OVER_QUOTA = "database space exceeded"
 
 
 class EtcdClient:
-    """For any number of threads. It stays with one member until that one fails."""
+    """For any number of threads. It asks members in one order until one of them fails."""
 
     def __init__(self, endpoints: Sequence[str], tls: ssl.SSLContext, timeout_s: float) -> None:
         self.endpoints = tuple(endpoints)
         self._tls = tls
         self._timeout_s = timeout_s
-        self._member = 0
+        self._order = list(range(len(endpoints)))
         self._idle: list[list[HTTPSConnection]] = [[] for _ in endpoints]
         self._lock = threading.Lock()
         self._closed = threading.Event()
@@ -39,21 +39,31 @@ class EtcdClient:
         Bytes go out as base64. In the answer, bytes and 64-bit integers are strings, and
         fields that are zero, false or empty are absent.
         """
+        return self.in_turn(
+            lambda member, limit_s: self.call_member(member, method, request, limit_s)
+        )
+
+    def in_turn(self, ask: Callable[[int, float], Any]) -> Any:
+        """Call `ask` with each member and a timeout, until it returns something other than None."""
         deadline = time.monotonic() + self._timeout_s
         patience_s, failures = _FIRST_PATIENCE_S, {}
+        waiting = self._order.copy()
         while (left_s := deadline - time.monotonic()) > 0 and not self._closed.is_set():
-            member = self._member
+            member = waiting.pop(0)
             try:
-                return self.call_member(member, method, request, min(patience_s, left_s))
+                if (answer := ask(member, min(patience_s, left_s))) is not None:
+                    return answer
+                failures[member] = f"{self.endpoints[member]}: too few others answer as it does"
             except RejectedError:
                 raise
             except UnavailableError as error:
                 failures[member] = str(error)
+                self.ask_last(member)
                 if isinstance(error.__cause__, TimeoutError):
                     patience_s *= 1.3
-            self._member = (member + 1) % len(self.endpoints)
-            if self._member in failures:
+            if not waiting:
                 self._closed.wait(_PAUSE_S)
+                waiting = self._order.copy()
         raise UnavailableError(
             f"etcd gave no answer in {self._timeout_s:g} s, and needs a majority of its members. "
             + "; ".join(failures.values())
@@ -87,8 +97,8 @@ class EtcdClient:
             raise (RejectedError if is_final else UnavailableError)(f"{endpoint}: {text}")
         return answer
 
-    def prefer(self, member: int) -> None:
-        self._member = member
+    def ask_last(self, member: int) -> None:
+        self._order = sorted(self._order, key=lambda each: each == member)
 
     def close(self) -> None:
         """Calls in other threads give up after their present try."""

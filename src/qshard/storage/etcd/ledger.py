@@ -11,6 +11,7 @@ import xxhash
 from qshard.faults import fault_point
 from qshard.storage.disk import disk_access
 from qshard.storage.etcd.client import EtcdClient
+from qshard.storage.etcd.majority import Majority
 from qshard.storage.ledger import KEPT_ENTRIES, NESTED, Position, UnavailableError, checked_name
 
 PART_BYTES = 512 << 10
@@ -29,7 +30,7 @@ class EtcdLog:
 
     def __init__(
         self,
-        client: EtcdClient,
+        client: EtcdClient | Majority,
         prefix: str,
         name: str,
         before_reporting: Callable[[], None] = lambda: None,
@@ -167,7 +168,6 @@ class EtcdLog:
                 silent.append(endpoint)
                 continue
             if is_whole:
-                self._client.prefer(member)
                 return other
         if silent:
             raise UnavailableError(
@@ -207,24 +207,32 @@ class EtcdLog:
 
 
 class EtcdLedger:
-    """A `Ledger` in etcd. `before_reporting` goes to the logs of its runs."""
+    """A `Ledger` in etcd. `before_reporting` goes to the logs of its runs.
+
+    With `by_majority`, the client's endpoints are etcd's members, and none is believed alone.
+    """
 
     def __init__(
-        self, client: EtcdClient, prefix: str, before_reporting: Callable[[], None] = lambda: None
+        self,
+        client: EtcdClient,
+        prefix: str,
+        before_reporting: Callable[[], None] = lambda: None,
+        by_majority: bool = False,
     ) -> None:
         self._client, self._before_reporting = client, before_reporting
+        self._keys = Majority(client) if by_majority else client
         self._prefix = prefix.rstrip("/")
 
     def run_log(self, name: str) -> EtcdLog:
         name = f"runs/{checked_name(name)}"
-        return EtcdLog(self._client, self._prefix, name, self._before_reporting)
+        return EtcdLog(self._keys, self._prefix, name, self._before_reporting)
 
     def cluster_log(self, name: str) -> EtcdLog:
-        return EtcdLog(self._client, self._prefix, f"cluster/{checked_name(name)}")
+        return EtcdLog(self._keys, self._prefix, f"cluster/{checked_name(name)}")
 
     def run_logs(self) -> dict[str, int]:
         folder = f"{self._prefix}/next/runs"
-        counters = _values(self._client.call("kv/range", _under(folder))).items()
+        counters = _values(self._keys.call("kv/range", _under(folder))).items()
         names = {key.removeprefix(f"{folder}/"): text for key, text in counters}
         return {
             n: int(text) - 1 if text.isdigit() else 0 for n, text in names.items() if "/" not in n
