@@ -25,14 +25,18 @@ from qshard.storage.ledger import (
     NESTED,
     NO_COPY,
     NOWHERE,
+    OTHER_IS_INTACT,
     Position,
     UnavailableError,
+    UnreadableError,
     checked_name,
 )
 
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(?:\.copy|(\.[0-9a-f]+\.draft))?")
 _READ_TRIES = 1000
 """A writer may drop an entry between its being listed and read."""
+_BAD_DATA = errno.EIO, errno.EBADMSG, errno.EUCLEAN
+"""How disks and file systems with checksums report damage."""
 
 
 class DirectoryLog:
@@ -95,7 +99,7 @@ class DirectoryLog:
                 numbers = sorted(self._listing()[0])[-KEPT_ENTRIES:]
                 found = {}
                 for number in numbers:
-                    data, fault = self._read_twice(number, self._path(number))
+                    data, fault = self._read_entry(number, is_newest=number == numbers[-1])
                     if data is not None:
                         found[number] = data
                     if fault:
@@ -131,14 +135,22 @@ class DirectoryLog:
 
     def damaged_copy(self, name: str) -> str | None:
         with disk_access("read", self.locate(name)):
-            data, fault = self._read_twice(name, path := self._objects / checked_name(name))
+            try:
+                data, fault = self._read_twice(name, path := self._objects / checked_name(name))
+            except UnreadableError:
+                return None
             if data and is_intact(name, data) and not (fault or _copy_of(path).exists()):
                 return f"{self.locate(name)} {NO_COPY}"
             return fault
 
     def discard(self, name: str) -> None:
         with disk_access("remove", self.locate(name)):
-            (self._objects / checked_name(name)).unlink(missing_ok=True)
+            _copy_of(path := self._objects / checked_name(name)).unlink(missing_ok=True)
+            path.unlink(missing_ok=True)
+
+    def has_objects(self) -> bool:
+        with disk_access("list", self._folder):
+            return any(self._objects.glob("[0-9a-f]" * 64))
 
     def discard_objects(self) -> None:
         _remove_folder(self._objects)
@@ -162,18 +174,37 @@ class DirectoryLog:
     def _path(self, number: int) -> Path:
         return self._entries / f"{number:012d}"
 
+    def _read_entry(self, number: int, is_newest: bool) -> tuple[bytes | None, str | None]:
+        """The newest is not passed over: its disk may recover, and a step would be dropped."""
+        try:
+            return self._read_twice(number, self._path(number))
+        except UnreadableError as error:
+            if not is_newest:
+                return b"", None
+            refusal = UnreadableError(
+                f"{error}. If that lasts, put an empty file in its place and remove its copy, "
+                "to go on from the entry before"
+            )
+            refusal.number = number
+            raise refusal from error
+
     def _read_twice(self, item: int | str, path: Path) -> tuple[bytes | None, str | None]:
         """The better copy, and what is wrong with the other.
 
         The second may be absent: the writer died first, or was of an earlier release.
         """
-        first, second = _read_both(item, path)
+        try:
+            first, second = _read_both(item, path)
+        except OSError as error:
+            if error.errno not in _BAD_DATA:
+                raise
+            raise UnreadableError(f"cannot read {self.locate(item)}: {error.strerror}") from error
         if second is None or first == second:
             return first, None
         if first is not None and is_intact(item, first):
-            return first, f"{self.locate(item)}.copy {DAMAGED}, but {path.name} is intact"
+            return first, f"{self.locate(item)}.copy {DAMAGED}, but {path.name} {OTHER_IS_INTACT}"
         fault = "is missing" if first is None else DAMAGED
-        message = f"{self.locate(item)} {fault}, but its copy is intact"
+        message = f"{self.locate(item)} {fault}, but its copy {OTHER_IS_INTACT}"
         return second, message if is_intact(item, second) else None
 
     def _listing(self) -> tuple[set[int], dict[str, int]]:
@@ -246,8 +277,9 @@ class DirectoryLedger:
     def run_logs(self) -> dict[str, int]:
         with disk_access("list", self._folder):
             files = sorted(self._folder.glob("runs/*/log/[0-9]*"))
+            without_log = {path.parent.name: -1 for path in self._folder.glob(f"runs/*/{NESTED}*")}
         matches = ((path.parts[-3], _ENTRY_OR_DRAFT.fullmatch(path.name)) for path in files)
-        return {name: int(match[1]) for name, match in matches if match and not match[2]}
+        return without_log | {name: int(m[1]) for name, m in matches if m and not m[2]}
 
     def position(self) -> Position:
         return NOWHERE

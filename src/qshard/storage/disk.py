@@ -19,9 +19,9 @@ def sync_folder(folder: Path) -> None:
 
 
 def make_folder(folder: Path, mode: int = 0o777) -> None:
-    """Create it and its parents. Whoever made it first may not have synced it yet, so do that."""
+    """Create it and its parents, all with `mode`. Whoever was first may not have synced it yet."""
     if not folder.parent.is_dir():
-        make_folder(folder.parent)
+        make_folder(folder.parent, mode)
     try:
         folder.mkdir(mode, exist_ok=True)
     except FileExistsError:

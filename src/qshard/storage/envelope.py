@@ -1,6 +1,7 @@
 """The wrapping of every entry and object: a format version, and a checksum that covers its name."""
 
 import hashlib
+from contextlib import suppress
 from typing import Any
 
 import msgspec
@@ -53,9 +54,12 @@ def unseal_as(log: Log, item: int | str, data: bytes | None, kind: Any) -> Any:
 def put_blob(log: Log, data: bytes) -> str:
     """Store `data` under its hash, which is returned. This repairs a damaged copy."""
     name = codec.content_hash(data)
-    stored = log.get(name)
-    if stored is None or not is_intact(name, stored):
-        log.put(name, seal(name, data))
+    with suppress(DamagedError):
+        if (stored := log.get(name)) and is_intact(name, stored):
+            if log.damaged_copy(name):
+                log.put(name, stored, twice=True)
+            return name
+    log.put(name, seal(name, data), twice=True)
     return name
 
 

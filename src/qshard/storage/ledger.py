@@ -8,6 +8,8 @@ from qshard.errors import AttemptError, InputError, QshardError
 KEPT_ENTRIES = 3
 """Each entry is complete in itself. The older ones are kept in case every copy of it is damaged."""
 NO_COPY = "has no copy"
+OTHER_IS_INTACT = "is intact"
+"""Ends a message about one bad copy of two."""
 NESTED = "run-"
 """With a run's identity, this names its log within the log of its name."""
 
@@ -26,6 +28,13 @@ class FencedError(QshardError):
 
 class DamagedError(QshardError):
     """Something stored is missing or fails its checksum. The message names it."""
+
+
+class UnreadableError(DamagedError, UnavailableError):
+    """The disk reports an error for every copy. That lasts on a bad sector, and passes on NFS."""
+
+    number = -1
+    """Of the entry, if it is one."""
 
 
 class Log(Protocol):
@@ -60,7 +69,10 @@ class Log(Protocol):
         """A message if an object that should be stored twice has just one intact copy."""
 
     def discard(self, name: str) -> None:
-        """Remove an object that is stored once, if it is there."""
+        """Remove an object, if it is there."""
+
+    def has_objects(self) -> bool:
+        """Whether it holds a problem or a plan."""
 
     def discard_objects(self) -> None: ...
 
@@ -86,7 +98,7 @@ class Ledger(Protocol):
         """For the cluster's own affairs, such as who leads and which jobs wait."""
 
     def run_logs(self) -> dict[str, int]:
-        """Every name that a run has had, with the number of its log's newest entry."""
+        """Every name that a run has had, with the number of its log's newest entry, or -1."""
 
     def position(self) -> Position:
         """Of a committed entry, in a ledger that is replicated."""

@@ -16,7 +16,7 @@ from qshard.storage.ledger import KEPT_ENTRIES, DamagedError, FencedError, Log
 from qshard.storage.manifest import Name, RunEntry, identity_of
 from qshard.storage.register import Register
 from qshard.storage.retention import UNMARKED
-from qshard.storage.view import NoSuchRunError, entries_in
+from qshard.storage.view import NoSuchRunError, entries_in, load_name
 
 
 class RunName:
@@ -27,7 +27,7 @@ class RunName:
 
     def read(self) -> Name:
         """What the name means now. A deletion counts from its commit, also before `tidy`."""
-        stored = self._register.load() or Name()
+        stored = load_name(self._log, self._register)
         if isinstance(stored, RunEntry):
             return Name(identity_of(stored.spec))
         if stored.identity:
@@ -60,7 +60,8 @@ class RunName:
             fault_point("run.naming")
             with suppress(FencedError):
                 return store_name(self._register, Name(identity, vacancy, name.deleted))
-        if not (isinstance(stored := self._register.value, Name) and stored.identity == identity):
+        stored = self._register.value
+        if identity not in (name.identity, isinstance(stored, Name) and stored.identity):
             self._log.remove_nested(identity)  # The vacancy is gone, so nothing can point to it.
         if name.vacancy != vacancy:
             raise NoSuchRunError("the run has been deleted")
@@ -74,7 +75,7 @@ class RunName:
         """
         register, deleted = self._register, self._log.nested_identities()
         try:
-            stored = register.load() or Name()
+            stored = load_name(self._log, register)
         except (DamagedError, InputError):
             if identity:
                 raise
@@ -120,7 +121,7 @@ def store_name(register: Register[RunEntry | Name], name: Name) -> None:
 def is_taken(log: Log) -> bool:
     """Whether a name is listed. One whose deletion was interrupted is, so that it is repeated."""
     try:
-        stored = entries_in(log).load() or Name()
+        stored = load_name(log, entries_in(log))
     except (DamagedError, InputError):
         return True
     return isinstance(stored, RunEntry) or bool(stored.identity)

@@ -8,7 +8,7 @@ from msgspec import Struct, field
 
 from qshard import codec
 from qshard.storage.envelope import seal, unseal_as
-from qshard.storage.ledger import KEPT_ENTRIES, DamagedError, FencedError, Log
+from qshard.storage.ledger import KEPT_ENTRIES, DamagedError, FencedError, Log, UnreadableError
 
 T = TypeVar("T")
 
@@ -41,7 +41,11 @@ class Register(Generic[T]):
 
     def load(self) -> T | None:
         """Read the log again. Raises `DamagedError` if it has entries, but no intact one."""
-        stored = self._log.entries()
+        try:
+            stored = self._log.entries()
+        except UnreadableError as error:
+            self.number, self.is_ours = error.number, False
+            raise
         self.number, self.is_ours = max(stored, default=-1), False
         intact: dict[int, _Entry[T]] = {}
         damaged = self._missing(stored.keys()) | self._log.damaged_copies

@@ -17,7 +17,7 @@ from qshard.state.ownership import even_bounds
 from qshard.storage.envelope import put_blob
 from qshard.storage.growth import Growth
 from qshard.storage.history import Receipt, StepRecord, StoredEvent, extended
-from qshard.storage.ledger import FencedError, Log, UnavailableError
+from qshard.storage.ledger import KEPT_ENTRIES, FencedError, Log, UnavailableError
 from qshard.storage.manifest import (
     Activity,
     Manifest,
@@ -92,16 +92,24 @@ class Run(RunView):
         put_blob(self.log, problem)
 
     def restore_copies(self) -> list[str]:
-        """Write the name and the pages again where a copy is damaged. Returns what was wrong."""
-        faults = self._pages_with_a_bad_copy()
-        for page in faults:
-            if data := self.log.get(page):
-                self.log.put(page, data, twice=True)
-        restored = [*filter(self._is_damage, faults.values())]
-        if isinstance(name := self._name.value, Name) and self._name.damaged:
+        """Write again whatever has a damaged copy. Returns what was wrong, but for entries.
+
+        Those were named when the epoch began, and new entries take their places.
+        """
+        faults = self._bad_copies()
+        for item in faults:
+            if data := self.log.get(item):
+                self.log.put(item, data, twice=True)
+        restored = [fault for each in faults.items() if (fault := self._as_damage(*each))]
+        if isinstance(self._named, Name) and self._name.damaged:
             with suppress(FencedError):
-                store_name(self._name, name)
+                store_name(self._name, self._named)
                 restored += self._name.damaged.values()
+        register = self._register
+        while register.is_ours and any(
+            n > register.number - KEPT_ENTRIES for n in register.damaged
+        ):
+            self.note()
         return restored
 
     def require_same(self, spec: RunSpec) -> None:

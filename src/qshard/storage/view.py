@@ -16,7 +16,7 @@ from qshard.storage.history import (
     page_name,
     read_page,
 )
-from qshard.storage.ledger import NO_COPY, DamagedError, Log
+from qshard.storage.ledger import NESTED, NO_COPY, DamagedError, Log
 from qshard.storage.manifest import Activity, Manifest, Name, RunEntry, RunSpec, SavedState
 from qshard.storage.register import Register
 
@@ -45,6 +45,31 @@ def entries_in(log: Log) -> Register[RunEntry | Name]:
     return Register(log, cast(type[RunEntry | Name], RunEntry | Name))
 
 
+def load_name(log: Log, register: Register[RunEntry | Name]) -> RunEntry | Name:
+    """The newest entry of a name's log. If that log is lost, the run is found by its own.
+
+    A run gets its second entry only once it has the name, so it is no interrupted creation.
+    """
+    stored = register.load()
+    name = stored or Name()
+    if isinstance(name, RunEntry) or name.identity:
+        return name
+    place = Path(log.locate(0)).parent
+    if stored is None and log.has_objects() and register.load() is None:
+        raise DamagedError(f"{place} is missing or empty, but there are objects of a run")
+    others = (each for each in log.nested_identities() if each not in name.deleted)
+    begun = [each for each in others if max(log.nested(each).entries(), default=0)]
+    if not begun:
+        return name
+    if (register.load() or Name()) != name:
+        return load_name(log, register)
+    if len(begun) > 1:
+        runs = " and ".join(NESTED + each for each in begun)
+        raise DamagedError(f"{place} has lost which of {runs} is the run. Move the others away")
+    register.damaged[register.number] = f"{place} has lost its entries that name {NESTED}{begun[0]}"
+    return name._replace(identity=begun[0])
+
+
 class RunView:
     """The run as its newest intact entry had it at the last `refresh`. Writes nothing.
 
@@ -57,7 +82,8 @@ class RunView:
         self.gaps: list[Gap] = []
         """Those that this object has had to skip."""
         self._register = self._name = entries_in(log)
-        if isinstance(name := self._name.load(), Name) and name.identity:
+        self._named = name = load_name(log, self._name)
+        if isinstance(name, Name) and name.identity:
             self.log = log.nested(name.identity)
             self._register = entries_in(self.log)
             if self._register.load() is None and self._name.load() == name:
@@ -123,7 +149,7 @@ class RunView:
         faults = [
             *dict.fromkeys([*self._name.damaged.values(), *self._register.damaged.values()]),
             *map(str, self.gaps),
-            *filter(self._is_damage, self._pages_with_a_bad_copy().values()),
+            *(fault for each in self._bad_copies().items() if (fault := self._as_damage(*each))),
         ]
         for content_hash in (self.spec.problem, self.spec.plan):
             try:
@@ -132,18 +158,21 @@ class RunView:
                 faults.append(str(error))
         return faults
 
-    def _is_damage(self, fault: str) -> bool:
-        """Formats 1 and 2 stored each page once."""
-        return not (self.log is self._name_log and fault.endswith(NO_COPY))
+    def _as_damage(self, item: str, fault: str) -> str | None:
+        """Earlier releases stored the problem and the plan once, and formats 1 and 2 each page."""
+        was_single = self.log is self._name_log or item in (self.spec.problem, self.spec.plan)
+        return None if was_single and fault.endswith(NO_COPY) else fault
 
-    def _pages_with_a_bad_copy(self) -> dict[str, str]:
+    def _bad_copies(self) -> dict[str, str]:
+        """Of the objects that have just one intact copy."""
         every: dict[str, Series[Any]] = {
             name: getattr(self.entry, name) for name in ("steps", "events", "receipts")
         }
         pages = (
             page_name(n, each, page) for n, each in every.items() for page in range(each.pages)
         )
-        return {page: fault for page in pages if (fault := self.log.damaged_copy(page))}
+        items = self.spec.problem, self.spec.plan, *pages
+        return {item: fault for item in items if (fault := self.log.damaged_copy(item))}
 
     def _rows(self, name: str, series: Series[Row], kind: Any, after: int) -> list[Row]:
         rows: list[Row] = []

@@ -25,7 +25,7 @@ from qshard.optimizers.retired import ended_without_evidence
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.state.tapering import stored_qubits
 from qshard.storage import history
-from qshard.storage.ledger import DamagedError, Log
+from qshard.storage.ledger import OTHER_IS_INTACT, DamagedError, Log
 from qshard.storage.manifest import Manifest, RunEntry, RunSpec, SavedState, identity_of
 from qshard.storage.names import RunName
 from qshard.storage.state import StoredState
@@ -116,10 +116,14 @@ def blob_of(view: RunView, content_hash: str) -> bytes:
 
 
 def has_lost_plan(verdict: Verdict, spec: RunSpec) -> bool:
-    return any(spec.plan in problem for problem in verdict.problems)
+    return any(
+        spec.plan in each and not each.endswith(OTHER_IS_INTACT) for each in verdict.problems
+    )
 
 
 def _with_remedy(damage: str, spec: RunSpec) -> str:
+    if damage.endswith(OTHER_IS_INTACT):
+        return damage
     if spec.plan in damage and spec.optimizer:
         return f"{damage}. It is the run's plan, and qshard resume --replan makes a new one"
     if spec.plan in damage:
@@ -167,9 +171,11 @@ def _events_of(view: RunView, after_step: int, after_notice: int) -> list[Event]
 
 
 def verdict_of(log: Log, run: RunRef, check_files: Callable[[StoredState], list[str]]) -> Verdict:
+    first = open_run(RunView, log, run)
+    in_ledger = [_with_remedy(damage, first.spec) for damage in first.verify()]
     view = open_run(RunView, log, run)
-    in_ledger = [_with_remedy(damage, view.spec) for damage in view.verify()]
-    view = open_run(RunView, log, run)
+    if view.spec.plan != first.spec.plan:  # A run that grows discards its old plans.
+        in_ledger = [damage for damage in in_ledger if first.spec.plan not in damage]
     for _ in range(_CHECK_TRIES):
         if (saved := view.saved) is None:
             return Verdict(None, 0, tuple(in_ledger))

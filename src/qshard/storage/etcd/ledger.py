@@ -102,6 +102,10 @@ class EtcdLog:
         key = self.locate(name)
         self._remove([{"key": key.encode()}, _under(self._parts_of(key))])
 
+    def has_objects(self) -> bool:
+        first = {**_under(f"{self._root}/objects"), "keys_only": True, "limit": 1}
+        return bool(_values(self._client.call("kv/range", first)))
+
     def discard_objects(self) -> None:
         objects = f"{self._root}/objects"
         self._remove([_under(objects), _under(self._parts_of(objects))])

@@ -1,0 +1,13 @@
+# A bad sector under an old entry, a page or the plan stopped a run, or a whole cluster
+
+State: fixed
+
+**Found by** independent testing of the ledger, by a model.
+
+**How it showed.** EIO from both copies of the oldest kept entry made the run unreadable. If the run was queued, every leader died at its start.
+
+**Cause.** Every read error meant "try again", and none meant damage.
+
+**Fix.** EIO, EBADMSG and EUCLEAN from every copy are damage, and are treated like wrong bytes. The newest entry is not passed over, because NFS may recover and a step would be dropped: that run alone is refused, with the file's name and a remedy. It can still be deleted; the first version of the fix could not, as it had lost the entry's number.
+
+**Test.** `tests/storage/test_damage.py`, the tests with `bad_sector` in their names.

@@ -1,0 +1,13 @@
+# `verify` could call the discarded plan of a growing run damaged
+
+State: fixed
+
+**Found by** independent testing of the ledger, by a model.
+
+**How it showed.** It was a lead from reading the code. A test that forces the order shows it.
+
+**Cause.** An ADAPT-VQE run discards old plans, and `verify` read the plan some time after the entry that named it.
+
+**Fix.** Faults of a plan are dropped if the run has another by the end of the check.
+
+**Test.** `tests/storage/test_damage.py::test_a_plan_that_is_discarded_while_it_is_verified_is_no_damage`
