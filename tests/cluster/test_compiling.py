@@ -2,16 +2,24 @@
 
 import os
 import shutil
+import subprocess
+import sys
+
+import psutil
 
 from qshard.numerics.cache import cache_root
 from tests.support import commands
-from tests.support.clusters import said, steps_in, train
+from tests.support.clusters import are_gone, said, steps_in, train
+from tests.support.etcd import eventually
 
 CIRCUIT = 'OPENQASM 3.0; include "stdgates.inc"; qubit[2] q; ry(0.3) q[0]; cx q[0], q[1];'
 
 
 def cache_without(absent, folder, monkeypatch):
-    cache, ignored = folder / "qshard", shutil.ignore_patterns(*absent, "*.lock")
+    cache, ignored = (
+        folder / "qshard" / f"user-{os.geteuid()}",
+        shutil.ignore_patterns(*absent, "*.lock"),
+    )
     shutil.copytree(cache_root(), cache, ignore=ignored, copy_function=os.symlink)
     monkeypatch.setenv("XDG_CACHE_HOME", str(folder))
     monkeypatch.delenv("NUMBA_CACHE_DIR", raising=False)
@@ -38,3 +46,37 @@ def test_a_private_cluster_compiles_only_what_its_job_needs(tmp_path, monkeypatc
     assert "compiling kernels" in first.stderr and "compiling" not in second.stderr
     assert "0.29552" in first.stdout and "0.29552" in second.stdout
     assert [len(list(cache.rglob(each))) for each in absent] == [1, 0, 0]
+
+
+SLOW_TO_COMPILE = """
+import pathlib, sys, threading
+from qshard.numerics.jit import entry
+
+@entry("void()")
+def nothing():
+    pass
+
+if sys.argv[0] == "-c" and "--parent" not in sys.argv:
+    pathlib.Path("compiling").touch()
+    threading.Event().wait()
+"""
+
+
+def test_compilers_die_with_the_process_that_started_them(tmp_path):
+    (tmp_path / "slow.py").write_text(SLOW_TO_COMPILE)
+    program = "import slow; from qshard.numerics.jit import load_entries; load_entries()"
+    environment = os.environ | {"XDG_CACHE_HOME": str(tmp_path), "NUMBA_CACHE_DIR": ""}
+    environment["PYTHONPATH"] = os.pathsep.join([str(tmp_path), *sys.path])
+    command = [sys.executable, "-c", program, "--parent"]
+    with subprocess.Popen(command, cwd=tmp_path, env=environment) as parent:
+        try:
+            eventually((tmp_path / "compiling").exists)
+            compilers = psutil.Process(parent.pid).children()
+        finally:
+            parent.kill()
+    try:
+        assert compilers and eventually(lambda: are_gone(compilers))
+    finally:
+        for each in compilers:
+            if each.is_running():
+                each.kill()

@@ -3,6 +3,8 @@
 import math
 import multiprocessing
 import select
+import subprocess
+import sys
 import threading
 from contextlib import ExitStack
 
@@ -178,3 +180,49 @@ def test_a_child_goes_on_after_its_parent_has_closed_the_private_cluster(arm):
     finally:
         child.kill()
         child.join()
+
+
+HELD_AT_THE_FORK = """
+import os, signal, sys, threading
+import qshard
+from qshard.compiler.planner import Planner
+from numba.core.compiler_lock import global_compiler_lock
+
+inside, forking, parent = threading.Event(), threading.Event(), os.getpid()
+
+def linger(*_):
+    if os.getpid() == parent:
+        inside.set()
+        forking.wait()
+        threading.Event().wait(0.5)
+
+def importing():
+    import lingering
+
+def compiling():
+    with global_compiler_lock:
+        linger()
+
+def planning():
+    import functools
+    name, member = next(e for e in vars(Planner).items() if type(e[1]) is functools.cached_property)
+    member.func = linger
+    getattr(object.__new__(Planner), name)
+
+work = globals()[sys.argv[1]]
+threading.Thread(target=work).start()
+inside.wait()
+os.register_at_fork(before=forking.set)
+if os.fork() == 0:
+    signal.alarm(30)
+    work()
+    os._exit(0)
+sys.exit(os.wait()[1])
+"""
+
+
+@pytest.mark.parametrize("work", ["importing", "compiling", "planning"])
+def test_a_child_can_do_what_another_thread_was_doing_at_the_fork(tmp_path, work):
+    (tmp_path / "lingering.py").write_text("import __main__; __main__.linger()")
+    (tmp_path / "program.py").write_text(HELD_AT_THE_FORK)
+    subprocess.run([sys.executable, tmp_path / "program.py", work], check=True, timeout=120)

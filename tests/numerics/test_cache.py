@@ -60,3 +60,54 @@ def test_without_a_home_folder_a_private_temporary_one_serves(run, tmp_path):
     assert run(**homeless) == "6 0.75 2"
     (tmp_path / f"qshard-cache-{os.getuid()}").chmod(0o777)
     assert "Set XDG_CACHE_HOME" in run(**homeless)
+
+
+def test_whatever_the_umask_no_other_user_can_reach_a_cached_file(run, tmp_path):
+    before = os.umask(0)
+    try:
+        run()
+    finally:
+        os.umask(before)
+    files = list((tmp_path / "cache").rglob("*.code"))
+    assert files
+    for file in files:
+        folders = [each for each in file.parents if tmp_path in each.parents]
+        assert any(each.stat().st_mode & 0o077 == 0 for each in folders)
+
+
+@pytest.mark.parametrize("change", ["mode", "owner"])
+def test_nothing_is_loaded_from_a_folder_that_another_user_could_fill(run, tmp_path, change):
+    if change == "owner" and os.geteuid():
+        pytest.skip("only root can give a folder away")
+    run()
+    for folder in filter(os.path.isdir, (tmp_path / "cache").rglob("*")):
+        folder.chmod(0o777) if change == "mode" else os.chown(folder, 65534, -1)
+    assert run() == "6 0.75 0"
+    assert run() == "6 0.75 2"
+
+
+INTERRUPTED = """
+import ctypes, signal
+import numpy as np
+from qshard.numerics.jit import compiled
+
+send = ctypes.CDLL(None)["raise"]
+send.argtypes = [ctypes.c_int]
+
+@compiled
+def two_arrays(number):
+    send(number)
+    return np.zeros(1), np.zeros(1)
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+two_arrays(0)
+try:
+    two_arrays(int(signal.SIGINT))
+except BaseException as error:
+    print(type(error).__name__)
+"""
+
+
+def test_ctrl_c_inside_compiled_code_is_a_keyboard_interrupt(run, tmp_path):
+    (tmp_path / "program.py").write_text(INTERRUPTED)
+    assert run() == "KeyboardInterrupt"

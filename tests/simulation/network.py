@@ -56,9 +56,10 @@ class HostProcess(Process):
         server.call_soon(theirs.accept, factory)
         return ours
 
-    async def create_server(self, factory, host, port, **_):
+    async def create_server(self, gate, host, port, **_):
+        """There is no TLS here, so callers pass the gate at once."""
         port = port or COORDINATOR_PORT + 1
-        self.host.listeners[port] = self, factory
+        self.host.listeners[port] = self, gate.make_protocol
         return SimpleNamespace(sockets=[SimpleNamespace(getsockname=lambda: (host, port))])
 
     async def create_connection(self, factory, host, port, **_):

@@ -171,7 +171,7 @@ class StandingCluster:
         for index in indices:
             coordinator = index if index < len(self.file.coordinators) else -1
             program = (
-                "import pathlib, sys; from qshard.cluster.node.lifeline import die_with; "
+                "import pathlib, sys; from qshard.lifeline import die_with; "
                 f"die_with({psutil.Process().pid}); "
                 "from qshard.cluster.admin.standing import run_node; "
                 f"run_node(pathlib.Path(sys.argv[1]), 'n{index}', {slots}, {coordinator}, "

@@ -3,6 +3,7 @@ import contextlib
 import random
 import socket
 import ssl
+import tracemalloc
 from functools import partial
 
 import pytest
@@ -208,3 +209,46 @@ def test_a_recorded_conversation_is_of_no_use():
         writer.close()
 
     assert with_server(test) == ["once"]
+
+
+@pytest.mark.parametrize("sent", [b"", b"\x16"], ids=["silent", "stalled"])
+def test_callers_without_the_secret_take_little_memory_and_keep_nobody_out(sent):
+    async def test(port):
+        with contextlib.ExitStack() as held:
+            tracemalloc.start()
+            held.callback(tracemalloc.stop)
+            for _ in range(300):
+                held.enter_context(socket.create_connection((HOST, port))).sendall(sent)
+            channel = await connect(HOST, port, **SETTINGS)
+            channel.post("a")
+            assert await channel.receive(30) == "A"
+            channel.close()
+            assert tracemalloc.get_traced_memory()[1] < (60 if sent else 10) << 20
+
+    assert with_server(test) == ["a"]
+
+
+def test_more_holders_of_the_secret_than_have_turns_are_all_served():
+    async def ask(port):
+        channel = await connect(HOST, port, **SETTINGS | {"timeout_s": 240})
+        channel.post("a")
+        assert await channel.receive(240) == "A"
+        channel.close()
+
+    async def test(port):
+        await asyncio.gather(*(ask(port) for _ in range(200)))
+
+    assert len(with_server(test, timeout_s=240)) == 200
+
+
+def test_the_oldest_caller_is_dropped_when_descriptors_run_short(monkeypatch):
+    async def test(port):
+        callers = [await asyncio.open_connection(HOST, port) for _ in range(5)]
+        async with asyncio.timeout(60):
+            assert await callers[0][0].read() == b""
+        assert not any(reader.at_eof() for reader, _ in callers[1:])
+        for _, writer in callers:
+            writer.close()
+
+    monkeypatch.setattr("resource.getrlimit", lambda _: (8, 8))
+    with_server(test, timeout_s=600)

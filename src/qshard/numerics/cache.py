@@ -12,11 +12,10 @@ import os
 import pickle
 import re
 import secrets
-import stat
 import sys
 import tempfile
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
 from typing import Any
@@ -51,30 +50,33 @@ class CodeCache(caching.Cache):  # type: ignore[misc]
     def save_overload(self, signature: Any, result: Any) -> None:
         if result.library.has_dynamic_globals:  # It holds addresses of this process.
             return
-        path, data = self._path(signature, result.codegen), serialize.dumps(result._reduce())
-        draft = path.with_suffix(f".{secrets.token_hex(8)}")
+        name, data = self._file(signature, result.codegen), serialize.dumps(result._reduce())
         with suppress(OSError):
-            path.parent.mkdir(parents=True, exist_ok=True)
-            try:
-                draft.write_bytes(digest(data) + data)
-                draft.replace(path)
-            finally:
-                draft.unlink(missing_ok=True)
+            cache_root().mkdir(0o700, parents=True, exist_ok=True)  # It may have been deleted.
+            with _private(cache_root()) as root:
+                (path := root / name).parent.mkdir(exist_ok=True)
+                draft = path.with_suffix(f".{secrets.token_hex(8)}")
+                try:
+                    draft.write_bytes(digest(data) + data)
+                    draft.replace(path)
+                finally:
+                    draft.unlink(missing_ok=True)
 
     def read(self, signature: Any, codegen: Any) -> bytes | None:
         try:
-            stored = self._path(signature, codegen).read_bytes()
+            with _private(cache_root()) as root:
+                stored = (root / self._file(signature, codegen)).read_bytes()
         except OSError:
             return None
         data = stored[_DIGEST_BYTES:]
         return data if stored[:_DIGEST_BYTES] == digest(data) else None
 
-    def _path(self, signature: Any, codegen: Any) -> Path:
+    def _file(self, signature: Any, codegen: Any) -> Path:
         """Numba's key holds the signature, the CPU, and the function's bytecode and closure."""
         versions = numba.__version__, sys.implementation.cache_tag
         line = self._py_func.__code__.co_firstlineno
         key = digest(repr((versions, line, self._index_key(signature, codegen))).encode())
-        return cache_root() / self._sources / f"{self._name}-{key.hex()}.code"
+        return Path(self._sources, f"{self._name}-{key.hex()}.code")
 
 
 @cache
@@ -82,19 +84,37 @@ def cache_root() -> Path:
     """Compute nodes often have no home folder, or a read-only one."""
     with suppress(OSError, RuntimeError):
         caches = numba.config.CACHE_DIR or os.environ.get("XDG_CACHE_HOME")
-        root = Path(caches or Path.home() / ".cache", "qshard")
-        root.mkdir(parents=True, exist_ok=True)
-        if os.access(root, os.W_OK):
-            return root
-    root = Path(tempfile.gettempdir(), f"qshard-cache-{os.getuid()}")
+        root = Path(caches or Path.home() / ".cache", "qshard", f"user-{os.geteuid()}")
+        root.mkdir(0o700, parents=True, exist_ok=True)
+        with _private(root):
+            if os.access(root, os.W_OK):
+                return root
+    root = Path(tempfile.gettempdir(), f"qshard-cache-{os.geteuid()}")
     root.mkdir(0o700, exist_ok=True)
-    found = root.lstat()
-    if found.st_uid != os.getuid() or not stat.S_ISDIR(found.st_mode) or found.st_mode & 0o022:
+    try:
+        with _private(root):
+            return root
+    except (PermissionError, NotADirectoryError):
         raise InputError(
-            f"compiled code cannot be kept in the home folder, and others can write to {root}. "
+            f"compiled code cannot be kept in the home folder, and others have access to {root}. "
             "Set XDG_CACHE_HOME to a folder of your own"
-        )
-    return root
+        ) from None
+
+
+@contextmanager
+def _private(folder: Path) -> Iterator[Path]:
+    """The cache holds code, so its folder must be closed to all other users.
+
+    The path that is yielded stays with that folder, whatever is done to the folders above it.
+    """
+    descriptor = os.open(folder, os.O_PATH | os.O_DIRECTORY | os.O_NOFOLLOW)
+    try:
+        found = os.fstat(descriptor)
+        if found.st_uid != os.geteuid() or found.st_mode & 0o077:
+            raise PermissionError(f"others have access to {folder}")
+        yield Path(f"/proc/self/fd/{descriptor}")
+    finally:
+        os.close(descriptor)
 
 
 def digest(data: bytes) -> bytes:

@@ -15,7 +15,11 @@ from typing import Any, TypeVar, cast
 
 import numba
 from filelock import FileLock
+from numba.core.compiler_lock import global_compiler_lock
+from numba.core.registry import CPUDispatcher
 
+from qshard.fork_guard import hold_across_forks
+from qshard.lifeline import die_with
 from qshard.numerics.cache import PACKAGE, CodeCache, cache_root, digest
 
 F = TypeVar("F", bound=Callable[..., Any])
@@ -26,15 +30,30 @@ _NAME_BYTES = 128
 _unloaded: dict[str, tuple[Any, str]] = {}
 """The dispatcher and the signature of each entry, by its module and name."""
 
+hold_across_forks(global_compiler_lock._lock)
+
+
+class _Interruptible(CPUDispatcher):  # type: ignore[misc]
+    """Numba runs Python code to return an array. If a signal's handler raises there, it goes on."""
+
+    def __call__(self, *arguments: Any, **keywords: Any) -> Any:
+        try:
+            return CPUDispatcher.__call__(self, *arguments, **keywords)
+        except SystemError as error:
+            cause: BaseException = error
+            while isinstance(cause, SystemError) and cause.__cause__:
+                cause = cause.__cause__
+            raise cause from None
+
 
 def compiled(function: F) -> F:
     """Compile on first call. The function may allocate arrays."""
-    return _jit(function)
+    return _jit(_Interruptible, function)
 
 
 def kernel(function: F) -> F:
     """Compile without reference counts, so that passing arrays is free. It cannot allocate."""
-    return _jit(function, _nrt=False)
+    return _jit(CPUDispatcher, function, _nrt=False)
 
 
 def inlined(function: F) -> F:
@@ -79,8 +98,9 @@ def load_a_cached_entry() -> bool:
     return name is not None
 
 
-def compile_listed() -> None:
+def compile_listed(parent_pid: int) -> None:
     """A subprocess takes names from a pipe that it shares with others, until none is left."""
+    die_with(parent_pid)
     while name := os.read(0, _NAME_BYTES).decode().strip():
         import_module(name.partition(":")[0])
         _load(name)
@@ -102,13 +122,15 @@ def _compile_in_subprocesses(names: list[str]) -> None:
     """What a subprocess fails to cache is compiled when it is loaded, which shows the error."""
     with ExitStack() as held:
         with suppress(OSError, NotImplementedError):  # The lock only saves work.
+            cache_root().mkdir(0o700, parents=True, exist_ok=True)
             lock = FileLock(cache_root() / f"{digest(bytes(PACKAGE)).hex()}.lock")
             held.enter_context(lock.acquire(_LONGEST_COMPILE_S))
         missing = [name for name in names if not _is_cached(name)]
         missing.sort(
             key=lambda name: -len(_unloaded[name][1])
         )  # Large kernels have many arguments.
-        command = sys.executable, "-P", "-c", f"import {__name__} as jit; jit.compile_listed()"
+        program = f"import {__name__} as jit; jit.compile_listed({os.getpid()})"
+        command = sys.executable, "-P", "-c", program
         environment = {**os.environ, "PYTHONPATH": os.pathsep.join(filter(None, sys.path))}
         taken, given = os.pipe()
         with os.fdopen(given, "wb", buffering=0) as queue, os.fdopen(taken, "rb") as shared:
@@ -118,7 +140,8 @@ def _compile_in_subprocesses(names: list[str]) -> None:
                 queue.write(name.encode().ljust(_NAME_BYTES))
 
 
-def _jit(function: F, **options: bool) -> F:
-    dispatcher = numba.njit(nogil=True, error_model="numpy", **options)(function)
+def _jit(kind: type[CPUDispatcher], function: F, **options: bool) -> F:
+    usual = {"nopython": True, "nogil": True, "error_model": "numpy"}
+    dispatcher = kind(function, targetoptions=usual | options)
     dispatcher._cache = CodeCache(function)
     return cast(F, dispatcher)

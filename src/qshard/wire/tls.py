@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from functools import lru_cache
 
+from qshard.fork_guard import no_fork
 from qshard.wire.errors import AuthenticationError
 from qshard.wire.keys import derive
 
@@ -38,13 +39,14 @@ def load_credentials(context: ssl.SSLContext, pem: bytes) -> None:
 
 @contextmanager
 def _readable_once(data: bytes) -> Iterator[str]:
-    reader, writer = os.pipe()
-    try:
-        with os.fdopen(writer, "wb") as pipe:
-            pipe.write(data)
-        yield f"/proc/self/fd/{reader}"
-    finally:
-        os.close(reader)
+    with no_fork:  # A child that held the writing end would keep the reader waiting.
+        reader, writer = os.pipe()
+        try:
+            with os.fdopen(writer, "wb") as pipe:
+                pipe.write(data)
+            yield f"/proc/self/fd/{reader}"
+        finally:
+            os.close(reader)
 
 
 @contextmanager

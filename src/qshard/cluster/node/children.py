@@ -4,11 +4,12 @@ import asyncio
 import logging
 import os
 import signal
+import site
 import socket
 import subprocess
 import sys
 from collections.abc import Callable
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
 import psutil
@@ -17,6 +18,7 @@ import qshard
 from qshard import codec
 from qshard.cluster.node.settings import NodeSettings
 from qshard.faults import fault_context
+from qshard.fork_guard import no_fork
 from qshard.wire.channel import Channel
 from qshard.wire.frames import Incoming
 
@@ -28,8 +30,9 @@ def spawn(module: str, settings: NodeSettings) -> tuple[subprocess.Popen[bytes],
 
     It leads a session of its own, so a terminal's Ctrl-C reaches only the command itself.
     """
-    ours, theirs = socket.socketpair()
-    with theirs:
+    with no_fork, ExitStack() as stack:
+        ours, theirs = socket.socketpair()
+        stack.enter_context(theirs)
         encoded = codec.encode(settings)
         ours.sendall(len(encoded).to_bytes(_LENGTH_BYTES, "little") + encoded)
         process = subprocess.Popen(
@@ -43,10 +46,16 @@ def spawn(module: str, settings: NodeSettings) -> tuple[subprocess.Popen[bytes],
 
 
 def child_environment() -> dict[str, str]:
-    """A child imports this copy of qshard, however it was found."""
-    search_path = [str(Path(qshard.__file__).parent.parent), os.environ.get("PYTHONPATH", "")]
-    joined = os.pathsep.join(filter(None, search_path))
-    return {**os.environ, "PYTHONPATH": joined, "OPENBLAS_NUM_THREADS": "1"}
+    """A child imports this copy of qshard, however it was found.
+
+    A folder that it searches anyway keeps its place, for it may hold other versions of any module.
+    """
+    home, given = Path(qshard.__file__).parent.parent, os.environ.get("PYTHONPATH", "")
+    searched = [*site.getsitepackages(), site.getusersitepackages(), *given.split(os.pathsep)]
+    environment = {**os.environ, "OPENBLAS_NUM_THREADS": "1"}
+    if home not in map(Path, searched):
+        environment["PYTHONPATH"] = os.pathsep.join(filter(None, [str(home), given]))
+    return environment
 
 
 def receive_settings(parent: socket.socket) -> NodeSettings:

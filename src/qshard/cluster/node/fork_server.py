@@ -16,13 +16,13 @@ from typing import NoReturn
 
 from qshard.cluster.node.job_server import JobServer
 from qshard.cluster.node.large_kernels import LARGE_KERNELS
-from qshard.cluster.node.lifeline import die_with
 from qshard.cluster.node.limits import ForkError
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.rank_loop import failure_of
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
+from qshard.lifeline import die_with
 from qshard.numerics.jit import load_a_cached_entry, load_entries
 
 

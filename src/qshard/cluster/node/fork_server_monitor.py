@@ -13,11 +13,11 @@ from msgspec.structs import replace
 
 from qshard.cluster.node.children import describe_exit, kill_group, relay_until_stuck, spawn
 from qshard.cluster.node.job_server_monitor import JobServerMonitor
-from qshard.cluster.node.lifeline import adopt_orphans
 from qshard.cluster.node.pipe import open_pipe
 from qshard.cluster.node.resources import available_memory_bytes, usable_cores
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
+from qshard.lifeline import adopt_orphans
 
 _FALSE_STARTS = 4
 """A fork server that dies this often in a row before it is ready makes the machine "broken"."""

@@ -13,7 +13,7 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
-from qshard.cluster.node.lifeline import adopt_orphans, die_with
+from qshard.lifeline import adopt_orphans, die_with
 
 
 def fork_all(

@@ -10,7 +10,7 @@ import socket
 import sys
 from importlib import import_module
 
-from qshard.cluster.node.lifeline import die_with
+from qshard.lifeline import die_with
 
 
 def main() -> None:
