@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** EIO, EBADMSG and EUCLEAN from every copy are damage, and are treated like wrong bytes. The newest entry is not passed over, because NFS may recover and a step would be dropped: that run alone is refused, with the file's name and a remedy. It can still be deleted; the first version of the fix could not, as it had lost the entry's number.
 
-**Test.** `tests/storage/test_damage.py`, the tests with `bad_sector` in their names.
+**Test.** `tests/storage/test_damage.py`, the tests with `bad_sector` in their names, and one in `tests/cluster/test_moved_runs.py`.

@@ -25,6 +25,10 @@ def copy_of(name, tmp_path):
     return shutil.copytree(runs.stored_runs()[name], tmp_path / name)
 
 
+def files_in(run):
+    return {path.relative_to(run): path.read_bytes() for path in run.rglob("*") if path.is_file()}
+
+
 @each_training
 def test_a_run_opens_whole(name, tmp_path):
     run = copy_of(name, tmp_path)
@@ -60,8 +64,8 @@ def test_a_run_with_retired_passes_asks_for_a_new_plan_and_loses_nothing(name, t
     for command in ["resume", run], [*training.command.split(), "--run", run]:
         refusal = qshard(*command, "--steps", training.steps, cwd=runs.inputs(1), expect=2)
         assert "resume --replan" in refusal.stderr
-        runs.assert_as_expected(name, "stored", run)
-    steps = qshard_json("resume", run, "--replan")
+        assert files_in(run) == files_in(runs.stored_runs()[name])
+    steps = qshard_json("resume", run, "--replan", "--steps", training.steps)
     assert [row["step"] for row in steps] == [*range(training.stored_steps + 1, training.steps + 1)]
 
 

@@ -24,6 +24,4 @@ def open_ledger(
 
     if isinstance(choice, SiteEtcd):
         return EtcdLedger(site_client(choice, cluster.timeouts.ledger_s), choice.prefix)
-    return EtcdLedger(
-        own_client(cluster), "/qshard", before_reporting, len(cluster.coordinators) > 1
-    )
+    return EtcdLedger(own_client(cluster), "/qshard", before_reporting, is_own=True)

@@ -49,6 +49,9 @@ class DirectoryLog:
         self._has_entries = False
         """From then on a folder that has gone was deleted, and no write makes it again."""
 
+    def require_room(self) -> None:
+        """Anyone can make room on a disk."""
+
     def append(self, number: int, data: bytes) -> bool:
         """Write a draft, see that the number is next, then link the draft to it.
 
@@ -295,6 +298,10 @@ class DirectoryLedger:
 
     def close(self) -> None:
         """Nothing is held open."""
+
+
+def is_in_a_ledger(run: Path) -> bool:
+    return run.parent.name == "runs" and (run.parents[1] / "cluster" / "leader").is_dir()
 
 
 def _draft_of(path: Path) -> Path:

@@ -55,6 +55,10 @@ def file_stamp(path: Path) -> str:
     return f"{status.st_ino} {status.st_ctime_ns}"
 
 
+def is_full_disk(error: BaseException | None) -> bool:
+    return isinstance(error, OSError) and error.errno in (errno.ENOSPC, errno.EDQUOT)
+
+
 @contextmanager
 def disk_access(doing: str, path: Path | str) -> Iterator[None]:
     """Turn a full or failing disk into a failed attempt that names the place."""

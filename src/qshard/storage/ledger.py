@@ -26,6 +26,14 @@ class FencedError(QshardError):
     """Another coordinator has taken over. This one must stop."""
 
 
+class LaterTermError(FencedError):
+    """A run has a later term than the leader. It may have come from another cluster."""
+
+    def __init__(self, message: str, term: int = 0) -> None:
+        super().__init__(message)
+        self.term = term
+
+
 class DamagedError(QshardError):
     """Something stored is missing or fails its checksum. The message names it."""
 
@@ -45,6 +53,9 @@ class Log(Protocol):
 
     damaged_copies: dict[int, str]
     """Of the entries last read: a message for each that had a bad copy beside an intact one."""
+
+    def require_room(self) -> None:
+        """Refuse a new run if it could leave no room to go on with the others, or delete them."""
 
     def append(self, number: int, data: bytes) -> bool:
         """Create this entry if it is the next one, and drop all but the last `KEPT_ENTRIES`.

@@ -17,7 +17,7 @@ from qshard.state.ownership import even_bounds
 from qshard.storage.envelope import put_blob
 from qshard.storage.growth import Growth
 from qshard.storage.history import Receipt, StepRecord, StoredEvent, extended
-from qshard.storage.ledger import KEPT_ENTRIES, FencedError, Log, UnavailableError
+from qshard.storage.ledger import KEPT_ENTRIES, FencedError, LaterTermError, Log, UnavailableError
 from qshard.storage.manifest import (
     Activity,
     Manifest,
@@ -70,6 +70,7 @@ class Run(RunView):
             raise ValueError("the spec does not name this problem and plan")
 
         def write_run(own_log: Log) -> None:
+            own_log.require_room()
             put_blob(own_log, problem)
             put_blob(own_log, plan)
             fault_point("run.creating")
@@ -169,7 +170,7 @@ class Run(RunView):
                 self._held_epoch, self._saves = epoch, 0
                 fault_point("epoch.after", epoch=epoch)
                 return epoch
-        raise FencedError(f"another coordinator has taken this run over, in epoch {self.epoch}")
+        raise self._taken_over(term)
 
     def adopt_epoch(self, epoch: int, term: int, attempts: Sequence[str]) -> bool:
         """Shut out earlier coordinators, but go on in their `epoch`. False if that has ended.
@@ -201,7 +202,7 @@ class Run(RunView):
                 break
             with suppress(FencedError):
                 return self._write("note", None, events)
-        raise FencedError(f"another coordinator has taken this run over, in epoch {self.epoch}")
+        raise self._taken_over(term)
 
     def new_attempt(self) -> str:
         """A fresh name under which ranks may write shard files in this epoch."""
@@ -331,6 +332,13 @@ class Run(RunView):
         manifest = replace(self.manifest, converged=True)
         self._write("grow", None, events, manifest=manifest, growth=growth)
 
+    def retention_without_room(self) -> Retention:
+        """After `begin_epoch` has found a folder's disk full. No write of this object is under way,
+        and it will commit none of the attempts that it has named."""
+        is_own_epoch = self._register.is_ours and self._held_epoch == self.epoch
+        retention = self.retention()
+        return replace(retention, first_live=(self.epoch + 1, 0)) if is_own_epoch else retention
+
     def retention(self) -> Retention:
         """What to give `collect_garbage`, on every machine that holds this run's shard files."""
         kept = (each.saved for each in self._register.kept.values() if isinstance(each, RunEntry))
@@ -338,6 +346,11 @@ class Run(RunView):
         orders = [order for name in named if (order := attempt_order(name))]
         runs = tuple(dict.fromkeys([self.identity, self._attempt_mark]))
         return Retention(runs, tuple(sorted(named)), max([(self.epoch, 0), *orders]))
+
+    def _taken_over(self, term: int) -> FencedError:
+        message = f"another coordinator has taken this run over, in epoch {self.epoch}"
+        is_later = 0 < term < self.entry.term
+        return LaterTermError(message, self.entry.term) if is_later else FencedError(message)
 
     def _catch_up(self) -> None:
         """Read the log again. Whoever opened the run before another's request must not undo it."""

@@ -1,6 +1,5 @@
 """Shard files: raw little-endian doubles, streamed to and from the vector with no copy of it."""
 
-import errno
 import os
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -18,7 +17,7 @@ from msgspec.structs import replace
 from qshard.arrays import Floats, Ints
 from qshard.faults import fault_point
 from qshard.state.shard_format import Grid
-from qshard.storage.disk import disk_access, make_folder, sync_folder
+from qshard.storage.disk import disk_access, is_full_disk, make_folder, sync_folder
 from qshard.storage.ledger import DamagedError, checked_name
 from qshard.storage.state import ShardRecord, StoredState, file_name
 
@@ -169,7 +168,7 @@ def _room_freed(attempt: Path) -> Iterator[None]:
     try:
         yield
     except OSError as error:
-        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+        if is_full_disk(error):
             for path in attempt.glob("*.shard"):
                 path.unlink(missing_ok=True)
         raise

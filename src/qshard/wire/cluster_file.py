@@ -163,7 +163,8 @@ def write_cluster_file(path: Path, cluster: ClusterFile) -> None:
     text = msgspec.toml.encode(_without_nones(msgspec.to_builtins(cluster)))
     try:
         msgspec.toml.decode(text, type=ClusterFile)
-        path.parent.mkdir(parents=True, exist_ok=True)
+        for folder in reversed(path.absolute().parents):  # One may be the ledger's.
+            folder.mkdir(0o700, exist_ok=True)
         with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "wb") as file:
             file.write(text)
             file.flush()

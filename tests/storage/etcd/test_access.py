@@ -2,7 +2,7 @@
 
 import os
 import ssl
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPException, HTTPSConnection
 
 import psutil
@@ -11,13 +11,14 @@ from msgspec.structs import replace
 
 from qshard.cluster.etcd import launch
 from qshard.cluster.etcd.maintenance import Maintenance
-from qshard.errors import InputError
+from qshard.errors import InputError, RefusedError
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.access import url
 from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError
 from qshard.wire.certificates import authority_pem, holder_pem
 from qshard.wire.cluster_file import SiteEtcd, Timeouts
 from tests.support.etcd import EtcdCluster, eventually
+from tests.support.runs import begun_run, commit_step, create_run, delete_run
 
 
 @pytest.mark.parametrize("port", ["etcd_client_port", "etcd_peer_port"])
@@ -90,7 +91,7 @@ def test_a_database_over_its_quota_is_named_without_a_wait(tmp_path, monkeypatch
     monkeypatch.setitem(launch._SETTINGS, "quota-backend-bytes", 1 << 20)
     with (
         EtcdCluster(tmp_path, size=1, ledger_s=86400) as cluster,
-        pytest.raises(UnavailableError, match=r"database at \S+ is full.*qshard delete"),
+        pytest.raises(UnavailableError, match=r"database at \S+ is full.*alarm disarm"),
     ):
         for number in range(100):
             cluster.ledger.run_log("run").put(f"filler{number}", os.urandom(400_000))
@@ -104,3 +105,22 @@ def test_the_secret_can_be_changed(tmp_path):
         cluster.start(0)
         with closing(open_ledger(cluster.file)) as ledger:
             assert ledger.run_log("run").entries() == {0: b"kept"}
+
+
+def test_a_new_run_is_refused_while_there_is_room_to_delete_an_old_one(tmp_path, monkeypatch):
+    monkeypatch.setattr("qshard.storage.etcd.ledger.QUOTA_BYTES", 8 << 20)
+
+    def is_created(name):
+        with suppress(RefusedError):
+            return create_run(cluster.ledger.run_log(name))
+
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        old = begun_run(cluster.ledger.run_log("old"), plan=os.urandom(6_400_000))
+        eventually(
+            lambda: int(cluster.client.call("maintenance/status", {})["dbSizeInUse"]) > 6.3e6
+        )
+        assert not is_created("new")
+        commit_step(old)
+        delete_run(cluster.ledger.run_log("old"))
+        numbers, lease = iter(range(10**6)), cluster.ledger.cluster_log("lease")
+        eventually(lambda: lease.append(next(numbers), b"") and is_created("new"))

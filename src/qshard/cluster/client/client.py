@@ -110,6 +110,7 @@ class Client:
         run, entry = self.look_up(run)
         if entry:
             submission.require_arithmetic(entry)
+            records.require_kernels(entry, partial(self._stored_object, run, "plan"), steps)
         submission.require_storage(entry, options)
         goal = submission.goal_for(self._backend, entry, steps, save_state, options)
         plan = self._planner(problem, goal.options)
@@ -135,6 +136,7 @@ class Client:
             new_plan = submission.arithmetic(), plan(needs_gradient(optimizer))
         else:
             submission.require_arithmetic(entry)
+            records.require_kernels(entry, partial(self._stored_object, run, "plan"), steps)
             submission.require_storage(entry, options)
         return self._submit(calls.Submit(run, goal, calls.Creation(entry.spec), new_plan))
 

@@ -24,7 +24,7 @@ from qshard.cluster.protocol.events import Event, Verdict
 from qshard.cluster.protocol.options import MAX_RANKS, JobOptions
 from qshard.errors import InputError
 from qshard.forecast.machines import Machines
-from qshard.storage.directory import RunFolder
+from qshard.storage.directory import RunFolder, is_in_a_ledger
 from qshard.storage.ledger import FencedError
 from qshard.storage.names import RunName
 from qshard.storage.shard_files import verify_shards
@@ -81,12 +81,18 @@ class PrivateBackend:
         return live.describe(call.run, call.with_figures) or self.read(call, calls.Description)
 
     def check(self, run: RunRef) -> Verdict:
-        folder = local_shard_folder(run.name)
-        return records.verdict_of(
-            RunFolder(Path(run.name)),
-            run,
-            lambda state: list(map(str, verify_shards(folder, state))),
-        )
+        log, folder = RunFolder(Path(run.name)), local_shard_folder(run.name)
+        if folder.exists() or not is_in_a_ledger(Path(run.name)):
+            return records.verdict_of(
+                log, run, lambda state: list(map(str, verify_shards(folder, state)))
+            )
+        verdict = records.verdict_of(log, run, lambda _: [])
+        if verdict.files and not verdict.problems:
+            raise InputError(
+                "the run's ledger is intact, but its cluster keeps the amplitudes elsewhere. To "
+                "check them, start the cluster and give the run's name and --cluster"
+            )
+        return Verdict(None, 0, verdict.problems)
 
     def claim(self, name: str) -> None:
         self._started().claim(name)

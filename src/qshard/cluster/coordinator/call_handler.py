@@ -5,6 +5,7 @@ import logging
 import os
 from collections.abc import Callable, Coroutine, Iterable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 from weakref import WeakValueDictionary
 
@@ -32,7 +33,15 @@ from qshard.progress import Progress
 from qshard.rank.requests import Prepare, RequestSeries
 from qshard.storage.directory import RunFolder
 from qshard.storage.history import Receipt, StoredEvent
-from qshard.storage.ledger import DamagedError, FencedError, Ledger, Log, UnavailableError
+from qshard.storage.ledger import (
+    DamagedError,
+    FencedError,
+    LaterTermError,
+    Ledger,
+    Log,
+    UnavailableError,
+    UnreadableError,
+)
 from qshard.storage.manifest import identity_of
 from qshard.storage.names import RunName
 from qshard.storage.retention import Retention
@@ -77,9 +86,14 @@ class CallHandler:
         for name in self._election.lease.queue:
             try:
                 run = await asyncio.to_thread(Run, self._log(name))
+                plan = partial(run.blob, run.spec.plan)
+                await asyncio.to_thread(records.require_kernels, run.entry, plan)
             except (InputError, DamagedError) as error:
                 log.error("run %s is dropped from the queue: %s", name, error)
                 continue
+            if run.entry.term > self._context.term:
+                await self._election.skip_to(run.entry.term)
+                raise FencedError(f"run {name} has a later term, so another must begin")
             goal = records.goal_of(run.entry)
             if goal and run.activity.state in ("queued", "running", "refused"):
                 job = TrainingJob(name, goal, run, self._context)
@@ -98,8 +112,14 @@ class CallHandler:
 
     async def answer(self, call: calls.Call, tell: Tell) -> calls.Reply:
         """It is cancelled if the client leaves. A change to the queue is then still completed."""
-        with limits_as_refusals():
-            return await self._answer(call, tell)
+        try:
+            with limits_as_refusals():
+                return await self._answer(call, tell)
+        except LaterTermError as error:
+            await self._election.skip_to(error.term)
+            raise
+        except UnreadableError as error:  # Another leader would read the same disk.
+            raise DamagedError(str(error)) from error
 
     async def _answer(self, call: calls.Call, tell: Tell) -> calls.Reply:
         match call:

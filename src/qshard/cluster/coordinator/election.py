@@ -75,6 +75,12 @@ class Election:
     async def set_queue(self, queue: tuple[str, ...]) -> None:
         """Raises unless this coordinator still leads, and the next one will find this queue."""
 
+    async def skip_to(self, term: int) -> None:
+        """End this leadership, so that the next has a later term. Raises unless it still leads."""
+        await self.set_queue(self.lease.queue)
+        self.lease = replace(self.lease, term=max(term, self.lease.term))
+        await self.set_queue(self.lease.queue)
+
 
 class LedgerElection(Election):
     """The leader writes its lease again at every heartbeat, and standbys watch for that."""
@@ -140,8 +146,12 @@ class LedgerElection(Election):
     async def hold(self, membership: Membership, health: NodeHealth) -> None:
         limit_s = least_s = _LEASES_WITHOUT_LEDGER * self._timeouts.lease_s
         renewed_at = membership.lease_renewed_at = clock.now()
+        term = self.lease.term
         while not self._rivals or clock.now() - renewed_at < limit_s:
             await asyncio.sleep(self._timeouts.heartbeat_s)
+            if self.lease.term != term:
+                await self.set_queue(self.lease.queue)
+                raise FencedError(f"a run has term {self.lease.term}, so a later one must begin")
             quarantines, speeds = health.quarantines(clock.now()), health.speeds.stored(clock.now())
             self.lease = replace(self.lease, quarantines=quarantines, machines=speeds)
             try:

@@ -15,6 +15,7 @@ from qshard.cluster.protocol.events import Notice, NoticeKind, RunState
 from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import InputError
 from qshard.storage import history
+from qshard.storage.disk import is_full_disk
 from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.manifest import Activity, SavedState
 from qshard.storage.run import Run
@@ -196,7 +197,20 @@ class RunJob(Job):
                 self.publish(records.notice_of(event))
 
     async def _take_run(self, activity: Activity | None) -> None:
-        await self.write(lambda run, events: run.begin_epoch(activity, events, self.context.term))
+        def take(run: Run, events: list[history.StoredEvent]) -> None:
+            run.begin_epoch(activity, events, self.context.term)
+
+        try:
+            await self.write(take)
+        except UnavailableError as error:
+            if not is_full_disk(error.__cause__):
+                raise
+            # The files of an attempt that was never committed may be what fills the disk.
+            pruning = self.context.store.prune(
+                self.run, await self.read(Run.retention_without_room)
+            )
+            await pruning.wait(self.context.ledger_s)
+            await self.write(take)
         self._epoch_is_fresh = True
 
 

@@ -8,6 +8,7 @@ from typing import TypeVar, cast
 import msgspec
 
 from qshard import codec
+from qshard.arithmetic.retired import has_retired_passes
 from qshard.arrays import Floats
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.calls import RunRef
@@ -218,6 +219,19 @@ def require_training(run: str, entry: RunEntry) -> OptimizerSettings:
     if entry.spec.optimizer is None:
         raise InputError(f"{run} is a simulation. Run the same simulate to resume or repair it")
     return entry.spec.optimizer
+
+
+def require_kernels(
+    entry: RunEntry, fetch_plan: Callable[[], bytes], steps: int | None = None
+) -> None:
+    """Refuse further steps of a retired plan before a write shuts out the release that runs it."""
+    has_ended = bool(entry.manifest and entry.manifest.converged) or has_stalled(entry)
+    goes_on = not has_ended and entry.steps.length < (steps or entry.activity.total_steps)
+    if goes_on and not entry.spec.identity and has_retired_passes(fetch_plan()):
+        raise InputError(
+            "this run was planned by release 0.1.0, with passes that no kernel runs any more. Go "
+            "on with resume --replan, which changes its last digits, or with that release"
+        )
 
 
 def is_unfinished(entry: RunEntry) -> bool:

@@ -91,7 +91,9 @@ class EtcdClient:
             if _OVER_QUOTA in text:
                 raise RejectedError(
                     f"etcd's database at {endpoint} is full ({_OVER_QUOTA}). "
-                    "Make room by removing finished runs with qshard delete"
+                    "qshard's own etcd frees old values by itself. The administrator of a site's "
+                    "must raise --quota-backend-bytes, or compact and defragment it, and then "
+                    "run etcdctl alarm disarm"
                 )
             is_final = response.status in _FINAL_STATUSES and _FROM_LEARNER not in text
             raise (RejectedError if is_final else UnavailableError)(f"{endpoint}: {text}")

@@ -8,17 +8,21 @@ from typing import Any, TypeAlias
 
 import xxhash
 
+from qshard.errors import RefusedError
 from qshard.faults import fault_point
 from qshard.storage.disk import disk_access
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.etcd.majority import Majority
 from qshard.storage.ledger import KEPT_ENTRIES, NESTED, Position, UnavailableError, checked_name
 
+QUOTA_BYTES = 8 << 30
+"""Of the cluster's own etcd."""
 PART_BYTES = 512 << 10
 """Well under etcd's default limit of 1.5 MiB a request."""
 
 _HEAD = struct.Struct("<16sI")
 """Before a value's first part: the hash of all parts, and how many there are."""
+_FULLEST_SHARE = 0.75
 _READ_TRIES = 10
 _MEMBER_S = 10.0
 
@@ -34,8 +38,10 @@ class EtcdLog:
         prefix: str,
         name: str,
         before_reporting: Callable[[], None] = lambda: None,
+        require_room: Callable[[], None] = lambda: None,
     ) -> None:
         self.damaged_copies: dict[int, str] = {}
+        self.require_room = require_room
         self._client, self._before_reporting = client, before_reporting
         self._prefix, self._name = prefix, name
         self._next_key = f"{prefix}/next/{name}".encode()
@@ -112,7 +118,7 @@ class EtcdLog:
 
     def nested(self, identity: str) -> "EtcdLog":
         name = f"{self._name}/{checked_name(NESTED + identity)}"
-        return EtcdLog(self._client, self._prefix, name, self._before_reporting)
+        return EtcdLog(self._client, self._prefix, name, self._before_reporting, self.require_room)
 
     def nested_identities(self) -> list[str]:
         answer = self._client.call("kv/range", _under(self._next_key.decode()))
@@ -213,7 +219,7 @@ class EtcdLog:
 class EtcdLedger:
     """A `Ledger` in etcd. `before_reporting` goes to the logs of its runs.
 
-    With `by_majority`, the client's endpoints are etcd's members, and none is believed alone.
+    If it `is_own`, the client's endpoints are etcd's members, and its quota is `QUOTA_BYTES`.
     """
 
     def __init__(
@@ -221,15 +227,16 @@ class EtcdLedger:
         client: EtcdClient,
         prefix: str,
         before_reporting: Callable[[], None] = lambda: None,
-        by_majority: bool = False,
+        is_own: bool = False,
     ) -> None:
         self._client, self._before_reporting = client, before_reporting
-        self._keys = Majority(client) if by_majority else client
+        self._is_own = is_own
+        self._keys = Majority(client) if is_own and len(client.endpoints) > 1 else client
         self._prefix = prefix.rstrip("/")
 
     def run_log(self, name: str) -> EtcdLog:
         name = f"runs/{checked_name(name)}"
-        return EtcdLog(self._keys, self._prefix, name, self._before_reporting)
+        return EtcdLog(self._keys, self._prefix, name, self._before_reporting, self._require_room)
 
     def cluster_log(self, name: str) -> EtcdLog:
         return EtcdLog(self._keys, self._prefix, f"cluster/{checked_name(name)}")
@@ -260,6 +267,17 @@ class EtcdLedger:
 
     def close(self) -> None:
         self._client.close()
+
+    def _require_room(self) -> None:
+        """A full etcd takes no write at all, and a deletion begins with one."""
+        if not self._is_own:
+            return
+        used = int(self._client.call("maintenance/status", {})["dbSizeInUse"])
+        if used > _FULLEST_SHARE * QUOTA_BYTES:
+            raise RefusedError(
+                f"refused: the ledger holds {used / QUOTA_BYTES:.0%} of etcd's quota, and the rest "
+                "is kept for the runs that it has. Remove finished ones with qshard delete"
+            )
 
 
 def _span(start: str, stop: str) -> dict[str, bytes]:

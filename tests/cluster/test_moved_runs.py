@@ -1,0 +1,121 @@
+"""Runs whose folders come from elsewhere, or lie on a disk that fails."""
+
+import os
+import shutil
+import subprocess
+import sys
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from qshard.cluster.client import Client
+from qshard.cluster.coordinator.election import Lease
+from qshard.errors import InputError, QshardError
+from qshard.storage.backends import open_ledger
+from qshard.storage.register import Register
+from qshard.storage.run import Run
+from tests.compat import runs as stored
+from tests.compat.test_stored_runs import files_in
+from tests.storage.test_damage import copies, put_on_a_bad_sector
+from tests.support.clusters import StandingCluster, assert_matches_reference_run, train
+from tests.support.commands import qshard
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with closing(StandingCluster(tmp_path)) as cluster:
+        yield cluster
+
+
+def brought_from_term(cluster, term):
+    with Client() as client:
+        list(train(client, cluster.folder / "run", 3))
+    shutil.copytree(cluster.folder / "run", cluster.folder / "ledger/runs/run")
+    (run := Run(open_ledger(cluster.file).run_log("run"))).begin_epoch(term=term)
+    return run
+
+
+def put_in_the_queue(cluster, *names):
+    Register(open_ledger(cluster.file).cluster_log("leader"), Lease).store(Lease(queue=names))
+
+
+@pytest.mark.parametrize("is_queued", [False, True])
+def test_a_run_from_a_cluster_with_later_terms_goes_on(cluster, is_queued):
+    brought_from_term(cluster, 500)
+    if is_queued:
+        put_in_the_queue(cluster, "run")
+    cluster.start(0, slots=4)
+    assert_matches_reference_run(cluster.client, "run", list(cluster.client.resume("run", 6)))
+    assert cluster.client.cluster_status().term > 500
+
+
+def test_a_queued_run_on_a_bad_sector_is_named_and_holds_up_no_other(cluster):
+    run = brought_from_term(cluster, 0)
+    put_on_a_bad_sector(*copies(run.log, newest := max(run.log.entries())))
+    put_in_the_queue(cluster, "run")
+    cluster.start(0, slots=4)
+    assert_matches_reference_run(cluster.client, "other", list(train(cluster.client, "other", 3)))
+    with pytest.raises(QshardError, match=f"^cannot read {run.log.locate(newest)}"):
+        cluster.client.status("run")
+
+
+def test_a_queued_run_with_retired_passes_is_left_to_its_release(cluster):
+    folder = shutil.copytree(stored.stored_runs()["solve-lih"], cluster.folder / "ledger/runs/old")
+    newest = max((folder / "log").iterdir())
+    body = stored.read_body(newest)
+    body["value"]["activity"] |= {"state": "running", "total_steps": 6}
+    stored.write_body(newest, int(newest.name), body)
+    before = files_in(folder)
+    put_in_the_queue(cluster, "old")
+    cluster.start(0, slots=4)
+    list(train(cluster.client, "other", 3))
+    assert files_in(folder) == before
+
+
+def test_a_cluster_s_run_that_is_read_as_a_folder_is_not_called_damaged(cluster):
+    cluster.start(0, slots=4)
+    list(train(cluster.client, "run", 2))
+    with Client() as client, pytest.raises(InputError, match="keeps the amplitudes elsewhere"):
+        client.verify(str(cluster.folder / "ledger/runs/run"), repair=True)
+
+
+def fill_the_disk_after_a_save(folder):
+    """The disk has room for one state, and then none for the entry that would name it."""
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", folder], check=True)
+    os.chdir(folder)
+    gates = "".join(f"ry(t) q[{k}];" for k in range(17))
+    Path("c.qasm").write_text(
+        f'OPENQASM 3; include "stdgates.inc"; input float t; qubit[17] q; {gates}'
+    )
+    Path("h.txt").write_text("1 X0")
+    qshard(
+        *[
+            "train",
+            "c.qasm",
+            "h.txt",
+            "--run",
+            "r",
+            "--threads",
+            "1",
+            "--steps",
+            "1",
+            "--save-state",
+            "never",
+        ]
+    )
+    Path("filler").write_bytes(bytes(shutil.disk_usage(".").free - (8 << 17) - 4096))
+    assert (
+        "No space"
+        in qshard(*["resume", "r", "--steps", "2", "--save-state", "final"], expect=1).stderr
+    )
+    assert not list(Path("r").rglob("*.shard"))
+    qshard(*["resume", "r", "--save-state", "never"])
+
+
+def test_files_that_leave_no_room_for_their_entry_are_removed(tmp_path):
+    call = f"import {__spec__.name} as m; m.fill_the_disk_after_a_save({str(tmp_path)!r})"
+    unshare = "unshare", "--map-root-user", "--mount"
+    subprocess.run(
+        [*unshare, sys.executable, "-c", call], check=True, cwd=Path(__file__).parents[2]
+    )
