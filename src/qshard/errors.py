@@ -1,10 +1,20 @@
 """The failures that qshard reports, each with its exit code."""
 
+from typing import Any
+
 
 class QshardError(Exception):
     """A failure whose message is meant for the user."""
 
     exit_code = 1
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A subclass's constructor may take other arguments than the `args` that it keeps."""
+        return _restored, (type(self), self.args), vars(self)
+
+
+def _restored(kind: type[QshardError], args: tuple[object, ...]) -> QshardError:
+    return kind.__new__(kind, *args)
 
 
 class InputError(QshardError, ValueError):

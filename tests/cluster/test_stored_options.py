@@ -74,7 +74,7 @@ def test_other_defaults_do_not_reach_a_stored_run(problem, run, monkeypatch):
     qshard.train(*inputs, run=run, steps=1, ranks=2)
     before = stored_goal(run)["options"]
     later = replace(submission.DEFAULTS, threads=3, spares=2, min_ranks=2, transport="tcp")
-    monkeypatch.setattr(submission, "DEFAULTS", later)
+    monkeypatch.setattr(goals, "DEFAULTS", later)
     qshard.train(*inputs, run=run, steps=2, ranks=1)
     assert stored_goal(run)["options"] == before | {"ranks": 1}
 

@@ -6,7 +6,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 
 from qshard.cluster.client.leader import UnreachableError
-from qshard.cluster.protocol.records import goal_of
+from qshard.cluster.protocol.records import goal_of, is_unfinished
 from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import RunEntry, identity_of
@@ -41,6 +41,8 @@ class Judge:
         self._problems, self._count = {}, 0
         self._creations_left, self._goals_left, self._submissions = Counter(), Counter(), Counter()
         self._deleting, self._given_up = Counter(), set()
+        self._changes_left, self._submitting = Counter(), Counter()
+        self._watchers, self._clearing = {}, 0
 
     @property
     def unfinished(self):
@@ -61,22 +63,72 @@ class Judge:
         return self._runs[ref.identity].problem
 
     @contextmanager
-    def submitting(self, number, problem_hash=None):
-        """The hash is given by a command that may create the run."""
+    def submitting(self, number, given, problem_hash=None):
+        """`given` are the parts of the goal. The hash is of a command that may create the run."""
         self._goals_left[number] += 1
         self._submissions[number] += 1
+        self._changes_left.update((number, *each) for each in given.items())
         if problem_hash:
             self._problems[problem_hash] = number
             self._creations_left[number] += 1
+        self._submitting[number] += 1
         try:
-            yield
+            with self._watching() as seen:
+                yield
         except UnreachableError:
             self._given_up.add(number)  # The run may be stored, and in no leader's queue.
             raise
+        finally:
+            self._submitting[number] -= 1
+        has_held = any(
+            run.problem == number
+            and entry.activity.state not in _AT_REST
+            and given.items() <= _parts_of_goal(entry).items()
+            for run, entry in seen
+        )
+        self._require(has_held, f"problem {number} was confirmed with {given}, to no effect")
 
-    def stops(self, ref):
-        run = self._runs[ref.identity]
+    @contextmanager
+    def stopping(self, ref):
+        self._allow_stop(run := self._runs[ref.identity])
+        with self._watching() as seen:
+            yield
+        self._require_rest(run, seen)
+
+    @contextmanager
+    def clearing(self):
+        """A run whose submission is not confirmed need not be in the queue yet."""
+        runs = [run for run in self._current.values() if run]
+        unsure = self._given_up | (+self._submitting).keys()
+        for run in runs:
+            self._allow_stop(run)
+        self._clearing += 1
+        try:
+            with self._watching() as seen:
+                yield
+        finally:
+            self._clearing -= 1
+        self._world.counts["clear"] += 1
+        for run in runs:
+            if run.problem not in unsure:
+                self._require_rest(run, seen)
+
+    @contextmanager
+    def _watching(self):
+        """Each run with each of its entries during a call."""
+        key = object()
+        self._watchers[key] = [(run, run.entry) for run in self._current.values() if run]
+        try:
+            yield self._watchers[key]
+        finally:
+            del self._watchers[key]
+
+    def _allow_stop(self, run):
         run.stops_left, run.was_steered = run.stops_left + 1, True
+
+    def _require_rest(self, run, seen):
+        has_rested = any(each is run and not is_unfinished(entry) for each, entry in seen)
+        self._require(has_rested or run.is_gone, f"{run.name} went on through a confirmed stop")
 
     @contextmanager
     def deleting(self, name):
@@ -123,6 +175,8 @@ class Judge:
                 self._require(not run.is_gone, f"the deleted run {name} is back")
                 self._changed(run, entry)
             self._current[name] = run or (entry and self._created(name, entry))
+            for seen in self._watchers.values() if entry else ():
+                seen.append((self._current[name], entry))
         return None
 
     def _created(self, name, entry):
@@ -131,6 +185,8 @@ class Judge:
         self._require(self._creations_left[number] >= 0, f"{name} was created again")
         run = _Run(name, number, self._world.now, entry, may_be_deleted=self._deleting[name] > 0)
         self._runs[identity_of(entry.spec)] = run
+        for _ in range(self._clearing):
+            self._allow_stop(run)
         return run
 
     def _changed(self, run, entry):
@@ -149,6 +205,11 @@ class Judge:
             what = "was restarted" if was.state == "stopped" else "was submitted again"
             is_asked = self._goals_left[run.problem] >= 0
             self._require(is_asked, f"{name} {what}, and nobody asked for that")
+        for part, value in _parts_of_goal(entry).items() - _parts_of_goal(before).items():
+            if self._changes_left[run.problem, part, value]:
+                self._changes_left[run.problem, part, value] -= 1
+            elif goal_of(before):  # A first goal may have defaults.
+                self._world.complain(f"{name} got {part} {value}, which no command brought")
         if now.state == "stopped" and was.state != "stopped":
             run.stops_left -= 1
             self._require(run.stops_left >= 0, f"{name} was stopped, and nobody asked for that")
@@ -157,6 +218,13 @@ class Judge:
     def _require(self, holds, problem):
         if not holds:
             self._world.complain(problem)
+
+
+def _parts_of_goal(entry):
+    if (goal := goal_of(entry)) is None:
+        return {}
+    options = {name: getattr(goal.options, name) for name in ("priority", "spares", "min_ranks")}
+    return {"steps": goal.steps, "save_state": goal.save_state, **options}
 
 
 def judge_decision(cluster, faults, message):

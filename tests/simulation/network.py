@@ -6,6 +6,7 @@ from random import Random
 from types import SimpleNamespace
 
 from qshard.cluster.protocol import calls
+from qshard.wire.errors import SilenceError
 from qshard.wire.frames import Frames
 from tests.simulation.world import Process
 
@@ -141,7 +142,7 @@ class ClientChannel:
         self._end = process.dial(address, self)
         if self._end is None:
             process.world.sleep(timeout_s)
-            raise TimeoutError("timed out")
+            raise SilenceError("timed out")
 
     def send(self, message, timeout_s):
         self._call = message
@@ -154,7 +155,7 @@ class ClientChannel:
             self._waiting.park()
             timer.cancel()
         if not self._frames.received:
-            raise ConnectionResetError("reset") if self._is_lost else TimeoutError("timed out")
+            raise ConnectionResetError("reset") if self._is_lost else SilenceError("timed out")
         message = self._frames.received.popleft()
         if isinstance(message, calls.Reply):
             self._meddle(self._call)

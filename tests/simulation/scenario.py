@@ -13,9 +13,11 @@ from tests.simulation.etcd import written_key
 from tests.simulation.faults import Faults
 from tests.simulation.judge import Judge, judge_decision
 from tests.simulation.nodes import Cluster
-from tests.simulation.users import User
+from tests.simulation.users import Steerer, User
 from tests.simulation.world import World, on_one_core
 
+FIRST_STEERED_SEED = 16_000
+"""From this one on there are also two `Steerer`s."""
 _CALM_AT_S = 50
 _LONGEST_S = 1500
 _COUNTED = {
@@ -58,7 +60,7 @@ def simulate(seed):
         on_one_core(),
         _isolated(world),
     ):
-        _play(world, folder)
+        _play(world, folder, 2 * (seed >= FIRST_STEERED_SEED))
     return Outcome(world.problems, world.lines, world.counts, world.now)
 
 
@@ -80,7 +82,7 @@ def _isolated(world):
         gc.enable()
 
 
-def _play(world, folder):
+def _play(world, folder, steerers):
     rng = world.rng
     coordinators = rng.choice([1, 2, 2, 3])
     slots = [rng.choice([0, 2, 2, 3]) for _ in range(coordinators)]
@@ -99,6 +101,7 @@ def _play(world, folder):
     for node in cluster.nodes:
         node.boot()
     users = [User(cluster, faults, judge, names, _CALM_AT_S) for _ in range(rng.randint(2, 5))]
+    users += [Steerer(cluster, faults, judge, names, _CALM_AT_S) for _ in range(steerers)]
 
     def is_finished():
         return faults.is_over and all(user.is_done for user in users) and not judge.unfinished

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 import qshard
+from tests.simulation.scenario import FIRST_STEERED_SEED
 
 _ALL_RUNS_OF_A_NAME_SHARE_ITS_STORAGE = {
     "storage/etcd/ledger.py": {"checked_name(NESTED + identity)": "NESTED"},
@@ -19,8 +20,8 @@ _ALL_RUNS_OF_A_NAME_SHARE_ITS_STORAGE = {
 }
 _RECEIPTS_ARE_IGNORED = {
     "cluster/coordinator/call_handler.py": {
-        "if not _has_receipt(receipts, call.request):\n                receipts =": (
-            "if True:\n                receipts ="
+        "if not _has_receipt(receipts, call.request):\n                with": (
+            "if True:\n                with"
         ),
         "next(each for each in receipts if each.request == call.request)": (
             "Receipt('', run.step, 0)"
@@ -37,6 +38,18 @@ _EVERY_JOB_COUNTS_A_CRASH = {
 _LOANS_ARE_NOT_EXTENDED = {
     "cluster/coordinator/allocation.py": {"while _extend_loans(queue):": "while False:"}
 }
+_CLIENTS_FILL_IN_THE_LENGTH = {
+    "cluster/client/client.py": {
+        "        optimizer = records.require_training(run.name, entry)\n": (
+            "        optimizer = records.require_training(run.name, entry)\n"
+            "        goal = replace(goal, steps=steps or entry.activity.total_steps or None)\n"
+        )
+    }
+}
+_ENDING_JOBS_TAKE_REQUESTS = {
+    "cluster/coordinator/call_handler.py": {"if job and job.is_ending:": "if False:"}
+}
+_CLEAR_STOPS_ONE_RUN = {"cluster/client/client.py": {"stopped.append(name)": "break"}}
 
 
 @pytest.mark.parametrize(
@@ -52,6 +65,23 @@ _LOANS_ARE_NOT_EXTENDED = {
     ids=lambda value: value if isinstance(value, str) else "",
 )
 def test_a_fault_is_found(tmp_path, edits, problem):
+    assert_is_found(tmp_path, edits, problem, 0)
+
+
+@pytest.mark.parametrize(
+    ("edits", "problem"),
+    [
+        (_CLIENTS_FILL_IN_THE_LENGTH, "which no command brought"),
+        pytest.param(_ENDING_JOBS_TAKE_REQUESTS, "to no effect", marks=pytest.mark.slow),
+        (_CLEAR_STOPS_ONE_RUN, "went on through a confirmed stop"),
+    ],
+    ids=lambda value: value if isinstance(value, str) else "",
+)
+def test_a_request_that_does_not_hold_is_found(tmp_path, edits, problem):
+    assert_is_found(tmp_path, edits, problem, FIRST_STEERED_SEED)
+
+
+def assert_is_found(tmp_path, edits, problem, first_seed):
     copy = tmp_path / "qshard"
     shutil.copytree(Path(qshard.__file__).parent, copy, ignore=shutil.ignore_patterns("*.nb?"))
     for name, changes in edits.items():
@@ -60,8 +90,9 @@ def test_a_fault_is_found(tmp_path, edits, problem):
             assert text.count(old) == 1, f"{name} no longer holds {old!r} once. Update this test"
             text = text.replace(old, new)
         (copy / name).write_text(text)
+    seeds = str(first_seed), str(first_seed + 1000)
     search = subprocess.run(
-        [sys.executable, "-m", "tests.simulation", "0", "1000", "--until", problem],
+        [sys.executable, "-m", "tests.simulation", *seeds, "--until", problem],
         cwd=Path(__file__).parents[2],
         env=os.environ | {"PYTHONPATH": str(tmp_path)},
         stdout=subprocess.PIPE,

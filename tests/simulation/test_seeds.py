@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation.scenario import simulate
+from tests.simulation.scenario import FIRST_STEERED_SEED, simulate
 
 SEEDS_PER_TEST = 25
 CHECKOUT = Path(__file__).parents[2]
@@ -25,6 +25,15 @@ def pytest_generate_tests(metafunc):
 def test_no_promise_is_broken(seeds):
     problems = {seed: found for seed in seeds if (found := simulate(seed).problems)}
     assert not problems, "For a seed's log, run: python -m tests.simulation SEED"
+
+
+@pytest.mark.parametrize(
+    "first", range(FIRST_STEERED_SEED, FIRST_STEERED_SEED + 50, SEEDS_PER_TEST)
+)
+def test_concurrent_changes_all_take_effect(first):
+    outcomes = {seed: simulate(seed) for seed in range(first, first + SEEDS_PER_TEST)}
+    assert not {seed: each.problems for seed, each in outcomes.items() if each.problems}
+    assert {"change", "clear"} <= sum((each.counts for each in outcomes.values()), Counter()).keys()
 
 
 def test_a_leader_that_is_cut_off_does_not_count_that_against_a_machine():

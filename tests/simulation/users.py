@@ -121,8 +121,10 @@ class User:
         name, number = self._last = self._last if is_again else (name, self._judge.new_problem())
         problem, steps = _problem(number), self._rng.randint(1, 12)
         save_state = self._rng.choice(["never", "never", "final", 3])
-        settings = OptimizerSettings(), steps, save_state, self._options()
-        with self._judge.submitting(number, codec.content_hash(codec.encode(problem))):
+        settings = OptimizerSettings(), steps, save_state, (options := self._options())
+        given = {name: getattr(options, name) for name in ("priority", "spares", "min_ranks")}
+        given |= {"steps": steps, "save_state": save_state}
+        with self._judge.submitting(number, given, codec.content_hash(codec.encode(problem))):
             events = self.client.train(name, problem, np.zeros(1), *settings)
         self._follow(events, number, first=None if is_again else 1)
 
@@ -130,8 +132,8 @@ class User:
         run = self.client.find(name)
         number = self._judge.problem_of(run)
         replan = not grows(number) and self._rng.random() < 0.2
-        with self._judge.submitting(number):
-            events = self.client.resume(run, self._rng.randint(1, 20), replan=replan)
+        with self._judge.submitting(number, {"steps": (steps := self._rng.randint(1, 20))}):
+            events = self.client.resume(run, steps, replan=replan)
         self._follow(events, number, first=None)
 
     def _follow(self, events, number, first):
@@ -146,8 +148,8 @@ class User:
 
     def _stop(self, name):
         run = self.client.find(name)
-        self._judge.stops(run)
-        self.client.stop(run)
+        with self._judge.stopping(run):
+            self.client.stop(run)
 
     def _delete(self, name):
         with self._judge.deleting(name):
@@ -180,3 +182,24 @@ class User:
             self._world.counts["evaluation"] += 1
             if energy != energy_of(number, parameter):
                 self._world.complain(f"problem {number} was given the energy {energy}")
+
+
+class Steerer(User):
+    """Changes one option of a run at a time, and now and then clears the queue."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._habits = [*[self._change] * 8, self._clear]
+
+    def _change(self, name):
+        run, rng = self.client.find(name), self._rng
+        part = rng.choice(["steps", "save_state", "priority", "spares"])
+        given = {part: rng.randint(0, 1) if part == "spares" else rng.randint(1, 30)}
+        is_option = part in ("priority", "spares")
+        with self._judge.submitting(self._judge.problem_of(run), given):
+            self.client.resume(run, **({"options": Options(**given)} if is_option else given))
+        self._world.counts["change"] += 1
+
+    def _clear(self, _):
+        with self._judge.clearing():
+            self.client.clear()

@@ -75,10 +75,7 @@ def cluster_status(
 def cluster_clear(cluster: Connection | FilePath = _DEFAULT_FILE) -> list[str]:
     """Stop every run that is running or waiting, and return their names."""
     with connected(cluster) as connection:
-        runs = [job.run for job in reversed(connection.client.cluster_status().jobs) if job.run]
-        for run in runs:
-            connection.client.stop(run)
-        return runs
+        return connection.client.clear()
 
 
 def cluster_drain(

@@ -23,6 +23,7 @@ from qshard.api.sources import load_system
 from qshard.api.training import train
 from qshard.arrays import Floats
 from qshard.chemistry import AnsatzName, Molecule, SpinLattice, SpinOrder
+from qshard.cluster.client.cancellation import cancelled
 from qshard.cluster.node.resources import usable_cores
 from qshard.cluster.protocol.events import Committed, RunState, RunStatus
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule, whole_number
@@ -216,7 +217,11 @@ class _Sweeping:
         self._client, self._settings = connection.client, settings
         self._prefix = f"{name}." if connection.cluster_file else f"{Path(name)}{os.sep}"
         self._on_step, self._on_point = on_step, on_point
-        self.is_over = False
+        self._over = threading.Event()
+
+    @property
+    def is_over(self) -> bool:
+        return self._over.is_set()
 
     def run_all(self, tasks: Sequence[_PointCall], at_once: int) -> list[SweepPoint]:
         """Points are planned one by one, so that the first trains while the next is planned."""
@@ -232,10 +237,13 @@ class _Sweeping:
                         row.wait(_POLL_S)
                 return [row.get() for row in rows]
         finally:
-            self.is_over = True
+            self._over.set()
+            for task in tasks:
+                self._client.release(self._prefix + task.label)
 
     def _run_point(self, task: _PointCall) -> SweepPoint:
         _this_thread.label, _this_thread.sweeping = task.label, self
+        cancelled.set(self._over)
         run = self._prefix + task.label
         try:
             found = task.call(run=run, on_step=partial(self._hear, task.label), **self._settings)
@@ -257,7 +265,6 @@ class _Sweeping:
                 stalled=status.stalled,
                 ccsd_t_energy=solved.ccsd_t_energy if solved else None,
             )
-        self._client.release(run)
         if self._on_point and not self.is_over:
             self._on_point(row)
         return row

@@ -1,6 +1,7 @@
 """Looking at a run. It is a directory, or with `cluster` a name in that cluster's ledger."""
 
 from collections.abc import Callable
+from contextlib import closing
 from typing import TypeAlias
 
 from qshard.api.connection import (
@@ -84,12 +85,17 @@ def detach_from(connection: Connection, events: RunEvents) -> RunStatus:
 
 
 def follow(connection: Connection, events: RunEvents, on_step: OnStep | None) -> RunStatus:
-    """Report a run's events until it ends, and return the status of that very run."""
-    for event in events:
-        if not isinstance(event, Committed):
-            announce(event)
-        elif on_step is not None:
-            on_step(event)
+    """Report a run's events until it ends, and return its status at that end.
+
+    Afterwards `events.run` means that end too, also if another command has resumed the run.
+    """
+    with closing(events):
+        for event in events:
+            if not isinstance(event, Committed):
+                announce(event)
+            elif on_step is not None:
+                on_step(event)
+    events.run = connection.client.snapshot(events.run, events.last_entry)
     found = connection.client.status(events.run)
     if found.stalled:
         log.warning(

@@ -60,18 +60,26 @@ def main() -> NoReturn:
     messages.setLevel(logging.INFO)
     try:
         with showing_progress():
-            sys.exit(build_app()(sys.argv[1:] or ["--help"], "qshard", standalone_mode=False))
+            code = build_app()(sys.argv[1:] or ["--help"], "qshard", standalone_mode=False)
+        sys.stdout.flush()
+        sys.exit(code)
     except typer.TyperException as error:
         _fail(f"error: {error.format_message()} See --help.", InputError.exit_code)
     except QshardError as error:
         _fail(f"error: {error}", error.exit_code)
-    except (OSError, MemoryError) as error:
+    except BrokenPipeError:  # The reader has had enough.
+        sys.exit(1)
+    except (OSError, MemoryError, RuntimeError) as error:
         message = f"error: {str(error) or 'out of memory'}"
         if limit := exceeded_limit(error):
             _fail(f"{message}. {limit}", RefusedError.exit_code)
+        if isinstance(error, RuntimeError):
+            raise
         _fail(message, 1)
     except Interrupted as interruption:
         _fail(" ".join(["Interrupted.", *getattr(interruption, "__notes__", ())]), 1)
+    finally:
+        _drop_unwritable_output()
 
 
 def build_app() -> typer.Typer:
@@ -106,6 +114,15 @@ def _fill_closed_streams() -> None:
         if getattr(sys, name) is None:
             setattr(sys, name, stream := Path(os.devnull).open(mode))  # noqa: SIM115
             os.set_inheritable(stream.fileno(), True)
+
+
+def _drop_unwritable_output() -> None:
+    """Python would try again when it ends, and then complain, and exit with 120."""
+    for stream in sys.stdout, sys.stderr:
+        try:
+            stream.flush()
+        except OSError:
+            os.dup2(os.open(os.devnull, os.O_WRONLY), stream.fileno())
 
 
 def _show_version(asked: bool) -> None:

@@ -5,6 +5,7 @@ import logging
 import re
 import sys
 from collections.abc import Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -28,7 +29,9 @@ class MessageHandler(logging.Handler):
 
 
 def say(message: str) -> None:
-    print(_harmless(message), file=sys.stderr, flush=True)
+    """A log that cannot be written ends no computation."""
+    with suppress(OSError):
+        print(_harmless(message), file=sys.stderr, flush=True)
 
 
 def print_json(value: object) -> None:

@@ -29,11 +29,11 @@ def write_report(run: FilePath, path: FilePath | None = None, *, cluster: Cluste
     name = run_name(run)
     with connected(cluster) as connection:
         client = connection.client
-        found = client.find(name)
+        found = client.snapshot(name)
         status, problem = client.status(found), client.result(found)[0]
         history = client.surviving_history(found)
     gaps = [*map(str, history.gaps)]
-    page = render(name, status, problem, history.events, gaps)
+    page = render(name, status, problem, [e for e in history.events if e.step <= status.step], gaps)
     target = Path(path or Path(name).resolve().name + ".html")
     target.write_text(page, encoding="utf-8", errors="replace")
     if gaps:

@@ -158,9 +158,13 @@ def read_cluster_file(path: Path) -> ClusterFile:
         raise InputError(f"{path} is not a valid cluster file: {error}") from error
 
 
+def as_toml(cluster: ClusterFile) -> bytes:
+    return msgspec.toml.encode(_without_nones(msgspec.to_builtins(cluster)))
+
+
 def write_cluster_file(path: Path, cluster: ClusterFile) -> None:
     """Never overwrites: the old secret may be the only way into a ledger."""
-    text = msgspec.toml.encode(_without_nones(msgspec.to_builtins(cluster)))
+    text = as_toml(cluster)
     try:
         msgspec.toml.decode(text, type=ClusterFile)
         for folder in reversed(path.absolute().parents):  # One may be the ledger's.

@@ -5,6 +5,10 @@ class WireError(ConnectionError):
     """The other end closed, or sent something damaged. The connection is of no further use."""
 
 
+class SilenceError(TimeoutError):
+    """Nothing came in time. A signal's handler may raise a plain `TimeoutError` in any wait."""
+
+
 class AuthenticationError(WireError):
     """The other end has another secret, or serves another purpose."""
 

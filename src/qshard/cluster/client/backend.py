@@ -1,12 +1,13 @@
 """All that differs between a private cluster and a standing one, as a client sees it."""
 
-from collections.abc import Iterator
+from collections.abc import Callable
 from typing import Protocol, TypeVar
 
+from qshard.cluster.client.following import Following
 from qshard.cluster.client.leader import Leader
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.calls import RunRef
-from qshard.cluster.protocol.events import Event, Verdict
+from qshard.cluster.protocol.events import Verdict
 from qshard.cluster.protocol.options import JobOptions
 from qshard.forecast.machines import Machines
 
@@ -16,6 +17,8 @@ R = TypeVar("R")
 class ClusterBackend(Protocol):
     """Where runs are kept, and how the leader is reached."""
 
+    is_private: bool
+
     def leader(self) -> Leader:
         """The cluster is started if need be, but not waited for."""
 
@@ -24,33 +27,30 @@ class ClusterBackend(Protocol):
     def name_of(self, run: str) -> str:
         """The name under which the leader knows what the user calls `run`."""
 
-    def default_ranks(self, min_ranks: int) -> int | None:
-        """For a job that asks for no rank count. None takes whatever slots there are."""
-
     def machines_for(self, options: JobOptions) -> Machines:
         """What a new plan is made for."""
 
     def read(self, call: calls.Reading, kind: type[R]) -> R:
         """What the ledger holds."""
 
-    def describe(self, call: calls.Describe) -> calls.Description:
+    def describe(self, call: calls.Describe, is_patient: bool = False) -> calls.Description:
         """What the ledger holds, and the processes that work on the run."""
 
     def check(self, run: RunRef) -> Verdict: ...
 
-    def claim(self, name: str) -> None:
-        """Prepare to have this cluster change the run."""
+    def claim(self, run: RunRef) -> Callable[[], None]:
+        """Prepare to have this cluster change the run. The result ends that, and all local work."""
 
     def reserve(self, run: RunRef) -> RunRef:
         """For a name that was found free and is claimed: the reference that creates a run."""
 
     def release(self, name: str) -> None:
-        """Undo `claim`, for a run that has ended."""
+        """End every claim on the run, whichever thread has it."""
 
-    def follow(self, submitted: calls.Submit, accepted: calls.Accepted) -> Iterator[Event]:
+    def follow(self, submitted: calls.Submit, accepted: calls.Accepted) -> Following:
         """The events of a run that this client has submitted."""
 
-    def watch(self, run: RunRef, after_step: int) -> Iterator[Event]:
+    def watch(self, run: RunRef, after_step: int) -> Following:
         """The events of a run that anybody has submitted."""
 
     def stop(self, run: RunRef) -> None: ...

@@ -1,7 +1,8 @@
 """The one interface to a cluster, whether it is a standing one or private to this process."""
 
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, closing, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import Literal, Self, TypeVar
@@ -13,12 +14,12 @@ from qshard.arrays import Floats
 from qshard.cluster.client import submission
 from qshard.cluster.client.backend import ClusterBackend
 from qshard.cluster.client.following import RunEvents
-from qshard.cluster.client.leader import require_readable
+from qshard.cluster.client.leader import UnreachableError, require_readable
 from qshard.cluster.client.offline import OfflineBackend
 from qshard.cluster.client.private import PrivateBackend
 from qshard.cluster.client.session import Session, with_setup_since
 from qshard.cluster.client.standing import StandingBackend
-from qshard.cluster.protocol import calls, records
+from qshard.cluster.protocol import calls, goals, records
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Notice, Result, RunStatus, Verdict
 from qshard.cluster.protocol.options import (
@@ -29,7 +30,7 @@ from qshard.cluster.protocol.options import (
     whole_number,
 )
 from qshard.cluster.protocol.status import ClusterStatus
-from qshard.errors import InputError
+from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.rank.requests import Prepare
@@ -39,6 +40,12 @@ from qshard.wire.cluster_file import Timeouts, read_cluster_file
 
 _Starting = TypeVar("_Starting", calls.Submit, calls.Simulate)
 _NONE_GIVEN = Options()
+
+
+class RunSnapshot(RunRef, frozen=True, kw_only=True):
+    """A run at one entry. `status` and `result` answer from that, so their answers agree."""
+
+    found: calls.Description
 
 
 class Client:
@@ -84,6 +91,8 @@ class Client:
 
     def look_up(self, run: str | RunRef) -> tuple[RunRef, RunEntry | None]:
         """The run's newest entry and a reference that is bound to it, if there is such a run."""
+        if isinstance(run, RunSnapshot):
+            return run, run.found.entry
         run = self._ref(run)
         found = self._backend.read(calls.Describe(run), calls.Description)
         if found.entry is None:
@@ -112,8 +121,8 @@ class Client:
             submission.require_arithmetic(entry)
             records.require_kernels(entry, partial(self._stored_object, run, "plan"), steps)
         submission.require_storage(entry, options)
-        goal = submission.goal_for(self._backend, entry, steps, save_state, options)
-        plan = self._planner(problem, goal.options)
+        goal = calls.GivenGoal(*check_schedule(steps, save_state), options)
+        plan = self._planner(problem, self._job_options(entry, options))
         stored = partial(self._stored_object, run, "problem")
         creation = submission.creation_for(entry, problem, params, optimizer, plan, stored)
         return self._submit(calls.Submit(run, goal, creation))
@@ -126,14 +135,14 @@ class Client:
         options: Options = _NONE_GIVEN,
         replan: bool = False,
     ) -> RunEvents:
-        check_schedule(steps, save_state)
+        goal, new_plan = calls.GivenGoal(*check_schedule(steps, save_state), options), None
         run, entry = self._existing(run)
         optimizer = records.require_training(run.name, entry)
-        goal = submission.goal_for(self._backend, entry, steps, save_state, options)
-        new_plan = None
         if replan:
-            plan = self._planner(self._grown_problem(run, entry), goal.options)
+            job_options = self._job_options(entry, options)
+            plan = self._planner(self._grown_problem(run, entry), job_options)
             new_plan = submission.arithmetic(), plan(needs_gradient(optimizer))
+            goal = replace(goal, planned_with=job_options)
         else:
             submission.require_arithmetic(entry)
             records.require_kernels(entry, partial(self._stored_object, run, "plan"), steps)
@@ -154,7 +163,7 @@ class Client:
         self._backend.leader().ask(calls.Remark(run, message), calls.Done)
 
     def release(self, run: str) -> None:
-        """Close the lock file of a run that has ended, which otherwise lasts until `close`."""
+        """Stop a run if this client has it on its private cluster, whichever thread started it."""
         self._backend.release(self._backend.name_of(run))
 
     def delete(self, name: str) -> None:
@@ -162,9 +171,19 @@ class Client:
         self._backend.delete(name)
 
     def status(self, run: str | RunRef) -> RunStatus:
+        run = run if isinstance(run, RunSnapshot) else self.snapshot(run)
+        return records.status_of(_required(run, run.found.entry), run.found)
+
+    def snapshot(self, run: str | RunRef, last_entry: RunEntry | None = None) -> "RunSnapshot":
+        """The run as it is now, or as it was when it ended with `last_entry`."""
         run = self._ref(run)
-        found = self._backend.describe(calls.Describe(run, with_figures=True))
-        return records.status_of(_required(run, found.entry), found)
+        asked = calls.Describe(run, with_figures=True)
+        found = self._backend.describe(asked, is_patient=last_entry is not None)
+        if last_entry:
+            found = replace(
+                found, entry=last_entry, state=None, ranks=(), progress=None, spares=None
+            )
+        return RunSnapshot(run.name, identity_of(_required(run, found.entry).spec), found=found)
 
     def is_kept(self, run: RunRef) -> bool:
         """Whether the run has started or waited in the queue, so that no refusal can end it."""
@@ -195,10 +214,10 @@ class Client:
         run, entry = self._existing(run)
         records.require_training(run.name, entry)
         submission.require_arithmetic(entry)
-        goal = submission.goal_for(self._backend, entry, None, None, _NONE_GIVEN)
-        repairing = calls.Submit(run, replace(goal, repair_only=True), calls.Creation(entry.spec))
-        for _ in self._submit(repairing):
-            pass
+        repairing = calls.Submit(run, calls.GivenGoal(repair_only=True), calls.Creation(entry.spec))
+        with closing(self._submit(repairing)) as events:
+            for _ in events:
+                pass
         return replace(verdict, repaired=not self._backend.check(run).problems)
 
     def session(
@@ -208,7 +227,7 @@ class Client:
         announce: Callable[[Notice], None] | None = None,
     ) -> Session:
         """A client may have many sessions. Each switch between them may restart the ranks."""
-        job_options = submission.job_options_for(self._backend, None, options)
+        job_options = self._job_options(None, options)
         plan = self._planner(problem, job_options, is_for_run=False)
         return Session(self._backend, plan, job_options, announce)
 
@@ -226,17 +245,37 @@ class Client:
         is_outdated = entry and submission.is_outdated(entry, self._stored_object(run, "plan"))
         if not is_outdated:
             submission.require_storage(entry, options)
-        job_options = submission.job_options_for(self._backend, entry, options)
+        job_options = self._job_options(entry, options)
         plan = self._planner(problem, job_options)
         stored = partial(self._stored_object, run, "problem")
         creation = submission.creation_for(entry, problem, request.params, None, plan, stored)
         new_plan = (submission.arithmetic(), plan(False)) if is_outdated else None
-        call = self._claimed(calls.Simulate(run, creation, job_options, request, new_plan))
-        return with_setup_since(started, self._backend.leader().ask(call, Result, announce))
+        call = calls.Simulate(run, creation, job_options, request, new_plan)
+        with self._claimed(call) as (call, _):
+            return with_setup_since(started, self._backend.leader().ask(call, Result, announce))
 
     def cluster_status(self, settled: bool = False, with_runs: bool = False) -> ClusterStatus:
         """`settled` first waits for joining machines. `with_runs` adds the runs at rest."""
         return self._backend.leader().ask(calls.Survey(settled, with_runs), ClusterStatus)
+
+    def clear(self) -> list[str]:
+        """Stop every run of the queue, the last first. One that fails keeps no other going."""
+        leader, stopped, problems = self._backend.leader(), [], []
+        for name in [job.run for job in reversed(self.cluster_status().jobs) if job.run]:
+            try:
+                if (run := leader.ask(calls.Identify(name), calls.Identified).run).identity:
+                    self._backend.stop(run)
+                    stopped.append(name)
+                elif name in self.cluster_status().queue:
+                    problems.append(f"{name} cannot be read")
+            except QshardError as error:
+                problems.append(f"{name}: {error}")
+                if isinstance(error, UnreachableError):
+                    break
+        if problems:
+            done = ", ".join(stopped) or "none"
+            raise QshardError(f"not every run was stopped: {'; '.join(problems)}. Stopped: {done}")
+        return stopped
 
     def drain(self, node: str) -> None:
         self._backend.leader().ask(calls.Drain(node), calls.Done)
@@ -245,7 +284,9 @@ class Client:
         self._backend.leader().ask(calls.Lift(node), calls.Done)
 
     def _ref(self, run: str | RunRef) -> RunRef:
-        return run if isinstance(run, RunRef) else RunRef(self._backend.name_of(run))
+        if isinstance(run, RunRef):
+            return RunRef(run.name, run.identity, run.vacancy)
+        return RunRef(self._backend.name_of(run))
 
     def _existing(self, run: str | RunRef) -> tuple[RunRef, RunEntry]:
         run, entry = self.look_up(run)
@@ -264,15 +305,25 @@ class Client:
         self.warm_up()
         return partial(self._plans.plan, problem, options, is_for_run)
 
-    def _claimed(self, call: _Starting) -> _Starting:
+    def _job_options(self, entry: RunEntry | None, given: Options) -> JobOptions:
+        return goals.job_options_for(entry, given, self._backend.is_private)
+
+    @contextmanager
+    def _claimed(self, call: _Starting) -> Iterator[tuple[_Starting, ExitStack]]:
+        """The claim ends with the block, unless it is taken from the stack."""
         require_readable(call)  # Before anything is written.
-        self._backend.claim(call.run.name)
-        return call if call.run.identity else replace(call, run=self._backend.reserve(call.run))
+        with ExitStack() as held:
+            identity = call.run.identity or identity_of(call.creation.spec)
+            held.callback(self._backend.claim(RunRef(call.run.name, identity)))
+            if not call.run.identity:
+                call = replace(call, run=self._backend.reserve(call.run))
+            yield call, held
 
     def _submit(self, call: calls.Submit) -> RunEvents:
-        call = self._claimed(call)
-        accepted = self._backend.leader().ask(call, calls.Accepted)
-        return RunEvents(accepted.run, self._backend.follow(call, accepted), call.goal.steps)
+        with self._claimed(call) as (call, held):
+            accepted = self._backend.leader().ask(call, calls.Accepted)
+            events, steps = self._backend.follow(call, accepted), call.goal.steps or accepted.steps
+            return RunEvents(accepted.run, events, steps, held.pop_all().close)
 
 
 def _required(run: RunRef, entry: RunEntry | None) -> RunEntry:

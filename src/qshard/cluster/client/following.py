@@ -2,26 +2,53 @@
 
 from collections import deque
 from collections.abc import Callable, Generator, Iterator
+from typing import TypeAlias
 
 from qshard.cluster.client.leader import Leader
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Committed, Event
 from qshard.errors import RefusedError
+from qshard.storage.manifest import RunEntry
 
 _REMEMBERED_NOTICES = 10_000
+
+
+Following: TypeAlias = Generator[Event, None, RunEntry | None]
+"""A run's events, and then its entry at their end."""
 
 
 class RunEvents(Iterator[Event]):
     """The events of one run. Later questions about that run are to be asked with `run`."""
 
-    def __init__(self, run: RunRef, events: Iterator[Event], steps: int = 0) -> None:
-        self.run, self._events = run, events
+    def __init__(
+        self,
+        run: RunRef,
+        events: Following,
+        steps: int = 0,
+        release: Callable[[], None] | None = None,
+    ) -> None:
+        self.run, self._events, self._release = run, events, release
         self.steps = steps
-        """How many this client has asked for."""
+        """The run's length when this client submitted it."""
+        self.last_entry: RunEntry | None = None
+        """As the run ended, whatever has become of it since."""
 
     def __next__(self) -> Event:
-        return next(self._events)
+        try:
+            return next(self._events)
+        except BaseException as end:
+            if isinstance(end, StopIteration) and end.value:
+                self.last_entry = end.value
+            self.close()
+            raise
+
+    def close(self) -> None:
+        """Stop following. A run that this client has started on its private cluster is stopped."""
+        self._events.close()
+        release, self._release = self._release, None
+        if release:
+            release()
 
 
 def follow(
@@ -31,18 +58,20 @@ def follow(
     after_notice: int,
     patience_s: float | None = None,
     again: Callable[[], calls.Submit] | None = None,
-) -> Iterator[Event]:
+) -> Following:
     """`again` is submitted after each lost connection, for a cluster whose queue does not last."""
     seen: deque[tuple[float, str]] = deque(maxlen=_REMEMBERED_NOTICES)
     refusal: tuple[float, str] | None = None
-    attempts = 0
+    attempts, last_entry = 0, None
 
-    def attempt() -> Generator[Event | None, None, object]:
-        nonlocal attempts
+    def attempt() -> Generator[Event | None, None, None]:
+        nonlocal attempts, last_entry
         attempts += 1
         if again and attempts > 1:
             yield from leader.exchange(again())
-        return (yield from leader.exchange(calls.Watch(run, after_step, after_notice)))
+        end = yield from leader.exchange(calls.Watch(run, after_step, after_notice))
+        assert isinstance(end, calls.Description)
+        last_entry = end.entry
 
     for event in leader.converse(attempt, patience_s):
         if isinstance(event, Committed):
@@ -51,7 +80,7 @@ def follow(
                 yield event
         elif event and event.step >= after_step and (event.time, event.message) not in seen:
             seen.append((event.time, event.message))
-            if event.kind in ("refused", "started"):
+            if event.kind in ("refused", "started", "queued"):
                 started = refusal[0] if refusal else leader.clock.monotonic()
                 refusal = (started, event.message) if event.kind == "refused" else None
             yield event
@@ -59,3 +88,4 @@ def follow(
             raise RefusedError(
                 f"{refusal[1]}. It stays queued, but this client has stopped waiting"
             )
+    return last_entry

@@ -10,6 +10,7 @@ from weakref import WeakSet
 import msgspec
 
 from qshard import codec, progress
+from qshard.cluster.client.cancellation import raise_if_cancelled
 from qshard.cluster.client.forks import reset_after_fork
 from qshard.cluster.client.trouble import LedgerTrouble
 from qshard.cluster.node.limits import lasting_cause
@@ -19,12 +20,13 @@ from qshard.errors import InputError, QshardError, RefusedError
 from qshard.storage.ledger import NOWHERE
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.cluster_file import ClusterFile, Coordinator
-from qshard.wire.errors import AuthenticationError
+from qshard.wire.errors import AuthenticationError, SilenceError
 from qshard.wire.timeouts import scaled_timeout_s
 
 R = TypeVar("R")
 
 _ERRORS = {kind.exit_code: kind for kind in (InputError, RefusedError)}
+_PATIENT = calls.Compute, calls.Simulate, calls.Submit, calls.FetchObject
 _FIRST_REDIAL_S = 0.01
 _LONGEST_REDIAL_S = 0.25
 _MAX_LOSSES = 50
@@ -89,10 +91,16 @@ class Leader:
         self._drop_idle()
 
     def ask(
-        self, call: calls.Call, kind: type[R], announce: Callable[[Notice], None] | None = None
+        self,
+        call: calls.Call,
+        kind: type[R],
+        announce: Callable[[Notice], None] | None = None,
+        is_patient: bool = False,
     ) -> R:
+        """Work waits `patience_s` for a silent cluster. A mere question gives up sooner."""
         require_readable(call)
-        return _reply_of(self.converse(lambda: self.exchange(call)), kind, announce)
+        patience_s = self.timeouts.patience_s if is_patient or isinstance(call, _PATIENT) else None
+        return _reply_of(self.converse(lambda: self.exchange(call), patience_s), kind, announce)
 
     def ask_once(self, call: calls.Call, kind: type[R]) -> R:
         """Raises `OSError` instead of trying again."""
@@ -103,12 +111,13 @@ class Leader:
         attempt: Callable[[], Generator[Event | None, None, R]],
         patience_s: float | None = None,
     ) -> Generator[Event | None, None, R]:
-        """Repeat `attempt` whenever it raises `OSError`. Keep-alives are yielded as None."""
+        """Repeat `attempt` whenever its line fails. Keep-alives are yielded as None."""
         trouble_since, redial_s, losses = None, _FIRST_REDIAL_S, 0
         while True:
             heard, events = False, attempt()
             try:
                 while True:
+                    raise_if_cancelled()
                     event = next(events)
                     heard = True
                     losses = 0 if isinstance(event, Committed) else losses
@@ -119,6 +128,8 @@ class Leader:
             except AuthenticationError as error:
                 raise InputError(f"the cluster refused this client: {error}") from error
             except OSError as error:
+                if isinstance(error, TimeoutError) and not isinstance(error, SilenceError):
+                    raise
                 if failure := self.known_failure():
                     raise failure from error
                 if error.errno == errno.EMFILE:
@@ -157,15 +168,15 @@ class Leader:
                 work_s = self.clock.monotonic() - sent_at if ends_with_client else 0.0
                 message = channel.receive(scaled_timeout_s(self.timeouts.silence_s, work_s))
                 if isinstance(message, calls.Standby | orders.KeepAlive):
-                    self._trouble.hear(message.trouble)
+                    _log(self._trouble.hear, message.trouble)
                 if isinstance(message, calls.Standby):
                     raise ConnectionError(message.reason)
                 if isinstance(message, progress.Progress):
-                    progress.report(message)
+                    _log(progress.report, message)
                     has_progress = True
                     continue
                 if has_progress and not isinstance(message, orders.KeepAlive):
-                    progress.report(None)
+                    _log(progress.report, None)
                     has_progress = False
                 if isinstance(message, calls.Reply | calls.Error):
                     break
@@ -200,6 +211,12 @@ class Leader:
             "are running. Committed steps are safe, and the same command goes on from them. "
             "Meanwhile status, history, report and export can read a run with --offline"
         )
+
+
+def _log(report: Callable[[R], None], news: R) -> None:
+    """A log that cannot be written is no fault of the line, and no reason to give up."""
+    with suppress(OSError):
+        report(news)
 
 
 def _reply_of(

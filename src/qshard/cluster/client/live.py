@@ -5,23 +5,27 @@ whether asking is worth while: the ledger alone decides who may commit.
 """
 
 import fcntl
+import os
 import time
 from collections.abc import Iterable, Iterator
-from contextlib import closing, suppress
+from contextlib import ExitStack, closing, suppress
+from functools import partial
 from pathlib import Path
 from typing import IO
 
 from msgspec.structs import replace
 
-from qshard.cluster.client.following import follow
+from qshard.cluster.client.following import Following, RunEvents, follow
 from qshard.cluster.client.leader import Leader, UnreachableError
+from qshard.cluster.node.limits import exceeded_limit
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Notice
-from qshard.errors import InputError
+from qshard.errors import InputError, RefusedError
 from qshard.storage.directory import RunFolder
-from qshard.storage.view import RunView
-from qshard.wire.cluster_file import ClusterFile, read_cluster_file, write_cluster_file
+from qshard.storage.ledger import FencedError
+from qshard.storage.run import Run
+from qshard.wire.cluster_file import ClusterFile, as_toml, read_cluster_file
 
 _LIVE_FILE = "live.toml"
 _RESTART_S = 3.0
@@ -32,35 +36,45 @@ class RunInUseError(InputError):
     """Another command is working on the run's directory."""
 
 
-def claim(run: str, cluster: ClusterFile) -> IO[str] | None:
+def claim(run: str, cluster: ClusterFile) -> IO[bytes]:
     """Refuse a run that another command has. A paused one is fenced out by the ledger.
 
-    Returns the file to keep open until `give_up`, unless the cluster has the run already.
+    Returns the file to keep open until `give_up`.
     """
-    path = Path(run, _LIVE_FILE)
+    path, holder, deadline = Path(run, _LIVE_FILE), None, 0.0
     if Path(run).exists() and not Path(run).is_dir():
         raise InputError(f"{run} is a file, and a run is a directory")
-    if _holder(path) == cluster:
-        return None
-    if (live := describe(RunRef(run))) and live.coordinator:
-        raise RunInUseError(
-            f"another command is working on {run} (its coordinator has pid "
-            f"{live.coordinator.pid}). Wait for it, or end it with: qshard stop {run}"
-        )
-    _remove(path)
     try:
-        write_cluster_file(path, cluster)
-    except InputError as error:
-        raise InputError(f"cannot use {run} for a run: {error.__cause__}") from error
-    lock = path.open("r+")
-    with suppress(OSError):  # Some shared file systems have no locks.
-        fcntl.flock(lock, fcntl.LOCK_EX)
+        path.parent.mkdir(parents=True, exist_ok=True)
+        while not (lock := _create(path, cluster)):
+            if _remove_if_left_over(path):
+                continue
+            if (found := _holder(path)) != holder or not deadline:
+                holder, deadline = found, time.monotonic() + _RESTART_S
+            if (live := describe(RunRef(run))) and live.coordinator:
+                raise RunInUseError(
+                    f"another command is working on {run} (its coordinator has pid "
+                    f"{live.coordinator.pid}). Wait for it, or end it with: qshard stop {run}"
+                )
+            if time.monotonic() >= deadline and _holder(path) == holder:
+                path.unlink(missing_ok=True)
+            time.sleep(_RESTART_S / 100)
+    except OSError as error:
+        if limit := exceeded_limit(error):
+            raise RefusedError(f"refused: cannot use {run} for a run: {error}. {limit}") from error
+        raise InputError(f"cannot use {run} for a run: {error}") from error
     return lock
 
 
-def give_up(run: str, cluster: ClusterFile) -> None:
-    if _holder(path := Path(run, _LIVE_FILE)) == cluster:
-        _remove(path)
+def is_claimed(run: str, lock: IO[bytes]) -> bool:
+    """False once another command has taken the run over, or its directory has been replaced."""
+    return _is_at(Path(run, _LIVE_FILE), lock)
+
+
+def give_up(run: str, lock: IO[bytes]) -> None:
+    with lock, suppress(OSError):
+        if is_claimed(run, lock):
+            Path(run, _LIVE_FILE).unlink()
 
 
 def describe(run: RunRef, with_figures: bool = False) -> calls.Description | None:
@@ -78,17 +92,25 @@ def describe(run: RunRef, with_figures: bool = False) -> calls.Description | Non
 
 
 def stop(run: RunRef) -> None:
-    """The other command may end its cluster before the answer is sent, and a third resume."""
+    """The other command may end its cluster before the answer is sent, and a third resume.
+
+    One that does not answer may be paused, or on another machine, so it is fenced out.
+    """
     call = calls.Stop(run)
-    while describe(run) and (leader := _leader_of(run.name)):
-        with closing(leader), suppress(UnreachableError):
-            leader.ask(call, calls.Done)
-        receipts = records.open_run(RunView, RunFolder(Path(run.name)), run).receipts()
-        if any(each.request == call.request for each in receipts):
-            return
+    while True:
+        if leader := _leader_of(run.name) if describe(run) else None:
+            with closing(leader), suppress(UnreachableError):
+                leader.ask(call, calls.Done)
+        stored = records.open_run(Run, RunFolder(Path(run.name)), run)
+        has_taken_effect = any(each.request == call.request for each in stored.receipts())
+        if has_taken_effect or not records.is_unfinished(stored.entry):
+            return None
+        if leader is None:
+            with suppress(FencedError):  # A resume has come between.
+                return records.stop_at_rest(stored, call.request)
 
 
-def watch(run: RunRef, after_step: int) -> Iterator[Event]:
+def watch(run: RunRef, after_step: int) -> Following:
     """What the other command did not get to say is read from the ledger."""
     told: set[Notice] = set()
 
@@ -106,9 +128,11 @@ def watch(run: RunRef, after_step: int) -> Iterator[Event]:
 
     while describe(run) and (leader := _leader_of(run.name)):
         with closing(leader), suppress(UnreachableError):
-            yield from news(follow(leader, run, after_step, 0))
-            return
-    yield from news(records.read_events(RunFolder(Path(run.name)), run, after_step, 0)[1])
+            yield from news(events := RunEvents(run, follow(leader, run, after_step, 0)))
+            return events.last_entry
+    view, rest = records.read_events(RunFolder(Path(run.name)), run, after_step, 0)
+    yield from news(rest)
+    return view.entry
 
 
 def _leader_of(run: str) -> Leader | None:
@@ -127,6 +151,35 @@ def _holder(path: Path) -> ClusterFile | None:
     return None
 
 
-def _remove(path: Path) -> None:
+def _create(path: Path, cluster: ClusterFile) -> IO[bytes] | None:
+    """None if there is such a file, or another command took this one for left over."""
+    with suppress(FileExistsError), ExitStack() as stack:
+        file = stack.enter_context(open(path, "xb", opener=partial(os.open, mode=0o600)))
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return None
+        except OSError:
+            pass  # Some shared file systems have no locks.
+        if _is_at(path, file):
+            file.write(as_toml(cluster))
+            file.flush()
+            stack.pop_all()
+            return file
+    return None
+
+
+def _remove_if_left_over(path: Path) -> bool:
+    """The lock is held meanwhile, so that no other command's new file is removed instead."""
+    with suppress(OSError), path.open("r+b") as file:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        if _is_at(path, file):
+            path.unlink()
+        return True
+    return False
+
+
+def _is_at(path: Path, file: IO[bytes]) -> bool:
     with suppress(OSError):
-        path.unlink()
+        return os.path.samestat(path.stat(), os.fstat(file.fileno()))
+    return False

@@ -5,13 +5,16 @@ import secrets
 import socket
 import threading
 import weakref
-from collections.abc import Iterator
-from contextlib import ExitStack
+from collections.abc import Callable
+from contextlib import ExitStack, suppress
+from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from typing import IO, TypeVar
 
 from qshard.cluster.client import live
-from qshard.cluster.client.following import follow
+from qshard.cluster.client.cancellation import raise_if_cancelled
+from qshard.cluster.client.following import Following, follow
 from qshard.cluster.client.forks import reset_after_fork
 from qshard.cluster.client.leader import Leader
 from qshard.cluster.node.limits import limits_as_refusals
@@ -20,9 +23,10 @@ from qshard.cluster.node.settings import NodeSettings, local_shard_folder
 from qshard.cluster.node.supervisor import Supervisor
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.calls import RunRef
-from qshard.cluster.protocol.events import Event, Verdict
+from qshard.cluster.protocol.events import Verdict
 from qshard.cluster.protocol.options import MAX_RANKS, JobOptions
-from qshard.errors import InputError
+from qshard.cluster.protocol.status import ClusterStatus
+from qshard.errors import InputError, QshardError
 from qshard.forecast.machines import Machines
 from qshard.storage.directory import RunFolder, is_in_a_ledger
 from qshard.storage.ledger import FencedError
@@ -36,22 +40,25 @@ R = TypeVar("R")
 class PrivateBackend:
     """A `ClusterBackend` that reads runs itself, and starts a cluster only to compute."""
 
+    is_private = True
+
     def __init__(self, timeouts: Timeouts) -> None:
         self._timeouts = timeouts
         self._cluster: PrivateCluster | None = None
-        self._starting = threading.Lock()
+        self._starting = threading.RLock()
         reset_after_fork(self)
 
     def after_fork(self) -> None:
         """The parent's cluster ends when the parent likes, so the child gets one of its own."""
-        self._starting = threading.Lock()
+        self._starting = threading.RLock()
         self.close()
 
     def leader(self) -> Leader:
         return self._started().leader
 
     def close(self) -> None:
-        cluster, self._cluster = self._cluster, None
+        with self._starting:
+            cluster, self._cluster = self._cluster, None
         if cluster:
             cluster.close()
 
@@ -65,20 +72,25 @@ class PrivateBackend:
             ) from None
         return path
 
-    def default_ranks(self, min_ranks: int) -> int:
-        return min_ranks
-
     def machines_for(self, options: JobOptions) -> Machines:
         ranks = options.ranks or options.min_ranks
-        return Machines(ranks, ranks, free_bytes=available_memory_bytes)
+        return Machines(ranks, ranks, free_bytes=self._memory_for_jobs)
 
     def read(self, call: calls.Reading, kind: type[R]) -> R:
         found = records.read(RunFolder(Path(call.run.name)), call)
         assert isinstance(found, kind)
         return found
 
-    def describe(self, call: calls.Describe) -> calls.Description:
-        return live.describe(call.run, call.with_figures) or self.read(call, calls.Description)
+    def describe(self, call: calls.Describe, is_patient: bool = False) -> calls.Description:
+        """A run is shown as interrupted only if nobody resumed it while its command was sought."""
+        found, before = self.read(call, calls.Description), None
+        while found.entry and records.is_unfinished(found.entry):
+            if before == (before := found.entry.receipts.length):
+                break
+            if answer := live.describe(call.run, call.with_figures):
+                return answer
+            found = self.read(call, calls.Description)
+        return found
 
     def check(self, run: RunRef) -> Verdict:
         log, folder = RunFolder(Path(run.name)), local_shard_folder(run.name)
@@ -94,8 +106,8 @@ class PrivateBackend:
             )
         return Verdict(None, 0, verdict.problems)
 
-    def claim(self, name: str) -> None:
-        self._started().claim(name)
+    def claim(self, run: RunRef) -> Callable[[], None]:
+        return self._started().claim(run)
 
     def reserve(self, run: RunRef) -> RunRef:
         with limits_as_refusals():
@@ -105,21 +117,20 @@ class PrivateBackend:
         if cluster := self._cluster:
             cluster.release(name)
 
-    def follow(self, submitted: calls.Submit, accepted: calls.Accepted) -> Iterator[Event]:
+    def follow(self, submitted: calls.Submit, accepted: calls.Accepted) -> Following:
         run, creation = accepted.run, calls.Creation(submitted.creation.spec)
+        cluster = self._started()
+        cluster.confirm_claim(run)
 
         def again() -> calls.Submit:
             """A private queue is lost with its coordinator. This also keeps the cluster alive."""
             self.read(calls.Describe(run), calls.Description)  # Claim no other run's directory.
-            try:
-                self.claim(run.name)
-            except live.RunInUseError:
-                raise FencedError("another coordinator has taken this run over") from None
+            cluster.confirm_claim(run)
             return calls.Submit(run, submitted.goal, creation, request=submitted.request)
 
-        return follow(self.leader(), run, accepted.step, accepted.notices, again=again)
+        return follow(cluster.leader, run, accepted.step, accepted.notices, again=again)
 
-    def watch(self, run: RunRef, after_step: int) -> Iterator[Event]:
+    def watch(self, run: RunRef, after_step: int) -> Following:
         return live.watch(run, after_step)
 
     def stop(self, run: RunRef) -> None:
@@ -128,8 +139,14 @@ class PrivateBackend:
     def delete(self, name: str) -> None:
         raise InputError(f"without --cluster a run is only its directory. Remove {name} itself")
 
+    def _memory_for_jobs(self) -> int:
+        """With what this cluster's own ranks hold, since the leader ends idle ones, or waits."""
+        nodes = self.leader().ask(calls.Survey(), ClusterStatus).nodes
+        return max([available_memory_bytes(), *(node.memory_bytes for node in nodes)])
+
     def _started(self) -> "PrivateCluster":
         with self._starting:
+            raise_if_cancelled()
             if self._cluster and self._cluster.leader.known_failure():
                 self.close()
             self._cluster = self._cluster or PrivateCluster(self._timeouts)
@@ -144,8 +161,11 @@ class PrivateCluster:
 
     def __init__(self, timeouts: Timeouts) -> None:
         self._cleanup, self._descriptors = ExitStack(), ExitStack()
-        self.close = weakref.finalize(self, _end, os.getpid(), self._cleanup, self._descriptors)
-        self._locks: dict[str, IO[str]] = {}
+        self._claims: dict[str, _Claim] = {}
+        self._owner_pid, self._claiming = os.getpid(), threading.Lock()
+        self.close = weakref.finalize(
+            self, _end, self._owner_pid, self._cleanup, self._descriptors, self._claims
+        )
         # Bound but not listening, which keeps the port for each coordinator in turn.
         port_holder = self._descriptors.enter_context(socket.socket())
         port_holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -170,18 +190,65 @@ class PrivateCluster:
         self.leader.known_failure = lambda: supervisor.failure
         self._cleanup.callback(self.leader.close)
 
-    def claim(self, name: str) -> None:
-        if lock := live.claim(name, self._cluster):
-            self._locks[name] = self._descriptors.enter_context(lock)
-            self._cleanup.callback(live.give_up, name, self._cluster)
+    def claim(self, run: RunRef) -> Callable[[], None]:
+        """Threads share a claim. Whichever ends its part stops the job, if that still runs."""
+        # Another command gives this one only a few seconds to answer.
+        self.leader.ask(calls.Identify(run.name), calls.Identified)
+        with self._claiming:
+            if (claim := self._claims.get(run.name)) is None:
+                claim = self._claims[run.name] = _Claim(run, live.claim(run.name, self._cluster))
+            claim.run, claim.calls = run, claim.calls + 1
+        return partial(self._end_claim, claim)
+
+    def confirm_claim(self, run: RunRef) -> None:
+        """Another command takes a run over if this one does not answer for a while."""
+        with self._claiming:
+            if (claim := self._claims.get(run.name)) is None:
+                raise QshardError(f"{run.name} was stopped")
+            claim.run = run
+            if not live.is_claimed(run.name, claim.lock):
+                try:
+                    lost, claim.lock = claim.lock, live.claim(run.name, self._cluster)
+                except live.RunInUseError:
+                    raise FencedError("another coordinator has taken this run over") from None
+                lost.close()
 
     def release(self, name: str) -> None:
-        if lock := self._locks.pop(name, None):
-            live.give_up(name, self._cluster)
-            lock.close()
+        if claim := self._claims.get(name):
+            self._end_claim(claim, for_all=True)
+
+    def _end_claim(self, claim: "_Claim", for_all: bool = False) -> None:
+        name = claim.run.name
+        if os.getpid() != self._owner_pid or self._claims.get(name) is not claim:
+            return
+        try:
+            with suppress(OSError, QshardError):  # A coordinator that has ended has no jobs.
+                self.leader.ask_once(calls.Stop(claim.run), calls.Done)
+        finally:
+            with self._claiming:
+                claim.calls -= 1
+                if (for_all or not claim.calls) and self._claims.get(name) is claim:
+                    live.give_up(name, self._claims.pop(name).lock)
 
 
-def _end(owner_pid: int, cleanup: ExitStack, descriptors: ExitStack) -> None:
+@dataclass
+class _Claim:
+    """A run's directory that this process has locked, and how many calls use it."""
+
+    run: RunRef
+    lock: IO[bytes]
+    calls: int = 0
+
+
+def _end(
+    owner_pid: int, cleanup: ExitStack, descriptors: ExitStack, claims: dict[str, _Claim]
+) -> None:
     with descriptors:
-        if os.getpid() == owner_pid:
+        is_owner = os.getpid() == owner_pid
+        if is_owner:
             cleanup.close()
+        while claims:
+            name, claim = claims.popitem()
+            if is_owner:
+                live.give_up(name, claim.lock)
+            claim.lock.close()

@@ -1,13 +1,13 @@
 """The client's backend for a standing cluster, in which the leader answers everything."""
 
-from collections.abc import Iterator
+from collections.abc import Callable
 from typing import TypeVar
 
-from qshard.cluster.client.following import follow
+from qshard.cluster.client.following import Following, follow
 from qshard.cluster.client.leader import Leader
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.calls import RunRef
-from qshard.cluster.protocol.events import Event, Verdict
+from qshard.cluster.protocol.events import Verdict
 from qshard.cluster.protocol.options import JobOptions
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.forecast.machines import Machines
@@ -21,6 +21,8 @@ R = TypeVar("R")
 class StandingBackend:
     """A `ClusterBackend` whose runs are names in the cluster's ledger, and outlive the client."""
 
+    is_private = False
+
     def __init__(self, cluster: ClusterFile, leader: Leader | None = None) -> None:
         self._leader = leader or Leader(cluster)
         self._patience_s = cluster.timeouts.patience_s
@@ -33,9 +35,6 @@ class StandingBackend:
 
     def name_of(self, run: str) -> str:
         return checked_name(run)
-
-    def default_ranks(self, min_ranks: int) -> None:
-        return None
 
     def machines_for(self, options: JobOptions) -> Machines:
         if options.ranks:
@@ -53,14 +52,17 @@ class StandingBackend:
     def read(self, call: calls.Reading, kind: type[R]) -> R:
         return self.leader().ask(call, kind)
 
-    def describe(self, call: calls.Describe) -> calls.Description:
+    def describe(self, call: calls.Describe, is_patient: bool = False) -> calls.Description:
+        if is_patient:
+            return self.leader().ask(call, calls.Description, is_patient=True)
         return self.read(call, calls.Description)
 
     def check(self, run: RunRef) -> Verdict:
         return self.leader().ask(calls.Verify(run), Verdict)
 
-    def claim(self, name: str) -> None:
+    def claim(self, run: RunRef) -> Callable[[], None]:
         """The leader's queue already keeps two clients of one run apart."""
+        return lambda: None
 
     def reserve(self, run: RunRef) -> RunRef:
         return run
@@ -68,12 +70,12 @@ class StandingBackend:
     def release(self, name: str) -> None:
         """Nothing was claimed."""
 
-    def follow(self, submitted: calls.Submit, accepted: calls.Accepted) -> Iterator[Event]:
+    def follow(self, submitted: calls.Submit, accepted: calls.Accepted) -> Following:
         return follow(
             self.leader(), accepted.run, accepted.step, accepted.notices, self._patience_s
         )
 
-    def watch(self, run: RunRef, after_step: int) -> Iterator[Event]:
+    def watch(self, run: RunRef, after_step: int) -> Following:
         return follow(self.leader(), run, after_step, 0, self._patience_s)
 
     def stop(self, run: RunRef) -> None:

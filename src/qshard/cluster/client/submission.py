@@ -1,4 +1,4 @@
-"""What a client works out before it submits: the options that apply, and the plan.
+"""What a client works out before it submits: the plan, and whether the run can take it.
 
 The planner is imported late, because it loads Numba and many commands never plan.
 """
@@ -6,15 +6,14 @@ The planner is imported late, because it loads Numba and many commands never pla
 from collections.abc import Callable
 
 import numpy as np
-from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.retired import has_retired_passes
 from qshard.arrays import Floats
 from qshard.cluster.client.backend import ClusterBackend
 from qshard.cluster.protocol import calls, records
-from qshard.cluster.protocol.options import DEFAULTS, JobOptions, Options, SaveState, check_schedule
-from qshard.errors import InputError, RefusedError
+from qshard.cluster.protocol.options import JobOptions, Options
+from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.optimizers.curvatures import estimate_curvatures
@@ -23,37 +22,6 @@ from qshard.storage.manifest import RunEntry, RunSpec, identity_of
 
 _FEWEST_REVIEWED_QUBITS = 22
 """With fewer, a single call takes less time than finding out why it has no sector."""
-
-
-def job_options_for(backend: ClusterBackend, entry: RunEntry | None, given: Options) -> JobOptions:
-    """Each option is as it was given, or else as the run has stored it, or else the default."""
-    stored = records.goal_of(entry) if entry else None
-    options = given.applied_to(stored.options if stored else DEFAULTS)
-    if options.ranks is None:
-        return replace(options, ranks=backend.default_ranks(options.min_ranks))
-    if options.ranks < options.min_ranks:
-        refusal = f"refused: --ranks is {options.ranks}, and --min-ranks is {options.min_ranks}"
-        if given.ranks is None or given.min_ranks is None:
-            kept = "--ranks" if given.ranks is None else "--min-ranks"
-            refusal += f". The run keeps its {kept} unless you give another"
-        raise RefusedError(refusal)
-    return options
-
-
-def goal_for(
-    backend: ClusterBackend,
-    entry: RunEntry | None,
-    steps: int | None,
-    save_state: SaveState | None,
-    given: Options,
-) -> calls.Goal:
-    """What is not given stays as the run has stored it."""
-    steps, save_state = check_schedule(steps, save_state)
-    if stored := records.goal_of(entry) if entry else None:
-        steps, save_state = steps or stored.steps, save_state or stored.save_state
-    if steps is None:
-        raise InputError("this run never got as far as storing its length. Give --steps")
-    return calls.Goal(steps, save_state or "final", job_options_for(backend, entry, given))
 
 
 def creation_for(

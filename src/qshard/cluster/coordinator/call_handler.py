@@ -27,6 +27,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, orders, records
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Process, Result, Verdict
+from qshard.cluster.protocol.goals import goal_for
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.faults import fault_point
 from qshard.progress import Progress
@@ -186,6 +187,16 @@ class CallHandler:
         return next((job for job in jobs if (job.run, job.identity) == (name, identity)), None)
 
     async def _describe(self, call: calls.Describe) -> calls.Description:
+        """A run that a submission has reached, but that has no job yet, would look stopped."""
+        job = self.scheduler.job_of(call.run.name)
+        found = await self._look_at(call)
+        seems_interrupted = not job and found.entry and records.is_unfinished(found.entry)
+        if seems_interrupted or job is not self.scheduler.job_of(call.run.name):
+            async with self.scheduler.changing:
+                return await self._look_at(call)
+        return found
+
+    async def _look_at(self, call: calls.Describe) -> calls.Description:
         job = self.scheduler.job_of(call.run.name)
         group = self.scheduler.runners[job].group if job else None
         state = job.state if job else None
@@ -207,9 +218,11 @@ class CallHandler:
             name, jobs_before = call.run.name, {job.key for job in self.scheduler.runners}
             run = await self._open(call.run, call.creation)
             records.require_training(name, run.entry)
-            receipts = await asyncio.to_thread(run.receipts)
+            entry, receipts = run.entry, await asyncio.to_thread(run.receipts)
             if not _has_receipt(receipts, call.request):
-                receipts = [*(await self._queue(call, run)).entry.receipts.recent]
+                with self._surveyor.showing_as_queued(name):
+                    entry = (await self._queue(call, run)).entry
+                receipts = [*entry.receipts.recent]
             elif records.is_unfinished(run.entry) and (goal := records.goal_of(run.entry)):
                 # A coordinator may have ended between the run's write and the queue's.
                 job = TrainingJob(name, goal, run, self._context)
@@ -220,19 +233,21 @@ class CallHandler:
             if call.creation.plan:  # Another client may have started the run that this one created.
                 receipts = [Receipt(call.request, 0, 0)]
             receipt = next(each for each in receipts if each.request == call.request)
-            return calls.Accepted(RunRef(name, run.identity), receipt.step, receipt.events)
+            ref, steps = RunRef(name, run.identity), entry.activity.total_steps
+            return calls.Accepted(ref, receipt.step, receipt.events, steps)
 
     async def _queue(self, call: calls.Submit, run: Run) -> RunJob:
         """Carry out a submission that has not taken effect yet. Returns the job that has it."""
-        name, old = call.run.name, self._job_of(call.run.name, run.identity)
-        ref = RunRef(name, run.identity)
+        name, goal = call.run.name, goal_for(run.entry, call.goal, self._context.is_private)
+        ref, old = RunRef(name, run.identity), self._job_of(name, run.identity)
+        _require_not_ending(old)
         if isinstance(old, TrainingJob) and not call.new_plan:
-            if call.goal.repair_only:
+            if goal.repair_only:
                 raise InputError(f"{name} is {old.state}. Stop it before repairing it")
-            if old.goal == call.goal:
+            if old.goal == goal:
                 await old.annotate(call.request)
                 return old
-        job = TrainingJob(name, call.goal, run, self._context)
+        job = TrainingJob(name, goal, run, self._context)
         accepting = call.request, call.new_plan, call.creation.spec.plan
         if old is None:
             await job.accept(*accepting)
@@ -240,11 +255,12 @@ class CallHandler:
             return job
         # If the write fails, the run goes on as it was. Had it landed, this job would be fenced.
         before = await asyncio.to_thread(records.open_run, Run, self._log(name), ref)
-        successor = TrainingJob(
-            name, records.goal_of(before.entry) or call.goal, before, self._context
-        )
+        successor = TrainingJob(name, records.goal_of(before.entry) or goal, before, self._context)
+        _require_not_ending(old)
         await self.scheduler.suspend(old)
         try:
+            for each in job, successor:
+                each.take_notices(old)
             await job.accept(*accepting)
             successor = job
         finally:
@@ -263,11 +279,12 @@ class CallHandler:
             job = self._job_of(name, call.run.identity)
             is_overtaken = _has_receipt(receipts[:-1], call.request)
             if job and not is_overtaken:
+                _require_not_ending(job)
                 await self._stop_job(job, call.request)
                 return calls.Done()
             await self.scheduler.store_queue()  # A later leader may have the run.
             if run and not (is_overtaken or self._context.is_private):
-                await asyncio.to_thread(self._stop_at_rest, run, call.request)
+                await asyncio.to_thread(records.stop_at_rest, run, call.request, self._context.term)
                 self._surveyor.mark_changed(name)
             return calls.Done()
 
@@ -283,15 +300,6 @@ class CallHandler:
         if not (self._context.is_private or _has_receipt(job.entry.receipts.recent, request)):
             raise NotYetError("the ledger has not recorded that the run is stopped")
 
-    def _stop_at_rest(self, run: Run, request: str) -> None:
-        """It is recorded too, or a late repeat would stop the run after it was resumed."""
-        stopped = (
-            replace(run.activity, state="stopped") if records.is_unfinished(run.entry) else None
-        )
-        if stopped or not _has_receipt(run.entry.receipts.recent, request):
-            run.acknowledge(request)
-            run.begin_epoch(stopped, (), self._context.term)
-
     async def _remark(self, call: calls.Remark) -> calls.Done:
         async with self.scheduler.changing:
             run_log = self._log(call.run.name)
@@ -302,7 +310,7 @@ class CallHandler:
                 if all(call.message != each.message for each in job.notices):
                     job.announce("yardstick", call.message)
                 await job.annotate()
-            else:
+            elif not (self._context.is_private and records.is_unfinished(run.entry)):
                 events = [StoredEvent("yardstick", call.message)]
                 await asyncio.to_thread(run.begin_epoch, None, events, self._context.term)
             return calls.Done()
@@ -320,8 +328,7 @@ class CallHandler:
             try:
                 if delete := await asyncio.to_thread(name.deleter, run.identity):
                     if job := self.scheduler.job_of(run.name):
-                        if job.state in ("done", "stopped", "failed"):
-                            raise NotYetError(f"{run.name} is still ending")
+                        _require_not_ending(job)
                         raise InputError(f"{run.name} is {job.state}. Stop it before deleting it")
                     await self.scheduler.store_queue()
                     fault_point("run.deleting")
@@ -337,7 +344,7 @@ class CallHandler:
                 self._surveyor.mark_changed(run.name)
         return calls.Done()
 
-    async def _watch(self, call: calls.Watch, tell: Tell) -> calls.Done:
+    async def _watch(self, call: calls.Watch, tell: Tell) -> calls.Description:
         """Replays what the client has missed, then follows the run. The client drops repeats."""
         while True:
             async with self.scheduler.changing:
@@ -367,7 +374,7 @@ class CallHandler:
             if job.error:
                 raise job.error
             if job.successor is None:
-                return calls.Done()
+                return calls.Description(job.entry)
             call = replace(call, after_step=job.step)
 
     async def _was_resumed(self, run: RunRef) -> bool:
@@ -436,11 +443,19 @@ class CallHandler:
         finally:
             if not job.ended.is_set():
                 await self.scheduler.suspend(job)
+                if isinstance(job, RunJob):
+                    await job.record_notices()
                 self.scheduler.remove(job)
                 job.ended.set()
         if job.result is None:
             raise job.error or QshardError(f"{job.run} was stopped")
         return job.result
+
+
+def _require_not_ending(job: Job | None) -> None:
+    """Its end is decided, so a request must wait, and then act on the run at rest."""
+    if job and job.is_ending:
+        raise NotYetError(f"{job.run} is still ending")
 
 
 def _has_receipt(receipts: Iterable[Receipt], request: str) -> bool:
@@ -471,7 +486,7 @@ async def _follow(job: Job, tell: Tell) -> None:
         job.listeners.remove(tell)
 
 
-def _verdict_on(view: RunView, is_private: bool) -> calls.Done:
+def _verdict_on(view: RunView, is_private: bool) -> calls.Description:
     """How a run that has left the queue ended."""
     activity = view.activity
     if activity.state == "refused":
@@ -483,4 +498,4 @@ def _verdict_on(view: RunView, is_private: bool) -> calls.Done:
     # One that is queued only in its log was at rest, and is being resumed by another client.
     if activity.state not in ("done", "stopped", "queued"):
         raise QshardError(f"the run was interrupted at step {view.step}. Resume it")
-    return calls.Done()
+    return calls.Description(view.entry)

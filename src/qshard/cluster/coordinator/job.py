@@ -54,7 +54,7 @@ class Job:
         self.load = orders.Load("", b"")
         self.placements: dict[tuple[object, ...], orders.Placed] = {}
         self.state: RunState = "queued"
-        self.has_started = self.has_waited = False
+        self.has_started = self.has_waited = self.is_ending = False
         self.is_inherited = False
         """Whether the last leader ran it, so that its ranks may still be at work."""
         self.most_wanted = 0
@@ -130,6 +130,9 @@ class Job:
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         """Call `reason_to_leave` after each success, and stop if it gives one."""
         raise NotImplementedError
+
+    async def catch_up(self) -> None:
+        """Learn what its task did just before it was cancelled."""
 
     async def enter(self, state: RunState, message: str = "") -> None:
         self.state = state

@@ -69,6 +69,7 @@ class Round:
         self.settled = asyncio.Event()
         self.advanced = self.busy = False
         """Whether any machine has said so since these were cleared."""
+        self.is_setup = False
         for machine in self.answers:
             machine.rounds[self.ticket] = self
             if machine.lost:
@@ -305,6 +306,9 @@ class Membership:
                 if activity := message.jobs.get(round_.job):
                     round_.advanced |= activity.advanced
                     round_.busy |= activity.busy
+            if message.readiness == "stuck":
+                for round_ in [each for each in machine.rounds.values() if each.is_setup]:
+                    round_.hear(machine, orders.Failed(round_.ticket, "stall", orders.STUCK))
             if message.readiness != before.readiness:
                 self.note_change(message.readiness != "ready")
         elif isinstance(message, orders.NodeAnswer) and (

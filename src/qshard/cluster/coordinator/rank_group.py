@@ -180,7 +180,7 @@ class RankGroup:
             was_busy, round_.advanced, round_.busy = round_.busy, False, False
             patience_s = scaled_timeout_s(limit_s, advanced_at - round_.began_at)
             if stalled_s >= limit_s and clock.now() - advanced_at >= patience_s:
-                raise self._stall(round_, patience_s)
+                raise self._stall(round_, clock.now() - advanced_at)
             if self.should_restart():
                 raise RestartOnOtherRanks
         self.worked_s = self.worked_s if round_.failures else self.work_s
@@ -246,7 +246,7 @@ class RankGroup:
         for machine in list(filter(self._membership.is_overdue, round_.answers)):
             self._membership.evict(machine, "silent, and its neighbours have lost it too")
 
-    def _stall(self, round_: Round, limit_s: float) -> Failure:
+    def _stall(self, round_: Round, waited_s: float) -> Failure:
         self._evict_overdue(round_)
         if round_.failures:
             return diagnose([(each.name, report) for each, report in round_.failures], self.name_of)
@@ -254,13 +254,14 @@ class RankGroup:
         waits = {rank: peers for each in activities for rank, peers in each.waits}
         ranks = sorted(holding_up(waits))
         names = tuple(sorted(set(map(self.name_of, ranks))))
-        message = f"no rank made progress for {round(limit_s, 1):g} s"
+        message = f"no rank made progress for {round(waited_s, 1):g} s"
         if ranks:
             message += f"; held up by rank {listing(map(str, ranks))} on {listing(names)}"
         return Failure("stall", message, names)
 
 
 async def await_setup(round_: Round, timeouts: Timeouts) -> None:
+    round_.is_setup = True
     if not await round_.wait(timeouts.setup_s):
         names = tuple(sorted(machine.name for machine in round_.awaited))
         raise Failure("stall", f"{listing(names)} did not answer in {timeouts.setup_s:g} s", names)

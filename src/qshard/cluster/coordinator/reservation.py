@@ -101,6 +101,11 @@ class Reservation:
         self._membership.release(self._key)
         self._allocator.update_soon()
 
+    def leave_queue(self) -> None:
+        """After a refusal it is news again if the job only waits for others."""
+        self.give_up()
+        self._is_queued = False
+
     def close(self) -> None:
         self.give_up()
         self._allocator.claims.pop(self.claim, None)

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from typing import NamedTuple, TypeAlias, TypeVar
 
 from qshard.cluster.coordinator.failure import DigestMismatchError
@@ -128,6 +129,21 @@ class RunJob(Job):
 
         await self._write(change)
 
+    async def catch_up(self) -> None:
+        """A write goes on in its thread when the task that awaits it is cancelled."""
+        with suppress(UnavailableError, FencedError):  # The next write meets the same.
+            await self._write(lambda *_: None)
+
+    def take_notices(self, old: "RunJob") -> None:
+        """Those that the job which this one replaces has announced, and not recorded."""
+        self._unrecorded |= old._unrecorded
+
+    async def record_notices(self) -> None:
+        """For a job that is dropped without an end."""
+        if self._unrecorded:
+            with suppress(UnavailableError, FencedError):
+                await self.annotate()
+
     async def enter(self, state: RunState, message: str = "") -> None:
         await self.record(self.activity(state, message))
         self.state = state
@@ -185,9 +201,9 @@ class RunJob(Job):
 
             steps, recorded = await self.read(apply, extra_s)
             self.entry = self._run.entry
-        ours = {event.unix_time for event in events}
-        for time in ours:
-            self._unrecorded.pop(time, None)
+            ours = self._unrecorded.keys() & {event.unix_time for event in recorded}
+            for time in ours:
+                del self._unrecorded[time]
         if steps:
             self.causes = []
         for step in steps:

@@ -78,6 +78,7 @@ class Scheduler:
             key = job.key or secrets.token_hex(8)
             runner = self._idle_runner_for(job) or JobRunner(key, self._shared, self._discard)
         self.runners[job], job.key = runner, runner.key
+        job.is_ending = False
         runner.reservation.use_for(job)
         self._tasks[job] = task = asyncio.create_task(self._run(job, runner))
         task.add_done_callback(self._note_failure)
@@ -89,6 +90,7 @@ class Scheduler:
             await asyncio.wait([task])
         if runner := self.runners.get(job):
             runner.halt()
+        await job.catch_up()
 
     def remove(self, job: Job) -> None:
         self._tasks.pop(job, None)
@@ -147,6 +149,7 @@ class Scheduler:
         """Record the end, then tell the clients."""
         if job.ended.is_set():
             return
+        job.is_ending = True
         if job.run and not isinstance(error, FencedError):
             job.announce("ended", str(error) if error else f"{state} at step {job.step}")
             try:
@@ -203,7 +206,7 @@ class Scheduler:
     async def _run(self, job: Job, runner: JobRunner) -> None:
         while isinstance(error := await self._attempt(job, runner), RefusedError):
             runner.halt()
-            runner.reservation.give_up()
+            runner.reservation.leave_queue()
             changes = self._membership.changes
             with suppress(UnavailableError):
                 await self.store_queue()  # A leader that was replaced has no machines either.

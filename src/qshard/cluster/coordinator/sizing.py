@@ -70,6 +70,8 @@ class Sizer:
                 if limits := [*filter(None, map(job.limit_on, self.usable()))]:
                     raise RefusedError(f"{refusal}. Left out: {limits[0]}") from None
                 if self._is_final(job, asked_at):
+                    if stuck := listing(each.name for each in self._membership.having("stuck")):
+                        raise RefusedError(f"{refusal}. On {stuck}, {orders.STUCK}") from None
                     raise
                 await self._membership.await_change(self._timeouts.heartbeat_s)
 
@@ -120,6 +122,8 @@ class Sizer:
             return False
         if not self._private:
             return unchanged_s >= refuse_s or job.outlives_refusal
+        if self._membership.having("stuck"):  # There is no other machine to go on with.
+            return False
         if self._membership.machines:
             # The ranks of an agent that died may still be giving their memory back.
             return unchanged_s >= refuse_s or not job.has_started

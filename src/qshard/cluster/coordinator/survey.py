@@ -4,7 +4,8 @@ import asyncio
 import os
 import shutil
 from collections import Counter, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 from msgspec.structs import replace
 
@@ -19,6 +20,7 @@ from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.events import Process
+from qshard.cluster.protocol.orders import STUCK
 from qshard.cluster.protocol.status import ClusterStatus, JobStatus, LedgerStatus, NodeStatus
 from qshard.storage.ledger import Ledger, UnavailableError
 from qshard.wire import clock
@@ -40,10 +42,20 @@ class Surveyor:
         self._settings, self._ledger_news = settings, ledger_news
         self._membership, self._election, self._scheduler = membership, election, scheduler
         self.runs = RunList(ledger) if ledger else None
+        self._submitted = ""
 
     def mark_changed(self, run: str) -> None:
         if self.runs and run:
             self.runs.mark_changed(run)
+
+    @contextmanager
+    def showing_as_queued(self, run: str) -> Iterator[None]:
+        """Between a submission's write and its job's start, the run would look stopped."""
+        self._submitted = run
+        try:
+            yield
+        finally:
+            self._submitted = ""
 
     async def survey(self, call: calls.Survey) -> ClusterStatus:
         if call.settled:
@@ -53,7 +65,13 @@ class Surveyor:
         runs, ledger = await self._read_ledger(call.with_runs)
         queue = [self._describe(job) for job in self._scheduler.jobs]
         queued = {job.run for job in queue}
-        resting = [each for each in runs if call.with_runs and each.run not in queued]
+        resting = [
+            replace(each, state="queued")
+            if (each.run, each.state) == (self._submitted, "stopped")
+            else each
+            for each in runs
+            if call.with_runs and each.run not in queued
+        ]
         return ClusterStatus(
             coordinator=Process(self._settings.name, os.getpid()),
             term=self._election.lease.term,
@@ -136,7 +154,9 @@ class Surveyor:
                 cores=each.hello.cores,
                 memory_bytes=each.heartbeat.memory_bytes,
                 rank_pids=tuple(pids[each]),
-                set_aside=quarantined.get(each.name, ""),
+                set_aside=STUCK
+                if each.heartbeat.readiness == "stuck"
+                else quarantined.get(each.name, ""),
                 reserved_bytes=reserved[each],
                 speed=speeds.get(each.name),
                 link_speed=link_speeds.get(each.name),

@@ -16,7 +16,7 @@ from typing import NoReturn
 
 from qshard.cluster.node.job_server import JobServer
 from qshard.cluster.node.large_kernels import LARGE_KERNELS
-from qshard.cluster.node.limits import ForkError
+from qshard.cluster.node.limits import ForkError, KilledForkerError
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.rank_loop import failure_of
 from qshard.cluster.node.settings import NodeSettings
@@ -50,7 +50,7 @@ def main(settings: NodeSettings, agent: socket.socket) -> None:
                 break
             try:
                 replies.send(orders.Forked(_fork_job_server(settings, agent, descriptors)))
-            except (OSError, MemoryError) as error:
+            except (OSError, MemoryError, KilledForkerError) as error:
                 replies.send(failure_of(error, 0, "the fork server"))
     finally:
         os._exit(0)
@@ -68,6 +68,7 @@ def _fork_job_server(settings: NodeSettings, agent: socket.socket, descriptors: 
         if forker == 0:
             try:
                 forker = os.getpid()
+                fault_point("job_server.forking")
                 if (pid := os.fork()) == 0:
                     agent.close()
                     _run_job_server(settings, line, forker, agent_pid)
@@ -75,8 +76,10 @@ def _fork_job_server(settings: NodeSettings, agent: socket.socket, descriptors: 
                 shared[:] = pid.to_bytes(8, "little")
             finally:
                 os._exit(0)
-        os.waitpid(forker, 0)
+        _, status = os.waitpid(forker, 0)
         if not (pid := int.from_bytes(shared[:], "little")):
+            if os.WIFSIGNALED(status):
+                raise KilledForkerError("a process was killed while it forked a job server")
             raise ForkError("no job server could be forked")
         return pid
 

@@ -107,6 +107,8 @@ class ForkServerMonitor:
         self._share_cores()
         broken = self._false_starts >= _FALSE_STARTS
         readiness: orders.Readiness = "ready" if self._line else "broken" if broken else "loading"
+        if [each for each in self._monitors if each.is_stuck()]:  # They would hold up any launch.
+            readiness = "stuck"
         jobs = {job: monitor.take_activity() for job, monitor in self._jobs.items()}
         is_compiling = self._is_compiling or any(each.is_compiling for each in self._jobs.values())
         return orders.Heartbeat(readiness, self._memory_bytes(), jobs, is_compiling=is_compiling)

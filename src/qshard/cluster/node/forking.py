@@ -13,7 +13,11 @@ from collections.abc import Callable, Sequence
 
 import numpy as np
 
+from qshard.faults import fault_point
 from qshard.lifeline import adopt_orphans, die_with
+
+REFUSED = -1
+"""In place of a pid, if the kernel would make no process."""
 
 
 def fork_all(
@@ -23,7 +27,7 @@ def fork_all(
 ) -> list[int]:
     """Run `main(i)` in a child that holds `lines[i]`, but no other line and none of `withheld`.
 
-    Returns the pids, with 0 for each child that could not be made.
+    Returns the pids, with `REFUSED`, or 0 for each child whose forker was killed first.
     """
     server_pid = os.getpid()
     pids = np.frombuffer(mmap.mmap(-1, 8 * len(lines)), np.int64)
@@ -44,6 +48,7 @@ def fork_all(
         for each in (*withheld, *(line for i, line in enumerate(lines) if i % groups != group)):
             each.close()
         for index in range(group, len(lines), groups):
+            fault_point("rank.forking")
             pids[index] = _fork(run_child, index)
             lines[index].close()
 
@@ -51,8 +56,11 @@ def fork_all(
     gc.freeze()  # A collection in a child would copy every page that holds an object.
     forkers = [_fork(run_forker, group) for group in range(groups)]
     gc.unfreeze()
-    for forker in filter(None, forkers):
-        os.waitpid(forker, 0)
+    for group, forker in enumerate(forkers):
+        if forker == REFUSED:
+            pids[group::groups] = REFUSED
+        else:
+            os.waitpid(forker, 0)
     os.close(adopting)
     os.close(adopted)
     return [int(pid) for pid in pids]
@@ -62,7 +70,7 @@ def _fork(main: Callable[[int], None], argument: int) -> int:
     try:
         pid = os.fork()
     except OSError:
-        return 0
+        return REFUSED
     if pid == 0:
         try:
             main(argument)

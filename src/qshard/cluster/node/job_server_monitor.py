@@ -9,7 +9,7 @@ from typing import TypeAlias
 
 from msgspec.structs import replace
 
-from qshard.cluster.node.children import describe_exit, kill_group, relay_until_stuck
+from qshard.cluster.node.children import describe_exit, kill_group, relay_until_stuck, thread_states
 from qshard.cluster.node.launch_record import LaunchRecord
 from qshard.cluster.node.limits import exceeded_limit
 from qshard.cluster.node.pipe import open_pipe
@@ -54,6 +54,9 @@ class JobServerMonitor:
         self._shares_cores = False
         self._threads: int | None = None
         self._activity = orders.JobActivity()
+        self._server_pid = 0
+        self._rank_pids: tuple[int, ...] = ()
+        self._lingered_s, self._looked_at = 0.0, clock.now()
 
     @property
     def plan_hash(self) -> str:
@@ -115,6 +118,25 @@ class JobServerMonitor:
         self._activity = replace(activity, advanced=False, busy=False)
         return activity
 
+    def is_stuck(self) -> bool:
+        """Whether killed processes have neither ended nor run for `silence_s`. Ask regularly.
+
+        No signal ends a wait for a local disk. One that gives much memory back is running.
+        """
+        timeouts, before, self._looked_at = (
+            self._settings.cluster.timeouts,
+            self._looked_at,
+            clock.now(),
+        )
+        is_ending = self._server_pid and not self.memory_is_back.is_set()
+        pids = (self._server_pid, *self._rank_pids) if is_ending else ()
+        states = {state for pid in pids for state in thread_states(pid)}
+        if not states or (states & {"R", "T"} and self._lingered_s < timeouts.silence_s):
+            self._lingered_s = 0.0
+        else:  # A pause of the whole machine counts as one heartbeat.
+            self._lingered_s += min(self._looked_at - before, timeouts.heartbeat_s)
+        return self._lingered_s >= timeouts.silence_s
+
     def leave_job(self) -> None:
         self._load, self.awaits_plan = None, False
 
@@ -153,6 +175,7 @@ class JobServerMonitor:
         if isinstance(forked, orders.Failed):
             line.close()
             return forked
+        self._server_pid = forked.pid
         channel = await open_pipe(line, _FromJobServer)
         relaying = asyncio.create_task(
             relay_until_stuck(forked.pid, channel, self._hear, self._settings, self._note_busy)
@@ -165,6 +188,7 @@ class JobServerMonitor:
         self.memory_is_back.clear()
         code = await kill_group(forked.pid)
         channel.abort()
+        self._server_pid, self._rank_pids = 0, ()
         self._has_ranks, self.ranks, self.reserved_bytes = False, 0, 0
         self.is_compiling = False
         message = f"the job server {complaint or describe_exit(code)}"
@@ -205,6 +229,8 @@ class JobServerMonitor:
                 self._launch.note_answer(message)
             self._unanswered.discard(message.ticket)
             self._answered_at = 0.0 if isinstance(message, orders.Failed) else clock.now()
+            if isinstance(message, orders.Launched):
+                self._rank_pids = message.pids
             self._has_ranks |= isinstance(message, orders.Opened)
             if isinstance(message, orders.Launched | orders.Failed):
                 self._is_reusable = isinstance(message, orders.Launched) and message.reusable

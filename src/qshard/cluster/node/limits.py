@@ -19,6 +19,10 @@ class ForkError(OSError):
     """The kernel would not make another process."""
 
 
+class KilledForkerError(Exception):
+    """A process that was to fork others has died first. That is a crash like any other."""
+
+
 def lasting_cause(error: BaseException) -> str | None:
     """What must be changed before another attempt of this process can succeed, if anything."""
     return next(filter(None, map(_cause_of, _chain(error))), None)

@@ -16,7 +16,7 @@ from qshard import codec
 from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats, Ints
 from qshard.cluster.node.gauges import Gauges, GaugeWriter
-from qshard.cluster.node.limits import lasting_cause
+from qshard.cluster.node.limits import KilledForkerError, lasting_cause
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.shared_progress import SharedProgress
@@ -167,6 +167,8 @@ def failure_of(error: Exception, ticket: int, who: str) -> orders.Failed:
         return orders.Failed(ticket, "input", str(error))
     if isinstance(error, DamagedError):
         return orders.Failed(ticket, "stored", str(error))
+    if isinstance(error, KilledForkerError):
+        return orders.Failed(ticket, "crash", f"{who}: {error}")
     if cause_and_remedy := lasting_cause(error):
         message = f"{who}: {str(error) or 'out of memory'}. {cause_and_remedy}"
         return orders.Failed(ticket, "limit", message)

@@ -15,9 +15,9 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.cluster.node.children import describe_exit, is_working
-from qshard.cluster.node.forking import fork_all
+from qshard.cluster.node.forking import REFUSED, fork_all
 from qshard.cluster.node.gauges import Gauges
-from qshard.cluster.node.limits import ForkError
+from qshard.cluster.node.limits import ForkError, KilledForkerError
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.rank_loop import PROGRESS_WORDS, Rank, RankOrder, RankSetup
 from qshard.cluster.protocol import orders
@@ -85,9 +85,11 @@ class LocalRanks:
                 Rank(self._setup, slot).run(server, self._shared_progress[slot], self._gauges)
 
             pids = fork_all(lines, [inherited, *(pipe.socket for pipe in self._pipes)], main)
-        self._pids = {slot: pid for slot, pid in enumerate(pids) if pid}
-        if len(self._pids) < len(pids):
+        self._pids = {slot: pid for slot, pid in enumerate(pids) if pid > 0}
+        if REFUSED in pids:
             raise ForkError(f"only {len(self._pids)} of {len(pids)} ranks could be forked")
+        if 0 in pids:
+            raise KilledForkerError("a process was killed while it forked ranks")
 
     def give(self, work: orders.Work) -> orders.Failed | None:
         self._tickets.append(work.ticket)

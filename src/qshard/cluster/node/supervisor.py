@@ -40,8 +40,13 @@ class Supervisor:
             threading.Thread(target=self._keep_running, args=child, daemon=True)
             for child in patience_s.items()
         ]
-        for thread in self._threads:
-            thread.start()
+        for count, thread in enumerate(self._threads):
+            try:
+                thread.start()
+            except RuntimeError as error:
+                del self._threads[count:]
+                self.stop()
+                raise RefusedError(f"refused: {error}. {lasting_cause(error)}") from error
 
     def stop(self) -> None:
         """Returns when every process of the node has been reaped."""

@@ -10,7 +10,7 @@ from typing import Literal, TypeAlias
 from msgspec import Struct, field
 
 from qshard.cluster.protocol.events import Event, Process, Result, RunState, Verdict
-from qshard.cluster.protocol.options import JobOptions, SaveState
+from qshard.cluster.protocol.options import JobOptions, Options, SaveState
 from qshard.cluster.protocol.orders import KeepAlive, Shutdown
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.progress import Progress
@@ -41,6 +41,17 @@ class Goal(Struct, frozen=True):
     save_state: SaveState = field(name="save_state")
     options: JobOptions = field(name="options")
     repair_only: bool = field(name="repair_only", default=False)
+
+
+class GivenGoal(Struct, frozen=True):
+    """The parts of a `Goal` that a user gave. None is not given."""
+
+    steps: int | None = None
+    save_state: SaveState | None = None
+    options: Options = Options()
+    repair_only: bool = False
+    planned_with: JobOptions | None = None
+    """The options that a new plan was made for."""
 
 
 class Creation(Struct, frozen=True, eq=False):
@@ -81,7 +92,7 @@ class Submit(_ClientMessage, frozen=True):
     """Queues a training run, which is first created if need be. The reply is `Accepted`."""
 
     run: RunRef
-    goal: Goal
+    goal: GivenGoal
     creation: Creation
     new_plan: tuple[int, bytes] | None = None
     """Its arithmetic version, and the plan."""
@@ -89,7 +100,7 @@ class Submit(_ClientMessage, frozen=True):
 
 
 class Watch(_ClientMessage, frozen=True):
-    """Asks for a run's events from `after_step` to its end."""
+    """Asks for a run's events from `after_step` to its end, and its `Description` there."""
 
     run: RunRef
     after_step: int
@@ -227,6 +238,8 @@ class Accepted(_ClientMessage, frozen=True):
     """With its identity."""
     step: int
     notices: int
+    steps: int
+    """The run's length. A repeat gets the present one."""
 
 
 class Done(_ClientMessage, frozen=True):

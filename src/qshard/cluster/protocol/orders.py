@@ -26,7 +26,8 @@ NEVER_HEARD = 255
 
 Endpoint: TypeAlias = tuple[str, int]
 """A host and a port."""
-Readiness: TypeAlias = Literal["loading", "ready", "broken"]
+Readiness: TypeAlias = Literal["loading", "ready", "broken", "stuck"]
+STUCK = "ranks that were killed do not end, so a disk probably hangs"
 Cause: TypeAlias = Literal[
     "crash", "link", "stall", "corruption", "resource", "limit", "stored", "input", "defect"
 ]

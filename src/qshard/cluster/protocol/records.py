@@ -6,6 +6,7 @@ from statistics import fmean
 from typing import TypeVar, cast
 
 import msgspec
+from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.retired import has_retired_passes
@@ -29,6 +30,7 @@ from qshard.storage import history
 from qshard.storage.ledger import OTHER_IS_INTACT, DamagedError, Log
 from qshard.storage.manifest import Manifest, RunEntry, RunSpec, SavedState, identity_of
 from qshard.storage.names import RunName
+from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 from qshard.storage.view import NoSuchRunError, RunView
 from qshard.units import UNLIMITED_STEPS
@@ -161,7 +163,9 @@ def _require_present(log: Log, run: RunRef, view: RunView) -> None:
 
 def _notices_of(view: RunView, after_notice: int) -> list[Notice]:
     # A write whose outcome was unknown may have recorded its events twice.
-    distinct = {(each.unix_time, each.message): each for each in view.events(after_notice)}
+    distinct: dict[tuple[float, str], history.StoredEvent] = {}
+    for each in view.events(after_notice):
+        distinct.setdefault((each.unix_time, each.message), each)
     return [*map(notice_of, distinct.values())]
 
 
@@ -237,6 +241,14 @@ def require_kernels(
 def is_unfinished(entry: RunEntry) -> bool:
     """Whether a coordinator had the run when this was written, and meant to go on."""
     return entry.activity.state in ("queued", "running")
+
+
+def stop_at_rest(run: Run, request: str, term: int = 0) -> None:
+    """Shut out whoever has the run. The receipt keeps a late repeat from stopping it again."""
+    stopped = replace(run.activity, state="stopped") if is_unfinished(run.entry) else None
+    if stopped or all(each.request != request for each in run.entry.receipts.recent):
+        run.acknowledge(request)
+        run.begin_epoch(stopped, (), term)
 
 
 def resting_state(entry: RunEntry) -> RunState:

@@ -1,0 +1,204 @@
+"""Requests that meet in the leader, in a forced order. It has no machines, so jobs only wait."""
+
+import asyncio
+import threading
+
+import pytest
+
+from qshard.cluster.coordinator.call_handler import CallHandler, NotYetError
+from qshard.cluster.coordinator.election import Election
+from qshard.cluster.coordinator.membership import Membership
+from qshard.cluster.coordinator.run_job import RunJob
+from qshard.cluster.node.settings import NodeSettings
+from qshard.cluster.protocol import calls, records
+from qshard.cluster.protocol.options import DEFAULTS, Options
+from qshard.errors import InputError, QshardError
+from qshard.storage.directory import DirectoryLedger
+from qshard.storage.view import RunView
+from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory, Timeouts
+from tests.support.clusters import said
+from tests.support.runs import commit_step, create_run
+
+DEADLINE_S = 120
+
+
+class Leader:
+    def __init__(self, folder):
+        timeouts = Timeouts(refuse_s=1000)
+        place, coordinators = SharedDirectory(str(folder)), (Coordinator("127.0.0.1", 1),)
+        file = ClusterFile(
+            data_folder="", coordinators=coordinators, ledger=place, timeouts=timeouts
+        )
+        settings = NodeSettings(cluster=file, name="n", instance="", slots=0, coordinator=0)
+        ledger = DirectoryLedger(folder)
+        self.log = ledger.run_log("a")
+        run = create_run(self.log)
+        self.ref, self.creation = calls.RunRef("a", run.identity), calls.Creation(run.spec)
+        self.handler = CallHandler(
+            settings, ledger, Membership(timeouts), Election(), lambda: ({}, "")
+        )
+        self.scheduler = self.handler.scheduler
+
+    @property
+    def job(self):
+        return self.scheduler.job_of("a")
+
+    @property
+    def entry(self):
+        return RunView(self.log).entry
+
+    @property
+    def history(self):
+        return records.read(self.log, calls.FetchHistory(self.ref)).events
+
+    async def ask(self, call):
+        return await self.handler.answer(call, lambda _: None)
+
+    def submission(self, steps=None, **options):
+        goal = calls.GivenGoal(steps, options=Options(**options))
+        return calls.Submit(self.ref, goal, self.creation)
+
+    async def submit(self, steps=None, **options):
+        await self.ask(self.submission(steps, **options))
+
+
+@pytest.fixture
+def play(tmp_path, monkeypatch):
+    """`play(story, work)`: each job does `work(job)` in place of waiting for ranks."""
+
+    async def wait(_):
+        await asyncio.Event().wait()
+
+    def play(story, work=wait):
+        async def main():
+            async with asyncio.timeout(DEADLINE_S):
+                await story(Leader(tmp_path))
+
+        target = "qshard.cluster.coordinator.job_runner.JobRunner.run_to_end"
+        monkeypatch.setattr(target, lambda _, job: work(job))
+        asyncio.run(main())
+
+    return play
+
+
+def hold_after(monkeypatch, method):
+    """Returns two events: the method has done its work, and it may return."""
+    done, go, original = asyncio.Event(), asyncio.Event(), getattr(RunJob, method)
+
+    async def held(*arguments):
+        await original(*arguments)
+        done.set()
+        await go.wait()
+
+    monkeypatch.setattr(RunJob, method, held)
+    return done, go
+
+
+def test_each_submission_changes_only_what_it_gives(play):
+    async def story(leader):
+        await leader.submit(10, ranks=4)
+        made_first = leader.submission(priority=1)
+        await leader.submit(20, spares=2)
+        assert (await leader.ask(made_first)).steps == 20
+        goal = records.goal_of(leader.entry)
+        assert (goal.steps, goal.options.ranks, goal.options.spares) == (20, 4, 2)
+        assert goal.options.priority == 1 and leader.job.goal == goal
+
+    play(story)
+
+
+def test_a_plan_for_a_storage_that_was_changed_meanwhile_is_refused(play):
+    async def story(leader):
+        await leader.submit(10, storage="full")
+        goal = calls.GivenGoal(planned_with=DEFAULTS)
+        with pytest.raises(InputError, match="while this one planned"):
+            await leader.ask(calls.Submit(leader.ref, goal, leader.creation, (1, b"other")))
+
+    play(story)
+
+
+@pytest.mark.parametrize("request_", ["resume", "stop"])
+def test_a_request_waits_for_the_end_of_a_run_that_is_shown_as_failed(play, monkeypatch, request_):
+    failures = [QshardError("gave up")]
+
+    async def work(_):
+        if failures:
+            raise failures.pop()
+        await asyncio.Event().wait()
+
+    async def story(leader):
+        concluded, go = hold_after(monkeypatch, "conclude")
+        await leader.submit(10)
+        failed, call = leader.job, leader.submission()
+        call = call if request_ == "resume" else calls.Stop(leader.ref)
+        await concluded.wait()
+        assert (await leader.ask(calls.Describe(leader.ref))).state == "failed"
+        with pytest.raises(NotYetError):
+            await leader.ask(call)
+        go.set()
+        await failed.ended.wait()
+        await leader.ask(call)
+        assert leader.entry.activity.state == ("queued" if request_ == "resume" else "failed")
+        assert bool(leader.job) == (request_ == "resume")
+
+    play(story, work)
+
+
+def test_a_run_that_is_being_resumed_is_not_shown_as_stopped(play, monkeypatch):
+    async def story(leader):
+        written, go = hold_after(monkeypatch, "accept")
+        submitting = asyncio.create_task(leader.submit(10))
+        await written.wait()
+        [listed] = (await leader.ask(calls.Survey(with_runs=True))).jobs
+        loop, read = asyncio.get_running_loop(), records.read
+
+        def read_and_go_on(*arguments):
+            found = read(*arguments)
+            loop.call_soon_threadsafe(go.set)
+            return found
+
+        monkeypatch.setattr(records, "read", read_and_go_on)
+        found = await leader.ask(calls.Describe(leader.ref))
+        await submitting
+        assert records.status_of(found.entry, found).state == listed.state == "queued"
+
+    play(story)
+
+
+def test_a_stop_during_a_commit_is_recorded_at_that_step(play):
+    committing, cancelled = threading.Event(), threading.Event()
+
+    def commit(run, events):
+        committing.set()
+        assert cancelled.wait(DEADLINE_S)
+        commit_step(run, events=events)
+
+    async def work(job):
+        job.announce("started", "1 rank started")
+        try:
+            await job.write(commit)
+        finally:
+            cancelled.set()
+
+    async def story(leader):
+        await leader.submit(10)
+        await asyncio.to_thread(committing.wait, DEADLINE_S)
+        await leader.ask(calls.Stop(leader.ref))
+        assert [getattr(each, "message", "step") for each in leader.history] == [
+            "1 rank started",
+            "step",
+            "stopped at step 1",
+        ]
+        assert leader.entry.events.length == 2
+
+    play(story, work)
+
+
+def test_a_failure_is_recorded_if_the_options_change_before_the_next_write(play):
+    async def story(leader):
+        await leader.submit(10, ranks=2)
+        leader.job.failed("crash", "w1 is lost")
+        await leader.submit(ranks=1)
+        assert said(leader.history, "failed") == ["w1 is lost"]
+
+    play(story)

@@ -1,0 +1,282 @@
+"""What a call returns, and what it leaves behind, while other commands act on its run."""
+
+import fcntl
+import logging
+import os
+import pickle
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import psutil
+import pytest
+from msgspec.structs import replace
+
+import qshard
+from qshard import progress
+from qshard.cluster.client import Client, live, submission
+from qshard.cluster.client.leader import Leader, UnreachableError
+from qshard.cluster.protocol import calls, records
+from qshard.cluster.protocol.events import Notice
+from qshard.cluster.protocol.options import DEFAULTS, Options
+from qshard.rank.requests import Evaluate
+from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory, Timeouts
+from tests.support.clusters import (
+    ENDLESS,
+    QUICK,
+    service_of,
+    small_problem,
+    train,
+    until,
+    until_step,
+)
+from tests.support.commands import SmallProblem
+from tests.support.etcd import eventually
+
+
+@pytest.fixture
+def inputs(tmp_path, arm):
+    problem = SmallProblem(tmp_path)
+    return problem.circuit, problem.hamiltonian, problem.params
+
+
+def is_kind(kind):
+    return lambda event: isinstance(event, Notice) and event.kind == kind
+
+
+def test_an_extension_outlasts_a_resume_that_was_planning(standing, monkeypatch):
+    cluster = standing()
+    cluster.start(0, slots=4)
+    until_step(train(cluster.client, "a", ENDLESS))
+    plan = submission.PlanMaker.plan
+
+    def plan_while_another_extends(*arguments):
+        qshard.resume("a", steps=ENDLESS + 1, detach=True, cluster=cluster.path)
+        return plan(*arguments)
+
+    monkeypatch.setattr(submission.PlanMaker, "plan", plan_while_another_extends)
+    cluster.client.resume("a", replan=True)
+    assert cluster.client.status("a").steps == ENDLESS + 1
+
+
+def test_a_solution_is_of_one_step_although_the_run_is_extended(standing, monkeypatch):
+    cluster = standing()
+    cluster.start(0, slots=2)
+    where, exchange, ends = {"cluster": cluster.path, "ranks": 1, "threads": 1}, Leader.exchange, []
+
+    def extend_after_the_end(self, call):
+        reply = yield from exchange(self, call)
+        if isinstance(call, calls.Watch) and not ends:
+            ends.append(reply)
+            qshard.resume("a", steps=6, cluster=cluster.path)
+        return reply
+
+    monkeypatch.setattr(Leader, "exchange", extend_after_the_end)
+    found = qshard.solve("lih", run="a", steps=3, optimizer="adam", **where)
+    assert (found.status.state, found.status.step) == ("done", 3)
+    assert qshard.status("a", cluster=cluster.path).step == 6
+    assert found.energy == pytest.approx(found.status.energy, abs=1e-10, rel=0)
+
+
+def test_clear_goes_on_past_a_run_that_was_deleted_meanwhile(standing, monkeypatch):
+    cluster = standing()
+    cluster.start(0, slots=1)
+    for name in "abc":
+        train(cluster.client, name, ENDLESS, ranks=1)
+    survey = Client.cluster_status
+
+    def survey_then_delete(*arguments):
+        monkeypatch.setattr(Client, "cluster_status", survey)
+        found = survey(*arguments)
+        cluster.client.stop("b")
+        cluster.client.delete("b")
+        return found
+
+    monkeypatch.setattr(Client, "cluster_status", survey_then_delete)
+    assert qshard.cluster_clear(cluster.path) == ["c", "a"]
+    assert not cluster.client.cluster_status().queue
+
+
+def test_a_queued_run_is_waited_for_after_a_refusal_has_passed(standing):
+    cluster = standing()
+    cluster.start(0, slots=0)
+    cluster.start(1)
+    until_step(train(cluster.client, "a", ENDLESS, ranks=1))
+    until(events := train(cluster.client, "b", 2, ranks=1), is_kind("queued"))
+    cluster.kill(1)
+    until(events, is_kind("refused"))
+    cluster.start(1)
+    eventually(lambda: cluster.client.status("b").state != "refused")
+    assert next(events).kind in ("queued", "started")
+    cluster.client._backend.leader().timeouts = replace(QUICK, patience_s=1e-9)
+    cluster.client.stop("a")
+    until_step(events, step=2)
+
+
+@pytest.mark.parametrize("error", [ZeroDivisionError, KeyboardInterrupt])
+def test_a_local_run_stops_when_on_step_raises(inputs, run, error):
+    def on_step(_):
+        raise error
+
+    with qshard.Connection() as connection:
+        with pytest.raises(error):
+            qshard.train(*inputs, run=run, steps=ENDLESS, on_step=on_step, cluster=connection)
+        found = qshard.status(run)
+        assert found.state == "stopped" and not connection.client.cluster_status().queue
+        assert qshard.resume(run, steps=found.step + 1).state == "done"
+
+
+def test_a_connection_keeps_nothing_of_a_run_that_has_ended(inputs, tmp_path):
+    with qshard.Connection() as connection:
+        qshard.train(*inputs, run=tmp_path / "a", steps=1, cluster=connection)
+        qshard.verify(tmp_path / "a", repair=True, cluster=connection)
+        qshard.simulate(inputs[0], inputs[2], run=tmp_path / "b", cluster=connection)
+        assert not [each for each in psutil.Process().open_files() if str(tmp_path) in each.path]
+        assert not list(tmp_path.rglob("live.toml"))
+
+
+def test_an_interrupted_sweep_starts_nothing_afterwards(inputs, tmp_path, monkeypatch):
+    plan, threads, interrupted = submission.PlanMaker.plan, [], threading.Event()
+    look_up, before = Client.look_up, set(psutil.Process().children())
+
+    def plan_slowly(*arguments):
+        threads.append(threading.current_thread())
+        assert interrupted.wait(120)
+        return plan(*arguments)
+
+    def interrupt_while_planning(*arguments):
+        if threads and threading.current_thread() is threading.main_thread():
+            raise KeyboardInterrupt
+        return look_up(*arguments)
+
+    monkeypatch.setattr(submission.PlanMaker, "plan", plan_slowly)
+    monkeypatch.setattr(Client, "look_up", interrupt_while_planning)
+    with pytest.raises(KeyboardInterrupt) as kept:
+        qshard.sweep([inputs[1]], circuit=inputs[0], run=tmp_path / "sweep", steps=ENDLESS)
+    interrupted.set()
+    threads[0].join(120)
+    assert set(psutil.Process().children()) <= before and not (tmp_path / "sweep").exists()
+    del kept
+
+
+def test_stop_shuts_out_a_command_that_is_paused(run, arm):
+    with Client(timeouts=replace(QUICK, silence_s=600)) as client:
+        until_step(events := train(client, run, ENDLESS, ranks=1))
+        (coordinator := service_of(client, "coordinator.main")).suspend()
+        try:
+            qshard.stop(run)
+            stopped = qshard.status(run)
+        finally:
+            coordinator.resume()
+        with pytest.raises(qshard.QshardError, match="another coordinator has"):
+            until_step(events, step=stopped.step + 1)
+        found = qshard.status(run)
+        assert (found.state, found.step) == ("stopped", stopped.step)
+
+
+def test_of_two_starts_at_one_moment_one_trains_and_can_be_stopped(client, run, monkeypatch):
+    """The second gets in between the first one's making of the file and its locking."""
+    flock, others = fcntl.flock, []
+
+    def start_another_first(file, operation):
+        if operation & fcntl.LOCK_EX and not others:
+            others.append(None)
+            others[0] = train(other, run, ENDLESS, ranks=1)
+        flock(file, operation)
+
+    monkeypatch.setattr(fcntl, "flock", start_another_first)
+    with ThreadPoolExecutor(1) as pool, Client() as other:
+        with pytest.raises(live.RunInUseError):
+            pool.submit(train, client, run, ENDLESS, ranks=1).result(120)
+        until_step(others[0])
+        assert qshard.status(run).state == "running"
+        qshard.stop(run)
+        assert list(others[0])[-1].kind == "ended"
+    assert not Path(run, "live.toml").exists()
+
+
+def test_idle_ranks_do_not_make_the_client_refuse_the_next_problem(client, monkeypatch):
+    """Only the leader knows which of the memory that is in use it can get back."""
+    eventually(lambda: client.cluster_status().nodes)
+    monkeypatch.setattr("qshard.cluster.client.private.available_memory_bytes", lambda: 0)
+    monkeypatch.setattr("qshard.forecast.sizing._MARGIN", 0)
+    problem, params = small_problem()
+    assert client.session(problem, Options(ranks=2)).request(Evaluate(params)).outcome.energy
+
+
+def test_a_time_limit_by_a_signal_ends_a_call(client, arm):
+    def too_late(*_):
+        raise TimeoutError("too late")
+
+    def send_signal():
+        eventually(lambda: fault.firings)
+        os.kill(os.getpid(), signal.SIGUSR1)
+
+    fault, (problem, params) = arm("rank.request", "hang"), small_problem()
+    before = signal.signal(signal.SIGUSR1, too_late)
+    try:
+        with Client() as patient, ThreadPoolExecutor(1) as pool:
+            pool.submit(send_signal)
+            with pytest.raises(TimeoutError, match="too late"):
+                patient.session(problem).request(Evaluate(params))
+    finally:
+        signal.signal(signal.SIGUSR1, before)
+
+
+def test_an_error_of_a_pool_worker_can_be_sent_to_its_parent():
+    error = records.RunGoneError(calls.RunRef("a"), is_replaced=False)
+    copy = pickle.loads(pickle.dumps(error))
+    assert (type(copy), str(copy)) == (type(error), str(error))
+    assert pickle.loads(pickle.dumps(records.HistoryGapError("gap", [1]))).events == [1]
+
+
+class ScriptedCluster:
+    """A clock, and a coordinator that is away until `back_at` and then sends `messages`."""
+
+    def __init__(self, back_at, messages):
+        self.now, self.dials, self._back_at, self._messages = 0.0, 0, back_at, messages
+        coordinators, ledger = (Coordinator("127.0.0.1", 1),), SharedDirectory("")
+        file = ClusterFile(data_folder="", coordinators=coordinators, ledger=ledger)
+        self.leader = Leader(file, is_starting=True, clock=self, dial=self._dial)
+
+    def compute(self):
+        call = calls.Compute("", DEFAULTS, Evaluate(small_problem()[1]))
+        return self.leader.ask(call, calls.PlanWanted)
+
+    def monotonic(self):
+        return self.now
+
+    def sleep(self, seconds):
+        self.now += seconds
+
+    def _dial(self, *_):
+        if self.now < self._back_at:
+            raise ConnectionRefusedError
+        self.dials, self._unsent = self.dials + 1, iter(self._messages)
+        return self
+
+    def receive(self, _):
+        return next(self._unsent)
+
+    def send(self, *_):
+        pass
+
+    close = send
+
+
+def test_a_request_waits_patience_s_for_a_silent_cluster():
+    assert ScriptedCluster(Timeouts().patience_s - 5, [calls.PlanWanted()]).compute()
+    with pytest.raises(UnreachableError):
+        ScriptedCluster(Timeouts().patience_s + 5, [calls.PlanWanted()]).compute()
+
+
+def test_a_log_that_cannot_be_written_does_not_start_a_request_again(caplog, monkeypatch):
+    class Broken(logging.Handler):
+        def emit(self, record):
+            raise BrokenPipeError
+
+    caplog.set_level(logging.DEBUG, progress.log.name)
+    monkeypatch.setattr(progress.log, "handlers", [Broken()])
+    cluster = ScriptedCluster(0, [progress.Progress("forward"), calls.PlanWanted()])
+    assert cluster.compute() and cluster.dials == 1
