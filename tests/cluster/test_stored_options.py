@@ -68,12 +68,12 @@ def test_each_option_is_reset_by_itself_and_leaves_the_others(problem, run, inte
 
 
 def test_other_defaults_do_not_reach_a_stored_run(problem, run, monkeypatch):
-    from qshard.cluster.client import submission
+    from qshard.cluster.protocol import goals
 
     inputs = problem.circuit, problem.hamiltonian, problem.params
     qshard.train(*inputs, run=run, steps=1, ranks=2)
     before = stored_goal(run)["options"]
-    later = replace(submission.DEFAULTS, threads=3, spares=2, min_ranks=2, transport="tcp")
+    later = replace(goals.DEFAULTS, threads=3, spares=2, min_ranks=2, transport="tcp")
     monkeypatch.setattr(goals, "DEFAULTS", later)
     qshard.train(*inputs, run=run, steps=2, ranks=1)
     assert stored_goal(run)["options"] == before | {"ranks": 1}
