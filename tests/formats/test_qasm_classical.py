@@ -79,6 +79,19 @@ SAME = [
     ),
     ("const angle[2] a = 1.4; rx(a) q[0];", "rx(pi / 2) q[0];"),
     ("const float[32] a = 0.1; rx(a) q[0];", "rx(0.10000000149011612) q[0];"),
+    ("angle[4] a = 7 * (pi / 8); uint[4] two = 2; rx(a / two) q[0];", "rx(3 * pi / 8) q[0];"),
+    ("angle[4] a = 7 * (pi / 8); a /= 2; rx((a + a + a) / 2) q[0];", "rx(pi / 2) q[0];"),
+    ("angle[4] a = 7 * (pi / 8); angle[4] b = pi / 4; x q[a / b];", "x q[3];"),
+    ("angle a = pi / 2; rx(-(a / 2)) q[0];", "rx(2 * pi - pi / 4) q[0];"),
+    ('bit[8] a = "10001111"; if ((a << 1) == "00011110") x q[popcount(a << 1)];', "x q[4];"),
+    (
+        "uint[4] u = 9; x q[(u << 1) >> 1]; u[1] = 1; x q[(u & 9) << 1]; x q[u << 4];",
+        "x q[{1, 2, 0}];",
+    ),
+    ("switch (2) { default { x q[0]; } case 2 { x q[1]; } } z q[0];", "x q[1]; z q[0];"),
+    ("switch (3) { default { x q[0]; } case 2 { x q[1]; } }", "x q[0];"),
+    ("array[int, 3] a = {1, 2, 3}; let b = a[0:1]; x q[a[0]];", "x q[1];"),
+    ("bit[2] d; let both = c[0:1] ++ d; x q[0]; both = measure q[0:3];", "x q[0];"),
 ]
 
 
@@ -107,6 +120,17 @@ def test_an_input_is_never_taken_for_a_constant(name):
         ("if (c[0]) x q[0];", "has no value"),
         ("int k = 0; k = measure q[0]; rx(k) q[1];", "result of a measurement"),
         ('bit b = "0"; let d = b; d = measure q[0]; if (b) x q[1];', "result of a measurement"),
+        (
+            'bit a = "0"; bit b = "0"; let d = a ++ b; d = measure q[0:1]; if (b) x q[2];',
+            "result of a measurement",
+        ),
+        (
+            "let d = c[0:1]; let e = d; c = 0; measure q[0] -> e[0]; if (c[0]) x q[1];",
+            "result of a measurement",
+        ),
+        ("let d = c[0:1]; c = 0; d[0] = 1; if (c[0]) x q[1];", "assigned through one"),
+        ("bit[2000] w = 0; w[1999] = 1; rx(w + 0.5) q[0];", "too large"),
+        ("OPENQASM 2.0;", "already said OPENQASM 3"),
         ("float a = 1; gate g r { rx(a) r; }", "cannot see the variable 'a'"),
         ("gate g r { reset r; }", "not allowed in a gate"),
         ("float a = 1 / 2;", "integer division"),
@@ -158,3 +182,20 @@ def test_included_files_are_found_beside_the_file_that_names_them(tmp_path):
         (tmp_path / "lib/inner.inc").write_text(inner)
         with pytest.raises(InputError, match=cause):
             read_circuit(tmp_path / "main.qasm")
+
+
+def test_repeats_that_are_arguments_count_against_the_limit(monkeypatch):
+    monkeypatch.setattr("qshard.formats.qasm.inlining.MAX_GATES", 1000)
+    gate = "gate g(n) r { pow(n) @ rx(1) r; } "
+    assert len(parse_qasm(HEADER + gate + "pow(30) @ g(30) q[0];").gates) == 900
+    for twice in "pow(30) @ g(30) q[0:1];", "gate f(n) r { pow(n) @ g(n) r; } f(30) q[0:1];":
+        with pytest.raises(InputError, match="more than 1,000 gates"):
+            parse_qasm(HEADER + gate + twice)
+
+
+@pytest.mark.parametrize("version", ["OPENQASM 3.0;", ""])
+def test_an_included_file_s_version_is_its_own(tmp_path, version):
+    (tmp_path / "old.inc").write_text("OPENQASM 2.0; gate g a { rx(1/2) a; }")
+    program = 'include "old.inc"; qubit[2] q; g q[0]; if (3 / 2 == 1) x q[1];'
+    (tmp_path / "main.qasm").write_text(version + program)
+    assert read_circuit(tmp_path / "main.qasm") == parse_qasm("qubit[2] q; rx(0.5) q[0]; x q[1];")

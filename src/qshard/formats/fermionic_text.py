@@ -18,7 +18,11 @@ _FACTOR = re.compile(r"a(⁺?)\((\d+)|(?:(\+)|-)_(\d+)|\((\d+), (?:(1)|0)")
 _SIGN = re.compile(
     r"a⁺\(\d|\(\(\d+, [01]\).*\)\s+[^\s:]+$|\A\(\) |[+-]_\d|FermiWord\(", re.MULTILINE
 )
-_NATURE_TITLE = re.compile(r"Fermionic Operator\s*|number spin orbitals=\w+, number terms=\d+")
+_NATURE_TITLE = re.compile(
+    r"Fermionic Operator\s*|number spin orbitals=\w+, number terms=(\d{1,18})"
+)
+_NATURE_CONSTANT = r"\+?(?P<value>[^*]+)(?P<factors>)"
+_TENSOR = re.compile(r"(?:tensor|array|Array)\(([^(),]*)(?:,[^()]*)?\)")
 _WORD_REPR = re.compile(r"FermiWord\(\{([^{}]*)\}\)(?::([^,}]+))?")
 
 
@@ -30,12 +34,23 @@ def parse_printed_fermionic(text: str, source: str) -> PauliSum:
     """Mapped by Jordan-Wigner, mode k to qubit k."""
     if "FermiWord(" in text:
         text = _as_printed(text, source)
-    terms = []
-    for number, line in enumerate(map(str.strip, text.split("\n")), 1):
-        if not line or _NATURE_TITLE.fullmatch(line):
+    terms, count, forms = [], None, [form for form, _ in _FORMS]
+    lines = list(map(str.strip, text.split("\n")))
+    for number, line in enumerate(lines, 1):
+        if not line:
             continue
+        if title := _NATURE_TITLE.fullmatch(line):
+            count = (count or 0) + int(title[1]) if title[1] else count
+            continue
+        # Nature prints a constant bare, and so does a cut leave the last term.
+        allowed = [*forms, _NATURE_CONSTANT] if count and number < len(lines) else forms
         try:
-            if not (term := next(filter(None, (re.fullmatch(x, line) for x, _ in _FORMS)), None)):
+            if not (term := next(filter(None, (re.fullmatch(x, line) for x in allowed)), None)):
+                if count and re.fullmatch(_NATURE_CONSTANT, line):
+                    raise InputError(
+                        "the file ends in a bare number, so it seems to be cut short; if that is "
+                        "a constant, end it with a line break"
+                    )
                 examples = " or ".join(example for _, example in _FORMS)
                 raise InputError(f"expected a fermionic term such as {examples}, not {line[:40]!r}")
             factors = [
@@ -45,6 +60,10 @@ def parse_printed_fermionic(text: str, source: str) -> PauliSum:
             terms.append((parse_complex(term["value"] or "1"), factors))
         except InputError as error:
             raise located(source, number, error) from None
+    if count not in (None, len(terms)):
+        raise InputError(
+            f"{source} says that it has {count} terms, but has {len(terms)}; is it cut short?"
+        )
     try:
         return from_ladder_terms(terms)
     except InputError as error:
@@ -53,6 +72,7 @@ def parse_printed_fermionic(text: str, source: str) -> PauliSum:
 
 def _as_printed(text: str, source: str) -> str:
     """From the `repr` of a FermiSentence or FermiWord to its `str`."""
+    text = _TENSOR.sub(r"\1", text)
     if not re.fullmatch(r"\s*(?:FermiSentence\(\{[,\s]*\}\))?\s*", _WORD_REPR.sub("", text)):
         raise InputError(f"{source} is no whole FermiSentence of PennyLane; is it cut short?")
     lines = []

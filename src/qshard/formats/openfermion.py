@@ -1,6 +1,5 @@
 """Reads OpenFermion's operators: its text, with terms such as `0.5 [X0 Y1]`, and binary files."""
 
-import marshal
 import re
 from collections.abc import Callable
 from typing import Any, TypeVar
@@ -9,6 +8,7 @@ import numpy as np
 
 from qshard.chemistry.mapping import check_ladder_factors, from_ladder_terms
 from qshard.errors import InputError
+from qshard.formats.marshalled import unmarshal
 from qshard.formats.text import located, parse_complex
 from qshard.model.pauli import PauliSum, string_masks
 
@@ -42,12 +42,12 @@ def parse_openfermion(text: str, source: str) -> PauliSum:
 def parse_binary_operator(data: bytes, source: str) -> PauliSum:
     """What `save_operator` writes without `plain_text`: a name and a dictionary of terms."""
     try:
-        name, terms = marshal.loads(data)
+        name, terms = unmarshal(data)
         _kind(name.removesuffix("Operator"), "it")
         return from_term_pairs([(value, factors) for factors, value in terms.items()])
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
-    except (EOFError, ValueError, TypeError, AttributeError, MemoryError) as error:
+    except (ValueError, TypeError, AttributeError) as error:
         raise InputError(
             f"{source} is in OpenFermion's binary format, but is damaged or cut short: {error}"
         ) from None
@@ -65,7 +65,7 @@ def from_term_pairs(pairs: list[tuple[complex, Any]]) -> PauliSum:
 
 def write_operator(operator: PauliSum) -> str:
     """OpenFermion text whose coefficients read back exactly."""
-    terms = " +\n".join(f"{value!r} [{string}]" for value, string in operator.terms())
+    terms = " +\n".join(f"{value!r} [{string}]" for value, string in operator.checked().terms())
     return f"{terms or '0.0 []'}\n"
 
 

@@ -10,7 +10,7 @@ from typing import TypeAlias
 import numpy as np
 
 from qshard.errors import InputError
-from qshard.formats.text import located, log, parse_complex
+from qshard.formats.text import NUMPY_TYPE, located, log, parse_complex
 from qshard.model.expression import MAX_DEPTH
 from qshard.model.pauli import PauliSum, string_masks
 
@@ -20,29 +20,36 @@ _Terms: TypeAlias = list[tuple[complex, int, int]]
 _REAL = r"(?:\d++\.?\d*+|\.\d+)(?:[eEdD][+-]?\d+)?"
 _QUBIT = r"(?:[_ ]?+[0-9]++(?![\d.])|\((?:[0-9]++|q\([0-9]++\)|(?:wires=)?+\[?+[0-9]++\]?+)\))"
 _NUMBER = rf"{_REAL}(?:j| *[+-] *{_REAL}j)?"
+_BARE_NUMBER = rf"{_REAL}(?:j|[+-]{_REAL}j| *[+-] *{_REAL}j(?! *\*))?"
+"""With spaces and a `*` after it, `a + bj` is a sum as in Python."""
+_REAL_OR_CONSTANT = re.compile(rf" *[+-] *({_REAL})j *\*")
+_WITH_COEFFICIENT = re.compile(r"\(+\s*-?\.?\d")
 _MORE_PAULIS = rf"{_QUBIT}(?: *+[*@]?+ *+(?:[XYZ]|Pauli[XYZ]){_QUBIT})*+"
 _TOKEN = re.compile(
-    rf"(\s*+)(?:(?P<number>{_NUMBER})|(?P<enclosed_number>\(-?{_NUMBER}\))"
+    rf"(\s*+)(?:(?P<number>{_BARE_NUMBER})|(?P<enclosed_number>\(-?{_NUMBER}\))"
     r"|(?P<identity>I(?:dentity)?(?:\((?:wires=)?\[?[\d, ]*\]?\)|(?![\w(])(?! \d+(?![\d.]))))"
     rf"|(?P<paulis>(?:Pauli)?[IXYZ]{_MORE_PAULIS})|(?P<enclosed_paulis>\([XYZ]{_MORE_PAULIS}\))"
-    r"|(?P<other>np\.\w+\(|[A-Za-z]\w*|\S|\Z))"
+    rf"|(?P<other>{NUMPY_TYPE}\(|[A-Za-z]\w*|\S|\Z))"
 )
 """A product of Pauli operators on one line is one token, since those are most of a large file."""
 _PUNCTUATION = str.maketrans("", "", " _*@()[]q" + "Pauli" + "wires=")
 _OPERATORS = "paulis", "identity"
-_OBSERVABLE = re.compile(r"\s*<SparseObservable with [^:]*:(.*)>\s*", re.DOTALL)
+_OBSERVABLE = re.compile(r"\s*<SparseObservable with (\d{1,18})[^:]*:(.*)>\s*", re.DOTALL)
+_ROUNDING = 1e-10
 _MAX_EXPANDED_TERMS = 2_000_000
 
 
 def parse_formula(text: str, source: str) -> PauliSum:
     """A new line that starts with no operator starts a new term."""
     if observable := _OBSERVABLE.fullmatch(text):
-        text = observable[1].replace("()", "(I)")
+        text = observable[2].replace("()", "(I)")
     reader = _FormulaReader(text.replace("\N{MINUS SIGN}", "-"))
     try:
         terms = reader.read()
     except InputError as error:
         raise located(source, reader.line(), error) from None
+    if observable and len(terms) != max(1, int(observable[1])):
+        raise InputError(f"{source} says that it has {observable[1]} terms, but has {len(terms)}")
     if "(q(" in text and re.search(r"\.\d\d[1-9](?!\d)", text):
         log.warning(
             "%s: Cirq prints coefficients rounded to 3 decimals, and they are read as printed. "
@@ -63,12 +70,22 @@ class _FormulaReader:
         self._text, self._matches = text, _TOKEN.finditer(text)
         self._word, self._kind, self._starts_line, self._place = "", "", False, 0
         self._expanded = 0
+        self._has_identity = self._has_signs = False
+        self._bare_line: tuple[int, str] | None = None
+        """The place and first word of a line that starts with neither a sign nor a number."""
         self._advance()
 
     def read(self) -> _Terms:
         terms = self._sum(0)
         if self._word:
             raise InputError("a ')' has no '('")
+        if self._bare_line and self._has_signs:  # It may be one long line, wrapped.
+            raise self._factor_or_term(*self._bare_line)
+        if self._has_identity and re.search(rf"[+-] *\(?-?{_REAL} *\Z", self._text[-80:]):
+            raise InputError(
+                "the file ends in a bare number, though it writes constants with I, so it seems to "
+                "be cut short; if it is whole, end it with a line break"
+            )
         return terms
 
     def line(self) -> int:
@@ -87,8 +104,26 @@ class _FormulaReader:
             raise InputError(f"parentheses are nested more than {MAX_DEPTH} deep")
         terms = self._product(depth)
         while self._word not in ("", ")"):
-            terms += self._product(depth)
+            start, before = (self._place, self._word), terms[-1]
+            is_bracket = self._word == "(" or self._kind == "enclosed_paulis"
+            self._has_signs |= depth > 0 or self._word == "+" or not self._starts_line
+            if self._kind in _OPERATORS:
+                self._bare_line = self._bare_line or start
+            more = self._product(depth)
+            # PennyLane prints one term as (0.5 * X(0)) @ Y(1).
+            if is_bracket and not (
+                len(more) == 1 and any(before[1:]) and _WITH_COEFFICIENT.match(self._text, start[0])
+            ):
+                raise self._factor_or_term(*start)
+            terms += more
         return terms
+
+    def _factor_or_term(self, place: int, word: str) -> InputError:
+        self._place = place
+        return InputError(
+            f"nothing stands before {word[:40]!r}, so it may be a factor or a new term; "
+            "write '*' or '+'"
+        )
 
     def _product(self, depth: int) -> _Terms:
         starts_with_pauli = self._kind in _OPERATORS
@@ -98,10 +133,7 @@ class _FormulaReader:
                 self._advance()
             elif self._starts_line:
                 if self._kind in _OPERATORS and not starts_with_pauli:
-                    raise InputError(
-                        f"nothing stands before {self._word[:40]!r}, so it may be a factor or a "
-                        "new term; write '*' or '+'"
-                    )
+                    raise self._factor_or_term(self._place, self._word)
                 break
             elif self._kind == "number":
                 raise InputError(f"'+' or '*' is missing before {self._word[:40]!r}")
@@ -117,6 +149,11 @@ class _FormulaReader:
         if not word:
             raise InputError("the file ends in the middle of a term, so it seems to be cut short")
         if kind == "number":
+            imaginary = _REAL_OR_CONSTANT.match(self._text, self._place + len(word))
+            if imaginary and "j" not in word and abs(parse_complex(imaginary[1])) <= _ROUNDING:
+                raise InputError(
+                    f"{word + imaginary[0]!r} may be one coefficient or a sum; write brackets"
+                )
             self._advance()
             return [(parse_complex(word if sign > 0 else f"-{word}"), 0, 0)]
         if kind in ("paulis", "enclosed_paulis"):
@@ -124,7 +161,7 @@ class _FormulaReader:
         elif kind == "enclosed_number":
             terms = [(parse_complex(word), 0, 0)]
         elif kind == "identity":
-            terms = [(1.0, 0, 0)]
+            terms, self._has_identity = [(1.0, 0, 0)], True
         elif word.endswith("("):
             self._advance()
             terms = self._sum(depth + 1)

@@ -9,11 +9,11 @@ from typing import Any
 
 from qshard.errors import InputError
 from qshard.formats.openfermion import from_term_pairs
-from qshard.formats.text import located
+from qshard.formats.text import NUMPY_TYPE, located
 from qshard.model.pauli import PauliSum
 
 _START = re.compile(r"""\{\s*\(|[{\[][^{}]*?["'][IXYZ]\d+["' ]""")
-_NUMPY_SCALAR = re.compile(r"np\.\w+(?=\()")
+_NUMPY_SCALAR = re.compile(NUMPY_TYPE)
 
 
 def is_term_literal(start: str) -> bool:
@@ -24,6 +24,9 @@ def parse_term_literal(text: str, source: str) -> PauliSum:
     """A string that a dictionary holds twice is counted twice, where Python would drop one."""
     try:
         tree = ast.parse(_NUMPY_SCALAR.sub("", text).strip(" "), mode="eval").body
+        if call := next((each for each in ast.walk(tree) if isinstance(each, ast.Call)), None):
+            name = ast.unparse(call.func)[:40]
+            raise InputError(f"it is not of terms alone, but calls {name}; write the values")
         if isinstance(tree, ast.Dict):
             entries = zip(tree.keys, tree.values, strict=True)
             tree = ast.List([ast.Tuple([key or tree, value]) for key, value in entries])

@@ -13,13 +13,18 @@ from qshard.formats.signatures import describe_bytes
 from qshard.paths import FilePath
 
 MAX_TEXT_BYTES = 512 << 20
+NUMPY_TYPE = (
+    r"np\.(?:(?:float\d*|complex\d*|c?(?:long)?double|str_|array|tensor)(?=\()"
+    r"|u?int\d*(?=\(-?\d+\)))"
+)
+"""What NumPy prints before a value in brackets. Any other name there is a function."""
 
 log = logging.getLogger("qshard.api")
 
 _GZIP_MAGIC = b"\x1f\x8b"
 _SPELLINGS = str.maketrans("dD\N{MINUS SIGN}", "ee-")
 _COMMENT = re.compile("#[^\n]*")
-_NUMPY_SCALAR = re.compile(r"np\.\w+(?=\()")
+_NUMPY_SCALAR = re.compile(NUMPY_TYPE)
 _SPACED_SIGN = re.compile(r"(?<![ \t])[ \t]*([+-])[ \t]*")
 
 

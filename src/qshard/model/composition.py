@@ -10,13 +10,19 @@ from qshard.model.builder import checked_circuit, validate
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle, parameter, substitute
 from qshard.model.gates import GATES, modified, primitives
-from qshard.model.numbers import real_number, whole_numbers
+from qshard.model.numbers import named_or_ordered, real_number, whole_numbers
 
 
 def composed(first: Circuit, second: Circuit, qubits: Iterable[int] | None, prefix: str) -> Circuit:
     if not isinstance(second, Circuit):
         raise InputError(f"expected a Circuit, not a {type(second).__name__}")
     first, second = checked_circuit(first), checked_circuit(second)
+    if not isinstance(prefix, str):
+        raise InputError(f"the prefix must be text, not {prefix!r:.60}")
+    if isinstance(qubits, set | frozenset | Mapping):
+        raise InputError(
+            f"the qubits must be a list, since their order matters, not {qubits!r:.60}"
+        )
     given = range(second.qubits) if qubits is None else qubits
     places = list(whole_numbers(given, "the qubits"))
     if not len(places) == len(set(places)) == second.qubits or min(places) < 0:
@@ -46,15 +52,16 @@ def inverted(circuit: Circuit) -> Circuit:
 def bound(circuit: Circuit, values: Mapping[str, float] | Iterable[float]) -> Circuit:
     circuit = checked_circuit(circuit)
     names = circuit.parameters
-    if not isinstance(values, Mapping):
-        if len(numbers := list(values) if np.iterable(values) else [values]) != len(names):
+    given = named_or_ordered(values, names)
+    if not isinstance(given, Mapping):
+        if len(numbers := list(given) if np.iterable(given) else [given]) != len(names):
             raise InputError(f"got {len(numbers)} values, but the circuit has {len(names)} inputs")
-        values = dict(zip(names, numbers, strict=True))
-    if unknown := values.keys() - set(names):
+        given = dict(zip(names, numbers, strict=True))
+    if unknown := given.keys() - set(names):
         raise InputError(f"the circuit has no parameter {min(map(str, unknown))!r}")
-    free = [name for name in names if name not in values]
+    free = [name for name in names if name not in given]
     angles: dict[str, Angle] = {name: parameter(k) for k, name in enumerate(free)}
-    angles |= {name: real_number(value, f"the value of {name}") for name, value in values.items()}
+    angles |= {name: real_number(value, f"the value of {name}") for name, value in given.items()}
     result = Circuit(
         circuit.qubits, free, substituted(circuit.gates, tuple(map(angles.__getitem__, names)))
     )

@@ -1,6 +1,7 @@
 """Converts the numbers that users pass from Python, and refuses what a conversion would change."""
 
 import operator
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 import numpy as np
@@ -52,6 +53,23 @@ def real_number(value: Any, what: str) -> float:
     if number.imag != 0:
         raise InputError(f"{what} must be real, not {number}")
     return number.real
+
+
+def named_or_ordered(values: Any, names: Sequence[str]) -> Any:
+    """A mapping if the values carry names, as a pandas Series may. Otherwise the values."""
+    if isinstance(values, set | frozenset):
+        raise InputError("a set of values has no order; give a list, or a mapping by name")
+    if isinstance(values, tuple) and set(fields := getattr(values, "_fields", ())) & set(names):
+        return values if list(fields) == list(names) else dict(zip(fields, values, strict=True))
+    if isinstance(values, Mapping) or not hasattr(values, "keys"):
+        return values
+    if getattr(values, "ndim", 1) != 1:
+        raise InputError("a table of values has no one order; give one of its rows")
+    keys = list(values.keys())
+    if len(set(keys)) < len(keys):
+        raise InputError("the index of the values holds a label twice")
+    is_ordered = not any(isinstance(key, str) for key in keys) and keys == sorted(keys)
+    return values if is_ordered else dict(values.items())
 
 
 def number_array(values: Any, what: str) -> Floats | Complexes:

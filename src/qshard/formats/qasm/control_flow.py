@@ -85,21 +85,23 @@ class ControlFlowReader:
             tokens.skip_statement()
 
     def switch(self) -> None:
-        tokens, chosen = self._tokens, False
-        value = self._expressions.integer()
+        tokens, value = self._tokens, self._expressions.integer()
+        case = default = None
         tokens.expect("{")
         while not tokens.accept("}"):
-            labels = [value]
-            if not tokens.accept("default"):
+            if tokens.accept("default"):
+                default = default or tokens.place
+            else:
                 tokens.expect("case")
                 labels = [self._expressions.integer()]
                 while tokens.accept(",") and tokens.peek() != "{":
                     labels.append(self._expressions.integer())
-            if value in labels and not chosen:
-                chosen = True
-                self.block()
-            else:
-                tokens.skip_statement()
+                case = case or (tokens.place if value in labels else None)
+            tokens.skip_statement()
+        if chosen := case or default:
+            end, tokens.place = tokens.place, chosen
+            self.block()
+            tokens.place = end
 
     def for_loop(self) -> None:
         tokens = self._tokens

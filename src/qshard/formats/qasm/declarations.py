@@ -21,6 +21,7 @@ ASSIGNMENTS = ("=", "+=", "-=", "*=", "/=", "%=")
 TIME_TYPES = ("duration", "stretch")
 
 _UNSET = Unknown("has no value yet; control flow and angles need one")
+_ALIAS = Unknown("is a classical alias, or was assigned through one; use the register itself")
 _TIME = Unknown("is a duration, and timing has no effect on a simulation")
 
 
@@ -48,11 +49,8 @@ class DeclarationReader:
         """`let name = a[0:1] ++ b;`"""
         tokens, name = self._tokens, self._tokens.name()
         tokens.expect("=")
-        target = self._scopes.find(tokens.peek())
-        if isinstance(target, Variable):
-            tokens.skip_past(";")
-            target.value = MEASURED  # The alias may be measured into.
-            self._scopes.declare(name, Variable(ClassicalType("bit", MAX_SIZE), MEASURED))
+        if isinstance(self._scopes.find(tokens.peek()), Variable):
+            self._classical_alias(name)
             return
         qubits = self._registers.qubit_operand()
         while tokens.accept("+"):
@@ -62,6 +60,23 @@ class DeclarationReader:
                 raise InputError(f"the alias {name!r} holds the same qubit twice")
         tokens.expect(";")
         self._scopes.declare(name, QubitName(qubits))
+
+    def _classical_alias(self, name: str) -> None:
+        """It may be written to. Which bits that changes is not followed, so all become unknown."""
+        tokens, aliased = self._tokens, list[Variable]()
+        while True:
+            if not isinstance(part := self._scopes.find(tokens.name()), Variable):
+                raise InputError(f"the alias {name!r} may join only declared classical variables")
+            aliased += part.aliased or [part]
+            while tokens.peek() == "[":
+                tokens.skip_brackets("[")
+            if not tokens.accept("+"):
+                break
+            tokens.expect("+")
+        tokens.expect(";")
+        kind = ClassicalType("bit", MAX_SIZE)
+        distinct = tuple({id(each): each for each in aliased}.values())
+        self._scopes.declare(name, Variable(kind, _ALIAS, aliased=distinct))
 
     def input(self) -> None:
         kind, name = self.classical_type(), self._tokens.name()
@@ -104,6 +119,8 @@ class DeclarationReader:
             self.value_of(variable.type)
         else:
             self._assign(tokens.take(), variable, self._expressions.indices())
+            if variable.aliased:
+                variable.forget(_ALIAS)
         tokens.expect(";")
 
     def classical_type(self) -> ClassicalType:
@@ -167,7 +184,7 @@ class DeclarationReader:
             if not isinstance(value, int):
                 variable.value = value
             elif isinstance(variable.value, int):
-                variable.value = (variable.value & ~(1 << place)) | (value << place)
+                variable.value = kind.convert((variable.value & ~(1 << place)) | (value << place))
         elif not indices:
             variable.value = value
         else:

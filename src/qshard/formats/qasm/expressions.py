@@ -9,6 +9,7 @@ from qshard.errors import InputError
 from qshard.formats.qasm.tokens import Tokens
 from qshard.formats.qasm.values import (
     SCALAR_TYPES,
+    Bits,
     ClassicalType,
     Scopes,
     Subroutine,
@@ -117,6 +118,14 @@ class ExpressionReader:
             raise InputError(f"{symbol!r} needs constant integers that are not negative")
         if symbol == "%" and right == 0:
             raise InputError("an integer is divided by zero")
+        if isinstance(left, Bits) and symbol == "<<":
+            return Bits(left << min(right, left.width), left.width)
+        widths = [each.width for each in (left, right) if isinstance(each, Bits)]
+        if isinstance(left, Bits) and symbol == ">>":
+            return Bits(left >> right, left.width)
+        if widths and symbol in ("&", "|"):
+            value = _ON_NATURAL_NUMBERS[symbol](left, right)
+            return Bits(value, max(*widths, value.bit_length()))
         return _bounded(_ON_NATURAL_NUMBERS[symbol](left, right))
 
     def _binary(self, above: int, depth: int) -> Angle:
@@ -149,6 +158,8 @@ class ExpressionReader:
         return _signed_sum(terms, signs)
 
     def _quotient(self, left: Angle, right: Angle, integer_division: bool) -> Angle:
+        if isinstance(left, WrappedAngle) and isinstance(right, int | WrappedAngle) and right > 0:
+            return left.divided(right)
         if self.version == 2 or not (isinstance(left, int) and isinstance(right, int) and right):
             return divide(left, right)
         if left % right and not (integer_division and left * right > 0):
@@ -272,8 +283,9 @@ def _signed_sum(terms: list[Angle], signs: list[str]) -> Angle:
     """A sum wraps only if all of its terms have the type `angle`."""
     plain = [float(term) if isinstance(term, WrappedAngle) else term for term in terms]
     total = add([term if sign == "+" else -term for term, sign in zip(plain, signs, strict=True)])
-    if isinstance(total, float) and all(isinstance(term, WrappedAngle) for term in terms):
-        return WrappedAngle(total)
+    widths = [term.width or 53 for term in terms if isinstance(term, WrappedAngle)]
+    if isinstance(total, float) and len(widths) == len(terms):
+        return WrappedAngle(total, max(widths))
     return _bounded(total)
 
 

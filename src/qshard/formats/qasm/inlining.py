@@ -66,7 +66,7 @@ class Inliner:
         self.phase_matters = False
         """Whether one of these three gates was met where its phase is not global."""
         self._specified_phases = specified_phases
-        self._size = self._angle_nodes = 0
+        self._size = self._angle_nodes = self._gates_made = 0
 
     def add(self, call: GateCall) -> None:
         self.spend(call.size)
@@ -75,8 +75,7 @@ class Inliner:
 
     def spend(self, size: int) -> None:
         self._size += size
-        if self._size > MAX_GATES:
-            raise InputError(f"the circuit expands to more than {MAX_GATES:,} gates")
+        _check_size(self._size)
 
     def count_angles(self, angles: tuple[Angle, ...]) -> None:
         for angle in angles:
@@ -91,17 +90,34 @@ class Inliner:
             phase_shows |= bool(call.controls) or any(map(_is_fractional, call.exponents))
             self._expand(GateCall(target, call.angles, call.qubits), inner, phase_shows)
             for exponent in reversed(call.exponents):
-                inner = _power(inner, exponent)
+                inner = self._raised(inner, exponent)
             gates += [modified(gate, call.controls, False) for gate in inner]
         elif isinstance(target, str):
+            self._count_gates(1)
             gates.append(Gate(target, call.qubits, call.angles))
             if phase_shows and target in ("U", "u2", "u3"):
                 self._add_specified_phase(call, gates)
         elif isinstance(target, Gate):
+            self._count_gates(1)
             gates.append(Gate(target.name, call.qubits, matrix=target.matrix))
         else:
             for part in target.body:
                 self._expand(self._bound(part, call), gates, phase_shows)
+
+    def _count_gates(self, count: int) -> None:
+        """The true number, which the size of a call cannot know if an exponent is an argument."""
+        self._gates_made += count
+        _check_size(self._gates_made)
+
+    def _raised(self, gates: list[Gate], exponent: Angle) -> list[Gate]:
+        if isinstance(exponent, Expression) or exponent % 1:
+            root = fractional_power(gates, exponent)
+            self._count_gates(len(root) - len(gates))
+            return root
+        self._count_gates(len(gates) * (int(abs(exponent)) - 1))
+        if exponent < 0:
+            gates = [modified(gate, (), True) for gate in reversed(gates)]
+        return gates * int(abs(exponent)) if gates else gates
 
     def _add_specified_phase(self, call: GateCall, gates: list[Gate]) -> None:
         angles = call.angles
@@ -110,6 +126,7 @@ class Inliner:
             self.phase_matters = True
             if self._specified_phases:
                 self.count_angles((phase,))
+                self._count_gates(1)
                 gates.append(Gate("gphase", (), (phase,)))
 
     def _bound(self, part: GateCall, caller: GateCall) -> GateCall:
@@ -135,11 +152,6 @@ def _is_fractional(exponent: Angle) -> bool:
     return isinstance(exponent, Expression) or exponent % 1 != 0
 
 
-def _power(gates: list[Gate], exponent: Angle) -> list[Gate]:
-    if isinstance(exponent, Expression) or exponent % 1:
-        return fractional_power(gates, exponent)
-    if len(gates) * abs(exponent) > MAX_GATES:
+def _check_size(size: int) -> None:
+    if size > MAX_GATES:
         raise InputError(f"the circuit expands to more than {MAX_GATES:,} gates")
-    if exponent < 0:
-        gates = [modified(gate, (), True) for gate in reversed(gates)]
-    return gates * int(abs(exponent)) if gates else gates

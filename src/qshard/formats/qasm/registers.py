@@ -83,7 +83,7 @@ class Registers:
             self.subscript(
                 name, symbol.type.shape[0] if symbol.type.shape else symbol.type.width or 1
             )
-        symbol.value = MEASURED
+        symbol.forget(MEASURED)
 
     def subscript(self, name: str, size: int) -> int | Sequence[int]:
         """What follows '[': an index, a set or a range, as places from 0 to `size` - 1."""

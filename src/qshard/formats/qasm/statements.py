@@ -138,7 +138,9 @@ class ProgramReader:
         )
         self.expressions.call_subroutine = self.flow.call
         self.unknown_directives = list(source.unknown_directives)
-        self._folder, self._has_version = folder, False
+        self._folder = folder
+        self._has_version = self._file_has_version = False
+        """Whether a version line is in force, and whether it is this file's own."""
         self._included: set[str] = set()
         self._gate_body: list[GateCall] = []
         self._keywords: dict[str, Callable[[], object]] = {
@@ -179,8 +181,8 @@ class ProgramReader:
             self._read_until_end()
             if not self.has_qubits:
                 raise InputError("no qubits are declared; expected an OpenQASM 2 or 3 program")
-        except (InputError, RecursionError) as error:
-            cause = error if isinstance(error, InputError) else "the program is nested too deeply"
+        except (InputError, RecursionError, OverflowError) as error:
+            cause = "the program is nested too deeply" if type(error) is RecursionError else error
             source = self.tokens.source
             raise located(source.name, source.line(self.tokens.place - 1), cause) from None
         return Circuit(self.registers.qubit_count, self.declarations.parameters, self.inliner.gates)
@@ -259,7 +261,10 @@ class ProgramReader:
         version = self.tokens.take()
         if version.partition(".")[0] not in ("2", "3"):
             raise InputError(f"OpenQASM {version[:40]} is not supported; use version 2 or 3")
-        self.expressions.version, self._has_version = int(version[0]), True
+        if self._file_has_version and int(version[0]) != self.expressions.version:
+            raise InputError(f"this file has already said OPENQASM {self.expressions.version}")
+        self.expressions.version = int(version[0])
+        self._has_version = self._file_has_version = True
         self.tokens.expect(";")
 
     def _include(self) -> None:
@@ -268,8 +273,7 @@ class ProgramReader:
         library = Path(name).name.lower()
         if library in LIBRARY_FILES:
             self._included.add(library)
-            if library != "stdgates.inc" and not self._has_version:
-                self.expressions.version = 2
+            self._follow_libraries()
             return
         if self._folder is None:
             raise InputError(f"cannot include {name[:80]!r} in text that was not read from a file")
@@ -282,10 +286,17 @@ class ProgramReader:
         except InputError as error:
             raise InputError(f"cannot include {name[:80]!r}: {error}") from None
         self.unknown_directives += source.unknown_directives
-        self._folder = path.parent
+        outer = self.expressions.version, self._has_version, self._file_has_version
+        self._folder, self._file_has_version = path.parent, False
         with self.tokens.visiting(source):
             self._statements()
         self._folder = outer_folder
+        self.expressions.version, self._has_version, self._file_has_version = outer
+        self._follow_libraries()
+
+    def _follow_libraries(self) -> None:
+        if not self._has_version and self._included & (set(LIBRARY_FILES) - {"stdgates.inc"}):
+            self.expressions.version = 2
 
     def _gate_signature(self) -> tuple[str, list[str], list[str]]:
         tokens, name = self.tokens, self.tokens.name()

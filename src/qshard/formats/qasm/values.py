@@ -25,18 +25,50 @@ Value: TypeAlias = "Angle | Unknown | list[Value]"
 
 
 class WrappedAngle(float):
-    """A value of the type `angle`, which stays in [0, 2 pi) when negated or multiplied."""
+    """A value of the type `angle[width]`: a multiple of 2 pi / 2^width in [0, 2 pi)."""
 
-    def __new__(cls, value: float) -> "WrappedAngle":
-        return super().__new__(cls, value % math.tau)
+    width: int | None
+    """None for as many bits as a double has."""
+
+    def __new__(cls, value: float, width: int | None = None) -> "WrappedAngle":
+        width = width if width and width < 53 else None
+        if width:
+            step = math.tau / (1 << width)
+            value = round(value % math.tau / step) * step
+        angle = super().__new__(cls, value % math.tau)
+        angle.width = width
+        return angle
 
     def __neg__(self) -> float:
-        return WrappedAngle(-float(self))
+        return WrappedAngle(-float(self), self.width)
 
     def __mul__(self, other: float) -> float:
-        return WrappedAngle(float(self) * other) if isinstance(other, int) else float(self) * other
+        product = float(self) * other
+        return WrappedAngle(product, self.width) if isinstance(other, int) else product
 
     __rmul__ = __mul__
+
+    def divided(self, divisor: "int | WrappedAngle") -> float:
+        """As unsigned integers divide. The quotient of two angles is an integer."""
+        if isinstance(divisor, int):
+            if not self.width:
+                return WrappedAngle(float(self) / divisor)
+            step = math.tau / (1 << self.width)
+            return WrappedAngle(round(float(self) / step) // divisor * step, self.width)
+        quotient = float(self) / float(divisor)
+        is_whole = math.isclose(quotient, round(quotient), rel_tol=1e-15)
+        return round(quotient) if is_whole else math.floor(quotient)
+
+
+class Bits(int):
+    """A value of the type `uint[width]` or `bit[width]`, whose shifts lose bits at the end."""
+
+    width: int
+
+    def __new__(cls, value: int, width: int) -> "Bits":
+        bits = super().__new__(cls, value & ((1 << width) - 1) if value >> width else value)
+        bits.width = width
+        return bits
 
 
 class ClassicalType(Struct, frozen=True):
@@ -59,10 +91,7 @@ class ClassicalType(Struct, frozen=True):
                 return float(value)
             with np.errstate(over="ignore"):
                 return float(np.array(value, f"float{self.width}"))
-        if self.width is not None and self.width < 53:
-            step = math.tau / (1 << self.width)
-            value = round(value % math.tau / step) * step
-        return WrappedAngle(value)
+        return WrappedAngle(value, self.width)
 
     def _integer(self, value: Angle) -> int:
         if isinstance(value, Expression):
@@ -75,7 +104,7 @@ class ClassicalType(Struct, frozen=True):
         signed = self.name == "int"
         if (value < 0 and not signed) or max(value, ~value).bit_length() > width - signed:
             raise InputError(f"{value} does not fit in the type {self.name}[{width}]")
-        return value
+        return Bits(value, self.width) if self.width and not signed else int(value)
 
 
 class Variable(Struct):
@@ -84,6 +113,14 @@ class Variable(Struct):
     type: ClassicalType
     value: Value
     read_only: bool = False
+    aliased: tuple["Variable", ...] = ()
+    """For a `let`, the variables that it has parts of."""
+
+    def forget(self, why: Unknown) -> None:
+        """Some part of it has changed, so what it is an alias of has too."""
+        for each in self, *self.aliased:
+            if not each.read_only:
+                each.value = why
 
 
 class QubitName(Struct, frozen=True):

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 
 from qshard.formats.qasm.calls import MODIFIERS
 from qshard.formats.qasm.expressions import CONSTANTS, FUNCTION_NAMES
+from qshard.model.builder import checked_circuit
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle, Expression
 from qshard.model.gates import GATES, primitives
@@ -25,6 +26,7 @@ _FUNCTION_SPELLING = {"asin": "arcsin", "acos": "arccos", "atan": "arctan"}
 
 def write_qasm(circuit: Circuit) -> str:
     """The same state, global phase included, and the same order of parameters."""
+    circuit = checked_circuit(circuit)
     names = _identifiers(circuit.parameters)
     lines = ["OPENQASM 3.0;", 'include "stdgates.inc";']
     lines += [f"input float[64] {name};" for name in names]

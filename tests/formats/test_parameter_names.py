@@ -1,0 +1,171 @@
+"""Names that come with parameter values are used, or the values are refused."""
+
+import collections
+import io
+import json
+import tracemalloc
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import qshard
+from qshard.errors import InputError
+from qshard.formats import read_params, write_params
+from qshard.formats.params import parameter_values
+
+
+@pytest.fixture
+def read(tmp_path):
+    def read(content, names):
+        (tmp_path / "file").write_bytes(content.encode() if isinstance(content, str) else content)
+        return read_params(tmp_path / "file", names).tolist()
+
+    return read
+
+
+def saved_by(save, *arrays, **named):
+    save(stream := io.BytesIO(), *arrays, **named)
+    return stream.getvalue()
+
+
+WRITERS = {
+    "row": lambda values: pd.DataFrame([values]).to_csv(),
+    "row without index": lambda values: pd.DataFrame([values]).to_csv(index=False),
+    "series": lambda values: pd.Series(values).to_csv(),
+    "json": json.dumps,
+    "json with names": lambda v: json.dumps({"params": [*v.values()], "names": [*v], "step": 3}),
+    "npz with names": lambda v: saved_by(np.savez, params=[*v.values()], names=[*v]),
+    "printed": repr,
+    "lines": lambda values: "".join(f"{name} = {x}\n" for name, x in values.items()),
+    "comments": lambda values: "".join(f"{x}  # {name}\n" for name, x in values.items()),
+    "savetxt": lambda values: f"# {' '.join(values)}\n{' '.join(map(str, values.values()))}\n",
+    "R": lambda v: " ".join(map(json.dumps, v)) + '\n"1" ' + " ".join(map(str, v.values())),
+}
+
+
+@pytest.mark.parametrize("writer", WRITERS)
+@pytest.mark.parametrize(
+    ("declared", "written"),
+    [
+        (["theta", "tau"], ["theta", "tau"]),
+        (["pi", "na"], ["pi", "na"]),
+        (["l1.a", "l1-b"], ["l1.a", "l1-b"]),
+        (["t[0]", "t[1]"], ["t.0.", "t.1."]),
+        (["_β_0_", "_δ_0_"], ["beta[0]", "delta[0]"]),
+        (["params", "shift"], ["params", "shift"]),
+    ],
+)
+def test_values_in_another_order_go_to_their_names(read, writer, declared, written):
+    assert read(WRITERS[writer]({written[1]: 0.3, written[0]: 1.1}), declared) == [1.1, 0.3]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        '{"shift": 0.3, "params": [0.1, 0.2]}',
+        saved_by(np.savez, shift=0.3, params=[0.1, 0.2]),
+        "{'shift': 0.3, 'params': [0.1, 0.2]}",
+        repr({"params": np.array([0.1, 0.2]), "shift": np.float64(0.3)}),
+        '{"step": 3, "params": [0.1, 0.2, 0.3]}',
+        "# the best params and shift so far, from run 7\n0.1\n0.2\n0.3\n",
+        "final values\n0.1 0.2 0.3\n",
+        "params,shift\n0.1,0.2,0.3\n",
+        "0.1 # first\n0.2\n0.3 # shift\n",
+        '"x"\n"1" 0.1\n"2" 0.2\n"3" 0.3\n',
+    ],
+)
+def test_arrays_by_name_and_harmless_words(read, content):
+    assert read(content, ["params[0]", "params[1]", "shift"]) == [0.1, 0.2, 0.3]
+
+
+@pytest.mark.parametrize(
+    ("content", "cause"),
+    [
+        (",1,0\n0,0.3,1.1\n", "neither names"),
+        (",b (rad),a (rad)\n0,0.3,1.1\n", "neither names"),
+        ("b,a,loss\n0.3,1.1,\n", "another order"),
+        ("# b aa\n0.3 1.1\n", "another order"),
+        ("# columns: b a\n0.3 1.1\n", "another order"),
+        ("b aa\n0.3\n1.1\n", "another order"),
+        ("x,y\n0.3\n1.1\n", "no such input"),
+        ("0.3 # b\n1.1 # aa\n", "another order"),
+        ('{"params": [0.3, 1.1], "names": ["b", "c"]}', "no such input"),
+        ("a = np.deg2rad(60)\nb = 1\n", "deg2rad"),
+        ("[np.sqrt(2), np.float64(1)]", "np.sqrt"),
+        ("np.zeros(2)", "np.zeros"),
+        ("[np.int64(2.5), 1]", "np.int64"),
+    ],
+)
+def test_words_that_cannot_be_used_are_not_skipped(read, content, cause):
+    with pytest.raises(InputError, match=cause):
+        read(content, ["a", "b"])
+
+
+def test_arrays_under_a_header_in_another_order_are_refused(read):
+    with pytest.raises(InputError, match="another order"):
+        read("gamma,beta\n1.0,2.0,3.0,4.0\n", ["beta[0]", "beta[1]", "gamma[0]", "gamma[1]"])
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("save", [np.save, np.savez, np.savez_compressed])
+def test_no_flipped_bit_of_a_numpy_file_gives_a_traceback(read, save):
+    whole, refused = saved_by(save, np.array([0.5, 1.5])), 0
+    for bit in range(8 * len(whole)):
+        (damaged := bytearray(whole))[bit // 8] ^= 1 << bit % 8
+        try:
+            read(bytes(damaged), None)
+        except InputError:
+            refused += 1
+    assert refused > len(whole)
+
+
+def test_an_archive_is_unpacked_only_as_far_as_needed_and_allowed(read, monkeypatch):
+    state = np.zeros(1 << 22)
+    both = saved_by(np.savez_compressed, params=[0.5], state=state)
+    tracemalloc.start()
+    assert read(both, ["a"]) == [0.5]
+    peak = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak - (512 << 20) < state.nbytes / 2  # The file is read into a buffer of the limit.
+    monkeypatch.setattr("qshard.formats.params.MAX_TEXT_BYTES", 1 << 20)
+    with pytest.raises(InputError, match="more than 1 MiB"):
+        read(saved_by(np.savez_compressed, state=state), ["a"])
+
+
+@pytest.fixture
+def circuit():
+    builder = qshard.CircuitBuilder(2)
+    builder.ry(builder.parameter("gamma"), 0)
+    builder.ry(builder.parameter("beta"), 1)
+    return builder.build()
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        pd.Series({"beta": 0.3, "gamma": 1.1}),
+        pd.DataFrame([{"beta": 0.3, "gamma": 1.1}]).iloc[-1],
+        collections.namedtuple("Angles", "beta gamma")(0.3, 1.1),
+        pd.Series([1.1, 0.3]),
+        pd.Series([9, 1.1, 0.3])[1:],
+    ],
+)
+def test_labels_from_python_are_names(circuit, values):
+    assert parameter_values(values, circuit.parameters).tolist() == [1.1, 0.3]
+    assert circuit.bind(values) == circuit.bind([1.1, 0.3])
+
+
+@pytest.mark.parametrize(
+    "values", [{0.3, 1.1}, pd.DataFrame([[0.3, 1.1]]), pd.Series([1.1, 0.3]).sort_values()]
+)
+def test_values_from_python_without_one_order_are_refused(circuit, values):
+    for use in circuit.bind, lambda each: parameter_values(each, circuit.parameters), write_params:
+        with pytest.raises(InputError):
+            use(values)
+
+
+@pytest.mark.parametrize("wrong", [{"qubits": {0: 1, 1: 0}}, {"qubits": {1, 0}}, {"prefix": None}])
+def test_compose_takes_no_order_from_a_set_or_from_keys(circuit, wrong):
+    with pytest.raises(InputError, match=next(iter(wrong))):
+        circuit.compose(circuit, **wrong)

@@ -1,0 +1,113 @@
+"""No function, bracket or count in an operator's file is passed over."""
+
+import marshal
+import subprocess
+import sys
+import textwrap
+
+import pytest
+
+from qshard.errors import InputError
+from qshard.formats import parse_operator
+
+NATURE = "Fermionic Operator\nnumber spin orbitals=2, number terms=3\n"
+NATURE += "  0.7\n+ 2.0 * ( +_0 -_0 )\n+ 4.0 * ( +_1 -_1 )\n"
+
+
+def terms(text):
+    return {string: value for value, string in parse_operator(text).terms() if value}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "np.cos(0.3) * Z(0)",
+        "np.cos(0.3) [Z0]",
+        '{"Z0": np.cos(0.3)}',
+        "[('Z', np.cos(0.3))]",
+        "SparsePauliOp(['Z'], coeffs=[np.cos(0.3)])",
+        "np.cos(0.3) * a⁺(0) a(0)",
+    ],
+)
+def test_a_numpy_function_is_named_and_a_numpy_type_is_read(text):
+    with pytest.raises(InputError, match=r"np\.cos"):
+        parse_operator(text)
+    assert terms(text.replace("cos", "float64")) == terms(text.replace("np.cos(0.3)", "0.3"))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "0.5 Z0 Z1 - 2 (X0 + X1)",
+        "Z0 Z1 + X0 X1 + (X0 + X1) (Z2 + Z3)",
+        "0.25 Z0 (0.5 X1 + 0.5 Z1) + 3 (0.5 X2)",
+        "-0.5 (X(0) @ X(1)) + (0.5+0j) (X_1 Z_0)",
+    ],
+)
+def test_a_wrapped_formula_keeps_its_value_or_is_refused(text):
+    same = 0
+    for width in range(12, len(text) + 1):
+        try:
+            wrapped = terms(textwrap.fill(text, width))
+        except InputError as error:
+            assert "a factor or a new term" in str(error)
+        else:
+            assert wrapped == terms(text), width
+            same += 1
+    assert same > 1
+
+
+def test_one_term_a_line_needs_no_signs():
+    assert terms("X0\nZ0 Z1\n") == {"X0": 1, "Z0 Z1": 1}
+    assert terms("0.5 * Z(0)\n(0.25 * X(0)) @ Y(1)\n(2+0j)(Z_1)") == {
+        "Z0": 0.5,
+        "X0 Y1": 0.25,
+        "Z1": 2,
+    }
+
+
+def test_a_spaced_imaginary_part_before_a_star_is_a_term_of_its_own():
+    assert terms("2 + 1j * X0 Y0") == {"": 2, "Z0": -1}
+    with pytest.raises(InputError, match="one coefficient or a sum"):
+        parse_operator("1.0 + 0j * Z(0)")
+
+
+def test_nature_s_constant_and_pennylane_s_tensors_are_read():
+    assert terms(NATURE) == {"": 3.7, "Z0": -1, "Z1": -2}
+    word = "FermiWord({(0, 0): '+', (1, 0): '-'})"
+    assert terms(f"FermiSentence({{{word}: tensor(2.0, requires_grad=True)}})") == {"": 1, "Z0": -1}
+
+
+def test_every_cut_of_an_operator_that_counts_its_terms_is_refused():
+    for length in range(len(NATURE) - 1):
+        with pytest.raises(InputError):
+            parse_operator(NATURE[:length])
+    with pytest.raises(InputError, match="says that it has 2 terms"):
+        parse_operator("<SparseObservable with 2 terms on 1 qubit: (1+0j)(Z_0)>")
+
+
+def test_the_stump_of_a_coefficient_is_no_constant():
+    with pytest.raises(InputError, match="cut short"):
+        parse_operator("-0.09 * I(0) + 0.17 * Z(0) + 0.1")
+    assert terms("0.5 * Z(0) + 0.25") == terms("0 * I(0) + 0.5 * Z(0) + 0.25\n")
+
+
+EVERY_FLIP = """
+import sys
+from contextlib import suppress
+from qshard.errors import InputError
+from qshard.formats.openfermion import parse_binary_operator
+whole = sys.stdin.buffer.read()
+print(len(parse_binary_operator(whole, "file").coefficients))
+for bit in range(8 * len(whole)):
+    (damaged := bytearray(whole))[bit // 8] ^= 1 << bit % 8
+    with suppress(InputError):
+        parse_binary_operator(bytes(damaged), "file")
+"""
+
+
+def test_no_flipped_bit_of_a_binary_operator_crashes_python():
+    hops = {((0, 1), (1, 0)): 0.5 + 0j, ((1, 1), (0, 0)): 0.5 + 0j, ((0, 1), (0, 0)): 1 + 0j}
+    data = marshal.dumps(("FermionOperator", hops))
+    done = subprocess.run([sys.executable, "-c", EVERY_FLIP], input=data, capture_output=True)
+    assert (done.returncode, done.stdout) == (0, b"3\n"), done.stderr
