@@ -9,7 +9,7 @@ from pathlib import Path
 from filelock import FileLock
 
 TOOLS = Path(__file__).parents[2] / ".tools"
-PACKAGES = {"etcd": "etcd-server", "ip": "iproute2", "nft": "nftables"}
+PACKAGES = {"etcd": "etcd-server", "ip": "iproute2", "mkfs.ext4": "e2fsprogs", "nft": "nftables"}
 _PROGRAM_FOLDERS = "usr/bin", "usr/sbin", "bin", "sbin"
 
 
