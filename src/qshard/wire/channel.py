@@ -8,7 +8,7 @@ from typing import Any, Generic
 from qshard.wire import clock
 from qshard.wire.addresses import EVERY_ADDRESS
 from qshard.wire.frames import Frames, Incoming
-from qshard.wire.gate import Gate
+from qshard.wire.gate import CallerQueue
 from qshard.wire.tcp_info import tcp_info
 from qshard.wire.timeouts import scaled_timeout_s
 from qshard.wire.tls import checking_the_secret, tls_context
@@ -141,6 +141,6 @@ async def listen(
     def make_protocol() -> asyncio.Protocol:
         return asyncio.StreamReaderProtocol(asyncio.StreamReader(), accept)
 
-    gate = Gate(make_protocol, tls_context(key, label, is_server=True), timeout_s)
+    gate = CallerQueue(make_protocol, tls_context(key, label, is_server=True), timeout_s)
     bound = None if host == EVERY_ADDRESS else host  # asyncio would take it for IPv6 alone.
     return await asyncio.get_running_loop().create_server(gate, bound, port, backlog=4096)

@@ -13,7 +13,7 @@ _MOST_CALLERS = 4096
 _TURNS_PER_TIMEOUT = 8
 
 
-class Gate:
+class CallerQueue:
     """A protocol factory for a plain server. Callers that pass TLS get one from `make_protocol`.
 
     The newest caller is served first and the oldest is dropped first, so that callers which say
