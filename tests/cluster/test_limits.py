@@ -21,7 +21,7 @@ from qshard.storage.view import RunView
 from tests.support import commands
 from tests.support.clusters import assert_matches_reference_run, role, said, steps_in, train
 from tests.support.commands import SmallProblem
-from tests.support.runs import own_folder
+from tests.support.runs import flip_a_bit
 
 
 def limited(kind, size):
@@ -136,9 +136,9 @@ def test_a_command_that_inherits_an_ignored_sigchld_outlives_crashes(tmp_path, a
 
 
 def damage(run, name):
-    spec = RunView(DirectoryLog(Path(run))).spec
-    path = Path(own_folder(run), "objects", getattr(spec, name))
-    path.write_bytes(path.read_bytes()[:-1])
+    """In both copies."""
+    view = RunView(DirectoryLog(Path(run)))
+    flip_a_bit(view.log, getattr(view.spec, name))
 
 
 def test_a_damaged_plan_names_the_command_that_replaces_it(tmp_path, arm, run):
