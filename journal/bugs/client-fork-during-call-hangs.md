@@ -12,5 +12,7 @@ for Numba's compiler lock, for the lock of each `cached_property` in Python 3.11
 **Fix.** `fork_guard.py` has a fork wait until no other thread imports, compiles or has such a pipe open, for two
 minutes at most. The child gets new locks for qshard's cached properties. It reads the interpreter's table of import
 locks, for which there is no public way.
+The first version still stalled for those two minutes, because `logging`'s own hook had run first, and held a lock that
+the import needed. The guard is now added after that hook, and so runs before it.
 
 **Test.** `tests/cluster/test_forks.py::test_a_child_can_do_what_another_thread_was_doing_at_the_fork`

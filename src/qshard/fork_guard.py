@@ -70,4 +70,7 @@ def _unlock_cached_properties() -> None:
                     vars(member)["lock"] = threading.RLock()
 
 
+# These take locks before a fork, which an import may need. The hook that is last added runs first.
+importlib.import_module("logging")
+importlib.import_module("concurrent.futures.thread")
 os.register_at_fork(before=_before, after_in_parent=_release, after_in_child=_after_in_child)

@@ -185,6 +185,7 @@ def test_a_child_goes_on_after_its_parent_has_closed_the_private_cluster(arm):
 HELD_AT_THE_FORK = """
 import os, signal, sys, threading
 import qshard
+import logging
 from qshard.compiler.planner import Planner
 from numba.core.compiler_lock import global_compiler_lock
 
@@ -195,6 +196,7 @@ def linger(*_):
         inside.set()
         forking.wait()
         threading.Event().wait(0.5)
+        logging.getLogger("any")
 
 def importing():
     import lingering
@@ -225,4 +227,4 @@ sys.exit(os.wait()[1])
 def test_a_child_can_do_what_another_thread_was_doing_at_the_fork(tmp_path, work):
     (tmp_path / "lingering.py").write_text("import __main__; __main__.linger()")
     (tmp_path / "program.py").write_text(HELD_AT_THE_FORK)
-    subprocess.run([sys.executable, tmp_path / "program.py", work], check=True, timeout=120)
+    subprocess.run([sys.executable, tmp_path / "program.py", work], check=True, timeout=100)

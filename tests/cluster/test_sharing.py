@@ -281,3 +281,14 @@ def test_a_run_and_a_request_that_each_lose_a_machine_do_not_wait_for_each_other
     step = client.status("run").step
     eventually(lambda: client.status("run").step > step)
     stop_and_compare(client, "run", 2)
+
+
+def test_a_run_that_starts_its_ranks_again_leaves_another_runs_spares(standing):
+    cluster = standing()
+    cluster.start(0, slots=4)
+    until_step(train(cluster.client, "first", ENDLESS, ranks=1, spares=2))
+    until_step(events := train(cluster.client, "later", ENDLESS, ranks="all"))
+    descendant(cluster.client.status("later").ranks[0].pid).kill()
+    until(events, lambda event: said([event], "failed"))
+    assert until_step(events)[-1].active_ranks == 1
+    assert cluster.client.status("first").spares == 2

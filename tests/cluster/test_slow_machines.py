@@ -117,3 +117,15 @@ def test_two_jobs_both_leave_a_slow_machine(standing):
     first, second = ([step.energy for step in steps_in(seen[run])] for run in "ab")
     assert first[: len(second)] == second[: len(first)]
     assert not said([*seen["a"], *seen["b"]], "failed")
+
+
+def test_a_rank_that_is_stopped_again_and_again_is_named_however_short_its_passes(standing):
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0, 1, 2, 3)
+    options = Options(ranks=4, min_ranks=4, threads=1)
+    events = cluster.client.train("a", *small_problem(), ADAM, ENDLESS, "never", options)
+    until_step(events)
+    last_step = (found := cluster.client.status("a")).step + 2000
+    with throttled(descendant(found.ranks[-1].pid), stop_s=0.08):
+        seen = until(events, lambda event: said([event], "slow") or event.step > last_step)
+    assert said(seen, "slow")[0].startswith("n3 holds the others up")

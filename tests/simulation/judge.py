@@ -206,10 +206,10 @@ class Judge:
             is_asked = self._goals_left[run.problem] >= 0
             self._require(is_asked, f"{name} {what}, and nobody asked for that")
         for part, value in _parts_of_goal(entry).items() - _parts_of_goal(before).items():
-            if self._changes_left[run.problem, part, value]:
+            if goal_of(before) or part == "steps":  # The rest of a first goal may be defaults.
                 self._changes_left[run.problem, part, value] -= 1
-            elif goal_of(before):  # A first goal may have defaults.
-                self._world.complain(f"{name} got {part} {value}, which no command brought")
+                is_asked = self._changes_left[run.problem, part, value] >= 0
+                self._require(is_asked, f"{name} got {part} {value}, which no command brought")
         if now.state == "stopped" and was.state != "stopped":
             run.stops_left -= 1
             self._require(run.stops_left >= 0, f"{name} was stopped, and nobody asked for that")

@@ -14,7 +14,6 @@ from importlib import import_module
 from typing import Any, TypeVar, cast
 
 import numba
-from filelock import FileLock
 from numba.core.compiler_lock import global_compiler_lock
 from numba.core.registry import CPUDispatcher
 
@@ -120,6 +119,9 @@ def _is_cached(name: str) -> bool:
 
 def _compile_in_subprocesses(names: list[str]) -> None:
     """What a subprocess fails to cache is compiled when it is loaded, which shows the error."""
+    # It adds hooks for forks, which fail if they are added while a fork waits for this import.
+    from filelock import FileLock
+
     with ExitStack() as held:
         with suppress(OSError, NotImplementedError):  # The lock only saves work.
             cache_root().mkdir(0o700, parents=True, exist_ok=True)

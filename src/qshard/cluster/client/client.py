@@ -260,7 +260,7 @@ class Client:
 
     def clear(self) -> list[str]:
         """Stop every run of the queue, the last first. One that fails keeps no other going."""
-        leader, stopped, problems = self._backend.leader(), [], []
+        leader, stopped, problems, kind = self._backend.leader(), [], [], QshardError
         for name in [job.run for job in reversed(self.cluster_status().jobs) if job.run]:
             try:
                 if (run := leader.ask(calls.Identify(name), calls.Identified).run).identity:
@@ -271,10 +271,11 @@ class Client:
             except QshardError as error:
                 problems.append(f"{name}: {error}")
                 if isinstance(error, UnreachableError):
+                    kind = UnreachableError
                     break
         if problems:
             done = ", ".join(stopped) or "none"
-            raise QshardError(f"not every run was stopped: {'; '.join(problems)}. Stopped: {done}")
+            raise kind(f"not every run was stopped: {'; '.join(problems)}. Stopped: {done}")
         return stopped
 
     def drain(self, node: str) -> None:

@@ -86,6 +86,7 @@ class _AllocationPass:
         self._nothing = np.zeros_like(self._capacity)
         self._held = {c: self._amounts(c.granted, c.counts) for c in claims if c.granted}
         self._runs = [each for each in self._held if not each.is_request]
+        self._with_spares = [each for each in self._runs if each.spares]
         self._idle = [each for each in self._held if each.state is ClaimState.IDLE]
         self._now = self._capacity - self._sum(self._held) + self._sum(self._idle)
         """Neither in use nor reserved. It is negative where a reservation waits for room."""
@@ -124,9 +125,6 @@ class _AllocationPass:
 
     def _serve(self, claim: Claim, demand: Demand) -> None:
         room = self._room_of(claim)
-        if not (claim.is_request or claim.granted):
-            peers = (each for each in self._runs if each.priority >= claim.priority)
-            claim.spare_slots = max((each.spares for each in peers), default=0)
         if self._fits(claim, demand, room):
             self._grant(claim, demand, room)
             return
@@ -161,7 +159,12 @@ class _AllocationPass:
         room = np.maximum(self._now + lent, 0) + self._held.get(claim, self._nothing)
         if claim.is_request and claim.granted:  # What it holds may be lent, and so counted twice.
             room = np.maximum(self._now + lent + self._held[claim], self._held[claim])
-        claim.room, claim.spare_slots = Room(self._names, room), 0
+        claim.room = Room(self._names, room)
+        if not claim.is_request:
+            peers = (
+                e for e in self._with_spares if e is not claim and e.priority >= claim.priority
+            )
+            claim.spare_slots = max((each.spares for each in peers), default=0)
         return room
 
     def _make_room(self, claim: Claim, demand: Demand) -> bool:
@@ -205,6 +208,7 @@ class _AllocationPass:
         if not claim.granted:
             claim.admitted_at = next(sequence)
             self._runs += [] if claim.is_request else [claim]
+            self._with_spares += [claim] if claim.spares and not claim.is_request else []
         claim.grant(demand, self._spread(claim, demand, room))
         before = self._held.get(claim, self._nothing)
         self._held[claim] = held = self._amounts(demand, claim.counts)
@@ -213,7 +217,7 @@ class _AllocationPass:
             self._soon = self._soon + before - held
 
     def _fits(self, claim: Claim, demand: Demand, room: Ints) -> bool:
-        if np.maximum(room[SLOTS], 0).sum() < demand.ranks + claim.spare_slots:
+        if claim.usable(int(np.maximum(room[SLOTS], 0).sum())) < demand.ranks:
             return False
         return bool(self._ranks_in(demand, room).sum() >= demand.ranks)
 

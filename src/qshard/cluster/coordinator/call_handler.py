@@ -426,6 +426,7 @@ class CallHandler:
                     raise QshardError(f"{call.run.name} was stopped")
                 if (other := self.scheduler.job_of(call.run.name)) is None:
                     job, new_plan = SimulationJob(call, run, self._context), call.new_plan
+                    job.queries = call.preparation.queries
                     if new_plan and codec.content_hash(new_plan[1]) == run.spec.plan:
                         new_plan = None
                     if not _has_receipt(receipts, call.request):

@@ -80,6 +80,9 @@ class Claim:
     counts: dict[str, int] = field(default_factory=dict)
     """The ranks that it holds on each machine."""
 
+    most_held: int = 0
+    """The most ranks that it has held since it was admitted."""
+
     # Set by the job.
     fallback: Demand | None = None
     """Fewer ranks that it accepts if `demand` cannot be met by waiting a step."""
@@ -108,6 +111,10 @@ class Claim:
     def ranks(self) -> int:
         return sum(self.counts.values())
 
+    def usable(self, slots: int) -> int:
+        """Of so many. Other runs' spares may replace ranks that it has lost, but add none."""
+        return max(slots - self.spare_slots, min(slots, self.most_held))
+
     def ask(self, demand: Demand) -> None:
         self._enter(ClaimState.WAITING, ClaimState.SIZING, ClaimState.HOLDING, ClaimState.WITHDRAWN)
         self.demand = demand
@@ -119,6 +126,7 @@ class Claim:
         """A job that adopts the last leader's ranks gets their room without asking."""
         self._enter(ClaimState.HOLDING, ClaimState.SIZING, *_ASKING)
         self.granted, self.counts = demand, counts
+        self.most_held = max(self.most_held, self.ranks)
 
     def size_again(self) -> None:
         """On other machines a job may need other ranks. One that has its ranks keeps them."""
@@ -139,6 +147,7 @@ class Claim:
     def give_up(self) -> None:
         """The room that it holds. If it is asking for room, it goes on asking."""
         self.granted, self.counts, self.goal, self.must = None, {}, None, None
+        self.most_held = 0
         self.borrowers.clear()
         if not self.demand:
             self.state = ClaimState.WITHDRAWN

@@ -16,6 +16,8 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError
 from qshard.forecast.measured import Speeds
 from qshard.progress import Progress
+from qshard.rank.queries import Query
+from qshard.rank.requests import Prepare, RequestSeries
 from qshard.wire import clock
 
 _KEPT_NOTICES = 100
@@ -52,6 +54,8 @@ class Job:
         self.key = ""
         """Names the job to the machines."""
         self.load = orders.Load("", b"")
+        self.queries: tuple[Query, ...] = ()
+        """All that it asks of the state."""
         self.placements: dict[tuple[object, ...], orders.Placed] = {}
         self.state: RunState = "queued"
         self.has_started = self.has_waited = self.is_ending = False
@@ -185,6 +189,8 @@ class ComputeJob(Job):
     def __init__(self, call: calls.Compute, load: orders.Load) -> None:
         super().__init__("", call.options)
         self.load, self._request = load, call.request
+        parts = call.request.requests if isinstance(call.request, RequestSeries) else [call.request]
+        self.queries = tuple(q for each in parts if isinstance(each, Prepare) for q in each.queries)
 
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         started = clock.now()

@@ -17,6 +17,7 @@ from qshard.cluster.coordinator.job import Job, Reason
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.rank_group import RankGroup, RestartOnOtherRanks, listing
+from qshard.cluster.coordinator.reading import ReadingBytes, reading_bytes
 from qshard.cluster.coordinator.reservation import Reservation
 from qshard.cluster.coordinator.scale_up import ScaleUpPolicy
 from qshard.cluster.coordinator.sizing import Sizer
@@ -77,6 +78,7 @@ class JobRunner:
         self._room_at_launch: tuple[int, int] | None = None
         """`_free_room` at launch. None unless more slots or memory would give more ranks."""
         self._quarantined_at_launch: set[str] = set()
+        self._reading = ReadingBytes()
         self._scale_up = ScaleUpPolicy("")
         self._allocator = shared.allocator
         self._stragglers = StragglerPolicy(
@@ -95,7 +97,7 @@ class JobRunner:
                 is_adopted = job.is_inherited and await self._inherit(job)
                 if not await job.prepare():
                     return
-                if not is_adopted and (not self.has_usable_ranks or self._should_scale_up(job)):
+                if not is_adopted and (not self._suits(job) or self._should_scale_up(job)):
                     announcing = asyncio.create_task(self._announce_compiling(job))
                     try:
                         await self._launch(job)
@@ -134,6 +136,12 @@ class JobRunner:
     @property
     def _is_drained(self) -> bool:
         return not self._membership.drained.isdisjoint(self.reservation.claim.counts)
+
+    def _suits(self, job: Job) -> bool:
+        """Ranks that were kept may have no room reserved for a larger answer."""
+        if not (self.group and self.has_usable_ranks):
+            return False
+        return self._reading.covers(reading_bytes(job.queries, self.group.placed.shape))
 
     def _reason_to_leave(self, job: Job) -> Reason | None:
         """Record a successful step or request. None if the same ranks take the next."""
@@ -189,7 +197,7 @@ class JobRunner:
             if slots and name not in left_out
         }
         others = (offer for name, offer in offers.items() if name not in claim.counts)
-        slots = sum(offer.slots for offer in offers.values())
+        slots = claim.usable(sum(offer.slots for offer in offers.values()))
         return slots, sum(room_on(offer, self.group.placed) for offer in others)
 
     def _ranks_without(self, job: Job, names: Set[str]) -> int:
@@ -264,6 +272,7 @@ class JobRunner:
         in_order = {m: counts[m] for m in self._membership.machines.values() if m in counts}
         group = RankGroup(self.key, in_order, found.placed, self._membership, self._timeouts)
         self.group, self._is_outdated = group, False
+        self._reading = reading_bytes(job.queries, found.placed.shape)
         ranks = group.ranks
         may_grow = found.offered < 2 * ranks if found.is_enough else found.offered == ranks
         may_grow &= ranks != options.ranks

@@ -21,6 +21,9 @@ _MOST_SKEW = 0.2
 """Of the time in exchange. With less, skew cannot make one direction of a link look slow."""
 _EXPLAINS_ITS_LINKS = 2.0
 """A machine whose links are this slow says nothing about those at their other ends."""
+_LEAST_RUNNING = 0.05
+_LOST_PER_STOP = 0.5
+"""A stopped rank's sockets go on sending and receiving, so not all of that time is lost."""
 _SLOW_PAIR, _SLOW_PAIR_SAMPLES = 4.0, 8
 """A pair is slow if its link is so much slower than either end's others, so often in a row."""
 
@@ -45,6 +48,7 @@ class PaceMeter:
     def __init__(self, machines: int, longest_gap_s: float) -> None:
         self._longest_gap_s = longest_gap_s
         self._totals = np.zeros((machines, len(Totals._fields)))
+        self._stopped_s = np.zeros(machines)
         self._usual_passes = np.full(machines, np.nan)
         self._usual_links = np.full((2, 2, machines), np.nan)
         """Outwards and inwards: the time for a byte on one connection, and all bytes a second."""
@@ -60,10 +64,13 @@ class PaceMeter:
     def sample(self, gauges: Sequence[Gauge | None], loads: Floats) -> Sample:
         """`loads` counts the ranks of all jobs on each machine."""
         before, self._totals = self._totals, self._totals.copy()
+        stopped_s = np.zeros(len(gauges))
         times = np.zeros(self._pair_samples.shape, np.uint8)
         for index, gauge in enumerate(gauges):
             if gauge and gauge.totals.age_s > before[index, 0]:
                 self._totals[index] = gauge.totals
+                stopped_s[index] = gauge.stopped_s - self._stopped_s[index]
+                self._stopped_s[index] = gauge.stopped_s
                 times[index] = np.frombuffer(gauge.link_times, np.uint8)
         added = self._totals - before
         is_stale = added[:, 0] > self._longest_gap_s
@@ -85,6 +92,13 @@ class PaceMeter:
         moving_s = np.minimum(exchange_s, np.nan_to_num(self._usual_passes) * moving_due_s)
         # The link waits for that work about as often as it fills the time in exchange.
         cores_s = passes_s + moving_s * np.nan_to_num(_ratio(moving_s, exchange_s))
+        # A rank that is stopped again and again may finish each short pass between two stops.
+        if stopped_s.any():
+            running = np.clip(1 - np.nan_to_num(_ratio(stopped_s, seconds)), _LEAST_RUNNING, 1)
+            slowness = median_of_others(running) / running
+            stutters = slowness > 1
+            arithmetic[stutters] = np.fmax(arithmetic, slowness)[stutters]
+            cores_s[stutters] = np.maximum(cores_s, _LOST_PER_STOP * stopped_s)[stutters]
         return Sample(seconds, np.array([arithmetic, link]), np.array([cores_s, transfer_s]))
 
     def _arithmetic(self, passes_s: Floats, due_s: Floats) -> Floats:

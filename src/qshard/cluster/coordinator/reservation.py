@@ -148,7 +148,8 @@ class Reservation:
     async def _size_for_room(self, job: Job, whole: Sizing) -> Sizing | None:
         claim = self.claim
         assert claim.room
-        spares = max(claim.spare_slots, 0 if claim.granted else job.options.spares)
+        owed = claim.room.slots - claim.usable(claim.room.slots)
+        spares = max(owed, 0 if claim.granted else job.options.spares)
         return (
             await self._sizer.for_room(job, whole, claim.room, spares) if job.is_elastic else None
         )

@@ -15,6 +15,7 @@ from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.rank_group import await_setup, listing
+from qshard.cluster.coordinator.reading import reading_bytes
 from qshard.cluster.coordinator.speeds import ClusterSpeeds
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
@@ -206,7 +207,12 @@ class Sizer:
             cache[key] = placed
             if len(cache) > _KEPT_PLACEMENTS:
                 del cache[next(iter(cache))]
-        return placed
+        extra = reading_bytes(job.queries, placed.shape)
+        return replace(
+            placed,
+            rank_bytes=placed.rank_bytes + extra.rank,
+            machine_bytes=placed.machine_bytes + extra.machine,
+        )
 
     async def _ask(self, job: Job, machines: list[Machine], order: orders.Place) -> orders.Placed:
         def load_on(machine: Machine) -> tuple[int, bool, int]:

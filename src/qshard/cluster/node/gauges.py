@@ -38,6 +38,8 @@ class Gauges:
         self._reported = np.zeros((2, len(counts)))
         self._launched_at = self._read_at = time.monotonic()
         self._gauge: Gauge | None = None
+        self.stopped_s = 0.0
+        """The job server adds to it."""
 
     def write(self, slot: int, timeline: Timeline, work: DueWork, links: MeteredLinks) -> None:
         """In the rank."""
@@ -69,7 +71,8 @@ class Gauges:
             doublings = np.log2(seconds[is_timed] / sent[is_timed] / QUICKEST_S_PER_BYTE)
             times = np.zeros(len(sent), np.uint8)
             times[is_timed] = np.rint(STEPS_PER_DOUBLING * doublings).clip(1, 255)
-            self._gauge = Gauge(pid, Totals(*self._totals.mean(axis=0).tolist()), times.tobytes())
+            totals = Totals(*self._totals.mean(axis=0).tolist())
+            self._gauge = Gauge(pid, totals, times.tobytes(), self.stopped_s)
         return self._gauge
 
 

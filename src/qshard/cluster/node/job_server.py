@@ -23,7 +23,7 @@ from qshard.arithmetic.retired import has_retired_passes
 from qshard.cluster.node.large_kernels import unused_kernels
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.rank_loop import RankSetup, failure_of
-from qshard.cluster.node.ranks import LocalRanks
+from qshard.cluster.node.ranks import SIGNAL_POLL_S, LocalRanks
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.shared_progress import SharedProgress
 from qshard.cluster.protocol import orders
@@ -70,7 +70,11 @@ class JobServer:
         tick_s = self._settings.cluster.timeouts.heartbeat_s / 2
         next_tick = 0.0
         while True:
-            for key, _ in self._selector.select(next_tick - time.monotonic()):
+            wait_s = next_tick - time.monotonic()
+            if self._ranks and self._ranks.is_interrupted:
+                self._ranks.note_signals()
+                wait_s = min(wait_s, SIGNAL_POLL_S)
+            for key, _ in self._selector.select(wait_s):
                 if key.data is None:
                     for order in self._agent.read():
                         self._obey(order)

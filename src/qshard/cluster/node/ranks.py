@@ -24,6 +24,11 @@ from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.gauge import REQUEST_SAMPLE_S
 from qshard.rank.requests import Report
 
+SIGNAL_POLL_S = 0.007
+_MOST_POLLS_LATE = 4
+_LONGEST_STUTTER_S = 0.5
+"""A longer stop is a pause, which says nothing of a machine's speed."""
+
 
 class LocalRanks:
     """One job's ranks on this machine. A rank's *slot* is its place among them."""
@@ -44,6 +49,10 @@ class LocalRanks:
         self._heard = False
         self._stopped_s: dict[int, float] = {}
         """By pid, for how long a signal has kept a rank stopped without a break."""
+        self._interrupted: set[int] = set()
+        """The pids that were stopped or continued since the last look, and so have run."""
+        self.is_interrupted, self._noted_at = False, 0.0
+        """While it is, `note_signals` is to be called every `SIGNAL_POLL_S`."""
         self._runnable: set[int] = set()
         self._has_worked = False
         self._next_plan = b"", b""
@@ -126,7 +135,10 @@ class LocalRanks:
 
     def look(self, tick_s: float) -> orders.JobActivity | orders.Failed:
         """What the ranks did since the last look, `tick_s` ago."""
-        interrupted = self._note_signals(tick_s)
+        self._stopped_s = {pid: seconds + tick_s for pid, seconds in self._stopped_s.items()}
+        self.note_signals()
+        interrupted, self._interrupted = self._interrupted, set()
+        self.is_interrupted = bool(interrupted)
         for slot, pid in self._pids.items():
             if self._stopped_s.get(pid, 0.0) >= self._timeouts.pause_s:
                 return self._failed(slot, f"has been paused for {self._timeouts.pause_s:g} s")
@@ -172,21 +184,20 @@ class LocalRanks:
         heartbeats = np.ceil(silent_s / self._timeouts.heartbeat_s)
         return bytes(heartbeats.clip(0, orders.NEVER_HEARD).astype(np.uint8))
 
-    def _note_signals(self, tick_s: float) -> set[int]:
-        """The pids that were stopped or continued since the last look, and so have run.
-
-        The kernel reports each stop once, which tells one long pause from many short ones.
-        """
-        self._stopped_s = {pid: seconds + tick_s for pid, seconds in self._stopped_s.items()}
-        interrupted: set[int] = set()
+    def note_signals(self) -> None:
+        """The kernel reports each stop once, which tells one long pause from many short ones."""
+        before, self._noted_at = self._noted_at, time.monotonic()
+        if self.is_interrupted and any(
+            each < _LONGEST_STUTTER_S for each in self._stopped_s.values()
+        ):
+            self._gauges.stopped_s += min(self._noted_at - before, _MOST_POLLS_LATE * SIGNAL_POLL_S)
         with suppress(ChildProcessError):  # All ranks have died.
             while change := os.waitid(os.P_ALL, 0, os.WSTOPPED | os.WCONTINUED | os.WNOHANG):
-                interrupted.add(change.si_pid)
+                self._interrupted.add(change.si_pid)
                 if change.si_code == os.CLD_STOPPED:
                     self._stopped_s[change.si_pid] = 0.0
                 else:
                     self._stopped_s.pop(change.si_pid, None)
-        return interrupted
 
     def _death_behind(self, failure: orders.Failed) -> orders.Failed | None:
         """A neighbour's broken link is often heard of before the death that broke it."""

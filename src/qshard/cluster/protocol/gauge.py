@@ -37,3 +37,5 @@ class Gauge(Struct, frozen=True, array_like=True):
     link_times: bytes
     """For each machine of the roster, the time that a byte to it took in the last sample: in
     `STEPS_PER_DOUBLING` above `QUICKEST_S_PER_BYTE`, or 0 if too little was sent to tell."""
+    stopped_s: float = 0.0
+    """Since the launch, in which signals kept some rank stopped, briefly each time."""
