@@ -8,6 +8,7 @@ import pytest
 
 import qshard
 from qshard.cluster.client import Client
+from tests.compat.runs import stored_runs
 from tests.support import commands
 from tests.support.clusters import fingerprint, steps_in, train
 from tests.support.etcd import eventually
@@ -107,3 +108,26 @@ def test_a_deletion_that_its_leader_left_half_done_is_completed(standing, arm):
     assert fault.firings and not cluster.client.cluster_status().runs
     assert not [*cluster.folder.rglob("ledger/runs/a/run-*")]
     eventually(lambda: not [*cluster.folder.glob("nodes/*/shards/*")])
+
+
+def test_a_shard_folder_that_only_looks_shared_is_noticed_and_tidied(standing, monkeypatch):
+    cluster = standing(shard_folder="/proc/self/cwd/shards")
+    for index in 0, 1:
+        (disk := cluster.folder / f"disk{index}").mkdir()
+        monkeypatch.chdir(disk)
+        cluster.start(index)
+    list(train(cluster.client, "a", 8, save_state=1, ranks=2, min_ranks=2))
+    assert len([*cluster.folder.glob("disk?/shards/a/*")]) == 2
+    problems = cluster.client.verify("a").problems
+    assert {problem.partition(":")[0] for problem in problems} == {"n0", "n1"}
+    cluster.client.delete("a")
+    assert not [*cluster.folder.glob("disk?/shards/*")]
+
+
+def test_the_manifest_names_the_files_of_a_repair_after_a_new_plan(run):
+    shutil.copytree(stored_runs()["sector-phases"], run)
+    qshard.resume(run, replan=True, storage="full", ranks=1)
+    next(Path(run).glob("shards/*/*.shard")).unlink()
+    assert qshard.verify(run, repair=True).repaired
+    named = {Path(run, "shards", each["file"]) for each in qshard.status(run).manifest["shards"]}
+    assert named == set(Path(run).glob("shards/*/*.shard"))

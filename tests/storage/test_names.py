@@ -285,3 +285,12 @@ def test_receipts_are_kept_for_ever_and_leave_an_epoch_to_be_adopted(log):
         run.annotate(term=2)
     assert [each.request for each in RunView(log).receipts()] == requests
     assert run.adopt_epoch(epoch, 2, [])
+
+
+def test_an_old_run_is_listed_until_its_deletion_is_complete(log):
+    create_old_run(log)
+    name = RunName(log)
+    name.deleter(name.identity())()
+    assert is_taken(log)
+    name.tidy()
+    assert not is_taken(log)

@@ -124,4 +124,6 @@ def is_taken(log: Log) -> bool:
         stored = load_name(log, entries_in(log))
     except (DamagedError, InputError):
         return True
-    return isinstance(stored, RunEntry) or bool(stored.identity)
+    if isinstance(stored, RunEntry) or stored.identity:
+        return True
+    return UNMARKED in stored.deleted and log.has_objects()

@@ -25,6 +25,7 @@ class ShardStore:
     def __init__(self, settings: NodeSettings, membership: Membership) -> None:
         self._membership = membership
         self._timeouts = settings.cluster.timeouts
+        self._is_private = settings.private
         self._shared = settings.private or settings.cluster.shard_folder is not None
 
     def holders_of(self, job: str) -> set[str]:
@@ -32,10 +33,13 @@ class ShardStore:
         return {machine.name for machine in self._membership.servers_of(job)}
 
     def prune(self, run: str, retention: Retention, names: Iterable[str] | None = None) -> Round:
-        """Remove the files that nothing needs, on the machines that are named or else on all."""
+        """Remove the files that nothing needs, on the machines that are named or else on all.
+
+        One machine is not enough for a shared folder, since another may lack the mount.
+        """
         machines = self._membership.machines
         chosen = machines if names is None or self._shared else sorted(machines.keys() & names)
-        round_ = Round([machines[name] for name in chosen][: 1 if self._shared else None])
+        round_ = Round([machines[name] for name in chosen])
         encoded = codec.encode(orders.CollectGarbage(round_.ticket, run, retention))
         for machine in round_.answers:
             machine.channel.post(encoded)
@@ -49,13 +53,12 @@ class ShardStore:
             machines = self._membership.machines.values()
             tidied.intersection_update(machines)
             if joined := [each for each in machines if each not in tidied]:
-                asked = joined[: 1 if self._shared else None]
                 try:
-                    done = await self._remove_deleted(asked, deleted_runs_of)
+                    done = await self._remove_deleted(joined, deleted_runs_of)
                 except UnavailableError as error:
                     log.warning("cannot look for the files of deleted runs yet: %s", error)
                 else:
-                    tidied.update(joined if self._shared and done else done)
+                    tidied.update(done)
 
     async def _remove_deleted(
         self, machines: list[Machine], deleted_runs_of: Callable[[str], tuple[str, ...]]
@@ -87,7 +90,7 @@ class ShardStore:
         if round_.failures:
             raise diagnose([(each.name, report) for each, report in round_.failures], str)
         for machine, answer in round_.answers.items():
-            prefix = "" if self._shared else f"{machine.name}: "
+            prefix = "" if self._is_private else f"{machine.name}: "
             problems += [prefix + problem for problem in answer.problems]
         return problems
 
@@ -96,9 +99,13 @@ class ShardStore:
         if self._shared:
             if not machines:
                 raise RefusedError("no node is there to read the shard files. Start one")
-            readers = list(machines.values())[: state.shards]
-            every = range(state.shards)
-            return {each: list(every[i :: len(readers)]) for i, each in enumerate(readers)}, []
+            readers, shares = list(machines.values()), dict[Machine, list[int]]()
+            for shard in range(state.shards):
+                # Its writer would find it even in a folder that only looks shared.
+                writer = state.nodes[state.ownership.owner_of(shard)] if state.nodes else ""
+                turn = shard + (readers[shard % len(readers)].name == writer)
+                shares.setdefault(readers[turn % len(readers)], []).append(shard)
+            return shares, []
         holders = {name: state.shards_on(name) for name in dict.fromkeys(state.nodes)}
         missing = [
             f"{name}: {state.record(shard).file} is missing, as that node is not in the cluster"

@@ -315,8 +315,10 @@ def _spelled_out(manifest: Manifest, saved: SavedState | None) -> dict[str, obje
     """Every shard gets a record of its own. Digests are text, as JSON's readers round them."""
     fields = msgspec.to_builtins(manifest, enc_hook=lambda array: array.tolist())
     state = manifest.state
-    if saved and (saved.step, saved.state.digest) == (manifest.step, state.digest):
+    if saved and saved.step == manifest.step:
         state = saved.state  # A repair, or a save after the step, has other files.
+    else:  # Any that it had are removed.
+        state = msgspec.structs.replace(state, attempt=None, file_hashes=b"")
     for point in fields["result"], fields["best"]:
         point["digest"] = f"{point['digest']:016x}"
     fields["state"] = {"shape": fields["state"]["shape"], "digest": f"{state.digest:016x}"}

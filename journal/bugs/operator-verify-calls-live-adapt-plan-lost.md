@@ -2,9 +2,9 @@
 
 State: fixed
 
-**Found by** independent testing of the ledger, by a model.
+**Found by** independent testing of the operator's tools, by a model.
 
-**How it showed.** It was a lead from reading the code. A test that forces the order shows it.
+**How it showed.** With one read delayed by 3 s, `verify` of a run that was training said that its plan was missing, and advised `--replan`.
 
 **Cause.** An ADAPT-VQE run discards old plans, and `verify` read the plan some time after the entry that named it.
 

@@ -1,0 +1,13 @@
+# A shard folder that was not really shared filled disks, and was called intact
+
+State: fixed
+
+**Found by** independent testing of the operator's tools, by a model.
+
+**How it showed.** One of two nodes lacked the mount. It kept its part of all 40 states, `verify` said Intact, and `delete` left the files.
+
+**Cause.** Only the first machine was asked to remove files, and `verify` happened to give each shard to its writer.
+
+**Fix.** Every machine removes what it sees. A shard is verified by another machine than its writer, and a problem names that machine. So the end of a run and a deletion now wait for all machines, up to `ledger_s`, as they do without a shared folder.
+
+**Test.** `tests/cluster/test_lost_files.py::test_a_shard_folder_that_only_looks_shared_is_noticed_and_tidied`
