@@ -106,7 +106,8 @@ def test_isym_chooses_the_state_of_an_fcidump(isym, irrep, tmp_path):
     path = tmp_path / "FCIDUMP"
     fcidump.from_mcscf(cas.run(), str(path), molpro_orbsym=True)
     chosen = qshard.load_molecule(path, irrep=isym)
-    path.write_text(path.read_text().replace("ISYM=1", f"ISYM={isym}"))
+    as_molpro_writes = path.read_text().replace("\n  ISYM=1", f",\n  ISYM={isym}")
+    path.write_text(as_molpro_writes)
     for molecule in chosen, qshard.load_molecule(path):
         assert chemistry.exact_energy(molecule) == pytest.approx(cas.e_tot, abs=1e-7)
     assert qshard.load_molecule(path, active_space=(5, 4)).target.irrep == isym - 1

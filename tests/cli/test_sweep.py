@@ -2,13 +2,14 @@
 
 import csv
 import io
+from functools import partial
 
 import numpy as np
 import pytest
 from psutil import Process
 
 import qshard
-from qshard.api.parameter_sweep import labelled
+from qshard.api.sweep_labels import labelled
 from tests.support import commands
 from tests.support.clusters import StandingCluster, small_problem
 from tests.support.commands import SmallProblem, qshard_json
@@ -101,10 +102,66 @@ def test_bad_input_is_refused_before_any_run_starts(tmp_path, words, message):
     assert not (tmp_path / "s").exists()
 
 
+def names(sources):
+    return [label.name for label in labelled(sources)]
+
+
 def test_labels_are_distinct_and_safe_as_names():
-    assert list(labelled(["a/x.xyz", "a/y.xyz"])) == ["x", "y"]
-    assert list(labelled(["a/FCIDUMP", "b/FCIDUMP"])) == ["a_FCIDUMP", "b_FCIDUMP"]
-    assert list(labelled([HYDROGEN.format(1), HYDROGEN.format(2)])) == ["0", "1"]
-    assert list(labelled({"..": 1, "r = 1/2": 2, 0.5: 3})) == ["_.", "r_1_2", "0.5"]
+    assert names(["a/x.xyz", "a/y.xyz"]) == ["x", "y"]
+    assert names(["a/FCIDUMP", "b/FCIDUMP"]) == ["a_FCIDUMP", "b_FCIDUMP"]
+    assert names([HYDROGEN.format(1), HYDROGEN.format(2)]) == ["0", "1"]
+    assert names({"..": 1, "r = 1/2": 2, 0.5: 3}) == ["_.", "r_1_2", "0.5"]
     with pytest.raises(qshard.InputError, match="same label"):
         labelled({"a b": 1, "a_b": 2})
+
+
+def test_a_label_keeps_the_decimals_of_its_point():
+    assert names(["hubbard 2x2 u=0.5", "FCIDUMP_r1.25", "h.txt", HYDROGEN.format(1)]) == [
+        *("hubbard_2x2_u_0.5", "FCIDUMP_r1.25", "h", "3")
+    ]
+
+
+def test_a_point_has_converged_only_as_solve_would_say(tmp_path):
+    words = "sweep", "H 0 0 0; H 0 0 1.5; H 0 1.5 0; H 0 1.6 1.5", "--run", tmp_path / "s"
+    (row,) = qshard_json(*words, "--threshold", 0.1)
+    assert qshard.status(row["run"]).converged and row["energy"] > row["exact_energy"] + 0.002
+    assert not row["converged"] and "above the exact one" in row["doubt"]
+    assert "not converged" in commands.qshard(*words).stdout
+
+
+@pytest.fixture
+def fields(tmp_path):
+    """A sweep of a circuit over files, and three of those."""
+    paths = [tmp_path / name for name in ("a.txt", "b.txt", "more/a.txt")]
+    for number, path in enumerate(paths, 1):
+        path.parent.mkdir(exist_ok=True)
+        path.write_text(f"{number}.0 Z0\n0.5 X0\n")
+    circuit = qshard.formats.parse_qasm("input float t; qubit q; ry(t) q;")
+    return partial(qshard.sweep, circuit=circuit, run=tmp_path / "s", threads=1), paths
+
+
+def test_points_keep_their_runs_when_others_are_added(fields):
+    sweep, (a, b, namesake) = fields
+    before = sweep([a, b], steps=2)
+    added, *after = sweep([namesake, a, b], steps=2)
+    assert [row.run for row in after] == [row.run for row in before] and added.state == "done"
+
+    one, two = (qshard.PauliSum.from_terms([(weight, "X0")]) for weight in (1.0, 2.0))
+    (first,), (added, again) = sweep([one], steps=2), sweep([two, one], steps=2)
+    assert again.run == first.run and added.energy == pytest.approx(2 * first.energy, rel=1e-6)
+    assert sweep({"4.0": two}, steps=2)[0].run == sweep({"4": two}, steps=2)[0].run
+
+
+def test_a_run_that_cannot_be_read_fails_only_its_point(fields, tmp_path):
+    sweep, (a, b, _) = fields
+    sweep([a, b], steps=2)
+    for path in tmp_path.glob("s/a/run-*/log/*"):
+        path.unlink()
+    damaged, sound = sweep([a, b], steps=4)
+    assert (damaged.state, sound.state, sound.step) == ("failed", "done", 4) and damaged.message
+
+
+def test_a_sweep_without_steps_keeps_the_stored_length(fields):
+    sweep, (a, b, _) = fields
+    sweep([a], steps=3)
+    assert [row.step for row in sweep([a, b])] == [3, 200]

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from pyscf import ao2mo, fci
 from scipy.sparse.csgraph import connected_components
 
-from qshard.adapters.pyscf_target import electrons_of, with_target_of
+from qshard.adapters.pyscf_target import Wishes, with_target_of
 from qshard.api.analysis import analyze
 from qshard.api.choices import Fields, completed
 from qshard.api.ci_matrix import ci_matrix
@@ -21,6 +21,7 @@ from qshard.chemistry.ansatz.builder import MolecularBuilder
 from qshard.chemistry.ansatz.jastrow import rotate_real_orbitals
 from qshard.chemistry.orbital_matching import transform_indices
 from qshard.chemistry.pyscf_integrals import without_noise
+from qshard.chemistry.states.pyscf_labels import electrons_of
 from qshard.cluster.protocol.options import Options, check_schedule
 from qshard.errors import InputError
 
@@ -94,12 +95,20 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         return self
 
     def kernel(
-        self, h1e: Any, eri: Any, norb: int, nelec: Any, ci0: Any = None, ecore: float = 0, **_: Any
+        self,
+        h1e: Any,
+        eri: Any,
+        norb: int,
+        nelec: Any,
+        ci0: Any = None,
+        ecore: float = 0,
+        **keywords: Any,
     ) -> tuple[np.float64, CiVector | TrainedState]:
         """The energy with `ecore`, and the state. It starts from `ci0`, or else from the last."""
-        molecule = self._molecule(h1e, eri, norb, nelec, ecore)
-        earlier = _state_of(ci0) or self._last  # After a large step, PySCF passes no state.
-        molecule = with_target_of(self, molecule, earlier.molecule if earlier else None)
+        wishes, given = Wishes.of(self, keywords), _state_of(ci0)
+        molecule = self._molecule(h1e, eri, norb, nelec, ecore, wishes)
+        molecule = with_target_of(self, wishes, molecule, given.molecule if given else ci0)
+        earlier = given or self._last  # After a large step, PySCF passes no state.
         self._last = self._search.lowest(molecule, earlier)
         self.converged = self._last.doubt is None
         if self._last.doubt:
@@ -109,13 +118,21 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         return self.eci, self.ci
 
     def approx_kernel(
-        self, h1e: Any, eri: Any, norb: int, nelec: Any, ci0: Any = None, ecore: float = 0, **_: Any
+        self,
+        h1e: Any,
+        eri: Any,
+        norb: int,
+        nelec: Any,
+        ci0: Any = None,
+        ecore: float = 0,
+        **keywords: Any,
     ) -> tuple[np.float64, CiVector | TrainedState]:
         """For CASSCF's inner iterations: a few steps, on the circuit as it is."""
         earlier = _state_of(ci0) or self._last
         if earlier is None or not len(earlier.params) or earlier.molecule.orbitals != norb:
-            return self.kernel(h1e, eri, norb, nelec, ecore=ecore)
-        molecule = _like(earlier.molecule, self._molecule(h1e, eri, norb, nelec, ecore))
+            return self.kernel(h1e, eri, norb, nelec, ci0, ecore, **keywords)
+        wishes = Wishes.of(self, keywords)
+        molecule = _like(earlier.molecule, self._molecule(h1e, eri, norb, nelec, ecore, wishes))
         self._last = self._search.followed(molecule, earlier)
         return np.float64(self._last.energy), self._vector(self._last, nelec)
 
@@ -201,8 +218,10 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         choices = self.ansatz, self.steps, self._persists, self.spin_penalty
         return StateSearch(*choices, self._connection, self._resources, self._stays_here)
 
-    def _molecule(self, h1e: Any, eri: Any, norb: int, nelec: Any, ecore: float) -> Molecule:
-        if self.nroots != 1 or np.ndim(h1e) != 2:
+    def _molecule(
+        self, h1e: Any, eri: Any, norb: int, nelec: Any, ecore: float, wishes: Wishes
+    ) -> Molecule:
+        if wishes.nroots != 1 or np.ndim(h1e) != 2:
             raise InputError("qshard's solver finds one ground state, in restricted orbitals")
         one, two = np.asarray(h1e), ao2mo.restore(1, eri, norb)
         return without_noise(float(ecore), one[None], two[None], electrons_of(self, nelec))

@@ -29,8 +29,14 @@ from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.solution import Solution, solution_from
 from qshard.api.sources import load_system
 from qshard.api.starts import start_of_system
-from qshard.api.targets import aim_at, aim_of_run
-from qshard.api.warm_start import continued_circuit, lowest_start, warm_starts
+from qshard.api.targets import aim_at, aim_of_run, is_same_state
+from qshard.api.warm_start import (
+    continued_circuit,
+    lowest_start,
+    require_same_source,
+    source_of,
+    warm_starts,
+)
 from qshard.api.yardsticks import PendingYardstick
 from qshard.chemistry import AmplitudeSource, Ansatz, AnsatzName, Molecule, SpinLattice, SpinOrder
 from qshard.chemistry.determinants import Determinants
@@ -42,6 +48,7 @@ from qshard.cluster.protocol.options import SaveState, check_schedule
 from qshard.errors import InputError, RefusedError
 from qshard.formats.determinants import DeterminantsLike
 from qshard.model.adaptation import AdaptLimits
+from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 from qshard.optimizers.scale import tolerance_scale
 from qshard.optimizers.settings import OptimizerSettings
@@ -162,6 +169,8 @@ def solve(
         first, system = start_of_system(determinants, loaded, choice.name, choice.spin_order)
         if earlier and first:
             _require_same_start(run, stored.determinants, first)
+        if earlier and warm_start and stored.warm_start_source:
+            require_same_source(connection, run, stored.warm_start_source, warm_start)
         aim = (
             aim_of_run(system, stored.state)
             if earlier
@@ -188,11 +197,11 @@ def solve(
         origin = Path(warm_start).name if warm_start else stored.warm_start
         notes = ChemistryNotes.of(problem)
         given = to_builtins(replace(notes, axial=None))  # New fields change a struct's bytes.
-        recipes = _recipes(choice, optimizer, given, asked, origin)
+        recipes = [x for each in asked for x in _recipes(choice, optimizer, given, each, origin)]
         notes = replace(notes, recipe=recipes[0], state=aim.state)
         default_steps = UNLIMITED_STEPS if grows else DEFAULT_STEPS
         if earlier:
-            _require_alike(run, earlier, problem, recipes)
+            _require_alike(run, earlier, problem, recipes * is_same_state(system, stored.state))
             notes = stored.with_remarks(client.surviving_history(ref).events)
             total = steps or (None if entry and entry.activity.total_steps else default_steps)
             events = client.resume(ref, total, save_state, options)
@@ -202,6 +211,7 @@ def solve(
                 reference_energy=reference,
                 ansatz=asdict(choice),
                 warm_start=origin,
+                warm_start_source=source_of(connection, warm_start) if warm_start else None,
                 determinants=first,
             )
             start = built.params
@@ -228,7 +238,8 @@ def solve(
             )
         if detach:
             return detach_from(connection, events)
-        with closing(PendingYardstick(client, events.run, notes, loaded, exact)) as pending:
+        question = aim.question(system)
+        with closing(PendingYardstick(client, events.run, notes, question, exact)) as pending:
             outcome = follow(connection, events, on_step)
             resources["cluster"] = connection
             analysis = _analysis(events.run, resources)
@@ -246,13 +257,19 @@ def _weights(given: Penalties | Fields | None, usual: Penalties) -> Penalties:
     return completed(Penalties, given, asdict(usual))
 
 
-def _asked_of(system: Molecule | SpinLattice, has_state: bool) -> object:
-    """What a run's recipe has of the state that was asked for. Older runs have the reference."""
+def _asked_of(system: Molecule | SpinLattice, has_state: bool) -> list[object]:
+    """What a run's recipe has of the state that was asked for, and what older recipes may have.
+
+    The oldest have the reference. Later ones have it for lattices and k-points, unasked.
+    """
     if isinstance(system, SpinLattice):
-        return None
+        return [None]
     if not has_state:
-        return chemistry.reference_occupation(system)
-    return system.occupied if system.target.keeps_reference else None, system.target.irrep
+        return [chemistry.reference_occupation(system)]
+    narrowed = system.occupied, system.target.irrep
+    if system.target.keeps_reference:
+        return [narrowed]
+    return [(None, system.target.irrep), *[narrowed] * (system.point_group is None)]
 
 
 def _reference_of(
@@ -307,6 +324,12 @@ def _require_same_start(run: FilePath, stored: Determinants | None, given: Deter
         )
 
 
+def is_same_hamiltonian(one: PauliSum, other: PauliSum) -> bool:
+    """But for the last digits of PySCF."""
+    change = one - other
+    return bool(np.abs(change.coefficients).max(initial=abs(change.constant)) < _INTEGRAL_NOISE)
+
+
 def _require_alike(run: FilePath, earlier: Problem, problem: Problem, recipes: list[str]) -> None:
     """PySCF's last digits vary, so the run keeps its own integrals if they are close.
 
@@ -315,11 +338,10 @@ def _require_alike(run: FilePath, earlier: Problem, problem: Problem, recipes: l
     assert problem.hamiltonian is not None
     quoted = shlex.quote(os.fspath(run))
     anew = f"start a new run from its result with --warm-start {quoted}"
-    change = earlier.hamiltonian and earlier.hamiltonian - problem.hamiltonian
     if (
         ChemistryNotes.of(earlier).recipe not in recipes
-        or change is None
-        or np.abs(change.coefficients).max(initial=abs(change.constant)) >= _INTEGRAL_NOISE
+        or earlier.hamiltonian is None
+        or not is_same_hamiltonian(earlier.hamiltonian, problem.hamiltonian)
     ):
         raise InputError(
             f"the run {run} was started with another molecule, state, ansatz or optimizer, or with "

@@ -52,6 +52,10 @@ class ChosenState(Struct, frozen=True):
     occupied: Occupation = field(name="occupied")
     multiplicity: int | None = field(name="multiplicity")
     expectation: Expectation = field(name="expectation")
+    group: str | None = field(name="group", default=None)
+    """The point group in which an irrep was asked for."""
+    rival: float | None = field(name="rival", default=None)
+    """How low a state of another symmetry may lie, where the survey could not rule that out."""
 
 
 class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
@@ -81,6 +85,8 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
     ansatz: dict[str, Any] = field(name="ansatz", default_factory=dict)
     warm_start: str | None = field(name="warm_start", default=None)
     """Two of those choices, for a later `solve` that does not give them again."""
+    warm_start_source: tuple[str, str] | None = field(name="warm_start_source", default=None)
+    """That run as it was given, and a hash of the result that it had."""
     state: ChosenState | None = field(name="state", default=None)
     axial: AxialMomentum | None = field(name="axial", default=None)
     """What a penalty on Lz is made of."""

@@ -2,10 +2,10 @@
 
 import logging
 import os
-import re
 import threading
-from collections.abc import Callable, Iterable, Mapping, Sequence
-from functools import partial
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from functools import cache, lru_cache, partial
 from multiprocessing.pool import ThreadPool
 from pathlib import Path
 from typing import Any, NamedTuple, Unpack
@@ -15,26 +15,42 @@ from msgspec import Struct
 
 from qshard.api.choices import Fields, OptimizerChoice, completed, fields_in
 from qshard.api.connection import Connection, Resources, log, run_name, started
-from qshard.api.inputs import CircuitLike, ParamsLike, load_circuit, load_params, read_operator
-from qshard.api.molecules import DEFAULT_STEPS, AnsatzSettings, solve, usual_ansatz
-from qshard.api.notes import Penalties
+from qshard.api.inputs import (
+    CircuitLike,
+    ParamsLike,
+    load_circuit,
+    load_operator,
+    load_params,
+    read_operator,
+)
+from qshard.api.molecules import (
+    DEFAULT_STEPS,
+    AnsatzSettings,
+    is_same_hamiltonian,
+    solve,
+    usual_ansatz,
+)
+from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.solution import Solution
 from qshard.api.sources import load_system
+from qshard.api.sweep_labels import Label, labelled, run_names
 from qshard.api.training import train
 from qshard.arrays import Floats
 from qshard.chemistry import AnsatzName, Molecule, SpinLattice, SpinOrder
 from qshard.cluster.client.cancellation import cancelled
+from qshard.cluster.client.leader import UnreachableError
 from qshard.cluster.node.resources import usable_cores
 from qshard.cluster.protocol.events import Committed, RunState, RunStatus
 from qshard.cluster.protocol.options import Options, SaveState, check_schedule, whole_number
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.model.circuit import Circuit
+from qshard.model.pauli import PauliSum
 from qshard.paths import FilePath
+from qshard.storage.ledger import checked_name
 
 _MOST_AT_ONCE = 256
 """Each run that is followed takes a thread and a connection."""
 _MOST_STARTS = 100_000
-_LONGEST_LABEL = 48
 _POLL_S = 0.02
 
 _this_thread = threading.local()
@@ -49,6 +65,7 @@ class SweepPoint(Struct, frozen=True, eq=False):
     state: RunState
     step: int = 0
     converged: bool = False
+    """For a molecule without a circuit, as in `Solution`. Otherwise the optimizer's."""
     energy: float | None = None
     reference_energy: float | None = None
     exact_energy: float | None = None
@@ -59,13 +76,27 @@ class SweepPoint(Struct, frozen=True, eq=False):
     ccsd_t_energy: float | None = None
     """Where full CI was not computed."""
     stalled: bool = False
+    doubt: str | None = None
+    """As in `Solution`."""
 
 
 class _PointCall(NamedTuple):
-    """A point's label, and its call of `solve` or `train`, which still lacks the run."""
+    """A point, and its call of `solve` or `train`, which still lacks the run."""
 
-    label: str
+    point: Label
+    start: Label | None
     call: Callable[..., Solution | RunStatus]
+    operator: Any
+    params: Floats | None = None
+
+    @property
+    def label(self) -> str:
+        return next(self.names())
+
+    def names(self) -> Iterator[str]:
+        """Those that its run may have."""
+        ends = [f".{each}" for each in self.start.names()] if self.start else [""]
+        return (name + end for name in self.point.names() for end in ends)
 
 
 def sweep(
@@ -101,7 +132,7 @@ def sweep(
     elif fields_in(ansatz) or exact:
         raise InputError("an ansatz and exact energies are for molecules without a circuit")
     else:
-        training = partial(train, steps=steps or DEFAULT_STEPS, spin_order=spin_order)
+        training = partial(_train, steps=steps, spin_order=spin_order)
         tasks = _circuit_tasks(sources, load_circuit(circuit), starts, training)
     with started(resources) as (connection, options):
         settings = {**resources, "cluster": connection, "optimizer": optimizer}
@@ -111,34 +142,21 @@ def sweep(
         return sweeping.run_all(tasks, whole_number("at-once", most, 1, _MOST_AT_ONCE))
 
 
-def labelled(sources: Iterable[Any] | Mapping[Any, Any]) -> dict[str, Any]:
-    """By key, or by the name of a file or bundled molecule, or else by position."""
-    if isinstance(sources, str | os.PathLike) or not isinstance(sources, Iterable):
-        sources = [sources]
-    if isinstance(sources, Mapping):
-        values, choices = list(sources.values()), [list(map(str, sources))]
-    else:
-        values = list(sources)
-        texts = [os.fspath(each) for each in values if isinstance(each, str | os.PathLike)]
-        is_named = len(texts) == len(values) and not any(len(each.split()) > 3 for each in texts)
-        choices = [[Path(each).stem for each in texts], texts] if is_named else []
-        choices.append([str(number) for number in range(len(values))])
-    if not values:
-        raise InputError("the sweep has no point")
-    for names in choices:
-        labels = [re.sub(r"[^A-Za-z0-9_.+-]+|^\.|^$", "_", n[-_LONGEST_LABEL:]) for n in names]
-        if len(set(labels)) == len(labels):
-            return dict(zip(labels, values, strict=True))
-    raise InputError("two points have the same label. Labels keep letters, digits and _ . + -")
+def _train(*inputs: Any, run: str, steps: int | None, **settings: Any) -> RunStatus:
+    """A run that exists keeps its length."""
+    entry = None if steps else settings["cluster"].client.look_up(run)[1]
+    stored = entry.activity.total_steps if entry else None
+    return train(*inputs, run=run, steps=steps or stored or DEFAULT_STEPS, **settings)
 
 
 def _molecule_tasks(
-    sources: dict[str, Any], ansatz: Fields, starts: object, solving: Callable[..., Solution]
+    sources: dict[Label, Any], ansatz: Fields, starts: object, solving: Callable[..., Solution]
 ) -> list[_PointCall]:
     molecules = {label: _loaded(label, load_system, each) for label, each in sources.items()}
     if starts is None:
         return [
-            _PointCall(label, partial(solving, m, ansatz=ansatz)) for label, m in molecules.items()
+            _PointCall(label, None, partial(solving, m, ansatz=ansatz), m)
+            for label, m in molecules.items()
         ]
     if isinstance(starts, Iterable):
         raise InputError("starting parameters need a circuit. qshard ansatz writes a molecule's")
@@ -147,9 +165,9 @@ def _molecule_tasks(
     _require_random_start(next(iter(molecules.values())), ansatz)
     return [
         _PointCall(
-            f"{label}.seed{seed}", partial(solving, molecule, ansatz={**ansatz, "seed": seed})
+            label, Label(f"seed{seed}"), partial(solving, m, ansatz={**ansatz, "seed": seed}), m
         )
-        for label, molecule in molecules.items()
+        for label, m in molecules.items()
         for seed in seeds
     ]
 
@@ -165,34 +183,34 @@ def _require_random_start(molecule: Molecule | SpinLattice, ansatz: Fields) -> N
 
 
 def _circuit_tasks(
-    sources: dict[str, Any],
+    sources: dict[Label, Any],
     circuit: Circuit,
     starts: int | Iterable[ParamsLike] | None,
     training: Callable[..., RunStatus],
 ) -> list[_PointCall]:
-    points: dict[str, Floats | None] = {"": None}
+    points: dict[Label | None, Floats | None] = {None: None}
     if isinstance(starts, Iterable):
-        points = {f".{n}": load_params(each, circuit) for n, each in labelled(starts).items()}
+        points = {n: load_params(each, circuit) for n, each in labelled(starts).items()}
     elif starts is not None:
         count = len(circuit.parameters)
         points = {
-            f".seed{seed}": np.random.default_rng(seed).uniform(-np.pi, np.pi, count)
+            Label(f"seed{seed}"): np.random.default_rng(seed).uniform(-np.pi, np.pi, count)
             for seed in range(whole_number("starts", starts, 1, _MOST_STARTS))
         }
     operators = {label: _loaded(label, read_operator, each) for label, each in sources.items()}
     return [
-        _PointCall(label + suffix, partial(training, circuit, operator, params))
+        _PointCall(label, start, partial(training, circuit, operator, params), operator, params)
         for label, operator in operators.items()
-        for suffix, params in points.items()
+        for start, params in points.items()
     ]
 
 
-def _loaded(label: str, load: Callable[[Any], Any], source: Any) -> Any:
+def _loaded(label: Label, load: Callable[[Any], Any], source: Any) -> Any:
     """Every input is read before any run starts."""
     try:
         return load(source)
     except InputError as error:
-        raise InputError(f"point {label}: {error}") from error
+        raise InputError(f"point {label.name}: {error}") from error
 
 
 def _usual_at_once(connection: Connection, options: Options) -> int:
@@ -216,6 +234,7 @@ class _Sweeping:
     ) -> None:
         self._client, self._settings = connection.client, settings
         self._prefix = f"{name}." if connection.cluster_file else f"{Path(name)}{os.sep}"
+        self._is_standing = bool(connection.cluster_file)
         self._on_step, self._on_point = on_step, on_point
         self._over = threading.Event()
 
@@ -225,26 +244,62 @@ class _Sweeping:
 
     def run_all(self, tasks: Sequence[_PointCall], at_once: int) -> list[SweepPoint]:
         """Points are planned one by one, so that the first trains while the next is planned."""
-        for task in tasks:
-            self._client.look_up(self._prefix + task.label)  # It checks the name.
+        runs = [self._prefix + name for name in self._run_names(tasks)]
+        if self._is_standing:
+            runs = [*map(checked_name, runs)]
         log.addFilter(_label_message)
         try:
             with ThreadPool(min(at_once, len(tasks))) as pool:
                 rows = []
-                for task in tasks:
-                    rows.append(row := pool.apply_async(self._run_point, [task]))
-                    while not (row.ready() or self._client.look_up(self._prefix + task.label)[1]):
+                for task, run in zip(tasks, runs, strict=True):
+                    rows.append(row := pool.apply_async(self._run_point, [task, run]))
+                    while not (row.ready() or self._exists(run)):
                         row.wait(_POLL_S)
                 return [row.get() for row in rows]
         finally:
             self._over.set()
-            for task in tasks:
-                self._client.release(self._prefix + task.label)
+            for run in runs:
+                self._client.release(run)
 
-    def _run_point(self, task: _PointCall) -> SweepPoint:
+    def _exists(self, run: str) -> bool:
+        """So does one that cannot be read. Its own point will fail, and say why."""
+        try:
+            return self._client.look_up(run)[1] is not None
+        except UnreachableError:
+            raise
+        except QshardError:
+            return True
+
+    def _run_names(self, tasks: Sequence[_PointCall]) -> list[str]:
+        """A point keeps its run, although other points may have changed its label."""
+
+        @lru_cache(1)
+        def operator_of(point: int, spin_order: SpinOrder) -> PauliSum:
+            return load_operator(tasks[point].operator, spin_order)
+
+        def holds(name: str, point: int) -> bool:
+            with suppress(QshardError):
+                ref, entry = self._client.look_up(self._prefix + name)
+                problem, start = self._client.problem(ref), tasks[point].params
+                assert entry and problem.hamiltonian
+                notes = ChemistryNotes.of(problem)
+                stored = notes.without_penalties(problem.hamiltonian)
+                is_start = (
+                    start is None
+                    or self._settings["warm_start"] is not None
+                    or np.array_equal(entry.spec.initial_params, start)
+                )
+                return is_start and is_same_hamiltonian(
+                    stored, operator_of(point, notes.spin_order)
+                )
+            return False
+
+        exists = cache(lambda name: self._exists(self._prefix + name))
+        return run_names([task.names for task in tasks], exists, holds)
+
+    def _run_point(self, task: _PointCall, run: str) -> SweepPoint:
         _this_thread.label, _this_thread.sweeping = task.label, self
         cancelled.set(self._over)
-        run = self._prefix + task.label
         try:
             found = task.call(run=run, on_step=partial(self._hear, task.label), **self._settings)
         except QshardError as error:
@@ -257,13 +312,14 @@ class _Sweeping:
                 run,
                 status.state,
                 status.step,
-                status.converged,
+                found.converged,
                 found.energy,
                 reference_energy=solved.reference_energy if solved else None,
                 exact_energy=solved.exact_energy if solved else None,
                 params=status.params,
                 stalled=status.stalled,
                 ccsd_t_energy=solved.ccsd_t_energy if solved else None,
+                doubt=solved.doubt if solved else None,
             )
         if self._on_point and not self.is_over:
             self._on_point(row)

@@ -81,16 +81,20 @@ def _doubt(
 ) -> str | None:
     if analysis.sector and analysis.sector.has_left:
         return "it has other numbers of electrons"
-    if error is not None and error > CHEMICAL_ACCURACY:
-        other = "estimate of CCSD(T)" if notes.exact_energy is None else "exact one"
+    energy, state, is_exact = analysis.energy, notes.state, notes.exact_energy is not None
+    assert energy is not None
+    has_better_than_estimate = state and state.expectation.gaps is None and not is_exact
+    if error is not None and error > CHEMICAL_ACCURACY and not has_better_than_estimate:
+        other = "exact one" if is_exact else "estimate of CCSD(T)"
         return f"its energy is {1000 * error:.3g} mHa above the {other}"
-    if notes.state is None or notes.electrons is None:
+    if state is None or notes.electrons is None:
+        if error is not None and is_exact and error < -CHEMICAL_ACCURACY:
+            return f"its energy is {-1000 * error:.3g} mHa below the exact one"
         return None if error is not None else "there is no energy to compare it with"
+    if not is_exact and state.rival is not None and state.rival < energy - CHEMICAL_ACCURACY:
+        return "a state of another symmetry may lie lower; --irrep chooses one, and --exact decides"
     expected = (
-        notes.state.expectation
-        if notes.exact_energy is None
-        else Expectation(notes.exact_energy, None)
+        state.expectation if notes.exact_energy is None else Expectation(notes.exact_energy, None)
     )
     weight = contamination / (abs(notes.electrons[0] - notes.electrons[1]) + 2)
-    assert analysis.energy is not None
-    return expected.doubt(analysis.energy, analysis.variance, weight, CHEMICAL_ACCURACY)
+    return expected.doubt(energy, analysis.variance, weight, CHEMICAL_ACCURACY)

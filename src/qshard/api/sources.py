@@ -3,18 +3,25 @@
 import os
 from collections.abc import Iterable
 from os import PathLike
+from pathlib import Path
 from typing import Any
 
 from qshard import chemistry, formats
 from qshard.chemistry import Avas, Molecule, OrbitalList, SpinLattice
 from qshard.chemistry.active_space import OrbitalChoice, active_part
+from qshard.chemistry.axial import BrokenAxisError, axial_momentum
 from qshard.chemistry.foreign import foreign_geometry, is_foreign_molecule, molecule_from_foreign
 from qshard.chemistry.lattices import is_lattice, parse_lattice
+from qshard.chemistry.states.survey import lowest_levels
 from qshard.errors import InputError
 from qshard.formats.fcidump import is_fcidump
 from qshard.formats.text import read_text
 from qshard.model.numbers import whole_number, whole_pair
 from qshard.paths import FilePath
+
+_ALREADY_CHOSEN = (
+    "this molecule already has its basis, charge and spin; give a geometry to choose them"
+)
 
 
 def load_molecule(
@@ -43,6 +50,7 @@ def load_molecule(
     the Fermi level, `orbitals` lists them from 0, and `avas` names atomic ones, such as "N 2p".
     `occupied` gives the active orbitals that the reference fills, with up and with down spins.
     `spin` counts unpaired electrons. It and `charge` are 0 unless an XYZ file states them.
+    Any other source has its own, which these must not contradict.
     `multiplicity` and `irrep` choose the state, as in `Molecule.with_target`.
     """
     selection = _selection(active_space, orbitals, avas)
@@ -51,6 +59,7 @@ def load_molecule(
         found, basis = geometry[0], basis or geometry[1]
     if isinstance(found, SpinLattice):
         raise InputError("a lattice of spins has no orbitals; give it to solve or build_ansatz")
+    own_charge = _charge_of(source)
     if is_foreign_molecule(found):
         found = molecule_from_foreign(found, electrons)
     elif electrons is not None:
@@ -58,22 +67,52 @@ def load_molecule(
     if isinstance(found, str):
         if spin is None and multiplicity is not None:
             spin = max(whole_number(multiplicity, "the multiplicity") - 1, 0)
-        choices = basis or "sto-3g", charge, spin, selection, irrep is not None
-        found = chemistry.molecule_from_geometry(found, *choices)
-    elif basis or charge or spin:
-        raise InputError(
-            "this molecule already has its basis, charge and spin; give a geometry to choose them"
-        )
-    elif not isinstance(found, Molecule):
-        found = chemistry.molecule_from_pyscf(found, selection)
-    elif selection:
-        found = active_part(found, selection)
-    molecule: Molecule = found.with_target(multiplicity, irrep)
+    elif basis or charge not in (None, own_charge):
+        raise InputError(_ALREADY_CHOSEN)
+
+    def loaded(cylindrical: bool) -> Molecule:
+        if isinstance(found, str):
+            choices = basis or "sto-3g", charge, spin, selection, irrep is not None, cylindrical
+            molecule = chemistry.molecule_from_geometry(found, *choices)
+        elif isinstance(found, Molecule):
+            molecule = active_part(found, selection) if selection else found
+        else:
+            molecule = chemistry.molecule_from_pyscf(found, selection, cylindrical)
+        if spin not in (None, molecule.electrons[0] - molecule.electrons[1]):
+            raise InputError(f"{_ALREADY_CHOSEN}, or a multiplicity for a state of another spin")
+        return molecule.with_target(multiplicity, irrep)
+
+    molecule = loaded(cylindrical=False)
+    has_orbitals = isinstance(found, Molecule) or hasattr(found, "mo_coeff")
+    if not has_orbitals and _needs_cylindrical_orbitals(molecule):
+        molecule = loaded(cylindrical=True)
     if occupied is not None:
         molecule = molecule.with_occupation(*occupied)
         if irrep is not None and molecule.target.irrep is None:
             raise InputError(f"the occupied orbitals do not have the symmetry {irrep}")
     return molecule
+
+
+def _charge_of(source: Any) -> int | None:
+    """None where the source does not say, as integrals do not."""
+    if isinstance(source, str):
+        is_bundled = source.lower() in formats.BUNDLED_MOLECULES and not Path(source).is_file()
+        return 0 if is_bundled else None
+    system = source.mol if hasattr(source, "mo_coeff") and hasattr(source, "mol") else source
+    return getattr(system, "charge", None)
+
+
+def _needs_cylindrical_orbitals(molecule: Molecule) -> bool:
+    """Hartree-Fock's serve if the lowest state of the Abelian irrep has the wanted momentum."""
+    group, (alpha, beta) = molecule.point_group, molecule.electrons
+    if not (group and group.is_linear) or molecule.target.irrep is None:
+        return False
+    try:
+        if axial_momentum(molecule) is None:
+            lowest_levels(molecule.with_target(abs(alpha - beta) + 1))
+    except BrokenAxisError:
+        return True
+    return False
 
 
 def load_system(source: Any, **options: Any) -> Molecule | SpinLattice:

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from qshard.api.connection import log
 from qshard.api.notes import ChosenState, Penalties
 from qshard.chemistry import Ansatz, Molecule, SpinLattice, SpinOrder, reference_energy
-from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.axial import axial_momentum, require_momentum
 from qshard.chemistry.operators import spin_weight
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.states.evidence import Expectation
@@ -32,6 +32,8 @@ from qshard.units import CHEMICAL_ACCURACY
 
 _LEAST_WEIGHT = 0.02
 _NOTICEABLE = 1e-5
+_PARTNERS = 2e-4
+"""Selected CIs of two components of one degenerate state agree to this, in hartree."""
 
 
 class Aim(NamedTuple):
@@ -43,6 +45,13 @@ class Aim(NamedTuple):
     penalties: Penalties = Penalties()
     start: Ansatz | None = None
     """For ADAPT-VQE, if the reference alone may lead to another state."""
+
+    def question(self, asked: Molecule | SpinLattice) -> Molecule | SpinLattice:
+        """What the result is judged by: the user's target, whatever symmetry the search chose."""
+        if self.state is None or isinstance(asked, SpinLattice):
+            return asked
+        target = replace(asked.target, multiplicity=self.state.multiplicity)
+        return replace(asked, occupied=self.state.occupied, target=target)
 
     @property
     def ceiling(self) -> float | None:
@@ -77,7 +86,8 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
     wanted = replace(system, target=replace(asked, multiplicity=multiplicity))
     lowest = lowest_levels(replace(system, target=Target()))
     levels = [each for each in lowest if _is_target(each, wanted)] or lowest_levels(wanted)
-    level = _likeliest(levels, system)
+    level, rival = _likeliest(levels, system)
+    require_momentum(wanted, level.mean_momentum_squared)
     if others := [each for each in lowest if not _is_target(each, wanted)]:
         _report_lower(others[0], level, wanted, asked)
 
@@ -91,14 +101,15 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
 
     higher_spins = [each.least for each in lowest if _has_higher_spin(each, level)]
     unwanted = min([level.space.lowest_unwanted(), *higher_spins])
-    reach = reference_energy(molecule) if grows else level.root.energy + CHEMICAL_ACCURACY
+    reach = (reference_energy(molecule) if grows else level.root.energy) + CHEMICAL_ACCURACY
     shift = penalty_shift(level, unwanted) if unwanted < reach else 0.0
     penalties = Penalties(
         spin_squared=shift * spin_weight(molecule) if multiplicity else 0.0,
         lz=shift if axial_momentum(molecule) else 0.0,
     )
     assert molecule.occupied
-    state = ChosenState(_name(molecule), molecule.occupied, multiplicity, Expectation.of(level))
+    evidence = Expectation.of(level), _group_of_irrep(molecule), rival
+    state = ChosenState(_name(molecule), molecule.occupied, multiplicity, *evidence)
     return Aim(molecule, state, penalties, start)
 
 
@@ -113,14 +124,45 @@ def aim_of_run(system: Molecule | SpinLattice, state: ChosenState | None) -> Aim
     return Aim(replace(system, occupied=state.occupied, target=target), state)
 
 
-def _likeliest(levels: list[Level], molecule: Molecule) -> Level:
-    """Where neither full CI nor the selected one can tell, the reference's symmetry is kept."""
-    if exact := settled(levels) if len({each.space for each in levels}) > 1 else None:
-        levels = [each for each in levels if each.space in exact]
-    own = next((each for each in levels if _weight(each, each, molecule) is not None), levels[0])
-    if levels[0].estimate < own.estimate - CHEMICAL_ACCURACY and not exact:
+def is_same_state(system: Molecule | SpinLattice, state: ChosenState | None) -> bool:
+    """As far as a run's recipe does not tell, which has an irrep's number but not its group."""
+    if isinstance(system, SpinLattice):
+        return True
+    if state is None:
+        return not (system.on_sites and system.target.multiplicity)
+    if system.target.irrep is None:
+        return True
+    if state.group:
+        return state.group == _group_of_irrep(system)
+    assert system.point_group
+    groups = [system.point_group] + [system.point_group.abelian] * (not axial_momentum(system))
+    return state.name.split()[-1] in (each.irrep_name(system.target.irrep) for each in groups)
+
+
+def _group_of_irrep(molecule: Molecule) -> str | None:
+    group = molecule.point_group
+    return group.name if group and molecule.target.irrep is not None else None
+
+
+def _likeliest(levels: list[Level], molecule: Molecule) -> tuple[Level, float | None]:
+    """Where neither full CI nor the selected one can tell, the reference's symmetry is kept.
+
+    The second result is then how low a state of another symmetry may lie.
+    """
+
+    def own_among(levels: list[Level]) -> Level:
+        return next((x for x in levels if _weight(x, x, molecule) is not None), levels[0])
+
+    own = own_among(levels)
+    if not (others := [each for each in levels if each.space is not own.space]):
+        return own, None
+    is_beaten = levels[0].estimate < own.estimate - _PARTNERS
+    if exact := settled(levels, may_wait=is_beaten):
+        return own_among([each for each in levels if each.space in exact]), None
+    if is_beaten:
         log.warning("warning: a state of another symmetry may lie lower; --irrep chooses one.")
-    return own
+    rivals = (each.least for each in others if abs(each.estimate - own.estimate) > _PARTNERS)
+    return own, min(rivals, default=None)
 
 
 def _is_target(level: Level, wanted: Molecule) -> bool:
@@ -170,7 +212,7 @@ def _report_lower(lowest: Level, level: Level, wanted: Molecule, asked: Target) 
         options.append(f"--multiplicity {other.target.multiplicity}")
     is_chosen = bool(options and asked.multiplicity)
     if not (options and _has_higher_spin(lowest, level)):
-        is_chosen |= bool(asked.irrep)
+        is_chosen |= asked.irrep is not None
         if (group := other.point_group) and not group.is_linear:
             options.append(f"--irrep {group.irrep_name(reference_irrep(other))}")
     name = _name(other) + " of another symmetry" * (not options)

@@ -5,12 +5,14 @@ geometries, and an added layer need not do nothing. So several starts are made, 
 lowest energy is taken.
 """
 
+import os
 from collections.abc import Callable
 from itertools import dropwhile
 
 import numpy as np
 from msgspec.structs import replace
 
+from qshard import codec
 from qshard.api.connection import Connection, log, run_name
 from qshard.api.notes import ChemistryNotes
 from qshard.arrays import Floats
@@ -29,6 +31,28 @@ _SMALLEST_GAIN = 1e-8
 """Far above rounding, so that the choice does not depend on the ranks."""
 _SAME_START = 1e-7
 _SAME_QUBITS = "orbitals", "electrons", "spin_order"
+
+
+def source_of(connection: Connection, run: FilePath) -> tuple[str, str]:
+    """The run as it is given, and a hash of its result."""
+    problem, params = connection.client.result(connection.client.find(run_name(run)))
+    result = problem.circuit.parameters, params.tolist(), ChemistryNotes.of(problem).recipe
+    return os.path.normpath(run), codec.content_hash(codec.encode(result))
+
+
+def require_same_source(
+    connection: Connection, run: FilePath, stored: tuple[str, str], given: FilePath
+) -> None:
+    """A warm start that has been deleted since is known by its name."""
+    if connection.client.look_up(run_name(given))[1]:
+        is_same = source_of(connection, given)[1] == stored[1]
+    else:
+        is_same = os.path.normpath(given) == stored[0]
+    if not is_same:
+        raise InputError(
+            f"the run {run} was started from the result that {stored[0]} had then, and {given} "
+            "has another. Go on with it without --warm-start, or choose another --run"
+        )
 
 
 def warm_starts(

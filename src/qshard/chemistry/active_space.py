@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.basis_sets import minimal_basis
 from qshard.chemistry.molecule import Molecule, Occupation, check_size, log
-from qshard.chemistry.occupation import filling
+from qshard.chemistry.occupation import filling, fock_operators, restricted_filling
 from qshard.errors import InputError
 from qshard.model.numbers import whole_numbers
 
@@ -109,28 +109,26 @@ def checked_numbers(orbitals: OrbitalList, available: int) -> Ints:
 
 
 def active_part(molecule: Molecule, selection: OrbitalChoice) -> Molecule:
-    """From integrals alone. Orbitals are ranked by their filling, and then by their Fock energy."""
+    """From integrals alone. Orbitals are ranked by their filling, and then by their Fock energy.
+
+    Restricted orbitals stay so: both spins get the same core and the same active orbitals.
+    """
     if molecule.spinors:
         raise InputError("choose the active spinors from their mean field, not from integrals")
-    filled, two = filling(molecule), molecule.two_body
-
-    def field(weights: Floats) -> Numbers:
-        return np.array([
-            sum(np.einsum("pqii,i->pq", molecule.coulomb(s, t), weights[t]) for t in (0, 1))
-            - np.einsum("piiq,i->pq", two[2 * s], weights[s])
-            for s in (0, 1)
-        ])  # fmt: skip
-
-    levels = np.einsum("spp->sp", molecule.one_body + field(filled)).real.round(9)
+    is_searched = molecule.restricted and molecule.occupied is None
+    filled = restricted_filling(molecule) if is_searched else filling(molecule)
+    levels = np.einsum("spp->sp", fock_operators(molecule, filled)).real.round(9)
     if molecule.restricted:
-        order = np.lexsort((levels.sum(axis=0), -filled.sum(axis=0)))[None]
+        order = np.array(
+            [np.lexsort((levels.sum(axis=0), -filled.sum(axis=0), -own)) for own in filled]
+        )
     else:
         order = np.lexsort((levels, -filled))
-    if any(not filled[s, order[-s, :n]].all() for s, n in enumerate(molecule.electrons)):
-        order = np.lexsort((levels, -filled))  # Each spin fills orbitals that the other does not.
     core, active, occupied = partition(order, molecule.electrons, selection)
+    if molecule.restricted and any({*up} != {*down} for up, down in (core, active)):
+        raise InputError("the active orbitals must include all that are singly occupied")
     frozen = np.array([np.isin(range(molecule.orbitals), core[s]) for s in (0, -1)], float)
-    one = molecule.one_body + field(frozen)
+    one, two = fock_operators(molecule, frozen), molecule.two_body
     energy = np.einsum("spp,sp->", molecule.one_body + one, frozen).real / 2
     a, b = active[0], active[-1]
     part = Molecule.from_integrals(
@@ -140,11 +138,14 @@ def active_part(molecule: Molecule, selection: OrbitalChoice) -> Molecule:
         (len(occupied[0]), len(occupied[1])),
         real_orbitals=molecule.real_orbitals,
     )
-    if group := molecule.point_group:
-        part = replace(
-            part, point_group=replace(group, orbitals=tuple(group.orbitals[k] for k in a))
-        )
-    return replace(part.with_occupation(*occupied), target=molecule.target)
+    group, irrep = (
+        molecule.point_group and molecule.point_group.among(a.tolist()),
+        molecule.target.irrep,
+    )
+    part = replace(part, point_group=group, target=molecule.target)
+    if group and irrep is not None and group.irrep_of(*occupied) != irrep % 10:
+        return part
+    return part.with_reference(*occupied)
 
 
 def _with_avas_orbitals(mean_field: Any, choice: Avas) -> tuple[Any, OrbitalList]:

@@ -1,7 +1,7 @@
 """Cluster amplitudes over spin orbitals, from which ansatz circuits start."""
 
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from typing import Any
 
 import numpy as np
@@ -83,7 +83,9 @@ def unrestricted_ccsd(
         field._eri = pyscf.ao2mo.restore(8, coulomb, 2 * count)
         field.mo_coeff = np.array([orbitals[:, order[order // count == s]] for s in (0, 1)])
         field.mo_occ = 1.0 * (np.arange(count) < np.array(molecule.electrons)[:, None])
-        solver = pyscf.cc.uccsd.UCCSD(field).run(max_cycle=300, conv_tol=1e-9)
+        solver = pyscf.cc.uccsd.UCCSD(field)
+        with suppress(np.linalg.LinAlgError):  # DIIS breaks down where orbitals are degenerate.
+            solver.run(max_cycle=300, conv_tol=1e-9)
         if not solver.converged:
             raise InputError(f"CCSD did not converge for this molecule{advice}")
         yield solver
@@ -111,9 +113,10 @@ def generalised_ccsd(
         field = pyscf.scf.ghf.GHF(pyscf.M(verbose=0))
         field.mo_coeff, field.mo_occ = np.eye(len(order)), 1.0 * np.isin(order, filled)
         solver = pyscf.cc.gccsd.GCCSD(field)
-        solver.converged, solver.e_corr, solver.t1, solver.t2 = pyscf.cc.ccsd.kernel(
-            solver, integrals, max_cycle=300, tol=1e-9, verbose=0
-        )
+        with suppress(np.linalg.LinAlgError):
+            solver.converged, solver.e_corr, solver.t1, solver.t2 = pyscf.cc.ccsd.kernel(
+                solver, integrals, max_cycle=300, tol=1e-9, verbose=0
+            )
         if not solver.converged:
             raise InputError(f"CCSD did not converge for this molecule{advice}")
         yield solver, integrals

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from qshard import progress
 from qshard.arrays import Floats, Ints, Numbers
+from qshard.chemistry.axial import require_momentum
 from qshard.chemistry.blas import one_blas_thread
 from qshard.chemistry.molecule import Molecule
 from qshard.chemistry.occupation import diagonal_energies
@@ -27,7 +28,10 @@ from qshard.errors import InputError, QshardError
 
 MAX_DETERMINANTS = 250_000
 """Without PySCF."""
+CHEAP_DETERMINANTS = 1_000_000
 
+_CHEAP_PRODUCTS = 2e9
+"""Without PySCF's full CI, an iteration takes the determinants times the integrals."""
 _QUICK_DETERMINANTS, _PYSCF_DETERMINANTS = 5000, 50_000_000
 _MAX_ITERATIONS = 3000
 _RESIDUAL = 1e-7
@@ -53,6 +57,16 @@ def determinant_count(molecule: Molecule) -> int:
 def most_determinants(molecule: Molecule) -> int:
     """For which `exact_energy` is computed."""
     return _PYSCF_DETERMINANTS if molecule.real_orbitals and has_pyscf() else MAX_DETERMINANTS
+
+
+def is_cheap(molecule: Molecule) -> bool:
+    """Whether full CI takes minutes at most, and so less than training does."""
+    size = determinant_count(molecule)
+    if molecule.is_complex or molecule.spinors:
+        width = molecule.qubits if molecule.spinors else molecule.orbitals
+        if size * width**4 >= _CHEAP_PRODUCTS:
+            return False
+    return size <= min(CHEAP_DETERMINANTS, most_determinants(molecule))
 
 
 def require_within_limit(molecule: Molecule) -> None:
@@ -92,6 +106,7 @@ def target_energy(molecule: Molecule) -> float:
             energy, state = solve(partial(_within, keep, apply, top), diagonal, keep)
             if np.linalg.norm(project(state) - state) < _PURITY:
                 break
+        require_momentum(molecule, partial(project.mean_momentum_squared, state))
         return molecule.constant + energy
 
     try:

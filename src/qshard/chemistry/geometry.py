@@ -28,6 +28,12 @@ _STATE_WORD = re.compile(r"\b(?:(?:doubl|tripl|quart|quint|sext|sept)et|(?:di)?(
 _BOHR = r"(?:bohrs?|au|a\.u\.)"
 _LENGTHS = r"\b(?:coord(?:inate)?s?|geometry|positions?|lengths?|distances?)"
 _ATOMIC_UNITS = r"(?:au\b|a\.u\b|atomic units)(?![*^/])"
+_ANGSTROM = r"(?:\b[aå]ng(?:s|str[oö]e?ms?)?\b|\bå\b|\bin (?-i:A)\b(?!\.u))"
+_UNIT_OF_SOMETHING_ELSE = re.compile(
+    r"(?i)(?:(?<![\w.])\d[\d.]*(?![\d.]*\s+in )|/|\b(?:from|originally|box|cell|grid"
+    r"|radi(?:us|i)|cut-? ?off|forces?|gradients?|dipoles?)\b)"
+    rf"\s*(?:in )?[(\[]?(?:bohrs?\b|{_ANGSTROM})"
+)
 _OTHER_UNIT = re.compile(
     rf"(?i)(?:\bunits?|{_LENGTHS}|^\s*(?=in ))\W*(?:in )?(nm|pm|(?:nano|pico)met\w+)\b"
 )
@@ -53,10 +59,12 @@ def parse_geometry(text: str) -> Geometry:
     """From "Li 0 0 0; H 0 0 1.6", with semicolons or line ends between atoms, or XYZ text."""
     lines = text.removeprefix("\N{BYTE ORDER MARK}").strip().splitlines()
     if lines and (
-        start := re.fullmatch(rf"(?i)(\d{{1,9}})[\s,]*(?:({_BOHR})|ang\w*)?\s*", lines[0])
+        start := re.fullmatch(rf"(?i)(\d{{1,9}})[\s,]*(?:({_BOHR})|(ang\w*))?\s*", lines[0])
     ):
-        geometry = _parse_xyz(int(start[1]), "".join(lines[1:2]), _entries(lines[2:]))
-        geometry = _from_bohr(geometry) if start[2] and not _in_bohr(lines[1]) else geometry
+        comment = "".join(lines[1:2])
+        geometry = _parse_xyz(int(start[1]), comment, _entries(lines[2:]))
+        if _is_xyz_in_bohr(comment, bool(start[2]) if start[2] or start[3] else None):
+            geometry = _from_bohr(geometry)
     else:
         geometry = _parse_block(_entries([line.partition("#")[0] for line in lines]))
     if not geometry.atoms:
@@ -88,6 +96,10 @@ def _parse_block(entries: list[str]) -> Geometry:
         raise InputError("join the fragments between '--', under one charge and multiplicity")
     settings = [match for entry in entries if (match := _SETTING.fullmatch(entry))]
     variables = {match[2]: match[3] for match in settings if match[2]}
+    if twice := [m[2] for m in settings if m[2] and variables[m[2]] != m[3]]:
+        raise InputError(f"the geometry gives {twice[0]!r} two values")
+    if len({bool(m[1]) for m in settings if m[0].lower().startswith("unit") and not m[2]}) > 1:
+        raise InputError("the geometry's units are given both as bohr and as ångström")
     entries = [entry for entry in entries if not _SETTING.fullmatch(entry)]
     state = re.fullmatch(rf"(?i)(?:\*\s*xyz\s+)?{_STATE}", "".join(entries[:1]))
     entries = entries[bool(state) :]
@@ -144,15 +156,32 @@ def _parse_xyz(count: int, comment: str, entries: list[str]) -> Geometry:
         raise InputError(f"the XYZ file's positions are in {unit[1]}; give ångström or bohr")
     charge, spin = _charge_and_spin(comment)
     atoms = [_atom(entry, _xyz_columns(entry)) for entry in entries[:count]]
-    if all(len(entry.split()) == 5 for entry in entries[:count]) and all(
-        x >= 1 and x.is_integer() and (x == 1) == (symbol.upper() == "H")
+    if all(len(entry.split()) not in (1, 2, 3, 4, 7) for entry in entries[:count]) and all(
+        x >= 1 and x.is_integer() and (x == 1) == bool(re.fullmatch(r"(?i)h\d*|1", symbol))
         for symbol, (x, _, _) in atoms
     ):
         raise InputError("the second column seems to hold nuclear charges; give 'H x y z'")
     if all(re.fullmatch(r"\S+\s+(?:0|-1)(?:\s+\S*\.\S*){3}", entry) for entry in entries[:count]):
         raise InputError("the second column seems to mark frozen atoms; give 'H x y z'")
-    geometry = Geometry(atoms, charge, spin)
-    return _from_bohr(geometry) if _in_bohr(comment) else geometry
+    return Geometry(atoms, charge, spin)
+
+
+def _is_xyz_in_bohr(comment: str, after_count: bool | None) -> bool:
+    """`after_count` says whether a unit in the first line is bohr. None is no unit."""
+    plain = _UNIT_OF_SOMETHING_ELSE.sub(" ", comment)
+    stated = {True} if _in_bohr(plain) else set()
+    if re.search(rf"(?i){_ANGSTROM}", plain):
+        stated |= {False, *[True] * bool(re.search(r"(?i)\bbohr", plain))}
+    if after_count is not None:
+        stated = {after_count} if len(stated) > 1 else {after_count, *stated}
+    elif not stated and _in_bohr(comment):
+        stated = {True, False}
+    if len(stated) > 1:
+        raise InputError(
+            f"the XYZ file's comment {comment.strip()[:80]!r} leaves open whether the positions "
+            "are in bohr or in ångström; let it say only units=bohr or units=angstrom"
+        )
+    return True in stated
 
 
 def _in_bohr(comment: str) -> bool:

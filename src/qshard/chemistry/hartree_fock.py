@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from qshard.chemistry.molecule import log
+from qshard.chemistry.point_groups import momentum_of
 from qshard.chemistry.stability import SAME_ENERGY, lowest_solution, second_order
 from qshard.errors import InputError
 
@@ -17,6 +18,8 @@ _LEAST_GAIN_OF_BREAKING = 0.2
 """Hartree. With less, UCCSD is as accurate from the symmetric solution. See
 journal/finding-symmetry.md."""
 _DEGENERATE = 1e-4
+_LEVEL_SHIFT = 100.0
+"""Hartree for each electron. It sorts orbitals by their filling first."""
 _NEARLY_ORTHONORMAL = 1e-4
 _ABELIAN_SUBGROUP = {"SO3": "D2h", "Dooh": "D2h", "Coov": "C2v"}
 
@@ -37,7 +40,7 @@ def solve_molecule(pyscf: Any, system: Any, is_truncated: bool = False) -> Any:
     first = _diis(system.RHF())
     if system.symmetry and not first.converged and system.groupname in _ABELIAN_SUBGROUP:
         subgroup = _ABELIAN_SUBGROUP[system.groupname]
-        log.warning("warning: Hartree-Fock does not converge in %s symmetry.", system.groupname)
+        log.info("Hartree-Fock does not converge in %s symmetry.", system.groupname)
         return solve_molecule(pyscf, system.copy().build(symmetry_subgroup=subgroup), is_truncated)
     mean_field = _lowest(first)
     is_free = not (system.symmetry or hasattr(first, "cell"))
@@ -87,6 +90,42 @@ def solve_with_free_symmetry(pyscf: Any, system: Any, is_truncated: bool = False
             " It breaks the point group, which a Mole with symmetry=True keeps." * bool(symmetric),
         )
     return _with_fixed_signs(plain)
+
+
+def linear_copy(system: Any) -> Any:
+    """A `Mole` that is in a linear group or its subgroup, in the former. Otherwise None."""
+    if system.symmetry and system.topgroup in ("Dooh", "Coov"):
+        return system.copy().build(symmetry=True, symmetry_subgroup=system.topgroup)
+    return None
+
+
+def with_cylindrical_orbitals(mean_field: Any) -> Any:
+    """A copy in the linear group, with the density's average about the axis as nearly as can be.
+
+    A partly filled pi shell has no self-consistent solution of that symmetry. These are the natural
+    orbitals of the averaged density, and among those of equal filling the canonical ones.
+    """
+    from scipy.linalg import eigh
+
+    system, overlap = linear_copy(mean_field.mol), mean_field.get_ovlp()
+    density = np.reshape(mean_field.make_rdm1(), (-1, *overlap.shape)).sum(axis=0)
+    coulomb, exchange = mean_field.get_jk(dm=density)
+    weights = overlap @ density @ overlap
+    fock = mean_field.get_hcore() + coulomb - exchange / 2 - _LEVEL_SHIFT * weights
+    bases, levels, columns = dict(zip(system.irrep_id, system.symm_orb, strict=True)), [], []
+    for irrep, basis in bases.items():
+        pair = [bases[k] for k in sorted({irrep, irrep ^ bool(momentum_of(irrep))})]
+        mean = sum(each.T @ fock @ each for each in pair) / len(pair)
+        energies, vectors = eigh(mean, pair[0].T @ overlap @ pair[0])
+        levels.append(energies)
+        columns.append(basis @ vectors)
+    order = np.argsort(np.concatenate(levels), kind="stable")
+    averaged = mean_field.copy()
+    averaged.mol, averaged.mo_coeff = system, np.hstack(columns)[:, order]
+    averaged.mo_occ = np.zeros(len(order))
+    averaged.mo_occ[: len(mean_field.mo_occ)] = np.sort(mean_field.mo_occ)[::-1]
+    log.info("The orbitals are averaged about the axis, so that they keep %s.", system.groupname)
+    return _with_fixed_signs(averaged)
 
 
 def _sharing(mean_field: Any, other: Any) -> Any:

@@ -109,7 +109,7 @@ def hubbard(
     np.einsum("pppp->p", two)[:] = real_number(u, "u")
     molecule = structs.replace(Molecule.from_integrals(0.0, one, two, electrons), on_sites=True)
     neel = [*range(0, count, 2), *range(1, count, 2)]
-    return molecule.with_occupation(neel[: electrons[0]], neel[::-1][: electrons[1]])
+    return molecule.with_reference(neel[: electrons[0]], neel[::-1][: electrons[1]])
 
 
 def heisenberg(
@@ -168,7 +168,8 @@ def parse_lattice(text: str) -> Molecule | SpinLattice:
         sides, options = [*map(int, shape.split("x"))], dict(each.split("=") for each in settings)
         numbers = {key: float(options.pop(key)) for key in keys[:2] if key in options}
         counts = [*map(int, options.pop(keys[2]).split(","))] if keys[2] in options else []
-        if options or len(counts) not in (0, 2 if model == "hubbard" else 1):
+        is_repeated = len({each.split("=")[0] for each in settings}) < len(settings)
+        if options or is_repeated or len(counts) not in (0, 2 if model == "hubbard" else 1):
             raise ValueError
     except ValueError:
         raise InputError(

@@ -147,6 +147,10 @@ class Molecule(Struct, frozen=True, eq=False):
         target = Target(self.target.multiplicity, irrep, keeps_reference=True)
         return structs.replace(self, electrons=electrons, occupied=occupied, target=target)
 
+    def with_reference(self, alpha: Iterable[int], beta: Iterable[int]) -> "Molecule":
+        """As `with_occupation`, but the state that is wanted stays the same."""
+        return structs.replace(self.with_occupation(alpha, beta), target=self.target)
+
     def with_target(
         self, multiplicity: int | None = None, irrep: int | str | None = None
     ) -> "Molecule":

@@ -3,12 +3,15 @@
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
-from qshard.arrays import Floats, Ints
+from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.molecule import Molecule, Occupation, SpinOrder, qubit_map
 from qshard.errors import InputError
 
 _SMALLEST_GAIN = 1e-9
+_UNCONVERGED = 1e-4
+"""What a converged SCF may leave off the diagonal of its Fock matrix, in hartree."""
 
 
 def reference_occupation(molecule: Molecule) -> Occupation:
@@ -52,6 +55,72 @@ def filling(molecule: Molecule) -> Floats:
     """1 at each filled [spin, orbital] of the reference, and 0 elsewhere."""
     orbitals = np.arange(molecule.orbitals)
     return np.array([np.isin(orbitals, filled) for filled in reference_occupation(molecule)], float)
+
+
+def restricted_filling(molecule: Molecule) -> Floats:
+    """As `filling`, for the RHF or ROHF determinant that restricted orbitals were made for.
+
+    It is known by its diagonal Fock matrix. The lowest determinant may be another, and may even
+    give the two spins different orbitals. If none has that mark, the lowest restricted one counts.
+    """
+    electrons = np.array(molecule.electrons)[:, None]
+    first = (np.arange(molecule.orbitals) < electrons).astype(float)
+    if _is_canonical(molecule, first, in_order=True):
+        return first
+
+    def fullest(occupations: Floats) -> Floats:
+        return first[:, np.argsort(np.argsort(-occupations, kind="stable"))]
+
+    lowest = filling(molecule)
+    if (lowest != (start := fullest(lowest.sum(axis=0)))).any():
+        single, pair = diagonal_energies(molecule)
+        ends = [_descend_restricted(single, pair, each) for each in (first, start)]
+        lowest = min(ends, key=lambda end: round(_energy(single, pair, end.ravel()), 9))
+    if _is_canonical(molecule, lowest):
+        return lowest
+    fitted = fullest(_diagonalising_occupations(molecule, lowest[0] == lowest[1]))
+    return fitted if _is_canonical(molecule, fitted) else lowest
+
+
+def fock_operators(molecule: Molecule, filled: Floats) -> Numbers:
+    """[spin, p, q], in the field of the electrons at `filled`."""
+    field = np.array([
+        sum(np.einsum("pqii,i->pq", molecule.coulomb(s, t), filled[t]) for t in (0, 1))
+        - np.einsum("piiq,i->pq", molecule.two_body[2 * s], filled[s])
+        for s in (0, 1)
+    ])  # fmt: skip
+    return np.asarray(molecule.one_body + field)
+
+
+def _is_canonical(molecule: Molecule, filled: Floats, in_order: bool = False) -> bool:
+    """Whether the Fock matrix is diagonal, and perhaps rises. Programs differ on open shells."""
+    (kept,) = np.nonzero(filled[0] == filled[1])
+    fock = fock_operators(molecule, filled).mean(axis=0)[np.ix_(kept, kept)]
+    levels = fock.diagonal().real
+    errors = np.append(abs(fock - np.diag(levels)), -np.diff(levels) * in_order)
+    return bool(errors.max(initial=0) < _UNCONVERGED)
+
+
+def _diagonalising_occupations(molecule: Molecule, among: NDArray[np.bool_]) -> Floats:
+    """Those that come nearest to a Fock matrix that is diagonal `among` some orbitals."""
+    two, pairs = molecule.two_body[0], np.triu(among[:, None] & among, 1)
+    fields = np.einsum("pqii->pqi", two) - np.einsum("piiq->pqi", two) / 2
+    equations = np.vstack([fields[pairs].real, np.ones(molecule.orbitals)])
+    values = np.append(-molecule.one_body[0][pairs].real, sum(molecule.electrons))
+    return np.asarray(np.linalg.lstsq(equations, values, rcond=_UNCONVERGED**2)[0])
+
+
+def _descend_restricted(single: Floats, pair: Floats, filled: Floats) -> Floats:
+    """Each move lets two orbitals trade all their electrons."""
+    while True:
+        trials = [filled]
+        for p, q in np.argwhere(filled.sum(axis=0)[:, None] > filled.sum(axis=0)):
+            trials.append(trial := filled.copy())
+            trial[:, [p, q]] = filled[:, [q, p]]
+        energies = np.array([_energy(single, pair, each.ravel()) for each in trials])
+        if energies.min() > energies[0] - _SMALLEST_GAIN:
+            return filled
+        filled = trials[int(energies.round(9).argmin())]
 
 
 def diagonal_energies(molecule: Molecule) -> tuple[Floats, Floats]:

@@ -4,7 +4,7 @@ The last digit of an irrep's number is that within D2h or its subgroup, where pr
 """
 
 import re
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from functools import reduce
 from numbers import Integral
 from operator import xor
@@ -38,6 +38,8 @@ class PointGroup(Struct, frozen=True):
     name: str
     """PySCF's, or "ORBSYM" or "ORBSYM from 0" for an FCIDUMP, which names irreps by numbers."""
     orbitals: tuple[int, ...]
+    linear: "PointGroup | None" = None
+    """A linear molecule's own group, with the nearest irreps, if Hartree-Fock had to leave it."""
 
     @classmethod
     def of(cls, name: str, orbitals: Iterable[int]) -> "PointGroup":
@@ -57,14 +59,22 @@ class PointGroup(Struct, frozen=True):
         name = _ABELIAN_SUBGROUP.get(self.name, self.name)
         return PointGroup(name, tuple(each % 10 for each in self.orbitals))
 
+    def among(self, orbitals: Sequence[int]) -> "PointGroup":
+        """For these of the orbitals."""
+        irreps = tuple(self.orbitals[k] for k in orbitals)
+        return PointGroup(self.name, irreps, self.linear and self.linear.among(orbitals))
+
     def irrep_of(self, alpha: Iterable[int], beta: Iterable[int]) -> int:
         """Of the determinant with these filled orbitals, in the `abelian` subgroup."""
         return reduce(xor, (self.orbitals[k] % 10 for k in (*alpha, *beta)), 0)
 
     def that_has(self, irrep: int | str) -> "PointGroup":
         """A linear molecule's state may also be named in its Abelian subgroup, as B1u is."""
-        own, below = ({*map(str.lower, _NAMES[each.name])} for each in (self, self.abelian))
-        return self.abelian if str(irrep).lower() in below - own else self
+        full = self.linear if self.linear and not str(irrep).strip().isdigit() else self
+        own, below = ({*map(str.lower, _NAMES[each.name])} for each in (full, full.abelian))
+        if str(irrep).strip().lower() in below - own:
+            return self.abelian if self.is_linear else self
+        return full
 
     def irrep_name(self, irrep: int) -> str:
         """Such as "B1"."""
@@ -80,9 +90,6 @@ class PointGroup(Struct, frozen=True):
         known = {self.irrep_name(each).lower(): each for each in numbers}
         if not self.name.startswith("ORBSYM"):
             known |= {str(each): each for each in numbers}
-        for linear, subgroup in _ABELIAN_SUBGROUP.items():
-            if subgroup == self.name:  # Hartree-Fock for a Pi state may need the subgroup.
-                known |= {x.lower(): k for k, x in enumerate(_NAMES[linear]) if x[0] == "E"}
         text = str(irrep).strip().lower().replace("''", '"')
         if re.fullmatch(r"e\d+[gu]?", text):
             text += "x"  # The two components have the same energy.
@@ -102,6 +109,8 @@ class Target(Struct, frozen=True):
     """In the molecule's `point_group`."""
     keeps_reference: bool = False
     """Whether the state must have the symmetry of the molecule's `occupied` determinant."""
+    in_point_group: bool = False
+    """Whether that is only its irrep, and not every parity that the integrals happen to keep."""
 
 
 def momentum_of(irrep: int) -> int:

@@ -5,6 +5,7 @@ fields, point charges, density fitting, a lattice model. A solvent becomes a fix
 """
 
 import copy
+import tempfile
 from typing import Any
 
 import numpy as np
@@ -14,7 +15,7 @@ from qshard.chemistry.active_space import ActiveSpace, real_array
 from qshard.chemistry.hartree_fock import overlap_error
 from qshard.chemistry.molecule import Molecule, check_size, log
 from qshard.chemistry.occupation import reference_energy
-from qshard.chemistry.states.pyscf_labels import labelled, with_target_of_cas
+from qshard.chemistry.states.pyscf_labels import electrons_of, labelled, with_target_of_cas
 from qshard.errors import InputError
 
 _NOISE = 1e-13
@@ -32,7 +33,7 @@ def molecule_from_mean_field(pyscf: Any, mean_field: Any, space: ActiveSpace) ->
     if solvent := getattr(mean_field, "with_solvent", None):
         energy, field = _solvent_terms(solvent, mean_field.make_rdm1(), space.core, space.active)
         constant, one_body = constant + energy, one_body + field
-    if getattr(mean_field, "exxdiv", None) == "ewald":
+    if has_ewald_term(mean_field):
         madelung = pyscf.pbc.tools.madelung(mean_field.cell, np.zeros((1, 3)))
         constant -= madelung * (space.core.shape[2] + sum(space.electrons) / 2)
     if is_hartree_fock := has_no_functional(pyscf, mean_field):
@@ -46,7 +47,7 @@ def molecule_from_mean_field(pyscf: Any, mean_field: Any, space: ActiveSpace) ->
 
 def molecule_from_cas(pyscf: Any, cas: Any) -> Molecule:
     """From CASCI or CASSCF, restricted or not, in its own orbitals and active space."""
-    count, electrons = cas.ncas, (int(cas.nelecas[0]), int(cas.nelecas[1]))
+    count, electrons = cas.ncas, electrons_of(cas.fcisolver, cas.nelecas)
     check_size(count, electrons)
     coefficients = real_array(cas.mo_coeff, "orbitals")
     check_orthonormal(cas._scf, coefficients)
@@ -95,11 +96,31 @@ def with_one_set_of_integrals(mean_field: Any) -> Any:
             "no Hamiltonian does. Its orbitals are used with exact integrals."
         )
         mean_field = mean_field.undo_sgx() if is_seminumerical else mean_field.undo_df()
+    return private_copy(mean_field)
+
+
+def private_copy(mean_field: Any) -> Any:
+    """One that may be changed, and whose `get_hcore` and `with_df` have every integral."""
     private = mean_field.copy()
     private.scf_summary, private.verbose = {}, 0
     if hasattr(private, "with_solvent"):
         private.with_solvent = copy.copy(private.with_solvent)
+    if hasattr(private, "cell") and hasattr(private, "_numint"):
+        private._numint = None  # Multigrid moves a part of the nuclei's potential into J.
+    fitted = getattr(private, "with_df", None)
+    if getattr(fitted, "_j_only", False) and len(private.with_df.kpts) > 1:
+        # Without exact exchange only k = k' was fitted. The user's files must not be overwritten.
+        fitted = private.with_df = private.with_df.copy()
+        fitted._cderi, fitted._cderi_to_save = None, tempfile.NamedTemporaryFile()  # noqa: SIM115
+        fitted.build(j_only=False)
     return private
+
+
+def has_ewald_term(mean_field: Any) -> bool:
+    """The other corrections of exchange change the repulsion in that term alone."""
+    if (correction := getattr(mean_field, "exxdiv", None)) and correction != "ewald":
+        raise InputError(f"exxdiv={correction!r} is no Hamiltonian; use 'ewald' or None")
+    return bool(correction)
 
 
 def _frozen_core_terms(mean_field: Any, space: ActiveSpace) -> tuple[float, Numbers]:

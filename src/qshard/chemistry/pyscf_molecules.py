@@ -16,7 +16,7 @@ from qshard.chemistry.active_space import (
 from qshard.chemistry.basis_sets import atoms_without_core, core_potentials
 from qshard.chemistry.geometry import parse_geometry
 from qshard.chemistry.molecule import MAX_ORBITALS, Molecule, log
-from qshard.chemistry.point_groups import Target
+from qshard.chemistry.point_groups import PointGroup, Target
 from qshard.chemistry.pyscf_import import single_threaded_pyscf
 from qshard.chemistry.pyscf_integrals import molecule_from_cas, molecule_from_mean_field
 from qshard.chemistry.pyscf_periodic import molecule_from_k_points
@@ -31,13 +31,15 @@ def molecule_from_geometry(
     spin: int | None = None,
     active_space: OrbitalChoice = None,
     symmetric: bool = False,
+    cylindrical: bool = False,
 ) -> Molecule:
     """Run Hartree-Fock with PySCF, and return the molecule in its orbitals.
 
     Positions are in ångström, and `spin` is the number of unpaired electrons.
 
     Charge and spin default to those that XYZ text states, and otherwise to 0. If `symmetric`, the
-    orbitals keep the point group even where that costs accuracy.
+    orbitals keep the point group even where that costs accuracy. If `cylindrical`, those of a
+    linear molecule are averaged about its axis.
     """
     geometry = parse_geometry(atoms)
     charge = (geometry.charge or 0) if charge is None else charge
@@ -78,27 +80,30 @@ def molecule_from_geometry(
             mean_field = hartree_fock.solve_with_free_symmetry(
                 pyscf, system, _is_truncated(system, active_space)
             )
-        space = selected_space(mean_field, active_space)
-        return replace(molecule_from_mean_field(pyscf, mean_field, space), target=Target())
+        molecule = _in_full_group(pyscf, mean_field, active_space, cylindrical)
+        return replace(molecule, target=Target())
 
 
-def molecule_from_pyscf(system: Any, active_space: OrbitalChoice = None) -> Molecule:
+def molecule_from_pyscf(
+    system: Any, active_space: OrbitalChoice = None, cylindrical: bool = False
+) -> Molecule:
     """The molecule that one of PySCF's objects describes.
 
     From a `Mole` or `Cell`, a mean field, or a CASCI or CASSCF object, which is not changed.
 
     Orbitals that it has are used as they are. `active_space` is (electrons, orbitals), and the
-    lowest orbitals outside it are frozen.
+    lowest orbitals outside it are frozen. `cylindrical` is for a `Mole`, as for a geometry.
     """
     with single_threaded_pyscf("a PySCF molecule") as pyscf:
         if isinstance(system, pyscf.mcscf.casci.CASBase):
             _check_cas(pyscf, system, active_space)
             return molecule_from_cas(pyscf, system)
-        is_free = False
+        is_free = may_be_linear = False
         if isinstance(system, pyscf.gto.MoleBase):
             system = system if system._built else system.copy().build()
             _check_size_early(system, active_space)
             is_free, is_truncated = not system.symmetry, _is_truncated(system, active_space)
+            may_be_linear = is_free or system.groupname == system.topgroup
             system = hartree_fock.solve_molecule(pyscf, system, is_truncated)
         if not isinstance(system, pyscf.scf.hf.SCF):
             raise InputError(
@@ -116,8 +121,28 @@ def molecule_from_pyscf(system: Any, active_space: OrbitalChoice = None) -> Mole
             return molecule_from_k_points(pyscf, system, active_space)
         if _has_two_components(pyscf, system):
             return molecule_from_two_components(pyscf, system, active_space)
-        molecule = molecule_from_mean_field(pyscf, system, selected_space(system, active_space))
+        if not may_be_linear:
+            return molecule_from_mean_field(pyscf, system, selected_space(system, active_space))
+        molecule = _in_full_group(pyscf, system, active_space, cylindrical)
         return replace(molecule, target=Target()) if is_free else molecule
+
+
+def _in_full_group(
+    pyscf: Any, mean_field: Any, selection: OrbitalChoice, cylindrical: bool
+) -> Molecule:
+    """Names of irreps stay those of a linear molecule, even if Hartree-Fock took the subgroup."""
+    linear = None if hasattr(mean_field, "cell") else hartree_fock.linear_copy(mean_field.mol)
+    if linear and cylindrical:
+        mean_field = hartree_fock.with_cylindrical_orbitals(mean_field)
+    space = selected_space(mean_field, selection)
+    molecule = molecule_from_mean_field(pyscf, mean_field, space)
+    if not (linear and (group := molecule.point_group)) or group.is_linear:
+        return molecule
+    bases = linear.irrep_id, linear.symm_orb
+    irreps = pyscf.symm.label_orb_symm(linear, *bases, space.active[0], check=False)
+    return replace(
+        molecule, point_group=replace(group, linear=PointGroup.of(linear.groupname, irreps))
+    )
 
 
 def _is_truncated(system: Any, active_space: OrbitalChoice) -> bool:

@@ -15,10 +15,11 @@ from qshard.chemistry.molecule import Molecule
 from qshard.chemistry.pyscf_integrals import (
     adjoint,
     check_determinant_energy,
+    has_ewald_term,
     has_no_functional,
+    private_copy,
     without_noise,
 )
-from qshard.errors import InputError
 
 _SAME_LEVEL = 6
 """Decimals. Orbitals at k and -k then keep their order, whatever rounding did."""
@@ -32,8 +33,7 @@ def molecule_from_k_points(pyscf: Any, mean_field: Any, selection: OrbitalChoice
         mean_field = convert_to_kscf(mean_field)
     elif not isinstance(mean_field.kpts, np.ndarray):
         mean_field = mean_field.to_khf()  # It holds only the irreducible points.
-    mean_field = mean_field.copy()
-    mean_field.scf_summary, mean_field.verbose = {}, 0
+    mean_field = private_copy(mean_field)
     bands, cells = _Bands(mean_field), len(mean_field.kpts)
     core, active, occupied = partition(bands.fullest_first, bands.electrons, selection)
 
@@ -44,11 +44,9 @@ def molecule_from_k_points(pyscf: Any, mean_field: Any, selection: OrbitalChoice
         coulomb, exchange = mean_field.with_df.get_jk(densities, kpts=mean_field.kpts, exxdiv=None)
         operator = bare + spins_each * coulomb.sum(axis=0) - exchange
         constant += spins_each * np.sum(densities.conj() * (bare + operator)).real / 2
-    if mean_field.exxdiv == "ewald":
+    if has_ewald_term(mean_field):
         madelung = pyscf.pbc.tools.madelung(mean_field.cell, mean_field.kpts)
         constant -= madelung * sum(bands.electrons) / 2
-    elif mean_field.exxdiv:
-        raise InputError(f"exxdiv={mean_field.exxdiv!r} is no Hamiltonian; use 'ewald' or None")
 
     one_body = np.zeros((len(active), active.shape[1], active.shape[1]), complex)
     for spin, k in product(range(len(active)), range(cells)):
@@ -58,7 +56,7 @@ def molecule_from_k_points(pyscf: Any, mean_field: Any, selection: OrbitalChoice
     two_body = np.array([_coulomb(pyscf, mean_field, bands, active, *each) for each in sides])
     electrons = len(occupied[0]), len(occupied[1])
     molecule = without_noise(constant / cells, one_body / cells, two_body / cells**2, electrons)
-    molecule = molecule.with_occupation(*occupied)
+    molecule = molecule.with_reference(*occupied)
     if has_no_functional(pyscf, mean_field):
         filled = [bands.fullest_first[-spin, :count] for spin, count in enumerate(bands.electrons)]
         densities = bands.densities(filled)

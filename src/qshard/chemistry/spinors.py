@@ -45,7 +45,7 @@ def molecule_from_spinors(
     molecule = Molecule(
         constant, np.array([one[a, a], one[b, b]]), blocks, halves, None, (one, two)
     )
-    return molecule.with_occupation(*([k // 2 for k in filled if k % 2 == s] for s in (0, 1)))
+    return molecule.with_reference(*([k // 2 for k in filled if k % 2 == s] for s in (0, 1)))
 
 
 def with_one_spin(constant: float, one: Numbers, two: Numbers, electrons: int) -> Molecule:

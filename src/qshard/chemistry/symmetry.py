@@ -23,6 +23,9 @@ def symmetry_labels(molecule: Molecule) -> Ints:
     flips the occupation of a set of spin orbitals, and the allowed flips are the span of those
     sets over GF(2). Tiny integrals that the molecule's point group forbids are left out of it: they
     are noise, such as that of a rounded geometry.
+
+    In restricted orbitals the flips of S^2 count too. Without exchange, as between distant atoms,
+    H also keeps the spin of each fragment, but a state of definite total spin does not.
     """
     count = molecule.orbitals
     modes = 1 << np.arange(2 * count, dtype=np.int64)
@@ -32,6 +35,8 @@ def symmetry_labels(molecule: Molecule) -> Ints:
     flips = np.concatenate([*hops, *(np.bitwise_xor.outer(*pair) for pair in pairs)], None)
     sizes = np.abs(np.concatenate([one, two], None)) * (flips != 0)
     flips = np.unique(flips[sizes > NEGLIGIBLE * sizes.max()])
+    if molecule.restricted:
+        flips = np.union1d(flips, hops[0] ^ hops[1])
     group = molecule.point_group
     if molecule.target.irrep is not None or (group and _fits(molecule, group)):
         flips = flips[label_of(flips, _irreps(molecule)) == 0]
@@ -76,10 +81,9 @@ def is_of_target(molecule: Molecule, *parts: Ints) -> NDArray[np.bool_]:
     if target.irrep is not None:
         fits &= found(_irreps(molecule)) == target.irrep % 10
     if target.keeps_reference and molecule.occupied:
-        reference, labels = (
-            determinant_of(molecule.occupied, molecule.orbitals),
-            symmetry_labels(molecule),
-        )
+        reference = determinant_of(molecule.occupied, molecule.orbitals)
+        in_group = target.in_point_group and molecule.point_group
+        labels = _irreps(molecule) if in_group else symmetry_labels(molecule)
         fits &= found(labels) == label_of(np.array([reference]), labels)
     return fits
 

@@ -7,20 +7,16 @@ import numpy as np
 from qshard.arrays import Numbers
 from qshard.chemistry.amplitudes import fock_matrix, generalised_ccsd, unrestricted_ccsd
 from qshard.chemistry.axial import axial_momentum
-from qshard.chemistry.fci import (
-    determinant_count,
-    most_determinants,
-    require_within_limit,
-    target_energy,
-)
+from qshard.chemistry.fci import CHEAP_DETERMINANTS, is_cheap, require_within_limit, target_energy
 from qshard.chemistry.lattices import SpinLattice
 from qshard.chemistry.molecule import Molecule, log
 from qshard.chemistry.occupation import filling, reference_energy, reference_occupation
+from qshard.chemistry.states.selected_ci import Couplings
+from qshard.chemistry.symmetry import determinant_of
 from qshard.errors import QshardError
 
-_CHEAP_DETERMINANTS = 1_000_000
-_CHEAP_PRODUCTS = 2e9
-"""Without PySCF's full CI, an iteration takes the determinants times the integrals."""
+_LARGEST_EXCESS = 0.5
+"""Of the reference's Lz^2. One that is half Sigma and half Delta has 2."""
 
 
 class Yardstick(NamedTuple):
@@ -31,39 +27,34 @@ class Yardstick(NamedTuple):
 
 
 def yardstick(molecule: Molecule | SpinLattice, exact: bool | None = None) -> Yardstick:
-    """Full CI if `exact`, or by default if it is cheap. Only a demand for it can fail.
+    """Full CI if `exact`, or by default if it is cheap. Either is for the molecule's target.
 
-    Either is for the molecule's target.
+    Whatever goes wrong here gives a warning, and must not cost the trained result.
     """
-    if isinstance(molecule, SpinLattice):
-        is_wanted = molecule.state_count <= _CHEAP_DETERMINANTS if exact is None else exact
-        return Yardstick(molecule.exact_energy() if is_wanted else None)
-    if exact:
-        return Yardstick(target_energy(molecule))
-    size = determinant_count(molecule)
-    cheap = size <= min(_CHEAP_DETERMINANTS, most_determinants(molecule))
-    if molecule.is_complex or molecule.spinors:
-        cheap &= (
-            size * (molecule.qubits if molecule.spinors else molecule.orbitals) ** 4
-            < _CHEAP_PRODUCTS
-        )
     try:
-        if exact is None and cheap:
+        if isinstance(molecule, SpinLattice):
+            is_wanted = molecule.state_count <= CHEAP_DETERMINANTS if exact is None else exact
+            return Yardstick(molecule.exact_energy() if is_wanted else None)
+        if is_cheap(molecule) if exact is None else exact:
             return Yardstick(target_energy(molecule))
         _require_one_determinant(molecule)
         return Yardstick(ccsd_t_energy=ccsd_t_energy(molecule))
-    except QshardError as error:
-        log.warning("warning: only the variance will show how accurate the energy is: %s.", error)
+    except Exception as error:
+        cause = error if isinstance(error, QshardError) else repr(error)
+        log.warning("warning: only the variance will show how accurate the energy is: %s.", cause)
         return Yardstick()
 
 
 def _require_one_determinant(molecule: Molecule) -> None:
     """CCSD(T) stays near its reference, which then mixes the target with other states."""
-    alpha, beta = map(set, reference_occupation(molecule))
-    axial = axial_momentum(molecule)
-    if (molecule.target.multiplicity and alpha - beta and beta - alpha) or (
-        axial and axial.wanted > 1
-    ):
+    occupied = reference_occupation(molecule)
+    alpha, beta = map(set, occupied)
+    is_mixed = bool(molecule.target.multiplicity and alpha - beta and beta - alpha)
+    if axial := axial_momentum(molecule):
+        reference = np.array([determinant_of(occupied, molecule.orbitals)])
+        squared = Couplings(axial.squared(molecule.orbitals, "blocked")).matrix(reference).real
+        is_mixed |= axial.wanted > 1 or abs(squared.item() - axial.wanted**2) > _LARGEST_EXCESS
+    if is_mixed:
         raise QshardError("CCSD(T) cannot describe this state, which needs several determinants")
 
 
@@ -80,7 +71,8 @@ def ccsd_t_energy(molecule: Molecule) -> float:
     Unrestricted or generalised, on the reference. It needs PySCF, and is no bound.
     """
     has_triples = sum(molecule.electrons) > 2 and molecule.qubits - sum(molecule.electrons) > 2
-    if not molecule.real_orbitals:
+    is_one_spin_idle = has_triples and not {0, molecule.orbitals}.isdisjoint(molecule.electrons)
+    if is_one_spin_idle or not molecule.real_orbitals:  # PySCF's unrestricted (T) would crash.
         with generalised_ccsd(molecule, _semicanonical(molecule), "CCSD(T)") as (solver, integrals):
             triples = solver.ccsd_t(eris=integrals) if has_triples else 0.0
             return reference_energy(molecule) + float(np.real(solver.e_corr + triples))

@@ -67,13 +67,13 @@ def sweep(
     resources: ResourceOptions,
 ) -> None:
     """Train many geometries or starts side by side, and print one table. It resumes like solve."""
-    from qshard.api.parameter_sweep import labelled
+    from qshard.api.sweep_labels import labelled
     from qshard.chemistry.lattices import is_lattice
 
     if params and starts is not None:
         raise InputError("give either --starts or --params")
     texts = [source.molecule, *(more or ())]
-    problems: dict[str, Any] = labelled(texts if values is None else _filled(texts, values))
+    problems: dict[Any, Any] = labelled(texts if values is None else _filled(texts, values))
     if circuit is None:
         problems = {name: replace(source, molecule=text).load() for name, text in problems.items()}
     elif source != MoleculeOptions(source.molecule):
@@ -149,9 +149,10 @@ def _cells(row: "SweepPoint", on_lattice: bool) -> dict[str, str]:
     energies = {"energy": row.energy, "reference": row.reference_energy, "exact": row.exact_energy}
     energies["CCSD(T)"] = row.ccsd_t_energy
     errors = {f"error ({unit})": row.exact_energy, f"above CCSD(T) ({unit})": row.ccsd_t_energy}
+    state = "stalled" if row.stalled else "not converged" if row.doubt else row.state
     return {
         "point": row.point,
-        "state": "converged" if row.converged else "stalled" if row.stalled else row.state,
+        "state": "converged" if row.converged else state if row.state == "done" else row.state,
         "steps": str(row.step),
         **{name: "" if value is None else f"{value:.10f}" for name, value in energies.items()},
         **{

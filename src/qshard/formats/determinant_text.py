@@ -46,7 +46,7 @@ class DeterminantList(NamedTuple):
 
 def parse_determinants(text: str, source: FilePath) -> DeterminantList:
     """Titles and column names may stand above the first determinant."""
-    rows, settings = list[GivenDeterminant](), {}
+    rows, settings, titles = list[GivenDeterminant](), {}, {}
     for number, line in enumerate(without_comments(text).split("\n"), 1):
         if (words := " ".join(line.lower().strip(" \t,;:.\"'").split())) in _SETTINGS:
             settings[_SETTINGS[words]] = True
@@ -58,8 +58,14 @@ def parse_determinants(text: str, source: FilePath) -> DeterminantList:
             rows += _rows_of(line, f"{source}, line {number}", is_first=not rows)
         except InputError as error:
             raise located(source, number, error) from None
+        if not rows:
+            titles[number] = line
     if not rows:
         raise InputError(f"{source} has no line with a coefficient and a determinant: 0.9 2ud0")
+    for number, line in titles.items():
+        if _may_be_determinant(line, rows[0].determinant):
+            cause = "this may be a title or a determinant; put # before a title or a remark"
+            raise located(source, number, cause)
     values = sorted((row.coefficient for row in rows), key=abs, reverse=True)
     if all(z.imag and abs(z.imag - z.real * z.real) < _PRINTED_WEIGHT for z in values[:2]):
         raise InputError(
@@ -93,6 +99,21 @@ def _rows_of(line: str, place: str, is_first: bool) -> Iterator[GivenDeterminant
             )
         real, *imaginary = map(parse_complex, numbers)
         yield GivenDeterminant(place, determinant, real + 1j * sum(imaginary))
+
+
+def _may_be_determinant(line: str, usual: Spelling) -> bool:
+    """Whether it begins with a coefficient, or has a number and a determinant like the others."""
+    words = re.split(r"[\s;:,=]+", _WRAPPING.sub(" ", line).strip())
+    if re.match(r"[+-]?\s*(?:0?\.\d|1\.0)", " ".join(words)):
+        return True
+    if not isinstance(usual[0], str):
+        return len(_ORBITALS.findall(line)) > 1
+    alike = [
+        word
+        for word in words
+        if _STRING.fullmatch(word) and (len(word) == len(usual[0]) or word.startswith("0b"))
+    ]
+    return bool(alike) and any(re.match(r"[+-]?\.?\d", x) for x in words if x not in alike)
 
 
 def _is_title(words: list[str]) -> bool:

@@ -2,12 +2,16 @@
 
 import re
 
+from msgspec.structs import replace
+
 from qshard.chemistry.molecule import Molecule, log
-from qshard.chemistry.point_groups import PointGroup
+from qshard.chemistry.point_groups import PointGroup, Target
 from qshard.chemistry.symmetry import with_point_group
 from qshard.errors import InputError
 
 _KEY = re.compile(r"\b([A-Za-z]\w*)\s*=")
+_PYSCF_ENDING = re.compile(r"ORBSYM=[\d,]*\d\s*\n\s*ISYM=1,\s*\Z")
+"""PySCF writes ISYM=1 for every state. Programs that mean it put a comma after ORBSYM."""
 
 
 class FcidumpHeader:
@@ -15,6 +19,7 @@ class FcidumpHeader:
 
     def __init__(self, text: str, has_complex_values: bool = False) -> None:
         _, *parts = _KEY.split(text)
+        self._is_from_pyscf = bool(_PYSCF_ENDING.search(text))
         self._values = {
             key.upper(): value.replace(",", " ").split()
             for key, value in zip(parts[::2], parts[1::2], strict=True)
@@ -53,6 +58,8 @@ class FcidumpHeader:
     def with_stated_occupation(self, molecule: Molecule, source: str) -> Molecule:
         """Molpro's OCC and CLOSED count the filled orbitals of each irrep. ISYM is the state's."""
         irreps, state = self._integers("ORBSYM"), max(self._integers("ISYM"), default=0)
+        if self._is_from_pyscf and self.electrons[0] != self.electrons[1]:
+            state = 0  # Only a closed shell is totally symmetric by default.
         if len(irreps) != molecule.orbitals or min(irreps) < 0:
             return molecule
         if not set(irreps) <= set(range(1, 9)):  # PySCF's numbers, beside which ISYM is always 1.
@@ -65,7 +72,8 @@ class FcidumpHeader:
             for counts in (self._integers("OCC"), self._integers("CLOSED") or self._integers("OCC"))
         )
         if alpha and (len(alpha), len(beta)) == molecule.electrons:
-            molecule = molecule.with_occupation(alpha, beta)
+            target = Target(keeps_reference=True, in_point_group=True)
+            molecule = replace(molecule.with_occupation(alpha, beta), target=target)
         if max(irreps) > 1 or state > 1:
             molecule = with_point_group(molecule, PointGroup.of("ORBSYM", (k - 1 for k in irreps)))
         if molecule.point_group and (state > 1 or (state == 1 and molecule.occupied is None)):

@@ -39,6 +39,10 @@ class Projector:
             matrix = (apply(matrix) - removed * matrix) / (kept - removed)
         return matrix.ravel()
 
+    def mean_momentum_squared(self, state: Numbers, axial: AxialMomentum) -> float:
+        matrix = state.reshape(len(self._alpha), -1)
+        return float(np.vdot(matrix, self._momentum_squared(axial, matrix)).real)
+
     def _spin_excess(self, matrix: Numbers) -> Numbers:
         """S^2 above its least value: one spin is flipped towards the fuller side, and one back."""
         fuller, emptier = (self._alpha, self._beta)[:: 1 if self._is_alpha_fuller else -1]

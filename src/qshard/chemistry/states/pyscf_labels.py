@@ -10,10 +10,12 @@ from qshard.arrays import Numbers
 from qshard.chemistry.hartree_fock import has_unadapted_orbitals
 from qshard.chemistry.molecule import Molecule, log
 from qshard.chemistry.point_groups import PointGroup, Target
-from qshard.chemistry.symmetry import with_point_group
+from qshard.chemistry.symmetry import asymmetry, with_point_group
 from qshard.errors import InputError
 
 _FEWEST_QUBITS_TO_MATTER = 20
+_LARGEST_ASYMMETRY = 1e-3
+"""Of an integral. A solvent's grid, or a rounded geometry, breaks the symmetry by less."""
 
 
 def labelled(pyscf: Any, molecule: Molecule, mean_field: Any, active: Numbers) -> Molecule:
@@ -34,6 +36,7 @@ def labelled(pyscf: Any, molecule: Molecule, mean_field: Any, active: Numbers) -
         irreps = pyscf.symm.label_orb_symm(system, system.irrep_id, bases, active[0])
     except ValueError:  # They are not adapted to the symmetry, as localized orbitals are not.
         return plain
+    molecule = replace(molecule, target=replace(molecule.target, in_point_group=True))
     return with_point_group(molecule, PointGroup.of(group, irreps))
 
 
@@ -48,12 +51,44 @@ def _suggest_symmetry(pyscf: Any, molecule: Molecule, system: Any, active: Numbe
         )
 
 
+def electrons_of(solver: Any, nelec: Any) -> tuple[int, int]:
+    """A solver's `spin` overrides the numbers that it is given."""
+    total, spin = int(np.sum(nelec)), getattr(solver, "spin", None)
+    given = nelec[0] - nelec[1] if np.ndim(nelec) else total % 2
+    excess = int(given if spin is None else spin)
+    if (total + excess) % 2:
+        raise InputError(f"{total} electrons cannot have the solver's spin={excess}")
+    return (total + excess) // 2, (total - excess) // 2
+
+
 def with_target_of_cas(molecule: Molecule, cas: Any) -> Molecule:
-    """That of its solver's `wfnsym` and `fix_spin_`."""
-    irrep = getattr(cas.fcisolver, "wfnsym", None) if molecule.point_group else None
-    if molecule.point_group and irrep is not None:
-        irrep = irrep_of_wfnsym(molecule.point_group, irrep)
-    return molecule.with_target(fixed_multiplicity(cas.fcisolver, molecule), irrep)
+    """That of its solver's `wfnsym` and spin. As in PySCF, the former needs `orbsym`."""
+    solver, irrep = cas.fcisolver, None
+    wfnsym, orbsym = getattr(solver, "wfnsym", None), getattr(solver, "orbsym", None)
+    if wfnsym is not None and (cas.mol.symmetry or orbsym is not None):
+        group = molecule.point_group or point_group_of(molecule, cas.mol, cas, orbsym, wfnsym)
+        molecule, irrep = replace(molecule, point_group=group), irrep_of_wfnsym(group, wfnsym)
+    return molecule.with_target(fixed_multiplicity(solver, molecule), irrep)
+
+
+def point_group_of(
+    molecule: Molecule, system: Any, cas: Any, orbsym: Any, wfnsym: Any
+) -> PointGroup:
+    """PySCF sets `orbsym` once, so it is stale if orbitals changed places since, as in a scan."""
+    choices = [] if orbsym is None else [orbsym]
+    if cas and hasattr(cas.mo_coeff, "orbsym"):
+        choices.append(cas.mo_coeff.orbsym[cas.ncore : cas.ncore + cas.ncas])
+    if system is not None and system.symmetry:
+        name = system.groupname
+    elif isinstance(wfnsym, str) or max(wfnsym or 0, *orbsym, 0) >= 10:
+        raise InputError(f"the symmetry {wfnsym!r} needs a point group; set the solver's mol")
+    else:
+        name = "D2h"  # Its numbers include those of the other groups.
+    for irreps in choices:
+        group = PointGroup.of(name, irreps)
+        if len(irreps) == molecule.orbitals and asymmetry(molecule, group) < _LARGEST_ASYMMETRY:
+            return group
+    raise InputError("the solver's orbsym does not fit these orbitals; set it and wfnsym to None")
 
 
 def irrep_of_wfnsym(group: PointGroup, wfnsym: int | str) -> int:
@@ -62,9 +97,13 @@ def irrep_of_wfnsym(group: PointGroup, wfnsym: int | str) -> int:
 
 
 def fixed_multiplicity(solver: Any, molecule: Molecule) -> int | None:
-    """`fix_spin_` leaves `ss_value` on the solver, which is None for the lowest spin."""
+    """`fix_spin_` leaves `ss_value` on the solver, which is None for the lowest spin.
+
+    The solvers of `direct_spin0` are for singlets, and those over spin couplings have `smult`.
+    """
     if not hasattr(solver, "ss_value"):
-        return None
+        is_singlet = any("spin0" in each.__module__ for each in type(solver).__mro__)
+        return 1 if is_singlet else getattr(solver, "smult", None)
     least = abs(molecule.electrons[0] - molecule.electrons[1]) + 1
     if (wanted := solver.ss_value) is None:
         return least

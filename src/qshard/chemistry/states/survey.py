@@ -10,9 +10,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arrays import Ints, Numbers
-from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.axial import AxialMomentum, axial_momentum, require_momentum
 from qshard.chemistry.blas import one_blas_thread
-from qshard.chemistry.fci import determinant_count, strings_of, target_energy
+from qshard.chemistry.fci import determinant_count, is_cheap, strings_of, target_energy
 from qshard.chemistry.mapping import jordan_wigner
 from qshard.chemistry.molecule import Molecule, Occupation
 from qshard.chemistry.occupation import reference_occupation
@@ -50,6 +50,11 @@ class Level(NamedTuple):
     @property
     def amplitudes(self) -> Numbers:
         return self.root.amplitudes
+
+    def mean_momentum_squared(self, axial: AxialMomentum) -> float:
+        operator = Couplings(axial.squared(self.space.molecule.orbitals, "blocked"))
+        image = operator.matrix(self.space.determinants) @ self.amplitudes
+        return float(np.vdot(self.amplitudes, image).real)
 
     @property
     def estimate(self) -> float:
@@ -94,15 +99,17 @@ def lowest_levels(molecule: Molecule) -> list[Level]:
                     space.grow(size)
     if not (levels := _contenders(_levels(spaces))):
         raise InputError(f"the active space has no {state_name(molecule)}")
+    require_momentum(molecule, levels[0].mean_momentum_squared)
     return levels
 
 
-def settled(levels: list[Level]) -> dict[SelectedCi, float] | None:
+def settled(levels: list[Level], may_wait: bool = False) -> dict[SelectedCi, float] | None:
     """Those of the levels' spaces that hold the lowest state, by full CI, and its energy in each.
 
-    None if that would take more than seconds.
+    None if that would take more than seconds, or more than minutes if the caller `may_wait`.
     """
-    if max(determinant_count(level.space.molecule) for level in levels) > FULL_CI_DETERMINANTS:
+    largest = max((level.space.molecule for level in levels), key=determinant_count)
+    if determinant_count(largest) > FULL_CI_DETERMINANTS and not (may_wait and is_cheap(largest)):
         return None
     exact = {
         space: space.roots[0].energy if space.is_exact else target_energy(level.molecule)

@@ -1,0 +1,86 @@
+"""Geometries and determinants whose text could mean two things."""
+
+import pytest
+
+from qshard import InputError, load_molecule
+from qshard.chemistry.geometry import parse_geometry
+from qshard.formats.determinant_text import parse_determinants
+
+
+def bond(comment, count="2"):
+    return parse_geometry(f"{count}\n{comment}\nLi 0 0 0\nH 0 0 2").atoms[1][1][2]
+
+
+@pytest.mark.parametrize(
+    ("comment", "count", "is_bohr"),
+    [
+        ("LiH, R = 3.02 (bohr), coordinates in angstrom", "2", False),
+        ("positions in angstrom, box in bohr", "2", False),
+        ("unit=Angstrom; originally in bohr", "2", False),
+        ("coordinates in Å, gradient in bohr", "2", False),
+        ("cut off at a radius in bohr of 12", "2 angstrom", False),
+        ("coordinates in bohr, converted from angstrom", "2", True),
+        ("R = 1.06 angstrom, units=bohr, forces in eV/Ang", "2", True),
+        ("water 1 in bohr", "2", True),
+        ("LiH (bohr)", "2 au", True),
+    ],
+)
+def test_a_unit_counts_only_if_it_is_that_of_the_positions(comment, count, is_bohr):
+    assert bond(comment, count) == pytest.approx(1.058354 if is_bohr else 2, abs=1e-6)
+
+
+@pytest.mark.parametrize(
+    ("comment", "count"),
+    [
+        ("geometry in bohr, converted to angstrom", "2"),
+        ("coordinates in angstrom, converted to bohr", "2"),
+        ("bond length in bohr 3.02, xyz in ang", "2"),
+        ("R = 3.02 (bohr)", "2"),
+        ("box in bohr", "2"),
+        ("units=bohr", "2 angstrom"),
+        ("in angstrom", "2 bohr"),
+    ],
+)
+def test_two_units_are_refused(comment, count):
+    with pytest.raises(InputError, match="bohr"):
+        bond(comment, count)
+
+
+@pytest.mark.parametrize(
+    ("text", "cause"),
+    [
+        ("units bohr; H 0 0 0; H 0 0 1; units angstrom", "both as bohr"),
+        ("H; H 1 r; r=1; r=2", "two values"),
+        ("2\n\nO 8.0 0 0 0 0.1 0 0\nH 1.0 0 0 1 0.1 0 0", "nuclear charges"),
+        ("2\n\n8 8.0 0 0 0\n1 1.0 0 0 1", "nuclear charges"),
+    ],
+)
+def test_a_geometry_that_contradicts_itself_is_refused(text, cause):
+    with pytest.raises(InputError, match=cause):
+        parse_geometry(text)
+
+
+def test_a_lattice_has_each_coupling_once():
+    with pytest.raises(InputError, match="no lattice"):
+        load_molecule("hubbard 2 u=1 u=2")
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "-0.356 02  (the double excitation)\n0.934 20",
+        "0220 -0.356 is the double excitation\n2200 0.934",
+        "the main one is 2200 with 0.7\n0.72 2020",
+        "-0.356 0x (mistyped as it is)\n0.934 20",
+        "[1] [1] -0.356 the double excitation here\n[0] [0] 0.934",
+        "0b10 0b10 -0.356 the double excitation here\n0b1 0b1 0.934",
+    ],
+)
+def test_a_determinant_with_a_remark_is_no_title(text):
+    with pytest.raises(InputError, match="line 2"):
+        parse_determinants("CI vector\n" + text, "start.txt")
+
+
+def test_a_title_may_hold_numbers():
+    text = "The first 20 determinants of LiH at 1.6 angstrom\n1.0 220000"
+    assert len(parse_determinants(text, "start.txt").rows) == 1
