@@ -280,3 +280,18 @@ def test_a_log_that_cannot_be_written_does_not_start_a_request_again(caplog, mon
     monkeypatch.setattr(progress.log, "handlers", [Broken()])
     cluster = ScriptedCluster(0, [progress.Progress("forward"), calls.PlanWanted()])
     assert cluster.compute() and cluster.dials == 1
+
+
+def test_a_command_that_was_replaced_does_not_take_its_run_back(run, arm):
+    with Client(timeouts=replace(QUICK, silence_s=600)) as first:
+        until_step(events := train(first, run, ENDLESS, ranks=1))
+        (coordinator := service_of(first, "coordinator.main")).suspend()
+        try:
+            with Client() as second:
+                until_step(second.resume(run))
+        finally:
+            coordinator.kill()
+        step = qshard.status(run).step
+        with pytest.raises(qshard.QshardError, match="taken this run over"):
+            until_step(events, step=step + 1)
+        assert qshard.status(run).step == step

@@ -8,6 +8,7 @@ from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 from msgspec import Meta, Struct, field
+from msgspec.structs import force_setattr
 
 from qshard.errors import InputError
 
@@ -83,6 +84,11 @@ class Timeouts(_Table, frozen=True):
     """For one ledger operation, with all its retries."""
     regroup_s: Seconds = 20.0
     """After etcd lost its quorum, how long a majority that a worker vouches for awaits the rest."""
+
+    def __post_init__(self) -> None:
+        """Heartbeats come often enough that nobody healthy is taken for silent."""
+        longest_s = min(self.silence_s / 3, self.lease_s / 2)
+        force_setattr(self, "heartbeat_s", min(self.heartbeat_s, longest_s))
 
 
 class ClusterFile(_Table, frozen=True, kw_only=True):

@@ -124,8 +124,10 @@ class PrivateBackend:
 
         def again() -> calls.Submit:
             """A private queue is lost with its coordinator. This also keeps the cluster alive."""
-            self.read(calls.Describe(run), calls.Description)  # Claim no other run's directory.
-            cluster.confirm_claim(run)
+            # This raises if the directory has another run, which must not be claimed.
+            entry = self.read(calls.Describe(run), calls.Description).entry
+            latest = [each.request for each in entry.receipts.recent[-1:]] if entry else []
+            cluster.confirm_claim(run, may_claim_again=latest == [submitted.request])
             return calls.Submit(run, submitted.goal, creation, request=submitted.request)
 
         return follow(cluster.leader, run, accepted.step, accepted.notices, again=again)
@@ -200,18 +202,19 @@ class PrivateCluster:
             claim.run, claim.calls = run, claim.calls + 1
         return partial(self._end_claim, claim)
 
-    def confirm_claim(self, run: RunRef) -> None:
+    def confirm_claim(self, run: RunRef, may_claim_again: bool = True) -> None:
         """Another command takes a run over if this one does not answer for a while."""
         with self._claiming:
             if (claim := self._claims.get(run.name)) is None:
                 raise QshardError(f"{run.name} was stopped")
             claim.run = run
-            if not live.is_claimed(run.name, claim.lock):
-                try:
+            if live.is_claimed(run.name, claim.lock):
+                return None
+            with suppress(live.RunInUseError):
+                if may_claim_again:
                     lost, claim.lock = claim.lock, live.claim(run.name, self._cluster)
-                except live.RunInUseError:
-                    raise FencedError("another coordinator has taken this run over") from None
-                lost.close()
+                    return lost.close()
+            raise FencedError("another coordinator has taken this run over")
 
     def release(self, name: str) -> None:
         if claim := self._claims.get(name):

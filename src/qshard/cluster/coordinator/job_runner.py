@@ -76,7 +76,7 @@ class JobRunner:
         self._is_outdated = False
         """Whether the group is to be replaced before its next request."""
         self._room_at_launch: tuple[int, int] | None = None
-        """`_free_room` at launch. None unless more slots or memory would give more ranks."""
+        """`_free_room` as the sizing saw it. None unless more room would give more ranks."""
         self._quarantined_at_launch: set[str] = set()
         self._reading = ReadingBytes()
         self._scale_up = ScaleUpPolicy("")
@@ -182,7 +182,8 @@ class JobRunner:
         before, claim = self._room_at_launch, self.reservation.claim
         if before is None or self._membership.quiet_s < self._timeouts.settle_s:
             return 0
-        slots, room = self._free_room(left_out)
+        machines = self._membership.machines.values() if job.limited else ()
+        slots, room = self._free_room(left_out | {m.name for m in machines if job.limit_on(m)})
         has_more = slots > before[0] or room > before[1] or (claim.may_grow and not left_out)
         return min(slots, job.wanted(slots)) if has_more else 0
 
@@ -276,7 +277,8 @@ class JobRunner:
         ranks = group.ranks
         may_grow = found.offered < 2 * ranks if found.is_enough else found.offered == ranks
         may_grow &= ranks != options.ranks
-        self._room_at_launch = self._free_room(set()) if may_grow else None
+        unseen = self._membership.machines.keys() - sizing.usable
+        self._room_at_launch = self._free_room(unseen) if may_grow else None
         self._quarantined_at_launch = set(self._health.quarantined(clock.now()))
         began_at, epoch = clock.now(), await job.begin_epoch()
         is_trial = self._sizer.speeds.is_trial(job, group)

@@ -39,6 +39,8 @@ class Sizing(NamedTuple):
     """How many it would take if there were more slots."""
     notice: tuple[NoticeKind, str] | None
     """To be announced once the ledger has let it start."""
+    usable: frozenset[str]
+    """The machines that the job could use when it was sized. Others may have come since."""
 
 
 class Sizer:
@@ -95,7 +97,8 @@ class Sizer:
         if ranks < whole.demand.ranks:
             shortage = f"going on with {ranks} of {whole.most_ranks} ranks"
             notice = "degraded", f"{shortage}: other jobs have the rest of the slots or memory"
-        return Sizing(found, _demand_of(found, whole.demand.excluded), whole.most_ranks, notice)
+        demand = _demand_of(found, whole.demand.excluded)
+        return whole._replace(assignment=found, demand=demand, notice=notice)
 
     def _usable_slots(self) -> int:
         return sum(machine.hello.slots for machine in self.usable())
@@ -142,6 +145,7 @@ class Sizer:
             job.speeds, job.helpful_ranks = speeds, 0
         forecast = job.chooses_ranks and wanted > job.helpful_ranks
         limited = {each.name for each in ready if job.limit_on(each)}
+        usable = frozenset(each.name for each in self.usable()) - limited
         ready.sort(key=lambda machine: int(self._health.strikes(machine.name)))
         for suspects in self._health.exclusions(clock.now(), job.key):
             excluded = frozenset(suspects | limited)
@@ -166,7 +170,7 @@ class Sizer:
             is_all = ranks == sum(each.slots for each in offers.values())
             limit, most_ranks = ("are healthy", wanted) if is_all else ("fit in memory", ranks)
             notice = "degraded", f"going on with {ranks} of {wanted} ranks: no more {limit}"
-        return Sizing(found, _demand_of(found, excluded), most_ranks, notice)
+        return Sizing(found, _demand_of(found, excluded), most_ranks, notice, usable)
 
     async def _assign(
         self, job: Job, offers: dict[Machine, Offer], wanted: int, forecast: bool

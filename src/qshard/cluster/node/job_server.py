@@ -134,6 +134,7 @@ class JobServer:
         return replace(self._failure, ticket=order.ticket)
 
     def _place(self, order: orders.Place) -> orders.Placed:
+        fault_point("job_server.placing")
         plan = _decode_plan(self._plan)
         together, most = order.ranks_per_machine, 1 if order.tight else None
         forward, hardware = plan.phases["forward"], Hardware(order.threads, together)

@@ -1,0 +1,45 @@
+"""A run takes a machine that has become usable, whenever that happened."""
+
+import resource
+
+from msgspec.structs import replace
+
+from qshard.wire.cluster_file import Timeouts
+from tests.support.clusters import ENDLESS, QUICK, descendant, role, said, train, until, until_step
+from tests.support.etcd import eventually
+
+
+def assert_grows(client, ranks):
+    eventually(lambda: len(client.status("a").ranks) == ranks)
+
+
+def test_a_node_that_met_a_limit_is_taken_back_when_it_is_started_without(standing):
+    cluster = standing()
+    cluster.start(0, 1)
+    until_step(train(cluster.client, "first", 1, ranks=2, min_ranks=2))
+    role(cluster.nodes[1], "node.fork_server").rlimit(resource.RLIMIT_FSIZE, (100, 100))
+    seen = until_step(train(cluster.client, "a", ENDLESS, ranks=2, save_state=1), active_ranks=1)
+    assert "ulimit -f" in said(seen, "failed")[0]
+    cluster.kill(1)
+    cluster.start(1)
+    assert_grows(cluster.client, 2)
+
+
+def test_a_machine_that_comes_while_a_run_is_sized_is_taken(standing, arm):
+    cluster = standing(timeouts=replace(QUICK, silence_s=600))
+    cluster.start(0, 1, 2)
+    until(train(cluster.client, "first", 1, ranks=3, min_ranks=3), lambda e: said([e], "ended"))
+    cluster.client.drain("n2")
+    placing = arm("job_server.placing", "pause")
+    train(cluster.client, "a", ENDLESS, ranks="all", threads=2)
+    server = descendant(eventually(lambda: placing.firings)[0].pid)
+    eventually(lambda: server.status() == "stopped")
+    cluster.client.lift("n2")
+    server.resume()
+    assert_grows(cluster.client, 3)
+
+
+def test_heartbeats_are_never_so_rare_that_a_healthy_machine_seems_silent():
+    for given in Timeouts(heartbeat_s=10), Timeouts(silence_s=0.9), Timeouts(lease_s=1):
+        assert 2 * given.heartbeat_s <= min(given.silence_s, given.lease_s)
+    assert Timeouts(heartbeat_s=2).heartbeat_s == 2
