@@ -74,3 +74,15 @@ def test_a_small_job_takes_one_slot_unless_it_is_told_otherwise(standing):
         ("d", {"ranks": 4}, 4),
     ):
         assert steps_in(train(cluster.client, name, 1, **options))[0].active_ranks == ranks
+
+
+def test_a_new_plan_that_the_cluster_has_no_memory_for_is_not_stored(standing):
+    cluster = standing()
+    cluster.start(0, memory_bytes=800 << 20)
+    where = {"cluster": cluster.path, "ranks": 1, "threads": 1}
+    inputs = circuit_of(14, [2, 2]), HAMILTONIAN, [0.1, 0.2, 0.3]
+    before = qshard.train(*inputs, run="a", steps=1, storage="sector", **where)
+    with pytest.raises(qshard.RefusedError, match="not enough memory"):
+        qshard.resume("a", steps=2, replan=True, storage="full", **where)
+    assert qshard.status("a", cluster=cluster.path).state == "done"
+    assert qshard.resume("a", steps=2, **where).manifest["plan"] == before.manifest["plan"]

@@ -227,7 +227,14 @@ class _AllocationPass:
         return ranks
 
     def _spread(self, claim: Claim, demand: Demand, room: Ints) -> dict[str, int]:
-        """By fewest strikes and not being slow. Then its own, the emptiest and the quickest."""
+        """By fewest strikes and not being slow. Then its own, the emptiest and the quickest.
+
+        A job's saved files outweigh all that.
+        """
+        if claim.home.total() == demand.ranks:
+            possible = dict(zip(self._names, self._ranks_in(demand, room).tolist(), strict=True))
+            if all(count <= possible.get(name, 0) for name, count in claim.home.items()):
+                return dict(claim.home)
         is_new = self._held.get(claim, self._nothing)[SLOTS] == 0
         in_use = (self._capacity - room + self._sum(self._idle))[SLOTS]
         slow = np.floor(self._log_slowness / math.log(_WORTH_A_MOVE)).clip(0)

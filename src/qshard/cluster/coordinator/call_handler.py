@@ -213,7 +213,22 @@ class CallHandler:
             found, state=state, ranks=ranks, progress=progress, spares=spares, is_kept=is_kept
         )
 
+    async def _require_room_for(self, call: calls.Submit, plan: bytes) -> None:
+        """Before the plan is replaced, since no command brings the old one back."""
+        run = await asyncio.to_thread(records.open_run, RunView, self._log(call.run.name), call.run)
+        if not _has_receipt(await asyncio.to_thread(run.receipts), call.request):
+            try:
+                await self.scheduler.require_room(
+                    plan, goal_for(run.entry, call.goal, False).options
+                )
+            except Failure as failure:
+                if failure.cause != "crash":
+                    raise
+                raise NotYetError(f"a node was lost while it placed the plan: {failure}") from None
+
     async def _submit(self, call: calls.Submit) -> calls.Accepted:
+        if call.new_plan and not self._context.is_private:  # A private client has checked.
+            await self._require_room_for(call, call.new_plan[1])
         async with self.scheduler.changing:
             name, jobs_before = call.run.name, {job.key for job in self.scheduler.runners}
             run = await self._open(call.run, call.creation)

@@ -2,6 +2,7 @@
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum, auto
@@ -91,6 +92,8 @@ class Claim:
     goal: Demand | None = None
     """What it would grow to, while it runs."""
     step_s: float = math.inf
+    home: Counter[str] = field(default_factory=Counter)
+    """The ranks that it wants on each machine, because their files are there."""
 
     # Set by `allocate`.
     room: Room | None = None

@@ -107,6 +107,11 @@ class Job:
     def chooses_ranks(self) -> bool:
         return self.options.chooses_ranks
 
+    @property
+    def home(self) -> tuple[str, ...]:
+        """The machine of each rank that saved the state which it goes on from, on its own disk."""
+        return ()
+
     def limit_on(self, machine: Machine) -> str | None:
         return self.limited.get(machine.hello.instance)
 

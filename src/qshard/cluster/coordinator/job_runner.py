@@ -271,6 +271,8 @@ class JobRunner:
         sizing, counts = await self.reservation.acquire(job)
         found, options = sizing.assignment, job.options
         in_order = {m: counts[m] for m in self._membership.machines.values() if m in counts}
+        if {machine.name for machine in counts} == set(home := job.home):
+            in_order = dict(sorted(counts.items(), key=lambda each: home.index(each[0].name)))
         group = RankGroup(self.key, in_order, found.placed, self._membership, self._timeouts)
         self.group, self._is_outdated = group, False
         self._reading = reading_bytes(job.queries, found.placed.shape)

@@ -1,6 +1,7 @@
 """One job's dealings with the queue: waiting for room, lending it, and giving it up."""
 
 import asyncio
+from collections import Counter
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -47,6 +48,7 @@ class Reservation:
     async def acquire(self, job: Job) -> tuple[Sizing, dict[Machine, int]]:
         """Returns when the job holds room for its ranks, with their number on each machine."""
         claim = self.claim
+        claim.home = Counter(job.home)
         while True:
             try:
                 whole = await self._sizer.for_cluster(job)

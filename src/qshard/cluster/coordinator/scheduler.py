@@ -8,6 +8,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from qshard import codec
 from qshard.cluster.coordinator.allocation import in_order
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.election import Election
@@ -21,6 +22,7 @@ from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol.events import RunState
 from qshard.cluster.protocol.options import JobOptions
+from qshard.cluster.protocol.orders import Load
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.progress import Progress
 from qshard.storage.ledger import FencedError, UnavailableError
@@ -69,6 +71,15 @@ class Scheduler:
 
     def job_of(self, run: str) -> Job | None:
         return next((job for job in self.runners if job.run == run), None)
+
+    async def require_room(self, plan: bytes, options: JobOptions) -> None:
+        """Raise the refusal that a job with this plan would meet."""
+        trial = Job("", options)
+        trial.key, trial.load = secrets.token_hex(8), Load(codec.content_hash(plan), plan)
+        try:
+            await self._shared.sizer.for_cluster(trial)
+        finally:
+            self._membership.release(trial.key)
 
     def start(self, job: Job, in_place_of: Job | None = None) -> None:
         """A job that replaces one that was suspended takes over its place and its room."""

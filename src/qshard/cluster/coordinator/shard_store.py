@@ -26,7 +26,7 @@ class ShardStore:
         self._membership = membership
         self._timeouts = settings.cluster.timeouts
         self._is_private = settings.private
-        self._shared = settings.private or settings.cluster.shard_folder is not None
+        self.is_shared = settings.private or settings.cluster.shard_folder is not None
 
     def holders_of(self, job: str) -> set[str]:
         """The machines on which a job's ranks may write files now."""
@@ -38,7 +38,7 @@ class ShardStore:
         One machine is not enough for a shared folder, since another may lack the mount.
         """
         machines = self._membership.machines
-        chosen = machines if names is None or self._shared else sorted(machines.keys() & names)
+        chosen = machines if names is None or self.is_shared else sorted(machines.keys() & names)
         round_ = Round([machines[name] for name in chosen])
         encoded = codec.encode(orders.CollectGarbage(round_.ticket, run, retention))
         for machine in round_.answers:
@@ -80,7 +80,7 @@ class ShardStore:
     async def check(self, run: str, state: StoredState) -> list[str]:
         """Read every file, on many machines at once, and name those that are wrong."""
         machines = self._membership.machines
-        if not (machines if self._shared else machines.keys() >= set(state.nodes)):
+        if not (machines if self.is_shared else machines.keys() >= set(state.nodes)):
             await self._membership.await_quiet()
         shares, problems = self._shares(state)
         round_ = Round(shares)
@@ -96,7 +96,7 @@ class ShardStore:
 
     def _shares(self, state: StoredState) -> tuple[dict[Machine, list[int]], list[str]]:
         machines = self._membership.machines
-        if self._shared:
+        if self.is_shared:
             if not machines:
                 raise RefusedError("no node is there to read the shard files. Start one")
             readers, shares = list(machines.values()), dict[Machine, list[int]]()

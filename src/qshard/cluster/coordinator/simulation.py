@@ -26,6 +26,11 @@ class SimulationJob(RunJob):
         self._files_are_damaged = False
         self._retries = 0
 
+    @property
+    def home(self) -> tuple[str, ...]:
+        saved, is_shared = self.entry.saved, self.context.store.is_shared
+        return () if is_shared or self._files_are_damaged or not saved else saved.state.nodes
+
     def activity(self, state: RunState, message: str = "") -> Activity:
         goal = calls.Goal(steps=0, save_state="final", options=self.options)
         return Activity(state=state, message=message, job=codec.encode(goal))

@@ -107,7 +107,8 @@ class Sizer:
         """A machine that has just left or joined may be ready in a moment."""
         settle_s = self._timeouts.settle_s
         longest_s = 2 * settle_s * (1 if job.has_started else _FRESH_PATIENCE)
-        while self._usable_slots() < (job.options.ranks or job.most_wanted or float("inf")):
+        wanted = job.options.ranks or job.most_wanted or float("inf")
+        while self._usable_slots() < wanted or {*job.home} - {each.name for each in self.usable()}:
             waited_s = clock.now() - asked_at
             if self._membership.having("loading") and not job.has_started:
                 if waited_s > self._timeouts.setup_s:
