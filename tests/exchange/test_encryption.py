@@ -9,7 +9,7 @@ import pytest
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from qshard.errors import AttemptError, CorruptionError, InputError
-from qshard.exchange import link_worker, records
+from qshard.exchange import handshake, link_worker, records
 from qshard.exchange.handshake import Credentials, as_caller, as_listener
 from qshard.exchange.records import (
     TAG_BYTES,
@@ -74,7 +74,7 @@ def sealed(direction, text):
 
 def with_new_checksum(record, number):
     """All that a sender without the secret can compute."""
-    checksums = checksummed_direction()
+    checksums = checksummed_direction(bytes(32))
     checksums[COUNT] = number
     return sealed(checksums, record[:-TAG_BYTES])
 
@@ -101,7 +101,11 @@ def test_untouched_chunks_pass(encrypt):
 
 
 @pytest.mark.parametrize("forge", [alter_an_amplitude, invent_a_chunk, lambda _, own: own])
-def test_a_forgery_that_passes_every_checksum_is_refused(forge):
+def test_a_forgery_that_passes_every_checksum_is_refused(forge, monkeypatch):
+    """The forger knows where the count of records starts, which any record gives away."""
+    monkeypatch.setattr(
+        handshake, "checksummed_direction", lambda _: checksummed_direction(bytes(32))
+    )
     assert intercept(forge, encrypt=False) in ({1.0, 2.0, FORGED}, {2.0})
     assert isinstance(intercept(forge, encrypt=True), CorruptionError)
 
@@ -113,7 +117,13 @@ def test_repeated_reordered_and_dropped_chunks_are_refused(order, encrypt):
     assert isinstance(error, CorruptionError)
 
 
-def test_chunks_from_an_earlier_link_with_the_same_label_are_refused(tmp_path):
+@either_protection
+def test_chunks_that_return_to_their_sender_are_refused(encrypt):
+    assert isinstance(intercept(lambda _, own: own, encrypt), CorruptionError)
+
+
+@either_protection
+def test_chunks_from_an_earlier_link_with_the_same_label_are_refused(tmp_path, encrypt):
     def record(chunks, _):
         (tmp_path / "chunks").write_bytes(b"".join(chunks))
         return chunks
@@ -121,8 +131,8 @@ def test_chunks_from_an_earlier_link_with_the_same_label_are_refused(tmp_path):
     def replay(*_):
         return [(tmp_path / "chunks").read_bytes()]
 
-    assert intercept(record, encrypt=True) == {1.0, 2.0}
-    assert isinstance(intercept(replay, encrypt=True), CorruptionError)
+    assert intercept(record, encrypt) == {1.0, 2.0}
+    assert isinstance(intercept(replay, encrypt), CorruptionError)
 
 
 def replace_function(monkeypatch, word, function):

@@ -165,7 +165,8 @@ def slopes_on(plan, ranks, problem, params):
 
     def serve(mesh):
         worker = Worker(program, mesh, 1, Path())
-        screened = screen(worker._state, worker._forward(params, with_lam=True).norm)
+        worker._forward(params, with_lam=True)
+        screened = screen(worker._state, worker._prepared)
         return screened.slopes(problem.adaptation.pool.gates, plan.shape)
 
     return run_on_mesh(serve, [program.placement.ownership.ranks], threads=1, deadline_s=600)[0]

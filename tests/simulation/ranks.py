@@ -16,9 +16,10 @@ from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
 from qshard.cluster.node.job_server_monitor import JobServerMonitor
 from qshard.cluster.protocol import orders
 from qshard.forecast.measured import RankProbe
-from qshard.optimizers.state import OptimizerState
+from qshard.optimizers.state import OptimizerState, arrays_of
 from qshard.rank.queries import Values
 from qshard.rank.requests import Grow, Grown, Outcome, Probe, Report, Step
+from qshard.rank.seals import hash_of
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.state import ShardRecord, file_name
@@ -209,7 +210,8 @@ class StandInJobServer(JobServerMonitor):
         )
         save_as = getattr(request, "save_as", None)
         reports = (
-            self._report(rank, outcome, save_as) for rank in range(first, first + self._count)
+            self._report(rank, outcome, save_as, point)
+            for rank in range(first, first + self._count)
         )
         self._hear(orders.Worked(work.ticket, tuple(reports)))
         self._mesh.try_to_begin()
@@ -224,7 +226,7 @@ class StandInJobServer(JobServerMonitor):
         self._hear(orders.Worked(ticket, tuple(reports)))
         self._mesh.try_to_begin()
 
-    def _report(self, rank, outcome, save_as):
+    def _report(self, rank, outcome, save_as, point):
         ownership = _ownership(self.launch.roster.placed.ranks)
         shards = tuple(
             ShardRecord.of(ownership, shard, 0 if shard else int(-outcome.energy))
@@ -236,7 +238,8 @@ class StandInJobServer(JobServerMonitor):
                 for each in shards
             )
         block = _state(self._point[:0] if rank else self._point)
-        return Report(rank, 0, {"forward": 0.1}, shards, block, None if rank else outcome)
+        hashes = (hash_of([point]),), hash_of(arrays_of(block))
+        return Report(rank, 0, {"forward": 0.1}, shards, block, None if rank else outcome, *hashes)
 
 
 class StandInForkServer(ForkServerMonitor):

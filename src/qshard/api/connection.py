@@ -41,7 +41,7 @@ class Connection:
     def __init__(self, cluster_file: FilePath | None = None, *, offline: bool = False) -> None:
         self.cluster_file = None if cluster_file is None else Path(cluster_file)
         self.client = Client(self.cluster_file, offline=offline)
-        self._sessions: dict[str, Session] = {}
+        self._sessions: dict[tuple[str, bytes], Session] = {}
 
     def __enter__(self) -> Self:
         return self
@@ -56,14 +56,22 @@ class Connection:
 
     def session(self, problem: Problem, options: Options) -> Session:
         """Problems that differ only in their parameters' values share one plan."""
-        key = codec.content_hash(codec.encode((problem, options)))
+        encoded = codec.encode(problem)
+        key = codec.content_hash(encoded), codec.encode(options)
         if (session := self._sessions.pop(key, None)) is None:
             validate(problem.circuit)
-            session = self.client.session(problem, options, announce)
+            session = self.client.session(_own_copy(problem, encoded), options, announce)
         self._sessions[key] = session
-        if len(self._sessions) > _KEPT_SESSIONS:
-            del self._sessions[next(iter(self._sessions))]
+        for oldest in list(self._sessions)[:-_KEPT_SESSIONS]:
+            self._sessions.pop(oldest, None)  # Another thread may have taken it.
         return session
+
+
+def _own_copy(problem: Problem, encoded: bytes) -> Problem:
+    """A session may plan long after the call, when the caller has changed its arrays."""
+    copy = codec.decode(encoded, Problem)
+    copy.circuit.with_lines(problem.circuit.find_line).with_junction(problem.circuit.junction)
+    return copy
 
 
 Cluster: TypeAlias = Connection | FilePath | None

@@ -61,7 +61,7 @@ def read_operator(source: OperatorLike) -> PauliSum | Molecule:
     if isinstance(source, Molecule):
         return source
     if isinstance(source, SpinLattice):
-        return source.hamiltonian
+        return source.hamiltonian.checked()
     if is_fermionic(source):
         return from_fermionic(source)
     return formats.read_operator_or_molecule(

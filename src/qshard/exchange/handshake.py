@@ -112,9 +112,8 @@ def _link_key(credentials: Credentials, transcript: bytes) -> bytes:
 
 def _directions(credentials: Credentials, key: bytes) -> tuple[Ints, Ints]:
     """What the caller sends, and what the listener sends."""
-    if not credentials.encrypt:
-        return checksummed_direction(), checksummed_direction()
-    return encrypted_direction(derive(key, "caller")), encrypted_direction(derive(key, "listener"))
+    direction = encrypted_direction if credentials.encrypt else checksummed_direction
+    return direction(derive(key, "caller")), direction(derive(key, "listener"))
 
 
 def _check(proof: bytes, expected: bytes) -> None:

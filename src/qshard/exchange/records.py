@@ -34,15 +34,20 @@ _FUNCTIONS = {
 
 def encrypted_direction(key: bytes) -> Ints:
     """The count of records is the nonce, so no other link or direction may have the same key."""
-    direction = checksummed_direction()
+    direction = np.zeros(DIRECTION_WORDS, np.int64)
     direction[KEY : KEY + KEY_WORDS] = np.frombuffer(key, np.int64)
     direction[RECORDS_PER_KEY] = _RECORDS_PER_KEY
     return direction
 
 
-def checksummed_direction() -> Ints:
-    """Its tags have no key, so they find damage and not forgery."""
-    return np.zeros(DIRECTION_WORDS, np.int64)
+def checksummed_direction(seed: bytes) -> Ints:
+    """Its tags find damage and not forgery.
+
+    Each direction counts on from a number of its own, so that it refuses the records of others.
+    """
+    direction = np.zeros(DIRECTION_WORDS, np.int64)
+    direction[records.COUNT] = int.from_bytes(seed[:7], "little")
+    return direction
 
 
 def new_cipher() -> Ints:

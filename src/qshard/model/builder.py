@@ -107,7 +107,7 @@ class CircuitBuilder:
     def build(self) -> Circuit:
         """The circuit so far. Gates that are added later do not change it."""
         circuit = self._circuit
-        return Circuit(circuit.qubits, list(circuit.parameters), list(circuit.gates))
+        return Circuit(circuit.qubits, list(circuit.parameters), [*map(_copied, circuit.gates)])
 
 
 def checked_circuit(circuit: Circuit) -> Circuit:
@@ -138,8 +138,7 @@ def _checked_gates(gates: list[Gate], circuit: Circuit) -> tuple[list[Gate], boo
                 raise InputError(f"expected a Gate, not a {type(gate).__name__}")
             is_plain = _is_plain(gate)
             is_immutable &= is_plain and gate.matrix is None
-            if not is_plain:
-                gate = _plain_gate(*astuple(gate))
+            gate = _copied(gate) if is_plain else _plain_gate(*astuple(gate))
             check_gate(gate, circuit.qubits, len(circuit.parameters))
             checked.append(_resolved(gate, indices))
         except InputError as error:
@@ -188,6 +187,11 @@ def check_gate(gate: Gate, qubit_count: int, parameter_count: int) -> None:
         _check_unitary(gate)
     elif gate.matrix is not None:
         raise InputError(f"{name} takes no matrix")
+
+
+def _copied(gate: Gate) -> Gate:
+    """Only its matrix can be changed in place."""
+    return gate if gate.matrix is None else replace(gate, matrix=gate.matrix.copy())
 
 
 def _resolved(gate: Gate, indices: Mapping[str, int]) -> Gate:

@@ -1,11 +1,11 @@
 """What an optimizer carries from one step to the next."""
 
 from collections.abc import Sequence
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 from msgspec import Struct, field
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 from numpy.typing import NDArray
 
 from qshard.arrays import Floats
@@ -51,6 +51,13 @@ def block_of(state: OptimizerState, start: int, stop: int) -> OptimizerState:
         vectors=state.vectors[:, start:stop].copy(),
         basis=None if state.basis is None else state.basis[:, start:stop].copy(),
     )
+
+
+def arrays_of(state: OptimizerState) -> list[NDArray[Any]]:
+    """Its own arrays, and a copy of its scalars."""
+    arrays: list[NDArray[Any]] = [state.point, state.vectors, np.array(state.scalars)]
+    arrays += [] if state.basis is None else [state.basis]
+    return [*arrays, *astuple(state.hessian)] if state.hessian else arrays
 
 
 def as_reported(block: OptimizerState, rank: int) -> OptimizerState:

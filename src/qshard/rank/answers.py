@@ -52,7 +52,7 @@ _FOUND_AT_ONCE = 1 << 16
 
 
 def answer_all(state: LocalState, norm: float, queries: tuple[Query, ...]) -> tuple[Answer, ...]:
-    """Observables come last, since they may round psi by changing its basis and back."""
+    """Observables come last, since they move psi. The caller checks it for damage afterwards."""
     answers = {
         number: _read(state, norm, query)
         for number, query in enumerate(queries)
@@ -100,7 +100,7 @@ def _measure(state: LocalState, norm: float) -> dict[type, Answer]:
         state.run(name, "hamiltonian")
         if plan.phases[name].kind == "operator":
             expectation = to_float(total(state, state.work.energy_sum))
-            values.append(plan.phases[name].constant + expectation / norm)
+            values.append(state.program.mean_of(name, expectation, norm))
     return answers | {Expectations: Values(np.array(values))}
 
 

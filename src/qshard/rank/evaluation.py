@@ -1,7 +1,7 @@
 """From a prepared state to its energy and gradient, checked."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -13,11 +13,12 @@ from qshard.rank.health import Discrepancy, expect
 from qshard.rank.outside_parities import square_of_other_parities
 from qshard.rank.outside_sector import exact_square, square_outside
 from qshard.rank.padding import check_padding
-from qshard.rank.state import LocalState
+from qshard.rank.seals import Seal
+from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
 
 
-@dataclass(frozen=True)
+@dataclass
 class CheckedEvaluation:
     """The results of one evaluation that has passed the checks for damage."""
 
@@ -26,6 +27,10 @@ class CheckedEvaluation:
     gradient: Floats | None = None
     """For this rank's block of parameters."""
     discrepancies: tuple[Discrepancy, ...] = ()
+    seal: Seal = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.seal = Seal("derivatives", [] if self.gradient is None else [self.gradient])
 
 
 def total(state: LocalState, rows: Ints) -> Ints:
@@ -34,20 +39,31 @@ def total(state: LocalState, rows: Ints) -> Ints:
     return state.mesh.all_reduce(rows)
 
 
-def evaluate_energy(state: LocalState, norm: float, digests: list[int]) -> CheckedEvaluation:
-    """The energy, from psi alone. `digests` are those of its shards after the forward sweep.
+def evaluate_energy(state: LocalState, prepared: Digest) -> CheckedEvaluation:
+    """The energy, from psi alone, which the forward sweep left with the digest `prepared`.
 
     With no adjoint sweep to reveal damage, psi's digest is compared before and after.
     """
-    plan = state.program.plan
-    state.run("basis", "hamiltonian")
-    digest = state.whole_digest([] if plan.phases["basis"].passes else digests)
+    digest = _change_basis(state, prepared)
     state.run("hamiltonian")
     check_padding(state)
-    if state.whole_digest() != digest:
-        raise CorruptionError("the state is damaged: its digest changed while it was measured")
+    state.check_unchanged(digest, "measured")
     expectation = to_float(total(state, state.work.energy_sum))
-    return CheckedEvaluation(plan.phases["hamiltonian"].constant + expectation / norm)
+    return CheckedEvaluation(state.program.mean_of("hamiltonian", expectation, prepared.norm))
+
+
+def _change_basis(state: LocalState, prepared: Digest) -> Digest:
+    """It only permutes a full vector, and only changes signs in a sector, so it rounds nothing."""
+    plan = state.program.plan
+    changes = bool(plan.phases["basis"].passes)
+    values = state.digest(by_place=False) if changes and not plan.shape.sector else None
+    state.run("basis", "hamiltonian")
+    digest = state.digest() if changes else prepared
+    if digest.exact_norm != prepared.exact_norm or (
+        values and state.whole_digest(values) != state.whole_digest(state.digest(by_place=False))
+    ):
+        raise CorruptionError("the state is damaged: its values changed with its basis")
+    return digest
 
 
 def evaluate_gradient(
@@ -92,7 +108,7 @@ def evaluate_gradient(
 
     mean = expectation / norm
     return CheckedEvaluation(
-        energy=plan.phases["hamiltonian"].constant + mean,
+        energy=state.program.mean_of("hamiltonian", expectation, norm),
         variance=max(0.0, whole / norm - mean * mean) if variance else None,
         gradient=None if params is None else _own_gradient(state, params) * (2 / norm),
         discrepancies=discrepancies,

@@ -4,6 +4,8 @@ from collections.abc import Iterator, Sequence
 from itertools import accumulate, pairwise
 from typing import Any
 
+import numpy as np
+
 from qshard import codec
 from qshard.arithmetic.angle_combinations import AngleCombinations
 from qshard.arithmetic.gate_passes import DropPass
@@ -13,6 +15,7 @@ from qshard.model.tape import AngleTape
 from qshard.placement.moves import PassRange
 from qshard.placement.placement import Placement
 from qshard.rank.health import HamiltonianChecks
+from qshard.rank.seals import Seal, arrays_in
 from qshard.state.layout import Layout
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.dropping import DropSweep
@@ -28,12 +31,16 @@ class Program:
     """Phases that are as in an `earlier` program share its tables."""
 
     def __init__(self, plan: Plan, placement: Placement, earlier: "Program | None" = None) -> None:
+        if earlier:
+            earlier.seal.check()
         self.plan = plan
         self.placement = placement
         self.tape = AngleTape(plan.angles, plan.parameter_count)
         self.combinations = AngleCombinations(plan.combinations, len(plan.angles))
         self.global_phase = AngleTape([plan.global_phase], plan.parameter_count)
         self.checks = HamiltonianChecks(plan)
+        self.constants = {name: np.array([each.constant]) for name, each in plan.phases.items()}
+        """Each phase's identity term, where the seal covers it."""
         self.sweeps: dict[str, Sweep] = {}
         """All the passes of each phase."""
         self.layouts_after: dict[str, list[Layout]] = {}
@@ -47,10 +54,17 @@ class Program:
             else:
                 self.sweeps[name] = Chain(self._bind(phase, part) for part in parts)
             self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
+        start = plan.start and (plan.start.states, plan.start.amplitudes)
+        parts = self.tape, self.combinations, self.global_phase, self.constants, self.sweeps, start
+        self.seal = Seal("plan's tables", arrays_in(*parts))
 
     @property
     def scratch_doubles(self) -> int:
         return max(sweep.scratch_doubles for sweep in self.sweeps.values())
+
+    def mean_of(self, phase: str, expectation: float, norm: float) -> float:
+        """Of an operator, from what its passes summed."""
+        return float(self.constants[phase][0]) + expectation / norm
 
     def _source_of(self, name: str) -> bytes:
         """All that a phase's tables are built from."""

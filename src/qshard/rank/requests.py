@@ -123,3 +123,14 @@ class Report(Struct, frozen=True):
     optimizer: OptimizerState | None = None
     """This rank's block after the update. `even_bounds` gives the blocks."""
     outcome: Outcome | None = None
+    points: tuple[int, ...] = ()
+    """The hash of each point that it computed from, taken afterwards. See `points_of`."""
+    optimizer_hash: int = 0
+    """Of `optimizer`, taken as soon as it was computed."""
+
+
+def points_of(request: Request) -> list[Floats]:
+    """The parameters that a request names. A `Step` goes on from those that the ranks hold."""
+    if isinstance(request, RequestSeries):
+        return [each.params for each in request.requests]
+    return [] if isinstance(request, Step | Probe) else [request.params]

@@ -2,11 +2,11 @@
 
 from pathlib import Path
 
-from qshard.errors import CorruptionError
 from qshard.faults import fault_context
 from qshard.kernels.state.sums import clear
 from qshard.placement.moves import PassRange, moves_between
 from qshard.rank.state import LocalState
+from qshard.storage.ledger import DamagedError
 from qshard.storage.shard_files import read_grids, read_range, write_shards
 from qshard.storage.state import ShardRecord, StoredState
 
@@ -42,7 +42,7 @@ def load_state(state: LocalState, folder: Path, stored: StoredState, start_pass:
         for part in state.work.ranges():
             read_range(folder, stored, part.first_index, part.psi, state.note_file_progress)
     if state.whole_digest() != stored.digest:
-        raise CorruptionError("the state that was loaded does not have its manifest's digest")
+        raise DamagedError("the state that was loaded does not have its manifest's digest")
 
 
 def run_forward_between(state: LocalState, start_pass: int, stop_pass: int | None) -> None:

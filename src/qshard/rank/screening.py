@@ -9,14 +9,13 @@ from numpy.typing import NDArray
 
 from qshard.arrays import Floats
 from qshard.compiler.pool import rotation_sign
-from qshard.errors import CorruptionError
 from qshard.model.circuit import Gate
 from qshard.model.gates import IMAGINARY
 from qshard.numerics.exact import to_float, to_floats, zero_sums
 from qshard.rank.evaluation import total
-from qshard.rank.health import Discrepancy, expect
+from qshard.rank.health import Discrepancy
 from qshard.rank.sector_density import SpinDensities, measure_densities
-from qshard.rank.state import LocalState
+from qshard.rank.state import Digest, LocalState
 from qshard.state.layout import Shape, members_of
 
 
@@ -34,11 +33,10 @@ class Screened(NamedTuple):
         return np.asarray(2 * self.measured * list(map(rotation_sign, gates)))
 
 
-def screen(state: LocalState, norm: float) -> Screened:
+def screen(state: LocalState, prepared: Digest) -> Screened:
     """After the forward sweep. Damage would change what is chosen, so both vectors are checked."""
     plan, work = state.program.plan, state.work
     assert plan.screening and work.lam is not None
-    digest = None if plan.phases["basis"].passes else state.whole_digest()
     state.run("basis", "hamiltonian")
     state.run("hamiltonian")
     lam_before = state.moments(work.lam)
@@ -46,18 +44,15 @@ def screen(state: LocalState, norm: float) -> Screened:
     for name in earlier:
         state.run(name, "hamiltonian")
     measured = _measure(state, last)
-    squares = state.moments(work.psi)[1], state.moments(work.lam)[1]
-    rows = np.stack([work.energy_sum, work.lam_sum, *lam_before, *squares])
-    expectation, added, held, square, norm_after, square_after = map(to_float, total(state, rows))
-    expect(plan, "its norm after the pool's gradient", norm_after, norm)
+    rows = np.stack([work.energy_sum, work.lam_sum, *lam_before, state.moments(work.lam)[1]])
+    expectation, added, held, square, square_after = map(to_float, total(state, rows))
+    state.check_unchanged(prepared, "measured")
     checks = state.program.checks
     discrepancies = (
         *checks.square("the pool", square_after, square),
         *checks.sum(held, added, math.sqrt(square)),
     )
-    if digest is not None and state.whole_digest() != digest:
-        raise CorruptionError("the state is damaged: its digest changed while it was measured")
-    energy = plan.phases["hamiltonian"].constant + expectation / norm
+    energy = state.program.mean_of("hamiltonian", expectation, prepared.norm)
     return Screened(energy, measured, discrepancies)
 
 

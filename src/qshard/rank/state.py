@@ -4,12 +4,12 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cache, cached_property, lru_cache
 from hashlib import sha256
 from itertools import groupby
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.errors import InputError
+from qshard.errors import CorruptionError, InputError
 from qshard.exchange.column_shuffle import shuffle_columns
 from qshard.exchange.mesh import Mesh
 from qshard.exchange.shuffle import shuffle
@@ -28,6 +28,7 @@ from qshard.placement.pipeline import ComputeSlice, PipelinedRemap, Wait
 from qshard.rank.background import BackgroundPasses
 from qshard.rank.program import Program
 from qshard.rank.progress import Timeline
+from qshard.rank.seals import Seal
 from qshard.rank.stopwatch import Stopwatch
 from qshard.state.layout import Layout, bits_of
 from qshard.state.shard_format import Grid
@@ -40,6 +41,17 @@ _DENSITY_PARTS = 16
 """Density passes have no good forecast, so they run in parts whose pace shows the time left."""
 
 
+class Digest(NamedTuple):
+    """What one trip through psi finds."""
+
+    shards: list[int]
+    """For each of this rank's."""
+    norm: float
+    """Of the whole state."""
+    exact_norm: int
+    """In units of 2^-FINE_BITS. No order or sign of the amplitudes changes it."""
+
+
 class LocalState:
     """`threads` is their number, or a team that has served an earlier program."""
 
@@ -48,7 +60,8 @@ class LocalState:
         self.mesh = mesh
         self.ownership = program.placement.ownership
         self.layout = program.placement.start_layout
-        self.phase = 0.0
+        self._phase = np.zeros(1)
+        self.seal = Seal("angles", ())
         self.file_progress = 0
         self.stopwatch = Stopwatch()
         self.timeline = Timeline(
@@ -86,6 +99,11 @@ class LocalState:
         return self.team.progress + self.file_progress + self.mesh.progress
 
     @property
+    def phase(self) -> float:
+        """The circuit's state is exp(i phase) times psi."""
+        return float(self._phase[0])
+
+    @property
     def imaginary_bit(self) -> int:
         """As a mask of the physical index. It is 0 for a real state."""
         return bits_of(self.program.plan.shape.imaginary_mask, self.layout)
@@ -93,7 +111,8 @@ class LocalState:
     def begin(self, params: Floats, with_lam: bool = False) -> None:
         """Take a new point. The amplitudes stay as they are."""
         self.work.angles = self.program.combinations.after(self.program.tape.values(params))
-        self.phase = float(self.program.global_phase.values(params)[0])
+        self._phase = self.program.global_phase.values(params)
+        self.seal = Seal("angles", (self.work.angles, self._phase))
         self.work.lam = self._vectors[1] if with_lam else None
         work = self.work
         for sums in work.angle_sums, work.energy_sum, work.lam_sum, work.dropped_squares:
@@ -288,22 +307,31 @@ class LocalState:
         both: Ints = totals.sum(axis=0)
         return both
 
-    def whole_digest(self, digests: Sequence[int] = ()) -> int:
-        """From the `digests` of this rank's shards, if they are known."""
-        own = np.array([sum(digests or self.digest()[0]) % (1 << 64)], np.uint64)
+    def whole_digest(self, digest: Digest | None = None) -> int:
+        """Of psi as it is now, or as it was when all ranks took their `digest`."""
+        own = np.array([sum((digest or self.digest()).shards) % (1 << 64)], np.uint64)
         return int(self.mesh.all_reduce(own.view(np.int64)).view(np.uint64)[0])
 
-    def digest(self) -> tuple[list[int], float]:
-        """The digest of each of this rank's shards, and the norm of the whole state."""
+    def check_unchanged(self, before: Digest, while_it_was: str) -> None:
+        """psi may have moved to another layout since."""
+        change = np.array([(sum(self.digest().shards) - sum(before.shards)) % (1 << 64)], np.uint64)
+        if self.mesh.all_reduce(change.view(np.int64))[0]:
+            raise CorruptionError(
+                f"the state is damaged: its digest changed while it was {while_it_was}"
+            )
+
+    def digest(self, by_place: bool = True) -> Digest:
+        """Unless it is `by_place`, the whole digest is the same for any order of the amplitudes."""
         shards = self.ownership.shards_of(self.mesh.rank)
         sums = np.zeros((len(shards), 4), np.int64)
         sums_of = dict(zip(shards, sums, strict=True))
-        for shard, keys in self._digest_keys(self.layout):
-            threads = -(-len(keys.rows) * len(keys.columns) // _DOUBLES_PER_THREAD)
-            self.scan(digest_grid, self.work.psi, *keys, sums_of[shard], threads=threads)
+        for shard, (starts, *keys) in self._digest_keys(self.layout):
+            threads = -(-len(keys[0]) * len(keys[1]) // _DOUBLES_PER_THREAD)
+            keys = keys if by_place else [np.zeros_like(each) for each in keys]
+            self.scan(digest_grid, self.work.psi, starts, *keys, sums_of[shard], threads=threads)
         coarse, upper, lower = self.mesh.all_reduce(sums[:, 1:].sum(axis=0)).tolist()
         fine = (coarse << (FINE_BITS - COARSE_BITS)) + (upper << 32) + lower
-        return sums[:, 0].view(np.uint64).tolist(), fine / (1 << FINE_BITS)
+        return Digest(sums[:, 0].view(np.uint64).tolist(), fine / (1 << FINE_BITS), fine)
 
     def _make_digest_keys(self, layout: Layout) -> list[tuple[int, Grid]]:
         return [

@@ -1,7 +1,6 @@
 """One rank's answer to each request. A training step reads top to bottom in `_step`."""
 
 import math
-from collections import Counter
 from functools import partial
 from pathlib import Path
 
@@ -14,7 +13,7 @@ from qshard.faults import fault_context
 from qshard.kernels.team import Team
 from qshard.numerics.exact import accumulate_all, to_float, zero_sums
 from qshard.optimizers.settings import needs_gradient
-from qshard.optimizers.state import OptimizerState, as_reported, block_of
+from qshard.optimizers.state import OptimizerState, arrays_of, as_reported, block_of
 from qshard.optimizers.update import update
 from qshard.rank.answers import answer_all
 from qshard.rank.evaluation import CheckedEvaluation, evaluate_energy, evaluate_gradient, total
@@ -35,10 +34,12 @@ from qshard.rank.requests import (
     Request,
     RequestSeries,
     Step,
+    points_of,
 )
 from qshard.rank.saving import load_state, run_forward_between, shard_records
 from qshard.rank.screening import screen
-from qshard.rank.state import LocalState
+from qshard.rank.seals import Seal, hash_of
+from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
 from qshard.storage.state import ShardRecord
 
@@ -61,6 +62,11 @@ class Worker:
         self._point = np.zeros(0)
         self._optimizer: OptimizerState | None = None
         self._shards: tuple[ShardRecord, ...] = ()
+        self._optimizer_hash = 0
+        self._seals: list[Seal] = []
+        """Of the point and the optimizer, which last from one step to the next."""
+        self._prepared = Digest([], 1.0, 0)
+        """Of psi, when it was last recorded."""
         self._held: Floats | None = None
         """The parameters of the state in memory, if the last request only read amplitudes."""
 
@@ -69,10 +75,33 @@ class Worker:
         return self._state.progress
 
     def handle(self, request: Request) -> Report:
-        if isinstance(request, RequestSeries):
-            return _joined(list(map(self.handle, request.requests)))
         self._state.stopwatch.lap()
         sent_before = self._mesh.bytes_sent
+        if isinstance(request, Step) and request.start is not None:
+            self._keep(block_of(request.start, self._first_parameter, self._stop_parameter))
+            self._keep_point(request.start.point)
+        points = [self._point] if isinstance(request, Step) else points_of(request)
+        seals = [*self._seals, self._state.program.seal]
+        try:
+            outcome = self._answer(request)
+        finally:  # Damage can also look like bad input, which would end the run.
+            for seal in seals:
+                seal.check()
+        own = self._optimizer if isinstance(request, Step) else None
+        return Report(
+            rank=self._mesh.rank,
+            bytes_sent=self._mesh.bytes_sent - sent_before,
+            seconds=self._state.stopwatch.lap(),
+            shards=() if isinstance(request, RequestSeries) else self._shards,
+            optimizer=as_reported(own, self._mesh.rank) if own else None,
+            outcome=outcome if self._mesh.rank == 0 else None,
+            points=tuple(hash_of([each]) for each in points),
+            optimizer_hash=self._optimizer_hash,
+        )
+
+    def _answer(self, request: Request) -> Outcome:
+        if isinstance(request, RequestSeries):
+            return Outcome(parts=tuple(map(self._answer, request.requests)))
         held, self._held = self._held, None
         match request:
             case Step():
@@ -86,26 +115,24 @@ class Worker:
             case Probe():
                 self._state.begin(np.ones(self._plan.parameter_count), self._plan.vectors > 1)
                 outcome = Outcome(answers=(Values(probe(self._state, request)),))
-        block = self._optimizer if isinstance(request, Step) else None
-        return Report(
-            rank=self._mesh.rank,
-            bytes_sent=self._mesh.bytes_sent - sent_before,
-            seconds=self._state.stopwatch.lap(),
-            shards=self._shards,
-            optimizer=as_reported(block, self._mesh.rank) if block else None,
-            outcome=outcome if self._mesh.rank == 0 else None,
-        )
+        self._state.seal.check()
+        return outcome
+
+    def _keep(self, block: OptimizerState) -> None:
+        self._optimizer, self._seals = block, [Seal("optimizer's moments", arrays_of(block))]
+        self._optimizer_hash = hash_of(arrays_of(as_reported(block, self._mesh.rank)))
+
+    def _keep_point(self, point: Floats) -> None:
+        self._point = point
+        self._seals.append(Seal("parameters", [point]))
 
     def _step(self, request: Step) -> Outcome:
         self._mesh.step = request.step
-        if request.start is not None:
-            self._point = request.start.point
-            self._optimizer = block_of(request.start, self._first_parameter, self._stop_parameter)
         assert self._optimizer is not None
         settings = request.optimizer
         outcome, found = self._measure(self._point, needs_gradient(settings), request.save_as)
         fault_context(phase="update")
-        self._optimizer, accepted, converged, stalled = update(
+        block, accepted, converged, stalled = update(
             settings,
             self._optimizer,
             request.step,
@@ -115,38 +142,50 @@ class Worker:
             partial(total, self._state),
             self._state.program.checks.weight,
         )
-        self._point = self._gather(self._optimizer.point)
+        self._keep(block)
+        found.seal.check()
+        self._keep_point(self._gather(block.point))
         return replace(outcome, accepted=accepted, converged=converged, stalled=stalled)
 
     def _evaluate(self, request: Evaluate) -> Outcome:
         outcome, found = self._measure(request.params, request.gradient, None, request.variance)
         if found.gradient is not None:
             outcome = replace(outcome, gradient=self._gather(found.gradient))
+        found.seal.check()
         return replace(outcome, variance=found.variance)
 
     def _prepare(self, request: Prepare, held: Floats | None) -> Outcome:
         state = self._state
-        if not (request.reads_on and held is not None and np.array_equal(held, request.params)):
+        if request.reads_on and held is not None and np.array_equal(held, request.params):
+            outcome = Outcome(layout=state.layout, phase=state.phase, norm=self._prepared.norm)
+        else:
             state.begin(request.params)
             if request.start is not None:
                 load_state(state, self._folder, request.start, request.start_pass)
             elif request.start_pass == 0:
                 state.reset()
+            else:
+                state.check_unchanged(self._prepared, "kept between two stages")
             run_forward_between(state, request.start_pass, request.stop_pass)
-        outcome = self._record(request.save_as)
+            outcome = self._record(request.save_as)
         if {*map(type, request.queries)} == {AmplitudeBlock}:
             self._held = request.params
-        return replace(outcome, answers=answer_all(state, outcome.norm, request.queries))
+        answers = answer_all(state, outcome.norm, request.queries)
+        if answers:
+            check_padding(state)
+            state.check_unchanged(self._prepared, "measured")
+        return replace(outcome, answers=answers)
 
     def _grow(self, request: Grow) -> Outcome:
-        state = self._state
+        state, given = self._state, Seal("optimizer's moments", arrays_of(request.state))
         outcome = self._forward(request.params, with_lam=True)
         (largest,) = answer_all(state, outcome.norm, (Largest(LARGEST_AMPLITUDES),))
         assert isinstance(largest, States)
         screened = confirmed(
-            partial(screen, state, outcome.norm), partial(self._run_circuit, request.params, True)
+            partial(screen, state, self._prepared), partial(self._run_circuit, request.params, True)
         )
         grown = grow(request, self._plan, screened, largest) if self._mesh.rank == 0 else None
+        given.check()
         return replace(outcome, energy=screened.energy, grown=grown)
 
     def _run_circuit(self, params: Floats, with_lam: bool) -> None:
@@ -170,17 +209,19 @@ class Worker:
                 partial(self._run_circuit, params, True),
             )
         else:
-            found = evaluate_energy(state, outcome.norm, [each.digest for each in self._shards])
+            found = evaluate_energy(state, self._prepared)
         length = None if found.gradient is None else self._length(found.gradient)
         return replace(outcome, energy=found.energy, gradient_norm=length), found
 
     def _record(self, save_as: str | None) -> Outcome:
         """Digest the state as it is now, and save it if asked."""
         check_padding(self._state)
-        digests, norm = self._state.digest()
-        expect(self._plan, "its norm", norm, 1.0)
-        self._shards = shard_records(self._state, digests, self._folder, save_as)
-        return Outcome(layout=self._state.layout, phase=self._state.phase, norm=norm)
+        self._prepared = digest = self._state.digest()
+        expect(self._plan, "its norm", digest.norm, 1.0)
+        self._shards = shard_records(self._state, digest.shards, self._folder, save_as)
+        if save_as:
+            self._state.check_unchanged(digest, "saved")
+        return Outcome(layout=self._state.layout, phase=self._state.phase, norm=digest.norm)
 
     def _gather(self, block: Floats) -> Floats:
         return np.frombuffer(b"".join(self._mesh.all_gather(block.tobytes()))).copy()
@@ -189,14 +230,3 @@ class Worker:
         square = zero_sums()
         accumulate_all(square, block * block)
         return math.sqrt(to_float(total(self._state, square)))
-
-
-def _joined(reports: list[Report]) -> Report:
-    seconds: Counter[str] = Counter()
-    for each in reports:
-        seconds.update(each.seconds)
-    parts = tuple(each.outcome for each in reports if each.outcome)
-    sent = sum(each.bytes_sent for each in reports)
-    return Report(
-        reports[0].rank, sent, dict(seconds), outcome=Outcome(parts=parts) if parts else None
-    )

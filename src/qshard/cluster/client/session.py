@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -16,10 +17,16 @@ _MOST_UNASKED_BYTES = 1 << 18
 """A new plan of up to this size is sent without asking whether the leader has it."""
 
 
+class _Planned(NamedTuple):
+    plan: bytes
+    plan_hash: str
+
+
 class Session:
     """Its ranks stay alive between requests, unless another job needs their room.
 
     `plan` makes the encoded plan, with one vector or with the two that a gradient needs.
+    Any thread may make requests.
     """
 
     def __init__(
@@ -31,24 +38,23 @@ class Session:
     ) -> None:
         self._backend, self._make_plan, self._options = backend, plan, options
         self._announce = announce
-        self._plan = b""
-        self._plan_hash = ""
-        self._has_two_vectors = False
+        self._planned: dict[bool, _Planned] = {}
+        """By whether it has two vectors. The first thread to finish planning decides for all."""
 
     def request(self, request: Evaluate | Prepare | RequestSeries | Probe) -> Result:
         """Retried through failures."""
         started = time.perf_counter()
-        two_vectors = _needs_two_vectors(request)
-        is_new = not self._plan or two_vectors > self._has_two_vectors
-        if is_new:
-            self._plan, self._has_two_vectors = self._make_plan(two_vectors), two_vectors
-            self._plan_hash = codec.content_hash(self._plan)
-        unasked = self._plan if is_new and len(self._plan) <= _MOST_UNASKED_BYTES else b""
-        call = calls.Compute(self._plan_hash, self._options, request, unasked)
+        two_vectors = _needs_two_vectors(request) or True in self._planned
+        if is_new := two_vectors not in self._planned:
+            made = self._make_plan(two_vectors)
+            self._planned.setdefault(two_vectors, _Planned(made, codec.content_hash(made)))
+        plan, plan_hash = self._planned[two_vectors]
+        unasked = plan if is_new and len(plan) <= _MOST_UNASKED_BYTES else b""
+        call = calls.Compute(plan_hash, self._options, request, unasked)
         leader = self._backend.leader()
         result = leader.ask(call, object, self._announce)
         if not isinstance(result, Result):
-            result = leader.ask(replace(call, plan=self._plan), Result, self._announce)
+            result = leader.ask(replace(call, plan=plan), Result, self._announce)
         return with_setup_since(started, result)
 
 

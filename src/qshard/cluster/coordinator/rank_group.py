@@ -4,7 +4,7 @@ import asyncio
 import math
 from bisect import bisect_right
 from collections import Counter, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import Any
@@ -18,7 +18,9 @@ from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import Process
 from qshard.cluster.protocol.gauge import Gauge
 from qshard.cluster.protocol.options import JobOptions
-from qshard.rank.requests import Outcome, Report, Request, Step
+from qshard.optimizers.state import arrays_of
+from qshard.rank.requests import Outcome, Report, Request, Step, points_of
+from qshard.rank.seals import hash_of
 from qshard.storage.state import StoredState
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
@@ -199,7 +201,21 @@ class RankGroup:
         return latest
 
     async def ask(self, request: Request) -> Reports:
-        return await self.finish(self.begin(request))
+        reports = await self.finish(self.begin(request))
+        self.check(reports, points_of(request))
+        return reports
+
+    def check(self, reports: Reports, points: Sequence[Floats]) -> None:
+        """Every rank must have computed from these `points`, and be heard as it reported."""
+        hashes = tuple(hash_of([each]) for each in points)
+        for each in reports.by_rank:
+            if each.points != hashes:
+                fault = "computed from other parameters than the leader holds"
+            elif each.optimizer and hash_of(arrays_of(each.optimizer)) != each.optimizer_hash:
+                fault = "reported an optimizer state that was damaged since"
+            else:
+                continue
+            raise Failure("corruption", f"rank {each.rank} {fault}", (self.name_of(each.rank),))
 
     def state_of(self, reports: Reports) -> StoredState:
         records = [record for report in reports.by_rank for record in report.shards]

@@ -223,6 +223,7 @@ class TrainingJob(RunJob):
         begun, reason = deque([first]), None
         while begun:
             reports = await group.finish(begun.popleft())
+            group.check(reports, [params])
             step = self.step + 1
             growth = growth_after(self.entry, reports.outcome)
             last = step >= self.goal.steps or _has_ended(reports, growth)

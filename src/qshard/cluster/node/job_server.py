@@ -7,6 +7,7 @@ New processes take far longer than a small plan does. So between two small plans
 """
 
 import io
+import logging
 import mmap
 import selectors
 import socket
@@ -44,6 +45,8 @@ _MOST_SMALL_STATE_BYTES = 64 << 20
 _MOST_SMALL_PLAN_BYTES = 2 << 20
 """For all ranks together, since kept ranks do not share their tables."""
 
+log = logging.getLogger(__name__)
+
 
 class JobServer:
     """Carries out one job's orders on one machine, until the agent kills it."""
@@ -53,7 +56,7 @@ class JobServer:
         self._agent = agent
         self._selector = selectors.DefaultSelector()
         self._selector.register(agent.socket, selectors.EVENT_READ)
-        self._plan = b""
+        self._plan, self._plan_hash = b"", ""
         self._thread_limit = np.frombuffer(mmap.mmap(-1, 8), np.int64)
         self._progress = SharedProgress()
         self._opened: tuple[Fabric, orders.Open] | None = None
@@ -109,7 +112,7 @@ class JobServer:
                 self._end_kept_ranks()
             self._halt(order.is_between_plans)
         elif isinstance(order, orders.Load):
-            self._plan = order.plan
+            self._plan, self._plan_hash = order.plan, order.plan_hash
         elif isinstance(order, orders.LimitThreads):
             self._thread_limit[0] = order.threads
         else:
@@ -123,6 +126,8 @@ class JobServer:
     def _execute(
         self, order: orders.Place | orders.Open | orders.Launch | orders.Work
     ) -> orders.NodeAnswer | None:
+        if isinstance(order, orders.Place | orders.Open):
+            self._end_if_damaged()
         if isinstance(order, orders.Place):
             return self._place(order)
         if isinstance(order, orders.Open):
@@ -132,6 +137,13 @@ class JobServer:
         if isinstance(order, orders.Work) and self._ranks:
             return self._ranks.give(order)
         return replace(self._failure, ticket=order.ticket)
+
+    def _end_if_damaged(self) -> None:
+        """Tables are built from cached parts, so only a new process is sure to be rid of damage."""
+        is_intact = codec.content_hash(self._plan) == self._plan_hash
+        if not (is_intact and all(each.seal.is_intact for each in _programs.values())):
+            log.warning("a plan or its tables are damaged in memory, so the job server ends")
+            raise SystemExit(1)
 
     def _place(self, order: orders.Place) -> orders.Placed:
         fault_point("job_server.placing")
@@ -295,5 +307,6 @@ def _build_program(plan: bytes, placement: bytes) -> Program:
     """The last tables are kept, and freed before others are built."""
     if (plan, placement) not in _programs:
         _programs.clear()
+        _decode_plan.cache_clear()  # No seal has covered it.
         _programs[plan, placement] = Program(_decode_plan(plan), _decode_placement(placement))
     return _programs[plan, placement]

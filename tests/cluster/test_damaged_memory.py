@@ -1,0 +1,80 @@
+"""Damage in the memory of a running cluster costs a retry, and changes no result."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+import xxhash
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.cluster.coordinator.failure import Failure
+from qshard.cluster.coordinator.rank_group import RankGroup, Reports
+from qshard.cluster.node import job_server
+from qshard.cluster.protocol import orders
+from qshard.cluster.protocol.options import Options
+from qshard.compiler.planner import make_plan
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.optimizers.update import initial_state
+from qshard.placement.placement import place
+from qshard.rank.queries import Amplitudes
+from qshard.rank.requests import Prepare, Step
+from qshard.rank.seals import arrays_in
+from qshard.storage.directory import DirectoryLog
+from qshard.storage.run import Run
+from tests.support.clusters import said, small_problem
+from tests.support.ranks import run_ranks
+
+
+def test_the_leader_refuses_a_step_from_other_parameters_or_with_changed_moments():
+    (problem, params), settings = small_problem(), OptimizerSettings("lbfgs")
+    step = Step(1, settings, initial_state(settings, params))
+    (reports,) = run_ranks(make_plan(problem, 2), 2, [step])
+    reports = Reports(list(reports))
+    group = RankGroup.__new__(RankGroup)
+    group.name_of = lambda rank: f"machine {rank}"
+    group.check(reports, [params])
+    with pytest.raises(Failure, match="rank 0 computed from other parameters"):
+        group.check(reports, [np.nextafter(params, 9)])
+    reports.by_rank[1].optimizer.vectors[2, 0] *= -1
+    with pytest.raises(Failure, match="rank 1 reported an optimizer state") as raised:
+        group.check(reports, [params])
+    assert (raised.value.cause, raised.value.culprits) == ("corruption", ("machine 1",))
+
+
+@pytest.mark.parametrize("part", ["plan", "tables"])
+def test_a_job_server_whose_plan_or_tables_are_damaged_starts_no_ranks(part, monkeypatch):
+    monkeypatch.setattr(job_server, "_programs", {})
+    plan = make_plan(small_problem()[0], 1)
+    encoded, server = codec.encode(plan), job_server.JobServer.__new__(job_server.JobServer)
+    server._obey(orders.Load(codec.content_hash(encoded), encoded))
+    program = job_server._build_program(encoded, codec.encode(place(plan, 1)))
+    server._end_if_damaged()
+    if part == "plan":
+        server._plan = encoded[:-1] + bytes([encoded[-1] ^ 1])
+    else:
+        max(arrays_in(program.sweeps), key=np.size).flat[0] += 1
+    with pytest.raises(SystemExit):
+        server._obey(orders.Open(1, b"", 1, 1, True))
+
+
+def test_a_saved_state_that_fails_its_digest_is_computed_again(client, run):
+    """Earlier releases could save an amplitude that was damaged, under a matching file hash."""
+    problem, params = small_problem()
+    request, options = Prepare(params, queries=(Amplitudes(np.arange(8)),)), Options(ranks=2)
+    first = client.simulate(run, problem, request, options)
+    client.close()
+    stored = Run(DirectoryLog(Path(run)))
+    state = stored.saved.state
+    path = Path(run, "shards", state.record(0).file)
+    path.write_bytes(data := np.float64(0.25).tobytes() + path.read_bytes()[8:])
+    hashes = xxhash.xxh3_128_digest(data) + state.file_hashes[16:]
+    stored.begin_epoch()
+    stored._write(
+        "save", None, (), saved=replace(stored.saved, state=replace(state, file_hashes=hashes))
+    )
+    heard = []
+    again = client.simulate(run, problem, request, options, heard.append)
+    assert "does not have its manifest's digest" in said(heard, "damaged")[0]
+    found, wanted = (each.outcome.answers[0].amplitudes.tobytes() for each in (again, first))
+    assert found == wanted
