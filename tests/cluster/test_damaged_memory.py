@@ -11,14 +11,15 @@ from qshard import codec
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports
 from qshard.cluster.node import job_server
-from qshard.cluster.protocol import orders
+from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.options import Options
 from qshard.compiler.planner import make_plan
+from qshard.errors import QshardError
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state
 from qshard.placement.placement import place
 from qshard.rank.queries import Amplitudes
-from qshard.rank.requests import Prepare, Step
+from qshard.rank.requests import Evaluate, Prepare, Step
 from qshard.rank.seals import arrays_in
 from qshard.storage.directory import DirectoryLog
 from qshard.storage.run import Run
@@ -78,3 +79,13 @@ def test_a_saved_state_that_fails_its_digest_is_computed_again(client, run):
     assert "does not have its manifest's digest" in said(heard, "damaged")[0]
     found, wanted = (each.outcome.answers[0].amplitudes.tobytes() for each in (again, first))
     assert found == wanted
+
+
+def test_the_leader_keeps_no_plan_under_the_hash_of_another(client):
+    problem, params = small_problem()
+    session = client.session(problem, Options(ranks=1))
+    plan, other = session._make_plan(False), session._make_plan(True)
+    call = calls.Compute(codec.content_hash(other), session._options, Evaluate(params), plan)
+    with pytest.raises(QshardError, match="hash"):
+        client._backend.leader().ask(call, object)
+    assert session.request(Evaluate(params, True)).outcome.gradient is not None

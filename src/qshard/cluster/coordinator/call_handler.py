@@ -420,6 +420,8 @@ class CallHandler:
         parts = call.request.requests if isinstance(call.request, RequestSeries) else [call.request]
         if any(isinstance(each, Prepare) and (each.save_as or each.start) for each in parts):
             raise InputError("only a run can save a state or start from one")
+        if call.plan and codec.content_hash(call.plan) != call.plan_hash:
+            raise QshardError("the plan does not have the hash that it was sent under")
         load = self._plans.pop(call.plan_hash, None)
         if load is None and not call.plan:
             return calls.PlanWanted()
