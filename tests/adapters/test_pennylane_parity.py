@@ -138,9 +138,10 @@ def test_second_derivatives_of_several_means(max_diff, jax):
 def test_second_derivatives_under_torch():
     torch = pytest.importorskip("torch")
     point, energy = torch.tensor(0.3, dtype=torch.float64), energy_with("controlled")
-    with pytest.raises(DeviceError, match="max_diff"):
-        torch.autograd.functional.hessian(nodes(energy)[0], point)
-    close(*(torch.autograd.functional.hessian(f, point) for f in nodes(energy, max_diff=2)))
+    for max_diff in 1, 2:
+        close(
+            *(torch.autograd.functional.hessian(f, point) for f in nodes(energy, max_diff=max_diff))
+        )
 
 
 MEASUREMENTS = {

@@ -5,6 +5,7 @@ import pytest
 from qiskit import QuantumCircuit
 from qiskit.circuit import Gate, Parameter, ParameterVector, library
 from qiskit.primitives import StatevectorEstimator
+from qiskit.primitives.containers.estimator_pub import EstimatorPub
 from qiskit.quantum_info import (
     Pauli,
     PauliList,
@@ -217,3 +218,52 @@ def test_more_shots_than_one_query_returns():
     assert len(bits) == (1 << 22) + 1000
     assert 400 < bits[-1000:].sum() < 600
     assert bits[-1000:].tolist() != bits[:1000].tolist()
+
+
+def evolution(time):
+    step = QuantumCircuit(3)
+    step.append(library.PauliEvolutionGate(FRUSTRATED, time), step.qubits)
+    return step
+
+
+@pytest.mark.parametrize(
+    "make",
+    [
+        lambda: evolution(1.1).to_gate().control(1, annotated=False),
+        lambda: evolution(A).to_gate().control(1, annotated=False),
+        lambda: evolution(1.1).to_gate().control(1, annotated=True),
+        lambda: evolution(1.1).to_gate().control(2, ctrl_state=1, annotated=False).inverse(),
+        lambda: library.phase_estimation(2, evolution(1.1)).to_gate(),
+    ],
+)
+def test_a_controlled_evolution_is_what_qiskit_made_of_it(make):
+    assert_same_estimates(after_a_layer(make()))
+
+
+@pytest.mark.parametrize("logarithms", [3e-6 * np.sin(np.arange(16) ** 2), -1.7 * np.arange(16)])
+def test_a_state_on_qubits_that_were_reset_keeps_every_digit(logarithms):
+    vector = np.exp(logarithms) / np.linalg.norm(np.exp(logarithms))
+    circuit, words = QuantumCircuit(4), ["IIIZ", "IZIX", "ZIII", "XIZI", "IIZZ"]
+    circuit.h([0, 2])
+    circuit.initialize(vector)
+    [result] = Estimator(ranks=1).run([(circuit, words)]).result()
+    expected = [Statevector(vector).expectation_value(Pauli(word)).real for word in words]
+    close(result.data.evs, np.array(expected), 1e-13)
+
+
+@pytest.mark.parametrize(
+    ("gate", "data", "height"),
+    [(library.RYGate(2 * A.arcsin()), 1, -1), (MatrixOnly(A), 0.5, np.cos(0.5))],
+)
+def test_a_parameter_that_is_not_asked_for_needs_no_derivative(gate, data, height):
+    circuit = QuantumCircuit(1)
+    circuit.append(gate, [0])
+    circuit.ry(B, 0)
+    job = EstimatorGradient(ranks=1).run([circuit], [SparsePauliOp("Z")], [[data, 0.7]], [[B]])
+    close(job.result().gradients[0], np.array([-height * np.sin(0.7)]))
+
+
+@pytest.mark.xfail(strict=True, reason="Qiskit drops the term before qshard is called")
+def test_a_ready_pub_keeps_small_terms():
+    pub = EstimatorPub.coerce((QuantumCircuit(2), SparsePauliOp(["ZI", "IZ"], [1, 4e-9])))
+    close(float(Estimator(ranks=1).run([pub]).result()[0].data.evs), 1 + 4e-9)

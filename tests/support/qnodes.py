@@ -2,6 +2,7 @@
 
 import numpy as np
 import pennylane as qml
+import pytest
 from pennylane import numpy as pnp
 from scipy.stats import unitary_group
 
@@ -40,3 +41,28 @@ def hamiltonian():
 
 def point(seed=0):
     return pnp.array(np.random.default_rng(seed).uniform(-2, 2, 15))
+
+
+def on_both(function, **options):
+    """The same QNode on one rank and on default.qubit, neither of which is given wires."""
+    devices = QshardDevice(seed=0, ranks=1), qml.device("default.qubit", seed=0)
+    return [qml.QNode(function, device, **options) for device in devices]
+
+
+def derivative(function, x, interface, order=1):
+    """Of a real function of one number, by that library's backward mode."""
+    if interface == "torch":
+        torch = pytest.importorskip("torch")
+        x = torch.tensor(x, dtype=torch.float64, requires_grad=True)
+        value = function(x)
+        for left in reversed(range(order)):
+            [value] = torch.autograd.grad(value, x, create_graph=left > 0)
+        return value.numpy()
+    grad = qml.grad
+    if interface == "jax":
+        jax = pytest.importorskip("jax")
+        jax.config.update("jax_enable_x64", True)
+        grad = jax.grad
+    for _ in range(order):
+        function = grad(function)
+    return np.asarray(function(x if interface == "jax" else pnp.array(x)))

@@ -5,9 +5,11 @@ from typing import Any
 
 import numpy as np
 import pennylane as qml
+from autograd.core import VJPNode, backward_pass
+from autograd.misc import flatten
 from autograd.tracer import isbox
 
-from qshard.adapters.pennylane.gates import GATE_TYPES
+from qshard.adapters.pennylane.gates import GATE_TYPES, Gates
 
 _PLAIN = (float, int, np.float64, np.ndarray)
 _CONSTANT_GATES = {kind for kind in GATE_TYPES if kind.num_params == 0}
@@ -30,17 +32,33 @@ def is_differentiated(number: Any) -> bool:
         return False
     if isbox(number):
         return True
-    return qml.math.get_interface(number) != "autograd" and bool(qml.math.requires_grad(number))
+    interface = qml.math.get_interface(number)
+    if interface == "torch":
+        from torch.autograd.forward_ad import unpack_dual
+
+        if unpack_dual(number).tangent is not None:
+            raise qml.exceptions.DeviceError(
+                "PennyLane cannot pass the tangents of PyTorch's forward mode to a device; "
+                "use the backward mode"
+            )
+    return interface != "autograd" and bool(qml.math.requires_grad(number))
 
 
 def numbers_of(op: Any) -> Sequence[Any]:
-    """`op.data`, and the coefficients of an evolution's generator, which that leaves out."""
-    if type(op) in GATE_TYPES or not isinstance(op, qml.ops.SymbolicOp | qml.ops.Prod):
+    """`op.data`, and what that leaves out: a power, and the coefficients of any generator in it."""
+    if type(op) in GATE_TYPES or type(op) is Gates:
         return tuple(op.data)
-    if isinstance(op, qml.ops.Prod):
-        return [number for factor in op.operands for number in numbers_of(factor)]
-    own = [op.scalar] if isinstance(op, qml.ops.Exp | qml.ops.SProd) else []
-    return [*own, *numbers_of(op.base)]
+    if isinstance(op, qml.ops.op_math.CompositeOp):
+        return [number for operand in op.operands for number in numbers_of(operand)]
+    if isinstance(op, qml.ops.ScalarSymbolicOp):
+        return [op.data[0] if type(op) is qml.ops.Evolution else op.scalar, *numbers_of(op.base)]
+    if isinstance(op, qml.ops.Controlled | qml.ops.Adjoint):
+        return numbers_of(op.base)
+    fields = (
+        each if type(each) in (list, tuple) else [each] for each in op.hyperparameters.values()
+    )
+    inner = (each for field in fields for each in field if isinstance(each, qml.operation.Operator))
+    return [*op.data, *(number for each in inner for number in numbers_of(each))]
 
 
 def is_trained(op: Any) -> bool:
@@ -64,9 +82,9 @@ def interface_of(numbers: Sequence[Any]) -> Any:
 
 
 def derivative_order(numbers: Iterable[Any]) -> int:
-    """How many derivatives of JAX or autograd enclose the call: two within a Hessian.
+    """How many of JAX's derivatives are taken of the numbers: two within a Hessian.
 
-    Each wraps the numbers in a tracer of its own. Neither library has a public way to ask.
+    Each wraps the numbers in a tracer of its own. JAX has no public way to ask.
     """
     traces = set()
     for number in numbers:
@@ -74,12 +92,20 @@ def derivative_order(numbers: Iterable[Any]) -> int:
             if hasattr(number, "primal"):
                 traces.add(id(trace))
                 number = number.primal
-            elif isinstance(trace, int):
-                traces.add(trace)
-                number = number._value
             else:  # Batching or compiling, which differentiate nothing.
                 number = getattr(number, "val", None)
     return len(traces)
+
+
+def enclosing_derivatives() -> int:
+    """How many of JAX's derivatives enclose the call, whichever numbers they are taken of."""
+    from jax.extend.core import find_top_trace
+
+    count, trace = 0, find_top_trace(())
+    while trace is not None:
+        count += type(trace).__name__ in ("JVPTrace", "LinearizeTrace")
+        trace = getattr(trace, "parent_trace", None)
+    return count
 
 
 def is_free_variable(number: Any) -> bool:
@@ -89,6 +115,40 @@ def is_free_variable(number: Any) -> bool:
     if hasattr(number, "tangent"):
         return getattr(number.tangent, "parent", True) is None
     return bool(getattr(number, "is_leaf", False))
+
+
+def steepest_slope(numbers: Any) -> float:
+    """The largest derivative of a generic sum of the numbers, by whatever is differentiated.
+
+    It is 0 where that cannot be known yet, as under JAX's backward mode.
+    """
+    weights = np.random.default_rng(0).normal(size=(2, *qml.math.shape(numbers)))
+    weights = qml.math.convert_like(weights[0] + 1j * weights[1], numbers)
+    total = qml.math.real(qml.math.sum(numbers * weights))
+    if isbox(total):
+        if not isinstance(total._node, VJPNode):
+            return 0.0
+        slopes = flatten(backward_pass(np.ones(()), total._node))[0]
+        inner = max(steepest_slope(slopes), steepest_slope(total._value))
+        return max(inner, float(np.abs(as_array(slopes)).max(initial=0)))
+    if getattr(total, "grad_fn", None) is not None:
+        import torch
+
+        found = torch.autograd.grad(total, _leaves(total), retain_graph=True, allow_unused=True)
+        return max((float(each.abs().max()) for each in found if each is not None), default=0.0)
+    if hasattr(total, "tangent") and is_known(total.tangent):
+        return abs(float(as_array(total.tangent)))
+    return 0.0
+
+
+def _leaves(tensor: Any) -> list[Any]:
+    """The tensors of PyTorch that it was computed from, and that get a gradient."""
+    seen, waiting = set(), [tensor.grad_fn]
+    while waiting:
+        if (node := waiting.pop()) is not None and node not in seen:
+            seen.add(node)
+            waiting += [parent for parent, _ in node.next_functions]
+    return [node.variable for node in seen if hasattr(node, "variable")]
 
 
 def as_array(number: Any) -> Any:

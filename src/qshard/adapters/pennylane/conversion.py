@@ -4,7 +4,7 @@ Autograd traces the quantum function. Its nodes here carry expressions, so the g
 come out as formulas in the QNode's arguments.
 """
 
-from collections.abc import Callable, Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -12,16 +12,22 @@ import pennylane as qml
 from autograd.tracer import isbox, new_box, trace_stack
 from msgspec.structs import replace
 
+from qshard.adapters.pennylane.autodiff import is_trained
 from qshard.adapters.pennylane.decomposition import native_operations
 from qshard.adapters.pennylane.formulas import FormulaNode
 from qshard.adapters.pennylane.gates import TapeTranslation
 from qshard.adapters.pennylane.observables import sorted_if_numbers, to_pauli_sum
+from qshard.adapters.pennylane.wires import allocate_wires
 from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
-from qshard.model.expression import Angle
+from qshard.model.expression import Angle, linear_form, parameter
 from qshard.model.numbers import real_number
 from qshard.model.pauli import PauliSum
+
+_CHECKS = (1, 1e-2), (-1, 1e-2), (0, 1), (0, 10)
+"""Each multiplies the parameters by a factor, and adds noise of a spread."""
+_SHORTER_MOVES = (-1, 1 / 8, -1 / 8, 1 / 64, -1 / 64)
 
 
 class Converted(NamedTuple):
@@ -53,39 +59,74 @@ def convert(qnode: Any, *args: Any, **kwargs: Any) -> Converted:
         for index in np.ndindex(values.shape)
     ]
 
-    def translated(replacements: Mapping[str, Any]) -> tuple[Circuit, PauliSum | None]:
-        return _translated(qnode, _replaced(args, lambda name, _: replacements[name]), kwargs)
+    start = _flat(trained)
+    ends = np.cumsum([each.size for each in trained.values()], dtype=int)
 
-    with trace_stack.new_trace() as trace:
-        boxes, first = {}, 0
-        for k, values in trained.items():
-            boxes[k] = new_box(values, trace, FormulaNode.of_parameters(first, values.shape))
-            first += values.size
-        try:
-            circuit, hamiltonian = translated(boxes)
-        except (TypeError, AttributeError) as error:
-            translated(trained)  # If this fails too, the fault is the QNode's own.
-            raise InputError(
-                "an argument of the QNode is used as something other than an angle, such as a "
-                "basis state or an operator's coefficient. Give it as a keyword, which fixes it"
-            ) from error
+    def translated(point: Floats, is_traced: bool = False) -> tuple[Circuit, PauliSum | None]:
+        with trace_stack.new_trace() as trace:
+
+            def traced(values: Any, first: int) -> Any:
+                return new_box(values, trace, FormulaNode.of_parameters(first, np.shape(values)))
+
+            arrays = {}
+            for (name, like), end in zip(trained.items(), ends.tolist(), strict=True):
+                values = point[end - like.size : end].reshape(like.shape).copy()
+                arrays[name] = traced(values, end - like.size) if is_traced else values
+            own = _replaced(args, lambda name, _: arrays[name])
+            return _translated(qnode, own, kwargs, traced, len(point))
+
+    try:
+        circuit, hamiltonian = translated(start, is_traced=True)
+    except (TypeError, AttributeError) as error:
+        translated(start)  # If this fails too, the fault is the QNode's own.
+        raise InputError(
+            "an argument of the QNode is used as something other than an angle, such as a "
+            "basis state or an operator's coefficient. Give it as a keyword, which fixes it"
+        ) from error
     circuit.parameters = names
 
-    # A branch on a value, or a number that left the trace, shows at other points.
-    rng = np.random.default_rng(0)
-    for factor, spread in (1, 1e-2), (-1, 1e-2), (0, 1), (0, 10):
-        moved = {k: factor * x + spread * rng.normal(size=x.shape) for k, x in trained.items()}
+    # A number that left the trace shows at other points.
+    for point in _other_points(circuit, start):
+        cause = None
         try:
             with np.errstate(all="ignore"):
-                expected, found = circuit.bind(_flat(moved)), translated(moved)[0]
+                found, operator = translated(point)
+            if _are_alike(circuit.bind(point), found) and _are_equal(hamiltonian, operator):
+                continue
+        except ValueError as error:
+            cause = error
+        raise InputError(
+            "the QNode's gates or observable depend on its arguments in a way that cannot be "
+            "traced, such as a branch on a value. Give them as keywords, which fixes them"
+        ) from cause
+    return Converted(circuit, hamiltonian, start)
+
+
+def _other_points(circuit: Circuit, start: Floats) -> Iterator[Floats]:
+    """Within the domains of the angles. A parameter that would leave one moves less, or back."""
+
+    def is_inside(point: Floats) -> bool:
+        try:
+            circuit.bind(point)
         except ValueError:
-            continue  # The point is outside the domain of a root or a logarithm.
-        if not _are_alike(expected, found):
-            raise InputError(
-                "the QNode's gates depend on its arguments in a way that cannot be traced, such as "
-                "a branch on a value. Give those arguments as keywords, which fixes them"
-            )
-    return Converted(circuit, hamiltonian, _flat(trained))
+            return False
+        return True
+
+    def moved(point: Floats, move: Floats, first: int, end: int) -> Floats:
+        for factor in (1, *_SHORTER_MOVES) if end - first == 1 else (1,):
+            trial = point.copy()
+            trial[first:end] += factor * move[first:end]
+            if is_inside(trial):
+                return trial
+        if end - first <= 1:
+            return point
+        middle = (first + end) // 2
+        return moved(moved(point, move, first, middle), move, middle, end)
+
+    rng = np.random.default_rng(0)
+    for factor, spread in _CHECKS:
+        move = (factor - 1) * start + spread * rng.normal(size=start.shape)
+        yield moved(start, move, 0, len(start))
 
 
 class _FormulaTranslation(TapeTranslation):
@@ -101,12 +142,17 @@ class _FormulaTranslation(TapeTranslation):
 
 
 def _translated(
-    qnode: Any, args: Sequence[Any], kwargs: Mapping[str, Any]
+    qnode: Any,
+    args: Sequence[Any],
+    kwargs: Mapping[str, Any],
+    traced: Callable[[Any, int], Any],
+    count: int,
 ) -> tuple[Circuit, PauliSum | None]:
-    tapes, _ = qml.workflow.construct_batch(qnode, level="user")(*args, **kwargs)
+    """`traced(value, k)` is a number that stands for parameter k. The QNode has `count`."""
+    tapes, postprocessing = qml.workflow.construct_batch(qnode, level="user")(*args, **kwargs)
     if len(tapes) != 1:
         raise InputError(f"the QNode's transforms make {len(tapes)} circuits of it, not one")
-    [tape] = tapes
+    [tape], _ = allocate_wires(tapes[0], qnode.device.wires)
     wires = qnode.device.wires or sorted_if_numbers(tape.wires.labels)
     if not qnode.device.wires and all(isinstance(wire, int) and wire >= 0 for wire in wires):
         wires = range(max(wires, default=0) + 1)
@@ -119,12 +165,37 @@ def _translated(
             translation.extend(native_operations(tape.operations, used_wires=set()))
         except qml.exceptions.DeviceError as error:
             raise InputError(str(error)) from None
-    match tape.measurements:
-        case [qml.measurements.ExpectationMP(obs=observable)] if observable is not None:
-            if any(map(isbox, observable.data)):
-                raise InputError("the QNode's observable depends on a parameter; make it a keyword")
-            return translation.circuit, to_pauli_sum(observable, qubit_of)
-    return translation.circuit, None
+    wanted = tape.measurements
+    if not all(isinstance(m, qml.measurements.ExpectationMP) and m.obs is not None for m in wanted):
+        return translation.circuit, None
+    means = tuple(traced(np.array(0.5), count + k) for k in range(len(wanted)))
+    try:
+        constant, weights = _as_sum_of_means(postprocessing, means, tape.shots, count)
+    except (TypeError, ValueError) as error:
+        if len(wanted) != 1:
+            return translation.circuit, None
+        raise InputError(
+            "a transform of the QNode makes its result something other than a fixed multiple of "
+            "the mean plus a constant; convert the QNode without that transform"
+        ) from error
+    if any(is_trained(each.obs) for each in wanted):
+        raise InputError("the QNode's observable depends on a parameter; make it a keyword")
+    terms = (to_pauli_sum(m.obs, qubit_of) * w for m, w in zip(wanted, weights, strict=True))
+    return translation.circuit, sum(terms, PauliSum.from_terms([(constant, "")]))
+
+
+def _as_sum_of_means(
+    postprocessing: Any, means: tuple[Any, ...], shots: Any, first: int
+) -> tuple[float, list[float]]:
+    """The constant and the weights with which the QNode's transforms combine the traced means."""
+    result = means[0] if len(means) == 1 else means
+    [value] = postprocessing([(result,) * shots.num_copies if shots.num_copies > 1 else result])
+    value = value[0] if shots.num_copies > 1 else value
+    constant, atoms = linear_form(value._node.angle() if isbox(value) else float(value))
+    weights = [atoms.pop(parameter(first + k), 0.0) for k in range(len(means))]
+    if atoms or not (isbox(value) or not means):
+        raise InputError("the result is not linear in the means")
+    return constant, weights
 
 
 def _replaced(args: Sequence[Any], replacement: Callable[[str, Any], Any]) -> list[Any]:
@@ -166,6 +237,12 @@ def _are_alike(first: Circuit, second: Circuit) -> bool:
         and (a.matrix is None or b.matrix is None or np.allclose(a.matrix, b.matrix, 0, 1e-9))
         for a, b in zip(first.gates, second.gates, strict=True)
     )
+
+
+def _are_equal(first: PauliSum | None, second: PauliSum | None) -> bool:
+    if first is None or second is None:
+        return first is second
+    return not any((first - second).terms())
 
 
 def _flat(arrays: Mapping[str, Floats]) -> Floats:

@@ -11,17 +11,22 @@ import numpy as np
 import pennylane as qml
 from pennylane.devices.preprocess import null_postprocessing
 from pennylane.exceptions import DeviceError
+from scipy.linalg import fractional_matrix_power
 from scipy.sparse import issparse
 
 from qshard.adapters.pennylane.autodiff import (
     as_array,
     is_differentiated,
     is_free_variable,
+    is_known,
     is_trained,
+    numbers_of,
 )
 from qshard.adapters.pennylane.gates import FixedState, is_native
+from qshard.adapters.pennylane.observables import pauli_terms
 from qshard.adapters.pennylane.trained_matrices import (
     MAX_TRAINED_WIRES,
+    check_stays_unitary,
     check_trainable_width,
     controlled,
     exponential,
@@ -30,7 +35,7 @@ from qshard.adapters.pennylane.trained_matrices import (
     trained_state,
     trained_unitary,
 )
-from qshard.adapters.synthesis import check_diagonalisable, commuting_blocks
+from qshard.adapters.synthesis import check_diagonalisable, check_unitary, commuting_blocks
 
 _MOST_MATRIX_WIRES = 10
 _STATE_PREPARATIONS = (qml.StatePrep, qml.MottonenStatePreparation)
@@ -62,53 +67,116 @@ def _is_batch_of_states(op: Any) -> bool:
 
 
 def native_operations(
-    operations: Iterable[Any], used_wires: set[Any] | None = None
+    operations: Iterable[Any], used_wires: set[Any] | None = None, in_matrix: bool = False
 ) -> Iterator[Any]:
-    """Wires outside `used_wires` are still 0. With None, no wire is known to be."""
+    """Wires outside `used_wires` are still 0. With None, no wire is known to be.
+
+    `in_matrix` says that they are parts of an operation that `default.qubit` takes as a matrix.
+    """
     for op in operations:
         if is_native(op):
             yield op
             if used_wires is not None:
                 used_wires.update(op.wires.labels)
         else:
-            yield from native_operations(_parts(op, used_wires), used_wires)
+            is_whole = in_matrix or (isinstance(op, qml.ops.Prod) and op.has_matrix)
+            yield from native_operations(_parts(op, used_wires, in_matrix), used_wires, is_whole)
 
 
-def _parts(op: Any, used_wires: set[Any] | None) -> list[Any]:
+def _parts(op: Any, used_wires: set[Any] | None, in_matrix: bool) -> list[Any]:
     if isinstance(op, _STATE_PREPARATIONS):
         return _state_preparation(op, used_wires is not None and used_wires.isdisjoint(op.wires))
     if isinstance(op, _SUPERPOSITIONS) and _is_fixed_start(op, used_wires):
         return [_superposed(op)]
     if isinstance(op, qml.ops.Controlled):
-        parts = native_operations([op.base], None if used_wires is None else set(used_wires))
+        parts = native_operations([op.base], None if used_wires is None else set(used_wires), True)
         return [controlled(part, op.control_wires, op.control_values) for part in parts]
     if isinstance(op, qml.ops.Adjoint):
-        return [qml.ops.Adjoint(part) for part in native_operations([op.base])][::-1]
+        return [qml.ops.Adjoint(part) for part in native_operations([op.base], None, True)][::-1]
+    if isinstance(op, qml.ops.Pow):
+        return _power(op, in_matrix)
     if isinstance(op, qml.ops.Exp) and op.base.pauli_rep is not None:
         return _pauli_exponential(op)
-    if isinstance(op, qml.DiagonalQubitUnitary) and not is_trained(op):
-        diagonal = as_array(op.data[0])
-        if np.allclose(np.abs(diagonal), 1):
-            return phase_gates(np.angle(diagonal), op.wires.labels)
+    if isinstance(op, qml.DiagonalQubitUnitary):
+        [diagonal] = op.data
+        if is_known(diagonal):
+            check_unitary(as_array(diagonal)[..., None, None], op.name)
+        if not is_trained(op):
+            return phase_gates(np.angle(as_array(diagonal)), op.wires.labels)
+        check_stays_unitary(diagonal, qml.math.abs(diagonal), op.name)
     if op.has_decomposition and not _is_better_as_matrix(op):
-        return list(op.decomposition())
-    if isinstance(op, qml.ops.Pow) and op.z == round(op.z):
-        return [op.base if op.z > 0 else qml.ops.Adjoint(op.base)] * abs(round(op.z))
-    if not (op.has_matrix or op.has_sparse_matrix):
-        raise DeviceError(
-            f"Operator {op} not supported with qshard.qubit and does not provide a decomposition."
-        )
+        return _decomposition(op)
     return _from_matrix(op)
 
 
+def _decomposition(op: Any) -> list[Any]:
+    """PennyLane's, unless its numbers have left the trace."""
+    parts = list(op.decomposition())
+    is_discrete = isinstance(op, qml.BasisState)
+    if is_discrete or not is_trained(op):
+        return parts
+    is_rotation = isinstance(op, qml.BasisRotation) and qml.math.get_interface(*op.data) != "jax"
+    if is_rotation or (any(map(numbers_of, parts)) and not any(map(is_trained, parts))):
+        raise DeviceError(
+            f"PennyLane's decomposition of {op.name} has no derivative in this interface; "
+            "build it from gates, or try JAX"
+        )
+    return parts
+
+
+def _power(op: Any, in_matrix: bool) -> list[Any]:
+    """A fraction gives the matrix's principal power, or the scaled angle if that is trainable.
+
+    The two differ beyond half a turn. This is the choice of `default.qubit`.
+    """
+    is_traced = is_differentiated(op.z)
+    if not is_traced and np.ndim(op.z) == 0 and float(op.z).is_integer():
+        parts = _scaled_angles(op)
+        if parts is None:
+            return [op.base if op.z > 0 else qml.ops.Adjoint(op.base)] * abs(int(op.z))
+        return parts
+    is_marked = any(map(qml.math.requires_grad, op.data))
+    is_principal = (in_matrix or not is_marked) and op.has_matrix
+    if is_principal and not is_trained(op) and len(op.wires) <= MAX_TRAINED_WIRES:
+        return _from_matrix(op)
+    if (parts := _scaled_angles(op)) is None:
+        return _from_matrix(op)
+    is_checkable = len(op.wires) <= _MOST_MATRIX_WIRES and all(map(is_known, numbers_of(op)))
+    if is_principal and is_checkable and not _is_principal_power(op, parts):
+        if not is_trained(op):
+            return _from_matrix(op)
+        raise DeviceError(
+            f"{op.name} is the principal power of a gate that turns beyond half a turn, which has "
+            "no derivative here; multiply the gate's angle instead"
+        )
+    return parts
+
+
+def _scaled_angles(op: Any) -> list[Any] | None:
+    """PennyLane's decomposition of a power fails wherever it meets an exponential."""
+    base = inner = op.base
+    while isinstance(inner, qml.ops.Controlled):
+        inner = inner.base
+    if isinstance(base, qml.ops.Exp):
+        return [qml.ops.Exp(base.base, base.coeff * op.z)]
+    if isinstance(inner, qml.ops.Exp):
+        return [controlled(qml.ops.Pow(base.base, op.z), base.control_wires, base.control_values)]
+    return _decomposition(op) if op.has_decomposition else None
+
+
+def _is_principal_power(op: Any, parts: list[Any]) -> bool:
+    if (base := as_array(matrix_of(op.base))).ndim > 2 or np.ndim(as_array(op.z)):
+        return True  # `default.qubit` has no such power of a batch.
+    scaled = np.eye(len(base))
+    for part in parts:
+        scaled = qml.math.expand_matrix(as_array(matrix_of(part)), part.wires, op.wires) @ scaled
+    return np.allclose(fractional_matrix_power(base, float(as_array(op.z))), scaled, 0, 1e-5)
+
+
 def _is_better_as_matrix(op: Any) -> bool:
-    """As on `default.qubit`, a fixed fractional power is the principal one of the matrix."""
-    if isinstance(op, _DEFINED_BY_MATRIX):
-        return True
-    if op.has_matrix and _borrows_its_decomposition(type(op)):
-        return True
-    is_root = isinstance(op, qml.ops.Pow) and op.z != round(op.z) and not is_trained(op)
-    return bool(is_root and op.has_matrix and len(op.wires) <= MAX_TRAINED_WIRES)
+    return isinstance(op, _DEFINED_BY_MATRIX) or (
+        op.has_matrix and _borrows_its_decomposition(type(op))
+    )
 
 
 def _borrows_its_decomposition(kind: Any) -> bool:
@@ -121,6 +189,10 @@ def _borrows_its_decomposition(kind: Any) -> bool:
 
 
 def _from_matrix(op: Any) -> list[Any]:
+    if not (op.has_matrix or op.has_sparse_matrix):
+        raise DeviceError(
+            f"Operator {op} not supported with qshard.qubit and does not provide a decomposition."
+        )
     if is_trained(op):
         if isinstance(op, qml.QubitUnitary) and is_free_variable(op.data[0]):
             raise DeviceError(
@@ -178,12 +250,15 @@ def _superposed(op: Any) -> Any:
 def _pauli_exponential(op: Any) -> list[Any]:
     """A term that commutes with all others is one rotation. The rest are diagonalised in blocks."""
     time = 1j * op.coeff
-    terms = list(op.base.pauli_rep.items())
+    terms = list(pauli_terms(op.base).items())
     x, z = (
         np.array([[word[wire] in letters for wire in op.wires] for word, _ in terms], bool)
         for letters in ("XY", "YZ")
     )
     parts = []
+    if type(op) is qml.ops.Exp and is_trained(op):
+        exponents = sum(time * weight * (1 + np.sin(k) ** 2) for k, (_, weight) in enumerate(terms))
+        check_stays_unitary(exponents, qml.math.imag(exponents), op.name)
     for block in commuting_blocks(x, z) if terms else ():
         own = dict(terms[k] for k in block)
         if len(own) == 1:

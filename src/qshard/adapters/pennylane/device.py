@@ -15,6 +15,7 @@ from qshard.adapters.backend import AdapterBackend
 from qshard.adapters.pennylane import preprocessing
 from qshard.adapters.pennylane.autodiff import (
     derivative_order,
+    enclosing_derivatives,
     has_trained_gates,
     interface_of,
     is_trained,
@@ -23,9 +24,11 @@ from qshard.adapters.pennylane.autodiff import (
 )
 from qshard.adapters.pennylane.decomposition import decompose
 from qshard.adapters.pennylane.execution import TapeExecution
-from qshard.adapters.pennylane.gradients import DeviceGradient, for_device
+from qshard.adapters.pennylane.gradients import DeviceGradient, for_device, param_shift
+from qshard.adapters.pennylane.higher_orders import ShiftRule, keep_derivatives
 from qshard.adapters.pennylane.linear_measurements import linearise_measurements
 from qshard.adapters.pennylane.packing import hide_terms, pack_gates
+from qshard.adapters.pennylane.wires import allocate_wires, settle_wires
 from qshard.api.connection import Resources
 
 _ADJOINT_METHODS = ("adjoint", "device", "best")
@@ -57,11 +60,19 @@ class QshardDevice(Device):  # type: ignore[misc]
         if method is None or config.use_device_gradient or isinstance(method, DeviceGradient):
             return config
         trained = trained_numbers(circuit)
-        if trained and config.interface.value in ("numpy", "jax"):
+        if trained and config.interface not in (interface_of(trained), qml.math.Interface.JAX_JIT):
             # PennyLane overlooks a generator's coefficients, and that `vmap` hides the values.
             config = replace(config, interface=interface_of(trained), grad_on_execution=False)
-        # PennyLane would give zeros for derivatives beyond the QNode's `max_diff`.
-        order = max(config.derivative_order, derivative_order(trained))
+        order = 1  # Under autograd and PyTorch, `keep_derivatives` provides the higher ones.
+        if config.interface.value.startswith("jax"):
+            # PennyLane would give zeros beyond `max_diff`. It shows only a batch's first tape.
+            may_shift = (
+                method not in ("adjoint", "device") and not config.use_device_jacobian_product
+            )
+            found = (
+                enclosing_derivatives() if may_shift and not trained else derivative_order(trained)
+            )
+            order = max(config.derivative_order, found, 1)
         if order > 1 and method in _ADJOINT_METHODS:
             if method != "best" or config.use_device_jacobian_product:
                 raise DeviceError(
@@ -70,7 +81,7 @@ class QshardDevice(Device):  # type: ignore[misc]
                 )
             method = qml.gradients.param_shift
         if isinstance(method, qml.transforms.core.Transform):
-            method = for_device(method, self.wires, order)
+            method = for_device(method, self, config.interface, order)
             return replace(config, gradient_method=method, derivative_order=order)
         if method not in _ADJOINT_METHODS:
             return config
@@ -90,24 +101,27 @@ class QshardDevice(Device):  # type: ignore[misc]
         packs = method is not None and not self.tracker.active
         program = qml.CompilePipeline()
         if method == "adjoint":
-            program.add_transform(preprocessing.refuse_torch_second_derivatives)
             program.add_transform(preprocessing.scale_by_norm)
         if packs:
             program.add_transform(pack_gates)
             program.add_transform(hide_terms)
         if not isinstance(method, DeviceGradient):  # Otherwise its own first stages have.
-            program.add_transform(preprocessing.check_wires, self.wires)
-            program.add_transform(preprocessing.defer_measurements)
+            program.add_transform(settle_wires, self.wires)
         program.add_transform(decompose)
-        program.add_transform(preprocessing.allocate_wires)
+        program.add_transform(allocate_wires)
         program.add_transform(preprocess.validate_measurements, name=self.name)
         if packs:
             program.add_transform(pack_gates)
         if method == "adjoint":
             program.add_transform(linearise_measurements)
             program.add_transform(_refuse_unsuited)
-        program.add_transform(preprocessing.split_sampled_sums)
         program.add_transform(qml.transforms.broadcast_expand)
+        if method == "adjoint" and execution_config.interface != qml.math.Interface.NUMPY:
+            program.add_transform(preprocessing.copy_numbers)
+        if method == "adjoint":
+            rule = ShiftRule(self, param_shift, {})
+            program.add_transform(keep_derivatives, execution_config, rule)
+        program.add_transform(preprocessing.keep_apart)
         return program
 
     def execute(self, circuits: Sequence[Any], execution_config: Any = None) -> tuple[Any, ...]:

@@ -7,6 +7,7 @@ from typing import Any, cast
 import numpy as np
 import pennylane as qml
 from pennylane import measurements as kinds
+from pennylane.exceptions import DeviceError
 
 from qshard.adapters.backend import AdapterBackend
 from qshard.adapters.pennylane.decomposition import native_operations
@@ -14,13 +15,14 @@ from qshard.adapters.pennylane.gates import TapeTranslation
 from qshard.adapters.pennylane.observables import (
     FixedHamiltonian,
     Moment,
+    shared_pauli_sum,
     sorted_if_numbers,
-    to_pauli_sum,
 )
 from qshard.adapters.pennylane.reduced_states import OF_REDUCED_STATE, from_state
-from qshard.adapters.pennylane.sampled_sums import TermGroup, term_groups
+from qshard.adapters.pennylane.sampled_sums import TermGroup, term_groups, weighted_terms
 from qshard.adapters.pennylane.sampling import (
     BasisGroup,
+    Sampled,
     WireRotation,
     as_tally,
     follows_from_tally,
@@ -36,12 +38,13 @@ from qshard.rank.queries import MAX_MARGINAL_QUBITS, Tally
 from qshard.rank.requests import Evaluate
 
 _MOST_SQUARED_TERMS = 4096
+_LOST_WEIGHT = 1e-12
 
 
 class TapeExecution:
     """Computes the results or the derivatives of one tape.
 
-    Only the wires that the tape uses become qubits, in the order of the device's wires.
+    Qubits are in the order of the device's wires. Idle wires get none, unless there is a layout.
     """
 
     def __init__(self, backend: AdapterBackend, tape: Any, device_wires: Any) -> None:
@@ -52,7 +55,7 @@ class TapeExecution:
         if device_wires is None:
             used = sorted_if_numbers(used)
         else:
-            on_device = [wire for wire in device_wires if wire in used]
+            on_device = [wire for wire in device_wires if backend.has_layout or wire in used]
             used = on_device + [wire for wire in used if wire not in on_device]
         self._wires = qml.wires.Wires(used)
         self._qubit_of = {wire: qubit for qubit, wire in enumerate(used)}
@@ -60,7 +63,8 @@ class TapeExecution:
     def results(self, rng: np.random.Generator) -> Any:
         if not self._tape.shots:
             return _unwrapped(self._exact())
-        sampled, bins = self._sampled(rng), range(self._tape.shots.num_copies)
+        with qml.QueuingManager.stop_recording():
+            sampled, bins = self._sampled(rng), range(self._tape.shots.num_copies)
         by_shot_bin = [_unwrapped([results[k] for results in sampled]) for k in bins]
         return tuple(by_shot_bin) if self._tape.shots.has_partitioned_shots else by_shot_bin[0]
 
@@ -73,7 +77,7 @@ class TapeExecution:
         """One adjoint sweep. A lone observable is scaled afterwards, so that its plan is kept."""
         wanted, weights = self._tape.measurements, np.array(cotangents, float)
         is_batch = weights.size > len(wanted)
-        if is_batch or len(wanted) == 1 or any(isinstance(m, kinds.VarianceMP) for m in wanted):
+        if is_batch or len(wanted) == 1 or not all(map(_is_plain_mean, wanted)):
             jacobian = np.array([self._value_and_gradient(each)[1] for each in wanted])
             return tuple(jacobian.T @ weights.reshape((len(wanted), -1) if is_batch else -1))
         scale = np.abs(weights).max() or 1.0
@@ -83,7 +87,7 @@ class TapeExecution:
 
     def _value_and_gradient(self, measurement: Any) -> tuple[float, Floats]:
         operator = self._operator(measurement)
-        if not isinstance(measurement, kinds.VarianceMP):
+        if _is_plain_mean(measurement):
             return self._differentiate(operator)
         if (terms := len(operator.coefficients)) > _MOST_SQUARED_TERMS:
             raise InputError(
@@ -91,6 +95,8 @@ class TapeExecution:
                 f"{_MOST_SQUARED_TERMS:,} terms, not {terms:,}; "
                 'use diff_method="parameter-shift"'
             )
+        if isinstance(measurement, kinds.ExpectationMP):
+            return self._differentiate(operator.squared())
         varying = PauliSum.from_masks(operator.x, operator.z, operator.coefficients)
         mean, slopes = self._differentiate(varying)
         square, square_slopes = self._differentiate(varying.squared())
@@ -134,7 +140,14 @@ class TapeExecution:
         state = self._state(*self._prepared())
         if isinstance(measurement, OF_REDUCED_STATE):
             return from_state(measurement, state, self._wires)
-        return measurement.process_state(state.ravel(), self._wires)
+        kept = qml.wires.Wires([w for w in self._wires if w in (measurement.wires or self._wires)])
+        part = state[tuple(slice(None) if wire in kept else 0 for wire in self._wires)].ravel()
+        if len(kept) < len(self._wires) and abs(np.vdot(part, part) - 1) > _LOST_WEIGHT:
+            raise DeviceError(
+                f"the state of the wires {kept.tolist()} is not pure, or a work wire does not "
+                "return to 0; measure a density_matrix"
+            )
+        return measurement.process_state(part, kept)
 
     def _state(self, circuit: Circuit, params: Floats) -> Complexes:
         """With axis k for qubit k."""
@@ -146,16 +159,28 @@ class TapeExecution:
         shots, wanted = self._tape.shots, self._tape.measurements
         sums = {k: self._operator(each) for k, each in enumerate(wanted) if _is_fixed_sum(each)}
         terms = [(k, group) for k, operator in sums.items() for group in term_groups(operator)]
-        groups = group_by_basis({k: each for k, each in enumerate(wanted) if k not in sums})
+        parts = [
+            (k, weight, Sampled.of(part))
+            for k, each in enumerate(wanted)
+            if k not in sums
+            for weight, part in _sampled_parts(each)
+        ]
+        groups = group_by_basis([part for _, _, part in parts])
         in_order = shots.num_copies > 1 or not all(
-            follows_from_tally(wanted[number]) for group in groups for number in group.members
+            follows_from_tally(part.measurement) for _, _, part in parts
         )
         drawn = self._drawn([*groups, *(group for _, group in terms)], rng, in_order)
-        results: dict[int, Any] = {}
+        results: dict[int, Any] = {
+            k: np.full(shots.num_copies, each.constant) for k, each in sums.items()
+        }
         for group, bins in zip(groups, drawn, strict=False):
-            by_bin = [results_of([wanted[k] for k in group.members], b, self._wires) for b in bins]
-            results.update(zip(group.members, zip(*by_bin, strict=True), strict=True))
-        results |= {k: np.full(shots.num_copies, each.constant) for k, each in sums.items()}
+            members = [parts[number] for number in group.members]
+            by_bin = [results_of([part for _, _, part in members], b, self._wires) for b in bins]
+            for (k, weight, _), values in zip(members, zip(*by_bin, strict=True), strict=True):
+                is_term = weight is not None
+                results[k] = (
+                    results.get(k, 0) + (weight * np.array(values)).real if is_term else values
+                )
         for (number, own), bins in zip(terms, drawn, strict=True):
             results[number] += [own.mean(as_tally(each)) for each in bins]
         return [results[number] for number in range(len(wanted))]
@@ -202,7 +227,7 @@ class TapeExecution:
         observable = measurement.obs
         if observable is None:
             observable = qml.Hermitian(np.diag(measurement.eigvals()), measurement.wires)
-        return to_pauli_sum(observable, self._qubit_of)
+        return shared_pauli_sum(observable, self._qubit_of)
 
     def _prepared(self, basis_change: Sequence[Any] = ()) -> tuple[Circuit, Floats]:
         translated = self._translate(basis_change)
@@ -217,8 +242,17 @@ class TapeExecution:
 
 
 def _is_fixed_sum(measurement: Any) -> bool:
+    observable = measurement.obs
+    is_pauli_sum = isinstance(observable, qml.ops.Sum) and observable.pauli_rep is not None
     is_mean = isinstance(measurement, kinds.ExpectationMP)
-    return is_mean and isinstance(measurement.obs, FixedHamiltonian)
+    return is_mean and (is_pauli_sum or isinstance(observable, FixedHamiltonian))
+
+
+def _sampled_parts(measurement: Any) -> list[tuple[Any, Any]]:
+    """A mean is a weighted sum of its terms' means. Other results are taken as they are."""
+    if not isinstance(measurement, kinds.ExpectationMP) or measurement.obs is None:
+        return [(None, measurement)]
+    return [(weight, qml.expval(term)) for weight, term in weighted_terms(measurement.obs)]
 
 
 def _is_plain_mean(measurement: Any) -> bool:

@@ -1,13 +1,14 @@
 """A node for autograd's tracer that records each traced number as a formula in the parameters."""
 
+import inspect
 import math
+import traceback
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any
 
-import autograd.numpy as anp
 import numpy as np
-from autograd.extend import register_notrace
+from autograd.tracer import notrace_primitives
 
 from qshard.errors import InputError
 from qshard.model.expression import FUNCTIONS, Angle, call, divide, parameter, power
@@ -138,19 +139,39 @@ class FormulaNode:
         return formula.angle
 
 
-_QUESTIONS = (
-    *(
-        "greater",
-        "greater_equal",
-        "less",
-        "less_equal",
-        "equal",
-        "not_equal",
-        "isclose",
-        "allclose",
-    ),
-    *("all", "any", "isfinite", "isnan", "iscomplex", "iscomplexobj", "isreal", "isscalar"),
+_COMPARISONS = {
+    *("greater", "greater_equal", "less", "less_equal", "equal", "not_equal"),
+    *("isclose", "allclose", "all", "any"),
+}
+_STEPS = {"floor", "ceil", "trunc", "sign", "maximum", "minimum", "clip", "floor_divide"}
+_DESCRIPTIONS = {
+    *("isfinite", "isnan", "iscomplex", "iscomplexobj", "isreal", "isscalar"),
     *("shape", "ndim", "size", "result_type", "zeros_like", "ones_like"),
-)
-for _name in _QUESTIONS:  # Their answers are no numbers to trace.
-    register_notrace(FormulaNode, getattr(anp, _name))
+}
+_ARRAY_LIBRARIES = ("autograd.", "autoray.", "numpy.", "pennylane.math.", "pennylane.numpy.")
+
+
+class _Questions:
+    """The functions whose answers are no numbers to trace. Autograd asks at every call."""
+
+    def __contains__(self, function: Any) -> bool:
+        name = function.__name__
+        if name in _COMPARISONS | _STEPS and _is_called_by_the_user():
+            raise InputError(
+                f"the QNode applies {name} to a parameter, and a circuit cannot branch on a value. "
+                "Give that argument as a keyword, which fixes it"
+            )
+        return name in _COMPARISONS or name in _DESCRIPTIONS
+
+
+def _is_called_by_the_user() -> bool:
+    """PennyLane compares numbers too, to check them."""
+    modules = (
+        f"{frame.f_globals.get('__name__')}."
+        for frame, _ in traceback.walk_stack(inspect.currentframe())
+    )
+    caller = next(each for each in modules if not each.startswith((*_ARRAY_LIBRARIES, __name__)))
+    return not caller.startswith(("pennylane.", "qshard."))
+
+
+notrace_primitives[FormulaNode] = _Questions()

@@ -123,12 +123,6 @@ class FixedState(qml.operation.Operation):  # type: ignore[misc]
         super().__init__(amplitudes, wires=wires)
         self.hyperparameters["indices"] = None if indices is None else tuple(indices.tolist())
 
-    @property
-    def hash(self) -> int:
-        """PennyLane's cache goes by it. Its own hash is of the amplitudes as printed."""
-        amplitudes = np.asarray(self.data[0]).tobytes()
-        return hash((self.name, self.wires, self.hyperparameters["indices"], amplitudes))
-
 
 def is_native(op: Any) -> bool:
     """Whether `TapeTranslation` takes the operation as it is."""

@@ -6,20 +6,18 @@ from typing import Any
 
 import pennylane as qml
 from pennylane import measurements as kinds
+from pennylane.devices import ExecutionConfig
 from pennylane.devices.preprocess import null_postprocessing
 from pennylane.exceptions import DeviceError
 
 from qshard.adapters.pennylane.autodiff import has_trained_gates
 from qshard.adapters.pennylane.decomposition import decompose
 from qshard.adapters.pennylane.gates import GATE_TYPES, is_native
+from qshard.adapters.pennylane.higher_orders import ShiftRule, keep_derivatives
 from qshard.adapters.pennylane.linear_measurements import linearise_measurements
 from qshard.adapters.pennylane.observables import Moment, constant_of
-from qshard.adapters.pennylane.preprocessing import (
-    check_wires,
-    defer_measurements,
-    refuse_torch_second_derivatives,
-    scale_by_norm,
-)
+from qshard.adapters.pennylane.preprocessing import copy_numbers, scale_by_norm
+from qshard.adapters.pennylane.wires import settle_wires
 
 
 class _PreparedTape(qml.tape.QuantumScript):  # type: ignore[misc]
@@ -144,17 +142,16 @@ class DeviceGradient(qml.transforms.core.Transform):  # type: ignore[misc]
 
 
 @lru_cache(maxsize=16)
-def for_device(method: Any, wires: Any, order: int) -> Any:
+def for_device(method: Any, device: Any, interface: Any, order: int) -> Any:
     """`method`, applied only to native gates and to fixed observables.
 
     It is kept, since making a transform takes PennyLane longer than a small circuit does.
     """
     if method is qml.gradients.param_shift:
         method = param_shift
-    stages = [refuse_torch_second_derivatives] if order == 1 else []
-    stages += [check_wires(wires=wires), defer_measurements, scale_by_norm, decompose]
-    stages += [linearise_measurements, _split_batches]
-    stages += [_split_measurements] if order > 1 else []
+    stages = [settle_wires(wires=device.wires), scale_by_norm, decompose]
+    stages += [linearise_measurements, _split_batches, copy_numbers]
+    config = ExecutionConfig(interface=interface, derivative_order=order)
     own_stage = method.expand_transform and qml.transform(method.expand_transform)
 
     def expand(tape: Any, *args: Any, **options: Any) -> Any:
@@ -165,11 +162,10 @@ def for_device(method: Any, wires: Any, order: int) -> Any:
         pipeline = qml.CompilePipeline(*stages)
         if own_stage is not None:
             pipeline.add_transform(own_stage, *args, **options)
+        rule = ShiftRule(device, method, options)
+        pipeline.add_transform(keep_derivatives, config, rule)
         tapes, postprocessing = pipeline([tape])
-        prepared = [
-            _prepared(each, tape.trainable_params if each is tape else _trained_slots(each))
-            for each in tapes
-        ]
+        prepared = [_prepared(each, _trained_slots(each)) for each in tapes]
         return prepared, lambda results: postprocessing(results)[0]
 
     def differentiate(tape: Any, *args: Any, **options: Any) -> Any:
@@ -187,19 +183,6 @@ def _prepared(tape: Any, trainable: Any) -> Any:
 
 def _trained_slots(tape: Any) -> list[int]:
     return sorted(qml.math.get_trainable_indices(tape.get_parameters(trainable_only=False)))
-
-
-@qml.transform  # type: ignore[untyped-decorator]
-def _split_measurements(tape: Any) -> Any:
-    """Under autograd, PennyLane's second derivatives of a tape with several are zero."""
-    if len(tape.measurements) == 1:
-        return (tape,), null_postprocessing
-
-    def postprocessing(results: Sequence[Any]) -> Any:
-        by_shot_bin = tape.shots.has_partitioned_shots
-        return tuple(zip(*results, strict=True) if by_shot_bin else results)
-
-    return [tape.copy(measurements=[each]) for each in tape.measurements], postprocessing
 
 
 @qml.transform  # type: ignore[untyped-decorator]

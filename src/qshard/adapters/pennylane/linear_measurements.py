@@ -19,7 +19,7 @@ from pennylane.pauli import PauliSentence, PauliWord
 from scipy.sparse import issparse
 
 from qshard.adapters.pennylane.autodiff import as_array, has_trained_gates, is_trained
-from qshard.adapters.pennylane.observables import Moment
+from qshard.adapters.pennylane.observables import Moment, pauli_terms
 from qshard.adapters.pennylane.reduced_states import OF_REDUCED_STATE, from_density_matrix
 from qshard.adapters.pennylane.trained_matrices import MAX_TRAINED_WIRES, matrix_of
 
@@ -88,8 +88,8 @@ def _by_terms(measurement: Any) -> _Recipe:
 
 def _sentence(observable: Any) -> Any:
     """The observable as Pauli strings, whose coefficients keep their derivatives."""
-    if observable.pauli_rep is not None:
-        return observable.pauli_rep
+    if (sentence := pauli_terms(observable)) is not None:
+        return sentence
     if isinstance(observable, qml.ops.Sum):
         return reduce(add, map(_sentence, observable.operands))
     if isinstance(observable, qml.ops.Prod):

@@ -2,6 +2,7 @@
 
 from collections.abc import Hashable, Mapping, Sequence
 from functools import lru_cache, reduce
+from operator import matmul
 from typing import Any
 
 import numpy as np
@@ -9,6 +10,7 @@ import pennylane as qml
 from scipy.sparse import coo_array
 
 from qshard.adapters.operators import as_numbers, from_entries, hermitian_sum, tensor_product
+from qshard.adapters.pennylane.autodiff import as_array, is_differentiated, is_trained
 from qshard.arrays import Ints
 from qshard.codec import encode
 from qshard.errors import InputError
@@ -20,14 +22,18 @@ class FixedHamiltonian(qml.operation.Operator):  # type: ignore[misc]
     """A Pauli sum as one observable, whose terms PennyLane does not walk at every call.
 
     It takes PennyLane's observable, or a `PauliSum` whose qubit k is wire k or `wires[k]`. It is
-    for `expval` and exact `var` on this device.
+    for `expval` and exact `var` on this device, and keeps the coefficients that it was given.
     """
 
     num_params = 0
     is_verified_hermitian = True
 
     def __init__(self, operator: Any, wires: Any = None) -> None:
-        if not isinstance(operator, PauliSum):
+        if isinstance(operator, PauliSum):
+            operator = _copied(operator)
+        else:
+            if is_trained(operator):
+                raise InputError("a FixedHamiltonian cannot hold numbers that are differentiated")
             wires = sorted_if_numbers(operator.wires.labels) if wires is None else wires
             operator = to_pauli_sum(operator, {wire: k for k, wire in enumerate(wires)})
         super().__init__(wires=range(max(operator.qubits, 1)) if wires is None else wires)
@@ -39,7 +45,7 @@ class FixedHamiltonian(qml.operation.Operator):  # type: ignore[misc]
 
     @property
     def hash(self) -> int:
-        """PennyLane's cache goes by it. Its own hash is of the terms as printed, so not of all."""
+        """PennyLane's transforms go by it. Its own is of the terms as printed, so not of all."""
         return hash((self.name, self.wires, encode(self.hyperparameters["operator"])))
 
 
@@ -58,18 +64,11 @@ class Moment(qml.operation.Operator):  # type: ignore[misc]
 
     @property
     def hash(self) -> int:
-        return hash((self.name, *self.hyperparameters.values()))
+        return id(self)
 
     def map_wires(self, wire_map: Any) -> "Moment":
         base, centre, power = self.hyperparameters.values()
         return Moment(base.map_wires(wire_map), centre, power)
-
-    def diagonalizing_gates(self) -> Any:
-        return self.hyperparameters["base"].diagonalizing_gates()
-
-    def eigvals(self) -> Any:
-        base, centre, power = self.hyperparameters.values()
-        return (np.real(qml.math.unwrap(base.eigvals())) - centre) ** power
 
 
 def sorted_if_numbers(wires: Sequence[Any]) -> Sequence[Any]:
@@ -80,7 +79,33 @@ def constant_of(observable: Any) -> float:
     """The multiple of the identity in a Pauli sum, and 0 for other observables."""
     if isinstance(observable, FixedHamiltonian):
         return float(observable.hyperparameters["operator"].constant)
-    return complex((observable.pauli_rep or {}).get(qml.pauli.PauliWord({}), 0.0)).real
+    if isinstance(observable, Moment):
+        base, centre, _ = observable.hyperparameters.values()
+        return constant_of(base) - float(centre)
+    return complex((pauli_terms(observable) or {}).get(qml.pauli.PauliWord({}), 0.0)).real
+
+
+def pauli_terms(op: Any) -> Any:
+    """`op.pauli_rep` with the coefficients as they are now, and not as when `op` was made."""
+    if op.pauli_rep is None:
+        return None
+    if isinstance(op, qml.ops.Sum):
+        total = qml.pauli.PauliSentence()
+        for part in op.operands:
+            for word, weight in pauli_terms(part).items():
+                total[word] = total[word] + weight
+        return total
+    if isinstance(op, qml.ops.SProd):
+        scalar, terms = op.scalar, pauli_terms(op.base).items()
+        if not (isinstance(scalar, float) or is_differentiated(scalar)):
+            scalar = as_array(scalar).item()
+        return qml.pauli.PauliSentence({word: scalar * weight for word, weight in terms})
+    if not op.data:
+        return op.pauli_rep
+    if isinstance(op, qml.ops.Prod):
+        return reduce(matmul, map(pauli_terms, op.operands))
+    with qml.QueuingManager.stop_recording():
+        return qml.ops.functions.bind_new_parameters(op, op.data).pauli_rep
 
 
 def to_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int] | None = None) -> PauliSum:
@@ -88,10 +113,21 @@ def to_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int] | None = None
 
     Wire k is qubit k, unless `qubit_of` maps each wire to one.
     """
+    qml.QueuingManager.remove(observable)  # In a quantum function it would be applied as a gate.
     if qubit_of is None:
         qubit_of = {qubit: qubit for qubit in range(MAX_QUBITS)}
         if strange := [wire for wire in observable.wires if wire not in qubit_of]:
             raise InputError(f"the wire {strange[0]!r} is not a qubit's number; give `qubit_of`")
+    return _copied(shared_pauli_sum(observable, qubit_of))
+
+
+def _copied(operator: PauliSum) -> PauliSum:
+    x, z, coefficients = operator.x.copy(), operator.z.copy(), operator.coefficients.copy()
+    return PauliSum(operator.constant, x, z, coefficients)
+
+
+def shared_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int]) -> PauliSum:
+    """`to_pauli_sum`, but the arrays may be a cache's, and so must not reach the user."""
     if isinstance(observable, FixedHamiltonian):
         fixed: PauliSum = observable.hyperparameters["operator"]
         qubits = [qubit_of[wire] for wire in observable.wires]
@@ -101,17 +137,17 @@ def to_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int] | None = None
         return PauliSum.from_masks(x, z, fixed.coefficients, fixed.constant)
     if isinstance(observable, Moment):
         base, centre, _ = observable.hyperparameters.values()
-        whole = to_pauli_sum(base, qubit_of)
+        whole = shared_pauli_sum(base, qubit_of)
         return whole - float(centre) if centre else whole
-    if (sentence := observable.pauli_rep) is not None:
+    if (sentence := pauli_terms(observable)) is not None:
         return _from_sentence(sentence, qubit_of)
     if isinstance(observable, qml.ops.Sum):
-        first, *rest = (to_pauli_sum(part, qubit_of) for part in observable.operands)
+        first, *rest = (shared_pauli_sum(part, qubit_of) for part in observable.operands)
         return sum(rest, first)
     if isinstance(observable, qml.ops.SProd) and np.isreal(observable.scalar):
-        return to_pauli_sum(observable.base, qubit_of) * float(np.real(observable.scalar))
+        return shared_pauli_sum(observable.base, qubit_of) * float(np.real(observable.scalar))
     if isinstance(observable, qml.ops.Prod) and not observable.has_overlapping_wires:
-        factors = (to_pauli_sum(part, qubit_of) for part in observable.operands)
+        factors = (shared_pauli_sum(part, qubit_of) for part in observable.operands)
         return reduce(tensor_product, factors)
     qubits = [qubit_of[wire] for wire in reversed(observable.wires.labels)]
     if isinstance(observable, qml.Projector) and len(observable.data[0]) == len(qubits):

@@ -4,7 +4,8 @@ PennyLane walks every gate and every term several times between preprocessing an
 for a long tape takes longer than the step.
 """
 
-from itertools import groupby
+from collections.abc import Iterable, Iterator
+from itertools import groupby, islice
 from numbers import Number
 from typing import Any
 
@@ -39,7 +40,7 @@ def pack_gates(tape: Any) -> Any:
 @qml.transform  # type: ignore[untyped-decorator]
 def hide_terms(tape: Any) -> Any:
     """Pauli sums whose coefficients are plain numbers become observables with no parameters."""
-    if tape.shots or not all(map(has_fixed_terms, tape.measurements)):
+    if tape.shots or not all(map(_has_fixed_terms, tape.measurements)):
         return (tape,), null_postprocessing
     with qml.QueuingManager.stop_recording():
         wanted = [_hidden(each) for each in tape.measurements]
@@ -77,7 +78,18 @@ def _packed(rows: list[Any]) -> Gates:
         return Gates(*all_numbers, wires=list(places), gates=tuple(gates))
 
 
-def has_fixed_terms(measurement: Any) -> bool:
+def unpacked(operations: Iterable[Any]) -> Iterator[Any]:
+    """The inverse of `pack_gates`."""
+    for op in operations:
+        if not isinstance(op, Gates):
+            yield op
+            continue
+        numbers, labels = iter(op.data), op.wires.labels
+        for name, places, count in op.hyperparameters["gates"]:
+            yield getattr(qml, name)(*islice(numbers, count), wires=[labels[k] for k in places])
+
+
+def _has_fixed_terms(measurement: Any) -> bool:
     if not isinstance(measurement, ExpectationMP | VarianceMP) or measurement.obs is None:
         return False
     if (sentence := measurement.obs.pauli_rep) is None:
@@ -93,4 +105,4 @@ def _hidden(measurement: Any) -> Any:
 
 
 def _with(tape: Any, operations: Any, measurements: Any, trainable: Any) -> Any:
-    return qml.tape.QuantumScript(operations, measurements, tape.shots, trainable)
+    return type(tape)(operations, measurements, tape.shots, trainable)

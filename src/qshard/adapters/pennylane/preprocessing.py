@@ -1,37 +1,74 @@
 """The smaller transforms that a tape passes on its way to the device."""
 
 from collections.abc import Sequence
+from copy import copy
+from functools import cached_property
 from typing import Any
+from uuid import uuid4
 
+import numpy as np
 import pennylane as qml
 from pennylane import measurements as kinds
-from pennylane.devices import preprocess
 from pennylane.devices.preprocess import null_postprocessing
-from pennylane.exceptions import DeviceError
+from scipy.sparse import issparse
 
 from qshard.adapters.pennylane.autodiff import is_trained
-from qshard.adapters.pennylane.observables import FixedHamiltonian, Moment, constant_of
-from qshard.adapters.pennylane.packing import has_fixed_terms
+from qshard.adapters.pennylane.observables import Moment
+
+
+class _UnsharedTape(qml.tape.QuantumScript):  # type: ignore[misc]
+    @cached_property
+    def hash(self) -> int:
+        return uuid4().int
 
 
 @qml.transform  # type: ignore[untyped-decorator]
-def check_wires(tape: Any, wires: Any = None) -> Any:
-    """Gives wires to those that are allocated, and "all wires" to measurements that name none."""
-    [tape], _ = allocate_wires(tape, wires)
-    return preprocess.validate_device_wires(tape, wires, name="qshard.qubit")
+def keep_apart(tape: Any) -> Any:
+    """PennyLane's cache takes tapes of equal hash to be equal, and many that differ have one.
+
+    It wraps angles, abridges matrices, and ignores what is computed from a mid-circuit value.
+    """
+    own = _UnsharedTape(tape.operations, tape.measurements, tape.shots, tape.trainable_params)
+    return (own,), null_postprocessing
 
 
 @qml.transform  # type: ignore[untyped-decorator]
-def allocate_wires(tape: Any, wires: Any = None) -> Any:
-    if any(op.name == "Allocate" for op in tape.operations):
-        return preprocess.device_resolve_dynamic_wires(tape, wires, allow_resets=False)
-    return (tape,), null_postprocessing
+def copy_numbers(tape: Any) -> Any:
+    """The backward pass reads the tape again, when the caller's arrays may hold other numbers."""
+    operations, wanted = list(tape.operations), list(tape.measurements)
+    for k, op in enumerate(operations):
+        if (numbers := _copies(op.data)) is not None:
+            operations[k] = copy(op)
+            operations[k].data = numbers
+    with qml.QueuingManager.stop_recording():
+        for k, each in enumerate(wanted):
+            if each.obs is not None and (own := _copied(each.obs)) is not each.obs:
+                wanted[k] = copy(each)
+                wanted[k].obs = own
+    return (type(tape)(operations, wanted, tape.shots, tape.trainable_params),), null_postprocessing
 
 
-@qml.transform  # type: ignore[untyped-decorator]
-def defer_measurements(tape: Any) -> Any:
-    """The wires that this adds need not be among the device's."""
-    return qml.defer_measurements(tape, allow_postselect=False)
+def _copied(observable: Any) -> Any:
+    if isinstance(observable, Moment):
+        base, centre, power = observable.hyperparameters.values()
+        return Moment(_copied(base), centre, power)
+    if (numbers := _copies(observable.data)) is None:
+        return observable
+    return qml.ops.functions.bind_new_parameters(observable, numbers)
+
+
+def _copies(numbers: Sequence[Any]) -> tuple[Any, ...] | None:
+    """None if no number can be changed in place."""
+    copies = tuple(map(_copy, numbers))
+    return None if all(a is b for a, b in zip(copies, numbers, strict=True)) else copies
+
+
+def _copy(number: Any) -> Any:
+    if isinstance(number, float):
+        return number
+    if isinstance(number, np.ndarray) or issparse(number):
+        return number.copy()
+    return number.clone() if qml.math.get_interface(number) == "torch" else number
 
 
 @qml.transform  # type: ignore[untyped-decorator]
@@ -40,57 +77,38 @@ def scale_by_norm(tape: Any) -> Any:
     first = tape.operations[0] if tape.operations else None
     if tape.shots or not isinstance(first, qml.StatePrep) or not is_trained(first):
         return (tape,), null_postprocessing
-    [state] = first.data
-    squared_norm = qml.math.sum(qml.math.real(state * qml.math.conj(state)), axis=-1)
-
-    def scaled(measurement: Any, value: Any) -> Any:
-        if isinstance(measurement, kinds.ProbabilityMP):
-            return value * qml.math.expand_dims(squared_norm, -1)
-        return value * squared_norm if isinstance(measurement, kinds.ExpectationMP) else value
-
-    def postprocessing(results: Sequence[Any]) -> Any:
-        if len(tape.measurements) == 1:
-            return scaled(tape.measurements[0], results[0])
-        return tuple(map(scaled, tape.measurements, results[0]))
-
-    return (tape,), postprocessing
-
-
-@qml.transform  # type: ignore[untyped-decorator]
-def split_sampled_sums(tape: Any) -> Any:
-    """A sum's mean is sampled term by term. PennyLane splits only those that are no Pauli sums."""
-    if not tape.shots or not any(isinstance(m, kinds.ExpectationMP) for m in tape.measurements):
-        return (tape,), null_postprocessing
+    [state], wanted = first.data, tape.measurements
+    weight = qml.math.sum(qml.math.real(state * qml.math.conj(state)), axis=-1)
     with qml.QueuingManager.stop_recording():
-        wanted = list(map(_kept_whole, tape.measurements))
-    whole = qml.tape.QuantumScript(tape.operations, wanted, tape.shots)
-    return qml.transforms.split_to_single_terms(whole)
-
-
-def _kept_whole(measurement: Any) -> Any:
-    observable = measurement.obs
-    if isinstance(measurement, kinds.VarianceMP) and observable is not None:
-        return qml.var(Moment(observable, constant_of(observable), 1))
-    is_sum = isinstance(observable, qml.ops.Sum) and observable.wires
-    if is_sum and isinstance(measurement, kinds.ExpectationMP) and has_fixed_terms(measurement):
-        return qml.expval(FixedHamiltonian(observable))
-    return measurement
-
-
-@qml.transform  # type: ignore[untyped-decorator]
-def refuse_torch_second_derivatives(tape: Any) -> Any:
-    """PyTorch would take them to be zero. It shows that it wants them only in the backward pass."""
-
-    def check(_: Any) -> None:
-        import torch
-
-        if torch.is_grad_enabled():
-            raise DeviceError("create_graph=True needs a QNode with max_diff=2 on qshard.qubit")
+        means = [_mean(each) for each in wanted if isinstance(each, kinds.VarianceMP)]
 
     def postprocessing(results: Sequence[Any]) -> Any:
-        for value in qml.pytrees.flatten(results[0])[0]:
-            if getattr(value, "grad_fn", None) is not None:
-                value.register_hook(check)
-        return results[0]
+        values = list(results[0]) if len(wanted) + len(means) > 1 else [results[0]]
+        later = iter(values[len(wanted) :])
+        scaled = [
+            weight * (value + (1 - weight) * next(later) ** 2)
+            if isinstance(each, kinds.VarianceMP)
+            else _scaled(each, value, weight)
+            for each, value in zip(wanted, values, strict=False)
+        ]
+        return scaled[0] if len(scaled) == 1 else tuple(scaled)
 
-    return (tape,), postprocessing
+    return (type(tape)(tape.operations, wanted + means),), postprocessing
+
+
+def _mean(variance: Any) -> Any:
+    if (observable := variance.obs or variance.mv) is not None:
+        return kinds.ExpectationMP(observable)
+    return kinds.ExpectationMP(eigvals=variance.eigvals(), wires=variance.wires)
+
+
+def _scaled(measurement: Any, value: Any, weight: Any) -> Any:
+    """The result for a state whose squared norm is `weight`, from that for the normalised one."""
+    if isinstance(measurement, kinds.VnEntropyMP | kinds.MutualInfoMP):
+        return weight * (value - qml.math.log(weight) / np.log(measurement.log_base or np.e))
+    if isinstance(measurement, kinds.PurityMP):
+        weight = weight**2
+    elif type(measurement) is kinds.StateMP:
+        weight = qml.math.sqrt(weight)
+    axes = qml.math.ndim(value) - qml.math.ndim(weight)
+    return value * qml.math.reshape(weight, (*qml.math.shape(weight), *[1] * axes))

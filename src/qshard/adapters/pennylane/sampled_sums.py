@@ -1,10 +1,15 @@
-"""The mean of a Pauli sum from shots. Each term gets all the shots, and shares them if it can."""
+"""The mean of a sum from shots. Each term gets all the shots, and shares them if it can."""
 
 from functools import lru_cache
-from typing import NamedTuple
+from itertools import product
+from math import prod
+from typing import Any, NamedTuple
 
 import numpy as np
+import pennylane as qml
 
+from qshard.adapters.pennylane.autodiff import as_array
+from qshard.adapters.pennylane.observables import pauli_terms
 from qshard.arrays import Floats, Ints
 from qshard.model.pauli import PauliSum
 from qshard.rank.queries import Tally
@@ -29,6 +34,26 @@ class TermGroup(NamedTuple):
             odd = counts @ (np.bitwise_count(states[:, None] & self.supports) & 1)
             total += (self.coefficients * (counts.sum() - 2 * odd)).sum()
         return float(total / tally.counts.sum())
+
+
+def weighted_terms(observable: Any) -> list[tuple[Any, Any]]:
+    """Observables that are sampled one by one, with their weights. Alike ones are not merged."""
+    if isinstance(observable, qml.ops.Sum):
+        return [term for part in observable.operands for term in weighted_terms(part)]
+    if isinstance(observable, qml.ops.SProd):
+        scalar = as_array(observable.scalar)
+        return [(scalar * weight, term) for weight, term in weighted_terms(observable.base)]
+    if not isinstance(observable, qml.ops.Prod):
+        return [(1.0, observable)]
+    if (terms := pauli_terms(observable)) is not None:
+        wires = observable.wires
+        return [(weight, word.operation(wire_order=wires)) for word, weight in terms.items()]
+    if observable.has_overlapping_wires:
+        return [(1.0, observable)]
+    return [
+        (prod(weight for weight, _ in factors), qml.prod(*(term for _, term in factors)))
+        for factors in product(*map(weighted_terms, observable.operands))
+    ]
 
 
 def term_groups(operator: PauliSum) -> list[TermGroup]:

@@ -17,11 +17,12 @@ from pennylane.ops.qubit.special_unitary import pauli_basis_matrices
 from pennylane.wires import Wires
 from scipy.stats import unitary_group
 
-from qshard.adapters.pennylane.autodiff import as_array, is_known
+from qshard.adapters.pennylane.autodiff import as_array, is_known, steepest_slope
 from qshard.adapters.synthesis import ROUNDING_TOLERANCE, check_unitary
 
 MAX_TRAINED_WIRES = 5
 
+_NO_SLOPE = 1e-10
 _SQUARINGS, _TAYLOR_TERMS = 20, 7
 """Exact to rounding for exponents of norm up to 10,000."""
 
@@ -46,6 +47,7 @@ def trained_unitary(matrix: Any, wires: Sequence[Any], name: str) -> list[Any]:
     mixed = _times(mixer, qml.math.cast(matrix, complex))
     if is_known(matrix):
         check_unitary(as_array(matrix), name)
+        check_stays_unitary(matrix, qml.math.conj(qml.math.swapaxes(mixed, -1, -2)) @ mixed, name)
     else:  # No error can be raised from compiled code, but the device refuses NaN.
         squares = qml.math.conj(qml.math.swapaxes(mixed, -1, -2)) @ mixed
         error = qml.math.max(qml.math.abs(squares - np.eye(size)))
@@ -71,6 +73,19 @@ def trained_unitary(matrix: Any, wires: Sequence[Any], name: str) -> list[Any]:
             values = [(upper >> (count - 1 - place)) & 1 for place in others]
             gates.append(controlled(rotation, [wires[place] for place in others], values))
     return gates[::-1]
+
+
+def check_stays_unitary(entries: Any, constant: Any, name: str) -> None:
+    """`constant` is computed from a gate's `entries`, and is the same for every unitary gate.
+
+    Angles follow only the unitary part of a change, so the gradient would lack the rest.
+    """
+    drift = steepest_slope(constant)
+    if drift > _NO_SLOPE and drift > ROUNDING_TOLERANCE * steepest_slope(entries):
+        raise DeviceError(
+            f"{name} does not stay unitary as the numbers that are differentiated change; "
+            "build it from trained angles, or use qml.SpecialUnitary"
+        )
 
 
 def check_trainable_width(name: str, wires: Sequence[Any]) -> None:

@@ -47,6 +47,7 @@ class CircuitConversion:
         self._width = source.num_qubits
         self._measured_qubits: set[int] = set()
         self._modifier_depth = 0
+        self._disturbed_qubits: set[int] = set()  # Those used since they were last reset.
         self.used_qubits: set[int] = set()
         self.measured: dict[Any, int] = {}
         gates = self._body(source, range(source.num_qubits), source.clbits)
@@ -97,7 +98,9 @@ class CircuitConversion:
             return self._body(synth_permutation_basic(op.pattern), qubits, [])
         if isinstance(op, qk.AnnotatedOperation):
             return self._modified(op.base_op, op.modifiers, qubits)
-        if _is_plainly_controlled(op, qubits):
+        if _is_plainly_controlled(op, qubits) and not (
+            self._as_statevector and _holds_product_formula(op.base_gate)
+        ):
             control = qk.ControlModifier(op.num_ctrl_qubits, op.ctrl_state)
             return self._modified(op.base_gate, [control], qubits)
         if hasattr(op, "to_instruction") and not isinstance(op, qk.Instruction):
@@ -137,7 +140,7 @@ class CircuitConversion:
 
     def _reset(self, qubit: int) -> list[Gate]:
         """A swap with a new qubit, which is never read, gives the mean over both outcomes."""
-        if qubit not in self.used_qubits:
+        if qubit not in self._disturbed_qubits:
             return []
         if not self._as_statevector or self._modifier_depth:
             raise InputError(
@@ -147,6 +150,7 @@ class CircuitConversion:
         pair = qubit, self._width
         self._width += 1
         self._act_on(pair, "reset")
+        self._disturbed_qubits.remove(qubit)
         return [Gate("swap", pair)]
 
     def _modified(self, base: Any, modifiers: list[Any], qubits: tuple[int, ...]) -> list[Gate]:
@@ -175,7 +179,7 @@ class CircuitConversion:
 
     def _are_in_zero_state(self, qubits: tuple[int, ...]) -> bool:
         """Gates under a modifier may be inverted or repeated, and so meet any state."""
-        return not self._modifier_depth and self.used_qubits.isdisjoint(qubits)
+        return not self._modifier_depth and self._disturbed_qubits.isdisjoint(qubits)
 
     def _act_on(self, qubits: tuple[int, ...], name: str) -> None:
         if not self._measured_qubits.isdisjoint(qubits):
@@ -184,6 +188,7 @@ class CircuitConversion:
                 "only final measurements can be simulated"
             )
         self.used_qubits.update(qubits)
+        self._disturbed_qubits.update(qubits)
 
 
 def _prepares_amplitudes(op: Any) -> bool:
@@ -210,6 +215,20 @@ def _require_numbers(op: Any, cause: Exception | None = None) -> None:
 
 def _is_standard(op: Any) -> bool:
     return op.name in _STANDARD and op.base_class is _STANDARD[op.name].base_class
+
+
+def _holds_product_formula(op: Any) -> bool:
+    """`control` fixes an evolution as its synthesis, which Qiskit's simulator then applies."""
+    if isinstance(op, qk.library.PauliEvolutionGate):
+        return True
+    if isinstance(op, qk.AnnotatedOperation):
+        return _holds_product_formula(op.base_op)
+    if isinstance(op, qk.ControlledGate):
+        return _holds_product_formula(op.base_gate)
+    if hasattr(op, "__array__") or _prepares_amplitudes(op):
+        return False
+    parts = getattr(getattr(op, "definition", None), "data", ())
+    return any(_holds_product_formula(p.operation) for p in parts if not p.is_standard_gate())
 
 
 def _is_plainly_controlled(op: Any, qubits: tuple[int, ...]) -> bool:

@@ -9,7 +9,7 @@ from qiskit.primitives import BaseEstimatorV2, DataBin, PrimitiveResult, PubResu
 from qiskit.primitives.containers.estimator_pub import EstimatorPub
 
 from qshard.adapters.backend import AdapterBackend
-from qshard.adapters.qiskit.jobs import started_job
+from qshard.adapters.qiskit.jobs import copied_inputs, started_job
 from qshard.adapters.qiskit.observables import as_terms, flattened, restricted
 from qshard.adapters.qiskit.simulation import circuits_and_values
 from qshard.api.connection import Resources
@@ -81,4 +81,6 @@ def _checked(pub: Any, precision: float) -> _CheckedPub:
         shape, observables = flattened(nested)
         identities = np.full(shape, "I" * circuit.num_qubits, object)
         pub = EstimatorPub.coerce((circuit, identities, *rest), precision)
-    return _CheckedPub(pub, [as_terms(each, pub.circuit.num_qubits) for each in observables])
+    circuit, values = copied_inputs(pub)
+    own = EstimatorPub(circuit, pub.observables, values, pub.precision, validate=False)
+    return _CheckedPub(own, [as_terms(each, circuit.num_qubits) for each in observables])

@@ -1,6 +1,7 @@
 """Adjoint gradients for `qiskit_algorithms`."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from copy import copy, deepcopy
 from typing import Any, Unpack
 
 import numpy as np
@@ -47,6 +48,19 @@ class EstimatorGradient(BaseEstimatorGradient):  # type: ignore[misc]
         super().__init__(estimator, derivative_type=derivative_type)
         self._backend = estimator.backend
 
+    def run(
+        self,
+        circuits: Any,
+        observables: Any,
+        parameter_values: Any,
+        parameters: Any = None,
+        **options: Any,
+    ) -> Any:
+        """As `BaseEstimatorGradient.run`, on copies, since the job outlives this call."""
+        inputs = deepcopy((circuits, observables, parameter_values))
+        chosen = parameters if parameters is None else list(map(copy, parameters))
+        return super().run(*inputs, chosen, **options)
+
     def _run(
         self,
         circuits: Sequence[Any],
@@ -60,20 +74,35 @@ class EstimatorGradient(BaseEstimatorGradient):  # type: ignore[misc]
         metadata: list[dict[str, Any]] = []
         jobs = zip(circuits, observables, parameter_values, parameters, strict=True)
         for source, observable, values, chosen in jobs:
-            compact = CompactCircuit(source, self._backend)
-            circuit, point = compact.circuit, np.array(values, float)
-            operator = restricted(as_terms(observable), compact.qubits)
-            metadata.append({"parameters": chosen})
-            if self.derivative_type == DerivativeType.IMAG:
-                gradient = self._imaginary_part(circuit, operator, point)
-            else:
-                outcome = self._backend.evaluate(circuit, operator, Evaluate(point, gradient=True))
-                gradient, metadata[-1]["energy"] = outcome.gradient, outcome.energy
-            if self.derivative_type == DerivativeType.COMPLEX:
-                gradient = gradient + 1j * self._imaginary_part(circuit, operator, point)
-            index_of = {name: index for index, name in enumerate(circuit.parameters)}
-            gradients.append(gradient[[index_of[each.name] for each in chosen]])
+            point = dict(zip(source.parameters, values, strict=True))
+            try:
+                slopes, found = self._slopes(source, observable, point)
+            except InputError:
+                # Binding costs a new plan for each value, so it is the second choice.
+                wanted = set(chosen)
+                if not (others := {p: x for p, x in point.items() if p not in wanted}):
+                    raise
+                slopes, found = self._slopes(source.assign_parameters(others), observable, point)
+            # A parameter is gone from the bound circuit if its factor was 0.
+            gradients.append(np.array([slopes.get(each, 0.0) for each in chosen]))
+            metadata.append({"parameters": chosen, **found})
         return EstimatorGradientResult(gradients, metadata, precision=0.0)
+
+    def _slopes(
+        self, source: Any, observable: Any, values: Mapping[Any, float]
+    ) -> tuple[dict[Any, complex], dict[str, Any]]:
+        """The derivative by each of the circuit's parameters, and the metadata."""
+        compact = CompactCircuit(source, self._backend)
+        circuit, point = compact.circuit, np.array([values[p] for p in source.parameters], float)
+        operator, metadata = restricted(as_terms(observable), compact.qubits), {}
+        if self.derivative_type == DerivativeType.IMAG:
+            gradient = self._imaginary_part(circuit, operator, point)
+        else:
+            outcome = self._backend.evaluate(circuit, operator, Evaluate(point, gradient=True))
+            gradient, metadata["energy"] = outcome.gradient, outcome.energy
+        if self.derivative_type == DerivativeType.COMPLEX:
+            gradient = gradient + 1j * self._imaginary_part(circuit, operator, point)
+        return dict(zip(source.parameters, gradient, strict=True)), metadata
 
     def _imaginary_part(self, circuit: Circuit, operator: PauliSum, point: Floats) -> Any:
         """One adjoint sweep of a Hadamard test, whose mean is 2 Im <psi(b)|H|psi(a)>.
@@ -85,8 +114,8 @@ class EstimatorGradient(BaseEstimatorGradient):  # type: ignore[misc]
         gates = [Gate("h", (ancilla,))]
         for gate in circuit.gates:
             if any(isinstance(angle, Expression) for angle in gate.angles):
-                copy = replace(gate, angles=tuple(substitute(a, copies) for a in gate.angles))
-                gates.append(modified(copy, ((ancilla, 0),), invert=False))
+                twin = replace(gate, angles=tuple(substitute(a, copies) for a in gate.angles))
+                gates.append(modified(twin, ((ancilla, 0),), invert=False))
                 gates.append(modified(gate, ((ancilla, 1),), invert=False))
             else:
                 gates.append(gate)

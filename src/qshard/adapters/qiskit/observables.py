@@ -30,8 +30,10 @@ def to_pauli_sum(observable: Any, qubits: int | None = None) -> PauliSum:
 
 
 def as_terms(observable: Any, qubits: int | None = None) -> Any:
-    """The observable as a `SparsePauliOp`, with every term kept."""
-    if isinstance(observable, Mapping):
+    """The observable as a new `SparsePauliOp`, with every term kept."""
+    if isinstance(observable, SparsePauliOp):
+        observable = observable.copy()
+    elif isinstance(observable, Mapping):
         terms = [
             term for key, weight in observable.items() for term in SparseObservable(key) * weight
         ]

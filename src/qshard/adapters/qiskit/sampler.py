@@ -15,7 +15,7 @@ from qiskit.primitives import (
 from qiskit.primitives.containers.sampler_pub import SamplerPub
 
 from qshard.adapters.backend import AdapterBackend
-from qshard.adapters.qiskit.jobs import started_job
+from qshard.adapters.qiskit.jobs import copied_inputs, started_job
 from qshard.adapters.qiskit.simulation import circuits_and_values
 from qshard.api.connection import Resources
 from qshard.arrays import Ints
@@ -39,9 +39,10 @@ class Sampler(BaseSamplerV2):  # type: ignore[misc]
         """Sample each pub's final measurements, as `BaseSamplerV2.run` does."""
         shots = self.default_shots if shots is None else shots
         coerced = [SamplerPub.coerce(pub, shots) for pub in pubs]
+        own = [SamplerPub(*copied_inputs(pub), pub.shots, validate=False) for pub in coerced]
         # A generator is advanced now, so that jobs that run side by side do not race for it.
         seed = self.seed.spawn(1)[0] if isinstance(self.seed, np.random.Generator) else self.seed
-        return started_job(self._run, coerced, seed)
+        return started_job(self._run, own, seed)
 
     def _run(self, pubs: list[Any], seed: Any) -> Any:
         return PrimitiveResult([self._run_pub(pub, seed) for pub in pubs], metadata={"version": 2})

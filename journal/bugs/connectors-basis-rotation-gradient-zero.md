@@ -1,0 +1,13 @@
+# The gradient through a trained `BasisRotation` was zero
+
+State: fixed
+
+**Found by** independent testing of the PennyLane and Qiskit adapters, by a model.
+
+**How it showed.** Under autograd and PyTorch, as on `default.qubit`.
+
+**Cause.** The angles of PennyLane's decomposition have left the trace.
+
+**Fix.** It is refused, like any decomposition of a trained operation none of whose numbers is trained. JAX gives the gradient.
+
+**Test.** `tests/adapters/test_pennylane_derivatives.py::test_a_trained_basis_rotation`

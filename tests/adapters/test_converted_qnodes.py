@@ -1,0 +1,86 @@
+"""`convert` gives the QNode's own function of the parameters, or refuses."""
+
+import pennylane as qml
+import pytest
+from pennylane import numpy as pnp
+
+from qshard import InputError
+from qshard.adapters.pennylane import convert
+from qshard.model import reference
+from tests.support.qnodes import close
+
+
+def node(angle=lambda x, y: x * y, observable=lambda x: qml.Z(0)):
+    def energy(x, y):
+        qml.RY(angle(x, y), 0)
+        qml.CRY(y, [0, 1])
+        return qml.expval(observable(x))
+
+    return qml.QNode(energy, qml.device("default.qubit"))
+
+
+def then(function):
+    return qml.transform(lambda tape: ([tape], lambda results: function(results[0])))
+
+
+def assert_same_function(qnode):
+    circuit, operator, _ = convert(qnode, 0.3, 0.8)
+    for point in (0.3, 0.8), (2.0, -1.1):
+        close(reference.energy_and_gradient(circuit, operator, point)[0], qnode(*point))
+
+
+@pytest.mark.parametrize(
+    "transform",
+    [
+        qml.transforms.split_non_commuting,
+        qml.transforms.split_to_single_terms,
+        then(lambda mean: 1 - mean / 4),
+    ],
+)
+@pytest.mark.parametrize(
+    "observable",
+    [
+        lambda _: -0.7 * qml.Z(0) @ qml.X(1),
+        lambda _: 3 * qml.I(0) - qml.Z(1),
+        lambda _: qml.Z(0) - 2 * qml.X(1),
+    ],
+)
+def test_a_transforms_coefficients_reach_the_operator(transform, observable):
+    assert_same_function(transform(node(observable=observable)))
+
+
+@pytest.mark.parametrize("function", [abs, lambda mean: mean**2, lambda mean: min(mean, 50)])
+def test_a_transform_that_is_not_linear_is_refused(function):
+    with pytest.raises(InputError, match="transform"):
+        convert(then(function)(node()), 0.3, 0.8)
+
+
+@pytest.mark.parametrize(
+    "parts",
+    [
+        {"angle": lambda x, y: x if y < 1e6 else -x},
+        {"angle": lambda x, y: max(x, y - 1e6)},
+        {"angle": lambda x, y: y if pnp.floor(x / 1e6 + 0.5) else x},
+        {"angle": lambda x, y: pnp.sqrt(x) + pnp.log(0.31 - x) + qml.math.detach(y)},
+        {"observable": lambda x: qml.Z(0) if x != 7 else qml.X(0)},
+        {"observable": lambda x: qml.s_prod(qml.math.detach(x), qml.Z(0))},
+    ],
+)
+def test_what_would_stay_as_at_the_start_is_refused(parts):
+    with pytest.raises(InputError, match="branch"):
+        convert(node(**parts), 0.3, 0.8)
+
+
+def test_angles_with_narrow_domains_convert():
+    assert_same_function(node(lambda x, y: pnp.sqrt(x - 0.3) + pnp.arcsin(y / 1.1)))
+
+
+def test_an_allocated_wire():
+    @qml.qnode(qml.device("default.qubit"))
+    def energy(x, y):
+        qml.RY(x, 0)
+        with qml.allocate(1) as [spare]:
+            qml.CRY(y, [0, spare])
+        return qml.expval(qml.X(0))
+
+    assert_same_function(energy)

@@ -1,0 +1,225 @@
+"""A traced number keeps its derivatives of every order, or the call is refused."""
+
+import numpy as np
+import pennylane as qml
+import pytest
+from pennylane import numpy as pnp
+from pennylane.exceptions import DeviceError
+
+from qshard.adapters.pennylane import QshardDevice, param_shift
+from tests.support.qnodes import close, derivative, on_both
+
+INTERFACES = ["autograd", "jax", "torch"]
+
+
+def cosine(x):
+    qml.RY(x, 0)
+    return qml.expval(qml.Z(0))
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+@pytest.mark.parametrize("options", [{}, {"max_diff": 2}, {"diff_method": "parameter-shift"}])
+def test_higher_derivatives_of_a_loss_at_its_minimum(interface, options):
+    node, _ = on_both(cosine, **options)
+
+    def loss(x):
+        return (node(x) - np.cos(0.4)) ** 2
+
+    curvature = derivative(loss, 0.4, interface, order=2)
+    assert curvature.dtype == float
+    close(curvature, 2 * np.sin(0.4) ** 2)
+    close(derivative(loss, 0.4, interface, order=3), 3 * np.sin(0.8))
+
+
+@pytest.mark.parametrize("options", [{}, {"device_vjp": True}, {"diff_method": "parameter-shift"}])
+def test_a_slope_by_a_weight_outside_the_circuit(options):
+    node, _ = on_both(cosine, **options)
+
+    def force(weight):
+        return qml.grad(lambda x: weight**2 * node(x))(pnp.array(0.4))
+
+    close(qml.grad(force)(pnp.array(1.5)), -3 * np.sin(0.4))
+
+
+def test_small_cotangents_under_torch():
+    torch = pytest.importorskip("torch")
+    node, _ = on_both(cosine, diff_method="parameter-shift")
+    close(1e9 * derivative(lambda x: 1e-9 * node(x), 0.4, "torch"), -np.sin(0.4))
+    point = torch.tensor(0.4, dtype=torch.float64)
+    close(torch.autograd.functional.jvp(node, point)[1], -np.sin(0.4))
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_second_derivatives_of_a_batch_that_starts_with_a_fixed_circuit(interface):
+    def total(x):
+        tapes = [qml.tape.make_qscript(cosine)(each) for each in (1.0, x)]
+        return x**3 + sum(qml.execute(tapes, QshardDevice(ranks=1), diff_method="best"))
+
+    close(derivative(total, 0.4, interface, order=2), 2.4 - np.cos(0.4))
+
+
+def test_a_later_circuit_of_a_higher_order_under_jax_is_refused():
+    jax = pytest.importorskip("jax")
+
+    def total(x, y):
+        tapes = [qml.tape.make_qscript(cosine)(each) for each in (x, x + y)]
+        return sum(qml.execute(tapes, QshardDevice(ranks=1), diff_method="best"))
+
+    with pytest.raises(DeviceError, match="max_diff=2"):
+        jax.grad(jax.grad(total), 1)(0.1, 0.2)
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_second_derivatives_of_a_controlled_inverse(interface):
+    def circuit(x):
+        qml.Hadamard("c")
+        qml.ctrl(qml.adjoint(qml.RZ(x, 0)), "c")
+        return qml.expval(qml.X("c"))
+
+    close(derivative(on_both(circuit)[0], 0.9, interface, order=2), -np.cos(0.45) / 4)
+
+
+def test_second_derivatives_of_packed_gates_and_a_variance():
+    def circuit(x):
+        qml.RX(x, 0)
+        for k in range(70):
+            qml.CRY(0.1 * k, [k % 2, 1 - k % 2])
+        qml.Rot(0.2, x, x, 1)
+        return qml.var(3 + qml.Z(0) + qml.X(1))
+
+    close(*(derivative(node, 0.4, "autograd", order=2) for node in on_both(circuit)))
+
+
+def test_the_slope_of_shifts_of_a_variance():
+    def circuit(x):
+        qml.RY(x, 0)
+        return qml.var(2 * qml.Z(0))
+
+    close(derivative(param_shift(on_both(circuit)[0]), 0.4, "autograd"), 8 * np.cos(0.8))
+
+
+@pytest.mark.xfail(strict=True, reason="PennyLane's transform runs before the device is called")
+def test_pennylanes_own_shifts_of_the_variance_of_a_sum():
+    def circuit(x):
+        qml.RY(x, 0)
+        qml.CNOT([0, 1])
+        qml.RY(x, 1)
+        return qml.var(qml.Z(0) + qml.Z(1))
+
+    ours, theirs = on_both(circuit)
+    close(qml.gradients.param_shift(ours)(pnp.array(0.4)), derivative(theirs, 0.4, "autograd"))
+
+
+def selected(weight):
+    qml.Select([qml.evolve(qml.s_prod(weight, qml.Y(0)), 0.5), qml.X(0)], ["c"])
+    return qml.expval(qml.Z(0))
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_a_coefficient_inside_a_template(interface):
+    close(derivative(on_both(selected)[0], 0.4, interface), -np.sin(0.4))
+
+
+def test_a_coefficient_that_pennylane_overlooks_in_a_later_circuit_is_refused():
+    def total(x):
+        tapes = [qml.tape.make_qscript(cosine)(1.0), qml.tape.make_qscript(selected)(x)]
+        return x + sum(qml.execute(tapes, QshardDevice(ranks=1), diff_method="best"))
+
+    with pytest.raises(DeviceError, match='interface="torch"'):
+        derivative(total, 0.4, "torch")
+
+
+def test_torchs_forward_mode_is_refused():
+    torch = pytest.importorskip("torch")
+    forward = torch.autograd.forward_ad
+    with forward.dual_level(), pytest.raises(DeviceError, match="forward mode"):
+        on_both(cosine)[0](forward.make_dual(torch.tensor(0.4), torch.tensor(1.0)))
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_a_trained_basis_rotation(interface):
+    def circuit(x):
+        qml.X(0)
+        qml.BasisRotation([0, 1], qml.math.real(qml.RY.compute_matrix(x)))
+        return qml.expval(qml.Z(0))
+
+    node, _ = on_both(circuit)
+    if interface == "jax":
+        close(derivative(node, 0.4, interface), np.sin(0.4))
+    else:
+        with pytest.raises(DeviceError, match="BasisRotation"):
+            derivative(node, 0.4, interface)
+
+
+LEAVING = {
+    "scaled": lambda x: qml.QubitUnitary((1 + x) * qml.RY.compute_matrix(x + 1), 0),
+    "sheared": lambda x: qml.QubitUnitary(qml.RY.compute_matrix(x) + x * qml.math.ones_like(x), 0),
+    "diagonal": lambda x: qml.DiagonalQubitUnitary(qml.math.stack([1 + x, 1 + 0 * x]), 0),
+    "exponent": lambda x: qml.exp(qml.Z(0), x + 0.3j),
+}
+UNSEEN = pytest.mark.xfail(strict=True, reason="JAX's backward mode shows no tangent to check")
+
+
+@pytest.mark.parametrize("interface", ["autograd", "torch", pytest.param("jax", marks=UNSEEN)])
+@pytest.mark.parametrize("name", LEAVING)
+def test_a_gate_that_is_unitary_only_at_the_point_is_refused(name, interface):
+    def circuit(x):
+        LEAVING[name](x)
+        return qml.expval(qml.Z(0))
+
+    with pytest.raises(DeviceError, match="does not stay unitary"):
+        derivative(on_both(circuit)[0], 0.0, interface)
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+@pytest.mark.parametrize(
+    "measure",
+    [
+        lambda: qml.var(1 + qml.Z(0) + qml.X(1)),
+        lambda: qml.purity([1]),
+        lambda: qml.vn_entropy([0], log_base=2),
+        lambda: qml.density_matrix([0]),
+    ],
+)
+def test_derivatives_along_the_norm_of_a_prepared_state(measure, interface):
+    def circuit(x):
+        state = [0.1 + x, 0.5 + 0 * x, 0.7 + 3 * x, -0.5 + 0 * x]
+        qml.StatePrep(qml.math.stack(state), [0, 1])
+        return measure()
+
+    ours, theirs = (lambda x, f=f: qml.math.sum(qml.math.real(f(x))) for f in on_both(circuit))
+    close(derivative(ours, 0.0, interface), derivative(theirs, 0.0, "jax"), 1e-9)
+
+
+def test_a_root_has_one_branch_in_value_and_gradient():
+    def circuit(x, controls=()):
+        qml.Hadamard(0)
+        root = qml.pow(qml.PhaseShift(x, 0), 0.5)
+        if controls:
+            qml.ctrl(root, controls, control_values=[0])
+        return qml.expval(qml.Y(0))
+
+    node, reference = on_both(circuit)
+    close([node(5.0), node(pnp.array(5.0))], [reference(5.0), np.sin(2.5)])
+    close(qml.grad(node)(pnp.array(5.0)), np.cos(2.5) / 2)
+    close(node(pnp.array(5.0), controls=[1]), reference(pnp.array(5.0), controls=[1]))
+    close(qml.grad(node)(pnp.array(2.0), controls=[1]), np.cos(1) / 2)
+    with pytest.raises(DeviceError, match="principal power"):
+        qml.grad(node)(pnp.array(5.0), controls=[1])
+
+
+@pytest.mark.parametrize("power", [3, -1])
+@pytest.mark.parametrize("controls", [(), ("c",), ("c", "d")])
+def test_whole_powers_of_an_evolution(power, controls):
+    def circuit(x, is_power=True):
+        qml.Hadamard("c")
+        qml.Hadamard("d")
+        step = qml.evolve(qml.X(0) + 0.4 * qml.Z(0), x if is_power else power * x)
+        step = qml.ctrl(step, controls) if controls else step
+        if is_power:
+            qml.pow(step, power)
+        return qml.expval(qml.Y(0) + qml.X("c"))
+
+    node, reference = on_both(circuit)
+    close(node(0.3), reference(0.3, False))
+    close(derivative(node, 0.3, "autograd"), derivative(lambda x: node(x, False), 0.3, "autograd"))
