@@ -10,7 +10,14 @@ import qshard
 from qshard.cluster.client import Client
 from tests.compat.runs import stored_runs
 from tests.support import commands
-from tests.support.clusters import fingerprint, steps_in, train
+from tests.support.clusters import (
+    assert_matches_reference_run,
+    descendant,
+    fingerprint,
+    said,
+    steps_in,
+    train,
+)
 from tests.support.etcd import eventually
 
 STEPS = 150
@@ -131,3 +138,24 @@ def test_the_manifest_names_the_files_of_a_repair_after_a_new_plan(run):
     assert qshard.verify(run, repair=True).repaired
     named = {Path(run, "shards", each["file"]) for each in qshard.status(run).manifest["shards"]}
     assert named == set(Path(run).glob("shards/*/*.shard"))
+
+
+@pytest.mark.parametrize("steps", [2, 3])
+def test_a_new_leader_completes_a_repair(standing, arm, steps):
+    cluster = standing()
+    cluster.start(0)
+    list(train(cluster.client, "a", 2, ranks=1))
+    next(cluster.folder.glob("nodes/*/shards/a/*/*.shard")).unlink()
+    leader, hang = cluster.client.cluster_status().coordinator.pid, arm("shard.writing", "hang")
+    events = cluster.client.resume("a", steps)
+    eventually(lambda: hang.firings)
+    descendant(leader).kill()
+    assert said(list(events), "repaired") and not cluster.client.verify("a").problems
+
+
+def test_lost_amplitudes_hold_up_no_run_that_is_to_save_none(client, run, arm):
+    list(train(client, run, 2))
+    shutil.rmtree(Path(run, "shards"))
+    full = arm("shard.writing", "disk_full", times=1000)
+    assert_matches_reference_run(client, run, list(client.resume(run, 4, "never")))
+    assert not full.firings and client.verify(run).problems

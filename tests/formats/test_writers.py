@@ -30,3 +30,8 @@ def test_a_gate_that_cannot_be_computed_is_not_written(gate):
 def test_a_constant_of_numpy_s_is_written_plainly():
     operator = replace(PauliSum.from_terms([(1.0, "Z0")]), constant=np.float64(0.5))
     assert write_operator(operator) == "0.5 [] +\n1.0 [Z0]\n"
+
+
+def test_two_parameters_of_one_name_are_refused():
+    with pytest.raises(InputError, match="two parameters are called 'a'"):
+        write_qasm(Circuit(1, ["a", "a"], []))

@@ -1,5 +1,6 @@
 """Builds circuits gate by gate, and checks circuits that were built in other ways."""
 
+from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Set
 from operator import index, is_
 from typing import Any, Self
@@ -222,6 +223,8 @@ def _check_names(names: list[str]) -> None:
     for name in names:
         if not isinstance(name, str):
             raise InputError(f"the name of a parameter must be a string, not {name!r:.60}")
+    if len(set(names)) < len(names):
+        raise InputError(f"two parameters are called {Counter(names).most_common(1)[0][0]!r}")
 
 
 def _is_plain(gate: Gate) -> bool:

@@ -41,6 +41,8 @@ class TrainingJob(RunJob):
         self._replanned_at: int | None = None
         """Digests up to this step were made with other roundings."""
         self._files_are_damaged: bool | None = None
+        self._was_checked = False
+        """Whether the last leader had read the stored files."""
         self._proven: set[str] = set()
         """The nodes that have reproduced a committed state, by instance."""
         self._last_commit_at: float | None = None
@@ -71,7 +73,7 @@ class TrainingJob(RunJob):
         self.has_waited = True
         if self.entry.activity.state == "queued":
             return
-        self.has_started, self._files_are_damaged = True, False
+        self.has_started = self._was_checked = True
         if recent := self.entry.steps.recent:
             self.most_wanted = recent[-1].active_ranks
             self._last_commit_at = clock.now()
@@ -120,12 +122,21 @@ class TrainingJob(RunJob):
             events = await self.read(Run.events)
             self._replanned_at = max((e.step for e in events if e.kind == "replan"), default=0)
         if self._files_are_damaged is None:
-            saved = self.entry.saved
-            problems = await self.context.store.check(self.run, saved.state) if saved else []
-            for problem in problems:
-                self.announce("damaged", problem)
-            self._files_are_damaged = bool(problems)
+            self._files_are_damaged = await self._check_files()
         return self._files_are_damaged or self._has_steps_left or self._result_is_unsaved
+
+    async def _check_files(self) -> bool:
+        """Whether to save the stored state again. Steps never read it, so "never" spares that."""
+        if not (saved := self.entry.saved):
+            return False
+        if self._was_checked and self._has_steps_left:
+            events = await self.read(Run.events)
+            if not any(each.kind == "damaged" and each.step == self.step for each in events):
+                return False
+        problems = await self.context.store.check(self.run, saved.state)
+        for problem in problems:
+            self.announce("damaged", problem)
+        return bool(problems) and not (self._has_steps_left and self.goal.save_state == "never")
 
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         """Repair, train, grow and save, as needed."""
