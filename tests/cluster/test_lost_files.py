@@ -11,9 +11,12 @@ from qshard.cluster.client import Client
 from tests.compat.runs import stored_runs
 from tests.support import commands
 from tests.support.clusters import (
+    ADAM,
+    PLANNED_RANKS,
     assert_matches_reference_run,
     descendant,
     fingerprint,
+    reference_run,
     said,
     steps_in,
     train,
@@ -156,6 +159,7 @@ def test_a_new_leader_completes_a_repair(standing, arm, steps):
 def test_lost_amplitudes_hold_up_no_run_that_is_to_save_none(client, run, arm):
     list(train(client, run, 2))
     shutil.rmtree(Path(run, "shards"))
+    reference_run(4, ADAM, PLANNED_RANKS)
     full = arm("shard.writing", "disk_full", times=1000)
     assert_matches_reference_run(client, run, list(client.resume(run, 4, "never")))
     assert not full.firings and client.verify(run).problems
