@@ -9,6 +9,7 @@ import signal
 import subprocess
 import sys
 from contextlib import closing, contextmanager
+from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
@@ -120,28 +121,45 @@ def test_with_no_worker_the_cluster_waits_for_the_missing_member_and_says_so(sta
     cut_power(cluster, A, B)
     roll_back()
     position_files = [cluster.folder / f"nodes/n{index}/ledger.position" for index in (B, C)]
-    known_before = max(map(recall, position_files))
+    known_before = max(recall(each).position for each in position_files)
     cluster.start(B, slots=2)
     cluster.start(C, slots=2) if c_was == "down" else cluster.signal(C, signal.SIGCONT)
 
     def is_true(message):
-        return "have seen later" not in message or recall(position_files[1]) > known_before
+        return "have seen later" not in message or recall(position_files[1]).position > known_before
 
     # A frozen node can find messages about the later steps in its sockets, and then knows of them.
     knows = "|have seen later entries" if c_was == "frozen" else ""
     assert_waits_for_a(cluster, f"no node can rule that out{knows}", confirmed, is_true)
 
 
-def test_a_member_that_saw_the_missing_one_stop_lets_another_come_back(standing):
+def test_a_closed_port_does_not_let_a_member_back_in(standing):
+    """C has found A's ports closed ever since it last served, as behind a rejecting firewall."""
     cluster = started_cluster(standing)
     confirmed = train_to(cluster, 10)
+    cluster.kill(A)
+    assert train_to(cluster, 12)[:10] == confirmed
+    cluster.kill(B)
+    cluster.start(B, slots=2)
+    assert_waits_for_a(cluster, "no node can rule that out", confirmed)
+
+
+def test_a_worker_that_was_cut_off_when_the_snapshot_was_taken_cannot_vouch(standing):
+    cluster = started_cluster(standing, workers=1)
+    train_to(cluster, 10)
     cluster.kill(C)
-    for steps in 12, 14:
-        cluster.kill(B)
-        cluster.start(B, slots=2)
-        assert train_to(cluster, steps)[:10] == confirmed
+    roll_back = take_snapshot(cluster, B)
+    cluster.kill(WORKER)
+    confirmed = train_to(cluster, 30)
     cut_power(cluster, A, B)
+    roll_back()
+    # As if all three had last been told the same position.
+    for index in C, WORKER:
+        shutil.copy(
+            cluster.folder / f"nodes/n{B}/ledger.position", cluster.folder / f"nodes/n{index}"
+        )
     cluster.start(B, C, slots=2)
+    cluster.start(WORKER, slots=0)
     assert_waits_for_a(cluster, "no node can rule that out", confirmed)
 
 
@@ -164,7 +182,7 @@ def test_a_worker_knows_of_the_very_last_step_that_was_reported(standing):
     cluster = started_cluster(standing, workers=1)
     confirmed = train_to(cluster, 10)
     cluster.kill(C)
-    eventually(lambda: recall(cluster.folder / f"nodes/n{WORKER}/ledger.position")[0])
+    eventually(lambda: recall(cluster.folder / f"nodes/n{WORKER}/ledger.position").position[0])
     roll_back = take_snapshot(cluster, B)
     confirmed += [step.time for step in steps_in(train(cluster.client, "a", 11))]
     cut_power(cluster, A, B, WORKER)
@@ -174,8 +192,10 @@ def test_a_worker_knows_of_the_very_last_step_that_was_reported(standing):
     assert_waits_for_a(cluster, "have seen later entries", confirmed)
 
 
-@pytest.mark.parametrize("c_lags", [False, True])
-def test_a_cluster_whose_workers_vouch_goes_on_by_itself(standing, c_lags):
+@pytest.mark.parametrize(("c_lags", "action"), [(False, "empty machine"), (True, "word")])
+def test_after_a_power_cut_that_destroys_a_coordinator_one_action_is_enough(
+    standing, c_lags, action
+):
     cluster = started_cluster(standing, workers=2)
     train_to(cluster, 10)
     if c_lags:
@@ -185,11 +205,35 @@ def test_a_cluster_whose_workers_vouch_goes_on_by_itself(standing, c_lags):
     cluster.start(B, C, slots=2)
     cluster.start(WORKER, WORKER + 1, slots=0)
     with resuming(cluster, 40) as client:
+        message = await_message(client, "no node can rule that out")
+        assert "discard" not in message
+        if action == "word":
+            Path(re.search(r"create (\S+)", message)[1]).touch()
+        else:
+            shutil.rmtree(cluster.folder / f"nodes/n{A}")
+            cluster.start(A, slots=2)
         assert_finishes(cluster, client, 40, confirmed)
-    cluster.start(A, slots=2)
+    if action == "word":
+        cluster.start(A, slots=2)
     await_members(cluster)
     cluster.kill(B)
     assert train_to(cluster, 42)[:30] == confirmed
+
+
+def test_an_operators_word_that_discards_what_a_node_knows_says_so(standing, capfd):
+    cluster = started_cluster(standing, workers=1)
+    train_to(cluster, 10)
+    cluster.kill(C)
+    roll_back = take_snapshot(cluster, B)
+    train_to(cluster, 30)
+    cut_power(cluster, A, B)
+    roll_back()
+    cluster.start(B, C, slots=2)
+    with resuming(cluster, 15) as client:
+        message = await_message(client, f"are known to .*node n{WORKER}")
+        Path(re.search(r"To discard those steps, create (\S+)", message)[1]).touch()
+        assert_finishes(cluster, client, 15, [])
+    assert re.search(f"discards the later steps known to .*n{WORKER}", capfd.readouterr().err)
 
 
 def test_after_the_operators_word_the_missing_member_returns_and_changes_nothing(standing):

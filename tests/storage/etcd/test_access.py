@@ -11,9 +11,10 @@ from msgspec.structs import replace
 
 from qshard.cluster.etcd import launch
 from qshard.cluster.etcd.maintenance import Maintenance
+from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.errors import InputError, RefusedError
 from qshard.storage.backends import open_ledger
-from qshard.storage.etcd.access import url
+from qshard.storage.etcd.access import peer_urls, url
 from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError
 from qshard.wire.certificates import authority_pem, holder_pem
 from qshard.wire.cluster_file import SiteEtcd, Timeouts
@@ -23,8 +24,13 @@ from tests.support.runs import begun_run, commit_step, create_run, delete_run
 
 @pytest.mark.parametrize("port", ["etcd_client_port", "etcd_peer_port"])
 def test_both_ports_want_a_certificate_made_from_the_secret(shared_etcd, tmp_path, port):
+    right = shared_etcd.file.key
+    if port == "etcd_peer_port":
+        generation = MemberDisk(shared_etcd.folders[0]).generation
+        right = generation.peer_key(right, peer_urls(shared_etcd.file))
+
     def status_with(key):
-        tls = ssl.create_default_context(cadata=authority_pem(shared_etcd.file.key).decode())
+        tls = ssl.create_default_context(cadata=authority_pem(right).decode())
         if key:
             (tmp_path / "holder.pem").write_bytes(holder_pem(key, ["127.0.0.1"]))
             tls.load_cert_chain(tmp_path / "holder.pem")
@@ -36,7 +42,7 @@ def test_both_ports_want_a_certificate_made_from_the_secret(shared_etcd, tmp_pat
         finally:
             connection.close()
 
-    assert status_with(shared_etcd.file.key) == 200
+    assert status_with(right) == 200
     for key in (None, b"another secret"):
         with pytest.raises((ssl.SSLError, ConnectionError, HTTPException)):
             status_with(key)

@@ -16,7 +16,7 @@ from threading import Event
 import psutil
 import pytest
 
-from qshard.cluster.etcd.member import SOLE_SURVIVOR_FILE
+from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.view import RunView

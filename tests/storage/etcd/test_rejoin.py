@@ -3,15 +3,23 @@ from itertools import product
 import pytest
 from msgspec.structs import replace
 
+from qshard.cluster.etcd import witness
+from qshard.cluster.etcd.advice import describe_trouble
 from qshard.cluster.etcd.generation import Generation
-from qshard.cluster.etcd.rejoin import MemberAction, MemberStatus, Quorum, decide, next_generation
+from qshard.cluster.etcd.rejoin import MemberAction, Quorum, decide, next_generation, overruled
+from qshard.cluster.etcd.reports import MemberStatus
 
 EMPTY = MemberStatus("useless", (0, 0), False)
 OWN = MemberStatus("own", (5, 100), False)
 COPY = MemberStatus("restored", (5, 100), False)
 FOUNDER = MemberStatus("own", (1, 3), True)
-VOUCHED = replace(OWN, witnessed=(5, 100), vouched=(5, 100))
-SECOND = Generation().successor("token", (5, 100))
+TOLD = replace(OWN, sole_survivor=True)
+SECOND = Generation().successor("token", (5, 100), 1)
+THREE = 0, 1, 2
+
+
+def knowing(status, position, ledger=""):
+    return replace(status, testimonies=(witness.Testimony(position, ledger, "node w"),))
 
 
 def actions(*statuses, size=3, quorum=None, patient=True):
@@ -24,86 +32,120 @@ def actions(*statuses, size=3, quorum=None, patient=True):
 def after_the_proposal(*statuses, size=3):
     """What each does once the first has proposed a generation, as it must."""
     first, *others = actions(*statuses, size=size, patient=False)
-    assert first is MemberAction.PROPOSE and set(others) <= {MemberAction.AWAIT_QUORUM}
+    assert first in (MemberAction.PROPOSE, MemberAction.PROPOSE_LEDGER)
+    assert set(others) <= {MemberAction.AWAIT_QUORUM}
     proposal = next_generation(dict(enumerate(statuses)), "token")
+    statuses = [replace(one, generation=proposal) if one.running else one for one in statuses]
     return actions(replace(statuses[0], proposal=proposal), *statuses[1:], size=size)
 
 
 def test_a_cluster_is_founded_only_when_all_members_are_known_to_be_empty():
-    assert actions(EMPTY, EMPTY, FOUNDER)[:2] == [MemberAction.FOUND] * 2
+    assert after_the_proposal(EMPTY, EMPTY, FOUNDER)[:2] == [MemberAction.FOUND] * 2
     for patient in (True, False):
         assert set(actions(EMPTY, EMPTY, patient=patient)) == {MemberAction.AWAIT_FOUNDERS}
-        assert set(actions(EMPTY, EMPTY, OWN, patient=patient)) == {MemberAction.AWAIT_MEMBERS}
+        for holder in OWN, replace(EMPTY, has_remains=True):
+            assert set(actions(EMPTY, EMPTY, holder, patient=patient)) == {
+                MemberAction.AWAIT_MEMBERS
+            }
+
+
+@pytest.mark.parametrize("size", [1, 3])
+@pytest.mark.parametrize("disk", [EMPTY, COPY])
+def test_no_quorum_is_begun_until_the_nodes_are_heard_and_none_objects(size, disk):
+    others = [disk] * (size - 1)
+    early = [replace(disk, has_listened=False)] * size
+    assert set(actions(*early, size=size)) == {MemberAction.AWAIT_NODES}
+    for head in knowing(disk, (5, 101)), knowing(disk, (2, 9), "another ledger"):
+        assert set(actions(head, *others, size=size)) == {MemberAction.AWAIT_NEWEST}
+        told = replace(head, sole_survivor=True)
+        assert overruled(dict(enumerate([told, *others]))) == [*head.testimonies]
+        starts = MemberAction.FOUND if disk is EMPTY else MemberAction.RESTART
+        assert after_the_proposal(told, *others, size=size)[0] is starts
 
 
 def test_beside_a_quorum_only_an_own_disk_keeps_its_identity():
-    assert actions(OWN, COPY, EMPTY, quorum=Quorum(3, 2)) == [
+    assert actions(OWN, COPY, EMPTY, quorum=Quorum(THREE, 2)) == [
         MemberAction.RESTART,
         *[MemberAction.REPLACE] * 2,
     ]
-    assert actions(OWN, quorum=Quorum(3, 1)) == [MemberAction.AWAIT_QUORUM]
+    assert actions(OWN, quorum=Quorum(THREE, 1)) == [MemberAction.AWAIT_QUORUM]
+    assert actions(OWN, quorum=Quorum((1, 2), 2)) == [MemberAction.REPLACE]
+
+
+@pytest.mark.parametrize("disk", ["own", "restored", "useless"])
+def test_the_disk_of_another_ledger_waits(disk):
+    other = replace(OWN, disk=disk, generation=Generation(ledger="other"))
+    assert actions(other, quorum=Quorum(THREE, 2)) == [MemberAction.AWAIT_ONE_LEDGER]
+    assert set(actions(OWN, OWN, other, patient=False)) == {MemberAction.AWAIT_ONE_LEDGER}
+    proposal = next_generation(dict(enumerate([TOLD, OWN, other])), "token")
+    assert actions(replace(TOLD, proposal=proposal), OWN, other) == [
+        *[MemberAction.RESTART] * 2,
+        MemberAction.AWAIT_ONE_LEDGER,
+    ]
 
 
 @pytest.mark.parametrize(("size", "present"), [(3, 2), (5, 3), (5, 4)])
-def test_without_a_member_only_a_worker_that_saw_the_end_lets_the_others_start(size, present):
+def test_without_a_member_only_an_operators_word_lets_the_others_start(size, present):
     others = [OWN] * (present - 1)
-    for head in OWN, replace(OWN, witnessed=(5, 100)), replace(VOUCHED, vouched=(5, 99)):
-        assert set(actions(head, *others, size=size, patient=False)) == {MemberAction.AWAIT_WITNESS}
-    assert set(actions(VOUCHED, *others, size=size)) == {MemberAction.AWAIT_STRAGGLERS}
-    assert (
-        after_the_proposal(VOUCHED, *others, size=size).count(MemberAction.RESTART) == size // 2 + 1
-    )
-
-
-def test_a_running_member_vouches_only_for_the_members_that_it_saw_stop():
-    running = replace(OWN, running=True, outlived=(1, 3))
-    assert actions(OWN, running, patient=False)[0] is MemberAction.AWAIT_WITNESS
-    assert actions(OWN, running, OWN, size=5, patient=False)[0] is MemberAction.AWAIT_WITNESS
-    assert after_the_proposal(OWN, replace(running, outlived=(2,)))[0] is MemberAction.RESTART
+    heads = OWN, knowing(OWN, (5, 100)), replace(OWN, running=True)
+    for head, patient in product(heads, (True, False)):
+        assert set(actions(head, *others, size=size, patient=patient)) == {
+            MemberAction.AWAIT_MISSING
+        }
+    assert after_the_proposal(TOLD, *others, size=size).count(MemberAction.RESTART) == size // 2 + 1
 
 
 def test_a_generation_continues_just_the_logs_that_it_holds():
-    first, third = Generation(), SECOND.successor("third", (7, 200))
-    rival = first.successor("rival", (5, 80))
+    first, third = Generation(), SECOND.successor("third", (7, 200), 2)
+    rival = first.successor("rival", (5, 80), 1)
     assert third.continues(first, (5, 100)) and not third.continues(first, (5, 101))
     assert third.continues(SECOND, (7, 200)) and not third.continues(SECOND, (7, 201))
     assert third.continues(rival, (5, 80)) and not third.continues(rival, (5, 81))
-    assert not SECOND.successor("from an older disk", (5, 50)).continues(first, (5, 60))
+    assert not SECOND.successor("from an older disk", (5, 50), 2).continues(first, (5, 60))
+    assert not first.continues(Generation(ledger="other"), (2, 5))
+
+
+@pytest.mark.parametrize("numbers", [(0,), ()], ids=["as stored now", "as stored before"])
+def test_a_generation_in_which_nothing_was_written_outranks_no_log(numbers):
+    abandoned = replace(OWN, generation=replace(SECOND, past_numbers=numbers), waiting="b waits")
+    further = replace(OWN, position=(6, 300), waiting="a waits")
+    statuses = further, abandoned, further
+    assert after_the_proposal(*statuses).count(MemberAction.RESTART) == 2
+    proposal = next_generation(dict(enumerate(statuses)), "next")
+    assert (proposal.number, proposal.start) == (2, (6, 300))
+    assert describe_trouble(dict(enumerate(statuses))) == "a waits"
 
 
 def test_a_bare_majority_never_counts_a_copy():
-    assert set(actions(VOUCHED, COPY, patient=False)) == {MemberAction.AWAIT_MEMBERS}
+    assert set(actions(OWN, COPY, patient=False)) == {MemberAction.AWAIT_MEMBERS}
 
 
 def test_an_operators_word_founds_a_cluster_without_a_member_but_empties_no_disk():
     told = replace(EMPTY, sole_survivor=True)
     assert after_the_proposal(told, EMPTY) == [MemberAction.FOUND] * 2
-    assert set(actions(told, OWN)) == {MemberAction.AWAIT_MEMBERS}
+    assert after_the_proposal(told, OWN) == [MemberAction.AWAIT_QUORUM, MemberAction.RESTART]
 
 
 def test_empty_members_never_outnumber_what_a_survivor_needs():
-    survivor = replace(OWN, sole_survivor=True, running=True)
-    assert (
-        actions(replace(survivor, running=False), EMPTY, size=5) == [MemberAction.AWAIT_MEMBERS] * 2
-    )
-    decided = after_the_proposal(*[EMPTY] * 4, survivor, size=5)
+    assert actions(TOLD, EMPTY, size=5) == [MemberAction.AWAIT_MEMBERS] * 2
+    decided = after_the_proposal(*[EMPTY] * 4, replace(TOLD, running=True), size=5)
     assert decided[:4] == [MemberAction.REVIVE] * 2 + [MemberAction.AWAIT_QUORUM] * 2
 
 
 @pytest.mark.parametrize("patient", [True, False])
 def test_no_quorum_starts_behind_what_was_witnessed(patient):
-    for ahead in (5, 101), (6, 90):
-        witness = replace(OWN, witnessed=ahead, vouched=ahead)
+    for ahead, ledger in product([(5, 101), (6, 90)], ["", None]):
+        head = knowing(OWN, ahead, ledger)
         for others in [OWN], [OWN, EMPTY], [OWN, OWN]:
-            assert set(actions(witness, *others, patient=patient)) == {MemberAction.AWAIT_NEWEST}
-        assert actions(witness, OWN, MemberStatus("own", ahead, False))[2] is MemberAction.RESTART
-        assert set(after_the_proposal(replace(witness, sole_survivor=True), OWN)) == {
+            assert set(actions(head, *others, patient=patient)) == {MemberAction.AWAIT_NEWEST}
+        assert actions(head, OWN, MemberStatus("own", ahead, False))[2] is MemberAction.RESTART
+        assert set(after_the_proposal(replace(head, sole_survivor=True), OWN)) == {
             MemberAction.RESTART
         }
 
 
 def test_three_old_logs_of_five_do_not_outvote_a_fourth():
-    newest = replace(VOUCHED, position=(5, 101))
+    newest = replace(TOLD, position=(5, 101))
     decided = after_the_proposal(OWN, OWN, OWN, newest, size=5)
     assert decided.count(MemberAction.RESTART) == 3 and decided[3] is MemberAction.RESTART
 
@@ -123,18 +165,35 @@ def test_a_member_that_cannot_start_holds_up_nobody_who_has_its_entries():
 def test_a_log_that_the_cluster_went_on_without_is_never_started_again():
     current = MemberStatus("own", (6, 120), False, generation=SECOND)
     for position in (5, 101), (6, 120), (9, 500):
-        diverged = MemberStatus("own", position, False, witnessed=position)
-        assert actions(diverged, quorum=Quorum(3, 2, SECOND)) == [MemberAction.REPLACE]
+        diverged = knowing(MemberStatus("own", position, False), position)
+        assert actions(diverged, quorum=Quorum(THREE, 2, SECOND)) == [MemberAction.REPLACE]
         assert actions(diverged, current, current) == [
             MemberAction.AWAIT_QUORUM,
             *[MemberAction.RESTART] * 2,
         ]
         assert set(actions(diverged, current, patient=False)) == {MemberAction.AWAIT_MEMBERS}
-    assert actions(OWN, quorum=Quorum(3, 2, SECOND)) == [MemberAction.RESTART]
+    assert actions(OWN, quorum=Quorum(THREE, 2, SECOND)) == [MemberAction.RESTART]
 
 
 def test_a_whole_cluster_restored_from_copies_starts():
     assert actions(COPY, COPY, COPY).count(MemberAction.RESTART) == 2
+
+
+def test_a_restored_database_that_is_ahead_of_every_log_is_not_started():
+    ahead, newest = replace(COPY, applied=150), replace(COPY, position=(5, 150))
+    assert actions(ahead, COPY, COPY) == [MemberAction.AWAIT_QUORUM, *[MemberAction.RESTART] * 2]
+    assert actions(ahead, size=1) == [MemberAction.AWAIT_MEMBERS]
+    assert actions(ahead, newest, EMPTY)[:2] == [MemberAction.RESTART] * 2
+
+
+def test_majorities_are_of_etcds_own_members_and_not_of_the_files():
+    def listing(voters):
+        return replace(OWN, voters=tuple(voters), addresses=tuple("abc"))
+
+    assert actions(*[listing("abcde")] * 3) == [MemberAction.RESTART] * 3
+    assert actions(listing("a"), EMPTY, EMPTY)[0] is MemberAction.RESTART
+    moved = replace(listing("axy"), sole_survivor=True)
+    assert set(actions(moved, EMPTY, EMPTY)) == {MemberAction.AWAIT_MEMBERS}
 
 
 @pytest.mark.parametrize("size", [3, 5])

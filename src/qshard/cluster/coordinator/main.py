@@ -70,10 +70,12 @@ class CoordinatorProcess:
         self._callers: set[Channel[Any]] = set()
         self._term, self._started_at = 0, 0.0
         self._election = Election()
-        self._recorder = PositionRecorder(
-            self._timeouts.heartbeat_s, lambda: self._post_keep_alive(self._callers)
-        )
         self._supervisors = SupervisorLinks(settings.cluster, self._agents.values())
+        self._recorder = PositionRecorder(
+            self._timeouts.heartbeat_s,
+            lambda: self._post_keep_alive(self._callers),
+            self._supervisors.identity,
+        )
         self._proof: SharingProof | None = None
         self._leading: tuple[Membership, CallHandler] | None = None
 

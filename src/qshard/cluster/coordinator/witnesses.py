@@ -9,13 +9,18 @@ from contextlib import closing, suppress
 from typing import NamedTuple
 
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
-from qshard.cluster.etcd.member_status import connect_to_supervisor, describe_trouble
-from qshard.cluster.etcd.rejoin import MemberStatus
-from qshard.cluster.etcd.witness import WitnessedPositions
+from qshard.cluster.etcd.advice import describe_trouble
+from qshard.cluster.etcd.member_status import connect_to_supervisor
+from qshard.cluster.etcd.reports import MemberStatus
+from qshard.cluster.etcd.witness import Testimonies, Testimony
 from qshard.cluster.protocol import orders
 from qshard.storage.ledger import NOWHERE, Ledger, Position, UnavailableError
 from qshard.wire import clock
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
+
+_LISTENING_HEARTBEATS = 2.5
+_LEAST_LISTENING_S = 1.0
+"""Twice the longest pause between an agent's calls."""
 
 
 class _Leading(NamedTuple):
@@ -29,10 +34,16 @@ class _Leading(NamedTuple):
 class PositionRecorder:
     """The leader's: has the nodes record the position, first the workers and then the others."""
 
-    def __init__(self, heartbeat_s: float, tell_clients: Callable[[], None]) -> None:
+    def __init__(
+        self,
+        heartbeat_s: float,
+        tell_clients: Callable[[], None],
+        identity: Callable[[], str | None],
+    ) -> None:
         self.position = NOWHERE
         """The highest that the workers have been given time to record."""
         self._heartbeat_s, self._tell_clients = heartbeat_s, tell_clients
+        self._identity = identity
         self._leading: _Leading | None = None
         self._sent = NOWHERE
         self._has_workers = False
@@ -45,17 +56,12 @@ class PositionRecorder:
             asyncio.run_coroutine_threadsafe(recording, self._leading.loop).result()
 
     async def keep_recording(self, ledger: Ledger, membership: Membership) -> None:
-        """Between steps too, so that the records show which workers have left."""
+        """Between steps too, and for clusters that have no workers."""
         self._leading = _Leading(ledger, membership, asyncio.get_running_loop())
-        had_workers = False
         while True:
             await asyncio.sleep(self._heartbeat_s)
-            has_workers = bool(self._workers())
-            # In a power cut or a shutdown, the workers may go a moment before the coordinators.
-            if has_workers or not had_workers:
-                with suppress(UnavailableError):
-                    await self._record(await asyncio.to_thread(ledger.position))
-            had_workers = has_workers
+            with suppress(UnavailableError):
+                await self._record(await asyncio.to_thread(ledger.position))
 
     def _machines(self) -> list[Machine]:
         return list(self._leading.membership.machines.values()) if self._leading else []
@@ -70,14 +76,13 @@ class PositionRecorder:
         round_ = _MajorityRound(workers := self._workers())
         self._has_workers = bool(workers)
         for worker in workers:
-            worker.channel.post(orders.Record(round_.ticket, self._sent))
-        # A worker that is too slow falls behind the other nodes' records, and cannot vouch.
+            worker.channel.post(orders.Record(round_.ticket, self._sent, self._identity()))
         await round_.wait(self._heartbeat_s)
         self.position = max(self.position, position)
         self._tell_clients()
         for machine in self._machines():
             if machine.hello.is_coordinator:
-                machine.channel.post(orders.Record(0, self.position))
+                machine.channel.post(orders.Record(0, self.position, self._identity()))
 
 
 class _MajorityRound(Round):
@@ -101,6 +106,7 @@ class SupervisorLinks:
         self._cluster, self._keep_alives = cluster, keep_alives
         self._statuses: dict[int, MemberStatus] = {}
         self._from_clients, self._heard_clients_at = NOWHERE, 0.0
+        self._listening_since = 0.0
 
     @property
     def trouble(self) -> str:
@@ -116,17 +122,31 @@ class SupervisorLinks:
             if isinstance(self._cluster.ledger, OwnEtcd)
         }
 
+    def identity(self) -> str | None:
+        """Of the ledger that the members serve."""
+        ledgers = {one.generation.ledger for one in self._statuses.values() if one.running}
+        return ledgers.pop() if len(ledgers) == 1 else None
+
     def hear_client(self, position: Position) -> None:
-        if position >= self._witnessed().clients:
+        if position >= self._told_by_clients():
             self._from_clients, self._heard_clients_at = position, clock.now()
 
     async def run(self) -> None:
+        self._listening_since = clock.now()
         await asyncio.gather(*map(self._keep_linked, range(len(self._cluster.coordinators))))
 
-    def _witnessed(self) -> WitnessedPositions:
+    def _told_by_clients(self) -> Position:
         is_recent = clock.now() - self._heard_clients_at < self._cluster.timeouts.silence_s
-        workers = max((keep_alive.position for keep_alive in self._keep_alives), default=NOWHERE)
-        return WitnessedPositions(workers, self._from_clients if is_recent else NOWHERE)
+        return self._from_clients if is_recent else NOWHERE
+
+    def _testimonies(self) -> Testimonies:
+        """The highest for each ledger."""
+        heard = [Testimony(a.position, a.ledger, f"node {a.name}") for a in self._keep_alives]
+        heard.append(Testimony(self._told_by_clients(), None, "a client"))
+        highest = {each.ledger: each for each in sorted(heard, key=lambda each: each.position)}
+        needed_s = _LISTENING_HEARTBEATS * self._cluster.timeouts.heartbeat_s
+        has_listened = clock.now() - self._listening_since > max(needed_s, _LEAST_LISTENING_S)
+        return Testimonies(tuple(highest.values()), has_listened)
 
     async def _keep_linked(self, member: int) -> None:
         timeouts = self._cluster.timeouts
@@ -136,7 +156,7 @@ class SupervisorLinks:
                 closing(await connect_to_supervisor(self._cluster, member)) as channel,
             ):
                 while True:
-                    channel.post(self._witnessed())
+                    channel.post(self._testimonies())
                     self._statuses[member] = await channel.receive(timeouts.silence_s)
                     await asyncio.sleep(timeouts.heartbeat_s)
             self._statuses.pop(member, None)

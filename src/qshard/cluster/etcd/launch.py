@@ -1,12 +1,12 @@
 """How a member is started: its addresses, certificates and settings."""
 
 import socket
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from pathlib import Path
 
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.program import EtcdProcess, EtcdProgram
-from qshard.storage.etcd.access import credentials, url
+from qshard.storage.etcd.access import credentials, peer_urls, url
 from qshard.wire.certificates import authority_pem
 from qshard.wire.cluster_file import ClusterFile
 
@@ -34,8 +34,12 @@ def member_name(index: int) -> str:
     return f"coordinator{index}"
 
 
-def peer_url(cluster: ClusterFile, index: int) -> str:
-    return url(cluster.coordinators[index].host, cluster.coordinators[index].etcd_peer_port)
+def initial_cluster(voters: Iterable[str], index: int, address: str) -> str:
+    """Only the name of the member that starts matters."""
+    return ",".join(
+        f"{member_name(index) if url == address else f'other{place}'}={url}"
+        for place, url in enumerate(voters)
+    )
 
 
 def require_free_ports(cluster: ClusterFile, index: int) -> None:
@@ -56,7 +60,8 @@ def launch(
     me = cluster.coordinators[index]
     listen = str(socket.getaddrinfo(cluster.listen, None)[0][4][0])
     disk.adopt()
-    everyone = range(len(cluster.coordinators))
+    addresses = peer_urls(cluster)
+    peer_key = disk.generation.peer_key(cluster.key, addresses)
     prefix = "experimental-" if program.version < (3, 6) else ""
     flags = {
         "name": member_name(index),
@@ -64,10 +69,12 @@ def launch(
         "listen-client-urls": url(listen, me.etcd_client_port),
         "advertise-client-urls": url(me.host, me.etcd_client_port),
         "listen-peer-urls": url(listen, me.etcd_peer_port),
-        "initial-advertise-peer-urls": peer_url(cluster, index),
-        "initial-cluster": ",".join(f"{member_name(i)}={peer_url(cluster, i)}" for i in everyone),
+        "initial-advertise-peer-urls": addresses[index],
+        "initial-cluster": ",".join(f"{member_name(i)}={url}" for i, url in enumerate(addresses)),
+        # The identities of the etcd cluster and its first members follow from this.
+        "initial-cluster-token": f"qshard {disk.generation.ledger}",
         **_write_certificates(cluster, cluster.key, disk.folder, ""),
-        **_write_certificates(cluster, disk.generation.peer_key(cluster.key), disk.folder, "peer-"),
+        **_write_certificates(cluster, peer_key, disk.folder, "peer-"),
         # A peer is known by its certificate. It may call from any of its machine's addresses.
         f"{prefix}peer-skip-client-san-verification": "true",
         **_SETTINGS,

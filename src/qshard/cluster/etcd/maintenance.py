@@ -1,7 +1,9 @@
 """What a supervisor asks of etcd: health, changes of membership, and room on the disk."""
 
+from collections.abc import Sequence
 from typing import Any
 
+from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.launch import QUOTA_BYTES
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.ledger import UnavailableError
@@ -20,27 +22,43 @@ def up_to_date_members(client: EtcdClient, member: int) -> list[Any] | None:
         return None
 
 
-def answers(client: EtcdClient, member: int) -> bool:
-    """It needs no quorum for this, once it has had one."""
+def seat_of(client: EtcdClient, member: int) -> Seat | None:
+    """None unless it answers. It needs no quorum for this, once it has had one."""
     try:
-        return bool(client.call_member(member, "maintenance/status", {}, _PROBE_S))
+        me, urls = _members(client, member)
     except UnavailableError:
-        return False
+        return None
+    return Seat(urls[me], tuple(sorted(urls.values()))) if me in urls else None
 
 
-def replace_member(client: EtcdClient, via: int, name: str, peer_url: str) -> str:
-    """Give the member at `peer_url` a new identity. Returns its --initial-cluster.
+def follow_cluster_file(client: EtcdClient, via: int, addresses: Sequence[str]) -> None:
+    """Remove the members that are not at these addresses. A lone member is moved instead."""
+    me, urls = _members(client, via)
+    if urls.keys() == {me} and urls[me] != addresses[via]:
+        moved = {"ID": me, "peerURLs": [addresses[via]]}
+        client.call_member(via, "cluster/member/update", moved, _CHANGE_S)
+    for identity, url in urls.items():
+        if identity != me and url not in addresses:
+            client.call_member(via, "cluster/member/remove", {"ID": identity}, _CHANGE_S)
+
+
+def replace_member(client: EtcdClient, via: int, address: str) -> tuple[str, ...]:
+    """Give the member at `address` a new identity. Returns the peer URLs of all members.
 
     Removal comes first, so the quorum never needs the newcomer. It is safe to repeat.
     """
-    for old in client.call_member(via, "cluster/member/list", {}, _PROBE_S)["members"]:
-        if peer_url in old["peerURLs"]:
-            client.call_member(via, "cluster/member/remove", {"ID": old["ID"]}, _CHANGE_S)
-    added = client.call_member(via, "cluster/member/add", {"peerURLs": [peer_url]}, _CHANGE_S)
-    return ",".join(
-        f"{name if one['ID'] == added['member']['ID'] else one['ID']}={one['peerURLs'][0]}"
-        for one in added["members"]
-    )
+    for identity, url in _members(client, via)[1].items():
+        if url == address:
+            client.call_member(via, "cluster/member/remove", {"ID": identity}, _CHANGE_S)
+    added = client.call_member(via, "cluster/member/add", {"peerURLs": [address]}, _CHANGE_S)
+    return tuple(sorted(one["peerURLs"][0] for one in added["members"]))
+
+
+def _members(client: EtcdClient, member: int) -> tuple[str, dict[str, str]]:
+    """This member's identity, and each member's peer URL by its identity."""
+    answer = client.call_member(member, "cluster/member/list", {}, _PROBE_S)
+    urls = {one["ID"]: one["peerURLs"][0] for one in answer["members"]}
+    return answer["header"]["member_id"], urls
 
 
 class Maintenance:

@@ -10,28 +10,30 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import closing, suppress
 from pathlib import Path
-from typing import Literal
+from typing import Literal, NoReturn
 
-from qshard.cluster.etcd import launch, maintenance, rejoin, witness
+from msgspec.structs import replace
+
+from qshard.cluster.etcd import advice, launch, maintenance, rejoin, reports, wal, witness
+from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
+from qshard.cluster.etcd.audit import Verdict, audit
 from qshard.cluster.etcd.generation import Generation
+from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.member_status import ASK_S, ask_member_statuses, supervisor_label
 from qshard.cluster.etcd.program import EtcdProcess, find_etcd
-from qshard.cluster.etcd.rejoin import DEADLOCKS, MemberAction, MemberStatus, Quorum
+from qshard.cluster.etcd.rejoin import DEADLOCKS, MemberAction, Quorum
+from qshard.cluster.etcd.reports import MemberStatus, Statuses
 from qshard.errors import InputError, QshardError
 from qshard.storage.disk import make_folder
-from qshard.storage.etcd.access import own_client
+from qshard.storage.etcd.access import own_client, peer_urls
 from qshard.storage.ledger import NOWHERE, UnavailableError
 from qshard.wire.channel import Channel, listen
 from qshard.wire.cluster_file import ClusterFile
 
-SOLE_SURVIVOR_FILE = "sole-survivor"
-"""An operator creates this file in a member's folder to go on without what the missing hold."""
-
 _POLL_S = 0.1
 _TIDY_S = 1.0
-_FROZEN_S = 1.0
-"""A supervisor that has stood still for this long cannot say what the others did meanwhile."""
+_AUDIT_S = 3600.0
 _LONGEST_JOIN_S = 60.0
 _USELESS_AFTER_EXITS = 2
 _FULL_DISK = re.compile("no space left on device|disk quota exceeded", re.IGNORECASE)
@@ -45,7 +47,8 @@ class EtcdMember:
     """Keeps coordinator `index`'s member running, from a thread.
 
     Its files go in `folder`, which lies in the node's folder. `announce` is called, in that
-    thread, with each thing that an operator may want to know.
+    thread, with each thing that an operator may want to know. With `awaits_nodes`, no quorum is
+    begun until a coordinator has passed on what the nodes remember.
     """
 
     def __init__(
@@ -54,11 +57,14 @@ class EtcdMember:
         index: int,
         folder: Path,
         announce: Callable[[str], object] = _logger.info,
+        awaits_nodes: bool = False,
     ) -> None:
         self._cluster, self._index, self._announce = cluster, index, announce
         self._size = len(cluster.coordinators)
         self._others = [member for member in range(self._size) if member != index]
+        self._addresses = peer_urls(cluster)
         self._program = find_etcd()
+        wal.crc32c(b"")  # Compiling it later would keep the others waiting for a status.
         self._disk = MemberDisk(folder)
         self._client = own_client(cluster)
         self._process: EtcdProcess | None = None
@@ -73,14 +79,19 @@ class EtcdMember:
         self._was_interrupted = False
         """Whether etcd ended through no fault of its files, until it is started again."""
         self._can_start = True
-        self._outlived: set[int] = set()
-        """The members that cannot have committed anything since this one last served."""
         self._proposal: tuple[Generation, float] | None = None
         """With the time at which it lapses."""
-        self._witnesses: dict[Channel[witness.WitnessedPositions], witness.WitnessedPositions] = {}
-        self._witnessed = NOWHERE
-        """The highest position that any witness has reported since the member last served."""
-        self._failure = self._waiting = self._last_news = ""
+        self._testimonies: dict[str | None, witness.Testimony] = {}
+        """The highest for each ledger, since the member last served."""
+        self._has_listened = not awaits_nodes
+        self._audit_at = 0.0
+        self._is_newcomer = False
+        """Its files came from the quorum a moment ago, and have not yet passed an audit."""
+        self._notice = "", 0.0
+        """That steps were discarded, and until when clients are told so."""
+        self._failure = self._dispute = self._waiting = self._last_news = ""
+        self._strangers: list[int] = []
+        """The members whose cluster files have other addresses."""
         self._listening: Future[Callable[[], object]] = Future()
         self._thread = threading.Thread(target=lambda: asyncio.run(self._main()), daemon=True)
 
@@ -109,7 +120,7 @@ class EtcdMember:
                 port,
                 key=cluster.key,
                 label=supervisor_label(self._index),
-                kind=witness.WitnessedPositions,
+                kind=witness.Testimonies,
                 timeout_s=ASK_S,
             )
         except OSError as error:
@@ -168,26 +179,30 @@ class EtcdMember:
         while True:
             statuses = await self._statuses()
             via, quorum = await self._quorum(statuses)
-            generation, mine = rejoin.current_generation(statuses, quorum), statuses[self._index]
-            is_superseded = not generation.continues(mine.generation, mine.position)
-            if not is_superseded:
-                self._disk.enter_generation(generation)
             now = time.monotonic()
             is_patient = now < waiting_since + regroup_s
             action = rejoin.decide(self._index, statuses, self._size, quorum, is_patient)
-            if action in DEADLOCKS or quorum:
+            generation = rejoin.generation_to_run(statuses, quorum)
+            if action in DEADLOCKS or action is MemberAction.AWAIT_NODES or quorum:
                 waiting_since, self._proposal = now, None
-            news = self._say(action.value + self._way_out(statuses) * (action in DEADLOCKS))
-            self._waiting = news if action in DEADLOCKS else ""
+            if quorum:
+                self._spend_word()
+            if action is MemberAction.REPLACE and not await self._others_agree(via, statuses):
+                continue
+            if action in DEADLOCKS:
+                self._waiting = self._say(action.value + self._way_out(action, statuses))
+            else:
+                self._waiting = ""
+                self._say(action.value)
             if action is MemberAction.RESTART and await asyncio.to_thread(self._reread_disk):
+                assert generation
+                await asyncio.to_thread(self._prepare_restart, generation)
                 return {}
-            if action is MemberAction.PROPOSE:
-                lapses_at = now + max(regroup_s, self._cluster.timeouts.ledger_s)
-                self._proposal = rejoin.next_generation(statuses, secrets.token_hex(8)), lapses_at
+            if action in (MemberAction.PROPOSE, MemberAction.PROPOSE_LEDGER):
+                self._propose(statuses)
             if action in (MemberAction.FOUND, MemberAction.REVIVE, MemberAction.REPLACE):
-                flags = await self._flags_to_join(action, via)
-                self._start_afresh(generation, is_superseded and mine.position != NOWHERE)
-                return flags
+                assert generation
+                return await asyncio.to_thread(self._join, action, via, statuses, generation)
             if now > began + regroup_s:
                 # What stopped etcd may have passed.
                 began, self._exits = now, min(self._exits, _USELESS_AFTER_EXITS - 1)
@@ -196,59 +211,87 @@ class EtcdMember:
     def _reread_disk(self) -> bool:
         """Whether the files still hold all that was seen in them."""
         seen, fresh = self._disk.highest, MemberDisk(self._disk.folder)
-        if not (is_whole := fresh.position() >= seen):
+        is_whole = fresh.position() >= seen and not (fresh.is_original() and fresh.log.is_broken())
+        if not is_whole:
             fresh.disown()
         self._disk = fresh
         return is_whole
 
-    def _way_out(self, statuses: dict[int, MemberStatus]) -> str:
-        missing = [
-            f"coordinator {index} on {one.host}"
-            for index, one in enumerate(self._cluster.coordinators)
-            if index not in statuses
-        ]
-        return (
-            (f". Start {', '.join(missing)}, empty if the disk is lost" if missing else "")
-            + ". To go on without what others may hold, "
-            + f"create {self._disk.folder / SOLE_SURVIVOR_FILE} on this member's machine"
+    def _way_out(self, action: MemberAction, statuses: Statuses) -> str:
+        strangers = "".join(
+            f". Coordinator {member} has other addresses in its cluster file"
+            for member in self._strangers
         )
+        folder = self._disk.folder
+        return advice.way_out(action, self._cluster, statuses, self._index, folder) + strangers
 
-    async def _flags_to_join(self, action: MemberAction, via: int) -> dict[str, str]:
-        if action is not MemberAction.REPLACE:
-            return {"initial-cluster-state": "new" if action is MemberAction.FOUND else "existing"}
-        name, url = launch.member_name(self._index), launch.peer_url(self._cluster, self._index)
-        members = await asyncio.to_thread(maintenance.replace_member, self._client, via, name, url)
-        return {"initial-cluster": members, "initial-cluster-state": "existing"}
+    def _propose(self, statuses: Statuses) -> None:
+        now, timeouts = time.monotonic(), self._cluster.timeouts
+        lapses_at = now + max(timeouts.regroup_s, timeouts.ledger_s)
+        self._proposal = rejoin.next_generation(statuses, secrets.token_hex(8)), lapses_at
+        if witnesses := advice.name_witnesses(statuses):
+            news = f"obeys {SOLE_SURVIVOR_FILE}, and discards the later steps known to {witnesses}"
+            self._notice = self._say(news), lapses_at
 
-    def _start_afresh(self, generation: Generation, keep_copy: bool) -> None:
-        self._disk.wipe(keep_copy)
-        if keep_copy:
-            self._say(
-                f"holds entries that the cluster went on without: see {self._disk.superseded}"
+    def _prepare_restart(self, generation: Generation) -> None:
+        if self._disk.log.is_broken():
+            self._say(f"has a damaged log. A copy of its files is in {self._disk.keep_copy()}")
+        entered = self._disk.generation
+        self._disk.enter_generation(entered if entered.name == generation.name else generation)
+
+    async def _others_agree(self, via: int, statuses: Statuses) -> bool:
+        """A new member copies the database of one of them, and would then vouch for its damage."""
+        others = [member for member, one in statuses.items() if one.running and member != via]
+        serving = list((await self._member_lists(others)).keys())
+        verdict = await audit(self._client, via, serving, 1 + len(serving))
+        if verdict is not Verdict.SOUND:
+            self._waiting = self._say(
+                f"waits to join: the databases of members {sorted([via, *serving])} differ. If "
+                "none is outvoted, see the manual's page on etcd, under damaged databases"
             )
+            await ask_member_statuses(self._cluster, self._others, wants_audit=True)
+            await asyncio.sleep(_LONGEST_RETRY_S)
+        return verdict is Verdict.SOUND
+
+    def _join(
+        self, action: MemberAction, via: int, statuses: Statuses, generation: Generation
+    ) -> dict[str, str]:
+        """With an empty disk. Returns the flags for it."""
+        address, voters = self._addresses[self._index], self._addresses
+        if action is MemberAction.REVIVE:
+            voters = rejoin.voters_to_revive(statuses, generation)
+        if action is MemberAction.REPLACE:
+            maintenance.follow_cluster_file(self._client, via, self._addresses)
+            voters = maintenance.replace_member(self._client, via, address)
+        is_spare = self._is_newcomer and self._disk.generation.name == generation.name
+        if kept := self._disk.set_aside(is_spare and action is MemberAction.REPLACE):
+            self._say(f"has moved its old files to {kept}")
+        self._exits, self._is_newcomer = 0, action is MemberAction.REPLACE
         self._disk.enter_generation(generation)
+        self._disk.take_seat(Seat(address, tuple(sorted(voters))))
+        if action is MemberAction.FOUND:
+            return {"initial-cluster-state": "new"}
+        members = launch.initial_cluster(voters, self._index, address)
+        return {"initial-cluster": members, "initial-cluster-state": "existing"}
 
     async def _watch(self, process: EtcdProcess) -> None:
         """Returns when etcd has exited, or is to be stopped."""
-        tidying = asyncio.create_task(self._keep_tidy())
-        checking = asyncio.create_task(self._await_reason_to_stop())
+        duties = self._keep_tidy(), self._await_reason_to_stop(), self._await_being_outvoted()
+        tasks = [asyncio.create_task(duty) for duty in duties]
         try:
             deadline = time.monotonic() + self._join_s
             while process.poll() is None:
                 if time.monotonic() > deadline and not self._disk.has_log():
                     self._join_s = min(2 * self._join_s, _LONGEST_JOIN_S + self._index)
                     raise UnavailableError("etcd got stuck while it asked its peers who they are")
-                if checking.done():
-                    self._say(checking.result())
+                if ended := [task for task in tasks if task.done()]:
+                    self._say(ended[0].result())
                     return
-                looked_at = time.monotonic()
                 await asyncio.sleep(_POLL_S)
-                if time.monotonic() - looked_at > _FROZEN_S:
-                    self._outlived = set()
         finally:
-            self._outlived = set()
-            tidying.cancel()
-            checking.cancel()
+            self._dispute = ""
+            for task in tasks:
+                task.cancel()
         self._process = None
         if process.returncode < 0:
             self._was_interrupted = True
@@ -261,14 +304,34 @@ class EtcdMember:
             self._exits += 1
         self._fail(f"exited with code {process.returncode}", error)
 
-    async def _keep_tidy(self) -> None:
+    async def _keep_tidy(self) -> NoReturn:
         routine = maintenance.Maintenance(self._client, self._index)
         while True:
             await asyncio.sleep(_TIDY_S)
             with suppress(UnavailableError, OSError):
                 await asyncio.to_thread(self._disk.position)  # It remembers the highest.
                 await asyncio.to_thread(routine.tidy)
-                self._exits = 0
+
+    async def _await_being_outvoted(self) -> str:
+        """Compares this member's database with the others': at the start, and then now and then."""
+        self._audit_at = 0.0
+        while True:
+            await asyncio.sleep(2 * _POLL_S if self._audit_at == 0 else _TIDY_S)
+            if time.monotonic() < self._audit_at or not (seat := self._disk.seat):
+                continue
+            needed = rejoin.majority(len(seat.voters))
+            try:
+                verdict = await audit(self._client, self._index, self._others, needed)
+            except UnavailableError:
+                continue
+            if verdict is Verdict.OUTVOTED:
+                self._disk.disown()
+                return "is stopped, since its database differs from those of the majority"
+            self._exits, self._is_newcomer, self._dispute, pause_s = 0, False, "", _AUDIT_S
+            if verdict is Verdict.DISPUTED:
+                news = "has a database that differs from another's, and neither is outvoted"
+                self._dispute, pause_s = self._say(news), _LONGEST_RETRY_S
+            self._audit_at = time.monotonic() + pause_s
 
     async def _await_reason_to_stop(self) -> str:
         """Returns when this member serves nothing, and a restart may change that."""
@@ -278,15 +341,14 @@ class EtcdMember:
             began = time.monotonic()
             if await asyncio.to_thread(maintenance.up_to_date_members, self._client, self._index):
                 hung_s, pause_s = 0.0, _TIDY_S
-                if time.monotonic() - began < _FROZEN_S:
-                    self._outlived = set(self._others)
                 self._note_serving()
+                await asyncio.to_thread(self._keep_seat, has_quorum=True)
                 continue
             statuses = await self._statuses()
             _, quorum = await self._quorum(statuses)
-            is_outdated = rejoin.current_generation(statuses, quorum) != self._disk.generation
-            if is_outdated and self._disk.has_log():
-                return "is stopped, since the others have begun another generation"
+            wanted = rejoin.generation_to_run(statuses, quorum)
+            if self._disk.has_log() and (wanted and wanted.name) != self._disk.generation.name:
+                return "is stopped, since the others are not in its generation"
             is_at_fault = await self._is_at_fault(statuses, quorum)
             hung_s = hung_s + pause_s + min(time.monotonic() - began, ASK_S) if is_at_fault else 0.0
         hung_s, self._hang_s, self._was_interrupted = self._hang_s, 2 * self._hang_s, True
@@ -294,69 +356,109 @@ class EtcdMember:
 
     def _note_serving(self) -> None:
         self._hang_s, self._failures, self._failure = self._cluster.timeouts.ledger_s, 0, ""
-        self._proposal, self._witnessed = None, NOWHERE
+        self._proposal, self._testimonies = None, {}
+        self._spend_word()
+
+    def _spend_word(self) -> None:
         with suppress(OSError):
             (self._disk.folder / SOLE_SURVIVOR_FILE).unlink()
 
-    async def _is_at_fault(self, statuses: dict[int, MemberStatus], quorum: Quorum | None) -> bool:
+    def _keep_seat(self, has_quorum: bool) -> bool:
+        """Record etcd's list of members, and have it follow the file. False if etcd is silent."""
+        seat = maintenance.seat_of(self._client, self._index)
+        with suppress(OSError, UnavailableError):
+            if seat:
+                self._disk.take_seat(seat)
+            # The peer key covers the file's addresses, so all of a quorum have the same ones.
+            if seat and has_quorum and not {*seat.voters} <= {*self._addresses}:
+                maintenance.follow_cluster_file(self._client, self._index, self._addresses)
+        return seat is not None
+
+    async def _is_at_fault(self, statuses: Statuses, quorum: Quorum | None) -> bool:
         """A member that answers for itself, but has no quorum anywhere, waits for another."""
+        answers = await asyncio.to_thread(self._keep_seat, has_quorum=False)
         if 2 * sum(one.running for one in statuses.values()) <= self._size:
             return False
-        return bool(quorum) or not await asyncio.to_thread(
-            maintenance.answers, self._client, self._index
-        )
+        return bool(quorum) or not answers
 
-    async def _statuses(self) -> dict[int, MemberStatus]:
-        statuses, stopped = await ask_member_statuses(self._cluster, self._others)
-        self._outlived &= stopped
-        return statuses | {self._index: await self._status()}
+    async def _statuses(self) -> Statuses:
+        found = await ask_member_statuses(self._cluster, self._others)
+        self._strangers = [m for m, one in found.items() if one.addresses != self._addresses]
+        kin = {member: one for member, one in found.items() if member not in self._strangers}
+        return kin | {self._index: await self._status()}
 
-    async def _answer(self, channel: Channel[witness.WitnessedPositions]) -> None:
-        try:
-            while True:
-                heard = await channel.receive(self._cluster.timeouts.silence_s)
-                self._witnesses[channel] = heard
-                self._witnessed = max(self._witnessed, heard.workers, heard.clients)
-                await channel.send(await self._status(), ASK_S)
-        finally:
-            self._witnesses.pop(channel, None)
+    async def _answer(self, channel: Channel[witness.Testimonies]) -> None:
+        while True:
+            message = await channel.receive(self._cluster.timeouts.silence_s)
+            for each in message.heard:
+                if each.position > self._testimonies.get(each.ledger, witness.Testimony()).position:
+                    self._testimonies[each.ledger] = each
+            self._has_listened |= message.has_listened
+            if message.wants_audit:
+                self._audit_at = 0.0
+            await channel.send(await self._status(), ASK_S)
 
     async def _status(self) -> MemberStatus:
-        position = await asyncio.to_thread(self._disk.position)
-        disk: Literal["own", "restored", "useless"] = "useless"
-        if position != NOWHERE and self._exits < _USELESS_AFTER_EXITS:
-            disk = "own" if self._disk.is_original() else "restored"
-        recorded = witness.recall(self._disk.folder.with_name(witness.POSITION_FILE))
-        vouched = max((each.workers for each in self._witnesses.values()), default=NOWHERE)
-        proposal, lapses_at = self._proposal or (None, 0.0)
-        return MemberStatus(
-            disk=disk,
-            position=position,
+        (proposal, lapses_at), now = self._proposal or (None, 0.0), time.monotonic()
+        found = await asyncio.to_thread(self._status_of_disk)
+        notice = self._notice[0] if now < self._notice[1] else ""
+        return replace(
+            found,
             running=self._process is not None,
-            sole_survivor=(self._disk.folder / SOLE_SURVIVOR_FILE).exists(),
-            witnessed=max(self._witnessed, recorded),
-            # Only this node's own record can show that a worker left before this log ended.
-            vouched=NOWHERE if recorded == NOWHERE else vouched,
-            outlived=tuple(self._outlived),
-            generation=self._disk.generation,
-            proposal=proposal if time.monotonic() < lapses_at else None,
+            addresses=self._addresses,
+            testimonies=(*found.testimonies, *self._testimonies.values()),
+            has_listened=self._has_listened,
+            proposal=proposal if now < lapses_at else None,
             can_start=self._can_start,
-            failure=self._failure,
+            failure=". ".join(filter(None, [self._failure, found.failure, self._dispute, notice])),
             waiting=self._waiting,
         )
 
-    async def _quorum(self, statuses: dict[int, MemberStatus]) -> tuple[int, Quorum | None]:
-        """A member through which the quorum can be reached, if there is one."""
-        running = [member for member, one in statuses.items() if one.running]
-        probes = (
-            asyncio.to_thread(maintenance.up_to_date_members, self._client, m) for m in running
+    def _status_of_disk(self) -> MemberStatus:
+        disk, failure = self._disk, ""
+        has_word = (disk.folder / SOLE_SURVIVOR_FILE).exists()
+        position, seat = disk.position(), disk.seat
+        kind: Literal["own", "restored", "useless"] = "own" if disk.is_original() else "restored"
+        applied = disk.applied_index() if kind == "restored" else 0
+        if applied > position[1]:
+            failure = f"has a database in {disk.data} that is ahead of its log"
+        # A lone member calls nobody, so it may move.
+        if seat and len(seat.voters) > 1 and seat.address != self._addresses[self._index]:
+            kind = "useless"
+            failure = f"has the files of the member at {seat.address}, and they run only there"
+        if position == NOWHERE or self._exits >= _USELESS_AFTER_EXITS:
+            kind = "useless"
+        recorded = witness.recall(disk.folder.with_name(witness.POSITION_FILE))
+        return MemberStatus(
+            disk=kind,
+            position=position,
+            running=False,
+            generation=disk.generation,
+            applied=applied,
+            has_remains=position[0] > reports.FOUNDING_TERM or not disk.is_blank(),
+            voters=seat.voters if seat else (),
+            sole_survivor=has_word,
+            testimonies=(replace(recorded, witness=f"node {disk.folder.parent.name}"),),
+            failure=failure and self._for_clients(failure),
         )
-        lists = zip(running, await asyncio.gather(*probes), strict=True)
-        current = {member: len(members) for member, members in lists if members}
-        if not current:
+
+    async def _member_lists(self, members: list[int]) -> dict[int, list[str]]:
+        """The peer URLs that each lists, of those that show that they are up to date."""
+        probes = (
+            asyncio.to_thread(maintenance.up_to_date_members, self._client, m) for m in members
+        )
+        lists = zip(members, await asyncio.gather(*probes), strict=True)
+        return {member: [one["peerURLs"][0] for one in found] for member, found in lists if found}
+
+    async def _quorum(self, statuses: Statuses) -> tuple[int, Quorum | None]:
+        """A member through which the quorum can be reached, if there is one."""
+        lists = await self._member_lists([m for m, one in statuses.items() if one.running])
+        if not lists:
             return self._index, None
-        via = max(current, key=lambda member: statuses[member].generation)
-        return via, Quorum(max(current.values()), len(current), statuses[via].generation)
+        via = max(lists, key=lambda member: statuses[member].generation.number)
+        longest = max(lists.values(), key=len)
+        voters = reports.places(longest, self._addresses)
+        return via, Quorum(voters, len(lists), statuses[via].generation)
 
     def _fail(self, reason: str, error: str) -> None:
         self._failures += 1
@@ -372,4 +474,7 @@ class EtcdMember:
         if news != self._last_news:
             self._last_news = news
             self._announce(f"etcd member {self._index} {news}")
+        return self._for_clients(news)
+
+    def _for_clients(self, news: str) -> str:
         return f"etcd member {self._index} on {self._cluster.coordinators[self._index].host} {news}"

@@ -2,18 +2,22 @@
 
 import shutil
 from contextlib import suppress
+from itertools import count
 from pathlib import Path
 
 import msgspec
 
+from qshard.cluster.etcd.database import applied_index
 from qshard.cluster.etcd.generation import Generation
+from qshard.cluster.etcd.labels import Seat, read_label, read_seat, seat_file, write_label
+from qshard.cluster.etcd.reports import FOUNDING_TERM
+from qshard.cluster.etcd.wal import WriteAheadLog
 from qshard.storage.disk import file_stamp, make_folder, sync_folder, write_new_file
-from qshard.storage.ledger import Position
+from qshard.storage.ledger import NOWHERE, Position
 
-_TERM_AND_INDEX_FIELDS = {2: (2, 3), 5: (2, 1)}
-"""By the type of the record: an entry, or a snapshot."""
-_RECORD_START_BYTES = 64
-"""Enough for a record's type and checksum, and its entry's term and index."""
+_UNLABELLED = Generation(ledger="unknown")
+"""Of files whose label is damaged. They count as another ledger's, and so are left alone."""
+_MOST_FOUNDING_ENTRIES = 5
 
 
 class MemberDisk:
@@ -22,31 +26,38 @@ class MemberDisk:
     def __init__(self, folder: Path) -> None:
         self.folder = folder.absolute()
         self.data = self.folder / "data"
-        self.superseded = self.folder / "superseded"
         self._generation_file = self.data / "generation"
-        """Among etcd's files, so that it is rolled back and emptied with them."""
+        """Among etcd's files, so that it is rolled back and set aside with them."""
         self._anchor = self.folder / "anchor"
         self._anchor_stamp = self.folder / "anchor.stamp"
-        self._progress: dict[Path, tuple[int, Position]] = {}
-        self.highest: Position = (0, 0)
+        self._log_folder = self.data / "member/wal"
+        self.log = WriteAheadLog(self._log_folder)
+        self.highest = NOWHERE
         """That `position` has found since etcd was last started on these files."""
 
     @property
     def generation(self) -> Generation:
-        """If the file is damaged, the log counts as one of the first generation."""
-        with suppress(OSError, msgspec.DecodeError):
+        if found := read_label(self._generation_file, Generation):
+            return found
+        if self._generation_file.with_suffix(".copy").exists():
+            return _UNLABELLED
+        # Earlier releases kept one copy without a checksum, and none in the first generation.
+        try:
             return msgspec.json.decode(self._generation_file.read_bytes(), type=Generation)
-        return Generation()
+        except FileNotFoundError:
+            return Generation()
+        except (OSError, ValueError):
+            return _UNLABELLED
+
+    @property
+    def seat(self) -> Seat | None:
+        return read_seat(self.folder)
 
     def enter_generation(self, generation: Generation) -> None:
-        if generation == self.generation:
-            return
-        draft = self.folder / "generation.draft"
-        draft.unlink(missing_ok=True)
-        write_new_file(draft, msgspec.json.encode(generation))
-        make_folder(self.data, mode=0o700)
-        draft.replace(self._generation_file)
-        sync_folder(self.data)
+        write_label(self._generation_file, generation)
+
+    def take_seat(self, seat: Seat) -> None:
+        write_label(seat_file(self.folder), seat)
 
     def is_original(self) -> bool:
         """False for files put back from a copy."""
@@ -57,75 +68,68 @@ class MemberDisk:
 
     def adopt(self) -> None:
         """Call before etcd runs on these files."""
-        self._progress, self.highest = {}, (0, 0)
+        self._forget()
         make_folder(self.folder, mode=0o700)
         if not self.is_original():
             self._anchor_stamp.unlink(missing_ok=True)
             self._anchor.unlink(missing_ok=True)
             write_new_file(self._anchor, b"")
             write_new_file(self._anchor_stamp, self._stamp())
-        make_folder(self.data, mode=0o700)
+        # etcd would make these without syncing their names.
+        for folder in self.data, self.data / "member", self.data / "member/snap":
+            make_folder(folder, mode=0o700)
 
     def disown(self) -> None:
-        """The files were seen to go back, so they count as put back from a copy."""
+        """The files were seen to go back or to be damaged, so they count as a restored copy."""
         self._anchor_stamp.unlink(missing_ok=True)
         sync_folder(self.folder)
 
-    def wipe(self, keep_copy: bool = False) -> None:
-        """By rename, so that a crash cannot leave half of the files. The copy is `superseded`."""
+    def set_aside(self, is_spare: bool = False) -> Path | None:
+        """Make room for a new member. Returns where the old files are, unless they were blank.
+
+        By rename, so that a crash cannot leave half of them. `is_spare` files are a fresh copy of
+        what a running quorum holds. Those are not kept, or joining in vain would fill the disk.
+        """
         discarded = self.folder / "discarded"
-        target = self.superseded if keep_copy else discarded
-        shutil.rmtree(target, ignore_errors=True)
-        with suppress(FileNotFoundError):
-            self.data.rename(target)
-            sync_folder(self.folder)
-        self._progress, self.highest = {}, (0, 0)
         shutil.rmtree(discarded, ignore_errors=True)
+        kept = None if is_spare or self.is_blank() else self._next_place()
+        with suppress(FileNotFoundError):
+            self.data.rename(kept or discarded)
+            sync_folder(self.folder)
+        self._forget()
+        shutil.rmtree(discarded, ignore_errors=True)
+        return kept
+
+    def keep_copy(self) -> Path:
+        """etcd is about to cut a broken log short."""
+        kept = self._next_place()
+        return shutil.copytree(self.data, kept, ignore=shutil.ignore_patterns("*.tmp"))
 
     def has_log(self) -> bool:
-        return (self.data / "member/wal").exists()
+        return self._log_folder.exists()
+
+    def is_blank(self) -> bool:
+        """Whether the files hold nothing of a ledger, not even where etcd cannot read it."""
+        return (
+            self.position()[0] <= FOUNDING_TERM
+            and self.applied_index() <= _MOST_FOUNDING_ENTRIES
+            and not self.log.is_broken()
+        )
 
     def position(self) -> Position:
-        """From etcd's write-ahead log, since etcd answers nothing until it has a quorum."""
-        progress, newest = self._progress, (0, 0)
-        for path in sorted(self.data.glob("member/wal/*.wal"))[-2:]:
-            offset, position = progress.get(path, (0, (0, 0)))
-            progress[path] = _scan(path, offset, position)
-            newest = max(newest, progress[path][1])
-        self.highest = max(self.highest, newest)
-        return newest
+        found = self.log.position()
+        self.highest = max(self.highest, found)
+        return found
+
+    def applied_index(self) -> int:
+        return applied_index(self.data / "member/snap/db")
+
+    def _forget(self) -> None:
+        self.log, self.highest = WriteAheadLog(self._log_folder), NOWHERE
+
+    def _next_place(self) -> Path:
+        places = (self.folder / f"superseded{f'.{n}' * (n > 1)}" for n in count(1))
+        return next(place for place in places if not place.exists())
 
     def _stamp(self) -> bytes:
         return f"{file_stamp(self._anchor)}\n".encode()
-
-
-def _scan(path: Path, offset: int, position: Position) -> tuple[int, Position]:
-    """Where the last record starts, which may be unfinished, and the highest position up to it.
-
-    Each record is a length with its padding in the top byte, then a protobuf message.
-    """
-    with path.open("rb") as file:
-        following = file.seek(offset)
-        while 0 < (length := (frame := int.from_bytes(file.read(8), "little")) % 2**56) < 2**31:
-            record, payload = _leading_integers(file.read(min(length, _RECORD_START_BYTES)))
-            if places := _TERM_AND_INDEX_FIELDS.get(record.get(1, 0)):
-                fields = _leading_integers(payload)[0]
-                position = max(position, (fields.get(places[0], 0), fields.get(places[1], 0)))
-            offset, following = following, file.seek(following + 8 + length + ((frame >> 56) & 7))
-    return offset, position
-
-
-def _leading_integers(message: bytes) -> tuple[dict[int, int], bytes]:
-    """A protobuf message's integer fields up to its first bytes field, and what that holds."""
-    fields: dict[int, int] = {}
-    stream = iter(message)
-    for tag in stream:
-        value = 0
-        for place, byte in enumerate(stream):
-            value |= (byte & 127) << (7 * place)
-            if byte < 128:
-                break
-        if tag & 7:
-            return fields, bytes(stream)
-        fields[tag >> 3] = value
-    return fields, b""

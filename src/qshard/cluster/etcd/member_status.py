@@ -1,11 +1,10 @@
 """Asking supervisors about their members, on the supervisors' own ports."""
 
 import asyncio
-from collections.abc import Mapping
-from contextlib import closing
+from contextlib import closing, suppress
 
-from qshard.cluster.etcd.rejoin import MemberStatus
-from qshard.cluster.etcd.witness import WitnessedPositions
+from qshard.cluster.etcd.reports import MemberStatus
+from qshard.cluster.etcd.witness import Testimonies
 from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import ClusterFile
 
@@ -17,7 +16,7 @@ def supervisor_label(member: int) -> str:
 
 
 async def connect_to_supervisor(cluster: ClusterFile, member: int) -> Channel[MemberStatus]:
-    """It answers `WitnessedPositions` with its status, and keeps them while connected."""
+    """It answers `Testimonies` with its status."""
     coordinator = cluster.coordinators[member]
     return await connect(
         coordinator.host,
@@ -30,30 +29,15 @@ async def connect_to_supervisor(cluster: ClusterFile, member: int) -> Channel[Me
 
 
 async def ask_member_statuses(
-    cluster: ClusterFile, members: list[int]
-) -> tuple[dict[int, MemberStatus], set[int]]:
-    """The standings of those that answer, and the members that are known not to run.
-
-    etcd dies with its supervisor, so a closed port shows that. Silence shows nothing.
-    """
+    cluster: ClusterFile, members: list[int], wants_audit: bool = False
+) -> dict[int, MemberStatus]:
+    """Of those that answer. Neither silence nor a closed port shows that the others are stopped."""
     statuses: dict[int, MemberStatus] = {}
-    stopped = set()
 
     async def ask(member: int) -> None:
-        try:
-            with closing(await connect_to_supervisor(cluster, member)) as channel:
-                channel.post(WitnessedPositions())
-                statuses[member] = await channel.receive(cluster.timeouts.connect_s)
-        except OSError as error:
-            if isinstance(error, ConnectionRefusedError):
-                stopped.add(member)
+        with suppress(OSError), closing(await connect_to_supervisor(cluster, member)) as channel:
+            channel.post(Testimonies(wants_audit=wants_audit))
+            statuses[member] = await channel.receive(cluster.timeouts.connect_s)
 
     await asyncio.gather(*map(ask, members))
-    return statuses, stopped | {member for member, one in statuses.items() if not one.running}
-
-
-def describe_trouble(statuses: Mapping[int, MemberStatus]) -> str:
-    """For clients. Members mostly wait for the same, so the one with the newest log speaks."""
-    failures = [statuses[member].failure for member in sorted(statuses)]
-    waiting = [(s.generation, s.position, s.waiting) for s in statuses.values() if s.waiting]
-    return ". ".join(filter(None, [*failures, max(waiting)[-1] if waiting else ""]))
+    return statuses

@@ -65,7 +65,9 @@ def _newest_member(data_folder: Path) -> MemberDisk:
             f"the node {running[0]} is running, and etcd's files cannot be copied while they "
             "change. Leave out --offline, or end the node first"
         )
-    return max(disks, key=lambda disk: (disk.generation.number, disk.position()))
+    return max(
+        disks, key=lambda disk: (disk.generation.author_of(disk.position()).number, disk.position())
+    )
 
 
 def _free_ports(count: int) -> list[int]:

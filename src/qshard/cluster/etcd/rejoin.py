@@ -1,55 +1,27 @@
 """When a stopped member may start, and as whom. Pure functions of what the members report.
 
 Raft is safe only if no voter has forgotten anything. A member with an old disk has: with one that
-merely lags, it could elect a leader that lacks committed entries. So a member starts only where
-every majority that it completes has somebody in it who holds them all.
+merely lags, it could elect a leader that lacks committed entries. Nothing on a disk need show that
+it is old. So a member starts only beside a quorum that does not need it, or when all members have
+shown their logs, or on an operator's word.
 """
 
-from collections import Counter
-from collections.abc import Mapping
 from enum import Enum
-from typing import Literal
 
 from msgspec import Struct
-from msgspec.structs import replace
 
+from qshard.cluster.etcd import reports
 from qshard.cluster.etcd.generation import Generation
-from qshard.storage.ledger import NOWHERE, Position
-
-_FOUNDING_TERM = 1
-"""The term of the entries that a new member writes before any election."""
-
-
-class MemberStatus(Struct, frozen=True):
-    """What a supervisor says of its member."""
-
-    disk: Literal["own", "restored", "useless"]
-    """Restored: the files are copies. Useless: empty, or etcd keeps failing on them."""
-    position: Position
-    running: bool
-    sole_survivor: bool = False
-    """An operator has said to go on from the disks that are here, whatever the others hold."""
-    witnessed: Position = NOWHERE
-    """Some node or client has seen the ledger committed this far."""
-    vouched: Position = NOWHERE
-    """The highest position of the workers that are alive now."""
-    outlived: tuple[int, ...] = ()
-    """The members that it has seen stopped, not just silent, ever since it last served."""
-    generation: Generation = Generation()
-    proposal: Generation | None = None
-    """A generation that this supervisor has begun, and that has no quorum yet."""
-    can_start: bool = True
-    """False for a while after a start that failed, as on a full disk."""
-    failure: str = ""
-    """For people: why etcd last failed, until it serves again."""
-    waiting: str = ""
-    """For people: what it waits for, if that takes another machine or an operator."""
+from qshard.cluster.etcd.reports import Statuses
+from qshard.cluster.etcd.witness import Testimony
+from qshard.storage.ledger import NOWHERE
 
 
 class Quorum(Struct, frozen=True):
     """A quorum that works without the member that asks."""
 
-    members: int
+    voters: tuple[int | None, ...]
+    """etcd's members, by their places in the cluster file."""
     up_to_date: int
     """How many of them have just served a linearizable read."""
     generation: Generation = Generation()
@@ -62,139 +34,194 @@ class MemberAction(Enum):
     RESTART = "restarts from its own disk"
     REPLACE = "drops its old identity and joins as a new member"
     REVIVE = "takes its old identity with an empty disk, to make a quorum with the survivor"
+    PROPOSE_LEDGER = "proposes a new ledger"
     PROPOSE = "begins a new generation, without what only the missing members hold"
     AWAIT_QUORUM = "waits for the other members to form an up-to-date quorum"
+    AWAIT_NODES = "waits a little for the nodes, which may know how far the ledger had got"
     AWAIT_MEMBERS = "waits: too few members with data answer"
     AWAIT_FOUNDERS = "waits: this looks like a first start, but a missing member may hold a ledger"
     AWAIT_NEWEST = "waits: nodes or clients have seen later entries than any member here holds"
-    AWAIT_WITNESS = "waits: a missing member may hold later steps, and no node can rule that out"
-    AWAIT_STRAGGLERS = "waits a little for the missing members, whose data may be newer"
+    AWAIT_MISSING = "waits: a missing member may hold later steps, and no node can rule that out"
+    AWAIT_LONGEST = "waits: the member with the longest log cannot start from it"
+    AWAIT_ONE_LEDGER = "waits: the members hold different ledgers"
 
 
 DEADLOCKS = (
     MemberAction.AWAIT_MEMBERS,
     MemberAction.AWAIT_FOUNDERS,
     MemberAction.AWAIT_NEWEST,
-    MemberAction.AWAIT_WITNESS,
+    MemberAction.AWAIT_MISSING,
+    MemberAction.AWAIT_LONGEST,
+    MemberAction.AWAIT_ONE_LEDGER,
 )
 """These end only with another machine, or with an operator's word."""
 
 
 def decide(
-    me: int, statuses: Mapping[int, MemberStatus], size: int, quorum: Quorum | None, patient: bool
+    me: int, statuses: Statuses, size: int, quorum: Quorum | None, patient: bool
 ) -> MemberAction:
-    """`statuses` has those that answered. `patient` is false once they have waited enough."""
-    if size == 1:
-        return MemberAction.RESTART
-    generation = current_generation(statuses, quorum)
-    counted = _counted(statuses, generation)
+    """`size` is that of the cluster file. `patient` is false once they have waited enough."""
     if quorum:
-        if counted[me].disk != "own":
-            return MemberAction.REPLACE
-        is_spare = quorum.up_to_date >= _majority(quorum.members)
-        return MemberAction.RESTART if is_spare else MemberAction.AWAIT_QUORUM
-    is_proposed = any(one.proposal == generation for one in statuses.values())
-    # Fewer could make no quorum, and would only shut out a better log that is about to return.
-    can_obey = len(statuses) >= _majority(size)
-    if all(one.position[0] <= _FOUNDING_TERM for one in statuses.values()):
-        if len(statuses) == size or is_proposed:
-            return MemberAction.RESTART if counted[me].disk == "own" else MemberAction.FOUND
-        has_word = can_obey and any(one.sole_survivor for one in statuses.values())
-        return _propose(me, statuses) if has_word else MemberAction.AWAIT_FOUNDERS
-    if is_proposed:
-        return _join_proposal(me, counted, size)
-    if can_obey and any(one.sole_survivor and _is_usable(one) for one in counted.values()):
-        return _propose(me, statuses)
-    return _regroup(me, counted, size, patient)
+        return _beside_quorum(me, statuses, quorum)
+    kin = reports.of_one_ledger(statuses)
+    if kin is None or me not in kin:
+        return MemberAction.AWAIT_ONE_LEDGER
+    if not any(one.has_listened for one in kin.values()):
+        return MemberAction.AWAIT_NODES
+    generation = reports.newest_generation(kin)
+    if generation is None:
+        return _found(me, kin, size)
+    counted = reports.counted(kin, generation)
+    first, empty, needed = _first_to_start(counted, size)
+    has_word = any(one.sole_survivor for one in kin.values())
+    if has_word and first and len(first) + len(empty) >= needed:
+        return _start_anew(me, counted, size)
+    own = [m for m, one in counted.items() if one.disk == "own" and one.can_start]
+    if len(first if len(kin) == size else own) < needed:
+        return MemberAction.AWAIT_MEMBERS
+    if overruled(kin):
+        return MemberAction.AWAIT_NEWEST
+    if len(kin) < size:
+        return MemberAction.AWAIT_MISSING
+    newest = counted[first[0]].position
+    if any(one.position > newest for one in counted.values()):
+        return MemberAction.AWAIT_LONGEST
+    # A vote may have been cast in a generation that a disk has entered, so it never goes back.
+    if _highest_number(kin, generation.ledger) > generation.number:
+        return _start_anew(me, counted, size)
+    # If one of the first hangs, the rest may try, unless they could outvote the newest log.
+    behind = {m for m in (*own, *first) if counted[m].position < newest}
+    is_needed = not patient and me in own and len(behind) < needed
+    return MemberAction.RESTART if me in first or is_needed else MemberAction.AWAIT_QUORUM
 
 
-def current_generation(statuses: Mapping[int, MemberStatus], quorum: Quorum | None) -> Generation:
+def generation_to_run(statuses: Statuses, quorum: Quorum | None) -> Generation | None:
+    """The one in which members start, and outside which they stop. None while there is none."""
     if quorum:
         return quorum.generation
-    holders = Counter(one.generation for one in statuses.values() if one.position != NOWHERE)
-    holders.update(one.proposal for one in statuses.values() if one.proposal)
-    return max(holders, key=lambda each: (each.number, holders[each], each), default=Generation())
+    kin = reports.of_one_ledger(statuses) or {}
+    return _open_proposal(kin) or reports.newest_generation(kin)
 
 
-def next_generation(statuses: Mapping[int, MemberStatus], token: str) -> Generation:
-    """What `MemberAction.PROPOSE` proposes."""
-    current = current_generation(statuses, None)
-    usable = filter(_is_usable, _counted(statuses, current).values())
-    start = max((one.position for one in usable), default=NOWHERE)
-    return current.successor(token, start)
+def next_generation(statuses: Statuses, token: str) -> Generation:
+    """What `MemberAction.PROPOSE` and `MemberAction.PROPOSE_LEDGER` propose."""
+    kin = reports.of_one_ledger(statuses) or {}
+    if (generation := reports.newest_generation(kin)) is None:
+        return Generation(ledger=token)
+    counted = reports.counted(kin, generation)
+    start = max(one.position for one in counted.values() if one.is_usable)
+    return generation.successor(token, start, _highest_number(kin, generation.ledger) + 1)
 
 
-def _counted(
-    statuses: Mapping[int, MemberStatus], generation: Generation
-) -> dict[int, MemberStatus]:
-    """A disk that the cluster went on without counts as empty, and so does what its node saw."""
-    return {
-        member: one
-        if one.position == NOWHERE or generation.continues(one.generation, one.position)
-        else replace(one, disk="useless", position=NOWHERE, witnessed=NOWHERE)
-        for member, one in statuses.items()
-    }
+def overruled(statuses: Statuses) -> list[Testimony]:
+    """Those who have seen entries that no member here holds."""
+    kin = reports.of_one_ledger(statuses) or {}
+    if (generation := reports.newest_generation(kin)) is None:
+        return reports.objections(kin, None, NOWHERE)
+    counted = reports.counted(kin, generation)
+    usable = (one.position for one in counted.values() if one.disk != "useless")
+    return reports.objections(counted, generation.ledger, max(usable, default=NOWHERE))
 
 
-def _regroup(
-    me: int, statuses: Mapping[int, MemberStatus], size: int, patient: bool
-) -> MemberAction:
-    """No quorum runs, and no operator has spoken."""
-    all_answer = len(statuses) == size
-    own = {m: one for m, one in statuses.items() if one.disk == "own" and one.can_start}
-    first = _first_to_start(statuses if all_answer else own, size)
-    if len(first) < _majority(size):
-        return MemberAction.AWAIT_MEMBERS
-    newest = statuses[first[0]]
-    witnessed = max(one.witnessed for one in statuses.values())
-    if newest.position < witnessed:
-        return MemberAction.AWAIT_NEWEST
-    is_longest = all(one.position <= newest.position for one in statuses.values())
-    if all_answer and is_longest:
-        # If one of the first hangs, the rest may try, unless they could outvote the newest log.
-        behind = {m for m in (*own, *first) if statuses[m].position < newest.position}
-        is_needed = not patient and me in own and len(behind) < _majority(size)
-        return MemberAction.RESTART if me in first or is_needed else MemberAction.AWAIT_QUORUM
-    missing = set(range(size)) - statuses.keys()
-    are_outlived = is_longest and any(missing <= set(one.outlived) for one in own.values())
-    if not are_outlived and (newest.vouched == NOWHERE or newest.vouched < witnessed):
-        return MemberAction.AWAIT_WITNESS
-    return MemberAction.AWAIT_STRAGGLERS if patient else _propose(me, statuses)
+def voters_to_revive(statuses: Statuses, generation: Generation) -> tuple[str, ...]:
+    """The members with which `MemberAction.REVIVE` must start, since etcd compares the lists."""
+    newest = reports.newest_usable(reports.counted(statuses, generation))
+    assert newest is not None
+    return statuses[newest].voters or statuses[newest].addresses
 
 
-def _propose(me: int, statuses: Mapping[int, MemberStatus]) -> MemberAction:
-    """One supervisor speaks for all. Those whose etcd runs make no decisions."""
-    stopped = [m for m, one in statuses.items() if not one.running and one.can_start]
-    return MemberAction.PROPOSE if me == min(stopped, default=me) else MemberAction.AWAIT_QUORUM
+def majority(members: int) -> int:
+    return members // 2 + 1
 
 
-def _join_proposal(me: int, statuses: Mapping[int, MemberStatus], size: int) -> MemberAction:
-    """Members with no data make up the majority, if those with data are too few."""
-    first = _first_to_start(statuses, size)
+def _beside_quorum(me: int, statuses: Statuses, quorum: Quorum) -> MemberAction:
+    mine, generation = statuses[me], quorum.generation
+    if mine.has_history and mine.generation.ledger != generation.ledger:
+        return MemberAction.AWAIT_ONE_LEDGER
+    is_past = generation.continues(mine.generation, mine.position)
+    if mine.disk != "own" or not is_past or me not in quorum.voters:
+        return MemberAction.REPLACE
+    is_spare = quorum.up_to_date >= majority(len(quorum.voters))
+    return MemberAction.RESTART if is_spare else MemberAction.AWAIT_QUORUM
+
+
+def _found(me: int, statuses: Statuses, size: int) -> MemberAction:
+    """No member here has a log of any ledger."""
+    # Fewer could make no quorum, and would only shut out a log that is about to return.
+    if not (any(one.sole_survivor for one in statuses.values()) and 2 * len(statuses) > size):
+        if overruled(statuses):
+            return MemberAction.AWAIT_NEWEST
+        if any(one.has_remains for one in statuses.values()):
+            return MemberAction.AWAIT_MEMBERS
+        if len(statuses) < size:
+            return MemberAction.AWAIT_FOUNDERS
+    if not (proposal := _open_proposal(statuses)):
+        return _if_speaker(me, statuses, MemberAction.PROPOSE_LEDGER)
+    has_begun = statuses[me].disk == "own" and statuses[me].generation == proposal
+    return MemberAction.RESTART if has_begun else MemberAction.FOUND
+
+
+def _start_anew(me: int, statuses: Statuses, size: int) -> MemberAction:
+    """In a new generation. Members with no data make up the majority, if the others are too few."""
+    if not _open_proposal(statuses):
+        return _if_speaker(me, statuses, MemberAction.PROPOSE)
+    first, empty, needed = _first_to_start(statuses, size)
     if me in first:
         return MemberAction.RESTART
-    empty = [m for m, one in statuses.items() if one.disk == "useless" and one.can_start]
-    empty.sort(key=lambda member: (not statuses[member].running, member))
-    is_needed = me in empty[: _majority(size) - len(first)]
-    if is_needed and first and statuses[first[0]].running:
-        return MemberAction.REVIVE
-    return MemberAction.AWAIT_QUORUM
+    head = statuses[first[0]]
+    is_ready = head.running and head.generation == _open_proposal(statuses)
+    is_needed = me in empty[: needed - len(first)]
+    return MemberAction.REVIVE if is_needed and is_ready else MemberAction.AWAIT_QUORUM
 
 
-def _first_to_start(statuses: Mapping[int, MemberStatus], size: int) -> list[int]:
-    """At most a majority, with the newest log at its head."""
-    usable = [member for member, one in statuses.items() if _is_usable(one)]
-    if not usable:
-        return []
-    usable.sort(key=lambda m: (statuses[m].position, statuses[m].disk == "own", -m))
-    newest = usable.pop()
-    usable.sort(key=lambda m: (statuses[m].running, statuses[m].disk == "own"))
-    return [newest, *reversed(usable)][: _majority(size)]
+def _open_proposal(statuses: Statuses) -> Generation | None:
+    """A proposal holds while the newest usable log here is the very one that it goes on from."""
+    proposals = [one.proposal for one in statuses.values() if one.proposal]
+    proposals.sort(key=lambda each: each.name, reverse=True)
+    if (generation := reports.newest_generation(statuses)) is None:
+        return next((each for each in proposals if not each.past), None)
+    counted = reports.counted(statuses, generation)
+    newest = max((one.position for one in counted.values() if one.is_usable), default=None)
+    highest = _highest_number(statuses, generation.ledger)
+    for each in proposals:
+        is_next = each.start == newest and each.author_of(newest).name == generation.name
+        if (is_next or each.name == generation.name) and each.number >= highest:
+            return each
+    return None
 
 
-def _is_usable(status: MemberStatus) -> bool:
-    return status.disk != "useless" and status.can_start
+def _highest_number(statuses: Statuses, ledger: str) -> int:
+    """Of the generations that were entered, whether or not anything was written in them."""
+    entered = (one.generation for one in statuses.values())
+    return max((each.number for each in entered if each.ledger == ledger), default=0)
 
 
-def _majority(members: int) -> int:
-    return members // 2 + 1
+def _if_speaker(me: int, statuses: Statuses, action: MemberAction) -> MemberAction:
+    """One supervisor speaks for all. Those whose etcd runs make no decisions."""
+    stopped = [m for m, one in statuses.items() if not one.running and one.can_start]
+    return action if me == min(stopped, default=me) else MemberAction.AWAIT_QUORUM
+
+
+def _first_to_start(statuses: Statuses, size: int) -> tuple[list[int], list[int], int]:
+    """At most a majority, with the newest log at its head. Then the voters that have no data,
+    and how many make a majority."""
+    voters = _voters(statuses, size)
+    needed = majority(len(voters))
+    if (newest := reports.newest_usable(statuses)) is None:
+        return [], [], needed
+    others = {m: one for m, one in statuses.items() if m != newest and m in voters}
+    usable = sorted(
+        (m for m, one in others.items() if one.is_usable),
+        key=lambda m: (others[m].running, others[m].disk == "own", others[m].position, -m),
+        reverse=True,
+    )
+    empty = [m for m, one in others.items() if one.disk == "useless" and one.can_start]
+    empty.sort(key=lambda member: (not others[member].running, member))
+    return [newest, *usable][:needed], empty, needed
+
+
+def _voters(statuses: Statuses, size: int) -> tuple[int | None, ...]:
+    newest = reports.newest_usable(statuses)
+    if newest is None or not statuses[newest].voters:
+        return tuple(range(size))
+    return reports.places(statuses[newest].voters, statuses[newest].addresses)

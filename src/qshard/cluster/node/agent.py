@@ -59,8 +59,10 @@ class Agent:
         self._leaders_machine = ""
         self._standby_silences: dict[str, float] = {}
         self._position_file = Path(settings.folder, witness.POSITION_FILE)
-        self._position = NOWHERE if settings.private else witness.recall(self._position_file)
-        self._recorded = self._position
+        self._seen = (
+            witness.Testimony() if settings.private else witness.recall(self._position_file)
+        )
+        self._recorded = self._seen
         self._recording = asyncio.Lock()
         self._shutdown = asyncio.Event()
         self._background: set[asyncio.Task[None]] = set()
@@ -202,7 +204,7 @@ class Agent:
         if isinstance(order, orders.JobOrder | orders.Release | orders.Relayed):
             self._relay.take(order, (leader.host, leader.port))
         elif isinstance(order, orders.Record):
-            self._position = order.position
+            self._seen = witness.Testimony(order.position, order.ledger)
             self._in_background(self._record_position(order.ticket))
         elif isinstance(order, orders.Check | orders.CollectGarbage):
             self._in_background(self._check_or_collect(order))
@@ -245,9 +247,9 @@ class Agent:
         """Orders that come during a write share the next one."""
         try:
             async with self._recording:
-                if (position := self._position) != self._recorded:
-                    await asyncio.to_thread(witness.remember, self._position_file, position)
-                    self._recorded = position
+                if (seen := self._seen) != self._recorded:
+                    await asyncio.to_thread(witness.remember, self._position_file, seen)
+                    self._recorded = seen
         except OSError as error:
             self._tell_leader(orders.Failed(ticket, "resource", str(error)))
         else:
@@ -285,13 +287,14 @@ class Agent:
 
     def _keep_alive_for_standbys(self) -> orders.KeepAlive:
         work_s = self._fork_server.own_work_before(self._heard_leader_at)
-        position = self._position if self._settings.coordinator is None else NOWHERE
+        position = self._seen.position if self._settings.coordinator is None else NOWHERE
         return orders.KeepAlive(
             max(work_s, self._shared_work_s),
             self._dead_term,
             position,
             name=self._settings.name,
             misses_leader=self._misses_leader,
+            ledger=self._seen.ledger,
         )
 
     @property

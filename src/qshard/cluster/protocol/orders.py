@@ -64,6 +64,8 @@ class KeepAlive(_NodeMessage, frozen=True):
     """From an agent to a standby: it would sooner have a new leader than wait for this one."""
     silences: dict[str, float] = {}
     """From a standby to its own machine's agent: the seconds since it heard each machine."""
+    ledger: str | None = None
+    """From an agent: the identity of the ledger that `position` is of, if it was told it."""
 
 
 class StillAlive(_NodeMessage, frozen=True):
@@ -231,6 +233,8 @@ class Record(_NodeMessage, frozen=True):
 
     ticket: int
     position: Position
+    ledger: str | None = None
+    """Its identity, if the leader knows it."""
 
 
 class Shutdown(_NodeMessage, frozen=True):

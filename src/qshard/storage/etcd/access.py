@@ -13,6 +13,11 @@ def url(host: str, port: int | None) -> str:
     return f"https://[{host}]:{port}" if ":" in host else f"https://{host}:{port}"
 
 
+def peer_urls(cluster: ClusterFile) -> tuple[str, ...]:
+    """By which the members of the cluster's own etcd know each other."""
+    return tuple(url(one.host, one.etcd_peer_port) for one in cluster.coordinators)
+
+
 def credentials(cluster: ClusterFile, key: bytes) -> bytes:
     return holder_pem(key, (one.host for one in cluster.coordinators))
 

@@ -1,0 +1,144 @@
+"""How far etcd's write-ahead log goes. etcd itself answers nothing until it has a quorum.
+
+Each record is a length with its padding in the top byte, then a protobuf message with a type, a
+CRC-32C of the data of all records so far, and its own data. etcd loads nothing beyond a record
+that fails this check, so nothing beyond it counts here.
+"""
+
+import os
+import threading
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+from typing import BinaryIO
+
+import numpy as np
+from numpy.typing import NDArray
+
+from qshard.numerics.jit import kernel
+from qshard.storage.ledger import NOWHERE, Position
+
+_METADATA, _ENTRY, _STATE, _CHAIN, _SNAPSHOT = range(1, 6)
+_FRAME_BYTES = 8
+_LONGEST_RECORD_BYTES = 1 << 26
+_BLOCK_BYTES = 1 << 20
+_CASTAGNOLI = 0x82F63B78
+_ALL_ONES = 0xFFFFFFFF
+
+
+class WriteAheadLog:
+    """Follows the segments in `folder`, and reads each record once."""
+
+    def __init__(self, folder: Path) -> None:
+        self._folder, self._lock = folder, threading.Lock()
+        self._segment: Path | None = None
+        self._offset = self._crc = self._last_index = self._commit = 0
+        self._position = self._snapshot = NOWHERE
+
+    def position(self) -> Position:
+        """Of the last entry or snapshot that etcd would load."""
+        with self._lock, suppress(FileNotFoundError):
+            segments = sorted(self._folder.glob("*.wal"))
+            if self._segment not in segments:  # etcd removes old segments.
+                self._segment, self._crc, self._last_index = None, 0, 0
+            for segment in segments[segments.index(self._segment) if self._segment else 0 :]:
+                if segment != self._segment:
+                    self._segment, self._offset = segment, 0
+                if not self._read_on(segment):
+                    break
+        return self._position
+
+    def is_broken(self) -> bool:
+        """Whether records lie beyond a bad one. A power cut tears only the last."""
+        self.position()
+        if not self._segment:
+            return False
+        if self._segment != max(self._folder.glob("*.wal")):
+            return True
+        with self._segment.open("rb") as file:
+            file.seek(self._offset)
+            length, padding = _read_frame(file)
+            if length < _LONGEST_RECORD_BYTES:
+                file.seek(length + padding, os.SEEK_CUR)
+            blocks = iter(partial(file.read, _BLOCK_BYTES), b"")
+            return any(block != bytes(len(block)) for block in blocks)
+
+    def _read_on(self, segment: Path) -> bool:
+        """False at a bad record."""
+        with segment.open("rb") as file:
+            file.seek(self._offset)
+            while (frame := _read_frame(file)) != (0, 0):
+                length, padding = frame
+                if length >= _LONGEST_RECORD_BYTES or not self._take(file.read(length)):
+                    return False
+                self._offset = file.seek(padding, os.SEEK_CUR)
+        return True
+
+    def _take(self, record: bytes) -> bool:
+        head, data = _leading_integers(memoryview(record))
+        kind, claimed = head.get(1), head.get(2, 0)
+        crc = (self._crc or claimed) if kind == _CHAIN else crc32c(data, self._crc)
+        if crc != claimed or kind not in (_METADATA, _ENTRY, _STATE, _CHAIN, _SNAPSHOT):
+            return False
+        fields = _leading_integers(data)[0]
+        if kind == _ENTRY:
+            term, index = fields.get(2, 0), fields.get(3, 0)
+            if 0 < self._last_index < index - 1:
+                return False
+            self._position, self._last_index = max(self._position, (term, index)), index
+        elif kind == _SNAPSHOT:
+            self._snapshot = fields.get(2, 0), fields.get(1, 0)
+            self._last_index = max(self._last_index, self._snapshot[1])
+        elif kind == _STATE:
+            self._commit = fields.get(3, 0)
+        # etcd ignores a snapshot until a later record says that it is committed.
+        if self._snapshot[1] <= self._commit:
+            self._position = max(self._position, self._snapshot)
+        self._crc = crc
+        return True
+
+
+def crc32c(data: bytes | memoryview, crc: int = 0) -> int:
+    """Goes on from `crc`, which is that of the data before."""
+    return _divide(crc ^ _ALL_ONES, np.frombuffer(data, np.uint8), _TABLE) ^ _ALL_ONES
+
+
+@kernel
+def _divide(remainder: int, data: NDArray[np.uint8], table: NDArray[np.int64]) -> int:
+    for place in range(len(data)):
+        remainder = table[(remainder ^ data[place]) & 255] ^ (remainder >> 8)
+    return remainder
+
+
+def _remainders_of_bytes() -> NDArray[np.int64]:
+    table = np.arange(256, dtype=np.int64)
+    for _ in range(8):
+        table = (table >> 1) ^ (table & 1) * _CASTAGNOLI
+    return table
+
+
+_TABLE = _remainders_of_bytes()
+
+
+def _read_frame(file: BinaryIO) -> tuple[int, int]:
+    """The next record's length and padding."""
+    frame = int.from_bytes(file.read(_FRAME_BYTES), "little")
+    return frame % 2**56, (frame >> 56) & 7 if frame >> 63 else 0
+
+
+def _leading_integers(message: memoryview) -> tuple[dict[int, int], memoryview]:
+    """A protobuf message's integer fields up to its first bytes field, and what that holds."""
+    fields: dict[int, int] = {}
+    stream = enumerate(message, 1)
+    for read, tag in stream:
+        value, end = 0, read
+        for end, byte in stream:
+            value |= (byte & 127) << (7 * (end - read - 1))
+            if byte < 128 or end - read == 10:
+                break
+        if tag & 7:
+            return fields, message[end : end + value]
+        if tag >> 3 in fields:  # Damage, such as a run of zeros.
+            break
+        fields[tag >> 3] = value
+    return fields, message[:0]
