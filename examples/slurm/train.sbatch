@@ -26,13 +26,19 @@ if ((workers < 1)); then
     exit 2
 fi
 
+if [[ -e $home/cluster.toml || -L $home/cluster.toml ]] &&
+    [[ $(readlink "$home/cluster.toml") != job-*.toml ]]; then
+    echo "error: $home/cluster.toml belongs to another cluster; set QSHARD_HOME to another folder" >&2
+    exit 2
+fi
+
 # Each allocation has other nodes, so it gets a new cluster file on the same ledger.
 cluster=$home/job-$SLURM_JOB_ID-${SLURM_RESTART_COUNT:-0}.toml
 first_three=$(scontrol show hostnames "$SLURM_JOB_NODELIST" | sed -n 1,3p)
 coordinators=$(for name in $first_three; do
     scontrol show node "$name" | sed -n 's/.*NodeAddr=\([^ ]*\).*/\1/p'
 done)
-# A node keeps only its lock in its data folder. That is local, as shared storage may have no locks.
+# A node keeps no run in its data folder. That is local, as shared storage may have no locks.
 qshard cluster init "$cluster" --hosts "$coordinators" --ledger directory \
     --ledger-folder "$home/ledger" --shard-folder "$home/shards" \
     --data-folder "$(mktemp --dry-run --tmpdir qshard-XXXXXXXXXX)"

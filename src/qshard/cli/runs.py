@@ -50,6 +50,7 @@ def status(
         if shards and not json and current.manifest:
             print()
             print_table(_shard_rows(current.manifest))
+    _fail_if_in_doubt(connection)
 
 
 def metrics(
@@ -88,6 +89,7 @@ def history(
     except qshard.HistoryGapError as gap:
         _print_events(gap.events, kind, as_lines)
         raise
+    _fail_if_in_doubt(connection)
 
 
 def report(
@@ -106,6 +108,7 @@ def report(
         print_json({"report": str(written)})
     else:
         print(f"Wrote {written}")
+    _fail_if_in_doubt(connection)
 
 
 def export(
@@ -132,6 +135,7 @@ def export(
         print_json({"files": [*map(str, files)]})
     else:
         print("Wrote", ", ".join(map(str, files)))
+    _fail_if_in_doubt(connection)
 
 
 def verify(
@@ -176,6 +180,12 @@ def _found(
 
     with qshard.Connection(cluster, offline=offline) as connection:
         yield connection, connection.client.find(run_name(run))
+
+
+def _fail_if_in_doubt(connection: "Connection") -> None:
+    """After giving what there is, as with a gap in the history. The cause was logged."""
+    if connection.client.doubt:
+        raise QshardError("this is from a copy of the ledger that may lack the latest steps")
 
 
 def _print_events(events: list["Event"], kind: type["Event"], as_lines: bool) -> None:

@@ -15,12 +15,13 @@ import psutil
 
 from qshard.cluster.client.leader import Leader, dial
 from qshard.cluster.node.children import child_environment
-from qshard.cluster.node.identity import is_local, living_nodes
+from qshard.cluster.node.identity import is_local, living_nodes, make_node_folder
 from qshard.cluster.node.main import run_node as run_node
 from qshard.cluster.node.resources import available_memory_bytes, usable_cores
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError, QshardError
+from qshard.storage.disk import disk_access, sync_ancestors
 from qshard.wire.addresses import listen_address
 from qshard.wire.cluster_file import (
     LOOPBACK,
@@ -31,10 +32,12 @@ from qshard.wire.cluster_file import (
     read_cluster_file,
     write_cluster_file,
 )
+from qshard.wire.errors import AuthenticationError
 
 _DEFAULT_PORT = 7340
 _PORTS_PER_COORDINATOR = 4
 _LOG_TAIL_BYTES = 2000
+_SHUTDOWN_TRIES = 3
 
 
 def init_cluster(
@@ -54,6 +57,8 @@ def init_cluster(
     Folders default to ones beside the file. The ledger defaults to etcd for 3 or 5 coordinators
     on several machines, unless a ledger folder is given or is there already.
     """
+    if not hosts:
+        raise InputError("a cluster needs at least one coordinator, but --hosts names none")
     home = path.absolute().with_name(f"{path.stem}-data")
     on_loopback = all(host in (LOOPBACK, "localhost") for host in hosts)
     if ledger is None:
@@ -82,6 +87,8 @@ def init_cluster(
         ledger=OwnEtcd() if ledger == "etcd" else directory,
     )
     write_cluster_file(path, cluster)
+    with disk_access("sync", path):
+        sync_ancestors(path)
     return cluster
 
 
@@ -99,7 +106,7 @@ def cluster_up(path: Path, nodes: int = 3, slots: int = 1) -> ClusterStatus:
             f"many nodes, and one slot on each. Asked for: {nodes} nodes with {slots}"
         )
     shares = max(1, usable_cores() // nodes), available_memory_bytes() // nodes
-    running = living_nodes(Path(cluster.data_folder))
+    running = living_nodes(Path(cluster.data_folder), cluster)
     started = {
         name: _start_node(path, cluster, name, index, slots, *shares)
         for index in range(nodes)
@@ -116,11 +123,41 @@ def cluster_up(path: Path, nodes: int = 3, slots: int = 1) -> ClusterStatus:
 def cluster_down(path: Path) -> None:
     """End every node. Queued and running runs go on when the cluster is started again."""
     cluster = read_cluster_file(path)
-    here = list(living_nodes(Path(cluster.data_folder)).values())
-    for coordinator in cluster.coordinators:
-        with suppress(OSError), closing(dial(cluster, coordinator)) as channel:
-            channel.send(orders.Shutdown(), cluster.timeouts.connect_s)
-            channel.receive(cluster.timeouts.connect_s)
+    here = list(living_nodes(Path(cluster.data_folder), cluster).values())
+    failures = _tell_to_end(cluster, cluster.coordinators)
+    _end_processes(cluster, here)
+    # One that was ending, or was frozen on this machine, has closed its port by now.
+    for _ in range(_SHUTDOWN_TRIES - 1):
+        if failures:
+            time.sleep(cluster.timeouts.heartbeat_s)
+            failures = _tell_to_end(cluster, list(failures))
+    said = "; ".join(f"{one.host}:{one.port}: {error}" for one, error in failures.items())
+    if any(isinstance(error, AuthenticationError) for error in failures.values()):
+        raise InputError(f"the cluster refused this client, and may still run: {said}")
+    if failures:
+        raise QshardError(
+            f"some nodes may still run, since not every coordinator could be reached: {said}"
+        )
+
+
+def _tell_to_end(
+    cluster: ClusterFile, coordinators: Sequence[Coordinator]
+) -> dict[Coordinator, OSError]:
+    """Each passes it on to the nodes that it hears. Returns those that may be running still."""
+    failures = {}
+    for coordinator in coordinators:
+        try:
+            with closing(dial(cluster, coordinator)) as channel:
+                channel.send(orders.Shutdown(), cluster.timeouts.connect_s)
+                channel.receive(cluster.timeouts.connect_s)
+        except ConnectionRefusedError:
+            pass
+        except OSError as error:
+            failures[coordinator] = error
+    return failures
+
+
+def _end_processes(cluster: ClusterFile, here: list[psutil.Process]) -> None:
     for process in here:
         with suppress(psutil.NoSuchProcess):
             process.terminate()
@@ -147,7 +184,7 @@ def _start_node(
         f"run(sys.argv[1], {name!r}, {slots}, {coordinator}, {cores}, {memory})"
     )
     log_path = _log_path(cluster, name)
-    log_path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    make_node_folder(log_path.parent)
     with log_path.open("ab") as log:
         return subprocess.Popen(
             [sys.executable, "-P", "-c", program, str(path.absolute())],

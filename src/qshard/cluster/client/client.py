@@ -85,6 +85,11 @@ class Client:
         """End the private cluster. Runs on a standing one go on."""
         self._backend.close()
 
+    @property
+    def doubt(self) -> str:
+        """Why an offline client may not see the latest steps. Empty if it is shown to."""
+        return self._backend.doubt if isinstance(self._backend, OfflineBackend) else ""
+
     def warm_up(self) -> None:
         """Start the private cluster now, without waiting. Call it before reading the input."""
         self._backend.leader()

@@ -8,6 +8,7 @@ import logging
 import os
 import socket
 from collections.abc import Callable, Coroutine, Iterable
+from pathlib import Path
 from typing import Any, NoReturn
 
 from qshard import codec
@@ -110,7 +111,7 @@ class CoordinatorProcess:
         self._election = LedgerElection(leases, index, rivals, reach, self._timeouts)
         if isinstance(cluster.ledger, OwnEtcd):
             await self._exit_after_first(self._supervisors.run(), self._elect(ledger, lambda: None))
-        self._proof = SharingProof(cluster, index, ledger)
+        self._proof = SharingProof(cluster, index, ledger, Path(self._settings.folder))
         await self._proof.challenge_others()
         await self._exit_after_first(
             self._proof.keep_challenging(), self._elect(ledger, self._proof.require)

@@ -4,23 +4,32 @@ A coordinator stores a fresh object and asks another to read it. If that works, 
 ledger that both see it. A ledger can be led only if it has such notes for a majority of the
 coordinators. So a folder that one machine has for itself, or an empty mount point, is never led,
 while a shared one can later be led by any coordinator alone.
+
+That shows nothing if there is one coordinator, or if all lose their mount at once. So each also
+leaves a mark in the ledger and keeps its name, and leads nothing at that place that lacks it.
 """
 
 import asyncio
 import logging
 import secrets
+import threading
 from contextlib import closing, suppress
+from pathlib import Path
 
-from msgspec import Struct
+from msgspec import Struct, field
 
 from qshard import codec
+from qshard.cluster.etcd.labels import read_label, write_label
 from qshard.cluster.protocol import orders
 from qshard.errors import QshardError
+from qshard.storage.disk import disk_access
 from qshard.storage.ledger import Ledger, UnavailableError
 from qshard.wire.channel import Channel, connect
-from qshard.wire.cluster_file import ClusterFile, SharedDirectory
+from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
 
 _RETRIES_PER_HEARTBEAT = 4
+_MARK_FILE = "ledger-mark/name"
+"""In the node's folder."""
 
 log = logging.getLogger(__name__)
 
@@ -31,6 +40,13 @@ class Challenge(Struct, frozen=True, tag=True):
     name: str
 
 
+class _Mark(Struct, frozen=True):
+    """An object that this node has left in the ledger at `place`."""
+
+    place: str = field(name="place")
+    name: str = field(name="name")
+
+
 class UnsharedLedgerError(QshardError):
     """Too few coordinators are known to see this coordinator's ledger."""
 
@@ -38,12 +54,14 @@ class UnsharedLedgerError(QshardError):
 class SharingProof:
     """One coordinator's part in the proof."""
 
-    def __init__(self, cluster: ClusterFile, index: int, ledger: Ledger) -> None:
+    def __init__(self, cluster: ClusterFile, index: int, ledger: Ledger, folder: Path) -> None:
         self._cluster, self._index, self._ledger = cluster, index, ledger
         self._objects = ledger.cluster_log("sharing")
         self._others = [i for i in range(len(cluster.coordinators)) if i != index]
         self._answers: dict[int, bool] = {}
         """For each coordinator that has answered, whether it saw this ledger."""
+        self._mark_file, self._is_marked = folder / _MARK_FILE, False
+        self._marking = threading.Lock()
 
     async def answer(self, challenge: Challenge, channel: Channel[Challenge]) -> None:
         with suppress(QshardError):
@@ -61,12 +79,45 @@ class SharingProof:
         while True:
             is_urgent = 2 * (1 + sum(self._answers.values())) <= len(self._cluster.coordinators)
             await asyncio.sleep(heartbeat_s / _RETRIES_PER_HEARTBEAT if is_urgent else heartbeat_s)
+            with suppress(QshardError):
+                await asyncio.to_thread(self._review)
             await self.challenge_others()
 
     def require(self) -> None:
-        """Reads the notes afresh, since a mount may have gone."""
-        if not self._others:
-            return
+        """Reads afresh, since a mount may have gone."""
+        if self._others:
+            self._require_notes()
+        with self._marking:
+            self._require_mark()
+
+    def _review(self) -> None:
+        """A hard link or a change of mode voids the notes, just as copying does."""
+        for other in [other for other, is_shared in self._answers.items() if is_shared]:
+            if self._objects.get(self._note_of(other)) is None:
+                del self._answers[other]
+        if not self._is_marked:
+            self.require()
+
+    def _require_mark(self) -> None:
+        choice = self._cluster.ledger
+        place = (
+            f"{choice.endpoints} {choice.prefix}" if isinstance(choice, SiteEtcd) else self._place()
+        )
+        mark = read_label(self._mark_file, _Mark)
+        if mark is None or mark.place != place:
+            mark = _Mark(place, f"mark-{secrets.token_hex(16)}")
+            self._objects.put(mark.name, b"")
+            with disk_access("write", self._mark_file):
+                write_label(self._mark_file, mark)
+        elif self._objects.get(mark.name) is None:
+            raise UnsharedLedgerError(
+                f"{self._describe([self._index])} does not find the ledger that it knew in "
+                f"{self._place()}, which is empty or holds another. Check that it is mounted. To "
+                f"go on with what is there now, remove {self._mark_file.parent} on that machine"
+            )
+        self._is_marked = True
+
+    def _require_notes(self) -> None:
         unproven = [i for i in self._others if self._objects.get(self._note_of(i)) is None]
         if 2 * len(unproven) < len(self._cluster.coordinators):
             return

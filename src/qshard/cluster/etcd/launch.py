@@ -11,6 +11,7 @@ from qshard.wire.certificates import authority_pem
 from qshard.wire.cluster_file import ClusterFile
 
 QUOTA_BYTES = 8 << 30
+AUTHORITY_FILE = "authority.pem"
 
 _SETTINGS = {
     "quota-backend-bytes": QUOTA_BYTES,
@@ -87,7 +88,7 @@ def _write_certificates(
     cluster: ClusterFile, key: bytes, folder: Path, prefix: str
 ) -> dict[str, Path]:
     """Returns the flags that name them."""
-    authority, holder = folder / f"{prefix}authority.pem", folder / f"{prefix}holder.pem"
+    authority, holder = folder / f"{prefix}{AUTHORITY_FILE}", folder / f"{prefix}holder.pem"
     authority.write_bytes(authority_pem(key))
     holder.touch(mode=0o600)
     holder.write_bytes(credentials(cluster, key))

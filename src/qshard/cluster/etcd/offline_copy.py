@@ -5,19 +5,24 @@ import shutil
 import socket
 import tempfile
 import time
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
+from typing import NamedTuple
 
-from qshard.cluster.etcd.launch import launch
+from cryptography import x509
+
+from qshard.cluster.etcd import reports, witness
+from qshard.cluster.etcd.labels import MEMBER_FOLDER
+from qshard.cluster.etcd.launch import AUTHORITY_FILE, launch
 from qshard.cluster.etcd.maintenance import up_to_date_members
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.program import EtcdProcess, find_etcd
 from qshard.cluster.node.identity import living_nodes
 from qshard.errors import InputError
-from qshard.storage.etcd.access import own_client
+from qshard.storage.etcd.access import own_client, peer_urls
 from qshard.storage.ledger import UnavailableError
+from qshard.wire.certificates import authority_pem
 from qshard.wire.cluster_file import LOOPBACK, ClusterFile, Coordinator, OwnEtcd
 
 _ALONE = {"force-new-cluster": "true", "heartbeat-interval": "20", "election-timeout": "100"}
@@ -27,46 +32,117 @@ _POLL_S = 0.05
 log = logging.getLogger("qshard.api")
 
 
-@contextmanager
-def serving_a_copy(cluster: ClusterFile) -> Iterator[ClusterFile]:
-    """Run a lone etcd on a temporary copy of a member's files, and give the file that reaches it.
+class ServedCopy(NamedTuple):
+    """A lone etcd that runs on a copy."""
 
-    It has a secret of its own, so neither it nor the real members would accept the other.
+    cluster: ClusterFile
+    """Reaches it."""
+    doubt: str
+    """Why it may lack confirmed steps. Empty if it is shown to be complete."""
+
+
+def serve_a_copy(cluster: ClusterFile, stack: ExitStack) -> ServedCopy:
+    """Run a lone etcd on a temporary copy of the newest of the cluster's members on this machine.
+
+    It has a secret of its own, so neither it nor the real members would accept the other. It ends
+    when `stack` is closed, and not when that is merely collected, as in a forked child.
     """
-    program, original = find_etcd(), _newest_member(Path(cluster.data_folder))
+    program, disks = find_etcd(), _members_of(cluster)
+    original = _newest(disks)
+    doubt = _doubt(cluster, original, disks)
     log.info("Reading a copy of the etcd member in %s.", original.folder)
-    with ExitStack() as stack:
-        folder = stack.enter_context(tempfile.TemporaryDirectory(prefix="qshard-etcd-"))
-        disk = MemberDisk(Path(folder))
-        shutil.copytree(original.data, disk.data)
-        alone = ClusterFile(
-            data_folder=folder,
-            coordinators=(Coordinator(LOOPBACK, *_free_ports(4)),),
-            ledger=OwnEtcd(),
-            timeouts=cluster.timeouts,
-        )
-        # etcd dies with the thread that starts it, and the caller's may end first.
-        parent = stack.enter_context(ThreadPoolExecutor(1))
-        process = parent.submit(launch, program, alone, 0, disk, _ALONE).result()
-        stack.callback(process.wait)
-        stack.callback(process.kill)
-        _await_serving(alone, process, original.folder)
-        yield alone
+    # Unlike a TemporaryDirectory, this is not removed when a forked child exits.
+    folder = tempfile.mkdtemp(prefix="qshard-etcd-")
+    stack.callback(shutil.rmtree, folder, ignore_errors=True)
+    disk = MemberDisk(Path(folder))
+    shutil.copytree(original.data, disk.data)
+    if not doubt:
+        disk.log.commit_all()  # As the members will when they start.
+    alone = ClusterFile(
+        data_folder=folder,
+        coordinators=(Coordinator(LOOPBACK, *_free_ports(4)),),
+        ledger=OwnEtcd(),
+        timeouts=cluster.timeouts,
+    )
+    # etcd dies with the thread that starts it, and the caller's may end first.
+    parent = stack.enter_context(ThreadPoolExecutor(1))
+    process = parent.submit(launch, program, alone, 0, disk, _ALONE).result()
+    stack.callback(process.wait)
+    stack.callback(process.kill)
+    _await_serving(alone, process, original.folder)
+    return ServedCopy(alone, doubt)
 
 
-def _newest_member(data_folder: Path) -> MemberDisk:
-    disks = [disk for disk in map(MemberDisk, data_folder.glob("*/etcd")) if disk.has_log()]
+def _members_of(cluster: ClusterFile) -> list[MemberDisk]:
+    """Those that last ran with its secret. Failing that, those at its addresses."""
+    data_folder, addresses = Path(cluster.data_folder), peer_urls(cluster)
+    found = map(MemberDisk, sorted(data_folder.glob(f"*/{MEMBER_FOLDER}")))
+    stored = [disk for disk in found if disk.has_log()]
+    disks = [disk for disk in stored if _has_secret(disk, cluster)] or [
+        disk for disk in stored if disk.seat and disk.seat.address in addresses
+    ]
     if not disks:
+        others = f" {stored[0].folder} last ran with another secret and address." if stored else ""
         raise InputError(
-            f"no node in {data_folder} has etcd's files. Run this on a coordinator's machine"
+            f"no node in {data_folder} has this cluster's etcd files.{others} Run this on a "
+            "coordinator's machine, with the cluster file that its node had"
         )
     if running := sorted(living_nodes(data_folder).keys() & {d.folder.parent.name for d in disks}):
         raise InputError(
             f"the node {running[0]} is running, and etcd's files cannot be copied while they "
             "change. Leave out --offline, or end the node first"
         )
-    return max(
-        disks, key=lambda disk: (disk.generation.author_of(disk.position()).number, disk.position())
+    ledgers = {disk.generation.ledger: str(disk.folder) for disk in disks if not disk.is_blank()}
+    if len(ledgers) > 1:
+        raise InputError(
+            f"{' and '.join(ledgers.values())} hold different ledgers. Move the nodes' folders "
+            f"that you do not mean out of {data_folder}"
+        )
+    return disks
+
+
+def _has_secret(disk: MemberDisk, cluster: ClusterFile) -> bool:
+    """A member's certificates follow from the secret, and are written at each start."""
+    with suppress(OSError, ValueError):
+        texts = (disk.folder / AUTHORITY_FILE).read_bytes(), authority_pem(cluster.key)
+        stored, wanted = (x509.load_pem_x509_certificate(text).public_key() for text in texts)
+        return stored == wanted
+    return False
+
+
+def _newest(disks: list[MemberDisk]) -> MemberDisk:
+    statuses: reports.Statuses = {
+        place: reports.MemberStatus(
+            "own" if disk.is_original() else "restored", disk.position(), False, disk.generation
+        )
+        for place, disk in enumerate(disks)
+    }
+    if generation := reports.newest_generation(statuses):
+        statuses = reports.counted(statuses, generation)
+    return disks[reports.newest_usable(statuses) or 0]
+
+
+def _doubt(cluster: ClusterFile, newest: MemberDisk, disks: list[MemberDisk]) -> str:
+    """One member cannot know what the others did after it had stopped."""
+    voters = set(newest.seat.voters if newest.seat else peer_urls(cluster))
+    here = {disk.seat.address if disk.seat else disk.folder for disk in disks}
+    seen = [
+        path.parent.name
+        for path in sorted(Path(cluster.data_folder).glob(f"*/{witness.POSITION_FILE}"))
+        if (record := witness.recall(path)).position > newest.position()
+        and record.ledger == newest.generation.ledger
+    ]
+    if seen:
+        cause = f"the node {seen[0]} has seen later entries"
+    elif len(here) < len(voters):
+        cause = f"this machine has the files of only {len(here)} of etcd's {len(voters)} members"
+    elif len(voters) == 1 and newest.log.is_broken():
+        cause = "its log is damaged"
+    else:
+        return ""
+    return (
+        f"the copy in {newest.folder} may lack the latest steps and runs: {cause}. To be sure, "
+        f"start the cluster, or gather all coordinators' node folders in {cluster.data_folder}"
     )
 
 

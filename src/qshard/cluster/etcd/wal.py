@@ -32,7 +32,7 @@ class WriteAheadLog:
     def __init__(self, folder: Path) -> None:
         self._folder, self._lock = folder, threading.Lock()
         self._segment: Path | None = None
-        self._offset = self._crc = self._last_index = self._commit = 0
+        self._offset = self._crc = self._last_index = self._term = self._commit = 0
         self._position = self._snapshot = NOWHERE
 
     def position(self) -> Position:
@@ -63,6 +63,21 @@ class WriteAheadLog:
             blocks = iter(partial(file.read, _BLOCK_BYTES), b"")
             return any(block != bytes(len(block)) for block in blocks)
 
+    def commit_all(self) -> None:
+        """In a copy, record that all entries are committed. etcd's own record of that lags."""
+        term, index = self.position()
+        if not self._segment:
+            return
+        state = b"\x08" + _varint(max(term, self._term)) + b"\x18" + _varint(index)
+        head = b"\x08" + _varint(_STATE) + b"\x10" + _varint(crc32c(state, self._crc))
+        record = head + b"\x1a" + _varint(len(state)) + state
+        padding = -len(record) % _FRAME_BYTES
+        frame = len(record) | ((0x80 | padding) << 56 if padding else 0)
+        with self._segment.open("r+b") as file:
+            file.seek(self._offset)
+            file.write(frame.to_bytes(_FRAME_BYTES, "little") + record + bytes(padding))
+            file.truncate()
+
     def _read_on(self, segment: Path) -> bool:
         """False at a bad record."""
         with segment.open("rb") as file:
@@ -90,7 +105,7 @@ class WriteAheadLog:
             self._snapshot = fields.get(2, 0), fields.get(1, 0)
             self._last_index = max(self._last_index, self._snapshot[1])
         elif kind == _STATE:
-            self._commit = fields.get(3, 0)
+            self._term, self._commit = fields.get(1, 0), fields.get(3, 0)
         # etcd ignores a snapshot until a later record says that it is committed.
         if self._snapshot[1] <= self._commit:
             self._position = max(self._position, self._snapshot)
@@ -124,6 +139,10 @@ def _read_frame(file: BinaryIO) -> tuple[int, int]:
     """The next record's length and padding."""
     frame = int.from_bytes(file.read(_FRAME_BYTES), "little")
     return frame % 2**56, (frame >> 56) & 7 if frame >> 63 else 0
+
+
+def _varint(value: int) -> bytes:
+    return bytes([value]) if value < 128 else bytes([value & 127 | 128]) + _varint(value >> 7)
 
 
 def _leading_integers(message: memoryview) -> tuple[dict[int, int], memoryview]:

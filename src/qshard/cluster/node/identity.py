@@ -1,6 +1,7 @@
 """Which node this is: its folder, and its place among the coordinators."""
 
 import fcntl
+import logging
 import os
 import socket
 from contextlib import ExitStack, suppress
@@ -9,16 +10,29 @@ from typing import IO
 
 import psutil
 
+from qshard.cluster.etcd.labels import MEMBER_FOLDER, read_seat
 from qshard.errors import InputError
-from qshard.wire.cluster_file import ClusterFile
+from qshard.storage.disk import make_folder, sync_ancestors
+from qshard.wire.cluster_file import ClusterFile, OwnEtcd
+from qshard.wire.keys import derive
 
 _LOCK_FILE = "node.lock"
 
+log = logging.getLogger(__name__)
 
-def lock_folder(folder: Path) -> IO[str]:
-    """Held until it is closed. The file names this process."""
+
+def make_node_folder(folder: Path) -> None:
     try:
-        folder.mkdir(mode=0o700, parents=True, exist_ok=True)
+        make_folder(folder, mode=0o700)
+        sync_ancestors(folder)
+    except OSError as error:
+        raise InputError(f"cannot use the data folder {folder}: {error.strerror}") from error
+
+
+def lock_folder(folder: Path, cluster: ClusterFile | None = None) -> IO[str]:
+    """Held until it is closed. The file names this process and its cluster."""
+    make_node_folder(folder)
+    try:
         lock = (folder / _LOCK_FILE).open("a")
     except OSError as error:
         raise InputError(f"cannot use the data folder {folder}: {error.strerror}") from error
@@ -33,41 +47,79 @@ def lock_folder(folder: Path) -> IO[str]:
         lock.close()
         raise InputError(f"a node already runs in {folder}. Give a second one another --name")
     lock.truncate(0)
-    lock.write(_mark_of(psutil.Process()))
+    lock.write(f"{_mark_of(psutil.Process())}\n{_fingerprint(cluster) if cluster else ''}")
     lock.flush()
     return lock
 
 
-def living_nodes(data_folder: Path) -> dict[str, psutil.Process]:
-    """The nodes of this machine, by name."""
+def living_nodes(
+    data_folder: Path, cluster: ClusterFile | None = None
+) -> dict[str, psutil.Process]:
+    """The nodes that run in this very folder on this machine, by name. Only `cluster`'s, if given.
+
+    A copy of a folder names the original's process, which does not have the copy's file open.
+    """
     found = {}
     for path in data_folder.glob(f"*/{_LOCK_FILE}"):
         with suppress(OSError, ValueError, IndexError, psutil.Error):
-            mark = path.read_text()
+            mark, _, fingerprint = path.read_text().partition("\n")
             process = psutil.Process(int(mark.split()[0]))
-            if _mark_of(process) == mark and process.status() != psutil.STATUS_ZOMBIE:
+            # Earlier releases wrote no fingerprint.
+            is_ours = not cluster or fingerprint in ("", _fingerprint(cluster))
+            if is_ours and _mark_of(process) == mark and _has_open(process, path):
                 found[path.parent.name] = process
     return found
 
 
 def choose_coordinator(
-    cluster: ClusterFile, name: str, wanted: int | None, held: ExitStack
+    cluster: ClusterFile, folder: Path, wanted: int | None, held: ExitStack
 ) -> int | None:
-    """By default the first free one whose host is this node's name, or else this machine."""
+    """The one whose etcd member has its files in the node's `folder`.
+
+    Otherwise the first free one whose host is this node's name, or else this machine.
+    """
     everyone = range(len(cluster.coordinators))
-    if wanted is None:
-        hosts = [each.host for each in cluster.coordinators]
-        named = [index for index in everyone if hosts[index] == name]
-        candidates = named or [index for index in everyone if is_local(hosts[index])]
-        return next((index for index in candidates if _take(cluster, index, held)), None)
     if wanted == -1:
         return None
+    if (seat := _seat_in(folder, cluster)) is not None:
+        if wanted not in (None, seat):
+            raise InputError(
+                f"{folder} has the etcd member of coordinator {seat}, so it cannot be coordinator "
+                f"{wanted}. Give --coordinator {seat}, or another --name"
+            )
+        wanted = seat if is_local(cluster.coordinators[seat].host) else wanted
+    if wanted is None:
+        hosts = [each.host for each in cluster.coordinators]
+        named = [index for index in everyone if hosts[index] == folder.name]
+        candidates = named or _unclaimed(cluster, folder.parent)
+        return next((index for index in candidates if _take(cluster, index, held)), None)
     if wanted not in everyone:
         raise InputError(f"there is no coordinator {wanted}: they are 0 to {everyone[-1]}")
     if not _take(cluster, wanted, held):
         port = cluster.coordinators[wanted].port
         raise InputError(f"cannot be coordinator {wanted}: {cluster.listen}:{port} is not free")
     return wanted
+
+
+def _unclaimed(cluster: ClusterFile, data_folder: Path) -> list[int]:
+    """This machine's coordinators, but for those whose members' files another node has."""
+    local = [index for index, each in enumerate(cluster.coordinators) if is_local(each.host)]
+    members = data_folder.glob(f"*/{MEMBER_FOLDER}") if local else ()
+    for folder in (member.parent for member in members):
+        if (seat := _seat_in(folder, cluster)) in local:
+            local.remove(seat)
+            log.warning("coordinator %d is left to the node whose files are in %s", seat, folder)
+    return local
+
+
+def _seat_in(folder: Path, cluster: ClusterFile) -> int | None:
+    seat = read_seat(folder / MEMBER_FOLDER) if isinstance(cluster.ledger, OwnEtcd) else None
+    if seat is None:
+        return None
+    from qshard.storage.etcd.access import peer_urls  # TLS takes long to import.
+
+    addresses = peer_urls(cluster)
+    return addresses.index(seat.address) if seat.address in addresses else None
 
 
 def _take(cluster: ClusterFile, index: int, held: ExitStack) -> bool:
@@ -99,4 +151,18 @@ def _mark_of(process: psutil.Process) -> str:
     """A pid alone may be reused, or be another machine's on a shared file system."""
     boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
     start_ticks = Path(f"/proc/{process.pid}/stat").read_bytes().rpartition(b") ")[2].split()[19]
-    return f"{process.pid} {boot} {os.fsdecode(start_ticks)}\n"
+    return f"{process.pid} {boot} {os.fsdecode(start_ticks)}"
+
+
+def _has_open(process: psutil.Process, path: Path) -> bool:
+    """By name, since a hard link in a backup is the same file."""
+    wanted = str(path.resolve())
+    for descriptor in Path(f"/proc/{process.pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if str(descriptor.readlink()) == wanted:
+                return True
+    return False
+
+
+def _fingerprint(cluster: ClusterFile) -> str:
+    return derive(cluster.key, "node lock").hex()

@@ -44,8 +44,8 @@ def run_node(
         advertise = exchange_address(cluster.exchange_network, cluster.listen)
     folder = Path(data_folder or cluster.data_folder, name).absolute()
     with ExitStack() as stack:
-        stack.enter_context(lock_folder(folder))
-        index = choose_coordinator(cluster, name, coordinator, stack)
+        stack.enter_context(lock_folder(folder, cluster))
+        index = choose_coordinator(cluster, folder, coordinator, stack)
         settings = NodeSettings(
             cluster=cluster,
             name=name,

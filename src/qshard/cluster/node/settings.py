@@ -4,6 +4,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from qshard.cluster.etcd.labels import MEMBER_FOLDER
 from qshard.wire.cluster_file import ClusterFile
 
 _PORTS_PER_SLOT = 4
@@ -29,7 +30,7 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
 
     @property
     def etcd_folder(self) -> Path:
-        return Path(self.folder, "etcd")
+        return Path(self.folder, MEMBER_FOLDER)
 
     @property
     def rank_ports(self) -> range | None:

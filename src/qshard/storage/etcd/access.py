@@ -1,12 +1,33 @@
 """The addresses and credentials by which an etcd is reached."""
 
 import ssl
+from typing import Any
 
 from qshard.errors import InputError
 from qshard.storage.etcd.client import EtcdClient
+from qshard.storage.ledger import UnavailableError
 from qshard.wire.certificates import authority_pem, holder_pem
 from qshard.wire.cluster_file import ClusterFile, SiteEtcd
 from qshard.wire.tls import load_credentials
+
+
+class _SiteClient(EtcdClient):
+    """Stays with the etcd that it first reached. Another endpoint may lead to a restored copy."""
+
+    _identity = ""
+
+    def call_member(
+        self, member: int, method: str, request: dict[str, Any], timeout_s: float
+    ) -> Any:
+        answer = super().call_member(member, method, request, timeout_s)
+        identity = answer["header"]["cluster_id"]
+        self._identity = self._identity or identity
+        if identity != self._identity:
+            raise UnavailableError(
+                f"{self.endpoints[member]} is another etcd cluster than the one first reached. "
+                "Correct the cluster file's endpoints, and restart the coordinators"
+            )
+        return answer
 
 
 def url(host: str, port: int | None) -> str:
@@ -41,4 +62,4 @@ def site_client(site: SiteEtcd, timeout_s: float) -> EtcdClient:
         ) from error
     # Python 3.13 would refuse an authority without key usage, which etcd itself accepts.
     tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
-    return EtcdClient(site.endpoints, tls, timeout_s)
+    return _SiteClient(site.endpoints, tls, timeout_s)

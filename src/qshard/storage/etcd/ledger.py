@@ -259,11 +259,13 @@ class EtcdLedger:
             status = self._client.call("maintenance/status", {})
             is_as_far = int(status["header"]["revision"]) >= int(read["revision"])
             if is_as_far and status["raftTerm"] == read["raft_term"]:
-                return int(read["raft_term"]), int(status["raftIndex"])
+                return int(read["raft_term"]), int(status["raftAppliedIndex"])
         raise UnavailableError("etcd keeps changing its leader")
 
     def fingerprint(self) -> str:
-        return ""
+        return str(
+            self._client.call("kv/range", {"key": b"health"})["header"].get("cluster_id", "")
+        )
 
     def close(self) -> None:
         self._client.close()
