@@ -12,7 +12,6 @@ leaves a mark in the ledger and keeps its name, and leads nothing at that place 
 import asyncio
 import logging
 import secrets
-import threading
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -61,7 +60,6 @@ class SharingProof:
         self._answers: dict[int, bool] = {}
         """For each coordinator that has answered, whether it saw this ledger."""
         self._mark_file, self._is_marked = folder / _MARK_FILE, False
-        self._marking = threading.Lock()
 
     async def answer(self, challenge: Challenge, channel: Channel[Challenge]) -> None:
         with suppress(QshardError):
@@ -87,8 +85,7 @@ class SharingProof:
         """Reads afresh, since a mount may have gone."""
         if self._others:
             self._require_notes()
-        with self._marking:
-            self._require_mark()
+        self._require_mark()
 
     def _review(self) -> None:
         """A hard link or a change of mode voids the notes, just as copying does."""

@@ -20,7 +20,7 @@ class _SiteClient(EtcdClient):
         self, member: int, method: str, request: dict[str, Any], timeout_s: float
     ) -> Any:
         answer = super().call_member(member, method, request, timeout_s)
-        identity = answer["header"]["cluster_id"]
+        identity = answer["header"].get("cluster_id", "")
         self._identity = self._identity or identity
         if identity != self._identity:
             raise UnavailableError(
