@@ -6,7 +6,7 @@ coordinators. So a folder that one machine has for itself, or an empty mount poi
 while a shared one can later be led by any coordinator alone.
 
 That shows nothing if there is one coordinator, or if all lose their mount at once. So each also
-leaves a mark in the ledger and keeps its name, and leads nothing at that place that lacks it.
+leaves a mark in a ledger folder and keeps its name, and leads nothing at that place that lacks it.
 """
 
 import asyncio
@@ -24,7 +24,7 @@ from qshard.errors import QshardError
 from qshard.storage.disk import disk_access
 from qshard.storage.ledger import Ledger, UnavailableError
 from qshard.wire.channel import Channel, connect
-from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
+from qshard.wire.cluster_file import ClusterFile, SharedDirectory
 
 _RETRIES_PER_HEARTBEAT = 4
 _MARK_FILE = "ledger-mark/name"
@@ -59,6 +59,7 @@ class SharingProof:
         self._others = [i for i in range(len(cluster.coordinators)) if i != index]
         self._answers: dict[int, bool] = {}
         """For each coordinator that has answered, whether it saw this ledger."""
+        self._is_folder = isinstance(cluster.ledger, SharedDirectory)
         self._mark_file, self._is_marked = folder / _MARK_FILE, False
 
     async def answer(self, challenge: Challenge, channel: Channel[Challenge]) -> None:
@@ -77,15 +78,17 @@ class SharingProof:
         while True:
             is_urgent = 2 * (1 + sum(self._answers.values())) <= len(self._cluster.coordinators)
             await asyncio.sleep(heartbeat_s / _RETRIES_PER_HEARTBEAT if is_urgent else heartbeat_s)
-            with suppress(QshardError):
-                await asyncio.to_thread(self._review)
+            if self._is_folder:
+                with suppress(QshardError):
+                    await asyncio.to_thread(self._review)
             await self.challenge_others()
 
     def require(self) -> None:
         """Reads afresh, since a mount may have gone."""
         if self._others:
             self._require_notes()
-        self._require_mark()
+        if self._is_folder:
+            self._require_mark()
 
     def _review(self) -> None:
         """A hard link or a change of mode voids the notes, just as copying does."""
@@ -96,11 +99,7 @@ class SharingProof:
             self.require()
 
     def _require_mark(self) -> None:
-        choice = self._cluster.ledger
-        place = (
-            f"{choice.endpoints} {choice.prefix}" if isinstance(choice, SiteEtcd) else self._place()
-        )
-        mark = read_label(self._mark_file, _Mark)
+        place, mark = self._place(), read_label(self._mark_file, _Mark)
         if mark is None or mark.place != place:
             mark = _Mark(place, f"mark-{secrets.token_hex(16)}")
             self._objects.put(mark.name, b"")
