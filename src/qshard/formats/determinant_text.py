@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from qshard.errors import InputError
-from qshard.formats.text import located, parse_complex, without_comments
+from qshard.formats.text import NUMPY_TYPE, located, parse_complex, without_comments
 from qshard.paths import FilePath
 
 Spelling = tuple[str | list[int], ...]
@@ -21,7 +21,8 @@ _STRING = re.compile(r"[01]{2,}|[02udab]{2,}|0b[01]+", re.IGNORECASE)
 _ORBITALS = re.compile(r"(?:(?:array|OIndexList)\()?\[([\d\s,]*)\](?:, dtype=\w+)?\)?")
 _TUPLE_ENDS = re.compile(r"""(?:(?<=['"\]])|(?<=int\d\d))\)+\s*,\s*(?=\()""")
 _COMPLEX = re.compile(r"(?<=[\d.])\s*([+-])\s*([\d.]+(?:[eE][+-]?\d+)?)[ij]\b")
-_WRAPPING = re.compile(r"""np\.\w+|['"(){}\[\]|>\N{MATHEMATICAL RIGHT ANGLE BRACKET}*]""")
+_WRAPPING = re.compile(NUMPY_TYPE + r"""|['"(){}\[\]|>\N{MATHEMATICAL RIGHT ANGLE BRACKET}]""")
+_NEGATED = re.compile(rf"[-\N{{MINUS SIGN}}]\s*(?:{NUMPY_TYPE})?\(([^(),]*[\d.][ij])\s*\)")
 _BRACKETED = re.compile(r"(?<!\w)\(\d*\.\d+\)")
 _PRINTED_WEIGHT = 0.015
 """How far a weight may be from its coefficient's square, if both have two decimals."""
@@ -82,7 +83,9 @@ def _rows_of(line: str, place: str, is_first: bool) -> Iterator[GivenDeterminant
     for entry in _TUPLE_ENDS.split(line):
         lists = [list(map(int, re.findall(r"\d+", each))) for each in _ORBITALS.findall(entry)]
         rest = _ORBITALS.sub(" ", entry) if len(lists) == 2 else entry
+        rest = _NEGATED.sub(lambda found: f" {-parse_complex(found[1].replace('i', 'j'))}", rest)
         rest = _COMPLEX.sub(r"\1\2j", _WRAPPING.sub(" ", rest))
+        factors, rest = rest.split("*"), rest.replace("*", " ")
         has_commas = not re.search(r"[;\t]", rest.strip()) or re.search(r",\s", rest)
         words = [each for each in re.split(r"[\s;:,]" if has_commas else r"[\s;:]", rest) if each]
         strings = [word.lower() for word in words if _STRING.fullmatch(word)]
@@ -92,18 +95,26 @@ def _rows_of(line: str, place: str, is_first: bool) -> Iterator[GivenDeterminant
             continue
         if numbers[:1] in (["+"], ["-"]) and len(numbers) > 1:
             numbers[:2] = [numbers[0] + numbers[1]]
-        if not (0 < len(determinant) <= 2 and 0 < len(numbers) <= 2):
+        is_product = sum(map(_has_number, factors)) > 1
+        if is_product or not (0 < len(determinant) <= 2 and 0 < len(numbers) <= 2):
             raise InputError(
                 f"expected a coefficient and a determinant, such as 0.9 2ud0 or 0.9 0b11 0b101, "
                 f"not {entry.strip()[:60]!r}"
             )
         real, *imaginary = map(parse_complex, numbers)
+        if imaginary and (real.imag or imaginary[0].imag):
+            raise InputError("write a coefficient as (0.1-0.2j), or as two real numbers")
         yield GivenDeterminant(place, determinant, real + 1j * sum(imaginary))
+
+
+def _has_number(text: str) -> bool:
+    words = re.split(r"[\s;:,]", text)
+    return any(re.search(r"\d", word) and not _STRING.fullmatch(word) for word in words)
 
 
 def _may_be_determinant(line: str, usual: Spelling) -> bool:
     """Whether it begins with a coefficient, or has a number and a determinant like the others."""
-    words = re.split(r"[\s;:,=]+", _WRAPPING.sub(" ", line).strip())
+    words = re.split(r"[\s;:,=]+", _WRAPPING.sub(" ", line.replace("*", " ")).strip())
     if re.match(r"[+-]?\s*(?:0?\.\d|1\.0)", " ".join(words)):
         return True
     if not isinstance(usual[0], str):
