@@ -14,7 +14,7 @@ from qshard.chemistry.foreign import foreign_geometry, is_foreign_molecule, mole
 from qshard.chemistry.lattices import is_lattice, parse_lattice
 from qshard.chemistry.states.survey import lowest_levels
 from qshard.errors import InputError
-from qshard.formats.fcidump import is_fcidump
+from qshard.formats.fcidump import fcidump_molecule, is_fcidump
 from qshard.formats.text import read_text
 from qshard.model.numbers import whole_number, whole_pair
 from qshard.paths import FilePath
@@ -54,7 +54,7 @@ def load_molecule(
     `multiplicity` and `irrep` choose the state, as in `Molecule.with_target`.
     """
     selection = _selection(active_space, orbitals, avas)
-    found = _read(source) if isinstance(source, str | PathLike) else source
+    found = _read(source, bool(selection)) if isinstance(source, str | PathLike) else source
     if geometry := foreign_geometry(found):
         found, basis = geometry[0], basis or geometry[1]
     if isinstance(found, SpinLattice):
@@ -138,12 +138,12 @@ def _selection(
     return Avas((avas,) if isinstance(avas, str) else tuple(avas))
 
 
-def _read(source: FilePath) -> Molecule | SpinLattice | str:
+def _read(source: FilePath, for_active_space: bool) -> Molecule | SpinLattice | str:
     """A molecule, or the text of a geometry."""
     text = os.fspath(source)
     if os.path.isfile(text):  # noqa: PTH113 (Path raises on a geometry too long for a name)
         text = read_text(text)
-        return formats.parse_fcidump(text, str(source)) if is_fcidump(text) else text
+        return fcidump_molecule(text, str(source), for_active_space) if is_fcidump(text) else text
     if is_lattice(text):
         return parse_lattice(text)
     if text.lower() in formats.BUNDLED_MOLECULES:

@@ -84,8 +84,7 @@ class Molecule(Struct, frozen=True, eq=False):
         two = _unpacked(two, count, leading=one.ndim - 2)
         if (one.shape, two.shape) not in [(pair, pair * 2), ((2, *pair), (3, *pair, *pair))]:
             raise InputError(f"integrals of shapes {one.shape} and {two.shape} do not fit together")
-        by_spin = np.broadcast_to(one, (2, *pair)), np.broadcast_to(two, (3, *pair, *pair))
-        return cls(*hermitian_integrals(constant, *by_spin, real_orbitals), electrons)
+        return cls(*integrals_by_spin(constant, one, two, real_orbitals), electrons)
 
     @property
     def orbitals(self) -> int:
@@ -193,6 +192,10 @@ def check_size(orbitals: int, electrons: tuple[int, int]) -> None:
         raise InputError(
             f"a molecule has 1 to {MAX_ORBITALS} orbitals, not {orbitals}; choose an active space"
         )
+    check_electrons(orbitals, electrons)
+
+
+def check_electrons(orbitals: int, electrons: tuple[int, int]) -> None:
     if not 0 <= min(electrons) <= max(electrons) <= orbitals:
         raise InputError(
             f"{electrons[0]} alpha and {electrons[1]} beta electrons do not fit {orbitals} orbitals"
@@ -207,6 +210,15 @@ def qubit_map(orbitals: int, spin_order: SpinOrder) -> Ints:
     if spin_order == "blocked":
         return qubits.reshape(2, orbitals)
     raise InputError(f"the spin order is 'interleaved' or 'blocked', not {spin_order!r}")
+
+
+def integrals_by_spin(
+    constant: float, one: Numbers, two: Numbers, real_orbitals: bool
+) -> tuple[float, Numbers, Numbers]:
+    """As a `Molecule` holds them, from arrays with or without a spin axis."""
+    pair = one.shape[-2:]
+    by_spin = np.broadcast_to(one, (2, *pair)), np.broadcast_to(two, (3, *pair, *pair))
+    return hermitian_integrals(constant, *by_spin, real_orbitals)
 
 
 def hermitian_integrals(

@@ -10,10 +10,11 @@ import numpy as np
 from qshard.arrays import Numbers
 from qshard.chemistry.molecule import (
     LARGEST_ROUNDING,
-    MAX_ORBITALS,
     SYMMETRY_TOLERANCE,
     Molecule,
+    check_electrons,
     check_size,
+    integrals_by_spin,
     log,
     qubit_map,
 )
@@ -30,6 +31,8 @@ _END = re.compile(r"[&$]END|/|[&$][ \t]*$", re.IGNORECASE | re.MULTILINE)
 _PUNCTUATION = str.maketrans(",()", "   ")
 _SPLIT_PAIR = re.compile(r"(\([^()\n]*)\n([^\n]*)")
 _CONSTANT = (0, 0, 0, 0)
+_MOST_INDICES = 80
+"""Of a file from which an active space is taken. Its integrals are held unpacked, several times."""
 
 _Indices: TypeAlias = tuple[int, int, int, int]
 """Counted from 1. Those of a one-body integral end in two zeros."""
@@ -45,6 +48,11 @@ def is_fcidump(text: str) -> bool:
 
 def parse_fcidump(text: str, source: str = "<text>") -> Molecule:
     """The molecule in the text of an FCIDUMP."""
+    return fcidump_molecule(text, source, for_active_space=False)
+
+
+def fcidump_molecule(text: str, source: str, for_active_space: bool) -> Molecule:
+    """If only an active space will be kept, it may have more orbitals than can become qubits."""
     text = _COMMENT.sub("", text)
     start = _START.search(text)
     end = _END.search(text, start.end()) if start else None
@@ -54,8 +62,14 @@ def parse_fcidump(text: str, source: str = "<text>") -> Molecule:
     first = next(lines, (0, []))
     try:
         header = FcidumpHeader(text[start.end() : end.start()], len(first[1]) == 6)
+        if header.orbitals > (MAX_QUBITS if header.spinors else _MOST_INDICES):
+            raise InputError(
+                f"a file has at most {_MOST_INDICES} orbitals or {MAX_QUBITS} spinors, not "
+                f"{header.orbitals}; have the program that wrote it write an active space"
+            )
         # NORB may count spin orbitals, which only the records tell.
-        check_size(header.orbitals // (1 + (MAX_ORBITALS < header.orbitals <= MAX_QUBITS)), (0, 0))
+        if header.orbitals < 1 or (header.orbitals > MAX_QUBITS and not for_active_space):
+            check_size(header.orbitals, (0, 0))
     except InputError as error:
         raise located(source, text.count("\n", 0, start.end()) + 1, error) from None
     records = _records(chain([first], lines), source, header)
@@ -64,9 +78,8 @@ def parse_fcidump(text: str, source: str = "<text>") -> Molecule:
         if has_spinors:
             return molecule_from_spinors(constant, one, two, sum(header.electrons))
         real_orbitals = not (header.lz or header.fourfold)
-        molecule = Molecule.from_integrals(
-            constant, one, two, header.electrons, real_orbitals=real_orbitals
-        )
+        (check_electrons if for_active_space else check_size)(one.shape[-1], header.electrons)
+        molecule = Molecule(*integrals_by_spin(constant, one, two, real_orbitals), header.electrons)
         return header.with_stated_occupation(molecule, source)
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
@@ -124,7 +137,7 @@ def _unwrapped(body: str, first_line: int) -> Iterator[_Line]:
 def _records(lines: Iterable[_Line], source: str, header: FcidumpHeader) -> list[_Record]:
     """Without orbital energies. Beta orbitals may be numbered from NORB + 1."""
     records, count = [], header.orbitals
-    may_follow = count <= MAX_ORBITALS and not header.spinors
+    may_follow = 2 * count <= _MOST_INDICES and not header.spinors
     index_of = {str(index): index for index in range(count * (1 + may_follow) + 1)}
     lz = [0, *header.lz * 2]
     for number, words in lines:
