@@ -161,7 +161,6 @@ def subject_of(
         )
     found = connection.client.find(run_ref(run))
     problem, values = connection.client.result(found)
-    notes = ChemistryNotes.of(problem)
-    if notes.electrons and spin_order not in (None, notes.spin_order):
-        raise InputError(f"the run {found.name} has {notes.spin_order} spins, not {spin_order}")
+    if (stored := ChemistryNotes.order_of(problem)) and spin_order not in (None, stored):
+        raise InputError(f"the run {found.name} has {stored} spins, not {spin_order}")
     return problem, values

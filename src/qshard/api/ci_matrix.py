@@ -43,12 +43,13 @@ def ci_matrix(
         notes, qubits = ChemistryNotes.of(subject), subject.circuit.qubits
         counts = notes.electrons if electrons is None else electron_counts(electrons)
         order = spin_order or notes.spin_order
-        if counts is None or qubits % 2 or notes.spin_sites:
+        orbitals = notes.orbitals or qubits // 2
+        if counts is None or (qubits % 2 and not notes.orbitals) or notes.spin_sites:
             raise InputError(
                 "a CI matrix needs two qubits for each orbital, and a molecule or electrons="
             )
-        check_size(qubits // 2, counts)
-        rows, columns, passed = ci_strings(qubits // 2, counts, order)
+        check_size(orbitals, counts)
+        rows, columns, passed = ci_strings(orbitals, counts, order)
         session = connection.session(Problem(subject.circuit), options)
         matrix = np.empty((len(rows), len(columns)))
         piece = min(max(matrix.size // _USUAL_PIECES, _SMALLEST_PIECE), MAX_STATES)
@@ -65,7 +66,10 @@ def ci_matrix(
             is_odd = np.bitwise_count(rows[part, None] & passed).view(np.int8) & 1
             np.multiply(found, 1 - 2 * is_odd, out=matrix[part])
     if (missing := 1 - np.vdot(matrix, matrix).real) > _TOLERATED_LEAK:
-        log.warning("warning: a weight of %.3g lies outside %d+%d electrons.", missing, *counts)
+        extra = ", or has a 1 on a qubit beyond the molecule's" * (qubits > 2 * orbitals)
+        log.warning(
+            "warning: a weight of %.3g lies outside %d+%d electrons%s.", missing, *counts, extra
+        )
     return matrix
 
 

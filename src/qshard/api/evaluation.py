@@ -14,9 +14,10 @@ from qshard.api.inputs import (
     load_circuit,
     load_params,
     load_problem,
+    read_operator,
 )
 from qshard.api.questions import Questions
-from qshard.api.starts import start_from
+from qshard.api.starts import start_for
 from qshard.arrays import Floats
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.events import Result
@@ -76,8 +77,9 @@ def evaluate(
     """
     began = time.perf_counter()
     with started(resources) as (connection, options):
+        content = read_operator(hamiltonian)
         problem = load_problem(
-            start_from(determinants, circuit, spin_order), hamiltonian, spin_order
+            start_for(content, determinants, circuit, spin_order), content, spin_order
         )
         request = Evaluate(load_params(params, problem.circuit), gradient)
         result = connection.session(problem, options).request(request)

@@ -97,6 +97,12 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
     def of(cls, problem: Problem) -> Self:
         return msgspec.json.decode(problem.notes.get(_KEY, "{}"), type=cls)
 
+    @classmethod
+    def order_of(cls, problem: Problem) -> SpinOrder | None:
+        """None unless a molecule or the user has stated it."""
+        notes = cls.of(problem)
+        return notes.spin_order if _KEY in problem.notes and not notes.spin_sites else None
+
     @property
     def yardstick(self) -> tuple[str, float] | None:
         """The name and value of the best energy to compare with."""

@@ -62,9 +62,9 @@ def _load_state(connection: Connection, state: StateLike) -> tuple[Problem, Floa
 def _check_alike(bra: Problem, ket: Problem) -> None:
     if bra.circuit.qubits != ket.circuit.qubits:
         raise InputError(f"the states have {bra.circuit.qubits} and {ket.circuit.qubits} qubits")
-    left, right = map(ChemistryNotes.of, (bra, ket))
-    if left.electrons and right.electrons and left.spin_order != right.spin_order:
+    left, right = map(ChemistryNotes.order_of, (bra, ket))
+    if left and right and left != right:
         raise InputError(
-            f"one run has {left.spin_order} spins and the other {right.spin_order} ones, so their "
+            f"one run has {left} spins and the other {right} ones, so their "
             "qubits are different spin orbitals. Compare their ci_matrix instead"
         )

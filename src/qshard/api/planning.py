@@ -5,9 +5,9 @@ from collections.abc import Sequence
 from msgspec.structs import asdict, replace
 
 from qshard.api.choices import Fields, completed
-from qshard.api.inputs import CircuitLike, OperatorLike, load_operator
+from qshard.api.inputs import CircuitLike, OperatorLike, load_operator, read_operator
 from qshard.api.probing import read_probe
-from qshard.api.starts import start_from
+from qshard.api.starts import start_for
 from qshard.chemistry import SpinOrder
 from qshard.cluster.protocol.options import (
     DEFAULTS,
@@ -70,8 +70,9 @@ def plan(
     options = Options(layout=layout, storage=storage).applied_to(DEFAULTS)
     site = None if cluster is None else read_probe(cluster)
     described = completed(Hardware, hardware, asdict(site.hardware) if site else {})
-    operator = None if hamiltonian is None else load_operator(hamiltonian, spin_order)
-    problem = Problem(start_from(determinants, circuit, spin_order), operator)
+    content = None if hamiltonian is None else read_operator(hamiltonian)
+    operator = None if content is None else load_operator(content, spin_order)
+    problem = Problem(start_for(content, determinants, circuit, spin_order), operator)
     planner = Planner(problem, options.layout, gradient=gradient, storage=options.storage)
     review_storage(planner, warn=True)
     if ranks:

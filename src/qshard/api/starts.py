@@ -6,6 +6,7 @@ from qshard.chemistry.determinants import Determinants
 from qshard.errors import InputError
 from qshard.formats.determinants import DeterminantsLike, load_determinants
 from qshard.model.circuit import Circuit
+from qshard.model.pauli import PauliSum
 
 
 def start_from(
@@ -18,10 +19,21 @@ def start_from(
     They are a file, a mapping such as {"2200": 0.9, "2020": -0.3}, or the result of PySCF's
     `large_ci`, whose signs they have. They are normalised. None leaves the circuit as it is.
     """
+    return start_for(None, determinants, circuit, spin_order)
+
+
+def start_for(
+    hamiltonian: PauliSum | Molecule | None,
+    determinants: DeterminantsLike | None,
+    circuit: CircuitLike,
+    spin_order: SpinOrder,
+) -> Circuit:
+    """As `start_from`, but qubits beyond those of a molecule are no orbitals."""
     loaded = load_circuit(circuit)
     if determinants is None:
         return loaded
-    return load_determinants(determinants, loaded.qubits, spin_order).before(loaded)
+    orbitals = hamiltonian.orbitals if isinstance(hamiltonian, Molecule) else None
+    return load_determinants(determinants, loaded.qubits, spin_order, orbitals).before(loaded)
 
 
 def start_of_system(

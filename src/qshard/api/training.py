@@ -4,13 +4,15 @@ from contextlib import suppress
 from typing import Unpack
 
 import numpy as np
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
+from qshard import codec
 from qshard.api.choices import Fields, OptimizerChoice, completed, optimizer_for
 from qshard.api.connection import (
     Connection,
     Resources,
     RunLike,
+    log,
     run_name,
     run_ref,
     started,
@@ -27,9 +29,9 @@ from qshard.api.inputs import (
 from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.pools import PoolLike, with_pool
 from qshard.api.runs import OnStep, detach_from, follow
-from qshard.api.starts import start_from
+from qshard.api.starts import start_for
 from qshard.api.warm_start import is_among, lowest_start, warm_starts
-from qshard.chemistry import Molecule, SpinLattice, SpinOrder
+from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
 from qshard.cluster.protocol.options import SaveState, check_schedule
@@ -39,6 +41,7 @@ from qshard.model.adaptation import AdaptLimits
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import Method
 from qshard.paths import FilePath
+from qshard.storage.manifest import RunEntry
 
 
 def train(
@@ -78,14 +81,16 @@ def train(
         default: Method = "adam" if pool is None else "lbfgs"
         settings = optimizer_for(optimizer, entry.spec.optimizer if entry else None, default)
         content = read_operator(hamiltonian)
-        is_molecular = isinstance(content, Molecule)
-        earlier = _stored(connection, ref) if entry and (is_molecular or entry.growth) else None
+        earlier = _stored(connection, ref) if entry else None
+        stored_order = ChemistryNotes.order_of(earlier) if earlier else None
+        stated = spin_order or stored_order
+        order, is_molecular = stated or "interleaved", isinstance(content, Molecule)
         notes = ChemistryNotes.of(earlier) if earlier and is_molecular else ChemistryNotes()
         weights = completed(Penalties, penalties, asdict(notes.penalties))
         problem = load_problem(
-            start_from(determinants, circuit, spin_order or notes.spin_order),
+            start_for(content, determinants, circuit, order),
             hamiltonian if isinstance(hamiltonian, SpinLattice) else content,
-            spin_order or notes.spin_order,
+            order,
             weights,
         )
         if isinstance(content, Molecule):
@@ -109,6 +114,8 @@ def train(
             problem = with_pool(problem, pool, limits, settings, stored)
         elif limits is not None:
             raise InputError("limits are for a circuit that grows, so give a pool too")
+        if stated and not problem.notes:
+            problem = _with_spin_order(problem, stated, entry, stored_order)
         events = connection.client.train(ref, problem, start, settings, steps, save_state, options)
         return detach_from(connection, events) if detach else follow(connection, events, on_step)
 
@@ -131,6 +138,25 @@ def resume(
     with started(resources, detach) as (connection, options):
         events = connection.client.resume(run_ref(run), steps, save_state, options, replan)
         return detach_from(connection, events) if detach else follow(connection, events, on_step)
+
+
+def _with_spin_order(
+    problem: Problem, order: SpinOrder, entry: RunEntry | None, stored: SpinOrder | None
+) -> Problem:
+    """For an operator on qubits. A run that began without an order keeps its identity."""
+    qubit_map(1, order)  # It refuses any other word.
+    if stored not in (None, order):
+        raise InputError(f"this run has {stored} spins, not {order}; choose another --run")
+    noted = replace(problem, notes=ChemistryNotes(spin_order=order).stored())
+    if entry is None or stored or codec.content_hash(codec.encode(noted)) == entry.spec.problem:
+        return noted
+    if order != "interleaved":
+        log.warning(
+            "warning: this run did not store a spin order when it began, so give "
+            "--spin-order %s (spin_order=) to analyze and ci_matrix too.",
+            order,
+        )
+    return problem
 
 
 def _stored(connection: Connection, run: RunRef) -> Problem | None:

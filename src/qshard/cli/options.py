@@ -26,7 +26,7 @@ ParamsFile: TypeAlias = Annotated[
 DeterminantsFile: TypeAlias = Annotated[
     Path | None, Option(help="Start from these, not from one determinant. Lines like 0.9 2ud0.")
 ]
-_SPIN_HELP = "How an FCIDUMP's spin orbitals become qubits: alternating, or all up first."
+_SPIN_HELP = "How spin orbitals are numbered as qubits: alternating, or all up first."
 SpinOrderOption: TypeAlias = Annotated[Literal["interleaved", "blocked"], Option(help=_SPIN_HELP)]
 RunSpinOrder: TypeAlias = Annotated[
     Literal["interleaved", "blocked"] | None, Option(help=_SPIN_HELP, show_default="interleaved")

@@ -35,8 +35,13 @@ _FILLED_FROM_THE_LEFT = re.compile("(11+0+)?1+0+")
 _SPINS = {"0": (0, 0), "u": (1, 0), "a": (1, 0), "d": (0, 1), "b": (0, 1), "2": (1, 1)}
 
 
-def load_determinants(source: DeterminantsLike, qubits: int, spin_order: SpinOrder) -> Determinants:
-    """They are normalised, and have the signs of basis states in this spin order."""
+def load_determinants(
+    source: DeterminantsLike, qubits: int, spin_order: SpinOrder, orbitals: int | None = None
+) -> Determinants:
+    """They are normalised, and have the signs of basis states in this spin order.
+
+    A molecule's `orbitals` may take fewer than all the `qubits`.
+    """
     if isinstance(source, str | PathLike):
         listing = parse_determinants(read_text(source), source)
     else:
@@ -49,10 +54,13 @@ def load_determinants(source: DeterminantsLike, qubits: int, spin_order: SpinOrd
     _warn_of_other_meanings(listing)
     states = masks[:, 0]
     if masks.shape[1] == 2:
-        up, down = qubit_map(qubits // 2, spin_order).tolist()
+        count = min(orbitals or qubits, qubits // 2)
+        if (masks >> count).any():
+            raise InputError(f"a determinant fills an orbital beyond the molecule's {count}")
+        up, down = qubit_map(count, spin_order).tolist()
         states = deposit_bits(masks[:, 0], up) | deposit_bits(masks[:, 1], down)
         if listing.is_interleaved != (spin_order == "interleaved"):
-            amplitudes *= interleaving_signs(masks[:, 0], masks[:, 1], qubits // 2)
+            amplitudes *= interleaving_signs(masks[:, 0], masks[:, 1], count)
     weights = np.square(amplitudes.real) + np.square(amplitudes.imag)
     order = np.lexsort((states, -weights.round(9)))
     order = order[weights[order] > 0]

@@ -1,0 +1,53 @@
+"""A run of a qubit operator keeps the spin order that it was given."""
+
+import numpy as np
+import pytest
+
+import qshard
+from qshard import chemistry
+
+LIH = qshard.load_molecule("lih", active_space=(2, 3))
+OPERATOR = chemistry.jordan_wigner(LIH, "blocked")
+ANSATZ = qshard.build_ansatz("uccsd", LIH, "blocked")
+
+
+@pytest.fixture
+def train(cluster, tmp_path):
+    def trained(name, steps, **given):
+        run = tmp_path / name
+        asked = {"run": run, "steps": steps, "cluster": cluster, **given}
+        assert qshard.train(ANSATZ.circuit, OPERATOR, ANSATZ.params, **asked).step == steps
+        return run
+
+    return trained
+
+
+def test_readers_use_the_stored_order(train, cluster):
+    run = train("blocked", 1, spin_order="blocked")
+    sector = qshard.analyze(run=run, cluster=cluster).sector
+    assert sector.spin_order == "blocked" and abs(sector.sz) + sector.leak < 1e-10
+    matrix = qshard.ci_matrix(run=run, electrons=(1, 1), cluster=cluster)
+    assert abs(np.linalg.norm(matrix) - 1) < 1e-10
+    with pytest.raises(qshard.InputError, match="has blocked spins"):
+        qshard.analyze(run=run, spin_order="interleaved", cluster=cluster)
+    with pytest.raises(qshard.InputError, match="different spin orbitals"):
+        qshard.overlap(run, train("other", 1, spin_order="interleaved"), cluster=cluster)
+
+
+def test_the_order_is_kept_unless_given_and_another_is_refused(train):
+    start = {"200": 0.8, "020": -0.6}
+    train("run", 1, spin_order="blocked", determinants=start)
+    train("run", 2, determinants=start)
+    train("run", 3, spin_order="blocked", determinants=start)
+    with pytest.raises(qshard.InputError, match="has blocked spins"):
+        train("run", 4, spin_order="interleaved", determinants=start)
+    with pytest.raises(qshard.InputError, match="not 'blokked'"):
+        train("mistyped", 1, spin_order="blokked")
+
+
+def test_a_run_without_a_stored_order_goes_on_with_one_given(train, cluster, caplog):
+    """Earlier releases stored this problem also when they were given the order."""
+    train("run", 1)
+    run = train("run", 2, spin_order="blocked")
+    assert "did not store a spin order" in caplog.text
+    assert qshard.analyze(run=run, spin_order="blocked", cluster=cluster).sector.leak < 1e-10
