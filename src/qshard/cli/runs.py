@@ -121,6 +121,7 @@ def export(
 ) -> None:
     """Write a run's circuit as far as it has grown, its parameters and its Hamiltonian."""
     from qshard import formats
+    from qshard.api.notes import ChemistryNotes
 
     with _found(run, cluster, offline) as (connection, found):
         problem, params = connection.client.result(found)
@@ -128,9 +129,13 @@ def export(
         output / "circuit.qasm": formats.write_qasm(problem.circuit).encode(),
         output / "params.txt": formats.write_params(params).encode(),
     }
+    notes = ChemistryNotes.of(problem)
     if problem.hamiltonian:
-        files[output / "hamiltonian.txt"] = formats.write_operator(problem.hamiltonian).encode()
+        operator = notes.without_penalties(problem.hamiltonian)
+        files[output / "hamiltonian.txt"] = formats.write_operator(operator).encode()
     write_files(files, force)
+    if notes.penalties:
+        say("The run's energies include penalties, which hamiltonian.txt leaves out.")
     if json:
         print_json({"files": [*map(str, files)]})
     else:
