@@ -1,5 +1,6 @@
 """`convert` gives the QNode's own function of the parameters, or refuses."""
 
+import numpy as np
 import pennylane as qml
 import pytest
 from pennylane import numpy as pnp
@@ -84,3 +85,13 @@ def test_an_allocated_wire():
         return qml.expval(qml.X(0))
 
     assert_same_function(energy)
+
+
+def test_torchs_tensors_say_whether_they_are_trained():
+    torch = pytest.importorskip("torch")
+    fixed = torch.tensor(0.5, dtype=torch.float64)
+    trained = torch.tensor([0.25], requires_grad=True)
+    qnode = node(lambda x, y: x[0][0])
+    converted = convert(qnode, [trained], fixed)
+    assert converted.circuit.parameters == ["arg0[0][0]"]
+    close(reference.energy_and_gradient(*converted)[0], np.cos(0.25))

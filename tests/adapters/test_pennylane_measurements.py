@@ -128,3 +128,20 @@ def test_a_wrapped_observable_is_not_applied_as_a_gate(wrap):
         return qml.expval(wrap(qml.X(0))), qml.expval(wrap(2 * qml.Z(0) + qml.X(0)))
 
     close(on_both(circuit)[0](), [np.sin(0.5), 2 * np.cos(0.5) + np.sin(0.5)])
+
+
+@pytest.mark.parametrize("method", [None, "best", "parameter-shift"])
+def test_snapshots_have_the_wires_of_the_whole_circuit(method):
+    def circuit(x):
+        qml.RY(x, "b")
+        qml.Snapshot()
+        qml.Snapshot("twice", qml.probs())
+        qml.CNOT(["b", "a"])
+        qml.Snapshot("twice", qml.probs())
+        return qml.expval(qml.Z("a"))
+
+    nodes = on_both(circuit, diff_method=method)
+    found, expected = (qml.snapshots(node)(qml.numpy.array(0.7)) for node in nodes)
+    assert list(found) == list(expected)
+    for tag, value in expected.items():
+        close(found[tag], value)

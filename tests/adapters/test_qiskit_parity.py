@@ -267,3 +267,10 @@ def test_a_parameter_that_is_not_asked_for_needs_no_derivative(gate, data, heigh
 def test_a_ready_pub_keeps_small_terms():
     pub = EstimatorPub.coerce((QuantumCircuit(2), SparsePauliOp(["ZI", "IZ"], [1, 4e-9])))
     close(float(Estimator(ranks=1).run([pub]).result()[0].data.evs), 1 + 4e-9)
+
+
+def test_angles_that_print_alike():
+    circuit, c = QuantumCircuit(2), Parameter("c")
+    circuit.ry(A / -B * c, 0)
+    circuit.ry(A / -(B * c), 1)
+    assert_same_estimates(circuit, SparsePauliOp(["XI", "IX"], [1, 2]), [0.5, 0.9, 1.7])

@@ -12,7 +12,7 @@ import pennylane as qml
 from autograd.tracer import isbox, new_box, trace_stack
 from msgspec.structs import replace
 
-from qshard.adapters.pennylane.autodiff import is_trained
+from qshard.adapters.pennylane.autodiff import as_array, is_trained
 from qshard.adapters.pennylane.decomposition import native_operations
 from qshard.adapters.pennylane.formulas import FormulaNode
 from qshard.adapters.pennylane.gates import TapeTranslation
@@ -52,7 +52,7 @@ def convert(qnode: Any, *args: Any, **kwargs: Any) -> Converted:
     if not isinstance(qnode, qml.QNode):
         raise InputError(f"expected a QNode, not a {type(qnode).__name__}")
     trained: dict[str, Floats] = {}
-    _replaced(args, lambda name, array: trained.setdefault(name, np.array(array, float)))
+    _replaced(args, lambda name, array: trained.setdefault(name, np.array(as_array(array), float)))
     names = [
         f"{name}[{','.join(map(str, index))}]" if index else name
         for name, values in trained.items()
@@ -215,6 +215,8 @@ def _replaced(args: Sequence[Any], replacement: Callable[[str, Any], Any]) -> li
 def _array_shape(argument: Any) -> tuple[int, ...] | None:
     """None unless it is trained, or whole numbers, or a plain list of those with one shape."""
     if type(argument) not in (list, tuple):
+        if qml.math.get_interface(argument) == "torch":
+            return None
         is_entry = isinstance(argument, int) or (
             not isinstance(argument, tuple) and _is_trained(argument)
         )
@@ -224,10 +226,10 @@ def _array_shape(argument: Any) -> tuple[int, ...] | None:
 
 
 def _is_trained(argument: Any) -> bool:
-    if isinstance(argument, qml.numpy.tensor) and not argument.requires_grad:
+    if not getattr(argument, "requires_grad", True):
         return False
     is_numeric = isinstance(argument, float | list | tuple) or hasattr(argument, "dtype")
-    return is_numeric and np.asarray(argument).dtype.kind == "f"
+    return is_numeric and as_array(argument).dtype.kind == "f"
 
 
 def _are_alike(first: Circuit, second: Circuit) -> bool:

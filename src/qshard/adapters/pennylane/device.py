@@ -28,6 +28,7 @@ from qshard.adapters.pennylane.gradients import DeviceGradient, for_device, para
 from qshard.adapters.pennylane.higher_orders import ShiftRule, keep_derivatives
 from qshard.adapters.pennylane.linear_measurements import linearise_measurements
 from qshard.adapters.pennylane.packing import hide_terms, pack_gates
+from qshard.adapters.pennylane.snapshots import take_snapshots
 from qshard.adapters.pennylane.wires import allocate_wires, settle_wires
 from qshard.api.connection import Resources
 
@@ -51,6 +52,7 @@ class QshardDevice(Device):  # type: ignore[misc]
         super().__init__(wires=wires, shots=shots)
         self._backend = AdapterBackend(resources)
         self._rng = _generator(seed)
+        self._debugger: Any = None  # PennyLane sets it during `qml.snapshots`.
 
     def setup_execution_config(self, config: Any = None, circuit: Any = None) -> Any:
         """Fill in the device's choices, such as the gradient method. PennyLane calls this."""
@@ -100,6 +102,8 @@ class QshardDevice(Device):  # type: ignore[misc]
         # Without a method the tape may yet be shifted, and a tracker counts the user's gates.
         packs = method is not None and not self.tracker.active
         program = qml.CompilePipeline()
+        if self._debugger is not None:
+            program.add_transform(take_snapshots, self)
         if method == "adjoint":
             program.add_transform(preprocessing.scale_by_norm)
         if packs:

@@ -17,6 +17,7 @@ from qshard.adapters.pennylane.higher_orders import ShiftRule, keep_derivatives
 from qshard.adapters.pennylane.linear_measurements import linearise_measurements
 from qshard.adapters.pennylane.observables import Moment, constant_of
 from qshard.adapters.pennylane.preprocessing import copy_numbers, scale_by_norm
+from qshard.adapters.pennylane.snapshots import take_snapshots
 from qshard.adapters.pennylane.wires import settle_wires
 
 
@@ -149,7 +150,12 @@ def for_device(method: Any, device: Any, interface: Any, order: int) -> Any:
     """
     if method is qml.gradients.param_shift:
         method = param_shift
-    stages = [settle_wires(wires=device.wires), scale_by_norm, decompose]
+    stages = [
+        take_snapshots(device=device),
+        settle_wires(wires=device.wires),
+        scale_by_norm,
+        decompose,
+    ]
     stages += [linearise_measurements, _split_batches, copy_numbers]
     config = ExecutionConfig(interface=interface, derivative_order=order)
     own_stage = method.expand_transform and qml.transform(method.expand_transform)

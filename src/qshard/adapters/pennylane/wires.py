@@ -34,19 +34,25 @@ def allocate_wires(tape: Any, wires: Any = None) -> Any:
 
 
 def _with_all_wires(tape: Any) -> Any:
-    if not any(map(_names_no_wire, tape.measurements)):
+    if not any(map(names_no_wire, tape.measurements)):
         return tape
-    with qml.QueuingManager.stop_recording():
-        operations = list(_as_on_default_qubit(tape.operations, is_start=True))
-        [seen], _ = allocate_wires(qml.tape.QuantumScript(operations, tape.measurements))
-        places = dict(zip(seen.wires, seen.map_to_standard_wires().wires, strict=True))
-    wanted = [copy(each) if _names_no_wire(each) else each for each in tape.measurements]
-    for each in filter(_names_no_wire, wanted):
-        each._wires = qml.wires.Wires(sorted(places, key=places.__getitem__))
+    wires = all_wires(tape.operations, tape.measurements)
+    wanted = [copy(each) if names_no_wire(each) else each for each in tape.measurements]
+    for each in filter(names_no_wire, wanted):
+        each._wires = wires
     return type(tape)(tape.operations, wanted, tape.shots, tape.trainable_params)
 
 
-def _names_no_wire(measurement: Any) -> bool:
+def all_wires(operations: Iterable[Any], measurements: Iterable[Any]) -> Any:
+    """In the order that `default.qubit` gives them if it has none of its own."""
+    with qml.QueuingManager.stop_recording():
+        kept = list(_as_on_default_qubit(operations, is_start=True))
+        [seen], _ = allocate_wires(qml.tape.QuantumScript(kept, measurements))
+        places = dict(zip(seen.wires, seen.map_to_standard_wires().wires, strict=True))
+    return qml.wires.Wires(sorted(places, key=places.__getitem__))
+
+
+def names_no_wire(measurement: Any) -> bool:
     return measurement.obs is None and not measurement.wires
 
 
@@ -55,7 +61,7 @@ def _as_on_default_qubit(operations: Iterable[Any], is_start: bool = False) -> I
     for place, op in enumerate(operations):
         is_state = is_start and place == 0 and isinstance(op, qml.operation.StatePrepBase)
         is_whole = is_state or isinstance(op, qml.ops.Pow) or default_qubit.stopping_condition(op)
-        if is_whole or not op.has_decomposition:
+        if is_whole or isinstance(op, qml.Snapshot) or not op.has_decomposition:
             yield op
         else:
             yield from _as_on_default_qubit(op.decomposition())

@@ -22,19 +22,25 @@ class AngleConversion:
     def __init__(self, parameters: Any) -> None:
         self._index_of = {each.name: k for k, each in enumerate(parameters)}
         self.names = list(self._index_of)
-        self._converted: dict[tuple[str, frozenset[str]], Angle] = {}
+        self._converted: dict[tuple[str, frozenset[str], complex], Angle] = {}
 
     def convert(self, value: Any) -> Angle:
         if isinstance(value, Parameter):
             return parameter(self._index(value.name))
         if not (isinstance(value, ParameterExpression) and value.parameters):
             return float(value)
-        key = str(value), frozenset(each.name for each in value.parameters)
+        bindings = {each: self._test_point[self._index(each.name)] for each in value.parameters}
+        try:
+            tested = value.bind_all(bindings)
+        except ArithmeticError:
+            tested = float("nan")  # A new one, which equals no other in a key.
+        # The text alone does not tell `a / -b * c` from `a / -(b * c)`.
+        key = str(value), frozenset(each.name for each in bindings), tested
         if key not in self._converted:
-            self._converted[key] = self._expression(value)
+            self._converted[key] = self._expression(value, tested)
         return self._converted[key]
 
-    def _expression(self, value: Any) -> Angle:
+    def _expression(self, value: Any, expected: complex) -> Angle:
         """SymPy is Qiskit's one public view of an expression's structure, and it can be wrong.
 
         For `0*a + b` it names `a` or `b` at random. So each result is checked at a test point
@@ -43,13 +49,14 @@ class AngleConversion:
         if value.is_symbol():
             return parameter(self._index(str(value)))
         angle = self._from_sympy(value.sympify())
-        bindings = {each: self._test_point[self._index(each.name)] for each in value.parameters}
         try:
-            found, expected = substitute(angle, self._test_point), value.bind_all(bindings)
+            found = substitute(angle, self._test_point)
         except (InputError, ArithmeticError):  # The point lies outside the expression's domain.
             return angle
         assert isinstance(found, float)
-        if not cmath.isclose(found, expected, rel_tol=1e-11, abs_tol=1e-13):
+        if cmath.isfinite(expected) and not cmath.isclose(
+            found, expected, rel_tol=1e-11, abs_tol=1e-13
+        ):
             raise UnboundParameterError(
                 f"Qiskit misreports the structure of the angle {value}; simplify or bind it"
             )
