@@ -5,10 +5,8 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from qshard.arrays import Complexes, Floats, Ints, Numbers
-from qshard.codec import decode, encode
 from qshard.compiler.operators.density import DensityElements
 from qshard.kernels.state.probabilities import (
     MARGINAL_BITS,
@@ -20,6 +18,7 @@ from qshard.kernels.state.probabilities import (
 from qshard.numerics.bit_tables import deposit_bits, extract_bits
 from qshard.numerics.exact import to_float, to_floats, zero_sums
 from qshard.numerics.softmath import cos, sin
+from qshard.rank.collecting import add_everywhere, add_to_first_rank, joined_on_first_rank
 from qshard.rank.evaluation import total
 from qshard.rank.queries import (
     AllAmplitudes,
@@ -120,37 +119,46 @@ def _amplitudes(state: LocalState, indices: Ints) -> Complexes:
 
 def _block(state: LocalState, rows: Ints, columns: Ints) -> Numbers:
     shape, places = state.program.plan.shape, np.argsort(state.layout).tolist()
-    rows = rows ^ shape.flipped
-    # A basis state's physical index is linear in its bits, so each side is mapped only once.
-    of_rows, of_columns = (
-        deposit_bits(find_stored(shape.tapering, shape.qubits, each)[0], places)
-        for each in (rows, columns)
-    )
-    parts = np.empty((len(rows), len(columns), 1 if shape.real else 2))
+
+    def physical_of(states: Ints) -> Ints:
+        """It is linear in a state's bits, so each side is mapped only once."""
+        return deposit_bits(find_stored(shape.tapering, shape.qubits, states)[0], places)
+
+    is_first, of_columns = state.mesh.rank == 0, physical_of(columns)
+    parts = np.empty((len(rows) * is_first, len(columns), 1 if shape.real else 2))
     for first in range(0, len(rows), height := max(_FOUND_AT_ONCE // len(columns), 1)):
-        physical = (of_rows[first : first + height, None] ^ of_columns).ravel()
+        physical = physical_of(rows[first : first + height] ^ shape.flipped)[:, None] ^ of_columns
+        part = np.empty((*physical.shape, parts.shape[2]))
         for plane, bit in enumerate(sorted({0, state.imaginary_bit})):
-            offsets = state.ownership.offsets_in(state.mesh.rank, physical | bit, state.layout)
-            found = np.where(offsets < 0, 0.0, state.work.psi[offsets])
-            parts[first : first + height, :, plane] = found.reshape(-1, len(columns))
-    return _collected(state, parts, rows[:, None] ^ columns if shape.tapering else None)
+            offsets = state.ownership.offsets_in(
+                state.mesh.rank, physical.ravel() | bit, state.layout
+            )
+            part[..., plane] = np.where(offsets < 0, 0.0, state.work.psi[offsets]).reshape(
+                physical.shape
+            )
+        add_to_first_rank(state, part)
+        if is_first:
+            parts[first : first + height] = part
+    states = (rows[: len(parts)] ^ shape.flipped)[:, None] ^ columns if shape.tapering else None
+    return _collected(state, parts, states)
 
 
 def _all_amplitudes(state: LocalState) -> Numbers:
     shape, parts = state.program.plan.shape, np.zeros((1 << state.program.plan.qubits, 2))
     _scan(state, copy_amplitudes, parts, threads=state.team.size)
+    add_to_first_rank(state, parts)
+    parts = parts[: len(parts) * (state.mesh.rank == 0)]
     has_factors = any(each.x and (each.z or each.negative) for each in shape.tapering)
     states = np.arange(len(parts)) ^ shape.flipped if has_factors else None
     return _collected(state, parts, states)
 
 
 def _collected(state: LocalState, parts: Floats, states: Ints | None) -> Numbers:
-    """The user's amplitudes, from each rank's stored real parts and any imaginary ones.
+    """The user's amplitudes, from their stored real parts and any imaginary ones.
 
     Their basis `states` are needed if tapering puts factors on them.
     """
     shape = state.program.plan.shape
-    _add_to_first_rank(state, parts)
     found: Numbers = (parts.view(np.complex128) if parts.shape[-1] == 2 else parts)[..., 0]
     if states is not None:
         _, powers = find_stored(shape.tapering, shape.qubits, states.ravel())
@@ -162,17 +170,6 @@ def _collected(state: LocalState, parts: Floats, states: Ints | None) -> Numbers
         found = cos(state.phase) * found + 1j * sin(state.phase) * found
     found += 0.0
     return found
-
-
-def _add_to_first_rank(state: LocalState, parts: Floats) -> None:
-    """Along a binary tree. One rank holds each value and the others add zero, which is exact."""
-    rank, ranks, others = state.mesh.rank, state.mesh.ranks, np.empty_like(parts)
-    for step in (1 << level for level in range((ranks - 1).bit_length())):
-        sends = {rank - step: parts} if rank % (2 * step) == step else {}
-        receives = {rank + step: others} if rank % (2 * step) == 0 and rank + step < ranks else {}
-        state.work.exchange_buffers(sends, receives)
-        if receives:
-            parts += others
 
 
 def _scan(
@@ -213,7 +210,12 @@ def _marginals(state: LocalState, qubits: tuple[int, ...]) -> Floats:
     threads = min(state.team.size, _MARGINAL_ENTRIES >> len(qubits))
     totals = np.zeros((threads, 1 << len(qubits), 2), np.int64)
     _scan(state, add_marginals, totals, threads=threads, qubits=qubits)
-    upper, lower = state.mesh.all_reduce(totals.sum(axis=0)).T
+    for others in totals[1:]:
+        totals[0] += others
+    add_everywhere(state, totals[0])
+    if state.mesh.rank:
+        return np.zeros(0)
+    upper, lower = totals[0].T
     probabilities: Floats = upper / (1 << MARGINAL_BITS[0]) + lower / float(1 << MARGINAL_BITS[1])
     for each in state.program.plan.shape.tapering:
         others = np.arange(len(probabilities)) ^ extract_bits(np.array(each.x), qubits)
@@ -227,7 +229,10 @@ def _largest(state: LocalState, count: int) -> Ints:
     weights, indices = np.zeros((threads, count)), np.zeros((threads, count), np.int64)
     _scan(state, keep_largest, weights, indices, threads=threads)
     found = _first_of_all(state, -weights[weights > 0], indices[weights > 0], count)
-    return np.append(found, np.setdiff1d(np.arange(count), found))[:count]
+    largest = np.append(found, np.setdiff1d(np.arange(count), found))[:count]
+    largest *= state.mesh.rank == 0
+    add_everywhere(state, largest)
+    return largest
 
 
 def _arrivals(state: LocalState, shots: int, seed: int) -> tuple[Floats, Ints]:
@@ -246,31 +251,30 @@ def _tally(state: LocalState, shots: int, seed: int) -> Tally:
     """Early arrivals are among the first `shots`, but for a chance of 1e-20, and need no order."""
     times, indices = _arrivals(state, shots, seed)
     late = times >= shots - 10 * math.sqrt(shots) - 50
-    seen, counts = _gathered(state, *np.unique(indices[~late], return_counts=True))
-    last = _first_of_all(state, times[late], indices[late], shots - counts.sum())
+    early = np.column_stack(np.unique(indices[~late], return_counts=True)).astype(float)
+    (taken,) = state.mesh.all_reduce(np.array([np.count_nonzero(~late)]))
+    last = _first_of_all(state, times[late], indices[late], shots - taken)
+    del times, indices
+    seen, counts = joined_on_first_rank(state, early).astype(np.int64).T
     seen, counts = np.append(seen, last), np.append(counts, np.ones_like(last))
     order = np.argsort(seen, kind="stable")  # It is quick on runs that are sorted already.
     starts = np.flatnonzero(np.diff(seen[order], prepend=-1))
     return Tally(seen[order[starts]], np.add.reduceat(counts[order], starts))
 
 
-def _gathered(state: LocalState, *columns: NDArray[Any]) -> Sequence[NDArray[Any]]:
-    """Each with those of all other ranks."""
-    if state.mesh.ranks == 1:
-        return columns
-    parts = [decode(data, list[NDArray[Any]]) for data in state.mesh.all_gather(encode(columns))]
-    return [np.concatenate(column) for column in zip(*parts, strict=True)]
-
-
 def _first_of_all(state: LocalState, keys: Floats, indices: Ints, count: int) -> Ints:
     """The `count` indices with the least keys on any rank, the lower index first among equals."""
-    own = _order(keys, indices)[:count] if len(keys) > 2 * count else slice(None)
-    keys, indices = _gathered(state, keys[own], indices[own])
-    first: Ints = indices[_order(keys, indices)[:count]]
+
+    def shorten(rows: Floats) -> Floats:
+        return rows[_order(rows[:, 0], rows[:, 1])[:count]] if len(rows) > 1.5 * count else rows
+
+    # Indices have at most 50 bits, so they are exact as doubles.
+    rows = joined_on_first_rank(state, shorten(np.column_stack([keys, indices])), shorten)
+    first: Ints = rows[_order(rows[:, 0], rows[:, 1])[:count], 1].astype(np.int64)
     return first
 
 
-def _order(keys: Floats, indices: Ints) -> Ints:
+def _order(keys: Floats, indices: Floats) -> Ints:
     """As `np.lexsort((indices, keys))`, which takes ten times as long as sorting integers.
 
     Each integer holds a rounded key above its position. Those that round alike are sorted again.
