@@ -21,6 +21,7 @@ from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.events import Notice
 from qshard.cluster.protocol.options import DEFAULTS, Options
 from qshard.rank.requests import Evaluate
+from qshard.storage.manifest import Activity
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory, Timeouts
 from tests.support.clusters import (
     ENDLESS,
@@ -295,3 +296,11 @@ def test_a_command_that_was_replaced_does_not_take_its_run_back(run, arm):
         with pytest.raises(qshard.QshardError, match="taken this run over"):
             until_step(events, step=step + 1)
         assert qshard.status(run).step == step
+
+
+def test_a_resume_that_read_the_run_before_its_first_goal_follows_it(client, run, monkeypatch):
+    until_step(train(client, run, ENDLESS, ranks=1))
+    ref, entry = client.look_up(run)
+    just_created = replace(entry, activity=Activity())
+    monkeypatch.setattr(client, "look_up", lambda _: (ref, just_created))
+    assert client.resume(run).steps == ENDLESS

@@ -125,7 +125,7 @@ def test_a_rank_that_is_stopped_again_and_again_is_named_however_short_its_passe
     options = Options(ranks=4, min_ranks=4, threads=1)
     events = cluster.client.train("a", *small_problem(), ADAM, ENDLESS, "never", options)
     until_step(events)
-    last_step = (found := cluster.client.status("a")).step + 2000
+    last_step = (found := cluster.client.status("a")).step + 150
     with throttled(descendant(found.ranks[-1].pid), stop_s=0.08):
         seen = until(events, lambda event: said([event], "slow") or event.step > last_step)
     assert said(seen, "slow")[0].startswith("n3 holds the others up")
