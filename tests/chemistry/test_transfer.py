@@ -2,7 +2,10 @@ import numpy as np
 import pytest
 from numpy.testing import assert_allclose
 
+import qshard
 from qshard import chemistry
+from qshard.api.inputs import load_problem
+from qshard.api.warm_start import _transferred_starts
 from qshard.chemistry.ansatz.transfer import MolecularCircuit, transferred_params
 from qshard.chemistry.occupation import filling
 from qshard.chemistry.orbital_matching import match_orbitals, orbital_integrals, refine_match
@@ -82,3 +85,28 @@ def test_other_signs_layers_and_spin_order_keep_the_energy(name, electrons, rest
 @pytest.mark.parametrize("names", [["theta"], ["t0_1"], ["ry0_9"], ["pair0_1"], ["t0_0a_7b"], []])
 def test_other_circuits_belong_to_no_family(names):
     assert not MolecularCircuit(Circuit(4, names), "interleaved").family
+
+
+@pytest.mark.parametrize(
+    ("atoms", "spin"),
+    [
+        ("H 0 0 0; H 0 0 1; H 0 0 2; H 0 0 3", 0),
+        ("Be 0 0 0; H 0 0 1.3", 1),
+        ("Be 0 0 0; H 0 0 1.3; H 0 0 -1.3", 0),
+    ],
+)
+def test_lucj_is_carried_over_to_orbitals_that_are_mixed_at_random(atoms, spin):
+    old, rng = chemistry.molecule_from_geometry(atoms, spin=spin), np.random.default_rng(1)
+    kinds = filling(old).sum(axis=0)
+    mixing = np.linalg.qr(rng.normal(size=(old.orbitals,) * 2) * (kinds[:, None] == kinds))[0]
+    new = in_other_orbitals(old, mixing).with_reference(*old.occupied)
+    before, after = (
+        load_problem(chemistry.build_ansatz("lucj", each).circuit, each, "interleaved")
+        for each in (old, new)
+    )
+    params = rng.normal(size=len(before.circuit.parameters)) / 5
+    wanted = qshard.evaluate(before.circuit, old, params, threads=1).energy
+    found = qshard.evaluate(
+        after.circuit, new, _transferred_starts(before, params, after)[-1], threads=1
+    )
+    assert found.energy == pytest.approx(wanted, abs=1e-6)

@@ -1,5 +1,7 @@
 """Only the user narrows the state that is solved for, and every wish of theirs is used."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from pyscf import fci, gto, mcscf
@@ -9,6 +11,8 @@ import qshard
 from qshard import chemistry
 from qshard.adapters.pyscf import FciSolver
 from qshard.api import targets
+from qshard.api.notes import ChemistryNotes
+from qshard.api.yardsticks import PendingYardstick
 from qshard.chemistry import yardsticks
 from qshard.chemistry.states import survey
 
@@ -261,3 +265,42 @@ def test_a_run_refuses_another_warm_start_of_the_same_name(tmp_path):
             with pytest.raises(qshard.InputError, match="has another"):
                 qshard.solve("lih", warm_start=changed, **options)
         assert qshard.solve("lih", **options).energy == first
+
+
+def test_an_isym_that_cannot_be_applied_leaves_doubt(tmp_path):
+    text = qshard.formats.write_fcidump(qshard.load_molecule("lih"))
+    (tmp_path / "FCIDUMP").write_text(text.replace("&END", "ISYM=2 /"))
+    found = solved(tmp_path / "FCIDUMP", tmp_path)
+    assert not found.converged and "ISYM=2" in found.doubt
+
+
+def test_the_solver_doubts_a_state_if_its_survey_missed_a_lower_one(monkeypatch):
+    spaces = survey._spaces
+    monkeypatch.setattr(survey, "_spaces", lambda *each: spaces(*each)[1:2])
+    cas = mcscf.CASCI(field_of(WATER, basis="6-31g"), 7, 6)
+    with FciSolver() as cas.fcisolver:
+        cas.fix_spin_(ss=0).kernel()
+    assert not cas.converged and "above the exact one" in cas.ci.doubt
+
+
+def test_an_exact_energy_that_an_earlier_release_stored_is_checked():
+    molecule, remarks = qshard.load_molecule("lih"), []
+    exact, client = (
+        chemistry.exact_energy(molecule),
+        SimpleNamespace(remark=lambda _, text: remarks.append(text)),
+    )
+    for stored, has_remarks in (exact, False), (exact + 0.1, True):
+        found = PendingYardstick(client, None, ChemistryNotes(exact_energy=stored), molecule, None)
+        assert found.result().exact_energy == pytest.approx(exact, abs=1e-9)
+        assert bool(remarks) == has_remarks
+
+
+@pytest.mark.parametrize("reorder", [True, False])
+def test_the_density_matrix_has_the_order_that_is_asked_for(reorder):
+    cas = mcscf.CASCI(field_of(WATER), 4, 4)
+    with FciSolver() as cas.fcisolver:
+        cas.kernel()
+    wanted = fci.direct_spin1.make_rdm12(np.array(cas.ci), 4, 4, reorder=reorder)[1]
+    for state in cas.ci, cas.ci.state:
+        found = cas.fcisolver.make_rdm2(state, 4, (2, 2), reorder=reorder)
+        assert found == pytest.approx(wanted, abs=1e-10)

@@ -5,7 +5,7 @@ import textwrap
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose
-from pyscf import fci, gto, scf
+from pyscf import ao2mo, fci, gto, scf
 from pyscf.fci import fci_dhf_slow
 
 from qshard import chemistry, codec
@@ -123,3 +123,15 @@ def test_records_that_go_on_in_the_next_line(width, phase):
     lines = dump("NORB=3, NELEC=3", one, two).split("\n")
     found = parse_fcidump("\n".join(textwrap.fill(x, width, break_on_hyphens=False) for x in lines))
     assert_allclose(found.two_body[0], two, atol=1e-14, rtol=0)
+
+
+def test_real_spin_orbitals_that_pair_up_only_roughly_are_not_read_as_orbitals():
+    field = (
+        gto.M(atom="H 0 0 0; H 0 0 0.9; H 0 0 1.9", basis="6-31g", spin=1, verbose=0).UHF().run()
+    )
+    orbitals, spins = np.dstack(field.mo_coeff[:, :, :2]).reshape(-1, 4), np.arange(4) % 2
+    alike = spins[:, None] == spins
+    one = orbitals.T @ field.get_hcore() @ orbitals * alike
+    two = ao2mo.restore(1, ao2mo.full(field.mol, orbitals), 4) * np.multiply.outer(alike, alike)
+    with pytest.raises(InputError, match="TREL"):
+        parse_fcidump(dump("NORB=4, NELEC=3, MS2=1", one, two))

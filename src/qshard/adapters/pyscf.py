@@ -136,13 +136,22 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         self._last = self._search.followed(molecule, earlier)
         return np.float64(self._last.energy), self._vector(self._last, nelec)
 
-    def make_rdm12(self, ci: Any, *shape: Any, **options: Any) -> tuple[Floats, Floats]:
+    def make_rdm12(
+        self,
+        ci: Any,
+        norb: Any = None,
+        nelec: Any = None,
+        link_index: Any = None,
+        reorder: bool = True,
+    ) -> tuple[Floats, Floats]:
         """Summed over spin, in PySCF's order. Real integrals see only these real parts."""
         state = _state_of(ci)
-        if state is None or not options.get("reorder", True):
-            return super().make_rdm12(ci, *shape, **options)  # type: ignore[no-any-return]
+        if state is None:
+            return super().make_rdm12(ci, norb, nelec, link_index, reorder)  # type: ignore[no-any-return]
         one, two = state.analysis.one_rdm, state.analysis.two_rdm
         assert one is not None and two is not None
+        if not reorder:  # <p†q r†s> has one more term than <p†r† s q>.
+            two = two + np.einsum("qr,sp->pqrs", np.eye(len(one)), one)
         return one.real.copy(), two.real.copy()
 
     def make_rdm1(self, ci: Any, *shape: Any, **options: Any) -> Floats:

@@ -9,6 +9,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import structs
 
 from qshard.api.analysis import Analysis, analyze
 from qshard.api.choices import Fields
@@ -24,7 +25,9 @@ from qshard.api.training import train
 from qshard.arrays import Floats
 from qshard.chemistry import Ansatz, Molecule, jordan_wigner
 from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.fci import is_cheap
 from qshard.chemistry.operators import spin_weight, state_penalty
+from qshard.chemistry.point_groups import high_spin_electrons
 from qshard.chemistry.pools import build_pool
 from qshard.chemistry.states.evidence import TOLERATED_CONTAMINATION, Expectation
 from qshard.chemistry.states.start import (
@@ -34,7 +37,14 @@ from qshard.chemistry.states.start import (
     penalty_shift,
     perturbed_ansatz,
 )
-from qshard.chemistry.states.survey import DEGENERATE, Level, lowest_levels, settled
+from qshard.chemistry.states.survey import (
+    DEGENERATE,
+    Level,
+    is_surveyed_whole,
+    lowest_levels,
+    settled,
+)
+from qshard.chemistry.yardsticks import yardstick
 from qshard.errors import QshardError
 from qshard.model.circuit import Circuit
 from qshard.model.pauli import PauliSum
@@ -108,7 +118,7 @@ class StateSearch:
             other, tried = self._reached(goal, None), tried + 1
             if other.energy < best.energy - DEGENERATE:
                 best = other
-        return best
+        return best if best.doubt else replace(best, doubt=_missed_state(molecule, best.energy))
 
     def followed(self, molecule: Molecule, earlier: TrainedState) -> TrainedState:
         """A few steps on the circuit as it is, for integrals that have changed a little."""
@@ -278,6 +288,23 @@ def _goals(levels: list[Level]) -> list[_Goal]:
         return [_Goal(level, Expectation.of(level), level.least) for level in levels]
     lowest = [(level, exact[level.space]) for level in levels if level.space in exact]
     return [_Goal(level, Expectation(energy, None), energy) for level, energy in lowest]
+
+
+def _missed_state(molecule: Molecule, energy: float) -> str | None:
+    """The survey can overlook a state or a whole symmetry. Full CI of the target cannot."""
+    if is_surveyed_whole(molecule) or not is_cheap(molecule):
+        return None
+    least, multiplicity = (
+        abs(molecule.electrons[0] - molecule.electrons[1]) + 1,
+        molecule.target.multiplicity,
+    )
+    if multiplicity not in (None, least):
+        electrons = high_spin_electrons(sum(molecule.electrons), molecule.orbitals, multiplicity)
+        molecule = structs.replace(molecule, electrons=electrons, occupied=None)
+    exact = yardstick(molecule, exact=True).exact_energy
+    if exact is None or energy - exact < TOLERANCE + DEGENERATE:
+        return None
+    return f"its energy is {1000 * (energy - exact):.3g} mHa above the exact one"
 
 
 def _is_contaminated(state: TrainedState) -> bool:

@@ -209,6 +209,7 @@ def solve(
             notes = replace(
                 notes,
                 reference_energy=reference,
+                is_judged_as_asked=True,
                 ansatz=asdict(choice),
                 warm_start=origin,
                 warm_start_source=source_of(connection, warm_start) if warm_start else None,

@@ -56,6 +56,8 @@ class ChosenState(Struct, frozen=True):
     """The point group in which an irrep was asked for."""
     rival: float | None = field(name="rival", default=None)
     """How low a state of another symmetry may lie, where the survey could not rule that out."""
+    unmet: str | None = field(name="unmet", default=None)
+    """As in `Target`."""
 
 
 class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
@@ -80,6 +82,8 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
     reference_energy: float | None = field(name="reference_energy", default=None)
     exact_energy: float | None = field(name="exact_energy", default=None)
     ccsd_t_energy: float | None = field(name="ccsd_t_energy", default=None)
+    is_judged_as_asked: bool = field(name="is_judged_as_asked", default=False)
+    """Earlier releases took both energies within the symmetry that their search had chosen."""
     recipe: str = field(name="recipe", default="")
     """A hash of the choices that `solve` was given."""
     ansatz: dict[str, Any] = field(name="ansatz", default_factory=dict)

@@ -91,6 +91,8 @@ def _doubt(
         if error is not None and is_exact and error < -CHEMICAL_ACCURACY:
             return f"its energy is {-1000 * error:.3g} mHa below the exact one"
         return None if error is not None else "there is no energy to compare it with"
+    if state.unmet:
+        return state.unmet
     if not is_exact and state.rival is not None and state.rival < energy - CHEMICAL_ACCURACY:
         return "a state of another symmetry may lie lower; --irrep chooses one, and --exact decides"
     expected = (

@@ -108,7 +108,7 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
         lz=shift if axial_momentum(molecule) else 0.0,
     )
     assert molecule.occupied
-    evidence = Expectation.of(level), _group_of_irrep(molecule), rival
+    evidence = Expectation.of(level), _group_of_irrep(molecule), rival, asked.unmet
     state = ChosenState(_name(molecule), molecule.occupied, multiplicity, *evidence)
     return Aim(molecule, state, penalties, start)
 

@@ -18,7 +18,12 @@ from qshard.api.notes import ChemistryNotes
 from qshard.arrays import Floats
 from qshard.chemistry.ansatz.transfer import MolecularCircuit, relabelled, transferred_params
 from qshard.chemistry.determinants import Determinants, reference_flips
-from qshard.chemistry.orbital_matching import match_orbitals, orbital_integrals, refine_match
+from qshard.chemistry.orbital_matching import (
+    match_canonically,
+    match_orbitals,
+    orbital_integrals,
+    refine_match,
+)
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit, Gate
@@ -67,7 +72,7 @@ def warm_starts(
     trained = dict(zip(earlier.circuit.parameters, params.tolist(), strict=True))
     starts = _transferred_starts(earlier, params, problem)
     # What the earlier run lacked, such as excitations to further orbitals, may start cold.
-    starts += [np.where(each == 0, cold, each) for each in starts[-1:]]
+    starts += [np.where(each == 0, cold, each) for each in starts[2:] or starts[-1:]]
     if shared := len(trained.keys() & names):
         log.info("%d of %s start from %s", shared, counted(len(cold), "parameter"), run)
         starts.insert(0, np.array([*map(trained.get, names, cold.tolist())], np.float64))
@@ -191,6 +196,9 @@ def _orbital_maps(earlier: Problem, problem: Problem) -> list[Floats]:
     matches = [match_orbitals(before, after)]
     if np.array_equal(np.sort(before.kinds), np.sort(after.kinds)):
         matches.append(refine_match(before, after, matches[0]))
+        other = match_canonically(before, after)
+        near, far = (before.squared_distance(after.rotated(x)) for x in (other, matches[-1]))
+        matches += [other] * (near < far / 2 - _SAME_START**2)
     unchanged = np.eye(new.circuit.qubits // 2, old.circuit.qubits // 2)
     return [_for_both_spins(unchanged), *(map(_for_both_spins, matches) if restricted else matches)]
 

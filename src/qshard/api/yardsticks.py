@@ -8,14 +8,20 @@ from msgspec.structs import replace
 
 from qshard.api.notes import ChemistryNotes
 from qshard.chemistry import Molecule, SpinLattice
+from qshard.chemistry.fci import is_cheap
 from qshard.chemistry.yardsticks import yardstick
 from qshard.cluster.client import Client
 from qshard.cluster.protocol.calls import RunRef
 from qshard.errors import QshardError
 
+_SAME_ENERGY = 1e-6
+
 
 class PendingYardstick:
-    """A thread computes it, unless the `notes` have it, and has the run's history record it."""
+    """A thread computes it, unless the `notes` have it, and has the run's history record it.
+
+    An exact energy that an earlier release stored is checked, and replaced if it is too high.
+    """
 
     def __init__(
         self,
@@ -28,7 +34,16 @@ class PendingYardstick:
         self._client, self._run, self._notes = client, run, notes
         self._found: Future[ChemistryNotes] | None = None
         self._is_wanted, self._recording = True, threading.Lock()
-        if notes.exact_energy is None and (exact or not notes.yardstick):
+        if notes.exact_energy is None:
+            is_due = bool(exact or not notes.yardstick)
+        else:
+            is_due = (
+                isinstance(system, Molecule)
+                and not notes.is_judged_as_asked
+                and (bool(exact) or is_cheap(system))
+            )
+            exact = True
+        if is_due:
             self._found = Future()
             threading.Thread(
                 target=self._compute, args=(self._found, system, exact), daemon=True
@@ -50,7 +65,12 @@ class PendingYardstick:
         self, found: Future[ChemistryNotes], system: Molecule | SpinLattice, exact: bool | None
     ) -> None:
         try:
-            notes = replace(self._notes, **yardstick(system, exact)._asdict())
+            energies, stored = yardstick(system, exact), self._notes.exact_energy
+            notes = replace(self._notes, **energies._asdict())
+            if stored is not None and (
+                notes.exact_energy is None or notes.exact_energy > stored - _SAME_ENERGY
+            ):
+                notes = self._notes
             self._record(notes)
         except Exception as error:
             found.set_exception(error)
@@ -60,5 +80,5 @@ class PendingYardstick:
     def _record(self, notes: ChemistryNotes) -> None:
         """If that fails, the next `solve` computes it again."""
         with self._recording, suppress(QshardError):
-            if self._is_wanted and notes.remark:
+            if self._is_wanted and notes.remark and notes is not self._notes:
                 self._client.remark(self._run, notes.remark)

@@ -96,6 +96,21 @@ def match_orbitals(old: OrbitalIntegrals, new: OrbitalIntegrals) -> Floats:
     return matches[int(np.argmax(distances < distances.min() + 1e-10))]
 
 
+def match_canonically(old: OrbitalIntegrals, new: OrbitalIntegrals) -> Floats:
+    """As `match_orbitals`, by way of both sets' canonical orbitals, which no mixing changes."""
+    before, after = _canonical_orbitals(old), _canonical_orbitals(new)
+    old, new = old.rotated(before), new.rotated(after)
+    return after @ refine_match(old, new, match_orbitals(old, new)) @ before.T
+
+
+def _canonical_orbitals(integrals: OrbitalIntegrals) -> Floats:
+    orbitals = np.zeros_like(integrals.fock)
+    for kind in np.unique(integrals.kinds):
+        block = np.ix_(*[integrals.kinds == kind] * 2)
+        orbitals[block] = np.linalg.eigh(integrals.fock[block])[1]
+    return orbitals
+
+
 def _match_greedily(old: OrbitalIntegrals, new: OrbitalIntegrals, first: int) -> Floats:
     """Next is always the orbital that is coupled most strongly to those before it, since those
     couplings fix its sign and its direction within a degenerate shell.

@@ -111,6 +111,8 @@ class Target(Struct, frozen=True):
     """Whether the state must have the symmetry of the molecule's `occupied` determinant."""
     in_point_group: bool = False
     """Whether that is only its irrep, and not every parity that the integrals happen to keep."""
+    unmet: str | None = None
+    """What the source asks for, and cannot be applied. No state is then known to be the target."""
 
 
 def momentum_of(irrep: int) -> int:

@@ -57,6 +57,14 @@ class FcidumpHeader:
 
     def with_stated_occupation(self, molecule: Molecule, source: str) -> Molecule:
         """Molpro's OCC and CLOSED count the filled orbitals of each irrep. ISYM is the state's."""
+        molecule, state = self._with_symmetry(molecule), max(self._integers("ISYM"), default=0)
+        if state < 2 or molecule.target.irrep is not None:
+            return molecule
+        unmet = f"ISYM={state} needs an ORBSYM that counts from 1 and fits the integrals"
+        log.warning("warning: in %s, %s.", source, unmet)
+        return molecule if molecule.occupied else replace(molecule, target=Target(unmet=unmet))
+
+    def _with_symmetry(self, molecule: Molecule) -> Molecule:
         irreps, state = self._integers("ORBSYM"), max(self._integers("ISYM"), default=0)
         if self._is_from_pyscf and self.electrons[0] != self.electrons[1]:
             state = 0  # Only a closed shell is totally symmetric by default.
@@ -78,10 +86,6 @@ class FcidumpHeader:
             molecule = with_point_group(molecule, PointGroup.of("ORBSYM", (k - 1 for k in irreps)))
         if molecule.point_group and (state > 1 or (state == 1 and molecule.occupied is None)):
             return molecule.with_target(irrep=state)
-        if state > 1:
-            log.warning(
-                "warning: %s has ISYM=%d, but its ORBSYM does not fit its integrals.", source, state
-            )
         return molecule
 
     def _electrons(self) -> tuple[int, int]:

@@ -36,6 +36,20 @@ def index_kind(two: Numbers, fourfold: bool) -> Literal["orbitals", "spinors", "
     return "either" if partnered.any() else "orbitals"
 
 
+def keeps_two_halves(one: Numbers, two: Numbers) -> bool:
+    """Whether no electron can move between them, as between the spins of spin orbitals."""
+    return _kept_spins(one, two, may_alternate=True) is not None
+
+
+def _kept_spins(one: Numbers, two: Numbers, may_alternate: bool) -> Ints | None:
+    size = len(one)
+    for spins in [np.arange(size) % 2] * may_alternate + [np.arange(size) * 2 // size]:
+        a, b = (np.flatnonzero(spins == spin) for spin in (0, 1))
+        if len(a) == len(b) and not (one[np.ix_(a, b)].any() or two[np.ix_(a, b)].any()):
+            return spins
+    return None
+
+
 def spin_blocks(
     one: Numbers, two: Numbers, given: Ints, may_alternate: bool, source: str
 ) -> tuple[Numbers, Numbers] | None:
@@ -44,13 +58,9 @@ def spin_blocks(
     `given` holds the indices of the two-electron records. Where both spins have the same orbitals,
     a writer may leave out the blocks that repeat the alpha one.
     """
-    size = len(one)
-    for spins in [np.arange(size) % 2] * may_alternate + [np.arange(size) * 2 // size]:
-        a, b = (np.flatnonzero(spins == spin) for spin in (0, 1))
-        if len(a) == len(b) and not (one[np.ix_(a, b)].any() or two[np.ix_(a, b)].any()):
-            break
-    else:
+    if (spins := _kept_spins(one, two, may_alternate)) is None:
         return None
+    a, b = (np.flatnonzero(spins == spin) for spin in (0, 1))
     ones = np.array([one[np.ix_(p, p)] for p in (a, b)])
     twos = np.array([two[np.ix_(p, p, q, q)] for p, q in ((a, a), (a, b), (b, b))])
     present = np.isin(range(3), spins[given[:, 0]] + spins[given[:, 2]])

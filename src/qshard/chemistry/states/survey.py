@@ -103,6 +103,14 @@ def lowest_levels(molecule: Molecule) -> list[Level]:
     return levels
 
 
+def is_surveyed_whole(molecule: Molecule) -> bool:
+    """Whether `lowest_levels` solves every symmetry exactly."""
+    if determinant_count(molecule) > SIZES[-1]:
+        return False
+    labels = label_of(_low_determinants(molecule)[0], symmetry_labels(molecule))
+    return len(np.unique(labels)) <= _MOST_SYMMETRIES
+
+
 def settled(levels: list[Level], may_wait: bool = False) -> dict[SelectedCi, float] | None:
     """Those of the levels' spaces that hold the lowest state, by full CI, and its energy in each.
 
