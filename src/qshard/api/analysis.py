@@ -27,8 +27,9 @@ from qshard.chemistry.molecule import electron_counts
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
+from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
-from qshard.rank.queries import DensityMatrices, Expectations, Matrices, Values
+from qshard.rank.queries import DensityMatrices, Expectations, Matrices, Query, Values
 from qshard.rank.requests import Evaluate, Prepare
 
 
@@ -45,7 +46,8 @@ class Analysis(Simulation, frozen=True, eq=False):
     two_rdm: Floats | Complexes | None
     """Summed over spin, in PySCF's order. Complex if the state is.
 
-    If the Hamiltonian mixes the spins, they are over its spinors instead.
+    If the two spins have different orbitals, no sum exists, and a first axis holds up and down, or
+    up-up, up-down and down-down. If the Hamiltonian mixes the spins, they are over its spinors.
     """
 
 
@@ -89,11 +91,13 @@ def analyze(
         own = [load_operator(each, order) for each in observables]
         spins = sector_operators(notes) if fermionic else []
         measured = *own, *spins, *([operator] if operator and not variance else [])
-        by_spin = density_matrices and not notes.spinors
-        fermions = order if by_spin else None
+        over_orbitals = density_matrices and not notes.spinors
+        fermions = order if over_orbitals else None
         problem = Problem(subject.circuit, operator if variance else None, measured, fermions)
         questions = Questions(qubits, amplitudes, largest, marginals, shots, seed)
-        queries = *questions.queries, Expectations(), *[DensityMatrices()] * by_spin
+        queries: tuple[Query, ...] = *questions.queries, Expectations()
+        if over_orbitals:
+            queries = *queries, DensityMatrices(by_spin=not _shares_orbitals(operator, notes))
 
         session = connection.session(problem, options)
         moments = session.request(Evaluate(values, variance=True)) if variance else None
@@ -126,6 +130,15 @@ def analyze(
             two_rdm=matrices.two if matrices else None,
             **cost_fields(result, began),
         )
+
+
+def _shares_orbitals(operator: PauliSum | None, notes: ChemistryNotes) -> bool:
+    """Whether both spins have the same orbitals. A field may still act differently on them."""
+    if notes.restricted or operator is None:
+        return True
+    from qshard.api.repulsion import is_spin_free  # It needs Numba.
+
+    return is_spin_free(operator, notes.orbitals, notes.spin_order)
 
 
 def _spinor_matrices(

@@ -77,5 +77,10 @@ def _save_matrices(found: "Analysis", path: Path) -> None:
     assert found.one_rdm is not None and found.two_rdm is not None
     with path.open("wb") as file:
         np.savez(file, one_rdm=found.one_rdm, two_rdm=found.two_rdm)
-    occupations = " ".join(f"{value:.6f}" for value in np.linalg.eigvalsh(found.one_rdm)[::-1])
-    say(f"Wrote {path}. Natural occupations: {occupations}")
+    rows = np.atleast_2d(np.linalg.eigvalsh(found.one_rdm))
+    first, *down = (" ".join(f"{value:.6f}" for value in row[::-1]) for row in rows)
+    if down:
+        say(f"Wrote {path}, with matrices for each spin, since their orbitals differ.")
+        say(f"Natural occupations of spin up: {first}\nNatural occupations of spin down: {down[0]}")
+    else:
+        say(f"Wrote {path}. Natural occupations: {first}")

@@ -58,7 +58,8 @@ def answer_all(state: LocalState, norm: float, queries: tuple[Query, ...]) -> tu
         if not isinstance(query, Expectations | DensityMatrices)
     }
     if len(answers) < len(queries):
-        measured = _measure(state, norm)
+        by_spin = any(isinstance(each, DensityMatrices) and each.by_spin for each in queries)
+        measured = _measure(state, norm, by_spin)
         answers = {
             number: answers.get(number) or measured[type(query)]
             for number, query in enumerate(queries)
@@ -88,12 +89,12 @@ def _read(state: LocalState, norm: float, query: Query) -> Answer:
     raise TypeError(f"{query} is not read from amplitudes")
 
 
-def _measure(state: LocalState, norm: float) -> dict[type, Answer]:
+def _measure(state: LocalState, norm: float, by_spin: bool) -> dict[type, Answer]:
     plan, values = state.program.plan, []
     answers: dict[type, Answer] = {}
     for name in plan.analysis:
         if plan.phases[name].kind == "density":
-            answers[DensityMatrices] = _density_matrices(state, name, norm)
+            answers[DensityMatrices] = _density_matrices(state, name, norm, by_spin)
             continue
         state.work.energy_sum[:] = 0
         state.run(name, "hamiltonian")
@@ -103,14 +104,16 @@ def _measure(state: LocalState, norm: float) -> dict[type, Answer]:
     return answers | {Expectations: Values(np.array(values))}
 
 
-def _density_matrices(state: LocalState, phase: str, norm: float) -> Matrices:
+def _density_matrices(state: LocalState, phase: str, norm: float, by_spin: bool) -> Matrices:
     plan = state.program.plan
     if plan.shape.sector:
-        return Matrices(*(each / norm for each in measure_densities(state, phase).summed()))
+        found = measure_densities(state, phase)
+        return Matrices(*(each / norm for each in (found if by_spin else found.summed())))
     elements = DensityElements(plan.qubits // 2, plan.phases[phase].spin_order, plan.shape)
     state.work.density_sums = zero_sums(elements.sums)
     state.run(phase, "hamiltonian")
-    return Matrices(*elements.matrices(to_floats(total(state, state.work.density_sums)) / norm))
+    sums = to_floats(total(state, state.work.density_sums))
+    return Matrices(*elements.matrices(sums / norm, by_spin))
 
 
 def _amplitudes(state: LocalState, indices: Ints) -> Complexes:

@@ -65,8 +65,10 @@ class Expectations(Struct, frozen=True, tag=True):
     """Of the problem's observables. Answered by `Values`."""
 
 
-class DensityMatrices(Struct, frozen=True, tag=True):
+class DensityMatrices(Struct, frozen=True, tag=True, omit_defaults=True):
     """Needs `Problem.density_matrices`. Answered by `Matrices`."""
+
+    by_spin: bool = False
 
 
 Query: TypeAlias = (
@@ -128,7 +130,7 @@ class Values(Struct, frozen=True, tag=True, eq=False):
 
 
 class Matrices(Struct, frozen=True, tag=True, eq=False):
-    """Summed over spin, in PySCF's order. They are complex unless the state is real."""
+    """In PySCF's order, summed or with the spin axis of `make_rdm12s`. Real if the state is."""
 
     one: NDArray[Any]
     two: NDArray[Any]

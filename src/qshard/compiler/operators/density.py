@@ -53,12 +53,19 @@ class DensityElements:
             for tile, lowest, partner, members in groups
         )
 
-    def matrices(self, sums: Floats) -> tuple[Floats | Complexes, Floats | Complexes]:
-        """one[p, q] = <q+ p> and two[p, q, r, s] = <p+ r+ s q>, summed over spins, as in PySCF."""
+    def matrices(
+        self, sums: Floats, by_spin: bool = False
+    ) -> tuple[Floats | Complexes, Floats | Complexes]:
+        """one[p, q] = <q+ p> and two[p, q, r, s] = <p+ r+ s q>, as in PySCF.
+
+        They are summed over spins, or begin with an axis that counts the down spins of p and r.
+        """
         odd, element, halvings = self._correlators[4:]
         weighted = sums.reshape(-1, len(odd)) * (1 - 2 * odd) / (1 << halvings)
         signed = (np.bincount(element, each, self._count).astype(float) for each in weighted)
-        parts = [self._assemble(part, sign) for part, sign in zip(signed, (1, -1), strict=False)]
+        parts = [
+            self._assemble(part, sign, by_spin) for part, sign in zip(signed, (1, -1), strict=False)
+        ]
         if self._shape.real:
             return parts[0]
         # A correlator through the imaginary axis gives minus the imaginary part.
@@ -73,7 +80,7 @@ class DensityElements:
         created, annihilated = np.nonzero(np.triu(spins[:, None] == spins))
         return sets[created], sets[annihilated]
 
-    def _assemble(self, values: Floats, adjoint_sign: int) -> tuple[Floats, Floats]:
+    def _assemble(self, values: Floats, adjoint_sign: int, by_spin: bool) -> tuple[Floats, Floats]:
         orbitals = len(self._orbital) // 2
         results = []
         parts = np.split(values, [len(self._elements[0][0])])
@@ -83,16 +90,20 @@ class DensityElements:
             left = np.vstack([created, annihilated[distinct]])
             right = np.vstack([annihilated, created[distinct]])
             weights = np.append(part, adjoint_sign * part[distinct])
-            result = np.zeros((orbitals,) * 2 * rank)
+            result = np.zeros((1 + rank * by_spin, *[orbitals] * 2 * rank))
             for first in permutations(range(rank)):
                 for second in permutations(range(rank)):
                     modes = np.stack([left[:, first], right[:, second]], axis=2)
-                    kept = (self._spin[modes[..., 0]] == self._spin[modes[..., 1]]).all(axis=1)
+                    spins = self._spin[modes[..., 0]]
+                    kept = (spins == self._spin[modes[..., 1]]).all(axis=1)
+                    if by_spin:
+                        kept &= spins[:, 0] <= spins[:, -1]
+                    blocks = spins[kept].sum(axis=1) * by_spin
                     places = self._orbital[modes[kept]].reshape(-1, 2 * rank)
                     sign = 1 if first == second else -1
-                    np.add.at(result, tuple(places.T), weights[kept] * sign)
-            results.append(result)
-        return results[0].T.copy(), results[1]
+                    np.add.at(result, (blocks, *places.T), weights[kept] * sign)
+            results.append(result if by_spin else result[0])
+        return results[0].swapaxes(-1, -2).copy(), results[1]
 
 
 def _correlators(created: Ints, annihilated: Ints) -> Ints:
