@@ -31,6 +31,8 @@ needs a majority. Three or five machines now default to etcd, which needs nothin
 
 ## Who can vouch
 
+Vouching has since been deleted: [no quorum starts without a member](bugs/ledger-K1-rollback-unnoticed.md).
+
 | Option | Why not |
 | --- | --- |
 | Any witness that does not object | B's and C's own nodes are witnesses, and they lack the steps for the same reason as their logs |

@@ -1,6 +1,7 @@
 """Real etcd members on loopback. Tests never skip them: a missing etcd is fetched."""
 
 import os
+import re
 import socket
 import time
 from contextlib import ExitStack, suppress
@@ -9,8 +10,10 @@ from qshard.cluster.etcd.maintenance import up_to_date_members
 from qshard.cluster.etcd.member import EtcdMember
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.access import own_client
+from qshard.storage.view import RunView
 from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd, Timeouts
 from tests.support.programs import require_programs
+from tests.support.runs import begun_run, commit_step
 
 _claims = ExitStack()
 
@@ -46,6 +49,22 @@ def stored_values(client, member, folder):
     return {pair["key"]: pair.get("value") for pair in pairs}
 
 
+def commit_steps(cluster, count):
+    run = begun_run(cluster.ledger.run_log("run"))
+    for _ in range(count):
+        commit_step(run)
+
+
+def saved_steps(cluster):
+    view = RunView(cluster.ledger.run_log("run"))
+    assert [record.step for record in view.history()] == list(range(1, view.step + 1))
+    return view.step
+
+
+def await_news(cluster, pattern, since=0):
+    eventually(lambda: any(re.search(pattern, line) for line in cluster.news[since:]))
+
+
 class EtcdCluster:
     """Supervised members in this process. Stopping one kills its etcd."""
 
@@ -75,6 +94,13 @@ class EtcdCluster:
         self.ledger.close()
         self.client.close()
         print("\n".join(self.news))
+
+    def use(self, file):
+        """Another cluster file, for the members that start from now on."""
+        self.ledger.close()
+        self.client.close()
+        self.file, self.everyone = file, range(len(file.coordinators))
+        self.ledger, self.client = open_ledger(file), own_client(file)
 
     def start(self, *indices):
         for index in indices:

@@ -23,5 +23,6 @@ def open_ledger(
     from qshard.storage.etcd.ledger import EtcdLedger
 
     if isinstance(choice, SiteEtcd):
-        return EtcdLedger(site_client(choice, cluster.timeouts.ledger_s), choice.prefix)
+        site = site_client(choice, cluster.timeouts.ledger_s)
+        return EtcdLedger(site, choice.prefix, identify=site.identity)
     return EtcdLedger(own_client(cluster), "/qshard", before_reporting, is_own=True)

@@ -21,7 +21,14 @@ from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.view import RunView
 from qshard.wire.cluster_file import write_cluster_file
-from tests.support.etcd import EtcdCluster, eventually, stored_values
+from tests.support.etcd import (
+    EtcdCluster,
+    await_news,
+    commit_steps,
+    eventually,
+    saved_steps,
+    stored_values,
+)
 from tests.support.runs import begun_run, commit_step
 
 HAS_A_MAJORITY = "waits( a little for the|: a) missing member"
@@ -53,22 +60,6 @@ def supervisor_process(cluster, index):
 def cluster(tmp_path):
     with EtcdCluster(tmp_path, regroup_s=600, ledger_s=90) as cluster:
         yield cluster
-
-
-def commit_steps(cluster, count):
-    run = begun_run(cluster.ledger.run_log("run"))
-    for _ in range(count):
-        commit_step(run)
-
-
-def saved_steps(cluster):
-    view = RunView(cluster.ledger.run_log("run"))
-    assert [record.step for record in view.history()] == list(range(1, view.step + 1))
-    return view.step
-
-
-def await_news(cluster, pattern, since=0):
-    eventually(lambda: any(re.search(pattern, line) for line in cluster.news[since:]))
 
 
 def back_up(cluster, index):

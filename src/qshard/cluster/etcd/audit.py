@@ -26,7 +26,7 @@ _PROBE_S = 2.0
 _PAGE_S = 30.0
 
 
-class Verdict(Enum):
+class AuditResult(Enum):
     """On one member's database."""
 
     SOUND = auto()
@@ -35,7 +35,7 @@ class Verdict(Enum):
     """It differs from another, and nothing shows which is right."""
 
 
-async def audit(client: EtcdClient, me: int, others: Sequence[int], needed: int) -> Verdict:
+async def audit(client: EtcdClient, me: int, others: Sequence[int], needed: int) -> AuditResult:
     """Sound if `needed` members, `me` among them, hold each key alike.
 
     Raises `UnavailableError` if too few answer.
@@ -63,7 +63,7 @@ async def audit(client: EtcdClient, me: int, others: Sequence[int], needed: int)
         if mine is None or pages.count(mine) < needed:
             return _judge(pages, needed)
         if len(mine) < _PAGE_KEYS:
-            return Verdict.SOUND
+            return AuditResult.SOUND
         start = b64decode(mine[-1]["key"]) + b"\0"
 
 
@@ -80,17 +80,17 @@ def _page(client: EtcdClient, start: bytes, revision: int, member: int) -> Page:
         return None
 
 
-def _judge(pages: list[Page], needed: int) -> Verdict:
+def _judge(pages: list[Page], needed: int) -> AuditResult:
     """Members that copied one damaged database agree, so a value's own hash counts for more."""
     mine, theirs = pages[0] or [], max(pages, key=pages.count)
     if theirs is None or pages.count(theirs) < needed:
-        return Verdict.DISPUTED
+        return AuditResult.DISPUTED
     values = {pair["key"]: pair.get("value", "") for pair in mine}
     is_worse = any(
         _passes(values.get(pair["key"], "")) and not _passes(pair.get("value", ""))
         for pair in theirs
     )
-    return Verdict.DISPUTED if is_worse else Verdict.OUTVOTED
+    return AuditResult.DISPUTED if is_worse else AuditResult.OUTVOTED
 
 
 def _passes(value: str) -> bool:

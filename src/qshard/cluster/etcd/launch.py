@@ -7,10 +7,10 @@ from pathlib import Path
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.program import EtcdProcess, EtcdProgram
 from qshard.storage.etcd.access import credentials, peer_urls, url
+from qshard.storage.etcd.ledger import QUOTA_BYTES
 from qshard.wire.certificates import authority_pem
 from qshard.wire.cluster_file import ClusterFile
 
-QUOTA_BYTES = 8 << 30
 AUTHORITY_FILE = "authority.pem"
 
 _SETTINGS = {

@@ -4,13 +4,15 @@ from collections.abc import Sequence
 from typing import Any
 
 from qshard.cluster.etcd.labels import Seat
-from qshard.cluster.etcd.launch import QUOTA_BYTES
 from qshard.storage.etcd.client import EtcdClient
+from qshard.storage.etcd.ledger import QUOTA_BYTES
 from qshard.storage.ledger import UnavailableError
 
 _PROBE_S = 1.0
 _CHANGE_S = 5.0
 _DEFRAGMENT_S = 60.0
+_ROOMY = 0.9 * QUOTA_BYTES
+"""Below this, a database that was full may take writes again."""
 
 
 def up_to_date_members(client: EtcdClient, member: int) -> list[Any] | None:
@@ -79,10 +81,11 @@ class Maintenance:
             self._compacted = revision
             self._call("kv/compaction", {"revision": revision}, _CHANGE_S)
         size, in_use = int(status["dbSize"]), int(status["dbSizeInUse"])
+        is_alarmed = any("NOSPACE" in error for error in status.get("errors", ()))
         # Freed pages are used again, so this is rare. It stops the member while it runs.
-        if size > max(self._limit_bytes, 2 * in_use):
+        if size > max(self._limit_bytes, 2 * in_use) or (is_alarmed and in_use < _ROOMY <= size):
             self._call("maintenance/defragment", {}, _DEFRAGMENT_S)
-        elif size < QUOTA_BYTES * 0.9 and any("NOSPACE" in e for e in status.get("errors", ())):
+        elif is_alarmed and size < _ROOMY:
             alarm = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": header["member_id"]}
             self._call("maintenance/alarm", alarm, _CHANGE_S)
 

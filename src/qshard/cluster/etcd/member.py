@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from qshard.cluster.etcd import advice, launch, maintenance, rejoin, reports, wal, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
-from qshard.cluster.etcd.audit import Verdict, audit
+from qshard.cluster.etcd.audit import AuditResult, audit
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.member_disk import MemberDisk
@@ -244,14 +244,14 @@ class EtcdMember:
         others = [member for member, one in statuses.items() if one.running and member != via]
         serving = list((await self._member_lists(others)).keys())
         verdict = await audit(self._client, via, serving, 1 + len(serving))
-        if verdict is not Verdict.SOUND:
+        if verdict is not AuditResult.SOUND:
             self._waiting = self._say(
                 f"waits to join: the databases of members {sorted([via, *serving])} differ. If "
                 "none is outvoted, see the manual's page on etcd, under damaged databases"
             )
             await ask_member_statuses(self._cluster, self._others, wants_audit=True)
             await asyncio.sleep(_LONGEST_RETRY_S)
-        return verdict is Verdict.SOUND
+        return verdict is AuditResult.SOUND
 
     def _join(
         self, action: MemberAction, via: int, statuses: Statuses, generation: Generation
@@ -324,11 +324,11 @@ class EtcdMember:
                 verdict = await audit(self._client, self._index, self._others, needed)
             except UnavailableError:
                 continue
-            if verdict is Verdict.OUTVOTED:
+            if verdict is AuditResult.OUTVOTED:
                 self._disk.disown()
                 return "is stopped, since its database differs from those of the majority"
             self._exits, self._is_newcomer, self._dispute, pause_s = 0, False, "", _AUDIT_S
-            if verdict is Verdict.DISPUTED:
+            if verdict is AuditResult.DISPUTED:
                 news = "has a database that differs from another's, and neither is outvoted"
                 self._dispute, pause_s = self._say(news), _LONGEST_RETRY_S
             self._audit_at = time.monotonic() + pause_s

@@ -11,10 +11,16 @@ from qshard.wire.cluster_file import ClusterFile, SiteEtcd
 from qshard.wire.tls import load_credentials
 
 
-class _SiteClient(EtcdClient):
+class SiteClient(EtcdClient):
     """Stays with the etcd that it first reached. Another endpoint may lead to a restored copy."""
 
     _identity = ""
+
+    def identity(self) -> str:
+        """etcd gives a snapshot another when it is restored under other names or addresses."""
+        if not self._identity:
+            self.call("kv/range", {"key": b"health"})
+        return self._identity
 
     def call_member(
         self, member: int, method: str, request: dict[str, Any], timeout_s: float
@@ -51,7 +57,7 @@ def own_client(cluster: ClusterFile) -> EtcdClient:
     return EtcdClient(endpoints, tls, cluster.timeouts.ledger_s)
 
 
-def site_client(site: SiteEtcd, timeout_s: float) -> EtcdClient:
+def site_client(site: SiteEtcd, timeout_s: float) -> SiteClient:
     try:
         tls = ssl.create_default_context(cafile=site.ca_file)
         tls.load_cert_chain(site.cert_file, site.key_file, password=b"")
@@ -62,4 +68,4 @@ def site_client(site: SiteEtcd, timeout_s: float) -> EtcdClient:
         ) from error
     # Python 3.13 would refuse an authority without key usage, which etcd itself accepts.
     tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
-    return _SiteClient(site.endpoints, tls, timeout_s)
+    return SiteClient(site.endpoints, tls, timeout_s)

@@ -228,9 +228,10 @@ class EtcdLedger:
         prefix: str,
         before_reporting: Callable[[], None] = lambda: None,
         is_own: bool = False,
+        identify: Callable[[], str] = lambda: "",
     ) -> None:
         self._client, self._before_reporting = client, before_reporting
-        self._is_own = is_own
+        self._is_own, self._identify = is_own, identify
         self._keys = Majority(client) if is_own and len(client.endpoints) > 1 else client
         self._prefix = prefix.rstrip("/")
 
@@ -263,9 +264,7 @@ class EtcdLedger:
         raise UnavailableError("etcd keeps changing its leader")
 
     def fingerprint(self) -> str:
-        return str(
-            self._client.call("kv/range", {"key": b"health"})["header"].get("cluster_id", "")
-        )
+        return self._identify()
 
     def close(self) -> None:
         self._client.close()

@@ -1,0 +1,123 @@
+"""Commands and nodes that meet another cluster's folders, a copy of their own, or an empty one."""
+
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from qshard.cluster.admin.standing import cluster_down, init_cluster
+from qshard.cluster.etcd.labels import Seat
+from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.node.identity import choose_coordinator, living_nodes, lock_folder
+from qshard.errors import InputError, QshardError
+from qshard.storage.etcd.access import peer_urls
+from qshard.wire.cluster_file import Coordinator, write_cluster_file
+from tests.support.clusters import QUICK, steps_in, train
+from tests.support.etcd import EtcdCluster, eventually, free_ports
+
+IMPATIENT = replace(QUICK, ledger_s=4)
+SBATCH = Path(__file__).parents[2] / "examples/slurm/train.sbatch"
+
+
+def test_cluster_down_ends_no_other_cluster_and_says_when_it_has_failed(standing, tmp_path):
+    cluster = standing(timeouts=replace(QUICK, connect_s=4))
+    cluster.start(0, slots=0)
+    elsewhere = (Coordinator("127.0.0.1", *free_ports(1)),)
+    for option in "-a", "-al":
+        copy = tmp_path / f"copy{option}"
+        (copy / "n0").mkdir(parents=True)
+        subprocess.run(["cp", option, tmp_path / "nodes/n0/node.lock", copy / "n0"], check=True)
+        assert not living_nodes(copy)
+
+    def down(name, **changes):
+        write_cluster_file(tmp_path / name, replace(cluster.file, **changes))
+        cluster_down(tmp_path / name)
+
+    down("neighbour.toml", secret="1" * 64, coordinators=elsewhere)
+    down("restored.toml", data_folder=str(copy), coordinators=elsewhere)
+    with pytest.raises(InputError, match="another secret"):
+        down("outdated.toml", secret="1" * 64)
+    cluster.signal(0, signal.SIGSTOP)
+    with pytest.raises(QshardError, match="may still run"):
+        down("login.toml", data_folder=str(tmp_path / "absent"))
+    cluster.signal(0, signal.SIGCONT)
+    assert living_nodes(tmp_path / "nodes", cluster.file).keys() == {"n0"}
+    cluster_down(cluster.path)
+    assert cluster.nodes.pop(0).wait(60) == 0
+
+
+def test_a_node_takes_the_seat_that_its_files_have(tmp_path):
+    file = EtcdCluster(tmp_path).file
+    addresses = peer_urls(file)
+    for name, address in zip("abc", addresses, strict=True):
+        MemberDisk(tmp_path / name / "etcd").take_seat(Seat(address, addresses))
+    with ExitStack() as held:
+        assert [choose_coordinator(file, tmp_path / n, None, held) for n in "wbc"] == [None, 1, 2]
+        with pytest.raises(InputError, match="has the etcd member of coordinator 1"):
+            choose_coordinator(file, tmp_path / "b", 0, held)
+        assert choose_coordinator(file, tmp_path / "replacement", 0, held) == 0
+
+
+def test_a_lone_coordinator_does_not_lead_an_empty_mount_point(standing, tmp_path):
+    cluster = standing(timeouts=IMPATIENT)
+    cluster.start(0, slots=4)
+    list(train(cluster.client, "a", 3))
+    cluster.kill(0)
+    (tmp_path / "ledger").rename(tmp_path / "unmounted")
+    cluster.start(0, slots=4)
+    with pytest.raises(QshardError, match="does not find the ledger that it knew"):
+        list(train(cluster.client, "b", 3))
+    cluster.kill(0)
+    shutil.rmtree(tmp_path / "ledger")
+    (tmp_path / "unmounted").rename(tmp_path / "ledger")
+    cluster.start(0, slots=4)
+    assert len(steps_in(cluster.client.history("a"))) == 3
+
+
+def test_a_standby_takes_over_after_a_backup_by_hard_links(standing, tmp_path):
+    cluster = standing(3)
+    cluster.start(0, 1, 2, slots=0)
+    eventually(lambda: len(list(tmp_path.glob("ledger/cluster/sharing/objects/seen-by-*"))) >= 3)
+    eventually(lambda: len(list(tmp_path.glob("nodes/*/ledger-mark/name"))) == 3)
+    leader = cluster.leader()
+    os.link(tmp_path / "ledger/anchor", tmp_path / "backup")
+    cluster.kill(leader)
+    assert cluster.leader() != leader
+
+
+def test_every_folder_on_the_way_to_a_members_log_is_synced(tmp_path, monkeypatch):
+    synced, sync = set(), os.fsync
+
+    def record(descriptor):
+        synced.update(Path(f"/proc/self/fd/{descriptor}").readlink().glob("*"))
+        sync(descriptor)
+
+    monkeypatch.setattr(os, "fsync", record)
+    file, node = tmp_path / "conf/cluster.toml", tmp_path / "scratch/qshard/n0"
+    init_cluster(file, port=7340)
+    lock_folder(node).close()
+    MemberDisk(node / "etcd").adopt()
+    member = node / "etcd/data/member"
+    assert {file, file.parent, member, *member.parents[:5]} <= synced
+
+
+def test_a_cluster_without_hosts_is_refused(tmp_path):
+    with pytest.raises(InputError, match="--hosts names none"):
+        init_cluster(tmp_path / "cluster.toml", [])
+
+
+def test_the_slurm_script_leaves_a_standing_clusters_file_alone(tmp_path):
+    (file := tmp_path / "cluster.toml").write_text("kept")
+    for command in "scontrol", "qshard", "srun", "scancel":
+        (tmp_path / command).symlink_to(shutil.which("true"))
+    job = {"QSHARD_HOME": str(tmp_path), "SLURM_JOB_NUM_NODES": "3", "SLURM_JOB_ID": "7"}
+    job |= {"SLURM_JOB_NODELIST": "n", "SLURMD_NODENAME": "n"}
+    job["PATH"] = f"{tmp_path}:{os.environ['PATH']}"
+    done = subprocess.run(["bash", SBATCH], env=job, stderr=subprocess.PIPE, text=True, timeout=60)
+    assert done.returncode == 2 and "belongs to another cluster" in done.stderr
+    assert file.read_text() == "kept"

@@ -1,0 +1,209 @@
+"""Each member in turn comes back from a power cut with a damaged, old or empty disk."""
+
+import mmap
+import random
+import re
+import shutil
+
+import pytest
+
+from qshard.cluster.etcd import witness
+from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
+from qshard.cluster.etcd.generation import Generation
+from qshard.cluster.etcd.maintenance import up_to_date_members
+from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.etcd.wal import crc32c
+from tests.support.etcd import (
+    EtcdCluster,
+    await_news,
+    commit_steps,
+    eventually,
+    saved_steps,
+    stored_values,
+)
+
+BLOCK = 4096
+FAULTS = "bit in log", "block of log", "bit in database", "block of database", "old", "empty"
+
+
+def log_file(folder):
+    return max(folder.glob("data/member/wal/*.wal"))
+
+
+def overwrite(path, start, change):
+    with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
+        new = change(data[start : start + BLOCK])
+        data[start : start + len(new)] = new
+
+
+def damage(folder, fault, rng):
+    path = log_file(folder) if "log" in fault else folder / "data/member/snap/db"
+    with path.open("rb") as file:
+        data = file.read(8 << 20)
+    # Near the ledger's own keys, and not in free space.
+    start = rng.choice([found.start() for found in re.finditer(b"/qshard/", data)])
+    if "bit" in fault:
+        overwrite(
+            path,
+            start + rng.randrange(-30, 90),
+            lambda old: bytes([old[0] ^ 1 << rng.randrange(8)]),
+        )
+    else:
+        overwrite(path, start - start % BLOCK, lambda _: bytes(BLOCK))
+
+
+def flip_counter(folder):
+    """In every version of the run's next number."""
+    path = folder / "data/member/snap/db"
+    pattern = rb"/next/runs/run/run-\w+\x10.{4,12}?\*[\x01\x02]\d"
+    ends = [found.end() for found in re.finditer(pattern, path.read_bytes(), re.DOTALL)]
+    assert ends
+    for end in ends:
+        overwrite(path, end - 1, lambda old: bytes([old[0] ^ 2]))
+
+
+def await_applied(cluster, *indices):
+    """The database notes how far it is only when a key is written."""
+    index = cluster.ledger.position()[1]
+    cluster.ledger.run_log("filler").put("note", b"")
+    eventually(
+        lambda: all(MemberDisk(cluster.folders[i]).applied_index() >= index for i in indices)
+    )
+
+
+def are_alike(cluster):
+    if not all(up_to_date_members(cluster.client, member) for member in cluster.everyone):
+        return False
+    first, *others = (stored_values(cluster.client, m, "/qshard") for m in cluster.everyone)
+    return all(each == first for each in others)
+
+
+def run_trials(folder, size, seed, faults):
+    """A wait must be announced, and the operator's word must then lose nothing."""
+    rng, confirmed, words = random.Random(seed), 0, 0
+    with EtcdCluster(folder, size, regroup_s=5, ledger_s=90) as cluster:
+        for trial, fault in enumerate(faults):
+            victim = (seed + trial + trial // len(FAULTS)) % size
+            home, old = cluster.folders[victim], folder / "old"
+            if fault == "old":
+                cluster.stop(victim)
+                shutil.copytree(home / "data", old, ignore=shutil.ignore_patterns("*.tmp"))
+                cluster.start(victim)
+                cluster.await_serving(victim)
+            lagging = rng.sample([m for m in cluster.everyone if m != victim], size // 2)
+            commit_steps(cluster, 2)
+            cluster.stop(*lagging)
+            cluster.ledger.run_log("filler").put("filler", rng.randbytes(3 * BLOCK))
+            commit_steps(cluster, 3)
+            confirmed += 5
+            await_applied(cluster, victim)
+            cluster.stop(*cluster.members)
+            if fault in ("old", "empty"):
+                shutil.rmtree(home / "data")
+                if fault == "old":
+                    old.rename(home / "data")
+            else:
+                damage(home, fault, rng)
+            cluster.news.append(f"--- {fault} on {victim}, while {lagging} lag")
+            since = len(cluster.news)
+            cluster.start(*rng.sample(cluster.everyone, size))
+
+            def is_whole(since=since):
+                nonlocal words
+                if any("longest log cannot start" in line for line in cluster.news[since:][-size:]):
+                    words += not (word := cluster.folders[0] / SOLE_SURVIVOR_FILE).exists()
+                    word.touch()
+                return are_alike(cluster)
+
+            eventually(is_whole, 240)
+            assert saved_steps(cluster) == confirmed
+            for kept in folder.glob("*/superseded*"):
+                shutil.rmtree(kept)
+    print(f"{len(faults)} trials, of which {words} needed an operator's word")
+
+
+@pytest.mark.parametrize(("size", "faults"), [(3, FAULTS), (5, ["block of log"])])
+def test_no_confirmed_step_is_lost_or_hidden(tmp_path, size, faults):
+    run_trials(tmp_path, size, 0, faults)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(1, 14))
+@pytest.mark.parametrize("size", [3, 5])
+def test_no_confirmed_step_is_lost_or_hidden_in_312_trials(tmp_path, size, seed):
+    run_trials(tmp_path, size, seed, FAULTS * 2)
+
+
+def test_a_member_whose_database_is_outvoted_joins_afresh_but_not_beside_a_tie(tmp_path):
+    with EtcdCluster(tmp_path, regroup_s=600, ledger_s=90) as cluster:
+        commit_steps(cluster, 12)
+        await_applied(cluster, 0, 1, 2)
+        cluster.stop(0)
+        flip_counter(cluster.folders[0])
+        cluster.start(0)
+        await_news(cluster, "0 is stopped, since its database differs")
+        eventually(lambda: are_alike(cluster))
+        assert saved_steps(cluster) == 12 and (cluster.folders[0] / "superseded").exists()
+
+        await_applied(cluster, 0, 1, 2)
+        cluster.stop(0, 1, 2)
+        flip_counter(cluster.folders[0])
+        shutil.rmtree(cluster.folders[1])
+        cluster.start(0, 1, 2)
+        await_news(cluster, r"1 waits to join: the databases of members \[0, 2\] differ")
+        cluster.stop(0)
+        shutil.rmtree(cluster.folders[0])
+        cluster.start(0)
+        (cluster.folders[2] / SOLE_SURVIVOR_FILE).touch()
+        eventually(lambda: are_alike(cluster))
+        assert saved_steps(cluster) == 12
+
+
+def test_a_log_counts_only_as_far_as_its_checksums_hold(tmp_path):
+    with EtcdCluster(tmp_path, size=1) as cluster:
+        log, folder = cluster.ledger.run_log("run"), cluster.folders[0]
+        commit_steps(cluster, 2)
+        before = cluster.ledger.position()
+        log.put("filler", middle := b"m" * 3 * BLOCK)
+        penultimate = cluster.ledger.position()
+        log.put("last", last := b"l" * 3 * BLOCK)
+        eventually(lambda: MemberDisk(folder).applied_index() > penultimate[1])
+    path = log_file(folder)
+    with path.open("rb") as file:
+        data = file.read(1 << 20)
+
+    def found():
+        disk = MemberDisk(folder)
+        return disk.position(), disk.log.is_broken()
+
+    assert found() == ((penultimate[0], penultimate[1] + 1), False)
+    assert MemberDisk(folder).applied_index() == penultimate[1] + 1
+    overwrite(path, data.index(last) + 2 * BLOCK, lambda _: bytes(2 * BLOCK))
+    assert found() == (penultimate, False)
+    overwrite(path, data.index(middle), lambda _: bytes(BLOCK))
+    assert found() == (before, True)
+    overwrite(path, 0, lambda _: bytes(BLOCK))
+    assert found() == ((0, 0), True) and not MemberDisk(folder).is_blank()
+
+
+def test_the_checksum_is_crc_32c():
+    assert crc32c(b"123456789") == crc32c(b"6789", crc32c(b"12345")) == 0xE3069283
+
+
+def test_no_flipped_bit_changes_what_a_witness_or_a_label_says(tmp_path):
+    seen, record = witness.Testimony((5, 100), "0123456789abcdef"), tmp_path / "position"
+    witness.remember(record, seen)
+    disk, entered = MemberDisk(tmp_path), Generation(ledger="a1").successor("b2", (5, 100), 1)
+    disk.enter_generation(entered)
+    assert witness.recall(record) == seen
+    label = disk.data / "generation"
+    for path, read, expected in (
+        (record, lambda: witness.recall(record), witness.Testimony()),
+        (label, lambda: disk.generation, entered),
+    ):
+        intact = path.read_bytes()
+        for bit in range(8 * len(intact)):
+            path.write_bytes((int.from_bytes(intact) ^ 1 << bit).to_bytes(len(intact)))
+            assert read() == expected
+    label.with_suffix(".copy").write_bytes(b"")
+    assert not entered.continues(disk.generation, (2, 5)) and disk.generation != Generation()

@@ -1,0 +1,149 @@
+"""Real members whose files belong to another ledger, seat or cluster file."""
+
+import shutil
+from contextlib import closing
+
+import pytest
+from msgspec.structs import replace
+
+from qshard.cluster.etcd import witness
+from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
+from qshard.cluster.etcd.maintenance import up_to_date_members
+from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.storage.backends import open_ledger
+from qshard.storage.etcd.access import url
+from qshard.wire.cluster_file import Coordinator, SiteEtcd
+from tests.support.etcd import (
+    EtcdCluster,
+    await_news,
+    commit_steps,
+    eventually,
+    free_ports,
+    saved_steps,
+)
+
+PATIENT = {"regroup_s": 600, "ledger_s": 90}
+
+
+def new_host():
+    return Coordinator("127.0.0.1", *free_ports(4))
+
+
+def await_voters(cluster, count):
+    eventually(lambda: len(up_to_date_members(cluster.client, 0) or ()) == count)
+
+
+def test_a_start_on_empty_folders_costs_the_real_disks_nothing(tmp_path):
+    with EtcdCluster(tmp_path, **PATIENT) as cluster:
+        commit_steps(cluster, 5)
+        cluster.stop(0, 1, 2)
+        real, cluster.folders = cluster.folders, [tmp_path / f"empty{i}" for i in range(3)]
+        cluster.start(0, 1, 2)
+        commit_steps(cluster, 30)
+        cluster.await_serving(0, 1, 2)
+        for index in cluster.everyone:
+            cluster.stop(index)
+            since, cluster.folders[index] = len(cluster.news), real[index]
+            cluster.start(index)
+            if index < 2:
+                await_news(cluster, f"{index} waits: the members hold different ledgers", since)
+        cluster.await_serving(0, 1, 2)
+        assert saved_steps(cluster) == 5
+        assert not list(tmp_path.glob("*/superseded*"))
+
+
+def test_files_that_are_set_aside_are_never_overwritten(tmp_path):
+    with EtcdCluster(tmp_path, **PATIENT) as cluster:
+        for _ in range(2):
+            commit_steps(cluster, 2)
+            cluster.await_serving(1)
+            cluster.stop(1)
+            MemberDisk(cluster.folders[1]).disown()
+            cluster.start(1)
+            cluster.await_serving(1)
+        kept = cluster.folders[1].glob("superseded*/member/wal/*.wal")
+        assert sorted(path.parts[-4] for path in kept) == ["superseded", "superseded.2"]
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_lone_member_does_not_start_behind_what_its_node_saw(tmp_path, disk):
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
+        folder, copy = cluster.folders[0], tmp_path / "copy"
+        commit_steps(cluster, 2)
+        cluster.stop(0)
+        shutil.copytree(folder, copy)
+        cluster.start(0)
+        commit_steps(cluster, 3)
+        seen = witness.Testimony(cluster.ledger.position(), MemberDisk(folder).generation.ledger)
+        witness.remember(tmp_path / witness.POSITION_FILE, seen)
+        cluster.stop(0)
+        shutil.rmtree(folder)
+        if disk == "old":
+            copy.rename(folder)
+        cluster.start(0)
+        await_news(cluster, f"have seen later entries.*known to node {tmp_path.name}")
+        (folder / SOLE_SURVIVOR_FILE).touch()
+        await_news(cluster, "discards the later steps")
+        assert cluster.ledger.run_logs().keys() == ({"run"} if disk == "old" else set())
+
+
+def test_a_copy_at_other_addresses_does_not_start_and_says_why(tmp_path):
+    with EtcdCluster(tmp_path / "live", **PATIENT) as live:
+        commit_steps(live, 3)
+        live.stop(0, 1, 2)
+        shutil.copytree(tmp_path / "live", tmp_path / "copy")
+        live.start(0, 1, 2)
+        copy = EtcdCluster(tmp_path / "copy", **PATIENT)
+        copy.use(replace(copy.file, secret=live.file.secret))
+        try:
+            copy.start(0, 1, 2)
+            await_news(copy, "0 waits: too few.*must keep their addresses")
+            assert not any("restarts" in line for line in copy.news)
+        finally:
+            copy.__exit__()
+        assert saved_steps(live) == 3
+
+
+@pytest.mark.parametrize(("before", "kept", "added"), [(3, 2, 1), (5, 3, 0), (1, 1, 2)])
+def test_etcds_members_follow_the_cluster_file(tmp_path, before, kept, added):
+    """A host is replaced as the manual says, the file is shortened, or a lone member gets peers."""
+    with EtcdCluster(tmp_path, before, **PATIENT) as cluster:
+        commit_steps(cluster, 3)
+        disks = list(map(MemberDisk, cluster.folders))
+        eventually(lambda: all(disk.seat for disk in disks))
+        cluster.stop(*cluster.everyone)
+        hosts = *cluster.file.coordinators[:kept], *(new_host() for _ in range(added))
+        cluster.use(replace(cluster.file, coordinators=hosts))
+        cluster.folders[kept:] = [tmp_path / f"new{index}" for index in range(added)]
+        cluster.start(0, 1, 2)
+        cluster.await_serving(0, 1, 2)
+        await_voters(cluster, 3)
+        cluster.stop(0)
+        commit_steps(cluster, 2)
+        assert saved_steps(cluster) == 5
+
+
+def test_a_lone_member_may_move(tmp_path):
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
+        commit_steps(cluster, 3)
+        cluster.stop(0)
+        cluster.use(replace(cluster.file, coordinators=(host := new_host(),)))
+        cluster.start(0)
+        assert saved_steps(cluster) == 3
+        disk = MemberDisk(cluster.folders[0])
+        eventually(lambda: disk.seat.address == url(host.host, host.etcd_peer_port))
+
+
+def test_a_sites_etcd_is_told_from_another(shared_etcd, tmp_path):
+    def as_site(cluster):
+        files = (str(cluster.folders[0] / f) for f in ("authority.pem", "holder.pem", "holder.pem"))
+        site = SiteEtcd(cluster.client.endpoints[:1], *files)
+        return closing(open_ledger(replace(cluster.file, ledger=site)))
+
+    with (
+        EtcdCluster(tmp_path, size=1) as other,
+        as_site(shared_etcd) as first,
+        as_site(shared_etcd) as again,
+        as_site(other) as second,
+    ):
+        assert first.fingerprint() == again.fingerprint() != second.fingerprint()
