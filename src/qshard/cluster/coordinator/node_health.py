@@ -38,6 +38,8 @@ class _Bisection:
     suspects: list[str]
     proof: int
     """This many successes in a row clear the machines that took part."""
+    untried: frozenset[str] = frozenset()
+    """Left out of an attempt that failed. They are no suspects now, but may be faulty too."""
     successes: int = 0
 
 
@@ -108,11 +110,15 @@ class NodeHealth:
         quarantined = sorted(self.quarantined(now), key=self._last_failed.__getitem__)
         search = self._search
         suspects = search.suspects if search and search.job in (job, "") else []
+        # If every attempt fails, a second faulty machine among them would frame a sound one.
+        untried = [search.untried] if search and suspects and search.proof == 1 else []
         count = max(1, len(suspects))
         while count:
             count //= 2
             for back in range(len(quarantined) + 1):
-                yield {*quarantined[back:], *suspects[len(suspects) - count :]}
+                left_out = {*quarantined[back:], *suspects[len(suspects) - count :]}
+                yield from (left_out | each for each in untried if each)
+                yield left_out
 
     def failed(
         self,
@@ -144,7 +150,8 @@ class NodeHealth:
             self._just_blamed = culprits
         if failure.cause == "link" and len(ends := tuple(sorted(culprits))) == 2:
             self.doubtful_links += {ends}.difference(self.doubtful_links)
-        if len(group) == 1 and failure.cause == "corruption":
+        is_on_trial = self._search and group <= set(self._search.suspects)
+        if len(group) == 1 and failure.cause == "corruption" and not is_on_trial:
             culprits = tuple(group)
         if failure.cause in ("corruption", "stall") and len(culprits) not in (1, 2):
             is_counted = any(moment > worked_at for moment, _ in self._unexplained)
@@ -174,6 +181,7 @@ class NodeHealth:
         if (search := self._search) and search.job in (job, ""):
             search.job = job
             search.successes += 1
+            search.untried -= group
             if search.successes >= search.proof:
                 return self._narrow([name for name in search.suspects if name not in group], now)
         return None
@@ -215,6 +223,7 @@ class NodeHealth:
         if self._search and self._search.job not in (job, ""):
             return []
         if self._search:
+            self._search.untried |= set(self._search.suspects) - group
             return self._narrow([name for name in self._search.suspects if name in group], now)
         recent = [each for each in self._unexplained if now - each[0] < _CORRUPTION_MEMORY_S]
         self._unexplained = [*recent, (now, self._successes)]
@@ -228,7 +237,7 @@ class NodeHealth:
     def _narrow(self, suspects: list[str], now: float) -> list[str]:
         assert self._search
         if 1 < len(suspects) < len(self._search.suspects):
-            self._search = _Bisection(self._search.job, suspects, self._search.proof)
+            self._search.suspects, self._search.successes = suspects, 0
             return []
         self._search = None
         if len(suspects) != 1:
