@@ -18,8 +18,15 @@ from qshard.storage.run import Run
 from tests.compat import runs as stored
 from tests.compat.test_stored_runs import files_in
 from tests.storage.test_damage import copies, put_on_a_bad_sector
-from tests.support.clusters import StandingCluster, assert_matches_reference_run, train
+from tests.support.clusters import (
+    ENDLESS,
+    StandingCluster,
+    assert_matches_reference_run,
+    train,
+    until_step,
+)
 from tests.support.commands import qshard
+from tests.support.etcd import eventually
 
 
 @pytest.fixture
@@ -119,3 +126,22 @@ def test_files_that_leave_no_room_for_their_entry_are_removed(tmp_path):
     subprocess.run(
         [*unshare, sys.executable, "-c", call], check=True, cwd=Path(__file__).parents[2]
     )
+
+
+def test_a_queued_run_goes_on_when_its_disk_can_be_read_again(cluster):
+    cluster.start(0, slots=4)
+    until_step(train(cluster.client, "run", ENDLESS))
+    cluster.kill(0)
+    run = Run(open_ledger(cluster.file).run_log("run"))
+    files = [path for path in copies(run.log, max(run.log.entries())) if path.exists()]
+    data = files[0].read_bytes()
+    put_on_a_bad_sector(*files)
+    for name in "other", "another":  # It also outlasts a leader that has written the queue.
+        if cluster.nodes:
+            cluster.kill(0)
+        cluster.start(0, slots=4)
+        list(train(cluster.client, name, 1))
+    for path in files:
+        (draft := path.with_name("draft")).write_bytes(data)
+        draft.replace(path)
+    eventually(lambda: cluster.client.status("run").step > run.step)

@@ -67,7 +67,12 @@ def test_values_in_another_order_go_to_their_names(read, writer, declared, writt
         saved_by(np.savez, shift=0.3, params=[0.1, 0.2]),
         "{'shift': 0.3, 'params': [0.1, 0.2]}",
         repr({"params": np.array([0.1, 0.2]), "shift": np.float64(0.3)}),
-        '{"step": 3, "params": [0.1, 0.2, 0.3]}',
+        '{"step": 3, "params": [0.1, 0.2, 0.3], "frozen": ["shift", "params[0]"]}',
+        '{"by_size": ["shift", "params[1]", "params[0]"], "params": [0.1, 0.2, 0.3], '
+        '"names": ["params[0]", "params[1]", "shift"]}',
+        saved_by(np.savez, params=[0.3, 0.1, 0.2], order=[b"shift", b"params[0]", b"params[1]"]),
+        saved_by(np.savez, params=[0.1, 0.2, 0.3], settings={"rate": 1}),
+        "# params\n0.1\n0.2\n# shift\n0.3\n",
         "# the best params and shift so far, from run 7\n0.1\n0.2\n0.3\n",
         "final values\n0.1 0.2 0.3\n",
         "params,shift\n0.1,0.2,0.3\n",
@@ -90,7 +95,12 @@ def test_arrays_by_name_and_harmless_words(read, content):
         ("b aa\n0.3\n1.1\n", "another order"),
         ("x,y\n0.3\n1.1\n", "no such input"),
         ("0.3 # b\n1.1 # aa\n", "another order"),
+        ("0.3 # b (rad)\n1.1 # a (rad)\n", "another order"),
+        ("0.3 1.1 # b a\n", "another order"),
+        ("value\n0.3 # b\n1.1 # a\n", "another order"),
+        ("# b\n0.3\n# a\n1.1\n", "another order"),
         ('{"params": [0.3, 1.1], "names": ["b", "c"]}', "no such input"),
+        ('{"params": [0.3, 1.1], "steepest": ["b", "a"]}', "give their order as 'names'"),
         ("a = np.deg2rad(60)\nb = 1\n", "deg2rad"),
         ("[np.sqrt(2), np.float64(1)]", "np.sqrt"),
         ("np.zeros(2)", "np.zeros"),
@@ -100,6 +110,11 @@ def test_arrays_by_name_and_harmless_words(read, content):
 def test_words_that_cannot_be_used_are_not_skipped(read, content, cause):
     with pytest.raises(InputError, match=cause):
         read(content, ["a", "b"])
+
+
+def test_a_negative_index_is_not_respelled(read):
+    with pytest.raises(InputError, match="no such input"):
+        read('{"t[0]": 1, "t[-1]": 2, "t[2]": 3}', ["t[0]", "t[1]", "t[2]"])
 
 
 def test_arrays_under_a_header_in_another_order_are_refused(read):

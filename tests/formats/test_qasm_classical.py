@@ -88,6 +88,7 @@ SAME = [
         "uint[4] u = 9; x q[(u << 1) >> 1]; u[1] = 1; x q[(u & 9) << 1]; x q[u << 4];",
         "x q[{1, 2, 0}];",
     ),
+    ("uint[4] u = 12; rx((u | 64) << 1) q[0];", "rx(152) q[0];"),
     ("switch (2) { default { x q[0]; } case 2 { x q[1]; } } z q[0];", "x q[1]; z q[0];"),
     ("switch (3) { default { x q[0]; } case 2 { x q[1]; } }", "x q[0];"),
     ("array[int, 3] a = {1, 2, 3}; let b = a[0:1]; x q[a[0]];", "x q[1];"),

@@ -1,10 +1,12 @@
 """Files of a run that are lost, altered, or on a bad sector."""
 
+import asyncio
 import shutil
 from pathlib import Path
 
 import pytest
 
+from qshard.cluster.coordinator.run_list import RunList
 from qshard.cluster.protocol import records
 from qshard.cluster.protocol.calls import RunRef
 from qshard.storage.directory import DirectoryLedger, RunFolder
@@ -14,7 +16,7 @@ from qshard.storage.names import RunName, is_taken
 from qshard.storage.run import Run
 from qshard.storage.view import NoSuchRunError, RunView
 from tests.compat import runs as stored
-from tests.support.runs import begun_run, commit_step, create_run, delete_run
+from tests.support.runs import begun_run, commit_step, create_run, delete_run, fill_disk
 
 
 @pytest.fixture
@@ -204,3 +206,45 @@ def test_a_plan_that_is_discarded_while_it_is_verified_is_no_damage(log, monkeyp
 
     monkeypatch.setattr(RunView, "verify", after_the_run_has_grown)
     assert records.verdict_of(log, RunRef("run"), list).problems == ()
+
+
+def test_a_run_that_has_lost_both_of_its_logs_does_not_start_again(ledger, log):
+    run = run_of(log, 3)
+    for each in log, run.log:
+        shutil.rmtree(Path(each.locate(0)).parent)
+    with pytest.raises(DamagedError, match="log is missing"):
+        create_run(ledger.run_log("run"))
+
+
+def test_a_creation_that_ended_before_its_first_entry_is_no_damage(ledger, log, at_point):
+    at_point("run.creating", fill_disk)
+    with pytest.raises(OSError):
+        create_run(log)
+    assert commit_step(begun_run(ledger.run_log("run"))).step == 1
+
+
+def test_a_user_s_runs_inside_a_folder_are_not_its_lost_run(tmp_path):
+    for name in "run-1", "run-2":
+        run_of(RunFolder(tmp_path / name), 1)
+    with pytest.raises(NoSuchRunError):
+        RunView(RunFolder(tmp_path))
+
+
+def test_a_run_that_can_be_read_again_is_listed_as_it_is(ledger, log):
+    async def steps():
+        runs._list_again_at = 0.0
+        await runs.current()
+        await runs._listing
+        return [each.step for each in await runs.current()]
+
+    async def before_and_after():
+        before = await steps()
+        for path in files:
+            path.unlink()
+            path.write_bytes(data)
+        return before, await steps()
+
+    run, runs = run_of(log, 5), RunList(ledger)
+    data = (files := copies(run.log, max(run.log.entries())))[0].read_bytes()
+    put_on_a_bad_sector(*files)
+    assert asyncio.run(before_and_after()) == ([0], [5])

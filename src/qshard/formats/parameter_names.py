@@ -60,8 +60,9 @@ class ParameterNames:
 
     def contradict(self, words: Sequence[str]) -> bool:
         """Whether values under these words, if taken by position, could go to other parameters."""
-        if len(words) == len(self) > 1:
-            return any(self.place(word) not in (None, at) for at, word in enumerate(words))
+        is_moved = (self.place(word) not in (None, at) for at, word in enumerate(words))
+        if len(words) == len(self) and any(is_moved):
+            return True
         places = [place for word in words if (place := self.first_place(word)) is not None]
         return places != sorted(places)
 
@@ -96,4 +97,4 @@ def without_repeats(pairs: Iterable[tuple[str, Any]]) -> dict[str, Any]:
 
 
 def _key(name: str) -> str:
-    return re.sub(r"[\W_]+", "_", name.translate(_GREEK)).strip("_")
+    return re.sub(r"(?:[^\w-]|_|(?<=\w)-)+", "_", name.translate(_GREEK)).strip("_")

@@ -25,24 +25,27 @@ def with_names_uncommented(text: str, path: FilePath, names: ParameterNames) -> 
     lines = text.split("\n")
     parts = [line.partition("#") for line in lines]
     filled = [(value, comment.strip()) for value, _, comment in parts if value.strip()]
-    if not filled or any(
-        map(names.is_name, _words(filled[0][0].replace("=", " ").replace(":", " ")))
-    ):
+    first = _words(re.sub("[=:{(]", " ", filled[0][0])) if filled else []
+    if not filled or (any(map(names.is_name, first)) and (len(first) > 1 or len(filled) == 1)):
         return without_comments(text)  # It has names of its own.
-    if names.contradict(beside := [comment for _, comment in filled]):
-        if not names.are_all(beside):
-            raise InputError(f"{path}: the comments beside the values {_OTHER_ORDER}")
+    if names.are_all(beside := [comment for _, comment in filled]) and names.contradict(beside):
         return "\n".join(f"{name} {value}" if value.strip() else "" for value, _, name in parts)
+    said, is_above = list[str](), True
     for place, (value, _, comment) in enumerate(parts):
-        if value.strip():
-            break
+        is_above &= not value.strip()
         words = _words(comment.strip("#,; \t\r"))
-        mentioned = sum(names.first_place(word) is not None for word in words)
-        if 2 * mentioned >= len(words) and names.contradict(words):
-            if not names.are_all(words):
-                raise located(path, place + 1, f"the words of this comment {_OTHER_ORDER}")
+        mentioned = [word for word in words if names.first_place(word) is not None]
+        if 2 * len(mentioned) < len(words):
+            continue
+        if is_above and names.are_all(words) and names.contradict(words):
             lines[place] = " ".join(words)
-    return without_comments("\n".join(lines))
+            return without_comments("\n".join(lines))
+        said += [word for word in mentioned if word not in said]
+        if names.contradict(said) or (is_above and names.contradict(words)):
+            raise located(path, place + 1, f"the comments {_OTHER_ORDER}")
+    if names.contradict(beside):
+        raise InputError(f"{path}: the comments {_OTHER_ORDER}")
+    return without_comments(text)
 
 
 def table_values(text: str, path: FilePath, names: ParameterNames) -> Any:

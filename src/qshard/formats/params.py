@@ -5,6 +5,7 @@ import io
 import json
 import re
 from collections.abc import Mapping, Sequence
+from contextlib import nullcontext, suppress
 from typing import Any
 
 import numpy as np
@@ -26,6 +27,9 @@ _NAMED_LIST = re.compile(
 )
 _NUMPY_SCALAR = re.compile(rf"{NUMPY_TYPE}\(([^()]*)\)")
 _PRINTED_DICTIONARY = re.compile(r"\s*+\{(.*)\}\s*", re.DOTALL)
+_KEY_OF_NAMES = re.compile(r"(?:param(?:eter)?_?)?(?:names|labels|keys|columns|order)|parameters")
+_NAMES_BYTES = 16 << 20
+"""Beside `params`, a larger array of an archive is no list of names, and is not unpacked."""
 _QISKIT_PARAMETER = re.compile(r"Parameter(?:VectorElement)?\(([^()]*)\)")
 
 
@@ -54,6 +58,9 @@ def write_params(params: Floats) -> str:
 
 def parameter_values(source: Any, names: Sequence[str] | None) -> Floats:
     """Finite real numbers, from a flat list or from a mapping by name."""
+    if isinstance(source, tuple) and (fields := getattr(source, "_fields", ())):
+        is_named = any(ParameterNames(names).place(field) is not None for field in fields)
+        source = dict(zip(fields, source, strict=True)) if is_named else source
     if isinstance(source := named_or_ordered(source, names or ()), Mapping):
         source = ParameterNames(names).in_order(source)
     values = number_array(source, "the parameters")
@@ -77,12 +84,15 @@ def _numpy_values(data: bytes, path: FilePath, names: ParameterNames) -> Any:
         if not all(name.endswith(".npy") for name in sizes):
             raise ValueError(f"it is {ZIP_ARCHIVE}, with other things than arrays in it")
         keys = [name.removesuffix(".npy") for name in sizes]
-        if _is_a_record(keys, names):
-            keys = [key for key in keys if key == "params" or "name" in key or "label" in key]
+        if is_record := _is_a_record(keys, names):
+            keys = [key for key in keys if key == "params" or sizes[f"{key}.npy"] < _NAMES_BYTES]
         if sum(sizes[f"{key}.npy"] for key in keys) > MAX_TEXT_BYTES:
             raise ValueError(f"it holds more than {MAX_TEXT_BYTES >> 20} MiB")
-        arrays = {key: content[key] for key in keys}
-        return _flat(arrays[keys[0]]) if len(keys) == 1 else _of_object(arrays, names)
+        arrays = {}
+        for key in keys:
+            with suppress(ValueError) if key != "params" and is_record else nullcontext():
+                arrays[key] = content[key]  # A record may hold Python objects too.
+        return _flat(*arrays.values()) if len(arrays) == 1 else _of_object(arrays, names)
     except Exception as error:  # Damage makes NumPy and zipfile raise errors of any type.
         raise InputError(f"cannot read {path} as a NumPy file: {error}") from None
 
@@ -101,16 +111,30 @@ def _of_object(content: dict[str, Any], names: ParameterNames) -> Any:
     """Names and values, or a record such as `qshard status --json` prints, perhaps with names."""
     if not _is_a_record(list(content), names):
         return content
-    values = content["params"]
-    for key, each in content.items():
-        words = each.tolist() if isinstance(each, np.ndarray) else each
-        if not (isinstance(words, list) and words and all(isinstance(x, str) for x in words)):
-            continue
-        if not isinstance(values, Mapping) and (key == "names" or names.contradict(words)):
-            if np.shape(values) != (len(words),):
+    values, lists = content["params"], {key: _strings(each) for key, each in content.items()}
+    if isinstance(values, Mapping):
+        return values
+    for key, words in sorted(lists.items(), key=lambda each: each[0] != "names"):
+        fits = np.shape(values) == (len(words),)
+        is_of_inputs = fits and any(names.place(word) is not None for word in words)
+        if words and (key == "names" or (is_of_inputs and _KEY_OF_NAMES.fullmatch(key))):
+            if not fits:
                 raise InputError(f"{key!r} has {len(words)} names, but 'params' has not as many")
             return without_repeats(zip(words, values, strict=True))
+    for key, words in lists.items():
+        if names.are_all(words) and names.contradict(words):
+            raise InputError(
+                f"{key!r} lists the inputs in another order than the circuit does, so it may be "
+                "that of 'params'; give their order as 'names'"
+            )
     return values
+
+
+def _strings(value: Any) -> list[str]:
+    """Empty for anything but a list of text."""
+    if isinstance(value, np.ndarray) and value.dtype.kind in "SU":
+        value = value.astype(str).tolist()
+    return value if isinstance(value, list) and all(isinstance(x, str) for x in value) else []
 
 
 def _text_values(text: str, path: FilePath, names: ParameterNames) -> Any:

@@ -56,6 +56,10 @@ class RunName:
         Raises `NoSuchRunError` if the run that filled it has been deleted.
         """
         while (name := self.read()).vacancy == vacancy and not name.identity:
+            if self._register.value is None:  # So that a run beside an empty log means damage.
+                with suppress(FencedError):
+                    self._register.store(name)
+                continue
             write_run(self._log.nested(identity))
             fault_point("run.naming")
             with suppress(FencedError):

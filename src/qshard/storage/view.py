@@ -1,5 +1,6 @@
 """Reading a run, while it goes on or afterwards."""
 
+import re
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
@@ -21,6 +22,9 @@ from qshard.storage.manifest import Activity, Manifest, Name, RunEntry, RunSpec,
 from qshard.storage.register import Register
 
 Row = TypeVar("Row")
+
+_IDENTITY = re.compile("[0-9a-f]{16}")
+"""A user's folder may also hold others, such as run-1."""
 
 
 class NoSuchRunError(InputError):
@@ -55,14 +59,18 @@ def load_name(log: Log, register: Register[RunEntry | Name]) -> RunEntry | Name:
     if isinstance(name, RunEntry) or name.identity:
         return name
     place = Path(log.locate(0)).parent
-    if stored is None and log.has_objects() and register.load() is None:
-        raise DamagedError(f"{place} is missing or empty, but there are objects of a run")
-    others = (each for each in log.nested_identities() if each not in name.deleted)
-    begun = [each for each in others if max(log.nested(each).entries(), default=0)]
+    others = filter(_IDENTITY.fullmatch, log.nested_identities())
+    logs = {each: log.nested(each) for each in others if each not in name.deleted}
+    newest = {each: max(own.entries(), default=-1) for each, own in logs.items()}
+    if stored is None:  # A creation gives the name an entry before it stores anything.
+        emptied = log, *(logs[each] for each in logs if newest[each] < 0)
+        if any(each.has_objects() for each in emptied) and register.load() is None:
+            raise DamagedError(f"{place} is missing or empty, but there are objects of a run")
+    begun = [each for each in logs if newest[each] > 0]
+    if (register.load() if begun else register.value) != stored:
+        return load_name(log, register)
     if not begun:
         return name
-    if (register.load() or Name()) != name:
-        return load_name(log, register)
     if len(begun) > 1:
         runs = " and ".join(NESTED + each for each in begun)
         raise DamagedError(f"{place} has lost which of {runs} is the run. Move the others away")

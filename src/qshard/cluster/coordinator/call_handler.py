@@ -7,6 +7,7 @@ from collections.abc import Callable, Coroutine, Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
+from typing import NoReturn
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -75,7 +76,7 @@ class CallHandler:
         self.scheduler = scheduler = Scheduler(settings, membership, election)
         self._surveyor = Surveyor(settings, ledger, membership, election, scheduler, ledger_news)
         scheduler.on_removal = self._surveyor.mark_changed
-        self._ledger, self._election = ledger, election
+        self._ledger, self._election, self._timeouts = ledger, election, settings.cluster.timeouts
         self._process = Process(settings.name, os.getpid())
         store, ledger_s = ShardStore(settings, membership), settings.cluster.timeouts.ledger_s
         self._context = RunContext(store, election.lease.term, ledger_s, settings.private)
@@ -83,25 +84,50 @@ class CallHandler:
         self._turns: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def inherit_queue(self) -> None:
-        jobs = []
-        for name in self._election.lease.queue:
-            try:
-                run = await asyncio.to_thread(Run, self._log(name))
-                plan = partial(run.blob, run.spec.plan)
-                await asyncio.to_thread(records.require_kernels, run.entry, plan)
-            except (InputError, DamagedError) as error:
-                log.error("run %s is dropped from the queue: %s", name, error)
-                continue
-            if run.entry.term > self._context.term:
-                await self._election.skip_to(run.entry.term)
-                raise FencedError(f"run {name} has a later term, so another must begin")
-            goal = records.goal_of(run.entry)
-            if goal and run.activity.state in ("queued", "running", "refused"):
-                job = TrainingJob(name, goal, run, self._context)
-                job.inherit()
-                jobs.append(job)
-        for job in jobs:
-            self.scheduler.start(job)
+        for job in [await self._inherited(name) for name in self._election.lease.queue]:
+            if job:
+                self.scheduler.start(job)
+
+    async def keep_trying_unreadable(self) -> NoReturn:
+        """Queued runs whose disk reported errors. They keep their place, and hold up no other."""
+        while True:
+            await asyncio.sleep(self._timeouts.settle_s)
+            for name in sorted(self.scheduler.unreadable):
+                async with self.scheduler.changing:
+                    with suppress(UnavailableError):
+                        if name in self.scheduler.unreadable and (
+                            job := await self._inherited(name)
+                        ):
+                            self.scheduler.unreadable.discard(name)
+                            self.scheduler.start(job)
+
+    async def _inherited(self, name: str) -> TrainingJob | None:
+        """The job of a run in the last leader's queue, if it can go on now."""
+        unreadable = self.scheduler.unreadable
+        try:
+            run = await asyncio.to_thread(Run, self._log(name))
+            plan = partial(run.blob, run.spec.plan)
+            await asyncio.to_thread(records.require_kernels, run.entry, plan)
+        except UnreadableError as error:
+            if name not in unreadable:
+                log.error("run %s waits in the queue: %s", name, error)
+            unreadable.add(name)
+            return None
+        except (InputError, DamagedError) as error:
+            log.error("run %s is dropped from the queue: %s", name, error)
+            unreadable.discard(name)
+            return None
+        if run.entry.term > self._context.term:
+            await self._election.skip_to(run.entry.term)
+            raise FencedError(f"run {name} has a later term, so another must begin")
+        goal = records.goal_of(run.entry)
+        is_waiting = run.activity.state in ("queued", "running", "refused")
+        if not (goal and is_waiting) or self.scheduler.job_of(name):
+            unreadable.discard(name)
+            return None
+        job = TrainingJob(name, goal, run, self._context)
+        job.inherit()
+        return job
 
     async def keep_removing_deleted(self) -> None:
         """From the disks of machines that missed a deletion."""
@@ -288,6 +314,7 @@ class CallHandler:
         """A repeat completes the first try, unless a later request has taken effect since."""
         async with self.scheduler.changing:
             name, run, receipts = call.run.name, None, []
+            self.scheduler.unreadable.discard(name)
             with suppress(InputError, DamagedError):
                 run = await asyncio.to_thread(records.open_run, Run, self._log(name), call.run)
                 receipts = await asyncio.to_thread(run.receipts)

@@ -148,7 +148,7 @@ class CoordinatorProcess:
         self._term, self._leading = term, (membership, handler)
         for agent in self._agents:
             agent.post(orders.Welcome(term, self._settings.name))
-        await handler.scheduler.run()
+        await asyncio.gather(handler.scheduler.run(), handler.keep_trying_unreadable())
 
     @property
     def _trouble(self) -> str:

@@ -50,6 +50,8 @@ class Scheduler:
         """In the order of submission."""
         self.idle: dict[JobRunner, tuple[str, JobOptions]] = {}
         """Runners that keep their ranks for another request with this plan hash and options."""
+        self.unreadable: set[str] = set()
+        """Queued runs that have no job, because their disk reports errors."""
         self.changing = asyncio.Lock()
         """Held while a run is submitted, stopped or deleted."""
         self._allocator = Allocator(membership, self.health)
@@ -189,7 +191,8 @@ class Scheduler:
     async def store_queue(self) -> None:
         trainings = [job for job in self.runners if isinstance(job, TrainingJob)]
         trainings.sort(key=lambda job: self.runners[job].reservation.claim.number)
-        await self._election.set_queue(tuple(job.run for job in trainings))
+        names = *(job.run for job in trainings), *sorted(self.unreadable)
+        await self._election.set_queue(tuple(dict.fromkeys(names)))
 
     async def _keep_publishing_progress(self) -> None:
         while True:

@@ -125,7 +125,8 @@ class ExpressionReader:
             return Bits(left >> right, left.width)
         if widths and symbol in ("&", "|"):
             value = _ON_NATURAL_NUMBERS[symbol](left, right)
-            return Bits(value, max(*widths, value.bit_length()))
+            is_wider = max(left, right).bit_length() > max(widths)
+            return value if is_wider else Bits(value, max(widths))
         return _bounded(_ON_NATURAL_NUMBERS[symbol](left, right))
 
     def _binary(self, above: int, depth: int) -> Angle:
