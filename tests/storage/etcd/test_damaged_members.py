@@ -10,16 +10,15 @@ import pytest
 from qshard.cluster.etcd import witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.generation import Generation
-from qshard.cluster.etcd.maintenance import up_to_date_members
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.wal import crc32c
+from qshard.storage.ledger import UnavailableError
 from tests.support.etcd import (
     EtcdCluster,
     await_news,
     commit_steps,
     eventually,
     saved_steps,
-    stored_values,
 )
 
 BLOCK = 4096
@@ -72,9 +71,15 @@ def await_applied(cluster, *indices):
 
 
 def are_alike(cluster):
-    if not all(up_to_date_members(cluster.client, member) for member in cluster.everyone):
+    """All serve the same keys, values and revisions. One may be stopped at any moment."""
+    everything = {"key": b"\0", "range_end": b"\0"}
+    try:
+        answers = [
+            cluster.client.call_member(m, "kv/range", everything, 5) for m in cluster.everyone
+        ]
+    except UnavailableError:
         return False
-    first, *others = (stored_values(cluster.client, m, "/qshard") for m in cluster.everyone)
+    first, *others = ((each["header"]["revision"], each.get("kvs")) for each in answers)
     return all(each == first for each in others)
 
 
