@@ -84,7 +84,7 @@ def test_a_saved_state_that_fails_its_digest_is_computed_again(client, run):
 def test_the_leader_keeps_no_plan_under_the_hash_of_another(client):
     problem, params = small_problem()
     session = client.session(problem, Options(ranks=1))
-    plan, other = session._make_plan(False), session._make_plan(True)
+    plan, other = session._make_plan(False, False), session._make_plan(True, False)
     call = calls.Compute(codec.content_hash(other), session._options, Evaluate(params), plan)
     with pytest.raises(QshardError, match="hash"):
         client._backend.leader().ask(call, object)

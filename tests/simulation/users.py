@@ -40,7 +40,7 @@ class _Client(Client):
         self._backend = StandingBackend(cluster, leader)
 
     def _planner(self, problem, *_, **__):
-        return lambda _: plan_of(int(problem.notes["n"]))
+        return lambda *_: plan_of(int(problem.notes["n"]))
 
 
 class User:

@@ -62,7 +62,7 @@ def check_circuit_fits(circuit: Circuit, molecule: Molecule, spin_order: SpinOrd
 def _first_determinant(circuit: Circuit) -> int | None:
     """The qubits that X gates flip at the start, unless later ones flip more."""
     flips = reference_flips(circuit)
-    if any(gate.name == "x" and not gate.controls for gate in circuit.gates[len(flips) :]):
+    if sum(gate.name == "x" and not gate.controls for gate in circuit.gates) > len(flips):
         return None
     determinant = 0
     for gate in flips:

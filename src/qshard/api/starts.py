@@ -2,7 +2,7 @@
 
 from qshard.api.inputs import CircuitLike, load_circuit
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
-from qshard.chemistry.determinants import Determinants
+from qshard.chemistry.determinants import Determinants, reference_flips
 from qshard.errors import InputError
 from qshard.formats.determinants import DeterminantsLike, load_determinants
 from qshard.model.circuit import Circuit
@@ -33,7 +33,24 @@ def start_for(
     if determinants is None:
         return loaded
     orbitals = hamiltonian.orbitals if isinstance(hamiltonian, Molecule) else None
-    return load_determinants(determinants, loaded.qubits, spin_order, orbitals).before(loaded)
+    start = load_determinants(determinants, loaded.qubits, spin_order, orbitals)
+    if not reference_flips(loaded):
+        _refuse_a_hidden_reference(loaded, start.states[0].bit_count())
+    return start.before(loaded)
+
+
+def _refuse_a_hidden_reference(circuit: Circuit, electrons: int) -> None:
+    """Its gates would act on the determinants, instead of giving way to them."""
+    from qshard.compiler.lowering.lower import lower  # It needs Numba.
+
+    lowered = lower(circuit)
+    made = (lowered.initial & sum(lowered.conserved)).bit_count()
+    if made and (made == electrons or lowered.counted_qubits == circuit.qubits):
+        raise InputError(
+            f"the circuit fills {made} of its qubits itself, but not by X gates at its very "
+            "start, so the determinants cannot take their place. Begin it with one X gate for "
+            "each electron, or leave its reference out"
+        )
 
 
 def start_of_system(

@@ -4,6 +4,7 @@ from typing import TypeAlias
 
 from msgspec import Struct, field
 
+from qshard.arithmetic.drift import DriftTerm
 from qshard.arrays import Complexes, Ints
 from qshard.model.expression import Angle
 from qshard.numerics.gf2 import Basis, union
@@ -85,6 +86,8 @@ class LoweredCircuit(Struct, frozen=True):
     """The circuit's state is exp(i phase) times the state that the operations make."""
     rounding: float = 0.0
     """A bound on the change of the state by the rounding errors that lowering removed."""
+    drift: tuple[DriftTerm, ...] = ()
+    """What that bound grows by at large angles."""
     start: Superposition | None = None
     """What the operations act on, if not just `initial`, which is then one of its states. Only
     the plan of a sector takes such a circuit."""

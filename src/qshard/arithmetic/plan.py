@@ -8,6 +8,7 @@ from typing import Literal
 from msgspec import Struct, field
 
 from qshard.arithmetic.angle_combinations import Combination
+from qshard.arithmetic.drift import Drift
 from qshard.arithmetic.gate_passes import DropPass, GatePass
 from qshard.arithmetic.operations import Superposition
 from qshard.arithmetic.operator_passes import DensityPass, FramePass, HamiltonianPass
@@ -22,8 +23,9 @@ from qshard.state.layout import Layout, Shape
 ARITHMETIC_VERSION = 1
 """Goes up with any change that could alter a bit of what a stored plan computes."""
 
-PLANNER_VERSION = 2
-"""Version 1 made the plans of formats 1 and 2. It counted remaps, and version 2 prices bytes."""
+PLANNER_VERSION = 3
+"""Version 1 made the plans of formats 1 and 2. It counted remaps, and version 2 prices bytes.
+Version 3 wraps the global phase, keeps products unitary, and scales what it takes for noise."""
 
 STEP_PHASES = ("forward", "basis", "hamiltonian", "backward")
 """`basis` takes the state to the basis in which the Hamiltonian is quickest. Often it is empty."""
@@ -87,6 +89,8 @@ class Screening(Struct, frozen=True, omit_defaults=True):
     """At least the length of H psi."""
     negated: tuple[int, ...] = field(name="negated", default=())
     """The gates whose rotations turn the other way on the qubits that tapering leaves."""
+    parameters: int = field(name="parameters", default=0)
+    """How many the circuit had when its storage was chosen. Up to them it is lowered as one."""
 
 
 class Plan(Struct, frozen=True):
@@ -117,6 +121,10 @@ class Plan(Struct, frozen=True):
     """A bound on the change of the state by the rounding errors taken out of the circuit."""
     start: Superposition | None = field(name="start", default=None)
     """If the forward sweep starts, and the adjoint sweep ends, at more than their basis state."""
+    drift: Drift | None = field(name="drift", default=None)
+    """If `rounding` holds only while some angles are small."""
+    strict: bool = field(name="strict", default=False)
+    """Whether the circuit was lowered so as to have no drift."""
 
     @property
     def chains(self) -> tuple[tuple[str, ...], ...]:

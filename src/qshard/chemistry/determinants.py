@@ -39,19 +39,28 @@ class Determinants(Struct, frozen=True):
 
     def before(self, circuit: Circuit) -> Circuit:
         """The circuit with this state in place of the determinant that its first X gates make."""
-        flips, ones = reference_flips(circuit), self.states[0].bit_count()
+        flips, ones = _reference_places(circuit), self.states[0].bit_count()
         if flips and len(flips) != ones:
             raise InputError(
                 f"the circuit begins with {len(flips)} X gates, and the determinants have {ones} "
                 "electrons. They take the place of those gates, so give as many, or none"
             )
         start = superposition_gates(np.array(self.states), self.amplitudes, range(circuit.qubits))
-        return replace(circuit, gates=[*start, *circuit.gates[len(flips) :]])
+        rest = (gate for place, gate in enumerate(circuit.gates) if place not in flips)
+        return replace(circuit, gates=[*start, *rest])
 
 
 def reference_flips(circuit: Circuit) -> list[Gate]:
-    """The X gates with which a circuit begins."""
-    return list(takewhile(lambda gate: gate.name == "x" and not gate.controls, circuit.gates))
+    """The X gates with which a circuit begins, among any gates that change no state."""
+    return [circuit.gates[place] for place in _reference_places(circuit)]
+
+
+def _reference_places(circuit: Circuit) -> list[int]:
+    def may_lead(gate: Gate) -> bool:
+        return gate.name in ("x", "gphase", "id", "u0") and not gate.controls
+
+    leading = takewhile(may_lead, circuit.gates)
+    return [place for place, gate in enumerate(leading) if gate.name == "x"]
 
 
 def interleaving_signs(alpha: Ints, beta: Ints, orbitals: int) -> Ints:

@@ -5,41 +5,63 @@ nothing. They need not be executed, since they only decide which amplitudes are 
 """
 
 from collections.abc import Iterator
+from functools import reduce
+from operator import or_
 
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation, Unitary
+from qshard.compiler.gates.footprints import flipped_qubits
+from qshard.compiler.lowering.angles import USUAL_RULES, Rules
 from qshard.compiler.lowering.conservation import conserved_sets
 from qshard.compiler.lowering.lower import lower
+from qshard.compiler.storage import sector_of
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.composition import as_overlap
 from qshard.model.problem import Problem
-from qshard.state.layout import mask_of, members_of
+from qshard.state.layout import MIN_SHARD_QUBITS, mask_of, members_of
 
 
-def lower_problem(problem: Problem) -> tuple[Problem, LoweredCircuit, int]:
+def lower_problem(
+    problem: Problem, rules: Rules = USUAL_RULES
+) -> tuple[Problem, LoweredCircuit, int]:
     """The problem that is planned, its lowered circuit, and the qubits that are stored flipped."""
     circuit = problem.circuit
     if problem.bra:
-        bra = lower(problem.bra)
-        return problem, _undone_by(lower(circuit), bra), bra.initial
-    is_measured = problem.operators or problem.density_matrices
-    options = []
-    for flipped in [0] if is_measured else _likely_flips(circuit):
+        bra = lower(problem.bra, rules)
+        return problem, _undone_by(lower(circuit, rules), bra), bra.initial
+
+    def option(flipped: int) -> tuple[Problem, LoweredCircuit, int]:
         undoing = [Gate("x", (qubit,)) for qubit in members_of(flipped)]
         opened = replace(circuit, gates=[*circuit.gates, *undoing]) if flipped else circuit
-        options.append((replace(problem, circuit=opened), lowered := lower(opened), flipped))
-        if lowered.counted_qubits == circuit.qubits:
+        return replace(problem, circuit=opened), lower(opened, rules), flipped
+
+    is_measured = problem.operators or problem.density_matrices
+    options = []
+    for flipped in [0] if is_measured else _likely_flips(circuit, rules):
+        options.append(option(flipped))
+        if options[-1][1].counted_qubits == circuit.qubits:
             break
-    return max(options, key=lambda each: (each[1].counted_qubits, not each[2]))
+    best = _, lowered, flipped = max(
+        options, key=lambda each: (each[1].counted_qubits, not each[2])
+    )
+    # Qubits that never change, such as a frozen core, conserve whether they are flipped or not.
+    if frozen := flipped & ~reduce(or_, map(flipped_qubits, lowered.operations), 0):
+        return min(best, option(flipped ^ frozen), key=lambda each: _stored_states(*each[:2]))
+    return best
 
 
-def _likely_flips(circuit: Circuit) -> Iterator[int]:
+def _stored_states(problem: Problem, circuit: LoweredCircuit) -> int:
+    sector = sector_of(problem, circuit, qubits := max(circuit.qubits, MIN_SHARD_QUBITS))
+    return sector.size if sector else 1 << qubits
+
+
+def _likely_flips(circuit: Circuit, rules: Rules) -> Iterator[int]:
     """Any mask gives the right state. A transpiler may have merged the X gates with others."""
     if plain := _closing_flips(circuit):
         yield plain
     yield 0
-    if (parts := as_overlap(circuit)) and (bra := lower(parts[0])).counted_qubits:
+    if (parts := as_overlap(circuit)) and (bra := lower(parts[0], rules)).counted_qubits:
         filled = (k for k, axis in enumerate(bra.start_axes) if bra.initial >> axis & 1)
         if (reference := mask_of(filled)) not in (0, plain):
             yield reference
@@ -70,6 +92,7 @@ def _undone_by(ket: LoweredCircuit, bra: LoweredCircuit) -> LoweredCircuit:
         conserved=conserved_sets(operations, ket.qubits),
         phase=ket.phase - bra.phase,
         rounding=ket.rounding + bra.rounding,
+        drift=ket.drift + bra.drift,
     )
 
 

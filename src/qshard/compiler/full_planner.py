@@ -21,6 +21,7 @@ from qshard.compiler.gates.stages import (
 )
 from qshard.compiler.gates.tiles import plan_passes, plan_sweep
 from qshard.compiler.operators.density import DensityElements
+from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.operators.planner import Tour, plan_hamiltonian
 from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
@@ -92,7 +93,8 @@ def _plan_operator(
     """The stages that change the basis, the operator's own phase, and its clean-up."""
     shape = plan.shape
     tour: Tour = "none" if plan.planner_version == 1 else "closed" if gradient else "open"
-    planned = plan_hamiltonian(operator, shape, entry_global_mask=entry, tour=tour)
+    unit = noise_unit(operator, plan.planner_version)
+    planned = plan_hamiltonian(operator, shape, entry_global_mask=entry, tour=tour, unit=unit)
     basis = plan_stages(planned.basis_change, shape) if planned.basis_change else ()
     return basis, Phase("operator", planned.passes, constant=operator.constant), planned.cleanup
 

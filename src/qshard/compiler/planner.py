@@ -3,16 +3,19 @@
 import copy
 import math
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import cache, cached_property
 
 from msgspec.structs import replace
 
+from qshard.arithmetic.drift import Drift
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
-from qshard.arithmetic.plan import ARITHMETIC_VERSION, PLANNER_VERSION, Phase, Plan, Screening
+from qshard.arithmetic.plan import ARITHMETIC_VERSION, Phase, Plan, Screening
 from qshard.arithmetic.reach import label_parities
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.closing import lower_problem
 from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
+from qshard.compiler.lowering.angles import Rules
 from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.parities import keeps_parities
@@ -26,9 +29,9 @@ from qshard.compiler.pool import (
 )
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.splits import full_splits, promising_splits
-from qshard.compiler.starts.loading import with_loaded_start
+from qshard.compiler.starts.loading import with_loaded_start, with_normalised_start
 from qshard.compiler.storage import sector_shapes, worthwhile_sector
-from qshard.compiler.tapering.circuits import tapered_circuit
+from qshard.compiler.tapering.circuits import NotTapered, tapered_circuit
 from qshard.compiler.tapering.operators import leaving_terms, with_tapered_operators
 from qshard.compiler.tapering.search import find_tapering
 from qshard.errors import InputError
@@ -48,6 +51,8 @@ _MOST_COMPARED_QUBITS = 28
 _MOST_TINY_WORK = 1 << 22
 """Gates times amplitudes."""
 _TERMS_A_GATE = 8
+_MOST_ROUNDING = 2.1e-11
+"""By which lowering may move a circuit's state."""
 
 
 class Planner:
@@ -56,6 +61,7 @@ class Planner:
     `layout` is the user's qubit at each bit at the start. A `gradient` needs two vectors.
     A `hasty` plan is for one rank, and for a problem that `is_tiny`. It takes the circuit as it
     was written, tapers nothing, and has tiles as large as the state, so no more ranks can use it.
+    A `strict` plan has no `Drift`, and so is right at any parameters.
     """
 
     def __init__(
@@ -66,14 +72,16 @@ class Planner:
         gradient: bool = True,
         storage: Storage = "full",
         hasty: bool = False,
+        strict: bool = False,
     ) -> None:
         _check(problem, layout)
         self.storage, self._hasty = storage, hasty
+        self._rules = Rules(strict=strict)
         if hasty:
             self.problem, self._flipped = problem, 0
-            self.circuit = lower_whole(problem.circuit, searches=False)
+            self.circuit = lower_whole(problem.circuit, self._rules, searches=False)
         else:
-            self.problem, self.circuit, self._flipped = lower_problem(problem)
+            self.problem, self.circuit, self._flipped = lower_problem(problem, self._rules)
         self._own, self._pool = self.circuit, list[Rotation]()
         if problem.adaptation:
             self._pool = pool_rotations(problem.adaptation.pool)
@@ -158,11 +166,12 @@ class Planner:
             pool, negated = tapered_pool(circuit, pool, shape.tapering) if pool else ([], ())
             circuit = tapered_circuit(circuit, shape.tapering)
         layout = None if self._layout is None else _start_layout(self._layout, circuit, shape)
-        plan = _plan_for(problem, circuit, shape, layout, self._gradient, hasty=self._hasty)
+        plan = _plan_for(problem, circuit, shape, layout, self._gradient, self._rules, self._hasty)
         if not (problem.adaptation and problem.hamiltonian):
             return plan
         bound = math.fsum(abs(problem.hamiltonian.coefficients))
-        screening = Screening((), len(self._pool), circuit.conserved, bound, negated)
+        parameters = len(problem.circuit.parameters)
+        screening = Screening((), len(self._pool), circuit.conserved, bound, negated, parameters)
         return _with_screening(plan, screening, plan_pool(problem.adaptation.pool, pool, shape))
 
 
@@ -176,33 +185,45 @@ def is_tiny(problem: Problem) -> bool:
 def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
     """For `plan`'s problem after it has grown. It keeps the shape, whatever ranks there are.
 
-    The generators' rotations follow the lowered start, as they did when the storage was chosen.
+    The generators' rotations follow the lowered circuit that the storage was chosen for.
     """
     problem, screening = start.grown(generators), plan.screening
     assert screening
-    circuit = _lowered_by_version_1(plan, problem) if plan.planner_version == 1 else None
+    rules = Rules(plan.planner_version, plan.strict)
+    circuit = _stored(plan, lower_whole(problem.circuit, rules)) if rules.version == 1 else None
     if circuit is None:
-        added = problem.circuit.gates[len(start.circuit.gates) :]
-        circuit = followed_by(lower(start.circuit), added)
-    if plan.shape.tapering:
-        circuit = tapered_circuit(circuit, plan.shape.tapering)
-    elif plan.start:
-        circuit = with_loaded_start(circuit)
-    circuit = replace(circuit, conserved=screening.conserved)
-    longer = _plan_for(problem, circuit, plan.shape, plan.start_layout, True, plan.planner_version)
+        earlier = max(screening.parameters - len(start.circuit.parameters), 0)
+        first = start.grown(generators[:earlier]).circuit
+        added = problem.circuit.gates[len(first.gates) :]
+        circuit = _stored(plan, followed_by(lower(first, rules), added))
+    if circuit is None:
+        raise InputError(
+            "the storage of this run was chosen by an earlier release, and its next round does "
+            "not fit that. Go on with qshard resume --replan"
+        )
+    longer = _plan_for(problem, circuit, plan.shape, plan.start_layout, True, rules)
     return _with_screening(longer, screening, plan.phases["pool"])
 
 
-def _lowered_by_version_1(plan: Plan, problem: Problem) -> LoweredCircuit | None:
-    """As a whole, unless the start's Clifford gates then make operations that leave the storage."""
+def _stored(plan: Plan, circuit: LoweredCircuit) -> LoweredCircuit | None:
+    """As the plan's storage takes it. None if its operations would leave that storage."""
     assert plan.screening
-    circuit = lower_whole(problem.circuit)
-    parities = label_parities(plan.shape.sector) if plan.shape.sector else []
-    conserving = all(
-        conserves(each, plan.screening.conserved) and keeps_parities(each, parities)
-        for each in circuit.operations
-    )
-    return circuit if conserving and (circuit.real or not plan.shape.real) else None
+    shape, conserved = plan.shape, plan.screening.conserved
+    parities = label_parities(shape.sector) if shape.sector else []
+    if shape.real and not circuit.real:
+        return None
+    # Later versions lower the very circuit that was found to conserve, unless version 2 replanned.
+    if (plan.planner_version == 1 or (plan.planner_version == 2 and shape.sector)) and not all(
+        conserves(each, conserved) and keeps_parities(each, parities) for each in circuit.operations
+    ):
+        return None
+    with suppress(NotTapered):
+        if shape.tapering:
+            circuit = tapered_circuit(circuit, shape.tapering)
+        elif plan.start:
+            circuit = with_loaded_start(circuit)
+        return replace(circuit, conserved=conserved)
+    return None
 
 
 def _plan_for(
@@ -211,9 +232,12 @@ def _plan_for(
     shape: Shape,
     layout: Layout | None,
     gradient: bool,
-    version: int = PLANNER_VERSION,
+    rules: Rules,
     hasty: bool = False,
 ) -> Plan:
+    allowance = _MOST_ROUNDING * (2 if problem.bra else 1) - circuit.rounding
+    if circuit.start and rules.version > 2:
+        circuit = with_normalised_start(circuit)
     plan = Plan(
         arithmetic_version=ARITHMETIC_VERSION,
         shape=shape,
@@ -224,8 +248,10 @@ def _plan_for(
         operation_count=len(circuit.operations),
         start_layout=layout,
         phases={},
-        planner_version=version,
+        planner_version=rules.version,
         rounding=circuit.rounding,
+        drift=Drift(circuit.drift, allowance) if circuit.drift else None,
+        strict=rules.strict,
     )
     if shape.tapering:
         return _with_tapered_phases(plan, problem, circuit, gradient)

@@ -14,6 +14,8 @@ from qshard.model.numbers import complex_number, number_array
 MAX_QUBITS = 62
 IMAGINARY_TOLERANCE = 1e-10
 MAX_COEFFICIENT = 1e100
+_MOST_IMAGINARY_SHARE = 1e-6
+"""Of all coefficients together, for an operator in so large a unit that they are tiny."""
 
 _ALL_QUBITS = (1 << MAX_QUBITS) - 1
 # Three masks side by side (x, z, and the qubit named), so that a string is the sum of its factors.
@@ -56,7 +58,9 @@ class PauliSum(Struct, frozen=True, eq=False):
         check_coefficients(numbers)
         flips, signs = np.append(flips, 0), np.append(signs, 0)
         if np.iscomplexobj(numbers):
-            _check_negligible(cls.from_masks(flips, signs, numbers.imag))
+            _check_negligible(
+                cls.from_masks(flips, signs, numbers.imag), float(np.abs(numbers).sum())
+            )
         order, starts = group_equal_strings(flips, signs)
         flips, signs, values = flips[order], signs[order], numbers.real[order]
         sums = _exact_sums(values, starts)
@@ -189,8 +193,9 @@ def _finite_factor(value: complex) -> complex:
     return number if number.imag else number.real
 
 
-def _check_negligible(imaginary: PauliSum) -> None:
-    if np.abs(imaginary.coefficients).max(initial=abs(imaginary.constant)) > IMAGINARY_TOLERANCE:
+def _check_negligible(imaginary: PauliSum, weight: float) -> None:
+    tolerance = min(IMAGINARY_TOLERANCE, _MOST_IMAGINARY_SHARE * weight)
+    if np.abs(imaginary.coefficients).max(initial=abs(imaginary.constant)) > tolerance:
         value, string = max(imaginary.terms(), key=lambda term: abs(term[0]))
         raise InputError(
             f"the operator is not Hermitian: [{string}] has the imaginary part {value:.3g}"

@@ -3,7 +3,7 @@
 import numpy as np
 
 from qshard.arrays import Floats
-from qshard.optimizers.method import Move, Observation
+from qshard.optimizers.method import Move, Observation, length_of
 from qshard.optimizers.schedules import learning_rate
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
@@ -40,4 +40,4 @@ def move_sgd(settings: OptimizerSettings, state: OptimizerState, seen: Observati
 
 def _is_flat(settings: OptimizerSettings, seen: Observation) -> bool:
     tolerance = settings.gradient_tolerance
-    return tolerance > 0 and seen.dots([(seen.gradient, seen.gradient)])[0] < tolerance * tolerance
+    return tolerance > 0 and length_of(seen.gradient, seen.total) < tolerance

@@ -69,6 +69,13 @@ def move_lbfgs(settings: OptimizerSettings, state: OptimizerState, seen: Observa
     return Move(OptimizerState(point, state.vectors, search.to_scalars()), accepted=False)
 
 
+def retreat_lbfgs(state: OptimizerState) -> OptimizerState | None:
+    if not (state.scalars and (search := Search.from_scalars(state.scalars).halved())):
+        return None
+    point = state.vectors[0] + search.length * state.vectors[2]
+    return OptimizerState(point, state.vectors, search.to_scalars())
+
+
 def grow_lbfgs(
     state: OptimizerState, positions: Ints, gradient: Floats, curvatures: Floats
 ) -> OptimizerState:

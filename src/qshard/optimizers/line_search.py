@@ -82,6 +82,11 @@ class Search(NamedTuple):
             return None
         return Search.begin(origin.energy, origin.slope, self.length / _GROWTH)
 
+    def halved(self) -> "Search | None":
+        """For a trial that has no energy or slope. None once it cannot come any nearer."""
+        length = (self.short.length + self.length) / 2
+        return self._replace(length=length) if 0 < length < self.length else None
+
     def _is_unresolved(self, weight: float) -> bool:
         return self.promised_fall <= _UNRESOLVED_FALL * max(abs(self.origin.energy), weight)
 

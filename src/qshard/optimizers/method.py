@@ -1,10 +1,13 @@
 """What every optimizer is given at a step, and what it gives back."""
 
+import math
 from collections.abc import Callable, Sequence
 from typing import NamedTuple, TypeAlias
 
+import numpy as np
+
 from qshard.arrays import Floats, Ints
-from qshard.numerics.exact import accumulate_all, to_floats, zero_sums
+from qshard.numerics.exact import accumulate_all, to_float, to_floats, zero_sums
 from qshard.optimizers.state import OptimizerState
 
 Total: TypeAlias = Callable[[Ints], Ints]
@@ -12,6 +15,7 @@ Total: TypeAlias = Callable[[Ints], Ints]
 
 SMALLEST_GRADIENT = 1e-12
 """Of an energy that is scaled to a weight from 1 to 256. Below it a gradient is rounding noise."""
+_SMALLEST_SQUARE, _RESCALING, _MOST_RESCALINGS = 2.0**-100, 80, 13
 
 
 def alone(sums: Ints) -> Ints:
@@ -26,6 +30,19 @@ def dots(pairs: Sequence[tuple[Floats, Floats]], total: Total) -> list[float]:
         accumulate_all(row, left * right)
     values: list[float] = to_floats(total(sums)).tolist()
     return values
+
+
+def length_of(block: Floats, total: Total) -> float:
+    """The 2-norm over all parameters. Squares that do not fit an exact sum are scaled first."""
+    exponent = 0
+    for _ in range(_MOST_RESCALINGS):
+        scaled, sums = np.ldexp(block, exponent), zero_sums()
+        with np.errstate(over="ignore"):
+            accumulate_all(sums, scaled * scaled)
+        if (square := to_float(total(sums))) >= _SMALLEST_SQUARE:
+            break
+        exponent += -_RESCALING if math.isnan(square) else _RESCALING
+    return math.ldexp(math.sqrt(square), -exponent)
 
 
 class Observation(NamedTuple):

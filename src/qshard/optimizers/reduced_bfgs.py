@@ -55,6 +55,15 @@ def move_reduced(settings: OptimizerSettings, state: OptimizerState, seen: Obser
     return Move(_afresh(here, first_length, seen.total), converged=_is_flat(settings, norm))
 
 
+def retreat_reduced(state: OptimizerState) -> OptimizerState | None:
+    if not (state.scalars and (search := _unpacked(state)[0].halved())):
+        return None
+    assert state.basis is not None and state.hessian is not None
+    scales, point, gradient, direction = state.vectors
+    iterate = _Iterate(scales, point, gradient, search.origin.energy)
+    return _packed(iterate, direction, search, _unpacked(state)[1], state.basis, state.hessian)
+
+
 def grow_reduced(
     state: OptimizerState, positions: Ints, gradient: Floats, curvatures: Floats
 ) -> OptimizerState:

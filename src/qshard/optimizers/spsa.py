@@ -9,12 +9,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qshard.arrays import Floats
-from qshard.optimizers.method import Move, Observation
+from qshard.optimizers.method import Move, Observation, Total, length_of
 from qshard.optimizers.schedules import learning_rate
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 
 _AT_ITERATE, _AT_PLUS, _AT_MINUS = 0.0, 1.0, 2.0
+_SHORTEST_DIRECTION = 1e-9
 
 
 def start_spsa(_: OptimizerSettings, params: Floats) -> OptimizerState:
@@ -36,9 +37,21 @@ def move_spsa(settings: OptimizerSettings, state: OptimizerState, seen: Observat
         scalars = _AT_MINUS, centre, seen.energy
         return Move(OptimizerState(iterate - width * signs, state.vectors, scalars), accepted=False)
     slope = (plus - seen.energy) / (2 * width)
-    curvature = ((plus - centre) + (seen.energy - centre)) / (width * width)
-    gain = 1 / max(curvature, 1 / learning_rate(settings, seen.step))
+    bend, rate = (plus - centre) + (seen.energy - centre), learning_rate(settings, seen.step)
+    curvature = bend / (width * width) if width * width else bend / width / width
+    gain = 1 / max(curvature, 1 / rate) if rate else 0.0
     return Move(start_spsa(settings, iterate - gain * slope * signs), accepted=False)
+
+
+def with_nearer_probes(
+    settings: OptimizerSettings, state: OptimizerState, total: Total
+) -> OptimizerState | None:
+    """The iteration from its first probe, along half its direction. None if that cannot help."""
+    (phase, centre, _), (iterate, signs) = state.scalars, state.vectors
+    if phase == _AT_ITERATE or length_of(signs, total) < _SHORTEST_DIRECTION:
+        return None
+    point = iterate + settings.perturbation * (signs / 2)
+    return OptimizerState(point, np.stack([iterate, signs / 2]), (_AT_PLUS, centre, 0.0))
 
 
 def _random_signs(seed: int, step: int, first: int, count: int) -> Floats:

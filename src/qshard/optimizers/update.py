@@ -6,12 +6,12 @@ from msgspec.structs import replace
 from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.optimizers.descent import move_adam, move_sgd, start_adam, start_sgd
-from qshard.optimizers.lbfgs import move_lbfgs, start_lbfgs
+from qshard.optimizers.lbfgs import move_lbfgs, retreat_lbfgs, start_lbfgs
 from qshard.optimizers.method import Move, Observation, Total
-from qshard.optimizers.reduced_bfgs import move_reduced, start_reduced
+from qshard.optimizers.reduced_bfgs import move_reduced, retreat_reduced, start_reduced
 from qshard.optimizers.scale import energy_factor
 from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian
-from qshard.optimizers.spsa import move_spsa, start_spsa
+from qshard.optimizers.spsa import move_spsa, start_spsa, with_nearer_probes
 from qshard.optimizers.state import OptimizerState
 
 _START = {"adam": start_adam, "sgd": start_sgd, "lbfgs": start_lbfgs, "spsa": start_spsa}
@@ -56,7 +56,7 @@ def update(
     if step == 1 and settings.name == "lbfgs":
         state = _scaled_start(state, gradient, energy_factor(weight))
     factor = state.energy_factor or 1.0
-    steepest = _STEEPEST / max(factor, 1.0)
+    steepest = steepest_for(state)
     if (too_steep := np.abs(gradient) > steepest).any():
         index = int(too_steep.argmax())
         raise InputError(
@@ -78,6 +78,29 @@ def update(
     scalars = last_energy, streak, *moved.scalars
     moved = replace(moved, scalars=scalars, energy_factor=state.energy_factor, stalled=stalled)
     return Move(moved, accepted, converged, stalled)
+
+
+def steepest_for(state: OptimizerState) -> float:
+    """The largest derivative that `update` takes."""
+    return _STEEPEST / max(state.energy_factor or 1.0, 1.0)
+
+
+def retreated(
+    settings: OptimizerSettings, state: OptimizerState, total: Total
+) -> OptimizerState | None:
+    """With a trial nearer to the iterate, in place of one that cannot be evaluated.
+
+    None if `state.point` is no trial, but an iterate.
+    """
+    own, nearer = replace(state, scalars=state.scalars[2:]), None
+    if settings.name == "spsa":
+        nearer = with_nearer_probes(settings, own, total)
+    elif settings.name == "lbfgs":
+        nearer = retreat_reduced(own) if has_reduced_hessian(settings) else retreat_lbfgs(own)
+    if nearer is None:
+        return None
+    scalars = *state.scalars[:2], *nearer.scalars
+    return replace(nearer, scalars=scalars, energy_factor=state.energy_factor)
 
 
 def _scaled_start(state: OptimizerState, gradient: Floats, factor: float) -> OptimizerState:

@@ -21,10 +21,11 @@ from qshard.rank.selection import select
 
 def grow(request: Grow, plan: Plan, screened: Screened, largest: States) -> Grown:
     problem = codec.decode(request.problem, Problem)
-    assert problem.adaptation
+    assert problem.adaptation and plan.screening
     model = PoolModel(problem.adaptation, largest)
     slopes = model.slopes(screened.slopes(problem.adaptation.pool.gates, plan.shape))
     answer = next_round(request, problem, model, screened.energy, slopes)
+    answer = replace(answer, weight=plan.screening.hamiltonian_bound)
     if answer.optimizer is None:
         return answer
     generators = [*request.chosen.tolist(), *answer.generators.tolist()]

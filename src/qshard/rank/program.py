@@ -8,6 +8,7 @@ import numpy as np
 
 from qshard import codec
 from qshard.arithmetic.angle_combinations import AngleCombinations
+from qshard.arithmetic.drift import DriftCheck
 from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.sector.density import for_one_shard
@@ -38,6 +39,7 @@ class Program:
         self.tape = AngleTape(plan.angles, plan.parameter_count)
         self.combinations = AngleCombinations(plan.combinations, len(plan.angles))
         self.global_phase = AngleTape([plan.global_phase], plan.parameter_count)
+        self.drift = DriftCheck(plan.drift, plan.parameter_count) if plan.drift else None
         self.checks = HamiltonianChecks(plan)
         self.constants = {name: np.array([each.constant]) for name, each in plan.phases.items()}
         """Each phase's identity term, where the seal covers it."""
@@ -55,8 +57,8 @@ class Program:
                 self.sweeps[name] = Chain(self._bind(phase, part) for part in parts)
             self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
         start = plan.start and (plan.start.states, plan.start.amplitudes)
-        parts = self.tape, self.combinations, self.global_phase, self.constants, self.sweeps, start
-        self.seal = Seal("plan's tables", arrays_in(*parts))
+        tables = self.tape, self.combinations, self.global_phase, self.constants, self.sweeps, start
+        self.seal: Seal = Seal("plan's tables", arrays_in(*tables))
 
     @property
     def scratch_doubles(self) -> int:

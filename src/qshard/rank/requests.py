@@ -88,6 +88,8 @@ class Grown(Struct, frozen=True, eq=False):
     is_last: bool = True
     plan: bytes = b""
     optimizer: OptimizerState | None = None
+    weight: float = 0.0
+    """The sizes of the Hamiltonian's terms together."""
 
 
 class Outcome(Struct, frozen=True):
@@ -105,6 +107,8 @@ class Outcome(Struct, frozen=True):
     """The sum of squared amplitudes, which energies and gradients are divided by."""
     accepted: bool = True
     """False for a trial point that the optimizer rejected."""
+    point: Floats | None = None
+    """The step's, if the trial that was due lay outside an angle's domain and had to give way."""
     converged: bool = False
     stalled: bool = False
     answers: tuple[Answer, ...] = ()

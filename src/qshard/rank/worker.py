@@ -1,6 +1,5 @@
 """One rank's answer to each request. A training step reads top to bottom in `_step`."""
 
-import math
 from functools import partial
 from pathlib import Path
 
@@ -8,13 +7,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arrays import Floats
+from qshard.errors import InputError
 from qshard.exchange.mesh import Mesh
 from qshard.faults import fault_context
 from qshard.kernels.team import Team
-from qshard.numerics.exact import accumulate_all, to_float, zero_sums
-from qshard.optimizers.settings import needs_gradient
+from qshard.optimizers.method import Move, length_of
+from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.optimizers.state import OptimizerState, arrays_of, as_reported, block_of
-from qshard.optimizers.update import update
+from qshard.optimizers.update import retreated, steepest_for, update
 from qshard.rank.answers import answer_all
 from qshard.rank.evaluation import CheckedEvaluation, evaluate_energy, evaluate_gradient, total
 from qshard.rank.growing import grow
@@ -129,23 +129,55 @@ class Worker:
     def _step(self, request: Step) -> Outcome:
         self._mesh.step = request.step
         assert self._optimizer is not None
-        settings = request.optimizer
-        outcome, found = self._measure(self._point, needs_gradient(settings), request.save_as)
+        settings, summed = request.optimizer, partial(total, self._state)
+        block, point = self._within_domain(settings, self._optimizer)
+        outcome, found = self._measure(point, needs_gradient(settings), request.save_as)
+        outcome = replace(outcome, point=None if point is self._point else point)
         fault_context(phase="update")
-        block, accepted, converged, stalled = update(
-            settings,
-            self._optimizer,
-            request.step,
-            found.energy,
-            found.gradient,
-            self._first_parameter,
-            partial(total, self._state),
-            self._state.program.checks.weight,
-        )
+        if self._is_too_steep(block, outcome, found) and (
+            nearer := retreated(settings, block, summed)
+        ):
+            move = Move(nearer, accepted=False)
+        else:
+            seen = request.step, found.energy, found.gradient, self._first_parameter
+            move = update(settings, block, *seen, summed, self._state.program.checks.weight)
+        block, accepted, converged, stalled = move
         self._keep(block)
         found.seal.check()
         self._keep_point(self._gather(block.point))
         return replace(outcome, accepted=accepted, converged=converged, stalled=stalled)
+
+    def _within_domain(
+        self, settings: OptimizerSettings, block: OptimizerState
+    ) -> tuple[OptimizerState, Floats]:
+        """A trial at which an angle or its derivative is not finite gives way to a nearer one."""
+        program, point = self._state.program, self._point
+        while True:
+            try:
+                program.tape.values(point)
+                program.global_phase.values(point)
+                if needs_gradient(settings):
+                    program.tape.derivatives(point)
+            except InputError:
+                self._check_seals()  # Other ranks would not follow one whose memory is damaged.
+                if not (nearer := retreated(settings, block, partial(total, self._state))):
+                    raise
+                block, point = nearer, self._gather(nearer.point)
+            else:
+                return block, point
+
+    def _is_too_steep(
+        self, block: OptimizerState, outcome: Outcome, found: CheckedEvaluation
+    ) -> bool:
+        """All ranks agree."""
+        steepest = steepest_for(block)
+        if found.gradient is None or (outcome.gradient_norm or 0.0) <= steepest:
+            return False
+        return bool(np.abs(self._gather(found.gradient)).max() > steepest)
+
+    def _check_seals(self) -> None:
+        for seal in *self._seals, self._state.program.seal:
+            seal.check()
 
     def _evaluate(self, request: Evaluate) -> Outcome:
         outcome, found = self._measure(request.params, request.gradient, None, request.variance)
@@ -159,7 +191,7 @@ class Worker:
         if request.reads_on and held is not None and np.array_equal(held, request.params):
             outcome = Outcome(layout=state.layout, phase=state.phase, norm=self._prepared.norm)
         else:
-            state.begin(request.params)
+            self._begin(request.params)
             if request.start is not None:
                 load_state(state, self._folder, request.start, request.start_pass)
             elif request.start_pass == 0:
@@ -188,8 +220,16 @@ class Worker:
         given.check()
         return replace(outcome, energy=screened.energy, grown=grown)
 
-    def _run_circuit(self, params: Floats, with_lam: bool) -> None:
+    def _begin(self, params: Floats, with_lam: bool = False) -> None:
         self._state.begin(params, with_lam)
+        if (drift := self._state.program.drift) and not drift.holds_at([params]):
+            raise InputError(
+                "the angles have grown so large that the rounding errors which were taken out of "
+                "the circuit would show. Go on with qshard resume --replan, which leaves them in"
+            )
+
+    def _run_circuit(self, params: Floats, with_lam: bool) -> None:
+        self._begin(params, with_lam)
         self._state.reset()
         self._state.run("forward")
 
@@ -210,7 +250,9 @@ class Worker:
             )
         else:
             found = evaluate_energy(state, self._prepared)
-        length = None if found.gradient is None else self._length(found.gradient)
+        length = (
+            None if found.gradient is None else length_of(found.gradient, partial(total, state))
+        )
         return replace(outcome, energy=found.energy, gradient_norm=length), found
 
     def _record(self, save_as: str | None) -> Outcome:
@@ -225,8 +267,3 @@ class Worker:
 
     def _gather(self, block: Floats) -> Floats:
         return np.frombuffer(b"".join(self._mesh.all_gather(block.tobytes()))).copy()
-
-    def _length(self, block: Floats) -> float:
-        square = zero_sums()
-        accumulate_all(square, block * block)
-        return math.sqrt(to_float(total(self._state, square)))

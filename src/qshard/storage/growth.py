@@ -25,3 +25,9 @@ class Growth(Struct, frozen=True, eq=False, kw_only=True):
     """Whether a limit is met. Then only the optimizer's own tests end the round, and the run."""
     previous_plan: str = field(name="previous_plan", default="")
     """That of the round before, which the next growth removes."""
+    is_settling: bool = field(name="is_settling", default=False)
+    """Whether the pool had nothing to give, so that only the optimizer's tests end the round."""
+    has_converged: bool = field(name="has_converged", default=False)
+    """Whether the last step met those tests."""
+    always_settles: bool = field(name="always_settles", default=False)
+    """False in runs of earlier releases, which keep their last step if it is nearly trained."""

@@ -74,7 +74,7 @@ class Run(RunView):
             put_blob(own_log, problem)
             put_blob(own_log, plan)
             fault_point("run.creating")
-            growth = Growth() if spec.grows else None
+            growth = Growth(always_settles=True) if spec.grows else None
             with suppress(FencedError):
                 entries_in(own_log).store(RunEntry(change="create", spec=spec, growth=growth))
 
@@ -325,11 +325,16 @@ class Run(RunView):
         self._write("grow", None, events, manifest=manifest, **fields)
         fault_point("grow.after", round=growth.round, epoch=self.epoch)
 
+    def keep_training(self, growth: Growth, events: Sequence[StoredEvent]) -> None:
+        """The round goes on with the circuit that it has."""
+        self._require_epoch()
+        self._write("grow", None, events, growth=growth)
+
     def stop_growing(self, growth: Growth, events: Sequence[StoredEvent]) -> None:
-        """The pool has nothing more to give, so the run has converged."""
+        """Neither the pool nor the optimizer has more to give, so the run has ended."""
         self._require_epoch()
         assert self.manifest
-        manifest = replace(self.manifest, converged=True)
+        manifest = replace(self.manifest, converged=growth.has_converged)
         self._write("grow", None, events, manifest=manifest, growth=growth)
 
     def retention_without_room(self) -> Retention:

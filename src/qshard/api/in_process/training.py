@@ -50,11 +50,16 @@ def trained(
         request = Grow(params, b"", growth.chosen, settings, state)
         grown = next_round(request, problem, model, energy, sector.pool_slopes(*vectors))
         if grown.optimizer is None or not energy < growth.energy:
-            break
+            if converged or stalled:
+                break
+            growth = replace(growth, is_settling=True)
+            continue
         gates = _followed_by(gates, sector.pool, grown.generators, len(params))
         state, params = grown.optimizer, np.pad(params, (0, len(grown.generators)))
         chosen = np.concatenate([growth.chosen, grown.generators])
-        growth = replace(growth, chosen=chosen, energy=energy, is_last=grown.is_last)
+        growth = replace(
+            growth, chosen=chosen, energy=energy, is_last=grown.is_last, is_settling=False
+        )
     return Ansatz(
         (problem.grown(growth.chosen.tolist()) if adaptation else problem).circuit, params
     )

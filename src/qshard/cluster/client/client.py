@@ -32,7 +32,7 @@ from qshard.cluster.protocol.options import (
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
-from qshard.optimizers.settings import OptimizerSettings, needs_gradient
+from qshard.optimizers.settings import OptimizerSettings
 from qshard.rank.requests import Prepare
 from qshard.storage.manifest import RunEntry, identity_of
 from qshard.storage.view import NoSuchRunError
@@ -146,7 +146,8 @@ class Client:
         if replan:
             job_options = self._job_options(entry, options)
             plan = self._planner(self._grown_problem(run, entry), job_options)
-            new_plan = submission.arithmetic(), plan(needs_gradient(optimizer))
+            point = entry.manifest.optimizer.point if entry.manifest else entry.spec.initial_params
+            new_plan = submission.arithmetic(), submission.plan_at(point, plan, optimizer)
             goal = replace(goal, planned_with=job_options)
         else:
             submission.require_arithmetic(entry)
@@ -247,14 +248,18 @@ class Client:
         """A `Prepare` that saves between stages, and resumes there when it is asked again."""
         started = time.perf_counter()
         run, entry = self.look_up(run)
-        is_outdated = entry and submission.is_outdated(entry, self._stored_object(run, "plan"))
+        is_outdated = entry and submission.is_outdated(
+            entry, self._stored_object(run, "plan"), problem
+        )
         if not is_outdated:
             submission.require_storage(entry, options)
         job_options = self._job_options(entry, options)
         plan = self._planner(problem, job_options)
         stored = partial(self._stored_object, run, "problem")
         creation = submission.creation_for(entry, problem, request.params, None, plan, stored)
-        new_plan = (submission.arithmetic(), plan(False)) if is_outdated else None
+        new_plan = None
+        if is_outdated:
+            new_plan = submission.arithmetic(), submission.plan_at(request.params, plan, None)
         call = calls.Simulate(run, creation, job_options, request, new_plan)
         with self._claimed(call) as (call, _):
             return with_setup_since(started, self._backend.leader().ask(call, Result, announce))
@@ -307,7 +312,7 @@ class Client:
 
     def _planner(
         self, problem: Problem, options: JobOptions, is_for_run: bool = True
-    ) -> Callable[[bool], bytes]:
+    ) -> submission.MakePlan:
         self.warm_up()
         return partial(self._plans.plan, problem, options, is_for_run)
 

@@ -7,11 +7,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from qshard import codec
+from qshard.arithmetic.drift import DriftCheck, drift_check_of
 from qshard.cluster.client.backend import ClusterBackend
+from qshard.cluster.client.submission import MakePlan
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.events import Notice, Result
 from qshard.cluster.protocol.options import JobOptions
-from qshard.rank.requests import Evaluate, Prepare, Probe, RequestSeries
+from qshard.rank.requests import Evaluate, Prepare, Probe, RequestSeries, points_of
 
 _MOST_UNASKED_BYTES = 1 << 18
 """A new plan of up to this size is sent without asking whether the leader has it."""
@@ -20,35 +22,39 @@ _MOST_UNASKED_BYTES = 1 << 18
 class _Planned(NamedTuple):
     plan: bytes
     plan_hash: str
+    drift: DriftCheck | None
 
 
 class Session:
     """Its ranks stay alive between requests, unless another job needs their room.
 
-    `plan` makes the encoded plan, with one vector or with the two that a gradient needs.
     Any thread may make requests.
     """
 
     def __init__(
         self,
         backend: ClusterBackend,
-        plan: Callable[[bool], bytes],
+        plan: MakePlan,
         options: JobOptions,
         announce: Callable[[Notice], None] | None,
     ) -> None:
         self._backend, self._make_plan, self._options = backend, plan, options
         self._announce = announce
-        self._planned: dict[bool, _Planned] = {}
-        """By whether it has two vectors. The first thread to finish planning decides for all."""
+        self._planned: dict[tuple[bool, bool], _Planned] = {}
+        """By the arguments of `plan`. The first thread to finish planning decides for all."""
 
     def request(self, request: Evaluate | Prepare | RequestSeries | Probe) -> Result:
         """Retried through failures."""
         started = time.perf_counter()
-        two_vectors = _needs_two_vectors(request) or True in self._planned
-        if is_new := two_vectors not in self._planned:
-            made = self._make_plan(two_vectors)
-            self._planned.setdefault(two_vectors, _Planned(made, codec.content_hash(made)))
-        plan, plan_hash = self._planned[two_vectors]
+        two_vectors = _needs_two_vectors(request) or (True, False) in self._planned
+        for strict in False, True:
+            if is_new := (two_vectors, strict) not in self._planned:
+                made = self._make_plan(two_vectors, strict)
+                planned = _Planned(made, codec.content_hash(made), drift_check_of(made))
+                self._planned.setdefault((two_vectors, strict), planned)
+            plan, plan_hash, drift = self._planned[two_vectors, strict]
+            if drift is None or drift.holds_at(points_of(request)):
+                break
         unasked = plan if is_new and len(plan) <= _MOST_UNASKED_BYTES else b""
         call = calls.Compute(plan_hash, self._options, request, unasked)
         leader = self._backend.leader()

@@ -4,15 +4,19 @@ The planner is imported late, because it loads Numba and many commands never pla
 """
 
 from collections.abc import Callable
+from contextlib import suppress
+from typing import TypeAlias
 
 import numpy as np
 
 from qshard import codec
+from qshard.arithmetic.drift import drift_check_of
 from qshard.arithmetic.retired import has_retired_passes
 from qshard.arrays import Floats
 from qshard.cluster.client.backend import ClusterBackend
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.options import JobOptions, Options
+from qshard.compiler.miscompiled import is_miscompiled
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
@@ -20,8 +24,21 @@ from qshard.optimizers.curvatures import estimate_curvatures
 from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian, needs_gradient
 from qshard.storage.manifest import RunEntry, RunSpec, identity_of
 
+MakePlan: TypeAlias = Callable[[bool, bool], bytes]
+"""Makes an encoded plan. It is told whether a gradient is needed, and whether to be strict."""
+
 _FEWEST_REVIEWED_QUBITS = 22
 """With fewer, a single call takes less time than finding out why it has no sector."""
+
+
+def plan_at(params: Floats, plan: MakePlan, optimizer: OptimizerSettings | None) -> bytes:
+    """For a run that starts or goes on at these parameters."""
+    gradient = optimizer is not None and needs_gradient(optimizer)
+    drift = drift_check_of(usual := plan(gradient, False))
+    with suppress(InputError):  # Outside an angle's domain, the ranks know what to do.
+        if drift and not drift.holds_at([params]):
+            return plan(gradient, True)
+    return usual
 
 
 def creation_for(
@@ -29,14 +46,14 @@ def creation_for(
     problem: Problem,
     params: Floats,
     optimizer: OptimizerSettings | None,
-    plan: Callable[[bool], bytes],
+    plan: MakePlan,
     fetch_stored_problem: Callable[[], bytes],
 ) -> calls.Creation:
-    """A run that exists is not planned again. `plan` is told whether gradients are needed."""
+    """A run that exists is not planned again."""
     params, count = np.array(params, np.float64), len(problem.circuit.parameters)
     if params.shape != (count,) or not np.isfinite(params).all():
         raise InputError(f"the circuit needs {count} finite parameters, not {params}")
-    planned = b"" if entry else plan(optimizer is not None and needs_gradient(optimizer))
+    planned = b"" if entry else plan_at(params, plan, optimizer)
     encoded = codec.encode(problem)
     if entry and codec.content_hash(encoded) != entry.spec.problem:
         # An earlier release may have stored the same problem without fields that were added since.
@@ -66,7 +83,7 @@ class PlanMaker:
         self._reviewed: set[tuple[int, int]] = set()
 
     def plan(
-        self, problem: Problem, options: JobOptions, is_for_run: bool, gradient: bool
+        self, problem: Problem, options: JobOptions, is_for_run: bool, gradient: bool, strict: bool
     ) -> bytes:
         from qshard.compiler.planner import Planner, is_tiny
         from qshard.forecast.sizing import plan_for_job
@@ -74,14 +91,16 @@ class PlanMaker:
         is_free = options.storage == "auto" and options.layout is None and options.min_ranks == 1
         is_alone = options.ranks == 1 or options.chooses_ranks
         if not is_for_run and is_free and is_alone and is_tiny(problem):
-            hasty = Planner(problem, gradient=gradient, storage="auto", hasty=True)
+            hasty = Planner(problem, gradient=gradient, storage="auto", hasty=True, strict=strict)
             return codec.encode(hasty.plan(1))
         machines, (last_key, plan), key = self._backend.machines_for(options), self._last, None
         if is_for_run:  # The limit changes no plan, and the leader applies it too.
-            inputs = problem, options, gradient, machines._replace(free_bytes=None)
+            inputs = problem, options, gradient, strict, machines._replace(free_bytes=None)
             key = codec.content_hash(codec.encode(inputs))
         if key != last_key:
-            planner = Planner(problem, options.layout, gradient=gradient, storage=options.storage)
+            planner = Planner(
+                problem, options.layout, gradient=gradient, storage=options.storage, strict=strict
+            )
             advise = is_for_run or self._is_new_and_large(problem.circuit)
             plan = codec.encode(plan_for_job(planner, machines, options.threads, advise=advise))
             self._last = (key, plan) if key else self._last
@@ -121,9 +140,10 @@ def arithmetic() -> int:
     return ARITHMETIC_VERSION
 
 
-def is_outdated(entry: RunEntry, plan: bytes) -> bool:
-    """Whether this release cannot run the stored plan."""
-    return entry.spec.arithmetic != arithmetic() or has_retired_passes(plan)
+def is_outdated(entry: RunEntry, plan: bytes, problem: Problem) -> bool:
+    """Whether this release cannot run the stored plan of a simulation, or must not."""
+    is_foreign = entry.spec.arithmetic != arithmetic() or has_retired_passes(plan)
+    return is_foreign or is_miscompiled(problem, plan, [])
 
 
 def require_arithmetic(entry: RunEntry) -> None:

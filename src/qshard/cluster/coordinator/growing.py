@@ -12,6 +12,8 @@ from qshard.units import counted
 
 _LAST_STEPS_SHARE = 0.05
 """A round ends with an iterate that gains less than this share of what the round has gained."""
+_NEARLY_TRAINED = 1e-3
+"""A gradient's norm, as a share of the Hamiltonian's weight."""
 
 
 def growth_after(entry: RunEntry, outcome: Outcome) -> Growth | None:
@@ -28,8 +30,8 @@ def after_step(growth: Growth, last_energy: float, outcome: Outcome) -> Growth:
     assert energy is not None
     gain = last_energy - energy
     is_flat = outcome.accepted and 0 <= gain < _LAST_STEPS_SHARE * (growth.energy - energy)
-    has_ended = outcome.converged or outcome.stalled or is_flat
-    return replace(growth, is_due=not growth.is_last and has_ended)
+    has_ended = outcome.converged or outcome.stalled or (is_flat and not growth.is_settling)
+    return replace(growth, is_due=not growth.is_last and has_ended, has_converged=outcome.converged)
 
 
 def commit_growth(grown: Grown, run: Run, events: list[StoredEvent]) -> None:
@@ -43,11 +45,17 @@ def commit_growth(grown: Grown, run: Run, events: list[StoredEvent]) -> None:
         found = f"The optimizer stalled in round {before.round}. {found}"
     if grown.optimizer is None or not manifest.result.energy < before.energy:
         reason = "but the last round gained nothing" if grown.optimizer else "which meets a limit"
+        if before.has_converged or _keeps_its_old_end(run, grown):
+            growth = replace(growth, has_converged=True)
+        elif not manifest.optimizer.stalled:
+            run.keep_training(replace(growth, is_last=False, is_settling=True), events)
+            return
         event = StoredEvent("grown", f"{found}, {reason}. The circuit is complete")
         run.stop_growing(replace(growth, is_last=True), [*events, event])
         return
     growth = replace(
         growth,
+        is_settling=False,
         round=before.round + 1,
         chosen=np.concatenate([before.chosen, grown.generators]),
         step=run.step,
@@ -58,3 +66,12 @@ def commit_growth(grown: Grown, run: Run, events: list[StoredEvent]) -> None:
         f"to make {len(grown.optimizer.point):,}{', the most allowed' * grown.is_last}"
     )
     run.grow(growth, grown.plan, grown.optimizer, [*events, StoredEvent("grown", message)])
+
+
+def _keeps_its_old_end(run: Run, grown: Grown) -> bool:
+    assert run.entry.growth and run.manifest
+    if run.entry.growth.always_settles:
+        return False
+    step = run.manifest.result.step
+    norms = [each.gradient_norm for each in run.history(step - 1) if each.step == step]
+    return any(each is not None and each < _NEARLY_TRAINED * grown.weight for each in norms)

@@ -1,5 +1,6 @@
 """Training: one committed step after another, from whatever the ledger holds."""
 
+import asyncio
 from collections import deque
 from collections.abc import Iterable
 from functools import partial
@@ -8,14 +9,18 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arrays import Floats
+from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.growing import commit_growth, growth_after
 from qshard.cluster.coordinator.job import Job, Reason, ReasonToLeave
 from qshard.cluster.coordinator.membership import Machine
-from qshard.cluster.coordinator.rank_group import RankGroup, Reports
+from qshard.cluster.coordinator.rank_group import RankGroup, Reports, RestartOnOtherRanks
 from qshard.cluster.coordinator.run_job import RunContext, RunJob, matching_state
 from qshard.cluster.protocol import records
 from qshard.cluster.protocol.calls import Goal
 from qshard.cluster.protocol.events import Notice, NoticeKind, RunState
+from qshard.compiler.miscompiled import is_miscompiled, may_be_miscompiled
+from qshard.errors import InputError
+from qshard.model.problem import Problem
 from qshard.optimizers.state import OptimizerState, join_blocks
 from qshard.rank.requests import Grow, Prepare, Step
 from qshard.state.ownership import even_bounds
@@ -119,6 +124,7 @@ class TrainingJob(RunJob):
         """Check the stored files once, and say whether there is work that needs ranks."""
         await super().prepare()
         if self._replanned_at is None:
+            await self._refuse_a_wrong_plan()
             events = await self.read(Run.events)
             self._replanned_at = max((e.step for e in events if e.kind == "replan"), default=0)
         if self._files_are_damaged is None:
@@ -137,6 +143,21 @@ class TrainingJob(RunJob):
         for problem in problems:
             self.announce("damaged", problem)
         return bool(problems) and not (self._has_steps_left and self.goal.save_state == "never")
+
+    async def _refuse_a_wrong_plan(self) -> None:
+        spec, growth, plan = self.entry.spec, self.entry.growth, self.load.plan
+        if not may_be_miscompiled(plan):
+            return
+        problem = await self.read(lambda run: records.blob_of(run, spec.problem))
+        generators = growth.chosen.tolist() if growth else []
+        if await asyncio.to_thread(
+            lambda: is_miscompiled(codec.decode(problem, Problem), plan, generators)
+        ):
+            raise InputError(
+                "an earlier release compiled this run's controlled constant term as an X rotation, "
+                "so its energies are wrong. Start a new run, or go on from its parameters with "
+                "qshard resume --replan"
+            )
 
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         """Repair, train, grow and save, as needed."""
@@ -235,6 +256,7 @@ class TrainingJob(RunJob):
         while begun:
             reports = await group.finish(begun.popleft())
             group.check(reports, [params])
+            params = params if reports.outcome.point is None else reports.outcome.point
             step = self.step + 1
             growth = growth_after(self.entry, reports.outcome)
             last = step >= self.goal.steps or _has_ended(reports, growth)
@@ -251,7 +273,12 @@ class TrainingJob(RunJob):
         if begun and (self._is_due_to_grow or self.is_complete):
             # A rank that is sending a long report cannot read the long request that comes next,
             # and only one that is idle is kept for another plan.
-            await group.finish(begun.pop())
+            try:
+                await group.finish(begun.pop())
+            except Failure as failure:
+                if failure.cause == "input":  # That step is no part of the run.
+                    raise RestartOnOtherRanks from None
+                raise
         return reason
 
     def _request(self, step: int) -> Step:

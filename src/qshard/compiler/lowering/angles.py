@@ -4,9 +4,12 @@ Each is a `scale` times a `base`, which is a numbered expression: 2t and -t/2 sh
 """
 
 import math
-from typing import TypeGuard
+from typing import NamedTuple, TypeGuard
 
-from qshard.model.expression import Angle, Expression, from_linear_form, linear_form
+from qshard.arithmetic.drift import DriftTerm
+from qshard.arithmetic.plan import PLANNER_VERSION
+from qshard.compiler.lowering.brackets import cancelling_terms, peeled
+from qshard.model.expression import Angle, Expression, add, call, from_linear_form, linear_form
 from qshard.numerics import softmath
 
 CONSTANT = 0
@@ -21,6 +24,20 @@ _RESIDUE_BUDGET = 1e-12
 _LARGEST_SPLIT = 32.0
 """Beyond this, multiples of the double nearest to pi drift too far from those of pi."""
 _LARGEST_SUM = 1024.0
+_LARGEST_RATIO = 2.0**64
+_TERM_ROUNDING = 2.0**-52
+_TERMS_A_SUM = 8
+
+
+class Rules(NamedTuple):
+    """A circuit that grows is lowered again by the rules of its first plan."""
+
+    version: int = PLANNER_VERSION
+    strict: bool = False
+    """Whether to make no error that grows with an angle, though structure may then stay hidden."""
+
+
+USUAL_RULES = Rules()
 
 
 def exact_quarters(angle: float) -> int | None:
@@ -49,6 +66,20 @@ def total_of(scales: list[float], base: int = CONSTANT) -> float:
     return wrapped(total) + math.fsum([*scales, -total])
 
 
+def _wrapped_sum(terms: list[Angle]) -> Angle:
+    """Modulo 2 pi. No partial sum gets large, so the error grows only with the number of terms."""
+    level = list(map(_within_a_turn, terms))
+    while len(level) > _TERMS_A_SUM:
+        firsts = range(0, len(level), _TERMS_A_SUM)
+        level = [_within_a_turn(add(level[first : first + _TERMS_A_SUM])) for first in firsts]
+    return add(level)
+
+
+def _within_a_turn(angle: Angle) -> Angle:
+    is_small = isinstance(angle, float) and abs(angle) <= _LARGEST_SPLIT
+    return angle if is_small else 2.0 * call("atan", call("tan", 0.5 * angle))
+
+
 def _distance(value: float, quarters: int) -> float:
     """The error in `value` as that many times pi/2. Up to 4 pi, `QUARTER` counts as exact."""
     drift = quarters * _QUARTER_SHORTFALL if abs(quarters) > 8 else 0.0
@@ -58,7 +89,9 @@ def _distance(value: float, quarters: int) -> float:
 class AngleTable:
     """One circuit's bases, its global phase, and its budgets for ignoring rounding errors."""
 
-    def __init__(self) -> None:
+    def __init__(self, rules: Rules = USUAL_RULES) -> None:
+        self.rules = rules
+        self._drift: dict[tuple[Angle, float], float] = {}
         self._bases: list[Angle] = [1.0]
         self._numbers: dict[object, int] = {}
         self._phases: dict[int, list[float]] = {}
@@ -70,9 +103,42 @@ class AngleTable:
         """The total of the errors that have been ignored."""
         return (_ROUNDING_BUDGET - self._rounding_left) + (_RESIDUE_BUDGET - self._residue_left)
 
+    @property
+    def drift(self) -> tuple[DriftTerm, ...]:
+        """What the ignored errors grow by at larger angles."""
+        return tuple(DriftTerm(*key, rate) for key, rate in self._drift.items())
+
+    def form(self, angle: Angle) -> tuple[float, dict[Expression, float]]:
+        """As `linear_form`, but strict rules keep a sum whole if opening it could cost digits."""
+        offset, atoms = linear_form(angle)
+        if self.rules.version < 3 or not isinstance(angle, Expression):
+            return offset, atoms
+        if not math.isfinite(sum(atoms.values(), offset)):
+            return 0.0, {angle: 1.0}
+        terms = cancelling_terms(angle)
+        if terms and self.rules.strict:
+            factor, whole = peeled(angle)
+            assert isinstance(whole, Expression)
+            return 0.0, {whole: factor} if factor else {}
+        for each in terms:
+            self._add_drift(each, _LARGEST_SPLIT, _TERM_ROUNDING)
+        return offset, atoms
+
+    def may_drift(self, rate: float, scale: float, base: int, is_noise: bool) -> bool:
+        """Whether an error may be made that is `rate` times an angle.
+
+        The caller charges it for one radian, unless it `is_noise` of the arithmetic in doubles.
+        """
+        if rate and not self.rules.strict and self.rules.version > 2:
+            self._add_drift(self.angle(scale, base), _LARGEST_SPLIT if is_noise else 1.0, rate)
+        return not (rate and self.rules.strict)
+
+    def _add_drift(self, angle: Angle, free: float, rate: float) -> None:
+        self._drift[angle, free] = self._drift.get((angle, free), 0.0) + rate
+
     def split(self, angle: Angle) -> tuple[int, float, int]:
         """Whole quarter turns, and the scale and base of the rest."""
-        offset, atoms = linear_form(angle)
+        offset, atoms = self.form(angle)
         quarters = self.whole_quarters(offset)
         if not atoms:
             return (0, offset, CONSTANT) if quarters is None else (quarters, 0.0, CONSTANT)
@@ -80,7 +146,7 @@ class AngleTable:
 
     def whole(self, angle: Angle) -> tuple[float, int]:
         """The scale and the base of all of `angle`."""
-        offset, atoms = linear_form(angle)
+        offset, atoms = self.form(angle)
         return self._number(offset, atoms) if atoms else (offset, CONSTANT)
 
     def whole_quarters(self, value: float) -> int | None:
@@ -122,7 +188,12 @@ class AngleTable:
         """Is `total`, a signed sum of these scales, zero?"""
         if base == CONSTANT:
             return self.is_residue(total, (len(addends) + 1) // 2)
-        return abs(total) <= _ROUNDING / 2 * max(map(abs, addends)) and self.may_round(abs(total))
+        largest = max(map(abs, addends))
+        return (
+            abs(total) <= _ROUNDING / 2 * largest
+            and self.may_round(abs(total))
+            and self.may_drift(total and abs(total) / largest, largest, base, is_noise=True)
+        )
 
     def add_phase(self, scale: float, base: int = CONSTANT) -> None:
         self._phases.setdefault(base, []).append(scale)
@@ -138,10 +209,15 @@ class AngleTable:
         self._eighths = 0
         totals = [(total_of(scales, base), base) for base, scales in self._phases.items()]
         terms = [self.angle(total, base) for total, base in totals if total] or [0.0]
+        if self.rules.version > 2:
+            return _wrapped_sum(terms)
         return terms[0] if len(terms) == 1 else Expression("add", tuple(terms))
 
     def _number(self, offset: float, atoms: dict[Expression, float]) -> tuple[float, int]:
         scale = next(iter(atoms.values()))
+        largest = max(offset, *atoms.values(), key=abs)
+        if abs(largest) > _LARGEST_RATIO * abs(scale) and self.rules.version > 2:
+            scale = largest  # Dividing by the first weight could overflow.
         unit = {atom: coefficient / scale for atom, coefficient in atoms.items()}
         number = self._numbers.setdefault((offset / scale, *unit.items()), len(self._bases))
         if number == len(self._bases):

@@ -16,6 +16,7 @@ from qshard.compiler.lowering.euler import as_rotations
 from qshard.compiler.lowering.quaternions import AxisRotation, simplified
 from qshard.compiler.lowering.split_circuit import pauli_masks
 from qshard.compiler.lowering.symbolic import SymbolicRotation
+from qshard.compiler.miscompiled import is_controlled_constant
 from qshard.model.circuit import Gate
 from qshard.state.layout import mask_of
 
@@ -36,6 +37,8 @@ class _MovingRotation(Struct, gc=False):
 
 def fold_constants(gates: list[Gate], angles: AngleTable) -> list[Gate]:
     """Primitive gates with the same product. They are `gates` themselves if nothing cancels."""
+    if angles.rules.version < 3 and any(map(is_controlled_constant, gates)):
+        return gates  # The plans of those versions are right only where they did not fold.
     folder = _ConstantFolder(angles)
     for gate in gates:
         folder.add(gate)
@@ -103,7 +106,7 @@ class _ConstantFolder:
         if gate.name == "gphase":
             self.phases.append(angle / 2)
             return [("Z", angle if gate.controls[0][1] else -angle)]
-        return [(gate.paulis, angle)] if gate.paulis != "I" else None
+        return [(gate.paulis, angle)] if gate.paulis not in ("", "I") else None
 
     def _folded(self, qubit: int, run: list[AxisRotation]) -> list[AxisRotation]:
         generic = sum(exact_quarters(angle) is None for _, angle in run)

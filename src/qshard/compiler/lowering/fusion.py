@@ -8,6 +8,7 @@ from qshard.compiler.lowering.angles import CONSTANT, AngleTable
 from qshard.compiler.lowering.euler import as_rotations
 from qshard.compiler.lowering.matrices import product_of
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation, is_real, support
+from qshard.model.definitions import nearest_unitary
 
 _CONDITIONAL_COST = 2
 _REAL_MATRIX_COST = 5
@@ -48,6 +49,8 @@ def _cheapest(
     if flipped in ([], [mask]) and not any(isinstance(op, Unitary) for op in run):
         return run
     matrix, phase, residue = product_of(run, mask)
+    if angles.rules.version > 2:  # The errors of a long run's factors add up in its norm.
+        matrix = Unitary(matrix.qubits, nearest_unitary(matrix.matrix))
     apart = _between_pairs(run, mask, angles) if mask & (mask - 1) else _unpacked(run)
     fused = [*_unpacked([matrix]), phase]
     return fused if _expense(fused) < _expense(apart) and angles.may_round(residue) else apart

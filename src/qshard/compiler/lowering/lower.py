@@ -18,7 +18,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import Flip, LoweredCircuit, Operation, Rotation, Unitary
-from qshard.compiler.lowering.angles import AngleTable, exact_quarters
+from qshard.compiler.lowering.angles import USUAL_RULES, AngleTable, Rules, exact_quarters
 from qshard.compiler.lowering.blocks.rebuilding import rebuild
 from qshard.compiler.lowering.cliffords import TooManyTermsError, remove_cliffords
 from qshard.compiler.lowering.conservation import conserved_sets
@@ -41,34 +41,36 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle
 
 
-def lower(circuit: Circuit) -> LoweredCircuit:
+def lower(circuit: Circuit, rules: Rules = USUAL_RULES) -> LoweredCircuit:
     """As `lower_whole`, or with another opening for the same state, if more is conserved then."""
-    best = whole = lower_whole(circuit)
-    others = _with_other_openings(circuit)
+    best = whole = lower_whole(circuit, rules)
+    others = _with_other_openings(circuit, rules)
     while best.counted_qubits < circuit.qubits and (other := next(others, None)):
         best = max(best, other, key=lambda each: each.counted_qubits)
     return replace(best, start_axes=whole.start_axes)
 
 
-def _with_other_openings(circuit: Circuit) -> Iterator[LoweredCircuit]:
+def _with_other_openings(circuit: Circuit, rules: Rules) -> Iterator[LoweredCircuit]:
     for state, start, rest in replacements(circuit):
-        lowered = lower_whole(replace(circuit, gates=[*start, *rest]))
+        lowered = lower_whole(replace(circuit, gates=[*start, *rest]), rules)
         yield replace(lowered, rounding=lowered.rounding + state.dropped)
         parts = primitive_gates(replace(circuit, gates=rest))
         with suppress(NotSparseError):
-            for each in _rebuilt(circuit.qubits, parts, state.whole()):
+            for each in _rebuilt(circuit.qubits, parts, rules, state.whole()):
                 lowered = _finished(circuit.qubits, each)
                 yield replace(lowered, rounding=lowered.rounding + state.dropped)
 
 
-def lower_whole(circuit: Circuit, *, searches: bool = True) -> LoweredCircuit:
+def lower_whole(
+    circuit: Circuit, rules: Rules = USUAL_RULES, *, searches: bool = True
+) -> LoweredCircuit:
     """The lowered circuit. Composite gates are recognised by what they do, not by their names.
 
     Constant angles within rounding of a multiple of pi/2, or of each other, are taken as exact,
     until the differences exhaust the budgets in `AngleTable`. Unless it `searches`, it takes the
     first candidate, which is the circuit as it was written.
     """
-    return _finished(circuit.qubits, _best_candidate(circuit, searches))
+    return _finished(circuit.qubits, _best_candidate(circuit, rules, searches))
 
 
 def _finished(qubits: int, candidate: "_LoweringCandidate") -> LoweredCircuit:
@@ -92,6 +94,7 @@ def _finished(qubits: int, candidate: "_LoweringCandidate") -> LoweredCircuit:
         conserved=conserved_sets(symbolic, qubits),
         phase=table.phase(),
         rounding=table.removed,
+        drift=table.drift,
     )
 
 
@@ -111,9 +114,9 @@ class _LoweringCandidate(NamedTuple):
         return sum(conserved).bit_count(), all(map(is_real, self.operations)), -cost
 
 
-def _best_candidate(circuit: Circuit, searches: bool) -> _LoweringCandidate:
+def _best_candidate(circuit: Circuit, rules: Rules, searches: bool) -> _LoweringCandidate:
     """The search stops once every qubit belongs to a conserved set."""
-    candidates = _candidates(circuit.qubits, primitive_gates(circuit))
+    candidates = _candidates(circuit.qubits, primitive_gates(circuit), rules)
     best = next(candidates)
     if not searches:
         return best
@@ -124,16 +127,16 @@ def _best_candidate(circuit: Circuit, searches: bool) -> _LoweringCandidate:
     return best
 
 
-def _candidates(qubits: int, gates: list[Gate]) -> Iterator[_LoweringCandidate]:
+def _candidates(qubits: int, gates: list[Gate], rules: Rules) -> Iterator[_LoweringCandidate]:
     """Gates with several controls were not transpiled, and are best kept whole."""
-    split = SplitCircuit(qubits, gates, AngleTable())
+    split = SplitCircuit(qubits, gates, AngleTable(rules))
     yield (first := _candidate(split, any_width=False))
     if any(len(gate.controls) > MOST_MOVING_CONTROLS and gate.angles for gate in gates):
         with suppress(TooManyTermsError):
-            yield _candidate(SplitCircuit(qubits, gates, AngleTable(), True), any_width=True)
+            yield _candidate(SplitCircuit(qubits, gates, AngleTable(rules), True), any_width=True)
     # Rebuilding drops differences of the size of its own rounding, so only a sector justifies it.
     searches: list[Iterator[_LoweringCandidate]] = [
-        (each for each in _rebuilt(qubits, gates) if each.score()[0] > first.score()[0])
+        (each for each in _rebuilt(qubits, gates, rules) if each.score()[0] > first.score()[0])
     ]
     if any(isinstance(op, Flip | Unitary) for op in first.operations):
         is_transpiled = all(len(gate.controls) < 2 for gate in gates)
@@ -142,10 +145,10 @@ def _candidates(qubits: int, gates: list[Gate]) -> Iterator[_LoweringCandidate]:
 
 
 def _rebuilt(
-    qubits: int, gates: list[Gate], given: SparseState | None = None
+    qubits: int, gates: list[Gate], rules: Rules, given: SparseState | None = None
 ) -> Iterator[_LoweringCandidate]:
     """The gates act on the `given` state, or else on |0...0>."""
-    if not (rebuilt := rebuild(qubits, gates, angles := AngleTable(), on_zeros=given is None)):
+    if not (rebuilt := rebuild(qubits, gates, angles := AngleTable(rules), on_zeros=given is None)):
         return
     initial, operations = rebuilt.initial, _merged(rebuilt.operations, angles)
     if given or rebuilt.opening:
@@ -165,7 +168,7 @@ def _with_fewer_cliffords(split: SplitCircuit, gates: list[Gate]) -> Iterator[_L
     is_resynthesised = None in map(exact_quarters, constants) or any(
         g.name == "unitary" for g in gates
     )
-    angles = AngleTable()
+    angles = AngleTable(split.angles.rules)
     folded = fold_constants(gates, angles) if is_resynthesised else gates
     if folded is not gates:
         yield _candidate(split := SplitCircuit(qubits, folded, deepcopy(angles)), any_width=False)

@@ -4,6 +4,7 @@ Qubits are read as Jordan-Wigner modes. The test is on the coefficients themselv
 operator needs no label, and whatever fails it stays a Pauli term.
 """
 
+import math
 from functools import reduce
 
 import numpy as np
@@ -12,12 +13,14 @@ from numpy.typing import NDArray
 
 from qshard.arithmetic.terms import PAIR_PATTERNS, Doubles, Hops, Moves, Terms
 from qshard.arrays import Floats, Ints
+from qshard.model.pauli import PauliSum
 from qshard.numerics.bit_tables import bit_counts
 from qshard.state.layout import Shape, mask_of, members_of
 
 _RESIDUE_BUDGET = 4e-13
 """For each kind of clean-up."""
 _NEGLIGIBLE = 1e-15
+"""Both are in an operator's `noise_unit`."""
 
 
 class Excitations(Struct, frozen=True, eq=False):
@@ -39,6 +42,12 @@ class Excitations(Struct, frozen=True, eq=False):
     def flips(self) -> Ints:
         """Of the doubles and hops of both parts."""
         return np.concatenate([self.doubles.x, *(part.hops.x for part in self.parts)])
+
+
+def noise_unit(operator: PauliSum, planner_version: int) -> float:
+    """Rounding noise follows the size of a small operator, such as one in joules."""
+    weight = math.fsum(np.abs(operator.coefficients).tolist())
+    return weight if 0 < weight < 1 and planner_version > 2 else 1.0
 
 
 def jordan_wigner_string(flips: Ints) -> Ints:
@@ -75,17 +84,19 @@ def inverted_modes(terms: Terms) -> int:
     return mask_of(mode for mode in modes if (2 * odd - 1)[(x >> mode) & 1 == 1].sum() > 0)
 
 
-def find_excitations(terms: Terms, shape: Shape, spin_choices: list[int]) -> Excitations:
+def find_excitations(
+    terms: Terms, shape: Shape, spin_choices: list[int], unit: float = 1.0
+) -> Excitations:
     """Split the terms, under the choice of spins for which most of them qualify.
 
     The choice 0 gives all modes one spin, so that only the total count must be kept.
     """
     imaginary = shape.imaginary_mask
-    real = _find_part(terms[terms.x & imaginary == 0], shape, spin_choices)
+    real = _find_part(terms[terms.x & imaginary == 0], shape, spin_choices, unit)
     odd = terms[terms.x & imaginary != 0]
     if not len(odd):
         return real
-    found = _find_part(_toggled(odd, imaginary), shape, [real.spin_up])
+    found = _find_part(_toggled(odd, imaginary), shape, [real.spin_up], unit)
     rest = real.rest.joined(_toggled(found.rest, imaginary))
     parts = *real.parts, *filter(len, found.parts)
     return Excitations(real.spin_up, parts, rest, real.cleanup + found.cleanup)
@@ -96,15 +107,15 @@ def _toggled(terms: Terms, imaginary_mask: int) -> Terms:
     return Terms(terms.x ^ imaginary_mask, terms.z ^ imaginary_mask, terms.coefficients)
 
 
-def _find_part(terms: Terms, shape: Shape, spin_choices: list[int]) -> Excitations:
+def _find_part(terms: Terms, shape: Shape, spin_choices: list[int], unit: float) -> Excitations:
     chosen = np.flatnonzero(has_fermion_shape(terms))
     keys, group, members, tables = _tabulate(terms[chosen])
     x = keys >> 6
     options = [(_conserving(members, spins), spins) for spins in spin_choices]
-    allowed, spin_up = max(options, key=lambda option: _clean(tables, option[0])[0].sum())
-    accepted, residue = _clean(tables, allowed)
+    allowed, spin_up = max(options, key=lambda option: _clean(tables, option[0], unit)[0].sum())
+    accepted, residue = _clean(tables, allowed, unit)
     tables = np.where(allowed, tables, 0.0)
-    negligible, dropped = _within_budget(np.abs(tables).max(axis=1, initial=0.0), _NEGLIGIBLE)
+    negligible, dropped = _within_budget(np.abs(tables).max(axis=1, initial=0.0), _NEGLIGIBLE, unit)
     taken = np.zeros(len(terms), bool)
     taken[chosen] = accepted[group]
     kept = accepted & ~negligible
@@ -117,10 +128,10 @@ def _find_part(terms: Terms, shape: Shape, spin_choices: list[int]) -> Excitatio
     return Excitations(spin_up, (Moves(doubles, hops),), rest, residue + dropped)
 
 
-def without_residue(values: Floats) -> tuple[Floats, float]:
+def without_residue(values: Floats, unit: float) -> tuple[Floats, float]:
     """The values with zeros in place of rounding residues, and the sum of those."""
-    small = np.flatnonzero((values != 0) & (np.abs(values) <= _NEGLIGIBLE))
-    negligible, dropped = _within_budget(np.abs(values.flat[small]), _NEGLIGIBLE)
+    small = np.flatnonzero((values != 0) & (np.abs(values) <= _NEGLIGIBLE * unit))
+    negligible, dropped = _within_budget(np.abs(values.flat[small]), _NEGLIGIBLE, unit)
     cleaned = values.copy()
     cleaned.flat[small[negligible]] = 0.0
     return cleaned, dropped
@@ -181,16 +192,18 @@ def _conserving(members: Ints, spin_up: int) -> NDArray[np.bool_]:
     return allowed
 
 
-def _clean(tables: Floats, allowed: NDArray[np.bool_]) -> tuple[NDArray[np.bool_], float]:
+def _clean(
+    tables: Floats, allowed: NDArray[np.bool_], unit: float
+) -> tuple[NDArray[np.bool_], float]:
     """The groups that conserve electrons but for a residue, and the sum of those residues."""
     residues = np.where(allowed, 0.0, np.abs(tables)).max(axis=1, initial=0.0)
-    return _within_budget(residues, _RESIDUE_BUDGET)
+    return _within_budget(residues, _RESIDUE_BUDGET, unit)
 
 
-def _within_budget(norms: Floats, largest: float) -> tuple[NDArray[np.bool_], float]:
+def _within_budget(norms: Floats, largest: float, unit: float) -> tuple[NDArray[np.bool_], float]:
     order = np.argsort(norms, kind="stable")
     totals = np.cumsum(norms[order])
-    fits = (totals <= _RESIDUE_BUDGET) & (norms[order] <= largest)
+    fits = (totals <= _RESIDUE_BUDGET * unit) & (norms[order] <= largest * unit)
     chosen = np.zeros(len(norms), bool)
     chosen[order] = fits
     return chosen, float(totals[fits].max(initial=0.0))

@@ -74,7 +74,12 @@ class _Visit(NamedTuple):
 
 @remembered
 def plan_hamiltonian(
-    operator: PauliSum, shape: Shape, *, entry_global_mask: int = 0, tour: Tour = "closed"
+    operator: PauliSum,
+    shape: Shape,
+    *,
+    entry_global_mask: int = 0,
+    tour: Tour = "closed",
+    unit: float = 1.0,
 ) -> HamiltonianPlan:
     """Passes for all terms but the constant. They start with `entry_global_mask` global."""
     basis_change, terms = to_jordan_wigner(terms_of(operator, shape), shape)
@@ -83,7 +88,7 @@ def plan_hamiltonian(
         entry_global_mask = plan_stages(basis_change, shape)[-1].global_mask
     entry = flip_tiles.global_set((1 << shape.qubits) - 1, shape, entry_global_mask)
     passes: list[_Applying]
-    if shares := list(_shares(terms, shape, entry, is_tour)):
+    if shares := list(_shares(terms, shape, entry, is_tour, unit)):
         passes = list(_molecular_passes(shares, shape))
     else:
         lowest = flip_tiles.lowest_outside(entry, shape)
@@ -98,7 +103,7 @@ def _runs_at(each: _Applying, home: int) -> bool:
     return not each.global_axes and not (each.tile | each.partner) & home
 
 
-def _shares(terms: Terms, shape: Shape, entry: int, is_tour: bool) -> Iterator[_Share]:
+def _shares(terms: Terms, shape: Shape, entry: int, is_tour: bool, unit: float) -> Iterator[_Share]:
     """The excitations that keep each spin's count, and then those that keep only the total.
 
     If the second kind has more doubles, it takes in the first.
@@ -107,14 +112,14 @@ def _shares(terms: Terms, shape: Shape, entry: int, is_tour: bool) -> Iterator[_
         return
     is_small = shape.axes <= _MOST_PACKED_AXES or shape.shard_bits <= _MOST_PACKED_SHARD_BITS
     costs, fewest = CostModel(shape, is_small), _DOUBLES_A_QUBIT * shape.qubits
-    found = find_excitations(terms, shape, usual_spins(terms))
-    mixing = find_excitations(found.rest, shape, [0])
+    found = find_excitations(terms, shape, usual_spins(terms), unit)
+    mixing = find_excitations(found.rest, shape, [0], unit)
     is_dense = len(found.doubles) > max(fewest, len(mixing.doubles))
     if is_dense and (share := _spin_share(found, costs, entry, is_tour)):
         yield share
         entry = share.tiles[-1].global_mask if not share.parities else entry
     elif len(mixing.doubles) > fewest:
-        mixing = find_excitations(terms, shape, [0])
+        mixing = find_excitations(terms, shape, [0], unit)
     else:
         return
     if len(mixing.flips) > fewest and (tiles := plan_mixing_tiles(mixing, costs, entry, is_tour)):

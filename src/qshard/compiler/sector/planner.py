@@ -12,6 +12,7 @@ from qshard.arithmetic.plan import Phase, Plan
 from qshard.arithmetic.reach import reached_by
 from qshard.arithmetic.terms import terms_of
 from qshard.compiler.gates.footprints import flipped_qubits
+from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.pool import pool_rotations
 from qshard.compiler.sector.density import plan_density
 from qshard.compiler.sector.gates import GatePlan, ending_with, plan_gates, sign_passes
@@ -51,10 +52,13 @@ def with_sector_phases(
 
         With two vectors it ends in the layout of the `entry`, where the adjoint sweep begins.
         """
-        terms = without_symmetry_noise(terms_of(operator, shape), shape, _flips(gates, problem))
+        unit = noise_unit(operator, plan.planner_version)
+        terms = without_symmetry_noise(
+            terms_of(operator, shape), shape, _flips(gates, problem), unit
+        )
         if exchanged := [] if problem.adaptation else exchanged_modes(terms, shape):
             terms = conjugated(terms, exchanged)
-        molecular = plan_molecular(terms, shape, entry, flips, vectors, plan.planner_version)
+        molecular = plan_molecular(terms, shape, entry, flips, vectors, plan.planner_version, unit)
         is_closed = vectors == 2 and plan.planner_version > 1
         paulis = plan_paulis(molecular.rest, shape, molecular.last_global_mask, is_closed)
         first = paulis[0] if paulis else ClearPass(tile=0)

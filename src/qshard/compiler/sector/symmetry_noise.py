@@ -19,10 +19,12 @@ _MOST_NOISE = 1e-7
 """Of all that are left out. The variance then changes by 1e-14 at most."""
 
 
-def without_symmetry_noise(terms: Terms, shape: Shape, flips: Iterable[int]) -> Terms:
+def without_symmetry_noise(
+    terms: Terms, shape: Shape, flips: Iterable[int], unit: float = 1.0
+) -> Terms:
     """`flips` are those of every gate that may act. They are read only if there is noise."""
     distinct, flip_of = np.unique(terms.x & ~shape.imaginary_mask, return_inverse=True)
-    weights = np.bincount(flip_of, np.abs(terms.coefficients))
+    weights = np.bincount(flip_of, np.abs(terms.coefficients)) / unit
     if not (is_tiny := weights <= _LARGEST_NOISE).any():
         return terms
     reaching = [*distinct[~is_tiny].tolist(), *(each & ~shape.imaginary_mask for each in flips)]

@@ -4,6 +4,7 @@ Each rotation would cost a share of a pass through the whole state, in both swee
 exchange for it. Their result is as short as their list. journal/starts.md has the times.
 """
 
+import math
 from collections.abc import Iterator
 
 from msgspec.structs import replace
@@ -16,6 +17,7 @@ from qshard.compiler.starts.sparse_state import SparseState
 
 _FEWEST_STATES, _MOST_FLIPS = 8, 4
 """A start with fewer states and no wider rotation costs next to nothing, and stays as it is."""
+_HARMLESS_DRIFT = 1e-13
 
 
 def with_loaded_start(circuit: LoweredCircuit) -> LoweredCircuit:
@@ -34,6 +36,17 @@ def with_loaded_start(circuit: LoweredCircuit) -> LoweredCircuit:
     rest = tuple(op for place, op in enumerate(circuit.operations) if place not in loaded)
     start = Superposition(state.states, state.amplitudes)
     return replace(circuit, initial=int(state.states[0]), operations=rest, start=start)
+
+
+def with_normalised_start(circuit: LoweredCircuit) -> LoweredCircuit:
+    """The checks for damage allow only for the rounding of the operations that are executed."""
+    assert circuit.start
+    parts = circuit.start.amplitudes.real.tolist() + circuit.start.amplitudes.imag.tolist()
+    norm = math.sqrt(math.fsum(each * each for each in parts))
+    if abs(norm - 1) <= _HARMLESS_DRIFT:
+        return circuit
+    amplitudes = circuit.start.amplitudes * (1 / norm)
+    return replace(circuit, start=Superposition(circuit.start.states, amplitudes))
 
 
 def _constant_front(circuit: LoweredCircuit) -> Iterator[int]:

@@ -38,7 +38,7 @@ from qshard.compiler.lowering.quaternions import (
     times,
 )
 from qshard.model.circuit import Gate
-from qshard.model.expression import Angle, linear_form
+from qshard.model.expression import Angle
 from qshard.numerics import softmath
 from qshard.state.layout import members_of
 
@@ -116,7 +116,7 @@ class AxisFollower:
             scale, base = self._angles.whole(angle)
             self._angles.add_phase(scale / 2, base)
             return
-        offset, atoms = linear_form(angle)
+        offset, atoms = self._angles.form(angle)
         axes = {qubit: _AXES[(x >> qubit) & 1, (z >> qubit) & 1] for qubit in members_of(x | z)}
         if len(axes) == 1:
             ((qubit, axis),) = axes.items()

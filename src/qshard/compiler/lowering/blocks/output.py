@@ -30,7 +30,9 @@ class RotationList:
         scale += earlier
         if base == CONSTANT:
             scale = snapped(scale, self._angles)
-        elif abs(scale) < noise(_MANY_STEPS) * abs(earlier):
+        elif abs(scale) < noise(_MANY_STEPS) * abs(earlier) and self._angles.may_drift(
+            abs(scale / earlier) / 2, earlier, base, is_noise=True
+        ):
             scale = 0.0
         if scale:
             delayed[z] = scale

@@ -194,7 +194,7 @@ class _Rebuilder:
             place = len(bases) - 1 - bases[::-1].index(base) if base in bases else len(bases)
             passed = [pauli_sums.commutator_size(own, each) for _, each in generators[place:]]
             if passed and sum(passed) <= NEGLIGIBLE:
-                remove_relative(sum(passed), self._angles, len(block.scales))
+                remove_relative(sum(passed), self._angles, len(block.scales), units[base], base)
                 generators[place] = base, pauli_sums.total(generators[place][1], own)
             else:
                 generators.append((base, own))
@@ -219,7 +219,7 @@ class _Rebuilder:
             error += left_out
             for each in found:
                 self._output.add_excitation(each._replace(size=unit * each.size), base)
-        remove_relative(error / 2, self._angles, steps)
+        remove_relative(error / 2, self._angles, steps, unit, base)
 
 
 def _finished(terms: StringSum) -> StringSum:

@@ -31,9 +31,9 @@ def remove(error: float, angles: AngleTable, steps: int = 1) -> None:
         raise NotConservingError
 
 
-def remove_relative(error: float, angles: AngleTable, steps: int = 1) -> None:
-    """The same for an error that grows with an angle, given for one radian."""
-    if error > _LARGEST_RELATIVE:
+def remove_relative(error: float, angles: AngleTable, steps: int, unit: float, base: int) -> None:
+    """The same for an error that grows with the angle `unit` times `base`, given for one radian."""
+    if error > _LARGEST_RELATIVE or not angles.may_drift(error, unit, base, error <= noise(steps)):
         raise NotConservingError
     remove(error, angles, steps)
 

@@ -30,9 +30,9 @@ class Integrals(NamedTuple):
     cleanup: float
 
 
-def integrals_of(terms: Terms, shape: Shape, spin_up: int) -> Integrals:
+def integrals_of(terms: Terms, shape: Shape, spin_up: int, unit: float = 1.0) -> Integrals:
     """Takes the terms that move at most two electrons, and keep the total and that of `spin_up`."""
-    found = find_excitations(terms, shape, [spin_up])
+    found = find_excitations(terms, shape, [spin_up], unit)
     parts, rest = found.parts, found.rest
     is_diagonal = (rest.x == 0) & (rest.z != 0) & (bit_counts(rest.z) <= 2)
     diagonal, rest = rest[is_diagonal], rest[~is_diagonal]
@@ -42,7 +42,7 @@ def integrals_of(terms: Terms, shape: Shape, spin_up: int) -> Integrals:
         _add_doubles(two, part.doubles, symmetry)
         _add_hops(one, two, part.hops[bit_counts(part.hops.x) == 2], symmetry)
     constant = _add_diagonal(one_body[0], two_body[0], diagonal.joined(_z_terms(parts[0].hops)))
-    two_body, residue = without_residue(two_body)
+    two_body, residue = without_residue(two_body, unit)
     two_body = two_body - two_body.swapaxes(1, 2)
     two_body = two_body - two_body.swapaxes(3, 4)
     return Integrals(constant, one_body, two_body, rest, residue + found.cleanup)

@@ -69,6 +69,7 @@ def plan_molecular(
     circuit_flips: Collection[int] = (),
     vectors: int = 2,
     version: int = PLANNER_VERSION,
+    unit: float = 1.0,
 ) -> MolecularPlan:
     """The quickest of three: passes for each spin, one pass for all modes, or none at all.
 
@@ -86,12 +87,12 @@ def plan_molecular(
         return pair_nanoseconds(pairs, shape, prices), pairs
 
     if (time := _product_nanoseconds(shape, product_ns)) < _pauli_nanoseconds(terms, shape):
-        integrals = integrals_of(terms, shape, shape.sides[1].axes)
+        integrals = integrals_of(terms, shape, shape.sides[1].axes, unit)
         blocks = version_1.block_passes if is_first else partial(tour_passes, vectors=vectors)
         enough = 0.0 if is_first or shape.global_bits else _UNSEARCHED_NS / shape.stored_doubles
         plan = _by_spin(integrals, shape, entry_global_mask, priced, blocks, enough)
         options.append((time * len(integrals.one_body), plan))
-        options += _mixing_spins(terms, shape, entry_global_mask, priced)
+        options += _mixing_spins(terms, shape, entry_global_mask, priced, unit)
     return min(options, key=lambda each: each[0] + _pauli_nanoseconds(each[1].rest, shape))[1]
 
 
@@ -140,13 +141,13 @@ def _by_spin(
 
 
 def _mixing_spins(
-    terms: Terms, shape: Shape, entry_global_mask: int, priced: _Pricing
+    terms: Terms, shape: Shape, entry_global_mask: int, priced: _Pricing, unit: float
 ) -> Iterator[_Option]:
     """If the sector fixes only the total count, as it does with spin-orbit coupling."""
     assert shape.sector
     electrons, *others = {sum(counts) for counts in shape.sector.counts}
     if len(shape.sector.counts) > 1 and not others and electrons >= 2 and not shape.sector.labels:
-        integrals = integrals_of(terms, shape, 0)
+        integrals = integrals_of(terms, shape, 0, unit)
         pairs = all_pairs(integrals, electrons)
         if len(pairs.pairs):
             time, pairs = priced(pairs)

@@ -1,0 +1,58 @@
+"""Errors of lowering that grow with angles, and so are known only once the parameters are."""
+
+import math
+from collections.abc import Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+import numpy as np
+from msgspec import DecodeError, Struct, field
+
+from qshard import codec
+from qshard.arrays import Floats
+from qshard.model.expression import Angle
+
+
+class DriftTerm(NamedTuple):
+    """The state may move by `rate` for each radian by which the size of `angle` exceeds `free`."""
+
+    angle: Angle
+    free: float
+    rate: float
+
+
+class Drift(Struct, frozen=True):
+    """Its terms together must stay within `allowance`, which is what the budget has left."""
+
+    terms: tuple[DriftTerm, ...] = field(name="terms")
+    allowance: float = field(name="allowance")
+
+
+class DriftCheck:
+    """Tells at which parameters a plan is as accurate as promised."""
+
+    def __init__(self, drift: Drift, parameter_count: int) -> None:
+        from qshard.model.tape import AngleTape  # Reading a plan should not cost Numba's import.
+
+        self._tape = AngleTape([each.angle for each in drift.terms], parameter_count)
+        self._free, self._rates = np.array([each[1:] for each in drift.terms]).T
+        self._allowance = drift.allowance
+
+    def holds_at(self, points: Sequence[Floats]) -> bool:
+        excesses = (np.maximum(abs(self._tape.values(each)) - self._free, 0) for each in points)
+        return all(math.fsum((each * self._rates).tolist()) <= self._allowance for each in excesses)
+
+
+class _PlanOutline(Struct, frozen=True):
+    """A plan, reduced to what its drift is checked by."""
+
+    parameter_count: int = field(name="parameter_count")
+    drift: Drift | None = field(name="drift", default=None)
+
+
+def drift_check_of(plan: bytes) -> DriftCheck | None:
+    """None if it is right at any parameters. What is no plan at all has no drift."""
+    with suppress(DecodeError):
+        outline = codec.decode(plan, _PlanOutline)
+        return DriftCheck(outline.drift, outline.parameter_count) if outline.drift else None
+    return None
