@@ -9,9 +9,9 @@ from qshard.errors import InputError
 from qshard.formats.qasm.tokens import Tokens
 from qshard.formats.qasm.values import (
     SCALAR_TYPES,
-    Bits,
     ClassicalType,
     Scopes,
+    SizedInteger,
     Subroutine,
     Unknown,
     Value,
@@ -118,15 +118,15 @@ class ExpressionReader:
             raise InputError(f"{symbol!r} needs constant integers that are not negative")
         if symbol == "%" and right == 0:
             raise InputError("an integer is divided by zero")
-        if isinstance(left, Bits) and symbol == "<<":
-            return Bits(left << min(right, left.width), left.width)
-        widths = [each.width for each in (left, right) if isinstance(each, Bits)]
-        if isinstance(left, Bits) and symbol == ">>":
-            return Bits(left >> right, left.width)
+        if isinstance(left, SizedInteger) and symbol == "<<":
+            return SizedInteger(left << min(right, left.width), left.width)
+        widths = [each.width for each in (left, right) if isinstance(each, SizedInteger)]
+        if isinstance(left, SizedInteger) and symbol == ">>":
+            return SizedInteger(left >> right, left.width)
         if widths and symbol in ("&", "|"):
             value = _ON_NATURAL_NUMBERS[symbol](left, right)
             is_wider = max(left, right).bit_length() > max(widths)
-            return value if is_wider else Bits(value, max(widths))
+            return value if is_wider else SizedInteger(value, max(widths))
         return _bounded(_ON_NATURAL_NUMBERS[symbol](left, right))
 
     def _binary(self, above: int, depth: int) -> Angle:

@@ -60,12 +60,12 @@ class WrappedAngle(float):
         return round(quotient) if is_whole else math.floor(quotient)
 
 
-class Bits(int):
+class SizedInteger(int):
     """A value of the type `uint[width]` or `bit[width]`, whose shifts lose bits at the end."""
 
     width: int
 
-    def __new__(cls, value: int, width: int) -> "Bits":
+    def __new__(cls, value: int, width: int) -> "SizedInteger":
         bits = super().__new__(cls, value & ((1 << width) - 1) if value >> width else value)
         bits.width = width
         return bits
@@ -104,7 +104,7 @@ class ClassicalType(Struct, frozen=True):
         signed = self.name == "int"
         if (value < 0 and not signed) or max(value, ~value).bit_length() > width - signed:
             raise InputError(f"{value} does not fit in the type {self.name}[{width}]")
-        return Bits(value, self.width) if self.width and not signed else int(value)
+        return SizedInteger(value, self.width) if self.width and not signed else int(value)
 
 
 class Variable(Struct):
