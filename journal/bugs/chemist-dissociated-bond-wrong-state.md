@@ -13,6 +13,7 @@ several such symmetries. Each was searched alone, and the exact energy was confi
 **Fix.** The flips of S² count when symmetries of restricted orbitals are found. The exact energy is that of the user's target, and a
 symmetric mean field fixes only an irrep of its point group. That gave the right energy but a mixed spin, because a degenerate quartet got
 no penalty. So states up to 1.6 mHa above the start are now raised too.
+A `Mole` with `symmetry` still gave O(1D), because qshard's own Hartree-Fock determinant chose the irrep. It now chooses nothing.
 
 **Test.** `tests/chemistry/test_wanted_state.py::test_distant_atoms_couple_their_ground_states`,
 `tests/chemistry/test_wanted_state.py::test_the_solver_couples_distant_atoms_too`

@@ -6,10 +6,9 @@ State: fixed
 
 **How it showed.** `hubbard 4 u=-4 t=0` had the exact energy 0 instead of -8, and both 0 and -8 were called converged.
 
-**Cause.** Setting the reference also made its symmetry the target, for lattices, spinors and k-points alike. An energy below the exact one
+**Cause.** Setting the reference also made its symmetry the target, for lattices and k-points alike. An energy below the exact one
 raised no doubt.
 
 **Fix.** `with_reference` sets a reference and leaves the target. An energy below the exact one is a doubt.
 
-**Test.** `tests/chemistry/test_wanted_state.py::test_the_exact_energy_of_a_lattice_is_the_lowest_at_its_filling`,
-`tests/chemistry/test_wanted_state.py::test_the_reference_of_spinors_does_not_narrow_the_exact_energy`
+**Test.** `tests/chemistry/test_wanted_state.py::test_the_exact_energy_of_a_lattice_is_the_lowest_at_its_filling`

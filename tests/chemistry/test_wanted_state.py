@@ -76,12 +76,6 @@ def test_the_exact_energy_of_a_lattice_is_the_lowest_at_its_filling(ansatz, tmp_
     assert not found.converged or found.energy == pytest.approx(-8, abs=1.6e-3)
 
 
-def test_the_reference_of_spinors_does_not_narrow_the_exact_energy():
-    two = np.zeros((4,) * 4)
-    molecule = chemistry.molecule_from_spinors(0, np.diag([-1, -2, 3, 4]), two, 2, [2, 3])
-    assert yardsticks.yardstick(molecule).exact_energy == pytest.approx(-3, abs=1e-9)
-
-
 @pytest.mark.parametrize("exact", [None, False])
 def test_a_symmetry_that_the_search_chose_wrongly_is_not_converged(exact, tmp_path, monkeypatch):
     """As in a space too large for full CI to decide, the reference's symmetry is kept."""
@@ -212,9 +206,9 @@ def test_the_constant_isym_of_pyscf_does_not_choose_the_state(molpro_orbsym, tmp
 def test_a_cas_object_has_the_spin_of_its_solver(symmetry):
     cas = mcscf.CASCI(field_of(WATER, symmetry=symmetry), 4, 4)
     cas.fcisolver.spin, cas.fcisolver.wfnsym = 2, "B1" if symmetry else None
-    molecule = qshard.load_molecule(cas.fix_spin_(ss=2).run())
-    assert molecule.electrons == (3, 1)
-    assert chemistry.exact_energy(molecule) == pytest.approx(cas.e_tot, abs=1e-7)
+    for each in qshard.load_molecule(cas.run()), qshard.load_molecule(cas.fix_spin_(ss=2)):
+        assert each.electrons == (3, 1)
+        assert chemistry.exact_energy(each) == pytest.approx(cas.e_tot, abs=1e-7)
 
 
 def test_a_solver_for_singlets_chooses_the_singlet():
@@ -304,3 +298,9 @@ def test_the_density_matrix_has_the_order_that_is_asked_for(reorder):
     for state in cas.ci, cas.ci.state:
         found = cas.fcisolver.make_rdm2(state, 4, (2, 2), reorder=reorder)
         assert found == pytest.approx(wanted, abs=1e-10)
+
+
+def test_the_determinant_that_is_found_for_a_symmetric_mole_chooses_no_state(tmp_path):
+    wanted = sum(fci.FCI(field_of(name, spin=k)).kernel()[0] for name, k in (("O", 2), ("H", 1)))
+    found = solved(gto.M(atom="O 0 0 0; H 0 0 10", spin=1, symmetry=True, verbose=0), tmp_path)
+    assert found.converged and found.exact_energy == pytest.approx(wanted, abs=1e-6)

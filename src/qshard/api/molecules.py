@@ -177,7 +177,7 @@ def solve(
             else aim_at(system, grows, choice.spin_order)
         )
         weights = _weights(penalties, stored.penalties if earlier else aim.penalties)
-        asked, loaded = _asked_of(loaded, aim.state is not None), aim.system
+        asked, loaded = _asked_of(loaded, aim.state is not None, stored), aim.system
         reference = _reference_of(loaded, aim.state, weights)
         built = choice.build(loaded)
         built = built if first else aim.start or built
@@ -258,10 +258,12 @@ def _weights(given: Penalties | Fields | None, usual: Penalties) -> Penalties:
     return completed(Penalties, given, asdict(usual))
 
 
-def _asked_of(system: Molecule | SpinLattice, has_state: bool) -> list[object]:
+def _asked_of(
+    system: Molecule | SpinLattice, has_state: bool, stored: ChemistryNotes
+) -> list[object]:
     """What a run's recipe has of the state that was asked for, and what older recipes may have.
 
-    The oldest have the reference. Later ones have it for lattices and k-points, unasked.
+    The oldest have the reference. Later ones have it for a lattice, k-points or a `Mole`, unasked.
     """
     if isinstance(system, SpinLattice):
         return [None]
@@ -270,7 +272,7 @@ def _asked_of(system: Molecule | SpinLattice, has_state: bool) -> list[object]:
     narrowed = system.occupied, system.target.irrep
     if system.target.keeps_reference:
         return [narrowed]
-    return [(None, system.target.irrep), *[narrowed] * (system.point_group is None)]
+    return [(None, system.target.irrep), *[narrowed] * (not stored.is_judged_as_asked)]
 
 
 def _reference_of(

@@ -71,7 +71,7 @@ def _broken_axis(group: PointGroup, irrep: int) -> BrokenAxisError:
     return BrokenAxisError(
         f"the active orbitals do not have the symmetry {group.name}, so no state is "
         f"{group.irrep_name(irrep)}; make both orbitals of each degenerate pair active, and give "
-        "the irrep together with the geometry"
+        "the irrep together with the geometry. With AVAS, take the orbitals of a higher spin"
     )
 
 

@@ -98,12 +98,12 @@ def molecule_from_pyscf(
         if isinstance(system, pyscf.mcscf.casci.CASBase):
             _check_cas(pyscf, system, active_space)
             return molecule_from_cas(pyscf, system)
-        is_free = may_be_linear = False
-        if isinstance(system, pyscf.gto.MoleBase):
+        is_mole, may_be_linear = isinstance(system, pyscf.gto.MoleBase), False
+        if is_mole:
             system = system if system._built else system.copy().build()
             _check_size_early(system, active_space)
-            is_free, is_truncated = not system.symmetry, _is_truncated(system, active_space)
-            may_be_linear = is_free or system.groupname == system.topgroup
+            is_truncated = _is_truncated(system, active_space)
+            may_be_linear = not system.symmetry or system.groupname == system.topgroup
             system = hartree_fock.solve_molecule(pyscf, system, is_truncated)
         if not isinstance(system, pyscf.scf.hf.SCF):
             raise InputError(
@@ -121,10 +121,12 @@ def molecule_from_pyscf(
             return molecule_from_k_points(pyscf, system, active_space)
         if _has_two_components(pyscf, system):
             return molecule_from_two_components(pyscf, system, active_space)
-        if not may_be_linear:
-            return molecule_from_mean_field(pyscf, system, selected_space(system, active_space))
-        molecule = _in_full_group(pyscf, system, active_space, cylindrical)
-        return replace(molecule, target=Target()) if is_free else molecule
+        if may_be_linear:
+            molecule = _in_full_group(pyscf, system, active_space, cylindrical)
+        else:
+            molecule = molecule_from_mean_field(pyscf, system, selected_space(system, active_space))
+        # A determinant that our own Hartree-Fock found says nothing of what is wanted.
+        return replace(molecule, target=Target()) if is_mole else molecule
 
 
 def _in_full_group(
