@@ -15,6 +15,13 @@ serve agree. On a tie nobody is dropped, and the manual says how to choose. A va
 outvoted by two that fail it, as far as it fits one part of 512 KiB. The cost: each hour, each node reads the database
 from a majority of the members.
 
+Two gaps showed afterwards. A member that is far behind is sent the leader's database too, and would have outvoted the
+sound one. It now waits like a newcomer. If it was running, it leaves again, and has no vote in a comparison meanwhile.
+And damage to a running member would have waited for the hour, so revisions are compared every second.
+
+What is left: for the second or so until such a running member has left, it and the damaged one are a majority for
+reads. That takes a damaged leader and a member that was cut off for thousands of writes. It was reasoned, and not seen.
+
 **Test.**
 `tests/storage/etcd/test_damaged_members.py::test_a_member_whose_database_is_outvoted_joins_afresh_but_not_beside_a_tie`,
 `tests/storage/etcd/test_damaged_members.py::test_no_confirmed_step_is_lost_or_hidden`.

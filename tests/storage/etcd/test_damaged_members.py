@@ -1,13 +1,15 @@
 """Each member in turn comes back from a power cut with a damaged, old or empty disk."""
 
 import mmap
+import os
 import random
 import re
 import shutil
+import signal
 
 import pytest
 
-from qshard.cluster.etcd import witness
+from qshard.cluster.etcd import launch, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.member_disk import MemberDisk
@@ -20,6 +22,7 @@ from tests.support.etcd import (
     eventually,
     saved_steps,
 )
+from tests.support.runs import begun_run, commit_step
 
 BLOCK = 4096
 FAULTS = "bit in log", "block of log", "bit in database", "block of database", "old", "empty"
@@ -162,6 +165,47 @@ def test_a_member_whose_database_is_outvoted_joins_afresh_but_not_beside_a_tie(t
         (cluster.folders[2] / SOLE_SURVIVOR_FILE).touch()
         eventually(lambda: are_alike(cluster))
         assert saved_steps(cluster) == 12
+
+
+def test_a_running_member_that_falls_out_of_step_is_outvoted(tmp_path):
+    with EtcdCluster(tmp_path, regroup_s=600, ledger_s=90) as cluster:
+        run = begun_run(cluster.ledger.run_log("run"))
+        commit_step(run)
+        await_applied(cluster, 0, 1, 2)
+        eventually(lambda: cluster.members[1]._audit_at)
+        flip_counter(cluster.folders[1])
+        commit_step(run)
+        await_news(cluster, "1 is stopped, since its database differs")
+        eventually(lambda: are_alike(cluster))
+        cluster.stop(2)
+        assert saved_steps(cluster) == 2
+
+
+@pytest.mark.parametrize("laggard", ["stopped", pytest.param("paused", marks=pytest.mark.slow)])
+def test_a_member_that_is_sent_a_damaged_database_does_not_outvote_the_sound_one(
+    tmp_path, monkeypatch, laggard
+):
+    monkeypatch.setitem(launch._SETTINGS, "snapshot-count", 20)
+    with EtcdCluster(tmp_path, regroup_s=600, ledger_s=600) as cluster:
+        commit_steps(cluster, 2)
+        cluster.await_serving(2)
+        if laggard == "stopped":
+            cluster.stop(2)
+        else:
+            os.kill(paused := cluster.members[2].pid, signal.SIGSTOP)
+            for index in 0, 1:  # Or it would catch up from its sockets' buffers.
+                os.kill(cluster.members[index].pid, signal.SIGKILL)
+        commit_steps(cluster, 60)
+        await_applied(cluster, 0, 1)
+        cluster.stop(0, 1)
+        flip_counter(cluster.folders[0])
+        if laggard == "stopped":
+            cluster.start(2)
+        else:
+            os.kill(paused, signal.SIGCONT)
+        cluster.start(0, 1)
+        await_news(cluster, r"2 waits to join: the databases of members \[0, 1\] differ")
+        assert not any("1 is stopped" in line for line in cluster.news)
 
 
 def test_a_log_counts_only_as_far_as_its_checksums_hold(tmp_path):

@@ -67,6 +67,14 @@ async def audit(client: EtcdClient, me: int, others: Sequence[int], needed: int)
         start = b64decode(mine[-1]["key"]) + b"\0"
 
 
+def is_in_step(client: EtcdClient, me: int, other: int) -> bool:
+    """A quick look. A member that has judged some write differently counts other revisions."""
+    with suppress(UnavailableError):
+        before, theirs, after = (_revision(client, member) for member in (me, other, me))
+        return before <= theirs <= after
+    return True
+
+
 def _revision(client: EtcdClient, member: int) -> int:
     answer = client.call_member(member, "kv/range", {"key": b"health"}, _PROBE_S)
     return int(answer["header"]["revision"])

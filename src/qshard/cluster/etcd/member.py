@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 import re
 import secrets
 import threading
@@ -10,13 +11,14 @@ from collections.abc import Callable
 from concurrent.futures import Future
 from contextlib import closing, suppress
 from pathlib import Path
-from typing import Literal, NoReturn
+from typing import NoReturn
 
 from msgspec.structs import replace
 
 from qshard.cluster.etcd import advice, launch, maintenance, rejoin, reports, wal, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
-from qshard.cluster.etcd.audit import AuditResult, audit
+from qshard.cluster.etcd.audit import AuditResult, audit, is_in_step
+from qshard.cluster.etcd.disk_status import status_of
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.member_disk import MemberDisk
@@ -187,7 +189,9 @@ class EtcdMember:
                 waiting_since, self._proposal = now, None
             if quorum:
                 self._spend_word()
-            if action is MemberAction.REPLACE and not await self._others_agree(via, statuses):
+            if rejoin.copies_a_database(
+                self._index, statuses, quorum, action
+            ) and not await self._others_agree(via, statuses):
                 continue
             if action in DEADLOCKS:
                 self._waiting = self._say(action.value + self._way_out(action, statuses))
@@ -240,7 +244,7 @@ class EtcdMember:
         self._disk.enter_generation(entered if entered.name == generation.name else generation)
 
     async def _others_agree(self, via: int, statuses: Statuses) -> bool:
-        """A new member copies the database of one of them, and would then vouch for its damage."""
+        """This member will copy one of their databases, and would then vouch for its damage."""
         others = [member for member, one in statuses.items() if one.running and member != via]
         serving = list((await self._member_lists(others)).keys())
         verdict = await audit(self._client, via, serving, 1 + len(serving))
@@ -317,21 +321,45 @@ class EtcdMember:
         self._audit_at = 0.0
         while True:
             await asyncio.sleep(2 * _POLL_S if self._audit_at == 0 else _TIDY_S)
-            if time.monotonic() < self._audit_at or not (seat := self._disk.seat):
+            if not (seat := self._disk.seat):
                 continue
-            needed = rejoin.majority(len(seat.voters))
             try:
+                if not await self._is_like_all(seat):
+                    self._disk.disown()
+                    return "is stopped, since it has copied a database that another disputes"
+                if time.monotonic() < self._audit_at and await self._is_in_step():
+                    continue
+                needed = rejoin.majority(len(seat.voters))
                 verdict = await audit(self._client, self._index, self._others, needed)
             except UnavailableError:
                 continue
             if verdict is AuditResult.OUTVOTED:
-                self._disk.disown()
-                return "is stopped, since its database differs from those of the majority"
+                others = await ask_member_statuses(self._cluster, self._others)
+                if sum(one.running and not one.is_echo for one in others.values()) >= needed:
+                    self._disk.disown()
+                    return "is stopped, since its database differs from those of the majority"
+                verdict = AuditResult.DISPUTED
             self._exits, self._is_newcomer, self._dispute, pause_s = 0, False, "", _AUDIT_S
             if verdict is AuditResult.DISPUTED:
                 news = "has a database that differs from another's, and neither is outvoted"
                 self._dispute, pause_s = self._say(news), _LONGEST_RETRY_S
             self._audit_at = time.monotonic() + pause_s
+
+    async def _is_in_step(self) -> bool:
+        if self._dispute or not self._others:
+            return True
+        other = random.choice(self._others)
+        return await asyncio.to_thread(is_in_step, self._client, self._index, other)
+
+    async def _is_like_all(self, seat: Seat) -> bool:
+        """A database that came from the leader breaks no tie. False if it is part of one."""
+        with suppress(UnavailableError, OSError):
+            if index := await asyncio.to_thread(self._disk.unchecked_copy):
+                verdict = await audit(self._client, self._index, self._others, len(seat.voters))
+                if verdict is not AuditResult.SOUND:
+                    return False
+                await asyncio.to_thread(self._disk.note_checked, index)
+        return True
 
     async def _await_reason_to_stop(self) -> str:
         """Returns when this member serves nothing, and a restart may change that."""
@@ -400,7 +428,11 @@ class EtcdMember:
 
     async def _status(self) -> MemberStatus:
         (proposal, lapses_at), now = self._proposal or (None, 0.0), time.monotonic()
-        found = await asyncio.to_thread(self._status_of_disk)
+        address = self._addresses[self._index]
+        found = await asyncio.to_thread(
+            status_of, self._disk, address, self._exits >= _USELESS_AFTER_EXITS
+        )
+        flaw = found.failure and self._for_clients(found.failure)
         notice = self._notice[0] if now < self._notice[1] else ""
         return replace(
             found,
@@ -410,36 +442,8 @@ class EtcdMember:
             has_listened=self._has_listened,
             proposal=proposal if now < lapses_at else None,
             can_start=self._can_start,
-            failure=". ".join(filter(None, [self._failure, found.failure, self._dispute, notice])),
+            failure=". ".join(filter(None, [self._failure, flaw, self._dispute, notice])),
             waiting=self._waiting,
-        )
-
-    def _status_of_disk(self) -> MemberStatus:
-        disk, failure = self._disk, ""
-        has_word = (disk.folder / SOLE_SURVIVOR_FILE).exists()
-        position, seat = disk.position(), disk.seat
-        kind: Literal["own", "restored", "useless"] = "own" if disk.is_original() else "restored"
-        applied = disk.applied_index() if kind == "restored" else 0
-        if applied > position[1]:
-            failure = f"has a database in {disk.data} that is ahead of its log"
-        # A lone member calls nobody, so it may move.
-        if seat and len(seat.voters) > 1 and seat.address != self._addresses[self._index]:
-            kind = "useless"
-            failure = f"has the files of the member at {seat.address}, and they run only there"
-        if position == NOWHERE or self._exits >= _USELESS_AFTER_EXITS:
-            kind = "useless"
-        recorded = witness.recall(disk.folder.with_name(witness.POSITION_FILE))
-        return MemberStatus(
-            disk=kind,
-            position=position,
-            running=False,
-            generation=disk.generation,
-            applied=applied,
-            has_remains=position[0] > reports.FOUNDING_TERM or not disk.is_blank(),
-            voters=seat.voters if seat else (),
-            sole_survivor=has_word,
-            testimonies=(replace(recorded, witness=f"node {disk.folder.parent.name}"),),
-            failure=failure and self._for_clients(failure),
         )
 
     async def _member_lists(self, members: list[int]) -> dict[int, list[str]]:

@@ -6,6 +6,7 @@ from itertools import count
 from pathlib import Path
 
 import msgspec
+from msgspec import Struct, field
 
 from qshard.cluster.etcd.database import applied_index
 from qshard.cluster.etcd.generation import Generation
@@ -18,6 +19,12 @@ from qshard.storage.ledger import NOWHERE, Position
 _UNLABELLED = Generation(ledger="unknown")
 """Of files whose label is damaged. They count as another ledger's, and so are left alone."""
 _MOST_FOUNDING_ENTRIES = 5
+
+
+class _Checked(Struct, frozen=True):
+    """The database that was copied at this index was then like those of all members."""
+
+    index: int = field(name="index")
 
 
 class MemberDisk:
@@ -58,6 +65,15 @@ class MemberDisk:
 
     def take_seat(self, seat: Seat) -> None:
         write_label(seat_file(self.folder), seat)
+
+    def unchecked_copy(self) -> int:
+        """The index at which the database came from another member. 0 if that was checked."""
+        self.position()
+        checked = read_label(self.data / "checked", _Checked)
+        return self.log.copied_index * (self.log.copied_index > (checked.index if checked else 0))
+
+    def note_checked(self, index: int) -> None:
+        write_label(self.data / "checked", _Checked(index))
 
     def is_original(self) -> bool:
         """False for files put back from a copy."""

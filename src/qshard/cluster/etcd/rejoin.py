@@ -130,6 +130,15 @@ def voters_to_revive(statuses: Statuses, generation: Generation) -> tuple[str, .
     return statuses[newest].voters or statuses[newest].addresses
 
 
+def copies_a_database(
+    me: int, statuses: Statuses, quorum: Quorum | None, action: MemberAction
+) -> bool:
+    """Whether the member may be sent the leader's database, and not the entries that it lacks."""
+    is_far_behind = any(one.snapshot > statuses[me].position[1] for one in statuses.values())
+    restarts = quorum is not None and action is MemberAction.RESTART
+    return action is MemberAction.REPLACE or (restarts and is_far_behind)
+
+
 def majority(members: int) -> int:
     return members // 2 + 1
 

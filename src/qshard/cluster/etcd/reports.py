@@ -26,6 +26,10 @@ class MemberStatus(Struct, frozen=True):
     """The one that the disk has entered."""
     applied: int = 0
     """The index up to which a restored database has applied the log."""
+    snapshot: int = 0
+    """The index of its last snapshot. A member that is further behind is sent the database."""
+    is_echo: bool = False
+    """Its database came from another member, and has not yet been found like everybody's."""
     has_remains: bool = False
     """The files hold something, even if the log cannot be read."""
     voters: tuple[str, ...] = ()

@@ -33,7 +33,9 @@ class WriteAheadLog:
         self._folder, self._lock = folder, threading.Lock()
         self._segment: Path | None = None
         self._offset = self._crc = self._last_index = self._term = self._commit = 0
-        self._position = self._snapshot = NOWHERE
+        self._position = self.snapshot = NOWHERE
+        self.copied_index = 0
+        """Of the last snapshot that came from another member, whose database it brought."""
 
     def position(self) -> Position:
         """Of the last entry or snapshot that etcd would load."""
@@ -102,13 +104,14 @@ class WriteAheadLog:
                 return False
             self._position, self._last_index = max(self._position, (term, index)), index
         elif kind == _SNAPSHOT:
-            self._snapshot = fields.get(2, 0), fields.get(1, 0)
-            self._last_index = max(self._last_index, self._snapshot[1])
+            self.snapshot = fields.get(2, 0), fields.get(1, 0)
+            if self.snapshot[1] > self._last_index:
+                self.copied_index = self._last_index = self.snapshot[1]
         elif kind == _STATE:
             self._term, self._commit = fields.get(1, 0), fields.get(3, 0)
         # etcd ignores a snapshot until a later record says that it is committed.
-        if self._snapshot[1] <= self._commit:
-            self._position = max(self._position, self._snapshot)
+        if self.snapshot[1] <= self._commit:
+            self._position = max(self._position, self.snapshot)
         self._crc = crc
         return True
 

@@ -1,0 +1,15 @@
+# A member that lost every vote was neither named nor mended
+
+State: fixed
+
+**Found by** independent testing of the storage, by a model.
+
+**How it showed.** One member's database had a flipped bit, and the status said healthy. When another machine was
+lost, the two that were left differed, and the run stood still.
+
+**Cause.** Reads by majority passed over the member, and nothing rebuilt it.
+
+**Fix.** [The supervisors compare their databases](ledger-damage-spreads-to-new-members.md), and the outvoted member
+joins anew within seconds.
+
+**Test.** `tests/storage/etcd/test_damaged_members.py::test_a_running_member_that_falls_out_of_step_is_outvoted`
