@@ -20,6 +20,8 @@ _MOST_UNASKED_BYTES = 1 << 18
 
 
 class _Planned(NamedTuple):
+    """An encoded plan with what follows from it."""
+
     plan: bytes
     plan_hash: str
     drift: DriftCheck | None
