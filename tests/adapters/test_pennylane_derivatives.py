@@ -12,6 +12,13 @@ from tests.support.qnodes import close, derivative, on_both
 INTERFACES = ["autograd", "jax", "torch"]
 
 
+@pytest.fixture
+def jax():
+    module = pytest.importorskip("jax")
+    module.config.update("jax_enable_x64", True)
+    return module
+
+
 def cosine(x):
     qml.RY(x, 0)
     return qml.expval(qml.Z(0))
@@ -58,9 +65,7 @@ def test_second_derivatives_of_a_batch_that_starts_with_a_fixed_circuit(interfac
     close(derivative(total, 0.4, interface, order=2), 2.4 - np.cos(0.4))
 
 
-def test_a_later_circuit_of_a_higher_order_under_jax_is_refused():
-    jax = pytest.importorskip("jax")
-
+def test_a_later_circuit_of_a_higher_order_under_jax_is_refused(jax):
     def total(x, y):
         tapes = [qml.tape.make_qscript(cosine)(each) for each in (x, x + y)]
         return sum(qml.execute(tapes, QshardDevice(ranks=1), diff_method="best"))
@@ -157,10 +162,9 @@ LEAVING = {
     "diagonal": lambda x: qml.DiagonalQubitUnitary(qml.math.stack([1 + x, 1 + 0 * x]), 0),
     "exponent": lambda x: qml.exp(qml.Z(0), x + 0.3j),
 }
-UNSEEN = pytest.mark.xfail(strict=True, reason="JAX's backward mode shows no tangent to check")
 
 
-@pytest.mark.parametrize("interface", ["autograd", "torch", pytest.param("jax", marks=UNSEEN)])
+@pytest.mark.parametrize("interface", INTERFACES)
 @pytest.mark.parametrize("name", LEAVING)
 def test_a_gate_that_is_unitary_only_at_the_point_is_refused(name, interface):
     def circuit(x):
@@ -169,6 +173,42 @@ def test_a_gate_that_is_unitary_only_at_the_point_is_refused(name, interface):
 
     with pytest.raises(DeviceError, match="does not stay unitary"):
         derivative(on_both(circuit)[0], 0.0, interface)
+
+
+@pytest.mark.xfail(strict=True, reason="under jit a matrix and its tangent have no values to check")
+def test_a_compiled_gradient_of_a_gate_that_is_unitary_only_at_the_point(jax):
+    def circuit(x):
+        LEAVING["scaled"](x)
+        return qml.expval(qml.Z(0))
+
+    close(*(jax.jit(jax.grad(node))(0.0) for node in on_both(circuit)))
+
+
+def test_small_tangents_under_jax(jax):
+    node, _ = on_both(cosine, diff_method="parameter-shift")
+    value, tangent = jax.jvp(node, (0.4,), (1e-9,))
+    close([value, 1e9 * tangent], [np.cos(0.4), -np.sin(0.4)])
+
+
+@pytest.mark.parametrize(
+    ("function", "cause"),
+    [
+        (lambda x: (qml.BlockEncode(x, 0), qml.expval(qml.Z(0)))[1], "BlockEncode"),
+        (lambda x: qml.expval(qml.measure(0) + x), "outcomes"),
+    ],
+)
+def test_numbers_that_pennylane_detaches_under_torch_are_refused(function, cause):
+    with pytest.raises(DeviceError, match=cause):
+        derivative(lambda x: x + on_both(function)[0](x), 0.4, "torch")
+
+
+def test_a_compiled_slope_of_a_matrix_with_a_shot_vector(jax):
+    def circuit(x):
+        qml.RY(x, 0)
+        return qml.expval(qml.Hermitian(jax.numpy.diag(np.array([1.0, -1.0])), 0))
+
+    node = qml.QNode(circuit, QshardDevice(1, seed=0, ranks=1), shots=[10, 20])
+    close(jax.jit(jax.jacobian(node))(np.pi / 2), [-1, -1])
 
 
 @pytest.mark.parametrize("interface", INTERFACES)

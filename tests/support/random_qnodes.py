@@ -140,7 +140,14 @@ class RandomQNode:
         # `default.qubit` would need spare wires for measurements in the middle.
         needs_all = any(kind in ("all", "state") for kind, *_ in self.wanted)
         reference = qml.device("default.qubit", self.wires if needs_all else None)
-        theirs = qml.QNode(self.function, reference, diff_method=None)
+        node = qml.QNode(self.function, reference, diff_method=None)
+
+        def theirs(x, data, **options):
+            """`default.qubit` drops the axis of a batch of one for some observables only."""
+            if self.batch != 1:
+                return node(x, data, **options)
+            return [each[:1] for each in node(x, np.repeat(data, 2), **options)]
+
         (self.check_derivative if self.task in STENCILS else self.check_values)(ours, theirs)
 
     def check_values(self, ours, theirs):

@@ -5,8 +5,6 @@ from typing import Any
 
 import numpy as np
 import pennylane as qml
-from autograd.core import VJPNode, backward_pass
-from autograd.misc import flatten
 from autograd.tracer import isbox
 
 from qshard.adapters.pennylane.gates import GATE_TYPES, Gates
@@ -115,40 +113,6 @@ def is_free_variable(number: Any) -> bool:
     if hasattr(number, "tangent"):
         return getattr(number.tangent, "parent", True) is None
     return bool(getattr(number, "is_leaf", False))
-
-
-def steepest_slope(numbers: Any) -> float:
-    """The largest derivative of a generic sum of the numbers, by whatever is differentiated.
-
-    It is 0 where that cannot be known yet, as under JAX's backward mode.
-    """
-    weights = np.random.default_rng(0).normal(size=(2, *qml.math.shape(numbers)))
-    weights = qml.math.convert_like(weights[0] + 1j * weights[1], numbers)
-    total = qml.math.real(qml.math.sum(numbers * weights))
-    if isbox(total):
-        if not isinstance(total._node, VJPNode):
-            return 0.0
-        slopes = flatten(backward_pass(np.ones(()), total._node))[0]
-        inner = max(steepest_slope(slopes), steepest_slope(total._value))
-        return max(inner, float(np.abs(as_array(slopes)).max(initial=0)))
-    if getattr(total, "grad_fn", None) is not None:
-        import torch
-
-        found = torch.autograd.grad(total, _leaves(total), retain_graph=True, allow_unused=True)
-        return max((float(each.abs().max()) for each in found if each is not None), default=0.0)
-    if hasattr(total, "tangent") and is_known(total.tangent):
-        return abs(float(as_array(total.tangent)))
-    return 0.0
-
-
-def _leaves(tensor: Any) -> list[Any]:
-    """The tensors of PyTorch that it was computed from, and that get a gradient."""
-    seen, waiting = set(), [tensor.grad_fn]
-    while waiting:
-        if (node := waiting.pop()) is not None and node not in seen:
-            seen.add(node)
-            waiting += [parent for parent, _ in node.next_functions]
-    return [node.variable for node in seen if hasattr(node, "variable")]
 
 
 def as_array(number: Any) -> Any:

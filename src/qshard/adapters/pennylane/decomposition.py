@@ -104,6 +104,14 @@ def _parts(op: Any, used_wires: set[Any] | None, in_matrix: bool) -> list[Any]:
         if not is_trained(op):
             return phase_gates(np.angle(as_array(diagonal)), op.wires.labels)
         check_stays_unitary(diagonal, qml.math.abs(diagonal), op.name)
+    if (
+        isinstance(op, qml.BlockEncode)
+        and is_trained(op)
+        and qml.math.get_interface(*op.data) == "torch"
+    ):
+        raise DeviceError(
+            "PennyLane's BlockEncode detaches PyTorch's matrices; use autograd or JAX"
+        )
     if op.has_decomposition and not _is_better_as_matrix(op):
         return _decomposition(op)
     return _from_matrix(op)

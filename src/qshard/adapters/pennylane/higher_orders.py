@@ -17,9 +17,16 @@ from pennylane import measurements as kinds
 from pennylane.devices.preprocess import null_postprocessing
 from pennylane.exceptions import DeviceError
 
-from qshard.adapters.pennylane.autodiff import as_array, derivative_order, is_differentiated
+from qshard.adapters.pennylane.autodiff import (
+    as_array,
+    derivative_order,
+    is_differentiated,
+    is_known,
+)
 from qshard.adapters.pennylane.packing import unpacked
 from qshard.adapters.pennylane.wires import SettledTape
+
+_NO_TANGENT, _SMALL_TANGENT = 1e-30, 1e-6
 
 
 class ShiftRule(NamedTuple):
@@ -49,6 +56,8 @@ def keep_derivatives(tape: Any, config: Any, rule: ShiftRule) -> Any:
                 f"JAX takes derivatives of order {order} of a circuit that is not the first of its "
                 f"batch; give max_diff={order}"
             )
+        if order == 1 and not config.use_device_gradient:
+            return _with_larger_tangents(tape, traced)
         return (tape,), null_postprocessing
     node = _Node(tape, list(traced), rule)
     # PennyLane's product with shifts takes PyTorch's cotangents below 1e-8 for zero.
@@ -66,6 +75,30 @@ def keep_derivatives(tape: Any, config: Any, rule: ShiftRule) -> Any:
         return by_bin if tape.shots.has_partitioned_shots else by_bin[0]
 
     return (tape,), postprocessing
+
+
+def _with_larger_tangents(tape: Any, traced: Mapping[int, Any]) -> Any:
+    """PennyLane's product with shifts takes the tangents of `jax.jvp` for zero if all are small."""
+    import jax
+
+    tangents = [getattr(each, "tangent", None) for each in traced.values()]
+    if not all(each is not None and is_known(each) for each in tangents):
+        return (tape,), null_postprocessing
+    if (
+        not _NO_TANGENT
+        < (largest := max(float(abs(as_array(each)).max()) for each in tangents))
+        < _SMALL_TANGENT
+    ):
+        return (tape,), null_postprocessing
+
+    def scaled(number: Any, factor: float) -> Any:
+        fixed = jax.lax.stop_gradient(number)
+        return fixed + factor * (number - fixed)
+
+    with qml.QueuingManager.stop_recording():
+        numbers = [scaled(each, 1 / largest) for each in traced.values()]
+        own = tape.bind_new_parameters(numbers, list(traced))
+    return (own,), lambda results: jax.tree.map(partial(scaled, factor=largest), results[0])
 
 
 class _Node:

@@ -18,7 +18,12 @@ from pennylane.exceptions import DeviceError
 from pennylane.pauli import PauliSentence, PauliWord
 from scipy.sparse import issparse
 
-from qshard.adapters.pennylane.autodiff import as_array, has_trained_gates, is_trained
+from qshard.adapters.pennylane.autodiff import (
+    as_array,
+    has_trained_gates,
+    is_differentiated,
+    is_trained,
+)
 from qshard.adapters.pennylane.observables import Moment, pauli_terms
 from qshard.adapters.pennylane.reduced_states import OF_REDUCED_STATE, from_density_matrix
 from qshard.adapters.pennylane.trained_matrices import MAX_TRAINED_WIRES, matrix_of
@@ -51,6 +56,11 @@ def linearise_measurements(tape: Any) -> Any:
 def _recipe(measurement: Any, tape: Any) -> _Recipe:
     observable = measurement.obs
     if observable is None:
+        if any(map(is_differentiated, _given_eigenvalues(measurement))):
+            raise DeviceError(
+                "the values of a measurement's outcomes cannot be differentiated; "
+                "multiply its result instead, or measure an observable"
+            )
         is_small = isinstance(measurement, OF_REDUCED_STATE) and (
             0 < len(measurement.wires) <= MAX_TRAINED_WIRES
         )
@@ -67,6 +77,12 @@ def _recipe(measurement: Any, tape: Any) -> _Recipe:
         plain = [as_array(each)[()] for each in observable.data]
         measurement = type(measurement)(qml.ops.functions.bind_new_parameters(observable, plain))
     return [measurement], lambda values: values[0]
+
+
+def _given_eigenvalues(measurement: Any) -> list[Any]:
+    if isinstance(measurement.mv, qml.ops.MeasurementValue):
+        return [value for _, value in measurement.mv.items()]
+    return [] if (values := measurement.eigvals()) is None else [values]
 
 
 def _by_terms(measurement: Any) -> _Recipe:

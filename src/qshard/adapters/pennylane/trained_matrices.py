@@ -17,7 +17,8 @@ from pennylane.ops.qubit.special_unitary import pauli_basis_matrices
 from pennylane.wires import Wires
 from scipy.stats import unitary_group
 
-from qshard.adapters.pennylane.autodiff import as_array, is_known, steepest_slope
+from qshard.adapters.pennylane.autodiff import as_array, is_known
+from qshard.adapters.pennylane.slopes import steepest_slope
 from qshard.adapters.synthesis import ROUNDING_TOLERANCE, check_unitary
 
 MAX_TRAINED_WIRES = 5
