@@ -16,7 +16,7 @@ from qshard.adapters.pennylane.autodiff import as_array
 from qshard.adapters.pennylane.observables import Moment, pauli_terms
 from qshard.arrays import Ints
 
-Bits: TypeAlias = Mapping[Hashable, Ints]
+WireBits: TypeAlias = Mapping[Hashable, Ints]
 """For each wire, its bit in each state."""
 
 _MOST_DIAGONALISED_WIRES = 14
@@ -27,7 +27,7 @@ class Spectrum(NamedTuple):
     """After `gates`, the observable is diagonal. A constant's `values` are one number."""
 
     gates: list[Any]
-    values: Callable[[Bits], Any]
+    values: Callable[[WireBits], Any]
 
 
 def spectrum_of(observable: Any) -> Spectrum:
@@ -60,7 +60,7 @@ def spectrum_of(observable: Any) -> Spectrum:
     return Spectrum(gates, lambda bits: listed[index_of(bits, wires)])
 
 
-def index_of(bits: Bits, wires: Any) -> Any:
+def index_of(bits: WireBits, wires: Any) -> Any:
     """With the first wire as the highest bit."""
     return sum(bits[wire] << place for place, wire in enumerate(reversed(wires.labels)))
 
@@ -74,7 +74,7 @@ def _in_one_pauli_basis(observable: Any) -> Spectrum | None:
     gates = [gate for wire, p in letters for gate in _PAULIS[p].compute_diagonalizing_gates(wire)]
     weights = np.real_if_close(np.array([*terms.values()]) + 0.0)
 
-    def values(bits: Bits) -> Any:
+    def values(bits: WireBits) -> Any:
         signs = (1 - 2 * (sum(bits[wire] for wire in word) & 1) for word in terms)
         return sum(weight * sign for weight, sign in zip(weights, signs, strict=True))
 
