@@ -304,3 +304,12 @@ def test_the_determinant_that_is_found_for_a_symmetric_mole_chooses_no_state(tmp
     wanted = sum(fci.FCI(field_of(name, spin=k)).kernel()[0] for name, k in (("O", 2), ("H", 1)))
     found = solved(gto.M(atom="O 0 0 0; H 0 0 10", spin=1, symmetry=True, verbose=0), tmp_path)
     assert found.converged and found.exact_energy == pytest.approx(wanted, abs=1e-6)
+
+
+def test_halves_of_two_pairs_make_no_excited_sigma_state_but_serve_the_ground_state():
+    field = field_of(NITROGEN, symmetry=True)
+    halves = [k for k, irrep in enumerate(field.get_orbsym()) if irrep in (2, 7)]
+    ground = qshard.load_molecule(field, orbitals=halves, irrep="A1g")
+    assert chemistry.exact_energy(ground) < field.e_tot - 0.01
+    with pytest.raises(qshard.InputError, match="degenerate pair"):
+        chemistry.exact_energy(ground.with_target(1, "A1u"))

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from qshard.api.connection import log
 from qshard.api.notes import ChosenState, Penalties
 from qshard.chemistry import Ansatz, Molecule, SpinLattice, SpinOrder, reference_energy
-from qshard.chemistry.axial import axial_momentum, require_momentum
+from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.operators import spin_weight
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.states.evidence import Expectation
@@ -87,7 +87,7 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
     lowest = lowest_levels(replace(system, target=Target()))
     levels = [each for each in lowest if _is_target(each, wanted)] or lowest_levels(wanted)
     level, rival = _likeliest(levels, system)
-    require_momentum(wanted, level.mean_momentum_squared)
+    level.require_momentum_of(wanted)
     if others := [each for each in lowest if not _is_target(each, wanted)]:
         _report_lower(others[0], level, wanted, asked)
 

@@ -6,7 +6,7 @@ from itertools import product
 import numpy as np
 from msgspec import Struct, field
 
-from qshard.arrays import Floats
+from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.mapping import from_ladder_terms
 from qshard.chemistry.molecule import Molecule, SpinOrder, qubit_map
 from qshard.chemistry.point_groups import PointGroup, is_sine, momentum_of
@@ -56,14 +56,28 @@ def axial_momentum(molecule: Molecule) -> AxialMomentum | None:
     return axial if is_kept else None
 
 
-def require_momentum(molecule: Molecule, squared: Callable[[AxialMomentum], float]) -> None:
+def require_momentum(
+    molecule: Molecule,
+    squared: Callable[[AxialMomentum], float],
+    determinants: Callable[[], Ints],
+    amplitudes: Numbers,
+) -> None:
     """Where H does not keep Lz, the lowest state of the Abelian irrep stands for Sigma or Pi.
 
-    But it may be Delta or Phi. `squared` gives its mean of Lz^2.
+    But it may be Delta or Phi. `squared` gives its mean of Lz^2 among the active orbitals. An
+    unpaired electron in an orbital whose partner is not active adds that orbital's momentum.
     """
     axial, is_kept = _nearest_momentum(molecule)
-    if axial and not is_kept and squared(axial) > axial.wanted**2 + _LARGEST_EXCESS:
-        assert molecule.point_group and molecule.target.irrep is not None
+    if axial is None or is_kept:
+        return
+    assert molecule.point_group and molecule.target.irrep is not None
+    lacking = np.array([momentum_of(each) ** 2.0 for each in molecule.point_group.orbitals])
+    for p, q, size in axial.elements:
+        lacking[[p, q]] -= size**2
+    both, weights = determinants(), abs(amplitudes) ** 2
+    unpaired = both ^ both >> molecule.orbitals
+    outside = sum(each * weights @ (unpaired >> p & 1) for p, each in enumerate(lacking))
+    if squared(axial) + outside > axial.wanted**2 + _LARGEST_EXCESS:
         raise _broken_axis(molecule.point_group, molecule.target.irrep)
 
 

@@ -106,7 +106,10 @@ def target_energy(molecule: Molecule) -> float:
             energy, state = solve(partial(_within, keep, apply, top), diagonal, keep)
             if np.linalg.norm(project(state) - state) < _PURITY:
                 break
-        require_momentum(molecule, partial(project.mean_momentum_squared, state))
+        squared = partial(project.mean_momentum_squared, state)
+        require_momentum(
+            molecule, squared, lambda: np.ravel(alpha[:, None] | beta << molecule.orbitals), state
+        )
         return molecule.constant + energy
 
     try:

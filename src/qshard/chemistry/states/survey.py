@@ -51,7 +51,13 @@ class Level(NamedTuple):
     def amplitudes(self) -> Numbers:
         return self.root.amplitudes
 
-    def mean_momentum_squared(self, axial: AxialMomentum) -> float:
+    def require_momentum_of(self, wanted: Molecule) -> None:
+        space = self.space
+        require_momentum(
+            wanted, self._momentum_squared, lambda: space.determinants, self.amplitudes
+        )
+
+    def _momentum_squared(self, axial: AxialMomentum) -> float:
         operator = Couplings(axial.squared(self.space.molecule.orbitals, "blocked"))
         image = operator.matrix(self.space.determinants) @ self.amplitudes
         return float(np.vdot(self.amplitudes, image).real)
@@ -99,7 +105,7 @@ def lowest_levels(molecule: Molecule) -> list[Level]:
                     space.grow(size)
     if not (levels := _contenders(_levels(spaces))):
         raise InputError(f"the active space has no {state_name(molecule)}")
-    require_momentum(molecule, levels[0].mean_momentum_squared)
+    levels[0].require_momentum_of(molecule)
     return levels
 
 
