@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The leader stored the new plan when it accepted the request, and sized the job afterwards.
 
-**Fix.** It first sizes the new plan for the whole cluster, and refuses before any write. A run that is training goes on undisturbed.
+**Fix.** It first sizes the new plan for the whole cluster, and refuses before any write. A run that is training goes on undisturbed. Independent testing of the fix found that one node's `ulimit` then failed every replan, so a node that cannot place the plan is passed over.
 
 **Test.** `tests/cluster/test_storage_option.py::test_a_new_plan_that_the_cluster_has_no_memory_for_is_not_stored`

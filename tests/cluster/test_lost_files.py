@@ -5,6 +5,7 @@ import shutil
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 import qshard
 from qshard.cluster.client import Client
@@ -13,6 +14,7 @@ from tests.support import commands
 from tests.support.clusters import (
     ADAM,
     PLANNED_RANKS,
+    QUICK,
     assert_matches_reference_run,
     descendant,
     fingerprint,
@@ -127,11 +129,11 @@ def test_a_shard_folder_that_only_looks_shared_is_noticed_and_tidied(standing, m
         monkeypatch.chdir(disk)
         cluster.start(index)
     list(train(cluster.client, "a", 8, save_state=1, ranks=2, min_ranks=2))
-    assert len([*cluster.folder.glob("disk?/shards/a/*")]) == 2
+    eventually(lambda: len([*cluster.folder.glob("disk?/shards/a/*")]) == 2)
     problems = cluster.client.verify("a").problems
     assert {problem.partition(":")[0] for problem in problems} == {"n0", "n1"}
     cluster.client.delete("a")
-    assert not [*cluster.folder.glob("disk?/shards/*")]
+    eventually(lambda: not [*cluster.folder.glob("disk?/shards/*")])
 
 
 def test_the_manifest_names_the_files_of_a_repair_after_a_new_plan(run):
@@ -163,3 +165,16 @@ def test_lost_amplitudes_hold_up_no_run_that_is_to_save_none(client, run, arm):
     full = arm("shard.writing", "disk_full", times=1000)
     assert_matches_reference_run(client, run, list(client.resume(run, 4, "never")))
     assert not full.firings and client.verify(run).problems
+
+
+def test_a_drained_node_with_a_hung_mount_holds_up_no_command(standing, arm, tmp_path):
+    patient = replace(QUICK, ledger_s=86400, silence_s=86400)
+    cluster = standing(timeouts=patient, shard_folder=str(tmp_path / "shards"))
+    cluster.start(0, 1)
+    eventually(lambda: len(cluster.client.cluster_status().nodes) == 2)
+    cluster.client.drain("n1")
+    hang = arm("shard.collecting", "hang", node="n1")
+    list(train(cluster.client, "a", 2, ranks=1))
+    cluster.client.delete("a")
+    eventually(lambda: hang.firings)
+    assert not [*tmp_path.glob("shards/*")]

@@ -15,6 +15,7 @@ from qshard.errors import InputError, QshardError
 from qshard.storage.backends import open_ledger
 from qshard.storage.register import Register
 from qshard.storage.run import Run
+from qshard.wire.cluster_file import Timeouts
 from tests.compat import runs as stored
 from tests.compat.test_stored_runs import files_in
 from tests.storage.test_damage import copies, put_on_a_bad_sector
@@ -22,11 +23,12 @@ from tests.support.clusters import (
     ENDLESS,
     StandingCluster,
     assert_matches_reference_run,
+    descendant,
     train,
     until_step,
 )
 from tests.support.commands import qshard
-from tests.support.etcd import eventually
+from tests.support.etcd import eventually, free_ports
 
 
 @pytest.fixture
@@ -145,3 +147,36 @@ def test_a_queued_run_goes_on_when_its_disk_can_be_read_again(cluster):
         (draft := path.with_name("draft")).write_bytes(data)
         draft.replace(path)
     eventually(lambda: cluster.client.status("run").step > run.step)
+
+
+@pytest.mark.parametrize("point", ["rank.start", "rank.request", "shard.collecting"])
+def test_a_backup_that_takes_a_run_s_place_is_left_as_it_is(tmp_path, arm, point):
+    run, backup = tmp_path / "run", tmp_path / "backup"
+    with Client() as client:
+        list(train(client, run, 2, ranks=1))
+    before = files_in(shutil.copytree(run, backup))
+    with Client(timeouts=Timeouts(pause_s=600, silence_s=600, stall_s=600)) as client:
+        list(client.resume(str(run), 6, 1))  # The backup's state is now garbage.
+        pause = arm(point, "pause")
+        events = client.resume(str(run), 8)
+        paused = descendant(eventually(lambda: pause.firings)[0].pid)
+        eventually(lambda: paused.status() == "stopped")
+        run.rename(tmp_path / "moved")
+        backup.rename(run)
+        paused.resume()
+        with pytest.raises(QshardError):
+            list(events)
+    assert files_in(run) == before
+
+
+@pytest.mark.parametrize(
+    ("file", "data"), [("c.toml", "new"), ("c.toml", "new/nodes"), ("new/c.toml", "d")]
+)
+def test_a_new_ledger_folder_is_private_whatever_made_it(tmp_path, arm, file, data):
+    folders = "--ledger-folder", "new", "--data-folder", data
+    qshard("cluster", "init", file, *folders, "--port", *free_ports(1), cwd=tmp_path, umask=0o022)
+    try:
+        qshard("cluster", "up", file, "--nodes", 1, cwd=tmp_path, umask=0o022)
+    finally:
+        qshard("cluster", "down", file, cwd=tmp_path)
+    assert (tmp_path / "new").stat().st_mode & 0o777 == 0o700

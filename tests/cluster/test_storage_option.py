@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 import qshard
+from qshard.cluster.protocol.options import Options
 from tests.support import commands
 from tests.support.clusters import said, steps_in, train
 from tests.support.sectors import conserving_circuit, spin_qubits
@@ -86,3 +87,12 @@ def test_a_new_plan_that_the_cluster_has_no_memory_for_is_not_stored(standing):
         qshard.resume("a", steps=2, replan=True, storage="full", **where)
     assert qshard.status("a", cluster=cluster.path).state == "done"
     assert qshard.resume("a", steps=2, **where).manifest["plan"] == before.manifest["plan"]
+
+
+def test_a_node_that_cannot_place_a_new_plan_is_passed_over(standing, arm):
+    cluster = standing()
+    cluster.start(0, 1)
+    list(train(cluster.client, "a", 1, ranks=2, min_ranks=2))
+    failure = arm("job_server.placing", "io_error")
+    events = cluster.client.resume("a", 2, options=Options(ranks=1, min_ranks=1), replan=True)
+    assert steps_in(events) and failure.firings

@@ -234,6 +234,9 @@ class RunFolder(DirectoryLog):
     for its nested logs, since a copy that is put in the folder's place has the same identity.
     """
 
+    inode: int | None = None
+    """Of the folder that it keeps open, by which ranks and agents know it too."""
+
     def append(self, number: int, data: bytes) -> bool:
         if self._has_left():
             raise UnavailableError(f"cannot write {self.locate(number)}: its folder has gone")
@@ -245,12 +248,13 @@ class RunFolder(DirectoryLog):
         if self._entries.parent == self._folder:
             with disk_access("read", self._folder), suppress(FileNotFoundError, NotADirectoryError):
                 folder = self._keep_open(self._folder)
+                self.inode = folder.stat().st_ino
                 self._entries, self._objects = self._keep_open(folder / "log"), folder / "objects"
                 self._objects = self._keep_open(self._objects)
         return super().entries()
 
     def _has_left(self) -> bool:
-        """A run that was moved ends, because its ranks write their files by the old path."""
+        """A run that was moved ends, because new ranks would look for it by the old path."""
         if self._entries.parent == self._folder:
             return False
         with disk_access("read", self._folder), suppress(FileNotFoundError, NotADirectoryError):

@@ -8,6 +8,8 @@ from pathlib import Path
 
 from qshard.storage.ledger import UnavailableError
 
+_HELD = Path("/proc/self/fd")
+
 
 def sync_folder(folder: Path) -> None:
     """A new name is safe only after this. Syncing the file is not enough."""
@@ -53,6 +55,24 @@ def file_stamp(path: Path) -> str:
     """Differs in a copy of the file: no tool can restore an inode's change time."""
     status = path.stat()
     return f"{status.st_ino} {status.st_ctime_ns}"
+
+
+@contextmanager
+def same_folder(folder: Path, inode: int) -> Iterator[Path]:
+    """A path that stays with the folder that has this inode, whatever is later put in its place."""
+    with disk_access("open", folder):
+        descriptor = os.open(folder, os.O_PATH | os.O_DIRECTORY)
+    try:
+        if os.fstat(descriptor).st_ino != inode:
+            raise UnavailableError(f"another folder has been put in the place of {folder}")
+        yield _HELD / str(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def shown(path: Path) -> str:
+    """For messages, also of a path under `same_folder`."""
+    return os.path.realpath(path) if path.is_relative_to(_HELD) else str(path)
 
 
 def is_full_disk(error: BaseException | None) -> bool:

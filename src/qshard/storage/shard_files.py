@@ -17,7 +17,7 @@ from msgspec.structs import replace
 from qshard.arrays import Floats, Ints
 from qshard.faults import fault_point
 from qshard.state.shard_format import Grid
-from qshard.storage.disk import disk_access, is_full_disk, make_folder, sync_folder
+from qshard.storage.disk import disk_access, is_full_disk, make_folder, shown, sync_folder
 from qshard.storage.ledger import DamagedError, checked_name
 from qshard.storage.state import ShardRecord, StoredState, file_name
 
@@ -60,7 +60,10 @@ def write_shards(
     """
     data = vector.data.cast("B")
     saved = []
-    with disk_access("write shard files in", folder / attempt), _room_freed(folder / attempt):
+    with (
+        disk_access("write shard files in", shown(folder / attempt)),
+        _room_freed(folder / attempt),
+    ):
         make_folder(folder)
         make_folder(folder / checked_name(attempt))
         for record in records:
@@ -129,7 +132,7 @@ def read_grids(
             faults.append(fault)
             continue
         path = folder / str(record.file)
-        with disk_access("read", path), FileIO(path) as file:
+        with disk_access("read", shown(path)), FileIO(path) as file:
             for source, target, rows, columns in shared:
                 line = np.empty(len(source.columns))
                 for stored_row, row in rows.T.tolist():
@@ -208,11 +211,11 @@ def _read(
     """Hash the whole file, and leave the bytes from `offset` on in `into`."""
     if record.file is None:
         raise DamagedError("this state was not saved to files")
-    shard, path = record.shard, str(folder / record.file)
+    shard, path = record.shard, shown(folder / record.file)
     size = (record.stop - record.start) * _DOUBLE_BYTES
     hasher = xxhash.xxh3_128()
     try:
-        with FileIO(path) as file:
+        with FileIO(folder / record.file) as file:
             # A file of another size is hashed too: it may be that of a shard of that size.
             if (found := os.fstat(file.fileno()).st_size) != size:
                 offset, into = 0, memoryview(bytearray())

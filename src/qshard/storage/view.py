@@ -7,6 +7,7 @@ from typing import Any, TypeVar, cast
 from msgspec import Struct
 
 from qshard.errors import InputError
+from qshard.storage.directory import RunFolder
 from qshard.storage.envelope import get_blob
 from qshard.storage.history import (
     PAGE_ROWS,
@@ -101,6 +102,11 @@ class RunView:
     def refresh(self) -> None:
         self._register.load()
         _ = self.entry
+
+    @property
+    def inode(self) -> int | None:
+        """Of a run that is a user's folder."""
+        return self._name_log.inode if isinstance(self._name_log, RunFolder) else None
 
     @property
     def entry(self) -> RunEntry:

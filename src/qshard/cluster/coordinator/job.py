@@ -51,6 +51,8 @@ class Job:
         """`run` is empty for a job that stores nothing."""
         self.identity: str | None = None
         """Of the run."""
+        self.inode: int | None = None
+        """Of the run's folder, in a private cluster."""
         self.key = ""
         """Names the job to the machines."""
         self.load = orders.Load("", b"")

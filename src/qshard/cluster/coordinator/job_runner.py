@@ -291,7 +291,9 @@ class JobRunner:
         roster = orders.Roster(
             by_name, replace(found.placed, placement=b""), goal, may_grow, sizing.notice
         )
-        await group.launch(job.load, job.run, epoch, options, found.threads, links, roster)
+        await group.launch(
+            job.load, job.run, job.inode, epoch, options, found.threads, links, roster
+        )
         if is_trial:
             await self._sizer.speeds.measure(job, group)
             return False

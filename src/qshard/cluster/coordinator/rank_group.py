@@ -111,6 +111,7 @@ class RankGroup:
         self,
         load: orders.Load,
         run: str,
+        inode: int | None,
         epoch: int,
         options: JobOptions,
         most_threads: int,
@@ -143,7 +144,15 @@ class RankGroup:
             for each in self._machines
         }
         launch = orders.Launch(
-            forking.ticket, run, epoch, 0, addresses, options.transport, roster, job=self.job
+            forking.ticket,
+            run,
+            epoch,
+            0,
+            addresses,
+            options.transport,
+            roster,
+            inode=inode,
+            job=self.job,
         )
         membership.broadcast(launch, self._machines, places)
         pids = (each.pids for each in await self._set_up(forking))

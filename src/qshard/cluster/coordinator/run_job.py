@@ -47,7 +47,7 @@ class RunJob(Job):
         self.entry = run.entry
         """As of the last write. `run` itself belongs to the thread that writes."""
         self.context, self._run, self.identity = context, run, run.identity
-        self.key = f"{name} {run.identity}"
+        self.key, self.inode = f"{name} {run.identity}", run.inode
         self._writer = ThreadPoolExecutor(1)
         self._writing = asyncio.Lock()
         self._unrecorded: dict[float, history.StoredEvent] = {}
@@ -163,7 +163,7 @@ class RunJob(Job):
 
     async def prune_files(self) -> Round:
         return self.context.store.prune(
-            self.run, await self.read(Run.retention), self._file_holders
+            self.run, await self.read(Run.retention), self._file_holders, self.inode
         )
 
     async def conclude(self, state: RunState, message: str) -> None:
@@ -223,7 +223,7 @@ class RunJob(Job):
                 raise
             # The files of an attempt that was never committed may be what fills the disk.
             pruning = self.context.store.prune(
-                self.run, await self.read(Run.retention_without_room)
+                self.run, await self.read(Run.retention_without_room), inode=self.inode
             )
             await pruning.wait(self.context.ledger_s)
             await self.write(take)

@@ -12,6 +12,7 @@ from qshard import codec
 from qshard.cluster.coordinator.allocation import in_order
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.election import Election
+from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.job_runner import JobRunner, SharedByJobs
 from qshard.cluster.coordinator.membership import Membership
@@ -79,9 +80,22 @@ class Scheduler:
         trial = Job("", options)
         trial.key, trial.load = secrets.token_hex(8), Load(codec.content_hash(plan), plan)
         try:
-            await self._shared.sizer.for_cluster(trial)
+            while failure := await self._failure_to_place(trial):
+                ready = self._membership.having("ready")
+                left = [each for each in ready if not trial.limit_on(each)]
+                culprits = [each for each in left if each.name in failure.culprits]
+                if failure.cause == "crash" or len(culprits) in (0, len(left)):
+                    raise failure
+                trial.limited |= {each.hello.instance: str(failure) for each in culprits}
         finally:
             self._membership.release(trial.key)
+
+    async def _failure_to_place(self, job: Job) -> Failure | None:
+        try:
+            await self._shared.sizer.for_cluster(job)
+        except Failure as failure:
+            return failure
+        return None
 
     def start(self, job: Job, in_place_of: Job | None = None) -> None:
         """A job that replaces one that was suspended takes over its place and its room."""

@@ -32,17 +32,24 @@ class ShardStore:
         """The machines on which a job's ranks may write files now."""
         return {machine.name for machine in self._membership.servers_of(job)}
 
-    def prune(self, run: str, retention: Retention, names: Iterable[str] | None = None) -> Round:
+    def prune(
+        self,
+        run: str,
+        retention: Retention,
+        names: Iterable[str] | None = None,
+        inode: int | None = None,
+    ) -> Round:
         """Remove the files that nothing needs, on the machines that are named or else on all.
 
-        One machine is not enough for a shared folder, since another may lack the mount.
+        Every machine tidies a shared folder, since one may lack the mount. Only one is waited for.
         """
-        machines = self._membership.machines
-        chosen = machines if names is None or self.is_shared else sorted(machines.keys() & names)
-        round_ = Round([machines[name] for name in chosen])
-        encoded = codec.encode(orders.CollectGarbage(round_.ticket, run, retention))
-        for machine in round_.answers:
-            machine.channel.post(encoded)
+        machines, drained = self._membership.machines, self._membership.drained
+        asked = sorted(machines if names is None or self.is_shared else machines.keys() & names)
+        awaited = sorted(asked, key=drained.__contains__)[:1] if self.is_shared else asked
+        round_ = Round([machines[name] for name in awaited])
+        encoded = codec.encode(orders.CollectGarbage(round_.ticket, run, retention, inode))
+        for name in asked:
+            machines[name].channel.post(encoded)
         return round_
 
     async def keep_removing(self, deleted_runs_of: Callable[[str], tuple[str, ...]]) -> NoReturn:

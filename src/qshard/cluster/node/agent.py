@@ -10,6 +10,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Any
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -66,6 +67,8 @@ class Agent:
         self._recording = asyncio.Lock()
         self._shutdown = asyncio.Event()
         self._background: set[asyncio.Task[None]] = set()
+        self._collecting: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        """By run, so that a hung mount holds one thread and not all."""
 
     async def run(self, supervisor: socket.socket) -> int:
         """The exit code. 0 asks the supervisor to end the node."""
@@ -217,20 +220,25 @@ class Agent:
         task.add_done_callback(self._background.remove)
 
     async def _check_or_collect(self, order: orders.Check | orders.CollectGarbage) -> None:
-        folder = self._settings.shard_folder(order.run)
         if isinstance(order, orders.Check):
             fault_point("shard.checking")
+            folder = self._settings.shard_folder(order.run)
             faults = await asyncio.to_thread(verify_shards, folder, order.state, order.shards)
             self._tell_leader(orders.Checked(order.ticket, tuple(map(str, faults))))
         else:
             fault_point("shard.collecting")
-            await asyncio.to_thread(
-                collect_garbage, folder, order.retention, partial(self._owns_unmarked, order)
-            )
+            async with self._collecting.setdefault(order.run, asyncio.Lock()):
+                await asyncio.to_thread(self._collect, order)
             self._tell_leader(orders.Checked(order.ticket))
 
+    def _collect(self, order: orders.CollectGarbage) -> None:
+        """Nothing is removed from another folder that has taken a private run's place."""
+        held = self._settings.held_shard_folder(order.run, order.inode)
+        with suppress(UnavailableError), held as folder:
+            collect_garbage(folder, order.retention, partial(self._owns_unmarked, order))
+
     def _owns_unmarked(self, order: orders.CollectGarbage) -> bool:
-        """A user may put another run of an earlier release in a private run's place."""
+        """A user may empty a private run's folder, and put another old run's files in it."""
         if not self._settings.private:
             return True
         with suppress(UnavailableError):

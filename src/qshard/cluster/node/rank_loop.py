@@ -5,6 +5,7 @@ import logging
 import threading
 import time
 from collections.abc import Callable
+from contextlib import ExitStack
 from dataclasses import dataclass
 from functools import partial
 from typing import TypeAlias
@@ -70,6 +71,7 @@ class Rank:
         self._timeouts = setup.settings.cluster.timeouts
         self._program, self._has_garbage = setup.program, False
         self._gauge_writer: GaugeWriter | None = None
+        self._held_folder = ExitStack()
 
     def run(self, server: Pipe[RankOrder], progress: Ints, gauges: Gauges) -> None:
         try:
@@ -134,7 +136,9 @@ class Rank:
         fault_point("rank.start")
 
     def _make_worker(self) -> None:
-        program, folder = self._program, self._setup.settings.shard_folder(self._launch.run)
+        held = self._setup.settings.held_shard_folder(self._launch.run, self._launch.inode)
+        self._held_folder.close()
+        program, folder = self._program, self._held_folder.enter_context(held)
         self._worker = Worker(program, self._mesh, self._team, folder)
         self._estimator = ProgressEstimator(program, self._worker.timeline, self._setup.threads)
 

@@ -1,10 +1,13 @@
 """What the processes of one node are told when they start."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from msgspec import Struct
 
 from qshard.cluster.etcd.labels import MEMBER_FOLDER
+from qshard.storage.disk import same_folder
 from qshard.wire.cluster_file import ClusterFile
 
 _PORTS_PER_SLOT = 4
@@ -43,6 +46,15 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
         if self.private:
             return local_shard_folder(run)
         return Path(self.cluster.shard_folder or Path(self.folder, "shards"), run)
+
+    @contextmanager
+    def held_shard_folder(self, run: str, inode: int | None) -> Iterator[Path]:
+        """To write or remove in. A backup that takes a run's place has the same identity."""
+        if inode is None:
+            yield self.shard_folder(run)
+            return
+        with same_folder(Path(run), inode) as folder:
+            yield local_shard_folder(str(folder))
 
 
 def local_shard_folder(run_directory: str) -> Path:

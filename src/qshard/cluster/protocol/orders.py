@@ -145,6 +145,8 @@ class Launch(_JobMessage, frozen=True):
     roster: Roster
     probes: tuple[int, ...] = ()
     """Ranks to be dialled first, because links from this machine to theirs have failed."""
+    inode: int | None = None
+    """Of the run's folder, in a private cluster."""
 
 
 class Work(_JobMessage, frozen=True):
@@ -220,6 +222,8 @@ class CollectGarbage(_NodeMessage, frozen=True):
     ticket: int
     run: str
     retention: Retention
+    inode: int | None = None
+    """Of the run's folder, in a private cluster."""
 
 
 class ListRuns(_NodeMessage, frozen=True):
