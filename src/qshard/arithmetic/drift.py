@@ -43,7 +43,7 @@ class DriftCheck:
         return all(math.fsum((each * self._rates).tolist()) <= self._allowance for each in excesses)
 
 
-class _PlanOutline(Struct, frozen=True):
+class _DriftOutline(Struct, frozen=True):
     """A plan, reduced to what its drift is checked by."""
 
     parameter_count: int = field(name="parameter_count")
@@ -53,6 +53,6 @@ class _PlanOutline(Struct, frozen=True):
 def drift_check_of(plan: bytes) -> DriftCheck | None:
     """None if it is right at any parameters. What is no plan at all has no drift."""
     with suppress(DecodeError):
-        outline = codec.decode(plan, _PlanOutline)
+        outline = codec.decode(plan, _DriftOutline)
         return DriftCheck(outline.drift, outline.parameter_count) if outline.drift else None
     return None

@@ -13,7 +13,7 @@ from qshard.model.expression import Angle
 from qshard.model.problem import Problem
 
 
-class _PlanOutline(Struct, frozen=True):
+class _LoweringOutline(Struct, frozen=True):
     """What a stored plan of any release says about its lowered circuit."""
 
     angles: tuple[Angle, ...] = field(name="angles")
@@ -29,7 +29,7 @@ def is_controlled_constant(gate: Gate) -> bool:
 def may_be_miscompiled(plan: bytes) -> bool:
     """What is no plan at all is not."""
     with suppress(DecodeError):
-        return codec.decode(plan, _PlanOutline).planner_version < 3
+        return codec.decode(plan, _LoweringOutline).planner_version < 3
     return False
 
 
@@ -37,7 +37,7 @@ def is_miscompiled(start: Problem, plan: bytes, generators: list[int]) -> bool:
     """Whether the circuit has such a gate, and its plan has other angles than without folding."""
     if not (any(map(is_controlled_constant, start.circuit.gates)) and may_be_miscompiled(plan)):
         return False
-    stored = codec.decode(plan, _PlanOutline)
+    stored = codec.decode(plan, _LoweringOutline)
     # These load Numba.
     from qshard.compiler.closing import lower_problem
     from qshard.compiler.lowering.angles import Rules
