@@ -20,12 +20,13 @@ from qshard.cluster.client.leader import Leader, UnreachableError
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.events import Notice
 from qshard.cluster.protocol.options import DEFAULTS, Options
-from qshard.rank.requests import Evaluate
+from qshard.rank.requests import Evaluate, Prepare
 from qshard.storage.manifest import Activity
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory, Timeouts
 from tests.support.clusters import (
     ENDLESS,
     QUICK,
+    descendant,
     service_of,
     small_problem,
     train,
@@ -304,3 +305,38 @@ def test_a_resume_that_read_the_run_before_its_first_goal_follows_it(client, run
     just_created = replace(entry, activity=Activity())
     monkeypatch.setattr(client, "look_up", lambda _: (ref, just_created))
     assert client.resume(run).steps == ENDLESS
+
+
+def test_a_refused_call_leaves_another_threads_run_going(client, run):
+    until_step(events := train(client, run, ENDLESS, ranks=1))
+    with pytest.raises(qshard.RefusedError, match="--min-ranks"):
+        client.resume(run, options=Options(min_ranks=4))
+    until_step(events, step=client.status(run).step + 5)
+
+
+def test_a_call_that_has_ended_leaves_a_later_resume_going(client, run, monkeypatch):
+    exchange, later = Leader.exchange, []
+
+    def resume_after_the_end(self, call):
+        reply = yield from exchange(self, call)
+        if isinstance(call, calls.Watch) and not later:
+            later.append(client.resume(run, ENDLESS))
+        return reply
+
+    monkeypatch.setattr(Leader, "exchange", resume_after_the_end)
+    list(train(client, run, 2, ranks=1))
+    until_step(later[0], step=client.status(run).step + 5)
+
+
+def test_a_simulation_that_was_replaced_does_not_take_its_run_back(client, run, arm):
+    problem, params = small_problem()
+    fault = arm("epoch.after", "pause")
+    with Client(timeouts=replace(QUICK, silence_s=600)) as first, ThreadPoolExecutor(1) as pool:
+        simulating = pool.submit(first.simulate, run, problem, Prepare(params))
+        coordinator = descendant(eventually(lambda: fault.firings)[0].pid)
+        try:
+            client.simulate(run, problem, Prepare(params))
+        finally:
+            coordinator.kill()
+        with pytest.raises(qshard.QshardError, match="taken this run over"):
+            simulating.result()

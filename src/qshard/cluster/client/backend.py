@@ -39,13 +39,13 @@ class ClusterBackend(Protocol):
     def check(self, run: RunRef) -> Verdict: ...
 
     def claim(self, run: RunRef) -> Callable[[], None]:
-        """Prepare to have this cluster change the run. The result ends that, and all local work."""
+        """Prepare to have this cluster change the run. The result ends that, as a `finally`."""
 
     def reserve(self, run: RunRef) -> RunRef:
         """For a name that was found free and is claimed: the reference that creates a run."""
 
     def release(self, name: str) -> None:
-        """End every claim on the run, whichever thread has it."""
+        """Stop the run if it is this process's own work, whichever thread has claimed it."""
 
     def follow(self, submitted: calls.Submit, accepted: calls.Accepted) -> Following:
         """The events of a run that this client has submitted."""

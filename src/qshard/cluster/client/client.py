@@ -334,7 +334,8 @@ class Client:
         with self._claimed(call) as (call, held):
             accepted = self._backend.leader().ask(call, calls.Accepted)
             events, steps = self._backend.follow(call, accepted), call.goal.steps or accepted.steps
-            return RunEvents(accepted.run, events, steps, held.pop_all().close)
+            stop = partial(self._backend.release, accepted.run.name)
+            return RunEvents(accepted.run, events, steps, stop, held.pop_all().close)
 
 
 def _required(run: RunRef, entry: RunEntry | None) -> RunEntry:

@@ -8,7 +8,7 @@ from qshard.cluster.client.leader import Leader
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Committed, Event
-from qshard.errors import RefusedError
+from qshard.errors import QshardError, RefusedError
 from qshard.storage.manifest import RunEntry
 
 _REMEMBERED_NOTICES = 10_000
@@ -26,9 +26,11 @@ class RunEvents(Iterator[Event]):
         run: RunRef,
         events: Following,
         steps: int = 0,
-        release: Callable[[], None] | None = None,
+        on_abandon: Callable[[], None] = lambda: None,
+        on_close: Callable[[], None] = lambda: None,
     ) -> None:
-        self.run, self._events, self._release = run, events, release
+        self.run, self._events = run, events
+        self._on_abandon, self._on_close, self._is_open = on_abandon, on_close, True
         self.steps = steps
         """The run's length when this client submitted it."""
         self.last_entry: RunEntry | None = None
@@ -40,15 +42,19 @@ class RunEvents(Iterator[Event]):
         except BaseException as end:
             if isinstance(end, StopIteration) and end.value:
                 self.last_entry = end.value
-            self.close()
+            self.close(has_ended=isinstance(end, StopIteration | QshardError))
             raise
 
-    def close(self) -> None:
+    def close(self, has_ended: bool = False) -> None:
         """Stop following. A run that this client has started on its private cluster is stopped."""
-        self._events.close()
-        release, self._release = self._release, None
-        if release:
-            release()
+        was_open, self._is_open = self._is_open, False
+        if was_open:
+            try:
+                self._events.close()
+                if not has_ended:
+                    self._on_abandon()
+            finally:
+                self._on_close()
 
 
 def follow(

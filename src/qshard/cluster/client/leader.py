@@ -4,6 +4,7 @@ import errno
 import time
 from collections.abc import Callable, Generator
 from contextlib import suppress
+from itertools import count
 from typing import Protocol, TypeVar
 from weakref import WeakSet
 
@@ -70,6 +71,8 @@ class Leader:
         self._cluster, self.timeouts = cluster, cluster.timeouts
         self.known_failure: Callable[[], QshardError | None] = lambda: None
         """Whoever has started the cluster may know that no leader will come."""
+        self.before_repeating: Callable[[calls.Call], None] = lambda _: None
+        """It may raise, if a call must not be sent again."""
         self._coordinators = list(cluster.coordinators)
         self._idle: list[tuple[Coordinator, BlockingChannel[calls.FromLeader]]] = []
         self._exists = is_starting
@@ -100,7 +103,14 @@ class Leader:
         """Work waits `patience_s` for a silent cluster. A mere question gives up sooner."""
         require_readable(call)
         patience_s = self.timeouts.patience_s if is_patient or isinstance(call, _PATIENT) else None
-        return _reply_of(self.converse(lambda: self.exchange(call), patience_s), kind, announce)
+        attempts = count()
+
+        def attempt() -> Generator[Event | None, None, calls.Reply]:
+            if next(attempts):
+                self.before_repeating(call)
+            return (yield from self.exchange(call))
+
+        return _reply_of(self.converse(attempt, patience_s), kind, announce)
 
     def ask_once(self, call: calls.Call, kind: type[R]) -> R:
         """Raises `OSError` instead of trying again."""

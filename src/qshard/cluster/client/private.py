@@ -6,14 +6,13 @@ import socket
 import threading
 import weakref
 from collections.abc import Callable
-from contextlib import ExitStack, suppress
-from dataclasses import dataclass
-from functools import partial
+from contextlib import ExitStack
 from pathlib import Path
-from typing import IO, TypeVar
+from typing import TypeVar
 
 from qshard.cluster.client import live
 from qshard.cluster.client.cancellation import raise_if_cancelled
+from qshard.cluster.client.claims import RunClaims
 from qshard.cluster.client.following import Following, follow
 from qshard.cluster.client.forks import reset_after_fork
 from qshard.cluster.client.leader import Leader
@@ -26,10 +25,9 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Verdict
 from qshard.cluster.protocol.options import MAX_RANKS, JobOptions
 from qshard.cluster.protocol.status import ClusterStatus
-from qshard.errors import InputError, QshardError
+from qshard.errors import InputError
 from qshard.forecast.machines import Machines
 from qshard.storage.directory import RunFolder, is_in_a_ledger
-from qshard.storage.ledger import FencedError
 from qshard.storage.names import RunName
 from qshard.storage.shard_files import verify_shards
 from qshard.wire.cluster_file import LOOPBACK, ClusterFile, Coordinator, SharedDirectory, Timeouts
@@ -107,7 +105,7 @@ class PrivateBackend:
         return Verdict(None, 0, verdict.problems)
 
     def claim(self, run: RunRef) -> Callable[[], None]:
-        return self._started().claim(run)
+        return self._started().claims.take(run)
 
     def reserve(self, run: RunRef) -> RunRef:
         with limits_as_refusals():
@@ -115,20 +113,18 @@ class PrivateBackend:
 
     def release(self, name: str) -> None:
         if cluster := self._cluster:
-            cluster.release(name)
+            cluster.claims.stop(name)
 
     def follow(self, submitted: calls.Submit, accepted: calls.Accepted) -> Following:
         run, creation = accepted.run, calls.Creation(submitted.creation.spec)
         cluster = self._started()
-        cluster.confirm_claim(run)
+        cluster.claims.confirm(run)
 
         def again() -> calls.Submit:
             """A private queue is lost with its coordinator. This also keeps the cluster alive."""
-            # This raises if the directory has another run, which must not be claimed.
-            entry = self.read(calls.Describe(run), calls.Description).entry
-            latest = [each.request for each in entry.receipts.recent[-1:]] if entry else []
-            cluster.confirm_claim(run, may_claim_again=latest == [submitted.request])
-            return calls.Submit(run, submitted.goal, creation, request=submitted.request)
+            repeat = calls.Submit(run, submitted.goal, creation, request=submitted.request)
+            cluster.leader.before_repeating(repeat)
+            return repeat
 
         return follow(cluster.leader, run, accepted.step, accepted.notices, again=again)
 
@@ -163,11 +159,7 @@ class PrivateCluster:
 
     def __init__(self, timeouts: Timeouts) -> None:
         self._cleanup, self._descriptors = ExitStack(), ExitStack()
-        self._claims: dict[str, _Claim] = {}
-        self._owner_pid, self._claiming = os.getpid(), threading.Lock()
-        self.close = weakref.finalize(
-            self, _end, self._owner_pid, self._cleanup, self._descriptors, self._claims
-        )
+        self.close = weakref.finalize(self, _end, os.getpid(), self._cleanup, self._descriptors)
         # Bound but not listening, which keeps the port for each coordinator in turn.
         port_holder = self._descriptors.enter_context(socket.socket())
         port_holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -191,67 +183,12 @@ class PrivateCluster:
         self.leader = Leader(self._cluster, is_starting=True)
         self.leader.known_failure = lambda: supervisor.failure
         self._cleanup.callback(self.leader.close)
-
-    def claim(self, run: RunRef) -> Callable[[], None]:
-        """Threads share a claim. Whichever ends its part stops the job, if that still runs."""
-        # Another command gives this one only a few seconds to answer.
-        self.leader.ask(calls.Identify(run.name), calls.Identified)
-        with self._claiming:
-            if (claim := self._claims.get(run.name)) is None:
-                claim = self._claims[run.name] = _Claim(run, live.claim(run.name, self._cluster))
-            claim.run, claim.calls = run, claim.calls + 1
-        return partial(self._end_claim, claim)
-
-    def confirm_claim(self, run: RunRef, may_claim_again: bool = True) -> None:
-        """Another command takes a run over if this one does not answer for a while."""
-        with self._claiming:
-            if (claim := self._claims.get(run.name)) is None:
-                raise QshardError(f"{run.name} was stopped")
-            claim.run = run
-            if live.is_claimed(run.name, claim.lock):
-                return None
-            with suppress(live.RunInUseError):
-                if may_claim_again:
-                    lost, claim.lock = claim.lock, live.claim(run.name, self._cluster)
-                    return lost.close()
-            raise FencedError("another coordinator has taken this run over")
-
-    def release(self, name: str) -> None:
-        if claim := self._claims.get(name):
-            self._end_claim(claim, for_all=True)
-
-    def _end_claim(self, claim: "_Claim", for_all: bool = False) -> None:
-        name = claim.run.name
-        if os.getpid() != self._owner_pid or self._claims.get(name) is not claim:
-            return
-        try:
-            with suppress(OSError, QshardError):  # A coordinator that has ended has no jobs.
-                self.leader.ask_once(calls.Stop(claim.run), calls.Done)
-        finally:
-            with self._claiming:
-                claim.calls -= 1
-                if (for_all or not claim.calls) and self._claims.get(name) is claim:
-                    live.give_up(name, self._claims.pop(name).lock)
+        self.claims = RunClaims(self._cluster, self.leader)
+        self.leader.before_repeating = self.claims.before_repeating
+        self._descriptors.callback(self.claims.close)
 
 
-@dataclass
-class _Claim:
-    """A run's directory that this process has locked, and how many calls use it."""
-
-    run: RunRef
-    lock: IO[bytes]
-    calls: int = 0
-
-
-def _end(
-    owner_pid: int, cleanup: ExitStack, descriptors: ExitStack, claims: dict[str, _Claim]
-) -> None:
+def _end(owner_pid: int, cleanup: ExitStack, descriptors: ExitStack) -> None:
     with descriptors:
-        is_owner = os.getpid() == owner_pid
-        if is_owner:
+        if os.getpid() == owner_pid:
             cleanup.close()
-        while claims:
-            name, claim = claims.popitem()
-            if is_owner:
-                live.give_up(name, claim.lock)
-            claim.lock.close()
