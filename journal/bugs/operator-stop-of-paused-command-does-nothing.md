@@ -10,5 +10,6 @@ State: fixed
 
 **Fix.** It then writes the stop to the run's ledger itself, in a new epoch. That shuts out a paused command, and one on
 another machine.
+So stopping an interrupted run now writes to it. If the disk refuses that, `stop` fails only if `live.toml` is there.
 
 **Test.** `tests/cluster/test_following.py::test_stop_shuts_out_a_command_that_is_paused`

@@ -21,8 +21,10 @@ from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.events import Notice
 from qshard.cluster.protocol.options import DEFAULTS, Options
 from qshard.rank.requests import Evaluate, Prepare
+from qshard.storage.directory import RunFolder
 from qshard.storage.manifest import Activity
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory, Timeouts
+from tests.support import commands
 from tests.support.clusters import (
     ENDLESS,
     QUICK,
@@ -35,6 +37,7 @@ from tests.support.clusters import (
 )
 from tests.support.commands import SmallProblem
 from tests.support.etcd import eventually
+from tests.support.runs import create_run
 
 
 @pytest.fixture
@@ -340,3 +343,13 @@ def test_a_simulation_that_was_replaced_does_not_take_its_run_back(client, run, 
             coordinator.kill()
         with pytest.raises(qshard.QshardError, match="taken this run over"):
             simulating.result()
+
+
+@pytest.mark.parametrize("has_command", [False, True])
+def test_on_a_full_disk_stop_fails_only_if_a_command_may_have_the_run(run, arm, has_command):
+    create_run(RunFolder(Path(run))).begin_epoch(Activity(state="running"))
+    if has_command:
+        Path(run, "live.toml").touch()
+    fault = arm("ledger.writing", "disk_full", times=100)
+    commands.qshard("stop", run, expect=int(has_command))
+    assert fault.firings

@@ -23,7 +23,7 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Notice
 from qshard.errors import InputError, RefusedError
 from qshard.storage.directory import RunFolder
-from qshard.storage.ledger import FencedError
+from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.run import Run
 from qshard.wire.cluster_file import ClusterFile, as_toml, read_cluster_file
 
@@ -107,7 +107,16 @@ def stop(run: RunRef) -> None:
             return None
         if leader is None:
             with suppress(FencedError):  # A resume has come between.
-                return records.stop_at_rest(stored, call.request)
+                return _fence_out(stored, call)
+
+
+def _fence_out(stored: Run, call: calls.Stop) -> None:
+    """Without the file no command has the run, so a full or read-only disk is no obstacle."""
+    try:
+        records.stop_at_rest(stored, call.request)
+    except UnavailableError:
+        if Path(call.run.name, _LIVE_FILE).exists():
+            raise
 
 
 def watch(run: RunRef, after_step: int) -> Following:
