@@ -14,5 +14,7 @@ block.
 as committed. Records beyond a break make the disk count as restored, and it is copied before etcd may cut it. A torn
 last record does not. The checksum is compiled, so the node process of an etcd coordinator now loads Numba.
 
+That takes its memory from 54 to 153 MiB.
+
 **Test.** `tests/storage/etcd/test_damaged_members.py::test_a_log_counts_only_as_far_as_its_checksums_hold`,
 `tests/storage/etcd/test_damaged_members.py::test_no_confirmed_step_is_lost_or_hidden`.

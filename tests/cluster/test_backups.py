@@ -4,14 +4,15 @@ import re
 import shutil
 import subprocess
 import sys
-from contextlib import ExitStack, closing
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
+import psutil
 import pytest
 
 import qshard as api
 from qshard.cluster.etcd.member_disk import MemberDisk
-from qshard.cluster.etcd.offline_copy import serve_a_copy
+from qshard.cluster.etcd.offline_copy import serve_copies
 from qshard.errors import InputError
 from qshard.storage.backends import open_ledger
 from qshard.storage.view import RunView
@@ -111,8 +112,34 @@ def test_offline_reads_its_own_clusters_member_to_the_last_step(tmp_path):
         files[steps] = cluster.file
     for steps, file in files.items():
         with ExitStack() as stack:
-            served = serve_a_copy(file, stack)
-            ledger = stack.enter_context(closing(open_ledger(served.cluster)))
+            served = serve_copies(file, stack)
+            ledger = stack.enter_context(closing(open_ledger(served.copies[0].cluster)))
             assert (RunView(ledger.run_log("run")).step, served.doubt) == (steps, "")
     with pytest.raises(InputError, match="has this cluster's etcd files"):
-        serve_a_copy(EtcdCluster(tmp_path, size=1).file, ExitStack())
+        serve_copies(EtcdCluster(tmp_path, size=1).file, ExitStack())
+
+
+def test_offline_does_not_believe_one_damaged_member(standing, tmp_path):
+    cluster = standing(3, "etcd")
+    cluster.start(0, 1, 2, slots=0)
+    cluster.start(3, slots=4)
+    list(train(cluster.client, "a", 6))
+    disks = [MemberDisk(tmp_path / f"nodes/n{index}/etcd") for index in range(3)]
+    last = max(disk.position() for disk in disks)[1]
+    eventually(lambda: all(disk.applied_index() >= last for disk in disks))
+    for index in cluster.nodes:  # No more writes, so that all logs end alike.
+        for process in cluster.processes(index):
+            with suppress(psutil.NoSuchProcess):
+                if process.name() != "etcd":
+                    process.suspend()
+    eventually(lambda: len({disk.position() for disk in disks}) == 1)
+    cluster.kill(*cluster.nodes)
+
+    path = disks[0].data / "member/snap/db"
+    path.write_bytes(path.read_bytes().replace(b"/runs/a/", b"/runs/c/"))
+    with api.Connection(cluster.path, offline=True) as connection:
+        assert api.status("a", cluster=connection).step == 6 and not connection.client.doubt
+    (disks[1].data / "member/snap/db").write_bytes(b"no database" * 1000)
+    with api.Connection(cluster.path, offline=True) as connection:
+        connection.client.look_up("a")
+        assert "too few agree" in connection.client.doubt

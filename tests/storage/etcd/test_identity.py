@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from qshard.cluster.etcd import witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
-from qshard.cluster.etcd.maintenance import up_to_date_members
+from qshard.cluster.etcd.maintenance import replace_member, up_to_date_members
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.access import url
@@ -121,6 +121,21 @@ def test_etcds_members_follow_the_cluster_file(tmp_path, before, kept, added):
         cluster.stop(0)
         commit_steps(cluster, 2)
         assert saved_steps(cluster) == 5
+
+
+def test_a_power_cut_just_after_a_lone_member_has_added_a_second_heals(tmp_path):
+    with EtcdCluster(tmp_path, size=1, regroup_s=1, ledger_s=90) as cluster:
+        commit_steps(cluster, 3)
+        disk = MemberDisk(cluster.folders[0])
+        alone, hosts = disk.seat, (*cluster.file.coordinators, new_host(), new_host())
+        replace_member(cluster.client, 0, url(hosts[1].host, hosts[1].etcd_peer_port))
+        cluster.stop(0)
+        disk.take_seat(alone)
+        cluster.use(replace(cluster.file, coordinators=hosts))
+        cluster.folders += [tmp_path / "new1", tmp_path / "new2"]
+        cluster.start(0, 1, 2)
+        cluster.await_serving(0, 1, 2)
+        assert saved_steps(cluster) == 3
 
 
 def test_a_lone_member_may_move(tmp_path):

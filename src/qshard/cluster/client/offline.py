@@ -3,14 +3,16 @@
 import logging
 import os
 import weakref
+from collections import defaultdict
 from contextlib import ExitStack
 from pathlib import Path
 from typing import NoReturn, TypeVar
 
+from qshard import codec
 from qshard.cluster.client.forks import reset_after_fork
 from qshard.cluster.client.standing import StandingBackend
 from qshard.cluster.protocol import calls, records
-from qshard.errors import InputError
+from qshard.errors import InputError, QshardError
 from qshard.storage.backends import open_ledger
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd, SharedDirectory
 
@@ -28,33 +30,59 @@ class OfflineBackend(StandingBackend):
         if isinstance(place, SharedDirectory) and not Path(place.path).is_dir():
             raise InputError(f"this machine does not have the cluster's ledger, {place.path}")
         self.doubt = ""
-        """Why the ledger that is read may lack confirmed steps."""
+        """Why what was read may lack confirmed steps."""
+        self._copies, self._needed, doubt = [(cluster, True)], 1, ""
         with ExitStack() as stack:
             if isinstance(place, OwnEtcd):
-                from qshard.cluster.etcd.offline_copy import serve_a_copy
+                from qshard.cluster.etcd.offline_copy import serve_copies
 
-                cluster, self.doubt = serve_a_copy(cluster, stack)
-            self._served, self._ledger = cluster, open_ledger(cluster)
+                served = serve_copies(cluster, stack)
+                self._copies, self._needed, doubt = [*served.copies], served.needed, served.doubt
+            self.after_fork()
             self._end = weakref.finalize(self, _release, stack.pop_all(), os.getpid())
-        if self.doubt:
-            log.warning("What follows is not shown to be the latest: %s.", self.doubt)
+        self._note(doubt)
         reset_after_fork(self)
 
     def after_fork(self) -> None:
-        """The child reads on connections of its own, for as long as its parent keeps etcd."""
-        self._ledger = open_ledger(self._served)
+        """A child reads on connections of its own, for as long as its parent keeps etcd."""
+        self._ledgers = [(open_ledger(file), is_newest) for file, is_newest in self._copies]
 
     def leader(self) -> NoReturn:
         raise InputError("offline, a run can only be read. This needs the cluster to be running")
 
     def close(self) -> None:
-        self._ledger.close()
+        for ledger, _ in self._ledgers:
+            ledger.close()
         self._end()
 
     def read(self, call: calls.Reading, kind: type[R]) -> R:
-        found = records.read(self._ledger.run_log(call.run.name), call)
+        found = self._agreed(call)
+        if isinstance(found, QshardError):
+            raise found
         assert isinstance(found, kind)
         return found
+
+    def _agreed(self, call: calls.Reading) -> object:
+        """The answer or error that a majority of the copies gives, a newest among them."""
+        outcomes: list[object] = []
+        voters: defaultdict[bytes, list[bool]] = defaultdict(list)
+        for ledger, is_newest in self._ledgers:
+            try:
+                found: object = records.read(ledger.run_log(call.run.name), call)
+            except QshardError as error:
+                found = error
+            outcomes.append(found)
+            alike = voters[codec.encode(str(found) if isinstance(found, QshardError) else found)]
+            alike.append(is_newest)
+            if len(alike) >= self._needed and any(alike):
+                return found
+        self._note("the files of etcd's members differ, and too few agree. Start the cluster")
+        return next((each for each in outcomes if not isinstance(each, QshardError)), outcomes[0])
+
+    def _note(self, doubt: str) -> None:
+        if doubt and not self.doubt:
+            self.doubt = doubt
+            log.warning("What follows is not shown to be the latest: %s.", doubt)
 
 
 def _release(held: ExitStack, owner: int) -> None:

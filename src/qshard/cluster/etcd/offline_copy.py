@@ -1,4 +1,4 @@
-"""Reading the ledger from the files of one stopped member, which are left as they are."""
+"""Reading the ledger from the files of stopped members, which are left as they are."""
 
 import logging
 import shutil
@@ -18,6 +18,7 @@ from qshard.cluster.etcd.launch import AUTHORITY_FILE, launch
 from qshard.cluster.etcd.maintenance import up_to_date_members
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.program import EtcdProcess, find_etcd
+from qshard.cluster.etcd.rejoin import majority
 from qshard.cluster.node.identity import living_nodes
 from qshard.errors import InputError
 from qshard.storage.etcd.access import own_client, peer_urls
@@ -33,44 +34,65 @@ log = logging.getLogger("qshard.api")
 
 
 class ServedCopy(NamedTuple):
-    """A lone etcd that runs on a copy."""
+    """A lone etcd that runs on a copy of one member."""
 
     cluster: ClusterFile
     """Reaches it."""
+    is_newest: bool
+    """No member's log goes further."""
+
+
+class ServedCopies(NamedTuple):
+    """The newest comes first."""
+
+    copies: list[ServedCopy]
+    needed: int
+    """How many of them must answer alike."""
     doubt: str
-    """Why it may lack confirmed steps. Empty if it is shown to be complete."""
+    """Why they may lack confirmed steps. Empty if they are shown to be complete."""
 
 
-def serve_a_copy(cluster: ClusterFile, stack: ExitStack) -> ServedCopy:
-    """Run a lone etcd on a temporary copy of the newest of the cluster's members on this machine.
+def serve_copies(cluster: ClusterFile, stack: ExitStack) -> ServedCopies:
+    """Run a lone etcd on a temporary copy of each member, or of the newest if some are not here.
 
-    It has a secret of its own, so neither it nor the real members would accept the other. It ends
-    when `stack` is closed, and not when that is merely collected, as in a forked child.
+    Each has a secret of its own, so neither it nor the real members would accept the other. They
+    end when `stack` is closed, and not when that is merely collected, as in a forked child.
     """
     program, disks = find_etcd(), _members_of(cluster)
-    original = _newest(disks)
-    doubt = _doubt(cluster, original, disks)
-    log.info("Reading a copy of the etcd member in %s.", original.folder)
+    ranked = _newest_first(disks)
+    doubt, newest = _doubt(cluster, ranked[0], disks), ranked[0].position()
+    originals = ranked[:1] if doubt else ranked
+    log.info(
+        "Reading a copy of the etcd member in %s.", ", ".join(str(d.folder) for d in originals)
+    )
     # Unlike a TemporaryDirectory, this is not removed when a forked child exits.
     folder = tempfile.mkdtemp(prefix="qshard-etcd-")
     stack.callback(shutil.rmtree, folder, ignore_errors=True)
-    disk = MemberDisk(Path(folder))
-    shutil.copytree(original.data, disk.data)
-    if not doubt:
-        disk.log.commit_all()  # As the members will when they start.
-    alone = ClusterFile(
-        data_folder=folder,
-        coordinators=(Coordinator(LOOPBACK, *_free_ports(4)),),
-        ledger=OwnEtcd(),
-        timeouts=cluster.timeouts,
-    )
     # etcd dies with the thread that starts it, and the caller's may end first.
     parent = stack.enter_context(ThreadPoolExecutor(1))
-    process = parent.submit(launch, program, alone, 0, disk, _ALONE).result()
-    stack.callback(process.wait)
-    stack.callback(process.kill)
-    _await_serving(alone, process, original.folder)
-    return ServedCopy(alone, doubt)
+    copies, errors = [], []
+    for place, original in enumerate(originals):
+        disk = MemberDisk(Path(folder, str(place)))
+        shutil.copytree(original.data, disk.data, ignore=shutil.ignore_patterns("*.tmp"))
+        if not doubt:
+            disk.log.commit_all()  # As the members will when they start.
+        alone = ClusterFile(
+            data_folder=folder,
+            coordinators=(Coordinator(LOOPBACK, *_free_ports(4)),),
+            ledger=OwnEtcd(),
+            timeouts=cluster.timeouts,
+        )
+        process = parent.submit(launch, program, alone, 0, disk, _ALONE).result()
+        stack.callback(process.wait)
+        stack.callback(process.kill)
+        try:
+            _await_serving(alone, process, original.folder)
+            copies.append(ServedCopy(alone, original.position() == newest))
+        except UnavailableError as error:
+            errors.append(error)
+    if not copies:
+        raise errors[0]
+    return ServedCopies(copies, 1 if doubt else majority(_voters(cluster, ranked[0])), doubt)
 
 
 def _members_of(cluster: ClusterFile) -> list[MemberDisk]:
@@ -110,7 +132,8 @@ def _has_secret(disk: MemberDisk, cluster: ClusterFile) -> bool:
     return False
 
 
-def _newest(disks: list[MemberDisk]) -> MemberDisk:
+def _newest_first(disks: list[MemberDisk]) -> list[MemberDisk]:
+    """Without those that the cluster went on without."""
     statuses: reports.Statuses = {
         place: reports.MemberStatus(
             "own" if disk.is_original() else "restored", disk.position(), False, disk.generation
@@ -119,12 +142,18 @@ def _newest(disks: list[MemberDisk]) -> MemberDisk:
     }
     if generation := reports.newest_generation(statuses):
         statuses = reports.counted(statuses, generation)
-    return disks[reports.newest_usable(statuses) or 0]
+    usable = [place for place, one in statuses.items() if one.is_usable]
+    usable.sort(key=lambda at: (statuses[at].position, statuses[at].disk == "own"), reverse=True)
+    return [disks[place] for place in usable]
+
+
+def _voters(cluster: ClusterFile, disk: MemberDisk) -> int:
+    return len(disk.seat.voters if disk.seat else cluster.coordinators)
 
 
 def _doubt(cluster: ClusterFile, newest: MemberDisk, disks: list[MemberDisk]) -> str:
     """One member cannot know what the others did after it had stopped."""
-    voters = set(newest.seat.voters if newest.seat else peer_urls(cluster))
+    voters = _voters(cluster, newest)
     here = {disk.seat.address if disk.seat else disk.folder for disk in disks}
     seen = [
         path.parent.name
@@ -134,9 +163,9 @@ def _doubt(cluster: ClusterFile, newest: MemberDisk, disks: list[MemberDisk]) ->
     ]
     if seen:
         cause = f"the node {seen[0]} has seen later entries"
-    elif len(here) < len(voters):
-        cause = f"this machine has the files of only {len(here)} of etcd's {len(voters)} members"
-    elif len(voters) == 1 and newest.log.is_broken():
+    elif len(here) < voters:
+        cause = f"this machine has the files of only {len(here)} of etcd's {voters} members"
+    elif voters == 1 and newest.log.is_broken():
         cause = "its log is damaged"
     else:
         return ""

@@ -76,6 +76,11 @@ def decide(
     has_word = any(one.sole_survivor for one in kin.values())
     if has_word and first and len(first) + len(empty) >= needed:
         return _start_anew(me, counted, size)
+    # A lone member that has added a second, which never began. Of two voters, each holds all.
+    is_pair = len(_voters(counted, size)) == 2 and len(first) == len(empty) == 1
+    if is_pair and len(kin) == size and not overruled(kin):
+        is_due = not patient or _open_proposal(counted)
+        return _start_anew(me, counted, size) if is_due else MemberAction.AWAIT_QUORUM
     own = [m for m, one in counted.items() if one.disk == "own" and one.can_start]
     if len(first if len(kin) == size else own) < needed:
         return MemberAction.AWAIT_MEMBERS

@@ -12,6 +12,7 @@ from functools import partial
 from pathlib import Path
 from typing import BinaryIO
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -19,6 +20,8 @@ from qshard.numerics.jit import kernel
 from qshard.storage.ledger import NOWHERE, Position
 
 _METADATA, _ENTRY, _STATE, _CHAIN, _SNAPSHOT = range(1, 6)
+_CHANGE_OF_MEMBERS = _REMOVAL = 1
+"""The type of an entry, and of such a change."""
 _FRAME_BYTES = 8
 _LONGEST_RECORD_BYTES = 1 << 26
 _BLOCK_BYTES = 1 << 20
@@ -34,6 +37,8 @@ class WriteAheadLog:
         self._segment: Path | None = None
         self._offset = self._crc = self._last_index = self._term = self._commit = 0
         self._position = self.snapshot = NOWHERE
+        self.joined: dict[int, str] = {}
+        """The peer URLs of the members that these entries add and do not remove."""
         self.copied_index = 0
         """Of the last snapshot that came from another member, whose database it brought."""
 
@@ -103,6 +108,8 @@ class WriteAheadLog:
             if 0 < self._last_index < index - 1:
                 return False
             self._position, self._last_index = max(self._position, (term, index)), index
+            if fields.get(1) == _CHANGE_OF_MEMBERS:
+                self._note_change(_leading_integers(data)[1])
         elif kind == _SNAPSHOT:
             self.snapshot = fields.get(2, 0), fields.get(1, 0)
             if self.snapshot[1] > self._last_index:
@@ -114,6 +121,15 @@ class WriteAheadLog:
             self._position = max(self._position, self.snapshot)
         self._crc = crc
         return True
+
+    def _note_change(self, change: memoryview) -> None:
+        fields, context = _leading_integers(change)
+        identity = fields.get(3, 0)
+        joined = {other: url for other, url in self.joined.items() if other != identity}
+        if fields.get(2) != _REMOVAL:
+            with suppress(ValueError, LookupError, TypeError):
+                joined[identity] = msgspec.json.decode(context)["peerURLs"][0]
+        self.joined = joined
 
 
 def crc32c(data: bytes | memoryview, crc: int = 0) -> int:
