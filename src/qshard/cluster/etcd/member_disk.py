@@ -21,7 +21,7 @@ _UNLABELLED = Generation(ledger="unknown")
 _MOST_FOUNDING_ENTRIES = 5
 
 
-class _Checked(Struct, frozen=True):
+class _CheckedCopy(Struct, frozen=True):
     """The database that was copied at this index was then like those of all members."""
 
     index: int = field(name="index")
@@ -69,11 +69,11 @@ class MemberDisk:
     def unchecked_copy(self) -> int:
         """The index at which the database came from another member. 0 if that was checked."""
         self.position()
-        checked = read_label(self.data / "checked", _Checked)
+        checked = read_label(self.data / "checked", _CheckedCopy)
         return self.log.copied_index * (self.log.copied_index > (checked.index if checked else 0))
 
     def note_checked(self, index: int) -> None:
-        write_label(self.data / "checked", _Checked(index))
+        write_label(self.data / "checked", _CheckedCopy(index))
 
     def is_original(self) -> bool:
         """False for files put back from a copy."""
