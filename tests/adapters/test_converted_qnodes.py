@@ -95,3 +95,9 @@ def test_torchs_tensors_say_whether_they_are_trained():
     converted = convert(qnode, [trained], fixed)
     assert converted.circuit.parameters == ["arg0[0][0]"]
     close(reference.energy_and_gradient(*converted)[0], np.cos(0.25))
+
+
+@pytest.mark.xfail(strict=True, reason="a detached number reports nothing to the trace")
+def test_a_far_branch_on_a_detached_number_is_refused():
+    with pytest.raises(InputError, match="branch"):
+        convert(node(lambda x, y: x if qml.math.detach(y) < 1e6 else -x), 0.3, 0.8)

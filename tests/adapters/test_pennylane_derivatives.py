@@ -263,3 +263,12 @@ def test_whole_powers_of_an_evolution(power, controls):
     node, reference = on_both(circuit)
     close(node(0.3), reference(0.3, False))
     close(derivative(node, 0.3, "autograd"), derivative(lambda x: node(x, False), 0.3, "autograd"))
+
+
+def test_second_derivatives_under_torch_of_a_variance_that_no_gate_reaches():
+    def circuit(x):
+        qml.RY(x, 0)
+        return qml.var(qml.X(1))
+
+    node, _ = on_both(circuit)
+    close(derivative(lambda x: x**2 * node(x), 0.4, "torch", order=2), 2)

@@ -145,3 +145,11 @@ def test_snapshots_have_the_wires_of_the_whole_circuit(method):
     assert list(found) == list(expected)
     for tag, value in expected.items():
         close(found[tag], value)
+
+
+@pytest.mark.parametrize(
+    "observable",
+    [(qml.I() + qml.Z(0)) / 2, qml.Projector([0], 0) + 2 * qml.I(), 3 * qml.I() @ qml.Z(0)],
+)
+def test_sampled_sums_with_an_identity_on_no_wire(observable):
+    close(*(node() for node in on_both(lambda: qml.expval(observable), shots=3)))

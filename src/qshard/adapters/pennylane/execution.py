@@ -252,7 +252,7 @@ def _sampled_parts(measurement: Any) -> list[tuple[Any, Any]]:
     """A mean is a weighted sum of its terms' means. Other results are taken as they are."""
     if not isinstance(measurement, kinds.ExpectationMP) or measurement.obs is None:
         return [(None, measurement)]
-    return [(weight, qml.expval(term)) for weight, term in weighted_terms(measurement.obs)]
+    return [(weight, kinds.ExpectationMP(op)) for weight, op in weighted_terms(measurement.obs)]
 
 
 def _is_plain_mean(measurement: Any) -> bool:

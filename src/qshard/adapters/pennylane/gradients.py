@@ -106,9 +106,9 @@ def _shift_moments(tape: Any, *args: Any, **options: Any) -> Any:
         for k, of_square in zip(variances, jacobian[len(wanted) :], strict=True):
             if isinstance(of_square, tuple):
                 pairs = zip(of_square, rows[k], strict=True)
-                rows[k] = tuple(square - 2 * values[k] * mean for square, mean in pairs)
+                rows[k] = tuple(_variance_slope(values[k], *pair) for pair in pairs)
             else:
-                rows[k] = of_square - 2 * values[k] * rows[k]
+                rows[k] = _variance_slope(values[k], of_square, rows[k])
         return rows[0] if len(rows) == 1 else tuple(rows)
 
     def postprocessing(results: Sequence[Any]) -> Any:
@@ -118,6 +118,12 @@ def _shift_moments(tape: Any, *args: Any, **options: Any) -> Any:
         return combined(values, jacobian)
 
     return [moments, *shifted], postprocessing
+
+
+def _variance_slope(mean: Any, of_square: Any, of_mean: Any) -> Any:
+    if qml.math.get_interface(mean) == "torch":  # Slopes that are known to be 0 come as NumPy's.
+        of_square, of_mean = (qml.math.convert_like(each, mean) for each in (of_square, of_mean))
+    return of_square - 2 * mean * of_mean
 
 
 def _moment(variance: Any, power: int) -> Any:
