@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** Its squares went into an exact sum that is cut off at 2^-144.
 
-**Fix.** The norm is taken again after scaling by a power of two if it is tiny or overflows. The variance uses the same sums, and is still only absolutely accurate.
+**Fix.** The norm is taken again after scaling by a power of two if it is tiny or overflows. The variance uses the same sums, so a small Hamiltonian is scaled for it too.
 
 **Test.** `tests/api/test_awkward_training.py::test_a_tiny_gradient_is_not_taken_for_convergence`, `::test_a_gradient_of_any_size_has_its_length`

@@ -54,6 +54,20 @@ def test_a_molecule_in_a_large_unit_loses_no_term(storage, unit):
     assert_allclose(found, [usual.energy, usual.gradient_norm, *usual.gradient], rtol=0, atol=1e-10)
 
 
+@pytest.mark.parametrize("storage", ["full", "sector", "auto"])
+def test_a_variance_in_a_large_unit_keeps_its_digits(storage):
+    builder = qshard.CircuitBuilder(8).x(0).x(1)
+    for qubit in range(7):
+        builder.givens(0.3 + qubit, qubit, qubit + 1)
+    operator = terms([(1.0, "Z2"), (0.7, "X1"), (0.4, "X2 X5"), (0.3, "X0 X1 X2 X3 X4 X5 X6")])
+    state = reference.state(circuit := builder.build(), [])
+    applied = reference.apply_terms(operator, state)
+    wanted = np.vdot(applied, applied).real - np.vdot(state, applied).real ** 2
+    plan = make_plan(Problem(circuit, 9e-24 * operator), 1, storage=storage)
+    found = outcome_of(plan, 1, Evaluate(np.zeros(0), variance=True)).variance
+    assert found / 9e-24**2 == pytest.approx(wanted, abs=1e-12)
+
+
 def test_an_operator_in_a_large_unit_must_be_hermitian_too():
     with pytest.raises(qshard.InputError, match="not Hermitian"):
         terms([(1e-18, "Z0"), (1e-18j, "X0")])

@@ -9,6 +9,7 @@ from qshard.arrays import Floats, Ints
 from qshard.errors import CorruptionError
 from qshard.faults import fault_context
 from qshard.numerics.exact import accumulate_all, carry, to_float, to_floats, zero_sums
+from qshard.optimizers.scale import energy_factor
 from qshard.rank.health import Discrepancy, expect
 from qshard.rank.outside_parities import square_of_other_parities
 from qshard.rank.outside_sector import exact_square, square_outside
@@ -16,6 +17,8 @@ from qshard.rank.padding import check_padding
 from qshard.rank.seals import Seal
 from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
+
+_SMALL_WEIGHT = 1e-3
 
 
 @dataclass
@@ -78,13 +81,18 @@ def evaluate_gradient(
     """
     plan, work = state.program.plan, state.work
     assert work.lam is not None
+    factor = _variance_factor(state) if variance else 1.0
     unstored = square_of_other_parities if plan.shape.tapering else square_outside
-    outside = unstored(state) if variance else None
+    outside = unstored(state, factor) if variance else None
     state.run("basis", "hamiltonian")
     state.run("hamiltonian")
     whole = 0.0
     if outside is not None:
-        whole = to_float(total(state, outside + exact_square(state, work.lam)))
+        if factor > 1:  # Squares in a tiny unit would fall below the exact sums. This is exact.
+            work.lam *= factor
+        whole = to_float(total(state, outside + exact_square(state, work.lam))) / factor**2
+        if factor > 1:
+            work.lam /= factor
     lam_before = state.moments(work.lam)
     state.run("backward")
 
@@ -113,6 +121,14 @@ def evaluate_gradient(
         gradient=None if params is None else _own_gradient(state, params) * (2 / norm),
         discrepancies=discrepancies,
     )
+
+
+def _variance_factor(state: LocalState) -> float:
+    """A power of two that takes a small Hamiltonian to an ordinary size."""
+    leaving = state.program.plan.phases["hamiltonian"].leaving
+    outside = math.fsum(np.abs(leaving.coefficients).tolist()) if leaving else 0.0
+    weight = state.program.checks.weight + outside
+    return energy_factor(weight) if weight < _SMALL_WEIGHT else 1.0
 
 
 def _own_gradient(state: LocalState, params: Floats) -> Floats:

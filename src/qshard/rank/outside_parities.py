@@ -19,9 +19,10 @@ from qshard.sweeps.hamiltonian.paulis import PauliSweep
 _MOST_TILE_BITS = 12
 
 
-def square_of_other_parities(state: LocalState) -> Ints:
+def square_of_other_parities(state: LocalState, factor: float = 1.0) -> Ints:
     """This rank's share of its squared length, as an exact sum. It overwrites lam.
 
+    H is multiplied by `factor`.
     The tile follows from the plan alone, so the bits do not depend on the placement.
     """
     plan, square = state.program.plan, zero_sums()
@@ -35,7 +36,7 @@ def square_of_other_parities(state: LocalState) -> Ints:
     assert work.lam is not None
     changed, flips = np.divmod(terms.x, 1 << shape.axes)
     for parities in np.unique(changed):
-        own = Terms(flips, terms.z, terms.coefficients)[changed == parities]
+        own = Terms(flips, terms.z, factor * terms.coefficients)[changed == parities]
         passes = [
             PauliPass(tile=tile, lowest=lowest, partner=partner, terms=members)
             for tile, _, partner, members in streams(own, lowest)

@@ -18,9 +18,10 @@ from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.paulis import SectorPauliSweep
 
 
-def square_outside(state: LocalState) -> Ints:
+def square_outside(state: LocalState, factor: float = 1.0) -> Ints:
     """This rank's share of that part's squared length, as an exact sum. It clears lam.
 
+    H is multiplied by `factor`.
     Terms of different labels lead to different irreps. Within a label, the narrow terms N are
     applied to psi. What the wide terms W add is the mean of (N + W)^2 - N^2, less what that counts
     inside the sector.
@@ -29,6 +30,7 @@ def square_outside(state: LocalState) -> Ints:
     terms, sector = plan.phases["hamiltonian"].leaving, plan.shape.sector
     if not (terms and sector):
         return square
+    terms = Terms(terms.x, terms.z, factor * terms.coefficients)
     binding = Binding(state.layout, plan.shape, state.ownership, is_adjoint=False)
     labels = labels_of(terms.x, sector.labels)
     for label in np.unique(labels).tolist():
