@@ -19,8 +19,7 @@ Two gaps showed afterwards. A member that is far behind is sent the leader's dat
 sound one. It now waits like a newcomer. If it was running, it leaves again, and has no vote in a comparison meanwhile.
 And damage to a running member would have waited for the hour, so revisions are compared every second.
 
-What is left: for the second or so until such a running member has left, it and the damaged one are a majority for
-reads. That takes a damaged leader and a member that was cut off for thousands of writes. It was reasoned, and not seen.
+[A short window is left](ledger-fresh-copy-votes-in-reads.md).
 
 **Test.**
 `tests/storage/etcd/test_damaged_members.py::test_a_member_whose_database_is_outvoted_joins_afresh_but_not_beside_a_tie`,

@@ -11,7 +11,7 @@ steps confirmed there vanished with the mount's return. A lone etcd member also 
 
 **Fix.** Each coordinator leaves a mark in the ledger folder, keeps its name in the node's folder, and leads nothing at
 that path that lacks it. A lone member decides like any other. Starting afresh at the same path needs `ledger-mark`
-removed. A site's etcd gets no mark: one that was emptied in place is taken for new.
+removed.
 
 **Test.** `tests/cluster/test_own_files.py::test_a_lone_coordinator_does_not_lead_an_empty_mount_point`,
 `tests/storage/etcd/test_identity.py::test_a_lone_member_does_not_start_behind_what_its_node_saw`.

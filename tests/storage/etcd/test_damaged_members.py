@@ -1,20 +1,29 @@
 """Each member in turn comes back from a power cut with a damaged, old or empty disk."""
 
+import asyncio
 import mmap
 import os
 import random
 import re
 import shutil
 import signal
+from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
 
 from qshard.cluster.etcd import launch, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
+from qshard.cluster.etcd.audit import AuditResult, audit
 from qshard.cluster.etcd.generation import Generation
+from qshard.cluster.etcd.member import EtcdMember
 from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.etcd.offline_copy import serve_copies
 from qshard.cluster.etcd.wal import crc32c
+from qshard.storage.backends import open_ledger
+from qshard.storage.etcd.client import RejectedError
+from qshard.storage.etcd.majority import Majority
 from qshard.storage.ledger import UnavailableError
+from qshard.storage.view import RunView
 from tests.support.etcd import (
     EtcdCluster,
     await_news,
@@ -181,12 +190,11 @@ def test_a_running_member_that_falls_out_of_step_is_outvoted(tmp_path):
         assert saved_steps(cluster) == 2
 
 
-@pytest.mark.parametrize("laggard", ["stopped", pytest.param("paused", marks=pytest.mark.slow)])
-def test_a_member_that_is_sent_a_damaged_database_does_not_outvote_the_sound_one(
-    tmp_path, monkeypatch, laggard
-):
+@contextmanager
+def damaged_leader_and_laggard(folder, monkeypatch, laggard):
+    """Member 0 is damaged, 1 is sound, and 2 is so far behind that it needs a snapshot."""
     monkeypatch.setitem(launch._SETTINGS, "snapshot-count", 20)
-    with EtcdCluster(tmp_path, regroup_s=600, ledger_s=600) as cluster:
+    with EtcdCluster(folder, regroup_s=600, ledger_s=600) as cluster:
         commit_steps(cluster, 2)
         cluster.await_serving(2)
         if laggard == "stopped":
@@ -204,8 +212,30 @@ def test_a_member_that_is_sent_a_damaged_database_does_not_outvote_the_sound_one
         else:
             os.kill(paused, signal.SIGCONT)
         cluster.start(0, 1)
+        yield cluster
+
+
+@pytest.mark.parametrize("laggard", ["stopped", pytest.param("paused", marks=pytest.mark.slow)])
+def test_a_member_that_is_sent_a_damaged_database_does_not_outvote_the_sound_one(
+    tmp_path, monkeypatch, laggard
+):
+    with damaged_leader_and_laggard(tmp_path, monkeypatch, laggard) as cluster:
         await_news(cluster, r"2 waits to join: the databases of members \[0, 1\] differ")
         assert not any("1 is stopped" in line for line in cluster.news)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, reason="until its supervisor has looked, a copy votes in reads")
+def test_a_database_that_was_just_copied_makes_no_majority_with_its_source(tmp_path, monkeypatch):
+    async def has_not_looked_yet(*_):
+        return True
+
+    monkeypatch.setattr(EtcdMember, "_is_like_all", has_not_looked_yet)
+    with damaged_leader_and_laggard(tmp_path, monkeypatch, "paused") as cluster:
+        cluster.await_serving(0, 1, 2)
+        counters = {"key": b"/qshard/next/", "range_end": b"/qshard/next0"}
+        sound = cluster.client.call_member(1, "kv/range", counters, 30)["kvs"]
+        assert Majority(cluster.client).call("kv/range", counters)["kvs"] == sound
 
 
 def test_a_log_counts_only_as_far_as_its_checksums_hold(tmp_path):
@@ -233,6 +263,42 @@ def test_a_log_counts_only_as_far_as_its_checksums_hold(tmp_path):
     assert found() == (before, True)
     overwrite(path, 0, lambda _: bytes(BLOCK))
     assert found() == ((0, 0), True) and not MemberDisk(folder).is_blank()
+
+
+def test_a_lone_member_with_a_damaged_log_names_a_way_out_that_works(tmp_path):
+    cluster = EtcdCluster(tmp_path, size=1)
+    folder = cluster.folders[0] = tmp_path / "node/etcd"
+    with cluster:
+        commit_steps(cluster, 4)
+        cluster.ledger.run_log("filler").put("marker", b"flip a bit here")
+        await_applied(cluster, 0)
+        cluster.stop(0)
+        with log_file(folder).open("rb") as file:
+            overwrite(log_file(folder), file.read(1 << 20).index(b"flip a"), lambda _: b"g")
+        cluster.start(0)
+        await_news(cluster, "export the runs with --offline")
+        assert not any(SOLE_SURVIVOR_FILE in line for line in cluster.news)
+    with ExitStack() as stack:
+        served = serve_copies(cluster.file, stack)
+        ledger = stack.enter_context(closing(open_ledger(served.copies[0].cluster)))
+        assert RunView(ledger.run_log("run")).step == 4 and "log is damaged" in served.doubt
+
+
+def test_a_comparison_ends_though_every_long_page_meets_a_compaction(tmp_path, monkeypatch):
+    with EtcdCluster(tmp_path) as cluster:
+        log, ask = cluster.ledger.run_log("filler"), cluster.client.call_member
+        for number in range(40):
+            log.put(f"key{number}", b"")
+
+        def compact_first(member, method, request, timeout_s):
+            if request.get("limit", 0) > 8:
+                written = ask(0, "kv/put", {"key": b"/written"}, 30)["header"]["revision"]
+                with suppress(RejectedError):  # The leader's supervisor was first.
+                    ask(0, "kv/compaction", {"revision": written}, 30)
+            return ask(member, method, request, 30)
+
+        monkeypatch.setattr(cluster.client, "call_member", compact_first)
+        assert asyncio.run(audit(cluster.client, 0, [1, 2], 3)) is AuditResult.SOUND
 
 
 def test_the_checksum_is_crc_32c():

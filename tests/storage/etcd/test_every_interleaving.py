@@ -76,7 +76,7 @@ def consider(me, heard, patient):
     quorum = Quorum(EVERYONE, len(serving), serving[0].generation) if serving else None
     generation = rejoin.generation_to_run(statuses, quorum)
     if statuses[me].running:
-        return None, generation, None
+        return rejoin.is_outdated(me, statuses, quorum), generation, None
     action = rejoin.decide(me, statuses, 3, quorum, patient)
     proposes = action is MemberAction.PROPOSE
     return action, generation, rejoin.next_generation(statuses, f"by {me}") if proposes else None
@@ -88,7 +88,7 @@ def supervise(world, me, others, patient):
     action, generation, proposal = consider(me, heard, patient)
     mine = world.members[me]
     if mine.running:
-        if not mine.serving and mine.log and generation and generation.name != mine.generation.name:
+        if not mine.serving and mine.log and action:
             yield world.change(me, running=False)
     elif proposal:
         if world.proposals:

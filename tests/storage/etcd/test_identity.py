@@ -1,11 +1,13 @@
 """Real members whose files belong to another ledger, seat or cluster file."""
 
 import shutil
+from base64 import b64decode
 from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
 
+from qshard.cluster.coordinator.sharing import SharingProof, UnsharedLedgerError
 from qshard.cluster.etcd import witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.maintenance import replace_member, up_to_date_members
@@ -20,6 +22,7 @@ from tests.support.etcd import (
     eventually,
     free_ports,
     saved_steps,
+    stored_values,
 )
 
 PATIENT = {"regroup_s": 600, "ledger_s": 90}
@@ -162,3 +165,10 @@ def test_a_sites_etcd_is_told_from_another(shared_etcd, tmp_path):
         as_site(other) as second,
     ):
         assert first.fingerprint() == again.fingerprint() != second.fingerprint()
+        file = replace(other.file, ledger=SiteEtcd((), "", "", ""))
+        SharingProof(file, 0, first, tmp_path).require()
+        (mark,) = stored_values(shared_etcd.client, 0, "/qshard/cluster/sharing/objects")
+        second.cluster_log("sharing").put(b64decode(mark).decode().rpartition("/")[2], b"")
+        with pytest.raises(UnsharedLedgerError, match="does not find the ledger that it knew"):
+            SharingProof(file, 0, second, tmp_path).require()
+        SharingProof(file, 0, again, tmp_path).require()

@@ -6,7 +6,14 @@ from msgspec.structs import replace
 from qshard.cluster.etcd import witness
 from qshard.cluster.etcd.advice import describe_trouble
 from qshard.cluster.etcd.generation import Generation
-from qshard.cluster.etcd.rejoin import MemberAction, Quorum, decide, next_generation, overruled
+from qshard.cluster.etcd.rejoin import (
+    MemberAction,
+    Quorum,
+    decide,
+    is_outdated,
+    next_generation,
+    overruled,
+)
 from qshard.cluster.etcd.reports import MemberStatus
 
 EMPTY = MemberStatus("useless", (0, 0), False)
@@ -114,6 +121,12 @@ def test_a_generation_in_which_nothing_was_written_outranks_no_log(numbers):
     proposal = next_generation(dict(enumerate(statuses)), "next")
     assert (proposal.number, proposal.start) == (2, (6, 300))
     assert describe_trouble(dict(enumerate(statuses))) == "a waits"
+
+
+def test_a_waiting_member_of_another_ledger_stops_no_running_one():
+    running, other = replace(OWN, running=True), replace(OWN, generation=Generation(ledger="other"))
+    assert not is_outdated(0, {0: running, 2: other}, None)
+    assert is_outdated(2, {0: running, 2: replace(other, running=True)}, Quorum(THREE, 2))
 
 
 def test_a_bare_majority_never_counts_a_copy():

@@ -6,7 +6,7 @@ coordinators. So a folder that one machine has for itself, or an empty mount poi
 while a shared one can later be led by any coordinator alone.
 
 That shows nothing if there is one coordinator, or if all lose their mount at once. So each also
-leaves a mark in a ledger folder and keeps its name, and leads nothing at that place that lacks it.
+leaves a mark in the ledger and keeps its name, and leads nothing at that place that lacks it.
 """
 
 import asyncio
@@ -24,7 +24,7 @@ from qshard.errors import QshardError
 from qshard.storage.disk import disk_access
 from qshard.storage.ledger import Ledger, UnavailableError
 from qshard.wire.channel import Channel, connect
-from qshard.wire.cluster_file import ClusterFile, SharedDirectory
+from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
 
 _RETRIES_PER_HEARTBEAT = 4
 _MARK_FILE = "ledger-mark/name"
@@ -44,6 +44,8 @@ class _Mark(Struct, frozen=True):
 
     place: str = field(name="place")
     name: str = field(name="name")
+    etcd: str = field(name="etcd", default="")
+    """The cluster ID of a site's etcd, since a restored snapshot has the object too."""
 
 
 class UnsharedLedgerError(QshardError):
@@ -60,6 +62,10 @@ class SharingProof:
         self._answers: dict[int, bool] = {}
         """For each coordinator that has answered, whether it saw this ledger."""
         self._is_folder = isinstance(cluster.ledger, SharedDirectory)
+        self._etcd = ""
+        """The cluster ID of a site's etcd, once it has answered."""
+        self._is_misled = False
+        """That is another etcd than this node knew. The client stays with it until it ends."""
         self._mark_file, self._is_marked = folder / _MARK_FILE, False
 
     async def answer(self, challenge: Challenge, channel: Channel[Challenge]) -> None:
@@ -73,12 +79,15 @@ class SharingProof:
         )
 
     async def keep_challenging(self) -> None:
-        """Never returns."""
+        """Raises only so that the coordinator starts anew."""
         heartbeat_s = self._cluster.timeouts.heartbeat_s
         while True:
             is_urgent = 2 * (1 + sum(self._answers.values())) <= len(self._cluster.coordinators)
             await asyncio.sleep(heartbeat_s / _RETRIES_PER_HEARTBEAT if is_urgent else heartbeat_s)
-            if self._is_folder:
+            if self._is_misled:
+                await asyncio.sleep(self._cluster.timeouts.ledger_s)
+                raise UnsharedLedgerError("another etcd answers, so the endpoints are tried afresh")
+            if self._is_folder or self._etcd:
                 with suppress(QshardError):
                     await asyncio.to_thread(self._review)
             await self.challenge_others()
@@ -87,8 +96,13 @@ class SharingProof:
         """Reads afresh, since a mount may have gone."""
         if self._others:
             self._require_notes()
-        if self._is_folder:
+        self._identify()
+        if self._is_folder or self._etcd:
             self._require_mark()
+
+    def _identify(self) -> None:
+        if not self._is_folder:
+            self._etcd = self._ledger.fingerprint()
 
     def _review(self) -> None:
         """A hard link or a change of mode voids the notes, just as copying does."""
@@ -99,16 +113,18 @@ class SharingProof:
             self.require()
 
     def _require_mark(self) -> None:
-        place, mark = self._place(), read_label(self._mark_file, _Mark)
+        choice, mark = self._cluster.ledger, read_label(self._mark_file, _Mark)
+        place = f"etcd {choice.prefix}" if isinstance(choice, SiteEtcd) else self._place()
         if mark is None or mark.place != place:
-            mark = _Mark(place, f"mark-{secrets.token_hex(16)}")
+            mark = _Mark(place, f"mark-{secrets.token_hex(16)}", self._etcd)
             self._objects.put(mark.name, b"")
             with disk_access("write", self._mark_file):
                 write_label(self._mark_file, mark)
-        elif self._objects.get(mark.name) is None:
+        elif mark.etcd != self._etcd or self._objects.get(mark.name) is None:
+            self._is_misled = mark.etcd != self._etcd
             raise UnsharedLedgerError(
                 f"{self._describe([self._index])} does not find the ledger that it knew in "
-                f"{self._place()}, which is empty or holds another. Check that it is mounted. To "
+                f"{self._place()}, which is empty or holds another. Check the way to it. To "
                 f"go on with what is there now, remove {self._mark_file.parent} on that machine"
             )
         self._is_marked = True
@@ -158,6 +174,7 @@ class SharingProof:
             self._objects.discard(self._note_of(other))
             if self._answers.get(other) is not False:
                 log.error("%s does not see this ledger, %s", self._describe([other]), self._place())
+        self._identify()
         self._answers[other] = is_shared
 
     def _note_of(self, index: int) -> str:

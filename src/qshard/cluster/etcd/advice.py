@@ -40,7 +40,12 @@ def way_out(
             f"etcd has members at {', '.join(sorted(strays))}, which the cluster file lacks. Most "
             "members must keep their addresses, so change one at a time"
         )
-    if witnesses := name_witnesses(statuses):
+    if rejoin.is_hopeless(statuses):
+        sentences.append(
+            "etcd cannot start from any files here. If no other member has better ones, end the "
+            "node, export the runs with --offline, and restore a backup"
+        )
+    elif witnesses := name_witnesses(statuses):
         sentences.append(
             f"Steps that no member here holds are known to {witnesses}. Check each coordinator's "
             f"--name and --data-folder. To discard those steps, {word}"

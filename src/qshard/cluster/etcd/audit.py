@@ -22,6 +22,8 @@ Page: TypeAlias = list[dict[str, Any]] | None
 """Keys with their values and revisions. None from a member that lacks the revision asked for."""
 
 _PAGE_KEYS = 32
+_MOST_SPOILED_PAGES = 100
+"""In a row."""
 _PROBE_S = 2.0
 _PAGE_S = 30.0
 
@@ -40,7 +42,7 @@ async def audit(client: EtcdClient, me: int, others: Sequence[int], needed: int)
 
     Raises `UnavailableError` if too few answer.
     """
-    start = b"\0"
+    start, keys, spoiled = b"\0", _PAGE_KEYS, 0
     while True:
         revisions = {}
         for member in me, *others:
@@ -50,7 +52,7 @@ async def audit(client: EtcdClient, me: int, others: Sequence[int], needed: int)
                 break
         if len(revisions) < needed:
             raise UnavailableError("too few of etcd's members answer to compare their databases")
-        read = partial(_page, client, start, median_high(revisions.values()))
+        read = partial(_page, client, start, keys, median_high(revisions.values()))
         # `me` is asked first, so a compaction that spoils its page spoils the others' too.
         pages: list[Page] = []
         for member in revisions:
@@ -59,12 +61,16 @@ async def audit(client: EtcdClient, me: int, others: Sequence[int], needed: int)
                 break
         mine = pages[0]
         if pages[-1] is None and await asyncio.to_thread(read, me) is None:
-            raise UnavailableError("etcd was compacted while its databases were compared")
+            # Compactions may come every second, so a page must be read in less.
+            keys, spoiled = max(1, keys // 2), spoiled + 1
+            if spoiled > _MOST_SPOILED_PAGES:
+                raise UnavailableError("etcd was compacted while its databases were compared")
+            continue
         if mine is None or pages.count(mine) < needed:
             return _judge(pages, needed)
-        if len(mine) < _PAGE_KEYS:
+        if len(mine) < keys:
             return AuditResult.SOUND
-        start = b64decode(mine[-1]["key"]) + b"\0"
+        start, keys, spoiled = b64decode(mine[-1]["key"]) + b"\0", min(keys + 1, _PAGE_KEYS), 0
 
 
 def is_in_step(client: EtcdClient, me: int, other: int) -> bool:
@@ -80,8 +86,8 @@ def _revision(client: EtcdClient, member: int) -> int:
     return int(answer["header"]["revision"])
 
 
-def _page(client: EtcdClient, start: bytes, revision: int, member: int) -> Page:
-    request = {"key": start, "range_end": b"\0", "limit": _PAGE_KEYS, "revision": revision}
+def _page(client: EtcdClient, start: bytes, keys: int, revision: int, member: int) -> Page:
+    request = {"key": start, "range_end": b"\0", "limit": keys, "revision": revision}
     try:
         return list(client.call_member(member, "kv/range", request, _PAGE_S).get("kvs", ()))
     except RejectedError:

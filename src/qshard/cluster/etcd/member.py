@@ -374,8 +374,7 @@ class EtcdMember:
                 continue
             statuses = await self._statuses()
             _, quorum = await self._quorum(statuses)
-            wanted = rejoin.generation_to_run(statuses, quorum)
-            if self._disk.has_log() and (wanted and wanted.name) != self._disk.generation.name:
+            if self._disk.has_log() and rejoin.is_outdated(self._index, statuses, quorum):
                 return "is stopped, since the others are not in its generation"
             is_at_fault = await self._is_at_fault(statuses, quorum)
             hung_s = hung_s + pause_s + min(time.monotonic() - began, ASK_S) if is_at_fault else 0.0

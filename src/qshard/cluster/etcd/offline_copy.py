@@ -74,8 +74,7 @@ def serve_copies(cluster: ClusterFile, stack: ExitStack) -> ServedCopies:
     for place, original in enumerate(originals):
         disk = MemberDisk(Path(folder, str(place)))
         shutil.copytree(original.data, disk.data, ignore=shutil.ignore_patterns("*.tmp"))
-        if not doubt:
-            disk.log.commit_all()  # As the members will when they start.
+        disk.log.finish(commits_all=not doubt)  # As the members will when they start.
         alone = ClusterFile(
             data_folder=folder,
             coordinators=(Coordinator(LOOPBACK, *_free_ports(4)),),
@@ -165,7 +164,7 @@ def _doubt(cluster: ClusterFile, newest: MemberDisk, disks: list[MemberDisk]) ->
         cause = f"the node {seen[0]} has seen later entries"
     elif len(here) < voters:
         cause = f"this machine has the files of only {len(here)} of etcd's {voters} members"
-    elif voters == 1 and newest.log.is_broken():
+    elif voters == 1 and (newest.log.is_broken() or newest.applied_index() > newest.position()[1]):
         cause = "its log is damaged"
     else:
         return ""

@@ -108,6 +108,22 @@ def generation_to_run(statuses: Statuses, quorum: Quorum | None) -> Generation |
     return _open_proposal(kin) or reports.newest_generation(kin)
 
 
+def is_outdated(me: int, statuses: Statuses, quorum: Quorum | None) -> bool:
+    """Whether a running member must stop. A member of another ledger is no reason for that."""
+    if not quorum and reports.of_one_ledger(statuses) is None:
+        return False
+    wanted = generation_to_run(statuses, quorum)
+    return wanted is None or wanted.name != statuses[me].generation.name
+
+
+def is_hopeless(statuses: Statuses) -> bool:
+    """Whether there is a ledger here, but no disk from which an operator's word could start it."""
+    kin = reports.of_one_ledger(statuses) or {}
+    generation = reports.newest_generation(kin)
+    counted = reports.counted(kin, generation).values() if generation else ()
+    return {one.disk for one in counted} == {"useless"}
+
+
 def next_generation(statuses: Statuses, token: str) -> Generation:
     """What `MemberAction.PROPOSE` and `MemberAction.PROPOSE_LEDGER` propose."""
     kin = reports.of_one_ledger(statuses) or {}

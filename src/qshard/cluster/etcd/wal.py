@@ -70,12 +70,16 @@ class WriteAheadLog:
             blocks = iter(partial(file.read, _BLOCK_BYTES), b"")
             return any(block != bytes(len(block)) for block in blocks)
 
-    def commit_all(self) -> None:
-        """In a copy, record that all entries are committed. etcd's own record of that lags."""
+    def finish(self, commits_all: bool) -> None:
+        """End a copy at its last sound record. etcd's own record of what is committed lags."""
         term, index = self.position()
         if not self._segment:
             return
-        state = b"\x08" + _varint(max(term, self._term)) + b"\x18" + _varint(index)
+        for later in self._folder.glob("*.wal"):
+            if later > self._segment:
+                later.unlink()
+        commit = index if commits_all else min(index, self._commit)
+        state = b"\x08" + _varint(max(term, self._term)) + b"\x18" + _varint(commit)
         head = b"\x08" + _varint(_STATE) + b"\x10" + _varint(crc32c(state, self._crc))
         record = head + b"\x1a" + _varint(len(state)) + state
         padding = -len(record) % _FRAME_BYTES

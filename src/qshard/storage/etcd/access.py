@@ -31,7 +31,7 @@ class SiteClient(EtcdClient):
         if identity != self._identity:
             raise UnavailableError(
                 f"{self.endpoints[member]} is another etcd cluster than the one first reached. "
-                "Correct the cluster file's endpoints, and restart the coordinators"
+                "Check the cluster file's endpoints"
             )
         return answer
 
