@@ -313,3 +313,11 @@ def test_halves_of_two_pairs_make_no_excited_sigma_state_but_serve_the_ground_st
     assert chemistry.exact_energy(ground) < field.e_tot - 0.01
     with pytest.raises(qshard.InputError, match="degenerate pair"):
         chemistry.exact_energy(ground.with_target(1, "A1u"))
+
+
+def test_solve_does_not_call_an_excited_stationary_start_converged(tmp_path):
+    field = field_of("H 0 0 0; H 0 0 1.5")
+    highest = fci.FCI(field).kernel(nroots=4)[1][3]
+    found = solved(field, tmp_path, determinants={"20": highest[0, 0], "02": highest[1, 1]})
+    assert found.converged == (found.error < 1.6e-3)
+    assert found.exact_energy == pytest.approx(fci.FCI(field).kernel()[0], abs=1e-8)
