@@ -283,10 +283,10 @@ def test_an_exact_energy_that_an_earlier_release_stored_is_checked():
         chemistry.exact_energy(molecule),
         SimpleNamespace(remark=lambda _, text: remarks.append(text)),
     )
-    for stored, has_remarks in (exact, False), (exact + 0.1, True):
+    for stored in exact, exact + 0.1:
         found = PendingYardstick(client, None, ChemistryNotes(exact_energy=stored), molecule, None)
         assert found.result().exact_energy == pytest.approx(exact, abs=1e-9)
-        assert bool(remarks) == has_remarks
+    assert not remarks
 
 
 @pytest.mark.parametrize("reorder", [True, False])
@@ -321,3 +321,11 @@ def test_solve_does_not_call_an_excited_stationary_start_converged(tmp_path):
     found = solved(field, tmp_path, determinants={"20": highest[0, 0], "02": highest[1, 1]})
     assert found.converged == (found.error < 1.6e-3)
     assert found.exact_energy == pytest.approx(fci.FCI(field).kernel()[0], abs=1e-8)
+
+
+def test_stored_determinants_go_on_choosing_the_symmetry(tmp_path):
+    water = qshard.load_molecule(WATER, active_space=(4, 4))
+    first = solved(water, tmp_path, determinants={"2ab0": 0.7071, "2ba0": 0.7071}, exact=False)
+    again = solved(water, tmp_path, exact=True)
+    assert first.energy > chemistry.exact_energy(water) + 0.3
+    assert again.converged and again.exact_energy == pytest.approx(first.energy, abs=1.6e-3)

@@ -84,3 +84,9 @@ def test_a_determinant_with_a_remark_is_no_title(text):
 def test_a_title_may_hold_numbers():
     text = "The first 20 determinants of LiH at 1.6 angstrom\n1.0 220000"
     assert len(parse_determinants(text, "start.txt").rows) == 1
+
+
+@pytest.mark.parametrize("value", ["-(0.36,0.48)", "-((0.36+0.48j))", "- (0.36 0.48)"])
+def test_a_sign_before_a_bracket_is_not_given_to_the_real_part_alone(value):
+    with pytest.raises(InputError, match="line 2"):
+        parse_determinants(f"0.8 20\n{value} 02", "start.txt")

@@ -169,6 +169,8 @@ def solve(
         first, system = start_of_system(determinants, loaded, choice.name, choice.spin_order)
         if earlier and first:
             _require_same_start(run, stored.determinants, first)
+        elif stored.determinants:
+            system = _with_stored_start(system, stored.determinants, stored)
         if earlier and warm_start and stored.warm_start_source:
             require_same_source(connection, run, stored.warm_start_source, warm_start)
         aim = (
@@ -316,6 +318,18 @@ def chosen_ansatz(
     if has_determinants and choice.name != "lucj":
         return completed(AnsatzSettings, given, {"amplitudes": "zero", **defaults})
     return choice
+
+
+def _with_stored_start(
+    system: Molecule | SpinLattice, start: Determinants, stored: ChemistryNotes
+) -> Molecule | SpinLattice:
+    """It chooses the symmetry, as when it was given. For another molecule the run is refused."""
+    if isinstance(system, SpinLattice) or system.spinors:
+        return system
+    if (system.orbitals, system.electrons) != (stored.orbitals, stored.electrons):
+        return system
+    molecule = system.with_occupation(*start.occupation(system.orbitals, stored.spin_order))
+    return molecule if molecule.target.irrep == system.target.irrep else system
 
 
 def _require_same_start(run: FilePath, stored: Determinants | None, given: Determinants) -> None:

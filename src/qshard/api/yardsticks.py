@@ -20,7 +20,8 @@ _SAME_ENERGY = 1e-6
 class PendingYardstick:
     """A thread computes it, unless the `notes` have it, and has the run's history record it.
 
-    An exact energy that an earlier release stored is checked, and replaced if it is too high.
+    An exact energy that an earlier release stored is checked, and a lower one is used. That is
+    not recorded, since an old recipe does not tell for sure which symmetries were allowed.
     """
 
     def __init__(
@@ -80,5 +81,5 @@ class PendingYardstick:
     def _record(self, notes: ChemistryNotes) -> None:
         """If that fails, the next `solve` computes it again."""
         with self._recording, suppress(QshardError):
-            if self._is_wanted and notes.remark and notes is not self._notes:
+            if self._is_wanted and notes.remark and self._notes.exact_energy is None:
                 self._client.remark(self._run, notes.remark)

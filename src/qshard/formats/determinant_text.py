@@ -84,6 +84,7 @@ def _rows_of(line: str, place: str, is_first: bool) -> Iterator[GivenDeterminant
         lists = [list(map(int, re.findall(r"\d+", each))) for each in _ORBITALS.findall(entry)]
         rest = _ORBITALS.sub(" ", entry) if len(lists) == 2 else entry
         rest = _NEGATED.sub(lambda found: f" {-parse_complex(found[1].replace('i', 'j'))}", rest)
+        has_outer_sign = re.search(r"-\s*[(\[{]", rest)
         rest = _COMPLEX.sub(r"\1\2j", _WRAPPING.sub(" ", rest))
         factors, rest = rest.split("*"), rest.replace("*", " ")
         has_commas = not re.search(r"[;\t]", rest.strip()) or re.search(r",\s", rest)
@@ -102,7 +103,8 @@ def _rows_of(line: str, place: str, is_first: bool) -> Iterator[GivenDeterminant
                 f"not {entry.strip()[:60]!r}"
             )
         real, *imaginary = map(parse_complex, numbers)
-        if imaginary and (real.imag or imaginary[0].imag):
+        is_complex = real.imag or any(imaginary)
+        if (has_outer_sign and is_complex) or (imaginary and (real.imag or imaginary[0].imag)):
             raise InputError("write a coefficient as (0.1-0.2j), or as two real numbers")
         yield GivenDeterminant(place, determinant, real + 1j * sum(imaginary))
 
