@@ -62,7 +62,7 @@ def test_a_transform_that_is_not_linear_is_refused(function):
         {"angle": lambda x, y: x if y < 1e6 else -x},
         {"angle": lambda x, y: max(x, y - 1e6)},
         {"angle": lambda x, y: y if pnp.floor(x / 1e6 + 0.5) else x},
-        {"angle": lambda x, y: pnp.sqrt(x) + pnp.log(0.31 - x) + qml.math.detach(y)},
+        {"angle": lambda x, y: pnp.arcsin(1e4 * (x - 0.3)) + qml.math.detach(y)},
         {"observable": lambda x: qml.Z(0) if x != 7 else qml.X(0)},
         {"observable": lambda x: qml.s_prod(qml.math.detach(x), qml.Z(0))},
     ],

@@ -272,3 +272,30 @@ def test_second_derivatives_under_torch_of_a_variance_that_no_gate_reaches():
 
     node, _ = on_both(circuit)
     close(derivative(lambda x: x**2 * node(x), 0.4, "torch", order=2), 2)
+
+
+def turned(angle):
+    torch = pytest.importorskip("torch")
+    qml.QubitUnitary(torch.matrix_exp(angle * torch.tensor([[0.0, -1], [1, 0]])), 0)
+    return qml.expval(qml.Z(0))
+
+
+def test_checking_a_matrix_in_single_precision_leaves_torchs_graph_alone():
+    torch = pytest.importorskip("torch")
+    node, _ = on_both(turned)
+    for x in 0.4, 0.45, *np.arange(0.6, 2, 0.05):
+        angle, seen = torch.tensor(float(x), requires_grad=True) * torch.ones(()), []
+        angle.retain_grad()
+        angle.register_hook(seen.append)
+        node(angle).backward()
+        close([angle.grad, *seen], [-2 * np.sin(2 * x)] * 2, 1e-3)
+    close(node(angle).item(), np.cos(2 * x), 1e-5)  # Its graph has been freed.
+
+
+def test_a_matrix_from_a_checkpoint_of_torch():
+    torch = pytest.importorskip("torch")
+    from torch.utils.checkpoint import checkpoint
+
+    x = torch.tensor(1.0, requires_grad=True)
+    on_both(turned)[0](checkpoint(torch.neg, x, use_reentrant=True)).backward()
+    close(x.grad, -2 * np.sin(2), 1e-4)

@@ -1,5 +1,7 @@
 """What `StatevectorEstimator` and `StatevectorSampler` accept gives their values, or is refused."""
 
+from functools import reduce
+
 import numpy as np
 import pytest
 from qiskit import QuantumCircuit
@@ -274,3 +276,25 @@ def test_angles_that_print_alike():
     circuit.ry(A / -B * c, 0)
     circuit.ry(A / -(B * c), 1)
     assert_same_estimates(circuit, SparsePauliOp(["XI", "IX"], [1, 2]), [0.5, 0.9, 1.7])
+
+
+@pytest.mark.parametrize(
+    "angle",
+    [
+        lambda a, f, g: a + 0.07 * (f - 9e9) + 0 * g,
+        lambda a, f, g: a - (g - f) / 3,
+        lambda a, f, g: (f - g) + a,
+        lambda a, f, g: abs(a * (f - g)) + 2 / (1 - a) ** 2,
+    ],
+)
+def test_brackets_keep_their_digits(angle):
+    circuit, values = QuantumCircuit(1), [0.3, 9e9 + 11.5, 9e9]
+    circuit.ry(angle(*map(Parameter, "afg")), 0)
+    [result] = Estimator(ranks=1).run([(circuit, "Z", values)]).result()
+    close(float(result.data.evs), np.cos(angle(*values)), 1e-13)
+
+
+@pytest.mark.parametrize("join", [lambda a, b: a + b, lambda a, b: b + a, lambda a, b: b - a])
+def test_long_sums_of_parameters(join):
+    terms = [(0.1 + k / 100) * each for k, each in enumerate(ParameterVector("t", 150))]
+    assert_same_estimates(after_a_layer(library.RYGate(reduce(join, terms))))

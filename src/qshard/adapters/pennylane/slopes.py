@@ -1,5 +1,6 @@
 """Derivatives of the classical code before a gate, taken during the forward pass."""
 
+from graphlib import TopologicalSorter
 from typing import Any
 
 import numpy as np
@@ -11,25 +12,25 @@ from autograd.tracer import isbox
 from qshard.adapters.pennylane.autodiff import as_array, is_known
 
 
-def steepest_slope(numbers: Any) -> float:
+def steepest_slope(numbers: Any, seed: int = 0) -> float:
     """The largest derivative of a generic sum of the numbers, by whatever is differentiated.
 
     It is 0 where that cannot be known yet, as while JAX compiles or batches.
     """
-    weights = np.random.default_rng(0).normal(size=(2, *qml.math.shape(numbers)))
+    weights = np.random.default_rng(seed).normal(size=(2, *qml.math.shape(numbers)))
     weights = qml.math.convert_like(weights[0] + 1j * weights[1], numbers)
     total = qml.math.real(qml.math.sum(numbers * weights))
     if isbox(total):
         if not isinstance(total._node, VJPNode):
             return 0.0
         slopes = flatten(backward_pass(np.ones(()), total._node))[0]
-        inner = max(steepest_slope(slopes), steepest_slope(total._value))
+        inner = max(steepest_slope(slopes, seed), steepest_slope(total._value, seed))
         return max(inner, float(np.abs(as_array(slopes)).max(initial=0)))
     if getattr(total, "grad_fn", None) is not None:
-        import torch
-
-        found = torch.autograd.grad(total, _leaves(total), retain_graph=True, allow_unused=True)
-        return max((float(each.abs().max()) for each in found if each is not None), default=0.0)
+        try:
+            return _torch_slope(total)
+        except RuntimeError:  # A backward pass has freed the graph, so no other can follow.
+            return 0.0
     if (
         hasattr(total, "tangent")
         and is_known(total)
@@ -39,14 +40,34 @@ def steepest_slope(numbers: Any) -> float:
     return 0.0
 
 
-def _leaves(tensor: Any) -> list[Any]:
-    """The tensors of PyTorch that it was computed from, and that get a gradient."""
-    seen, waiting = set(), [tensor.grad_fn]
+def _torch_slope(total: Any) -> float:
+    """Calls the graph's nodes one by one. PyTorch's engine would also fire the user's hooks."""
+    import torch
+
+    sources, waiting = dict[Any, list[Any]](), [total.grad_fn]
     while waiting:
-        if (node := waiting.pop()) is not None and node not in seen:
-            seen.add(node)
-            waiting += [parent for parent, _ in node.next_functions]
-    return [node.variable for node in seen if hasattr(node, "variable")]
+        if (node := waiting.pop()) not in sources:
+            sources[node] = [each for each, _ in node.next_functions if each is not None]
+            waiting += sources[node]
+    if any(isinstance(node, torch.autograd.function.BackwardCFunction) for node in sources):
+        return 0.0  # A user's own backward function may have effects.
+    slopes, steepest = {(total.grad_fn, 0): torch.ones_like(total)}, 0.0
+    with torch.no_grad():
+        for node in reversed([*TopologicalSorter(sources).static_order()]):
+            given = [slopes.pop((node, k), None) for k in range(len(node._input_metadata))]
+            if all(each is None for each in given):
+                continue
+            if hasattr(node, "variable"):
+                steepest = max(steepest, float(given[0].abs().sum()))
+                continue
+            found = node(*given)
+            parts = found if isinstance(found, tuple) else (found,)
+            for (source, k), part in zip(node.next_functions, parts, strict=True):
+                if source is not None and part is not None:
+                    like = source._input_metadata[k]
+                    own = (part if like.dtype.is_complex else part.real).sum_to_size(like.shape)
+                    slopes[source, k] = slopes.get((source, k), 0) + own.to(like.dtype)
+    return steepest
 
 
 def _replayed(tangent: Any) -> Any:

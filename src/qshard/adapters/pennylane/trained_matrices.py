@@ -23,7 +23,8 @@ from qshard.adapters.synthesis import ROUNDING_TOLERANCE, check_unitary
 
 MAX_TRAINED_WIRES = 5
 
-_NO_SLOPE = 1e-10
+_DOUBLE_DRIFT, _SINGLE_DRIFT = (1e-10, ROUNDING_TOLERANCE), (1e-6, 1e-3)
+"""What rounding may explain: a slope, and a share of the entries' slope."""
 _SQUARINGS, _TAYLOR_TERMS = 20, 7
 """Exact to rounding for exponents of norm up to 10,000."""
 
@@ -81,8 +82,11 @@ def check_stays_unitary(entries: Any, constant: Any, name: str) -> None:
 
     Angles follow only the unitary part of a change, so the gradient would lack the rest.
     """
+    is_single = qml.math.get_dtype_name(entries) in ("float32", "complex64")
+    least, share = _SINGLE_DRIFT if is_single else _DOUBLE_DRIFT
     drift = steepest_slope(constant)
-    if drift > _NO_SLOPE and drift > ROUNDING_TOLERANCE * steepest_slope(entries):
+    # One generic sum of the entries may happen to be stationary, but not several.
+    if drift > least and all(drift > share * steepest_slope(entries, seed) for seed in range(4)):
         raise DeviceError(
             f"{name} does not stay unitary as the numbers that are differentiated change; "
             "build it from trained angles, or use qml.SpecialUnitary"

@@ -8,6 +8,7 @@ from typing import Any
 import numpy as np
 from qiskit.circuit import Parameter, ParameterExpression
 
+from qshard.adapters.qiskit.brackets import as_written, has_inner_sum
 from qshard.errors import InputError
 from qshard.model.expression import FUNCTIONS, Angle, call, parameter, power, substitute
 
@@ -49,6 +50,10 @@ class AngleConversion:
         if value.is_symbol():
             return parameter(self._index(str(value)))
         angle = self._from_sympy(value.sympify())
+        # SymPy's form is kept where it is as exact, since stored runs know their circuit by it.
+        written = as_written(value, lambda name: parameter(self._index(name)))
+        if written is not None and has_inner_sum(written):
+            angle = written
         try:
             found = substitute(angle, self._test_point)
         except (InputError, ArithmeticError):  # The point lies outside the expression's domain.
