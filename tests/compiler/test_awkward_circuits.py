@@ -10,11 +10,14 @@ from numpy.testing import assert_allclose
 
 import qshard
 from qshard import codec
+from qshard.arithmetic.plan import Plan
+from qshard.cluster.client.submission import plan_at
 from qshard.compiler import miscompiled
 from qshard.compiler.lowering.angles import Rules
 from qshard.compiler.lowering.lower import lower
-from qshard.compiler.planner import make_plan
+from qshard.compiler.planner import Planner, make_plan
 from qshard.model import reference
+from qshard.model.expression import call
 from qshard.model.problem import Problem
 from qshard.model.tape import AngleTape
 from qshard.rank.requests import Evaluate
@@ -91,6 +94,27 @@ def test_a_small_angle_between_large_numbers_keeps_its_digits(form, options, clu
     assert abs(state.amplitudes[0] - (1 + np.exp(1j * exact)) / 2) < 1e-13
 
 
+@pytest.mark.parametrize("options", [{}, {"storage": "full"}], ids=["hasty", "searched"])
+@pytest.mark.parametrize("harmonic", [2, 3, 7])
+def test_a_sum_that_is_exact_as_written_stays_exact(harmonic, options, cluster):
+    builder, frequency = qshard.CircuitBuilder(1), 12_642_812_118.0
+    circuit = builder.ry(harmonic * builder.parameter() - builder.parameter(), 0).build()
+    params = [frequency, harmonic * frequency - 1]
+    found = qshard.evaluate(circuit, Z, params, cluster=cluster, **options)
+    assert found.energy == pytest.approx(math.cos(1), abs=1e-13)
+
+
+def test_a_long_global_phase_uses_none_of_the_budget():
+    """A transpiler sums one of any size, and strict lowering could cost its circuit the sector."""
+    builder = qshard.CircuitBuilder(2).x(0)
+    a, b = builder.parameter(), builder.parameter()
+    circuit = builder.gphase(0.35 * a - b + 2e5).givens(a, 0, 1).build()
+    lowered = lower(circuit)
+    assert lowered.drift == ()
+    wanted = reference.state(circuit, [0.3, 0.4])
+    assert_allclose(run_lowered(lowered, [0.3, 0.4]), wanted, rtol=0, atol=1e-13)
+
+
 @pytest.mark.parametrize("weight", [1e-310, 1e-305, 5e-324])
 def test_a_tiny_first_weight_overflows_nothing(weight):
     builder = qshard.CircuitBuilder(1)
@@ -132,6 +156,18 @@ def test_a_tiny_leak_is_kept_where_a_large_angle_makes_it_matter(options, cluste
         found = qshard.simulate(circuit, [time], **asked, **options).amplitudes
         wanted = reference.state(circuit, [time])[:8]
         assert_allclose([found[k] for k in range(8)], wanted, rtol=0, atol=2.1e-11)
+
+
+@pytest.mark.parametrize(("value", "is_strict"), [(4.0, False), (1e10, True), (-1.0, True)])
+def test_a_run_gets_a_strict_plan_unless_its_next_point_is_known_to_need_none(value, is_strict):
+    builder = qshard.CircuitBuilder(2)
+    time = call("sqrt", builder.parameter())
+    problem = Problem(builder.rxx(time, 0, 1).ryy((1 - 2e-13) * time, 0, 1).build())
+
+    def plan(gradient, strict):
+        return codec.encode(Planner(problem, gradient=gradient, strict=strict).plan(1))
+
+    assert codec.decode(plan_at(np.array([value]), plan, None), Plan).strict == is_strict
 
 
 def test_a_plan_refuses_angles_at_which_its_removed_rounding_would_show():

@@ -35,10 +35,10 @@ def plan_at(params: Floats, plan: MakePlan, optimizer: OptimizerSettings | None)
     """For a run that starts or goes on at these parameters."""
     gradient = optimizer is not None and needs_gradient(optimizer)
     drift = drift_check_of(usual := plan(gradient, False))
-    with suppress(InputError):  # Outside an angle's domain, the ranks know what to do.
-        if drift and not drift.holds_at([params]):
-            return plan(gradient, True)
-    return usual
+    with suppress(InputError):  # A trial outside an angle's domain may retreat to any point.
+        if drift is None or drift.holds_at([params]):
+            return usual
+    return plan(gradient, True)
 
 
 def creation_for(

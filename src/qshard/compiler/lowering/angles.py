@@ -108,15 +108,18 @@ class AngleTable:
         """What the ignored errors grow by at larger angles."""
         return tuple(DriftTerm(*key, rate) for key, rate in self._drift.items())
 
-    def form(self, angle: Angle) -> tuple[float, dict[Expression, float]]:
-        """As `linear_form`, but strict rules keep a sum whole if opening it could cost digits."""
+    def form(self, angle: Angle, is_phase: bool = False) -> tuple[float, dict[Expression, float]]:
+        """As `linear_form`, but strict rules keep a sum whole if opening it could cost digits.
+
+        All rules do for a global phase, which hides no structure.
+        """
         offset, atoms = linear_form(angle)
         if self.rules.version < 3 or not isinstance(angle, Expression):
             return offset, atoms
         if not math.isfinite(sum(atoms.values(), offset)):
             return 0.0, {angle: 1.0}
         terms = cancelling_terms(angle)
-        if terms and self.rules.strict:
+        if terms and (is_phase or self.rules.strict):
             factor, whole = peeled(angle)
             assert isinstance(whole, Expression)
             return 0.0, {whole: factor} if factor else {}
@@ -144,9 +147,9 @@ class AngleTable:
             return (0, offset, CONSTANT) if quarters is None else (quarters, 0.0, CONSTANT)
         return quarters or 0, *self._number(offset if quarters is None else 0.0, atoms)
 
-    def whole(self, angle: Angle) -> tuple[float, int]:
+    def whole(self, angle: Angle, is_phase: bool = False) -> tuple[float, int]:
         """The scale and the base of all of `angle`."""
-        offset, atoms = self.form(angle)
+        offset, atoms = self.form(angle, is_phase)
         return self._number(offset, atoms) if atoms else (offset, CONSTANT)
 
     def whole_quarters(self, value: float) -> int | None:

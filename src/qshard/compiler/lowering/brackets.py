@@ -25,15 +25,18 @@ def peeled(angle: Angle) -> tuple[float, Angle]:
 def cancelling_terms(angle: Angle) -> list[Angle]:
     """The terms of its linear form, if that rounds them before they cancel. Else none.
 
-    A plain sum of products has rounded its terms already.
+    A plain sum of products keeps its value if dividing by its first weight is exact.
     """
     factor, core = peeled(angle)
     if not (summands := _summands(core)):
         return []
     terms = list(_terms(angle, 1.0))
     constants = [abs(each) for each in terms if isinstance(each, float)]
-    is_plain = abs(math.frexp(factor)[0]) == 0.5 and len(terms) == len(summands)
-    is_harmless = is_plain or len(terms) - len(constants) < 2
+    weighted = [peeled(each) for each in terms if isinstance(each, Expression)]
+    is_plain = len(terms) == len(summands) and len({atom for _, atom in weighted}) == len(weighted)
+    is_harmless = len(weighted) < 2 or (
+        is_plain and all(abs(math.frexp(each)[0]) == 0.5 for each in (factor, weighted[0][0]))
+    )
     return [] if is_harmless and sum(constants) <= _LARGEST_HARMLESS_CONSTANT else terms
 
 

@@ -154,7 +154,7 @@ class SplitCircuit:
 
     def _phase(self, angle: Angle, controls: Controls) -> None:
         if not controls:
-            self.angles.add_phase(*self.angles.whole(angle))
+            self.angles.add_phase(*self.angles.whole(angle, is_phase=True))
             return
         (wire, value), *others = controls
         if not others:

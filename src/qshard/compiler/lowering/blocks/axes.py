@@ -113,7 +113,7 @@ class AxisFollower:
 
     def _rotate(self, x: int, z: int, angle: Angle) -> None:
         if not x | z:
-            scale, base = self._angles.whole(angle)
+            scale, base = self._angles.whole(angle, is_phase=True)
             self._angles.add_phase(scale / 2, base)
             return
         offset, atoms = self._angles.form(angle)
