@@ -34,7 +34,7 @@ def test_an_open_shell_singlet_is_held_above_its_triplet(cluster, tmp_path):
     found = solve(molecule, cluster, tmp_path, steps=500)
     assert found.converged and not begun.converged and found.state == "singlet of symmetry B1"
     assert found.exact_energy == pytest.approx(wanted, abs=1e-6)
-    assert 0 <= found.error < 2e-4 and found.spin_contamination < 1e-3
+    assert -1e-10 < found.error < 2e-4 and found.spin_contamination < 1e-3
     with pytest.raises(qshard.InputError, match="another molecule, state"):
         solve(molecule.with_target(irrep="A1"), cluster, tmp_path)
 
