@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 from pyscf import fci, gto, mcscf
 from pyscf.tools import fcidump
 
@@ -329,3 +330,16 @@ def test_stored_determinants_go_on_choosing_the_symmetry(tmp_path):
     again = solved(water, tmp_path, exact=True)
     assert first.energy > chemistry.exact_energy(water) + 0.3
     assert again.converged and again.exact_energy == pytest.approx(first.energy, abs=1.6e-3)
+
+
+def test_a_run_that_took_the_constant_isym_for_a_wish_goes_on(tmp_path, monkeypatch):
+    path = tmp_path / "FCIDUMP"
+    field = field_of("Be 0 0 0; H 0 0 1.34", spin=1, symmetry=True)
+    fcidump.from_scf(field, str(path), molpro_orbsym=True)
+    stored = ChemistryNotes.stored
+    with monkeypatch.context() as earlier:
+        earlier.setattr(
+            ChemistryNotes, "stored", lambda x: stored(replace(x, is_judged_as_asked=False))
+        )
+        solved(qshard.load_molecule(path, irrep=1), tmp_path, steps=2)
+    assert solved(path, tmp_path, steps=4).status.step == 4

@@ -165,3 +165,12 @@ def test_a_sweep_without_steps_keeps_the_stored_length(fields):
     sweep, (a, b, _) = fields
     sweep([a], steps=3)
     assert [row.step for row in sweep([a, b])] == [3, 200]
+
+
+def test_points_with_the_same_integrals_keep_their_own_runs(tmp_path):
+    singlet = qshard.load_molecule(HYDROGEN.format(1))
+    states = [singlet, singlet.with_target(3), singlet.with_target(1, "A1u")]
+    options = {"run": tmp_path / "s", "steps": 2, "threads": 1}
+    before = qshard.sweep(states, **options)
+    after = qshard.sweep(states[::-1], **options)
+    assert [(row.run, row.state) for row in after[::-1]] == [(row.run, "done") for row in before]

@@ -265,16 +265,20 @@ def _asked_of(
 ) -> list[object]:
     """What a run's recipe has of the state that was asked for, and what older recipes may have.
 
-    The oldest have the reference. Later ones have it for a lattice, k-points or a `Mole`, unasked.
+    The oldest have the reference. Later ones have it for a lattice, k-points or a `Mole`,
+    unasked, and they have the irrep of PySCF's constant ISYM.
     """
     if isinstance(system, SpinLattice):
         return [None]
     if not has_state:
         return [chemistry.reference_occupation(system)]
-    narrowed = system.occupied, system.target.irrep
+    irrep, group = system.target.irrep, system.point_group
     if system.target.keeps_reference:
-        return [narrowed]
-    return [(None, system.target.irrep), *[narrowed] * (not stored.is_judged_as_asked)]
+        return [(system.occupied, irrep)]
+    older: list[object] = [(system.occupied, irrep)]
+    if irrep is None and group and group.name == "ORBSYM":
+        older.append((None, 0))
+    return [(None, irrep), *older * (not stored.is_judged_as_asked)]
 
 
 def _reference_of(

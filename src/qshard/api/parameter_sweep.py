@@ -34,6 +34,7 @@ from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.solution import Solution
 from qshard.api.sources import load_system
 from qshard.api.sweep_labels import Label, labelled, run_names
+from qshard.api.targets import is_run_of
 from qshard.api.training import train
 from qshard.arrays import Floats
 from qshard.chemistry import AnsatzName, Molecule, SpinLattice, SpinOrder
@@ -283,6 +284,9 @@ class _Sweeping:
                 problem, start = self._client.problem(ref), tasks[point].params
                 assert entry and problem.hamiltonian
                 notes = ChemistryNotes.of(problem)
+                system = tasks[point].operator
+                if isinstance(system, Molecule | SpinLattice) and not is_run_of(system, notes):
+                    return False
                 stored = notes.without_penalties(problem.hamiltonian)
                 is_start = (
                     start is None

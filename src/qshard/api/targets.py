@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.api.connection import log
-from qshard.api.notes import ChosenState, Penalties
+from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.chemistry import Ansatz, Molecule, SpinLattice, SpinOrder, reference_energy
 from qshard.chemistry.axial import axial_momentum
 from qshard.chemistry.operators import spin_weight
@@ -137,6 +137,23 @@ def is_same_state(system: Molecule | SpinLattice, state: ChosenState | None) -> 
     assert system.point_group
     groups = [system.point_group] + [system.point_group.abelian] * (not axial_momentum(system))
     return state.name.split()[-1] in (each.irrep_name(system.target.irrep) for each in groups)
+
+
+def is_run_of(system: Molecule | SpinLattice, notes: ChemistryNotes) -> bool:
+    """Whether a run with this Hamiltonian is also for its electrons or spins, and its target."""
+    if isinstance(system, SpinLattice):
+        return notes.reference_energy in (None, system.reference_energy)
+    if notes.electrons != system.electrons:
+        return False
+    if (state := notes.state) is None:
+        return not notes.recipe or is_same_state(system, None)
+    reference = np.array([determinant_of(state.occupied, system.orbitals)])
+    is_allowed = bool(is_of_target(system, reference)[0])
+    return (
+        is_allowed
+        and is_same_state(system, state)
+        and state.group in (None, _group_of_irrep(system))
+    )
 
 
 def _group_of_irrep(molecule: Molecule) -> str | None:
