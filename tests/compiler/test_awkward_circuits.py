@@ -13,7 +13,8 @@ from qshard import codec
 from qshard.arithmetic.plan import Plan
 from qshard.cluster.client.submission import plan_at
 from qshard.compiler import miscompiled
-from qshard.compiler.lowering.angles import Rules
+from qshard.compiler.lowering.angles import AngleTable, Rules
+from qshard.compiler.lowering.blocks.rounding import STEP, snapped
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.planner import Planner, make_plan
 from qshard.model import reference
@@ -168,6 +169,12 @@ def test_a_run_gets_a_strict_plan_unless_its_next_point_is_known_to_need_none(va
         return codec.encode(Planner(problem, gradient=gradient, strict=strict).plan(1))
 
     assert codec.decode(plan_at(np.array([value]), plan, None), Plan).strict == is_strict
+
+
+@pytest.mark.xfail(strict=True, reason="it cannot be told from the rounding of the test for it")
+def test_constant_differences_below_the_noise_of_doubles_count_against_the_budget():
+    table = AngleTable()
+    assert snapped(STEP + 8e-16, table) == STEP and table.removed > 0
 
 
 def test_a_plan_refuses_angles_at_which_its_removed_rounding_would_show():

@@ -225,6 +225,16 @@ def test_damage_to_what_a_step_computes_from_is_detected_or_harmless(storage, wh
     assert [name for name, is_safe in found if not is_safe] == []
 
 
+@pytest.mark.xfail(strict=True, reason="sums are not checked while kernels add to them")
+def test_damage_to_the_sum_of_a_derivative_is_detected(tmp_path):
+    def damage(worker):
+        worker._state.work.angle_sums[3, 4] += 1 << 8
+
+    assert dict(strike_at_each_moment(*case("full", "gradient"), damage, tmp_path))[
+        "after backward"
+    ]
+
+
 def test_a_state_that_is_damaged_between_two_stages_is_detected(tmp_path):
     program, _ = case("full", "energy")
     end = len(program.plan.phases["forward"].passes)
