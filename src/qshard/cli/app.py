@@ -1,9 +1,11 @@
 """The list of commands, and how failures and signals become one line and an exit code."""
 
+import gc
 import logging
 import os
 import signal
 import sys
+import weakref
 from collections.abc import Callable
 from pathlib import Path
 from typing import Annotated, NoReturn
@@ -49,6 +51,7 @@ _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
     "Clusters": (clusters.node, runs.delete),
 }
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
+_REPEAT_S = 1.0
 
 
 def main() -> NoReturn:
@@ -79,6 +82,7 @@ def main() -> NoReturn:
     except Interrupted as interruption:
         _fail(" ".join(["Interrupted.", *getattr(interruption, "__notes__", ())]), 1)
     finally:
+        signal.setitimer(signal.ITIMER_REAL, 0)
         _drop_unwritable_output()
 
 
@@ -146,7 +150,21 @@ def _interrupt(*_: object) -> NoReturn:
     """A second signal kills the process, in case cleaning up takes too long."""
     for number in _STOP_SIGNALS:
         signal.signal(number, signal.SIG_DFL)
-    raise Interrupted
+    raise _watched(Interrupted())
+
+
+def _watched(interruption: Interrupted) -> Interrupted:
+    """It is raised again if it is dropped, as by a finalizer or by a library's native code."""
+    is_on_its_way = weakref.ref(interruption)
+
+    def check(*_: object) -> None:
+        gc.collect()
+        if not is_on_its_way():
+            raise _watched(Interrupted())
+
+    signal.signal(signal.SIGALRM, check)
+    signal.setitimer(signal.ITIMER_REAL, _REPEAT_S, _REPEAT_S)
+    return interruption
 
 
 def _fail(message: str, exit_code: int) -> NoReturn:

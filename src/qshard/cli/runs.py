@@ -65,10 +65,10 @@ def metrics(
     if port is None:
         print(qshard.metrics(*runs, cluster=cluster), end="")
         return
-    with qshard.serving_metrics(*runs, port=port, listen=listen, cluster=cluster):
+    serving = qshard.serving_metrics(*runs, port=port, listen=listen, cluster=cluster)
+    with suppress(Interrupted), serving:
         say(f"Serving metrics on port {port} of {listen}, without authentication.")
-        with suppress(Interrupted):
-            signal.pause()
+        signal.pause()
 
 
 def history(

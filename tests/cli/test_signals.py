@@ -1,0 +1,32 @@
+"""One Ctrl-C or SIGTERM ends a command, and lets it clean up."""
+
+import subprocess
+import sys
+
+import pytest
+
+PROGRAM = """
+import signal, time
+from contextlib import suppress
+from qshard.cli import app
+
+def command(*_, **__):
+    try:
+        for drop in range({drops}):
+            with suppress(BaseException):
+                time.sleep(60) if drop else signal.raise_signal(signal.SIGTERM)
+        time.sleep(60) if {drops} else signal.raise_signal(signal.SIGTERM)
+    finally:
+        time.sleep(3 * app._REPEAT_S)
+        print("cleaned up")
+
+app.build_app, app._REPEAT_S = lambda: command, 0.1
+app.main()
+"""
+
+
+@pytest.mark.parametrize("drops", [0, 1, 2])
+def test_a_signal_is_not_lost_in_code_that_drops_exceptions(drops):
+    command = sys.executable, "-c", PROGRAM.format(drops=drops)
+    done = subprocess.run(command, capture_output=True, text=True)
+    assert (done.returncode, done.stdout, done.stderr) == (1, "cleaned up\n", "Interrupted.\n")
