@@ -12,4 +12,6 @@ lost, the two that were left differed, and the run stood still.
 **Fix.** [The supervisors compare their databases](ledger-damage-spreads-to-new-members.md), and the outvoted member
 joins anew within seconds.
 
-**Test.** `tests/storage/etcd/test_damaged_members.py::test_a_running_member_that_falls_out_of_step_is_outvoted`
+**Test.** `tests/storage/etcd/test_damaged_members.py::test_a_running_member_that_falls_out_of_step_is_outvoted`. At first it
+failed in 2 of 14 runs, since it flipped the bit while etcd was copying that page. It now waits for the file to rest, and
+checks that the damage took.

@@ -74,12 +74,10 @@ def flip_counter(folder):
 
 
 def await_applied(cluster, *indices):
-    """The database notes how far it is only when a key is written."""
+    """Until the files rest. A database notes how far it is only when a key is written."""
     index = cluster.ledger.position()[1]
     cluster.ledger.run_log("filler").put("note", b"")
-    eventually(
-        lambda: all(MemberDisk(cluster.folders[i]).applied_index() >= index for i in indices)
-    )
+    eventually(lambda: all(MemberDisk(cluster.folders[i]).applied_index() > index for i in indices))
 
 
 def are_alike(cluster):
@@ -183,6 +181,9 @@ def test_a_running_member_that_falls_out_of_step_is_outvoted(tmp_path):
         await_applied(cluster, 0, 1, 2)
         eventually(lambda: cluster.members[1]._audit_at)
         flip_counter(cluster.folders[1])
+        counters = {"key": b"/qshard/next/", "range_end": b"/qshard/next0"}
+        sound, damaged = (cluster.client.call_member(m, "kv/range", counters, 30) for m in (0, 1))
+        assert sound["kvs"] != damaged["kvs"]
         commit_step(run)
         await_news(cluster, "1 is stopped, since its database differs")
         eventually(lambda: are_alike(cluster))
