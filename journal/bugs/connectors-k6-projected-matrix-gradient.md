@@ -13,5 +13,7 @@ exponents are checked alike. This costs a further pass through the classical cod
 `jax.grad` and `jax.jvp`. Under `jit`, `vmap` and `jacfwd` the numbers have no values yet, so the gradient there is still the projected one.
 The true gradient would need a non-unitary gate.
 
+A custom backward function of JAX or PyTorch before the matrix also prevents the check.
+
 **Test.** `tests/adapters/test_pennylane_derivatives.py::test_a_gate_that_is_unitary_only_at_the_point_is_refused`,
 `tests/adapters/test_pennylane_derivatives.py::test_a_compiled_gradient_of_a_gate_that_is_unitary_only_at_the_point`

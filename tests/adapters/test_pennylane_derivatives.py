@@ -202,13 +202,16 @@ def test_numbers_that_pennylane_detaches_under_torch_are_refused(function, cause
         derivative(lambda x: x + on_both(function)[0](x), 0.4, "torch")
 
 
-def test_a_compiled_slope_of_a_matrix_with_a_shot_vector(jax):
+def test_a_compiled_jacobian_with_a_shot_vector(jax):
     def circuit(x):
-        qml.RY(x, 0)
-        return qml.expval(qml.Hermitian(jax.numpy.diag(np.array([1.0, -1.0])), 0))
+        for wire in range(3):
+            qml.RY(x[wire], wire)
+        matrix = qml.Hermitian(jax.numpy.diag(np.array([2.0, 0.0])), 0)
+        return qml.expval(matrix), qml.expval(qml.Z(2))
 
-    node = qml.QNode(circuit, QshardDevice(1, seed=0, ranks=1), shots=[10, 20])
-    close(jax.jit(jax.jacobian(node))(np.pi / 2), [-1, -1])
+    node = qml.QNode(circuit, QshardDevice(3, seed=0, ranks=1), shots=[4000, 5000])
+    found = jax.jit(jax.jacobian(node))(np.array([1, 2, -1]) * np.pi / 2)
+    close(found, [[[-1, 0, 0], [0, 0, 1]]] * 2, 0.1)
 
 
 @pytest.mark.parametrize("interface", INTERFACES)

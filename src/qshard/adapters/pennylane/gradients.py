@@ -163,6 +163,7 @@ def for_device(method: Any, device: Any, interface: Any, order: int) -> Any:
         decompose,
     ]
     stages += [linearise_measurements, _split_batches, copy_numbers]
+    stages += [_split_shot_vector] if interface == qml.math.Interface.JAX_JIT else []
     config = ExecutionConfig(interface=interface, derivative_order=order)
     own_stage = method.expand_transform and qml.transform(method.expand_transform)
 
@@ -195,6 +196,14 @@ def _prepared(tape: Any, trainable: Any) -> Any:
 
 def _trained_slots(tape: Any) -> list[int]:
     return sorted(qml.math.get_trainable_indices(tape.get_parameters(trainable_only=False)))
+
+
+@qml.transform  # type: ignore[untyped-decorator]
+def _split_shot_vector(tape: Any) -> Any:
+    """Under `jax.jit`, PennyLane expects a Jacobian in a shape that has no room for shot bins."""
+    if not tape.shots.has_partitioned_shots:
+        return (tape,), null_postprocessing
+    return [type(tape)(tape.operations, tape.measurements, each) for each in tape.shots], tuple
 
 
 @qml.transform  # type: ignore[untyped-decorator]
