@@ -343,3 +343,16 @@ def test_a_run_that_took_the_constant_isym_for_a_wish_goes_on(tmp_path, monkeypa
         )
         solved(qshard.load_molecule(path, irrep=1), tmp_path, steps=2)
     assert solved(path, tmp_path, steps=4).status.step == 4
+
+
+@pytest.mark.parametrize(
+    ("atoms", "differs"),
+    [("Be 0 0 0; H 0 0 1.3", False), ("N 0 0 0; H 0 0.8 0.6; H 0 -0.8 0.6", True)],
+)
+def test_an_ignored_isym_is_told_where_it_would_choose_another_state(
+    atoms, differs, tmp_path, caplog
+):
+    field = field_of(atoms, spin=1, symmetry=True)
+    fcidump.from_scf(field, str(tmp_path / "FCIDUMP"), molpro_orbsym=True)
+    targets.aim_at(qshard.load_molecule(tmp_path / "FCIDUMP"), False, "interleaved")
+    assert ("ISYM=1" in caplog.text) == differs

@@ -83,9 +83,10 @@ def _doubt(
         return "it has other numbers of electrons"
     energy, state, is_exact = analysis.energy, notes.state, notes.exact_energy is not None
     assert energy is not None
-    has_better_than_estimate = state and state.expectation.gaps is None and not is_exact
-    if error is not None and error > CHEMICAL_ACCURACY and not has_better_than_estimate:
-        other = "exact one" if is_exact else "estimate of CCSD(T)"
+    other = "exact one" if is_exact else "estimate of CCSD(T)"
+    if state and state.expectation.gaps is None and not is_exact:
+        error, other = energy - state.expectation.ceiling, "exact one of its symmetry"
+    if error is not None and error > CHEMICAL_ACCURACY:
         return f"its energy is {1000 * error:.3g} mHa above the {other}"
     if state is None or notes.electrons is None:
         if error is not None and is_exact and error < -CHEMICAL_ACCURACY:

@@ -99,6 +99,12 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
         molecule, start = leading_ansatz(level, spin_order, START_WEIGHT)
     molecule = replace(molecule, target=Target(multiplicity, asked.irrep, keeps_reference=True))
 
+    if asked.ignores_isym and molecule.point_group and reference_irrep(molecule):
+        log.warning(
+            "warning: PySCF writes ISYM=1 for every state, so the lowest one is taken, which has "
+            "another symmetry. --irrep 1 chooses the totally symmetric one."
+        )
+
     higher_spins = [each.least for each in lowest if _has_higher_spin(each, level)]
     unwanted = min([level.space.lowest_unwanted(), *higher_spins])
     reach = (reference_energy(molecule) if grows else level.root.energy) + CHEMICAL_ACCURACY

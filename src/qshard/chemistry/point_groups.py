@@ -113,6 +113,8 @@ class Target(Struct, frozen=True):
     """Whether that is only its irrep, and not every parity that the integrals happen to keep."""
     unmet: str | None = None
     """What the source asks for, and cannot be applied. No state is then known to be the target."""
+    ignores_isym: bool = False
+    """Whether the source has PySCF's constant ISYM=1, which may happen to be what is wanted."""
 
 
 def momentum_of(irrep: int) -> int:

@@ -66,8 +66,6 @@ class FcidumpHeader:
 
     def _with_symmetry(self, molecule: Molecule) -> Molecule:
         irreps, state = self._integers("ORBSYM"), max(self._integers("ISYM"), default=0)
-        if self._is_from_pyscf and self.electrons[0] != self.electrons[1]:
-            state = 0  # Only a closed shell is totally symmetric by default.
         if len(irreps) != molecule.orbitals or min(irreps) < 0:
             return molecule
         if not set(irreps) <= set(range(1, 9)):  # PySCF's numbers, beside which ISYM is always 1.
@@ -84,6 +82,9 @@ class FcidumpHeader:
             molecule = replace(molecule.with_occupation(alpha, beta), target=target)
         if max(irreps) > 1 or state > 1:
             molecule = with_point_group(molecule, PointGroup.of("ORBSYM", (k - 1 for k in irreps)))
+        if self._is_from_pyscf and self.electrons[0] != self.electrons[1]:
+            # Only a closed shell is totally symmetric by default.
+            return replace(molecule, target=replace(molecule.target, ignores_isym=True))
         if molecule.point_group and (state > 1 or (state == 1 and molecule.occupied is None)):
             return molecule.with_target(irrep=state)
         return molecule
