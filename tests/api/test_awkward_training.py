@@ -8,13 +8,15 @@ from numpy.testing import assert_allclose
 
 import qshard
 from qshard.chemistry import jordan_wigner
+from qshard.cluster.coordinator.growing import after_step
 from qshard.compiler.planner import make_plan
 from qshard.model import reference
 from qshard.model.expression import call
 from qshard.model.problem import Problem
 from qshard.optimizers.method import alone, length_of
 from qshard.optimizers.update import initial_state, update
-from qshard.rank.requests import Evaluate
+from qshard.rank.requests import Evaluate, Outcome
+from qshard.storage.growth import Growth, Settling
 from tests.support.operators import random_molecule
 from tests.support.ranks import outcome_of
 
@@ -133,6 +135,18 @@ def test_a_circuit_is_trained_to_the_end_though_its_pool_gives_nothing(train):
         builder.build(), field, [2.0] * 3, steps=200, pool=["X0 X1"], optimizer=optimizer
     )
     assert status.converged and status.energy == pytest.approx(-3, abs=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("gain", "slope", "ends"), [(1e-7, 1e-4, True), (1e-5, 1e-4, False), (1e-7, 0.1, False)]
+)
+def test_the_last_training_ends_once_it_is_level_and_gains_too_little(gain, slope, ends):
+    growth, due = Growth(settling=Settling(least_gain=2e-5, steepest=1e-2, energy=0.0)), []
+    for step in range(1, 26):
+        outcome = Outcome(energy=-gain * step, gradient_norm=slope)
+        growth = after_step(growth, -gain * (step - 1), outcome)
+        due.append(growth.is_due)
+    assert due == [False] * 24 + [ends] and growth.has_converged == ends
 
 
 def test_a_circuit_goes_on_growing_after_a_replan(train, tmp_path, cluster):

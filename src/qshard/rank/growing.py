@@ -3,6 +3,8 @@
 All of it is a function of the committed run alone, and takes effect only once that is committed.
 """
 
+import math
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -21,11 +23,10 @@ from qshard.rank.selection import select
 
 def grow(request: Grow, plan: Plan, screened: Screened, largest: States) -> Grown:
     problem = codec.decode(request.problem, Problem)
-    assert problem.adaptation and plan.screening
+    assert problem.adaptation
     model = PoolModel(problem.adaptation, largest)
     slopes = model.slopes(screened.slopes(problem.adaptation.pool.gates, plan.shape))
     answer = next_round(request, problem, model, screened.energy, slopes)
-    answer = replace(answer, weight=plan.screening.hamiltonian_bound)
     if answer.optimizer is None:
         return answer
     generators = [*request.chosen.tolist(), *answer.generators.tolist()]
@@ -39,7 +40,9 @@ def next_round(
     adaptation, chosen = problem.adaptation, len(request.chosen)
     assert adaptation and problem.hamiltonian
     curvatures = model.curvatures(problem.hamiltonian, energy, slopes)
-    answer = Grown(*select(model, slopes, curvatures, adaptation.limits_at(energy), chosen))
+    limits, weight = adaptation.limits_at(energy), math.fsum(abs(problem.hamiltonian.coefficients))
+    answer = Grown(*select(model, slopes, curvatures, limits, chosen))
+    answer = replace(answer, weight=weight, least_gain=limits.pool_gain)
     if not len(added := answer.generators):
         return answer
     positions = len(request.params) + np.arange(len(added))

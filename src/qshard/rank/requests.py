@@ -90,6 +90,8 @@ class Grown(Struct, frozen=True, eq=False):
     optimizer: OptimizerState | None = None
     weight: float = 0.0
     """The sizes of the Hamiltonian's terms together."""
+    least_gain: float = 0.0
+    """What the pool had to promise."""
 
 
 class Outcome(Struct, frozen=True):

@@ -8,6 +8,17 @@ from msgspec import Struct, field
 from qshard.arrays import Ints
 
 
+class Settling(Struct, frozen=True):
+    """A round has converged too once a stretch of its steps gains less than a pool must promise."""
+
+    least_gain: float = field(name="least_gain")
+    steepest: float = field(name="steepest")
+    """The largest norm that the gradient may then have."""
+    energy: float = field(name="energy")
+    steps: int = field(name="steps", default=0)
+    """The result before the present stretch, and the steps of that stretch so far."""
+
+
 class Growth(Struct, frozen=True, eq=False, kw_only=True):
     """A round is a growth and the steps after it. Round 0 evaluates the circuit as it was given."""
 
@@ -25,9 +36,9 @@ class Growth(Struct, frozen=True, eq=False, kw_only=True):
     """Whether a limit is met. Then only the optimizer's own tests end the round, and the run."""
     previous_plan: str = field(name="previous_plan", default="")
     """That of the round before, which the next growth removes."""
-    is_settling: bool = field(name="is_settling", default=False)
-    """Whether the pool had nothing to give, so that only the optimizer's tests end the round."""
+    settling: Settling | None = field(name="settling", default=None)
+    """If the pool had nothing to give, so that the round goes on until it has converged."""
     has_converged: bool = field(name="has_converged", default=False)
-    """Whether the last step met those tests."""
+    """Whether the last step met the optimizer's tests, or those of `settling`."""
     always_settles: bool = field(name="always_settles", default=False)
     """False in runs of earlier releases, which keep their last step if it is nearly trained."""

@@ -8,10 +8,10 @@ from msgspec.structs import replace
 from qshard.api.in_process.sector import Rotations, SmallSector, mean_of
 from qshard.arrays import Floats, Ints
 from qshard.chemistry import Ansatz
-from qshard.cluster.coordinator.growing import after_step
+from qshard.cluster.coordinator.growing import after_step, settling_after
 from qshard.model.problem import Problem
 from qshard.optimizers.curvatures import estimate_curvatures
-from qshard.optimizers.method import alone
+from qshard.optimizers.method import alone, length_of
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state, update
 from qshard.rank.growing import next_round
@@ -39,6 +39,7 @@ def trained(
             settings, state, step, found, gradient, 0, alone, weight
         )
         outcome = Outcome(energy=found, accepted=accepted, converged=converged, stalled=stalled)
+        outcome = replace(outcome, gradient_norm=length_of(gradient, alone))
         growth = after_step(growth, found if step == 1 else energy, outcome)
         if accepted or step == 1:
             params, energy, vectors = point, found, (psi, lam)
@@ -50,16 +51,14 @@ def trained(
         request = Grow(params, b"", growth.chosen, settings, state)
         grown = next_round(request, problem, model, energy, sector.pool_slopes(*vectors))
         if grown.optimizer is None or not energy < growth.energy:
-            if converged or stalled:
+            if growth.has_converged or stalled:
                 break
-            growth = replace(growth, is_settling=True)
+            growth = replace(growth, settling=settling_after(grown, energy))
             continue
         gates = _followed_by(gates, sector.pool, grown.generators, len(params))
         state, params = grown.optimizer, np.pad(params, (0, len(grown.generators)))
         chosen = np.concatenate([growth.chosen, grown.generators])
-        growth = replace(
-            growth, chosen=chosen, energy=energy, is_last=grown.is_last, is_settling=False
-        )
+        growth = replace(growth, chosen=chosen, energy=energy, is_last=grown.is_last, settling=None)
     return Ansatz(
         (problem.grown(growth.chosen.tolist()) if adaptation else problem).circuit, params
     )

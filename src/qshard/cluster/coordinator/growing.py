@@ -4,7 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.rank.requests import Grown, Outcome
-from qshard.storage.growth import Growth
+from qshard.storage.growth import Growth, Settling
 from qshard.storage.history import StoredEvent
 from qshard.storage.manifest import RunEntry
 from qshard.storage.run import Run
@@ -12,6 +12,7 @@ from qshard.units import counted
 
 _LAST_STEPS_SHARE = 0.05
 """A round ends with an iterate that gains less than this share of what the round has gained."""
+_STRETCH_STEPS = 25
 _NEARLY_TRAINED = 1e-3
 """A gradient's norm, as a share of the Hamiltonian's weight."""
 
@@ -30,8 +31,22 @@ def after_step(growth: Growth, last_energy: float, outcome: Outcome) -> Growth:
     assert energy is not None
     gain = last_energy - energy
     is_flat = outcome.accepted and 0 <= gain < _LAST_STEPS_SHARE * (growth.energy - energy)
-    has_ended = outcome.converged or outcome.stalled or (is_flat and not growth.is_settling)
-    return replace(growth, is_due=not growth.is_last and has_ended, has_converged=outcome.converged)
+    settling, has_converged = growth.settling, outcome.converged
+    if settling:
+        settling, is_flat = replace(settling, steps=settling.steps + 1), False
+        if outcome.accepted and settling.steps >= _STRETCH_STEPS:
+            is_level = (
+                outcome.gradient_norm is not None and outcome.gradient_norm < settling.steepest
+            )
+            has_converged |= is_level and 0 <= settling.energy - energy < settling.least_gain
+            settling = replace(settling, energy=energy, steps=0)
+    is_due = not growth.is_last and (has_converged or outcome.stalled or is_flat)
+    return replace(growth, is_due=is_due, settling=settling, has_converged=has_converged)
+
+
+def settling_after(grown: Grown, energy: float) -> Settling:
+    """For a round whose result has this energy, and whose pool has nothing to give."""
+    return Settling(grown.least_gain, _NEARLY_TRAINED * grown.weight, energy)
 
 
 def commit_growth(grown: Grown, run: Run, events: list[StoredEvent]) -> None:
@@ -48,14 +63,15 @@ def commit_growth(grown: Grown, run: Run, events: list[StoredEvent]) -> None:
         if before.has_converged or _keeps_its_old_end(run, grown):
             growth = replace(growth, has_converged=True)
         elif not manifest.optimizer.stalled:
-            run.keep_training(replace(growth, is_last=False, is_settling=True), events)
+            settling = settling_after(grown, manifest.result.energy)
+            run.keep_training(replace(growth, is_last=False, settling=settling), events)
             return
         event = StoredEvent("grown", f"{found}, {reason}. The circuit is complete")
         run.stop_growing(replace(growth, is_last=True), [*events, event])
         return
     growth = replace(
         growth,
-        is_settling=False,
+        settling=None,
         round=before.round + 1,
         chosen=np.concatenate([before.chosen, grown.generators]),
         step=run.step,
