@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The fix for [the constant ISYM](chemist-k10-pyscf-isym.md) said nothing. The file does not show which state its writer had.
 
-**Fix.** Where the lowest state is not totally symmetric, `solve` warns and names `--irrep 1`. We did not refuse, since PySCF's default
-numbering already gives the lowest state, and that is the usual wish. `exact_energy` alone gives the lowest without a warning.
+**Fix.** Where the lowest state is not totally symmetric, the two readings differ. `solve` trains the lowest, warns at the start, and has a
+`doubt` that names both values of `--irrep`. `exact_energy` alone still gives the lowest without a warning.
 
 **Test.** `tests/chemistry/test_wanted_state.py::test_an_ignored_isym_is_told_where_it_would_choose_another_state`

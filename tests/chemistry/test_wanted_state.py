@@ -354,5 +354,6 @@ def test_an_ignored_isym_is_told_where_it_would_choose_another_state(
 ):
     field = field_of(atoms, spin=1, symmetry=True)
     fcidump.from_scf(field, str(tmp_path / "FCIDUMP"), molpro_orbsym=True)
-    targets.aim_at(qshard.load_molecule(tmp_path / "FCIDUMP"), False, "interleaved")
+    found = solved(tmp_path / "FCIDUMP", tmp_path)
+    assert found.converged != differs and ("--irrep 1" in (found.doubt or "")) == differs
     assert ("ISYM=1" in caplog.text) == differs

@@ -99,11 +99,13 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
         molecule, start = leading_ansatz(level, spin_order, START_WEIGHT)
     molecule = replace(molecule, target=Target(multiplicity, asked.irrep, keeps_reference=True))
 
-    if asked.ignores_isym and molecule.point_group and reference_irrep(molecule):
-        log.warning(
-            "warning: PySCF writes ISYM=1 for every state, so the lowest one is taken, which has "
-            "another symmetry. --irrep 1 chooses the totally symmetric one."
+    unmet, group = asked.unmet, molecule.point_group
+    if asked.ignores_isym and group and (found := reference_irrep(molecule)):
+        unmet = (
+            "the file has ISYM=1, which PySCF writes for every state, and this one has another "
+            f"symmetry; --irrep {group.irrep_name(found)} confirms it, and --irrep 1 obeys the file"
         )
+        log.warning("warning: %s.", unmet)
 
     higher_spins = [each.least for each in lowest if _has_higher_spin(each, level)]
     unwanted = min([level.space.lowest_unwanted(), *higher_spins])
@@ -114,7 +116,7 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
         lz=shift if axial_momentum(molecule) else 0.0,
     )
     assert molecule.occupied
-    evidence = Expectation.of(level), _group_of_irrep(molecule), rival, asked.unmet
+    evidence = Expectation.of(level), _group_of_irrep(molecule), rival, unmet
     state = ChosenState(_name(molecule), molecule.occupied, multiplicity, *evidence)
     return Aim(molecule, state, penalties, start)
 
