@@ -13,5 +13,5 @@ lost, the two that were left differed, and the run stood still.
 joins anew within seconds.
 
 **Test.** `tests/storage/etcd/test_damaged_members.py::test_a_running_member_that_falls_out_of_step_is_outvoted`. At first it
-failed in 2 of 14 runs, since it flipped the bit while etcd was copying that page. It now waits for the file to rest, and
-checks that the damage took.
+failed in 2 of 14 runs, because the flipped bit was not served. Waiting for the file to rest did not end that. The bit was
+in the file, and etcd still had the value in memory. A further write drives it out, and the test checks that the damage took.

@@ -75,7 +75,7 @@ def flip_counter(folder):
 
 def await_applied(cluster, *indices):
     """Until the files rest. A database notes how far it is only when a key is written."""
-    index = cluster.ledger.position()[1]
+    _, index = max(MemberDisk(cluster.folders[i]).position() for i in cluster.members)
     cluster.ledger.run_log("filler").put("note", b"")
     eventually(lambda: all(MemberDisk(cluster.folders[i]).applied_index() > index for i in indices))
 
@@ -178,7 +178,8 @@ def test_a_running_member_that_falls_out_of_step_is_outvoted(tmp_path):
     with EtcdCluster(tmp_path, regroup_s=600, ledger_s=90) as cluster:
         run = begun_run(cluster.ledger.run_log("run"))
         commit_step(run)
-        await_applied(cluster, 0, 1, 2)
+        for _ in range(2):  # The second write drives the step out of etcd's caches.
+            await_applied(cluster, 0, 1, 2)
         eventually(lambda: cluster.members[1]._audit_at)
         flip_counter(cluster.folders[1])
         counters = {"key": b"/qshard/next/", "range_end": b"/qshard/next0"}
