@@ -6,7 +6,7 @@ from qshard.storage.directory import DirectoryLedger
 from tests.support.etcd import EtcdCluster
 
 
-@pytest.fixture(scope="package")
+@pytest.fixture(scope="module")
 def shared_etcd(tmp_path_factory):
     with EtcdCluster(tmp_path_factory.mktemp("etcd")) as cluster:
         yield cluster

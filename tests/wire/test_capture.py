@@ -21,8 +21,8 @@ QUBITS, RELAY_PORT = 10, 9999
 WITHOUT_TLS = {
     "wire/channel.py": {
         "_READ_BYTES, ssl=context, ssl_handshake_timeout=timeout_s": "_READ_BYTES",
-        "4096, ssl=context, ssl_handshake_timeout=timeout_s": "4096",
     },
+    "wire/gate.py": {"ssl=self._context,": "", "ssl_handshake_timeout=self._timeout_s,": ""},
     "wire/blocking.py": {"context.wrap_socket(plain)": "plain.dup()"},
 }
 """No setting turns TLS off, so a changed copy of the product shows what the search can find."""
