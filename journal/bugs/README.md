@@ -1,0 +1,245 @@
+# Bugs
+
+One file for each: who found it, how it showed, its cause, the fix and the test. Those that users can still meet are under
+[Known issues](../../README.md#known-issues).
+
+## Open
+
+- [A sign that flips in memory while the circuit is applied is missed unless a gradient follows](exchange-K12-sign-flip-returned.md)
+- [A restored copy of a cluster removes the original's amplitudes from a common shard folder](operator-restored-copy-removes-originals-shards.md)
+- [Damage to the sums of the derivatives is missed while they are added up](ranks-derivative-sums-unchecked.md)
+
+## Partly fixed
+
+- [Tiny differences that rebuilding removes count against no budget](compiler-rebuilding-noise-uncounted.md)
+- [`convert` froze a branch on a parameter](connectors-k5-convert-freezes-if.md)
+- [A matrix that is unitary only at the point got a projected gradient](connectors-k6-projected-matrix-gradient.md)
+- [A member that has just been sent a damaged database votes with it for a moment](ledger-fresh-copy-votes-in-reads.md)
+- [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
+- [With two machines that damaged every attempt, a sound one was set aside](two-faulty-machines-frame-a-sound-one.md)
+
+## Cannot be fixed here
+
+- [CASSCF of H2S with `FciSolver` ended above PySCF's own](chemist-k15-h2s-casscf-ends-higher.md)
+- [`train` from an excited eigenstate is converged at once](chemist-k9-stationary-start-converged.md)
+- [A ready `EstimatorPub` loses small terms, and `to_circuit` takes a product formula](connectors-k14-qiskit-small-terms-and-evolution.md)
+- [`qml.gradients.param_shift` of the variance of a sum is wrong](connectors-k7-param-shift-variance.md)
+- [The changelog promised a variance with the same bits on any number of ranks](ranks-variance-bits-depend-on-ranks.md)
+
+## Fixed
+
+- [A unitary matrix in single precision was refused at some angles](adapters-float32-unitary-refused-at-some-angles.md)
+- [Brackets in Qiskit's angles were multiplied out](adapters-qiskit-bracket-multiplied-out.md)
+- [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
+- [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
+- [A CAS object's `fcisolver.spin` was dropped](chemist-cas-spin-dropped.md)
+- [A crash in CCSD(T) cost the trained result](chemist-ccsd-traceback.md)
+- [CCSD(T) of Δ was the yardstick for Σ⁺](chemist-ccsdt-of-another-state.md)
+- [A run for B1u answered a request for A1u](chemist-changed-irrep-not-refused.md)
+- [A broken bond ended in excited atoms, as the exact and converged state](chemist-dissociated-bond-wrong-state.md)
+- [The two spins got different active spaces of a restricted FCIDUMP](chemist-fcidump-active-space-differs-by-spin.md)
+- [A first determinant with a remark was skipped as a title](chemist-first-determinant-taken-for-title.md)
+- [The exact energy of a lattice without hopping was that of the Néel state's sector](chemist-hubbard-exact-energy-of-one-sector.md)
+- [An FCIDUMP's spin orbitals could be read as orbitals, and its ISYM be dropped](chemist-k10-fcidump-guesses.md)
+- [PySCF's constant ISYM=1 chose an excited state](chemist-k10-pyscf-isym.md)
+- [Above 100,000 determinants, a state of the wrong symmetry was called converged](chemist-k8-wrong-symmetry-converged.md)
+- [LDA or PBE orbitals at k-points ended in a KeyError](chemist-kpoint-dft-crash.md)
+- [Singlet oxygen could not be asked for as E2g](chemist-linear-irrep-refused.md)
+- [A multigrid Kohn-Sham cell lost a part of its nuclei's potential](chemist-multigrid-cell-wrong-energy.md)
+- [A linear molecule's Δ state was given for Σ⁺](chemist-sigma-state-is-delta.md)
+- [`FciSolver.kernel` ignored `wfnsym=`, `orbsym=` and `nroots=`](chemist-solver-ignores-wfnsym-keyword.md)
+- [`sweep` called converged what `solve` did not](chemist-sweep-says-converged.md)
+- [An XYZ file in ångström was read in bohr](chemist-xyz-angstrom-read-as-bohr.md)
+- [`--spin 0` and `--charge 0` were dropped](chemist-zero-spin-option-ignored.md)
+- [A minus before a bracketed pair reached only the real part](chemistry-negated-pair-coefficient.md)
+- [PySCF's ISYM=1 was ignored without a word, also where it was meant](chemistry-pyscf-isym-1-dropped-in-silence.md)
+- [`solve` refused an earlier release's run of PySCF's open-shell FCIDUMP](chemistry-released-open-shell-fcidump-run-refused.md)
+- [A run from determinants was judged by the ground state when they were not given again](chemistry-resumed-determinants-judged-by-ground-state.md)
+- [A sweep gave a singlet's run to the triplet of the same integrals](chemistry-sweep-gives-run-to-other-spin-state.md)
+- [Connections without the secret took memory and descriptors without bound](client-K25-idle-connections.md)
+- [The cache of compiled kernels ran code that another user had put there](client-K26-cache-runs-planted-code.md)
+- [No computation started beside an old backport of a standard module](client-backport-shadows-stdlib.md)
+- [`cluster down` reported success when the cluster had refused it](client-cluster-down-lies.md)
+- [The processes that compile kernels outlived a killed command](client-compilers-outlive-command.md)
+- [A connection answered with a matrix that was changed after an earlier call](client-connection-keeps-changed-matrix.md)
+- [Ctrl-C during planning sometimes raised SystemError](client-ctrl-c-in-planning-systemerror.md)
+- [A long `evaluate` started again every 30 s if standard error could not be written](client-dead-stderr-restarts-evaluate.md)
+- [The error "the run has been deleted" hung a `multiprocessing.Pool`](client-deleted-run-error-hangs-pool.md)
+- [A Connection kept an open file for each run that it had trained](client-descriptor-per-run.md)
+- [Output to a closed pipe or a full disk gave exit code 120](client-exit-120-closed-output.md)
+- [A worker that was forked while another thread was in a call hung for ever](client-fork-during-call-hangs.md)
+- [A Connection's idle ranks made it refuse the next problem](client-idle-ranks-refuse-next-problem.md)
+- [One process killed during a launch ended the run, blaming `ulimit -u`](client-killed-forker-refused-as-ulimit.md)
+- [One trial outside an angle's domain ended a run for good](client-lbfgs-trial-ends-run.md)
+- [A new ledger folder could be read by every user](client-ledger-folder-open-to-all.md)
+- [A forked child ended its parent's offline connection](client-offline-child-ends-parents-etcd.md)
+- [With a Connection, a local run went on after `on_step` raised, or after Ctrl-C](client-on-step-raises-run-goes-on.md)
+- [After Ctrl-C, `sweep` started a new private cluster and trained on](client-sweep-revives-after-ctrl-c.md)
+- [A limit on threads gave a traceback and exit code 1](client-thread-limit-traceback.md)
+- [An energy and a gradient asked at once broke that problem's gradients for good](client-threads-poison-plan.md)
+- [Of two starts of one run at one moment, one hung and the other could not be stopped](client-two-starts-second-hangs.md)
+- [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
+- [`convert` trained PyTorch's fixed tensors, and failed on its trained ones](clients-convert-trains-fixed-torch-tensor.md)
+- [A file of determinants lost the function around a coefficient](clients-determinants-drop-numpy-function.md)
+- [`export` wrote the Hamiltonian with the penalties of training](clients-export-includes-automatic-penalty.md)
+- [An FCIDUMP of over 31 orbitals could not be given an active space](clients-fcidump-over-31-orbitals-no-active-space.md)
+- [Two Qiskit angles that print alike got one value](clients-qiskit-angles-that-print-alike.md)
+- [Without device wires, a snapshot lacked the wires that are used later](clients-snapshot-lacks-later-wires.md)
+- [`FciSolver.make_rdm2(reorder=False)` returned the reordered matrix](clients-solver-rdm2-ignores-reorder.md)
+- [In OpenQASM, a `default` before the matching `case` won](clients-switch-default-before-case.md)
+- [`train` did not store the spin order of a qubit operator](clients-train-forgets-spin-order.md)
+- [Density matrices in unrestricted orbitals were summed over two different bases](clients-uhf-density-matrices-mix-two-bases.md)
+- [A command could ignore its first SIGTERM or Ctrl-C](command-ignores-first-signal.md)
+- [A small angle written as w (f - f0) lost digits](compiler-bracket-multiplied-out.md)
+- [A Hamiltonian's constant term under a control was compiled as an X rotation](compiler-controlled-identity-term.md)
+- [Determinants did not replace X gates that follow a global phase](compiler-determinants-after-global-phase.md)
+- [A long run of constant gates was called damaged](compiler-fused-run-called-damaged.md)
+- [Amplitudes missed 1e-10 at 1,200 ordinary angles](compiler-global-phase-drifts.md)
+- [A circuit that nearly conserves was made to conserve, with an error that grew without limit](compiler-leak-dropped-at-large-angle.md)
+- [A weighted sum with one very small weight was refused as not finite](compiler-tiny-weight-refused.md)
+- [The gradient of qshard's `param_shift` of a variance was wrong](connectors-adjoint-of-squared-moment.md)
+- [The gradient through a trained `BasisRotation` was zero](connectors-basis-rotation-gradient-zero.md)
+- [With shots, the mean of a sum lost the axis of a batch of one](connectors-batch-of-one-loses-its-axis.md)
+- [A Jacobian under `jax.jit` failed with a shot vector](connectors-compiled-jacobian-with-shot-vector.md)
+- [A controlled circuit with a `PauliEvolutionGate` differed from Qiskit's](connectors-controlled-evolution-not-qiskits.md)
+- [`convert` failed on `qml.allocate`](connectors-convert-crashes-on-allocate.md)
+- [`convert` dropped the classical part of a transform](connectors-convert-drops-postprocessing.md)
+- [`convert` froze an observable that depends on a parameter](connectors-convert-freezes-observable.md)
+- [Editing a converted operator changed the QNode's later results](connectors-converted-operator-shares-cache.md)
+- [Qiskit's primitives read their inputs after `run` had returned](connectors-estimator-reads-observable-late.md)
+- [With a cache or `max_diff=2`, different exact measurements got one result](connectors-exact-measurements-merged.md)
+- [Gradients were taken at inputs that had changed since the call](connectors-five-means-reread-inputs.md)
+- [`FixedHamiltonian(op)` inside a QNode applied `op` as a gate](connectors-fixed-hamiltonian-applied-as-gate.md)
+- [`EstimatorGradient` refused because of a parameter that was not asked for](connectors-gradient-refused-for-other-parameter.md)
+- [Second derivatives were zero if the first circuit of a batch was fixed](connectors-hessian-judged-by-first-tape.md)
+- [Second derivatives through `ctrl(adjoint(rotation))` were wrong](connectors-hessian-of-controlled-adjoint.md)
+- [A Hessian came back as autograd's `ArrayBox`](connectors-hessian-returns-a-tracer.md)
+- [The Hessian of a least-squares loss was zero at a good fit](connectors-hessian-zero-at-a-fit.md)
+- [Qiskit's `initialize` on used qubits was inexact, or crashed](connectors-initialize-on-used-qubits-inexact.md)
+- [The PennyLane device refused a `layout` if a wire was idle](connectors-layout-refused-with-idle-wires.md)
+- [A second derivative by a weight outside the QNode was zero](connectors-mixed-second-derivative-is-zero.md)
+- [An observable that was built once kept its first coefficients](connectors-observable-keeps-old-coefficient.md)
+- [A whole power of `qml.evolve` ended in a `TypeError`](connectors-power-of-evolution-crashes.md)
+- [A fractional power had one branch in a call and another in its gradient](connectors-root-of-gate-two-branches.md)
+- [With shots, different measurements got one result](connectors-sampled-measurements-merged.md)
+- [`jax.jvp` by parameter shifts gave 0 for tangents below 1e-8](connectors-small-jax-tangent-is-zero.md)
+- [Under PyTorch, two kinds of first derivative were zero](connectors-torch-derivative-silently-zero.md)
+- [PyTorch's second derivative of a variance that no trained gate reaches failed](connectors-torch-hessian-of-unreached-variance.md)
+- [Under PyTorch, a trained `BlockEncode` or mid-circuit value had no gradient](connectors-torch-numbers-detached-by-pennylane.md)
+- [Gradients by a prepared state's amplitudes lacked their part along the norm](connectors-trained-state-gradient.md)
+- [Sampling a wide observable listed all its eigenvalues](connectors-wide-sampled-variance-takes-memory.md)
+- [A device without `wires` dropped and reordered wires](connectors-wireless-device-loses-wires.md)
+- [Damage to the state while `analyze` measured it went unnoticed](exchange-analyze-measures-unchecked.md)
+- [Damage during a Hamiltonian's change of basis was taken for the state](exchange-change-of-basis-unchecked.md)
+- [Without encryption, chunks that changed places between links passed their checksums](exchange-crossed-links-pass-checksum.md)
+- [A shard that was damaged while it was saved was committed and returned](exchange-damaged-checkpoint-committed.md)
+- [A step was committed although one rank's parameters, moments or weights were damaged](exchange-damaged-parameter-committed.md)
+- [A full disk was kept full by qshard's own uncommitted shard files](exchange-full-disk-keeps-attempt.md)
+- [A node's hung disk held up the retry for `setup_s`](exchange-hung-disk-holds-the-retry.md)
+- [One flipped bit in OpenFermion's binary file crashed Python](inputs-binary-operator-segfault.md)
+- [A bracket that had wrapped to the next line was added instead of multiplied](inputs-bracket-on-next-line-becomes-a-term.md)
+- [An operator that was cut short was computed, though its title counted its terms](inputs-cut-operator-with-count-accepted.md)
+- [A damaged `.npy` or `.npz` ended in a traceback](inputs-damaged-numpy-file-traceback.md)
+- [`angle(n)`, `uint(n)` and `bit(n)` lost their width in `/` and `<<`](inputs-fixed-width-arithmetic.md)
+- [The limit on gates was not kept when a repeat count was an argument](inputs-gate-limit-passed-by-pow.md)
+- [A table's header of names was dropped, and its values went to other inputs](inputs-header-names-ignored.md)
+- [An included file's `OPENQASM 2.0;` changed the version of the whole program](inputs-include-changes-version.md)
+- [A bit that was measured or assigned through a `let` kept its old value](inputs-measured-bit-through-alias.md)
+- [Parameters by name were refused if an array was called `params`, or was printed in a dictionary](inputs-named-arrays-refused.md)
+- [Qiskit Nature's constant term, and PennyLane's tensors, were refused](inputs-nature-constant-refused.md)
+- [A compressed `.npz` was unpacked whole, whatever its size](inputs-npz-ignores-size-limit.md)
+- [`np.cos(0.3)` was read as 0.3](inputs-numpy-function-dropped.md)
+- [A pandas Series of named values was bound by position](inputs-series-names-ignored.md)
+- [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
+- [Two etcd members started without the third, though one had been rolled back](ledger-K1-rollback-unnoticed.md)
+- [A firewall that rejects packets made a running etcd member look stopped](ledger-K2-rejecting-firewall.md)
+- [One flipped bit in a run's plan or problem ended its bit-identical life](ledger-K3-one-copy-of-plan.md)
+- [A generation that never had a quorum outranked the logs that had gone on](ledger-abandoned-generation-wins.md)
+- [A coordinator led a restored copy of a site's etcd](ledger-copy-of-site-etcd-is-led.md)
+- [A power cut while etcd grew from one member stopped it for good](ledger-crash-while-growing-wedges-etcd.md)
+- [A damaged etcd database was copied to the members that replaced the others](ledger-damage-spreads-to-new-members.md)
+- [A bad sector under an old entry, a page or the plan stopped a run, or a whole cluster](ledger-eio-is-not-damage.md)
+- [One flipped bit in a position kept an intact cluster from starting](ledger-flipped-term-blocks-start.md)
+- [A waiting member of another ledger made the sound ones stop](ledger-foreign-member-stops-sound-quorum.md)
+- [A full etcd advised `qshard delete`, which a full etcd refuses](ledger-full-etcd-cannot-delete.md)
+- [A lone coordinator confirmed steps on an empty mount point](ledger-lone-coordinator-leads-empty-folder.md)
+- [A new member never joined a large ledger while runs trained](ledger-new-member-never-joins-while-runs-train.md)
+- [The folders above a member's log were not synced](ledger-node-folders-not-synced.md)
+- [`--offline` believed one damaged member, and called it complete](ledger-offline-believes-one-damaged-member.md)
+- [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
+- [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
+- [A replaced host stayed a member of etcd, so one more loss stopped the ledger](ledger-replaced-host-stays-a-member.md)
+- [Restarted coordinators led a snapshot of a site's etcd](ledger-site-etcd-identity-forgotten-at-restart.md)
+- [A lone member with a damaged log asked for a file that did nothing](ledger-sole-survivor-ignored-after-damaged-log.md)
+- [Nodes on one host that started in another order never formed a quorum](ledger-start-order-swaps-members.md)
+- [One zeroed block in a member's log lost confirmed steps](ledger-zeroed-block-loses-steps.md)
+- [`rz(3 f - g)` lost digits at large parameters](numbers-plain-sum-divided-by-first-weight.md)
+- [`cluster down` ended another cluster's node](operator-cluster-down-kills-other-cluster.md)
+- [`cluster down` of a copy ended the original](operator-copy-of-live-cluster-kills-original.md)
+- [An interrupted `delete` of a run of format 1 or 2 could not be repeated](operator-delete-of-old-run-cannot-be-finished.md)
+- [Coordinators that were once started on empty folders wiped the real disks](operator-empty-start-destroys-etcd-ledger.md)
+- [Nodes on one host that started in another order never formed a quorum](operator-etcd-nodes-started-in-other-order-never-lead.md)
+- [A backup by hard links kept standbys from taking over](operator-hardlink-backup-disables-failover.md)
+- [`cluster init` with no hosts ended in a traceback](operator-init-without-hosts-traceback.md)
+- [`--offline` showed an old copy as if it were the ledger](operator-k4-offline-stale-in-silence.md)
+- [A backup of a running etcd cluster restored members that differed](operator-live-etcd-backup-restores-differing-members.md)
+- [A run whose name's log was gone started again at step 1](operator-lost-name-log-restarts-run.md)
+- [After a new plan and a repair, `status` named files that had been removed](operator-manifest-names-removed-shards.md)
+- [Lost amplitudes on a small disk stopped a run, even with `--save-state never`](operator-never-still-writes-lost-amplitudes.md)
+- [Ranks wrote a whole state into a backup that was put in a run's place](operator-ranks-write-into-backup.md)
+- [A `--replan` that was refused for memory was stored anyway](operator-refused-replan-replaces-plan.md)
+- [A refused `resume` changed a run, so that its own release could no longer open it](operator-refused-resume-locks-out-old-release.md)
+- [`verify --repair` left a damaged newest entry in place](operator-repair-leaves-newest-entry-damaged.md)
+- [A replaced host stayed a member of etcd, so one more loss stopped the ledger](operator-replaced-coordinator-leaves-ghost-member.md)
+- [A restored backup joined the live etcd cluster](operator-restored-copy-joins-live-etcd.md)
+- [A run that was moved to a younger cluster could never be resumed](operator-restored-run-hangs-on-younger-cluster.md)
+- [`--offline` read another cluster's run](operator-shared-data-folder-offline-reads-other-cluster.md)
+- [The SLURM script replaced a standing cluster's file](operator-slurm-script-overwrites-cluster-file.md)
+- [`solve` took another warm start for the stored one](operator-solve-accepts-other-warm-start.md)
+- [`stop` exited 0 and stopped nothing, if the run's command was paused](operator-stop-of-paused-command-does-nothing.md)
+- [A sweep labelled u=0.5 as u_0, and an added point restarted all others](operator-sweep-labels-cut-and-changed.md)
+- [One unreadable run stopped a whole sweep](operator-sweep-one-damaged-point-stops-all.md)
+- [A sweep of a circuit cut its stored runs to 200 steps](operator-sweep-resets-steps-to-200.md)
+- [A shard folder that was not really shared filled disks, and was called intact](operator-unshared-shard-folder-fills-disks.md)
+- [`verify` called a cluster's sound run damaged when it was given as a folder](operator-verify-as-directory-calls-shards-missing.md)
+- [`verify` could call the discarded plan of a growing run damaged](operator-verify-calls-live-adapt-plan-lost.md)
+- [A high-spin sector took many times the memory that `plan` and admission allowed](ranks-high-spin-sector-exceeds-plan.md)
+- [Reading a state took memory that nothing counted, and `--largest` grew with the square of the ranks](ranks-reading-a-state-exceeds-memory.md)
+- [`simulate` refused a small sector that has a frozen core](ranks-simulate-refuses-frozen-core.md)
+- [`cluster clear` gave up halfway if a run was deleted meanwhile](record-clear-leaves-runs.md)
+- [A converged run ended as failed, from a step that was no part of it](record-converged-run-fails-on-one-rank.md)
+- [A failure was announced but never recorded, if the options were changed just afterwards](record-failure-missing-from-history.md)
+- [A node that was left out for a limit was never taken back once mended](record-mended-node-never-taken-back.md)
+- [The command of a queued run gave up with a refusal that had passed](record-queued-command-gives-up.md)
+- [`--ranks all` missed a machine that became usable while the run was being sized](record-ranks-all-misses-machine.md)
+- [A new leader dropped a repair, and called the run done](record-repair-dropped-by-new-leader.md)
+- [A command whose run had been taken over took it back](record-replaced-command-takes-run-back.md)
+- [`evaluate` gave a silent cluster 60 s instead of `patience_s`](record-request-ignores-patience.md)
+- [`resume` of a run that was just being created was refused](record-resume-during-creation.md)
+- [`resume` of a run that was shown as failed was accepted, and did nothing](record-resume-of-failed-run-swallowed.md)
+- [`resume` wrote an old length back over another command's extension](record-resume-undoes-new-length.md)
+- [With `heartbeat_s = 10`, no long step could finish](record-slow-heartbeat-limits-steps.md)
+- [`solve` returned the energy of one step beside the parameters of another](record-solve-mixes-two-steps.md)
+- [After a crash, a later run took all of another run's spares](record-spares-taken-after-crash.md)
+- [`status` showed "stopped" for a run that was being resumed](record-status-shows-false-stop.md)
+- [The history recorded a stop one step too early](record-stop-recorded-at-wrong-step.md)
+- [Threads that shared a connection got the energy of another Hamiltonian](record-threads-get-other-problem.md)
+- [A `train` that had finished stopped a later `resume` on the same Connection](requests-finished-call-stops-later-resume.md)
+- [A hung shard folder on one drained node held every submission for 30 s at each stop](requests-idle-hung-mount-blocks-all-commands.md)
+- [A refused call on a shared Connection stopped another thread's training](requests-refused-call-stops-other-thread.md)
+- [A `simulate --run` that had been taken over took the run back](requests-replaced-simulation-takes-run-back.md)
+- [`resume --replan` failed every time if one node met a process limit](requests-replan-fails-on-one-limited-node.md)
+- [A rank that was stopped again and again was never named as slow](stopped-rank-not-named-slow.md)
+- [Any list of inputs in a JSON record reordered its `params`](storage-any-json-list-reorders-params.md)
+- [A run that had lost both folders called `log` started again at step 1](storage-lost-log-folders-restart-run.md)
+- [A member that lost every vote was neither named nor mended](storage-outvoted-member-halts-ledger.md)
+- [Names in comments between or behind the values were still ignored](storage-param-names-still-ignored.md)
+- [A brief I/O error while a leader started stopped a training for good](storage-passing-eio-drops-run-from-queue.md)
+- [After a brief I/O error, `cluster status` kept calling a finished run failed](storage-passing-eio-lists-run-as-failed.md)
+- [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
+- [ADAPT-VQE said converged while its circuit was untrained](training-adapt-converged-untrained.md)
+- [An ADAPT-VQE run failed at its next round after `--replan`](training-adapt-replan-breaks-run.md)
+- [A warm start of `lucj` lost energy where orbitals had been mixed](training-lucj-warm-start-not-exact.md)
+- [Water in joules converged 38 hartree below full CI](training-small-unit-drops-terms.md)
+- [SPSA failed for good once its learning rate had underflowed](training-spsa-rate-underflow.md)
+- [A gradient below 2e-22 counted as zero](training-tiny-gradient-read-as-zero.md)
