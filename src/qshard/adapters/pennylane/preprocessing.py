@@ -1,5 +1,6 @@
 """The smaller transforms that a tape passes on its way to the device."""
 
+import os
 from collections.abc import Sequence
 from copy import copy
 from functools import cached_property
@@ -20,6 +21,21 @@ class _UnsharedTape(qml.tape.QuantumScript):  # type: ignore[misc]
     @cached_property
     def hash(self) -> int:
         return uuid4().int
+
+
+def _renew_locks() -> None:
+    """Another thread may have held one of PennyLane's when the process forked.
+
+    Recording has a lock, and in Python 3.11 all tapes share one for each cached property.
+    """
+    members = (each for kind in _UnsharedTape.__mro__ for each in vars(kind).values())
+    shared = [getattr(each, "lock", None) for each in members if isinstance(each, cached_property)]
+    for lock in qml.queuing.AnnotatedQueue._lock, qml.tape.QuantumTape._lock, *shared:
+        if lock is not None and not lock._is_owned():
+            lock._at_fork_reinit()
+
+
+os.register_at_fork(after_in_child=_renew_locks)
 
 
 @qml.transform  # type: ignore[untyped-decorator]

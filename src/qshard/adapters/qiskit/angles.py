@@ -1,7 +1,7 @@
 """Qiskit's parameter expressions as angles."""
 
 import cmath
-from functools import cached_property, reduce
+from functools import reduce
 from operator import add, mul
 from typing import Any
 
@@ -23,6 +23,9 @@ class AngleConversion:
     def __init__(self, parameters: Any) -> None:
         self._index_of = {each.name: k for k, each in enumerate(parameters)}
         self.names = list(self._index_of)
+        self._test_point = tuple(
+            np.random.default_rng(0).uniform(0.1, 0.9, len(self.names)).tolist()
+        )
         self._converted: dict[tuple[str, frozenset[str], complex], Angle] = {}
 
     def convert(self, value: Any) -> Angle:
@@ -66,10 +69,6 @@ class AngleConversion:
                 f"Qiskit misreports the structure of the angle {value}; simplify or bind it"
             )
         return angle
-
-    @cached_property
-    def _test_point(self) -> tuple[float, ...]:
-        return tuple(np.random.default_rng(0).uniform(0.1, 0.9, len(self.names)).tolist())
 
     def _index(self, name: str) -> int:
         if name not in self._index_of:
