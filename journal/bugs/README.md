@@ -110,6 +110,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [With a cache or `max_diff=2`, different exact measurements got one result](connectors-exact-measurements-merged.md)
 - [Gradients were taken at inputs that had changed since the call](connectors-five-means-reread-inputs.md)
 - [`FixedHamiltonian(op)` inside a QNode applied `op` as a gate](connectors-fixed-hamiltonian-applied-as-gate.md)
+- [A child that was forked beside a busy PennyLane thread could hang for ever](connectors-fork-inherits-lock-of-tapes.md)
 - [`EstimatorGradient` refused because of a parameter that was not asked for](connectors-gradient-refused-for-other-parameter.md)
 - [Second derivatives were zero if the first circuit of a batch was fixed](connectors-hessian-judged-by-first-tape.md)
 - [Second derivatives through `ctrl(adjoint(rotation))` were wrong](connectors-hessian-of-controlled-adjoint.md)

@@ -358,7 +358,7 @@ def test_calls_that_are_repeated_late_spare_the_next_run_of_that_name(standing, 
 
 
 def delete_while_the_tending_node_sleeps(standing, folder, timeouts):
-    """The first node by name tends a shared folder."""
+    """The leader waits for the first node by name to tidy a shared folder."""
     cluster = standing(2, timeouts=timeouts, shard_folder=str(folder))
     cluster.start(0, slots=0)
     cluster.start(1, slots=4)
@@ -367,10 +367,10 @@ def delete_while_the_tending_node_sleeps(standing, folder, timeouts):
     list(train(cluster.client, "a", 1))
     cluster.start(0, slots=0)
     eventually(lambda: len(cluster.client.cluster_status().nodes) == 2)
-    assert list(folder.glob("a/*"))
+    [attempt] = folder.glob("a/*")
     cluster.signal(0, signal.SIGSTOP)
     cluster.client.delete("a")
-    return cluster
+    return cluster, attempt
 
 
 def test_another_node_removes_the_files_if_the_first_is_lost(standing, tmp_path):
@@ -380,9 +380,10 @@ def test_another_node_removes_the_files_if_the_first_is_lost(standing, tmp_path)
 
 def test_a_node_that_wakes_after_a_deletion_spares_the_next_run_of_that_name(standing, tmp_path):
     timeouts = replace(QUICK, silence_s=600, pause_s=600, ledger_s=3)
-    cluster = delete_while_the_tending_node_sleeps(standing, tmp_path / "shards", timeouts)
-    [old] = tmp_path.glob("shards/a/*")
+    cluster, old = delete_while_the_tending_node_sleeps(standing, tmp_path / "shards", timeouts)
+    eventually(lambda: not old.parent.exists())  # The other node has tidied too.
     list(train(cluster.client, "a", 2))
+    old.mkdir()  # Only the order that the sleeping node has yet to read removes this.
     cluster.signal(0, signal.SIGCONT)
     eventually(lambda: not old.exists())
     assert not cluster.client.verify("a").problems
