@@ -15,6 +15,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`convert` froze a branch on a parameter](connectors-k5-convert-freezes-if.md)
 - [A matrix that is unitary only at the point got a projected gradient](connectors-k6-projected-matrix-gradient.md)
 - [A member that has just been sent a damaged database votes with it for a moment](ledger-fresh-copy-votes-in-reads.md)
+- [A replaced host stayed a member of etcd, so one more loss stopped the ledger](ledger-replaced-host-stays-a-member.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
 - [With two machines that damaged every attempt, a sound one was set aside](two-faulty-machines-frame-a-sound-one.md)
 
@@ -169,7 +170,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`--offline` believed one damaged member, and called it complete](ledger-offline-believes-one-damaged-member.md)
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
-- [A replaced host stayed a member of etcd, so one more loss stopped the ledger](ledger-replaced-host-stays-a-member.md)
 - [Restarted coordinators led a snapshot of a site's etcd](ledger-site-etcd-identity-forgotten-at-restart.md)
 - [A lone member with a damaged log asked for a file that did nothing](ledger-sole-survivor-ignored-after-damaged-log.md)
 - [Nodes on one host that started in another order never formed a quorum](ledger-start-order-swaps-members.md)

@@ -2,7 +2,7 @@
 
 import shutil
 from base64 import b64decode
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -14,6 +14,7 @@ from qshard.cluster.etcd.maintenance import replace_member, up_to_date_members
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.access import url
+from qshard.storage.ledger import UnavailableError
 from qshard.wire.cluster_file import Coordinator, SiteEtcd
 from tests.support.etcd import (
     EtcdCluster,
@@ -124,6 +125,21 @@ def test_etcds_members_follow_the_cluster_file(tmp_path, before, kept, added):
         cluster.stop(0)
         commit_steps(cluster, 2)
         assert saved_steps(cluster) == 5
+
+
+@pytest.mark.xfail(strict=True, reason="it serves before the old members have been removed")
+def test_a_shortened_cluster_serves_only_once_it_can_lose_a_member(tmp_path, monkeypatch):
+    monkeypatch.setattr("qshard.cluster.etcd.maintenance.follow_cluster_file", lambda *_: None)
+    with EtcdCluster(tmp_path, 5, **PATIENT) as cluster:
+        commit_steps(cluster, 3)
+        eventually(lambda: all(MemberDisk(folder).seat for folder in cluster.folders))
+        cluster.stop(*cluster.everyone)
+        cluster.use(replace(cluster.file, coordinators=cluster.file.coordinators[:3]))
+        cluster.start(0, 1, 2)
+        cluster.await_serving(0, 1, 2)
+        with suppress(UnavailableError):
+            saved_steps(cluster)
+            assert len(eventually(lambda: up_to_date_members(cluster.client, 0))) == 3
 
 
 def test_a_power_cut_just_after_a_lone_member_has_added_a_second_heals(tmp_path):

@@ -1,9 +1,10 @@
 from itertools import product
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 
-from qshard.cluster.etcd import witness
+from qshard.cluster.etcd import offline_copy, witness
 from qshard.cluster.etcd.advice import describe_trouble
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.rejoin import (
@@ -121,6 +122,23 @@ def test_a_generation_in_which_nothing_was_written_outranks_no_log(numbers):
     proposal = next_generation(dict(enumerate(statuses)), "next")
     assert (proposal.number, proposal.start) == (2, (6, 300))
     assert describe_trouble(dict(enumerate(statuses))) == "a waits"
+
+
+@pytest.mark.parametrize("tokens", ["ab", "ba"])
+def test_of_rival_generations_the_one_that_was_written_in_outlives_a_lost_disk(tokens):
+    abandoned, used = (
+        replace(OWN, generation=Generation().successor(token, (5, 100), 1)) for token in tokens
+    )
+    further = replace(used, position=(6, 300))
+    assert actions(EMPTY, abandoned, further)[1:] == [MemberAction.RESTART] * 2
+
+
+def test_offline_reading_prefers_a_longer_log_to_an_abandoned_generation():
+    abandoned, further = (
+        SimpleNamespace(is_original=lambda: True, position=lambda at=at: at, generation=generation)
+        for at, generation in [((5, 100), SECOND), ((6, 300), Generation())]
+    )
+    assert offline_copy._newest_first([abandoned, further])[0] is further
 
 
 def test_a_waiting_member_of_another_ledger_stops_no_running_one():
