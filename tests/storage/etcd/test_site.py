@@ -69,3 +69,8 @@ def test_certificates_are_checked_no_more_strictly_than_etcd_checks_them(client_
     tls = client_of(VOTER)._tls
     assert tls.verify_mode == ssl.CERT_REQUIRED and tls.check_hostname
     assert not tls.verify_flags & ssl.VERIFY_X509_STRICT
+
+
+def test_an_answer_without_a_header_is_passed_on(client_of):
+    """The gateway leaves out whatever is empty."""
+    assert client_of((200, {"count": "1"})).call("kv/range", {}) == {"count": "1"}

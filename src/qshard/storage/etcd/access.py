@@ -26,7 +26,7 @@ class SiteClient(EtcdClient):
         self, member: int, method: str, request: dict[str, Any], timeout_s: float
     ) -> Any:
         answer = super().call_member(member, method, request, timeout_s)
-        identity = answer["header"].get("cluster_id", "")
+        identity = answer.get("header", {}).get("cluster_id", "")
         self._identity = self._identity or identity
         if identity != self._identity:
             raise UnavailableError(
