@@ -5,8 +5,9 @@ import threading
 
 import pytest
 
-from qshard.cluster.coordinator.call_handler import CallHandler, NotYetError
+from qshard.cluster.coordinator.call_handler import CallHandler
 from qshard.cluster.coordinator.election import Election
+from qshard.cluster.coordinator.failure import NotYetError
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.run_job import RunJob
 from qshard.cluster.node.settings import NodeSettings

@@ -19,8 +19,8 @@ _ALL_RUNS_OF_A_NAME_SHARE_ITS_STORAGE = {
     },
 }
 _RECEIPTS_ARE_IGNORED = {
-    "cluster/coordinator/call_handler.py": {
-        "if not _has_receipt(receipts, call.request):\n                with": (
+    "cluster/coordinator/run_changes.py": {
+        "if not has_receipt(receipts, call.request):\n                with": (
             "if True:\n                with"
         ),
         "next(each for each in receipts if each.request == call.request)": (
@@ -47,7 +47,7 @@ _CLIENTS_FILL_IN_THE_LENGTH = {
     }
 }
 _ENDING_JOBS_TAKE_REQUESTS = {
-    "cluster/coordinator/call_handler.py": {"if job and job.is_ending:": "if False:"}
+    "cluster/coordinator/run_changes.py": {"if job and job.is_ending:": "if False:"}
 }
 _CLEAR_STOPS_ONE_RUN = {"cluster/client/client.py": {"stopped.append(name)": "break"}}
 

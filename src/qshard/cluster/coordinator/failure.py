@@ -4,7 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Sequence
 
 from qshard.cluster.protocol.orders import Cause, Failed
-from qshard.errors import AttemptError
+from qshard.errors import AttemptError, QshardError
 
 _ROOT_CAUSES_FIRST: tuple[Cause, ...] = (
     "input",
@@ -67,3 +67,7 @@ def holding_up(waits: dict[int, tuple[int, ...]]) -> set[int]:
         if ranks <= awaited:
             return ranks
         ranks &= awaited
+
+
+class NotYetError(QshardError):
+    """The client is to ask again."""

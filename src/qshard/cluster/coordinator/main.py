@@ -12,8 +12,9 @@ from pathlib import Path
 from typing import Any, NoReturn
 
 from qshard import codec
-from qshard.cluster.coordinator.call_handler import CallHandler, NotYetError
+from qshard.cluster.coordinator.call_handler import CallHandler
 from qshard.cluster.coordinator.election import Election, LedgerElection
+from qshard.cluster.coordinator.failure import NotYetError
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.sharing import Challenge, SharingProof
 from qshard.cluster.coordinator.witnesses import PositionRecorder, SupervisorLinks

@@ -1,0 +1,76 @@
+"""Going on with the runs that the last leader had queued."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from functools import partial
+from typing import NoReturn
+
+from qshard.cluster.coordinator.election import Election
+from qshard.cluster.coordinator.leader_runs import LeaderRuns
+from qshard.cluster.coordinator.training import TrainingJob
+from qshard.cluster.protocol import records
+from qshard.errors import InputError
+from qshard.storage.ledger import (
+    DamagedError,
+    FencedError,
+    UnavailableError,
+    UnreadableError,
+)
+from qshard.storage.run import Run
+
+log = logging.getLogger(__name__)
+
+
+class InheritedQueue:
+    """Makes jobs of the names in the lease."""
+
+    def __init__(self, runs: LeaderRuns, election: Election, settle_s: float) -> None:
+        self._runs, self._scheduler, self._context = runs, runs.scheduler, runs.context
+        self._election, self._settle_s = election, settle_s
+
+    async def start(self) -> None:
+        for job in [await self._inherited(name) for name in self._election.lease.queue]:
+            if job:
+                self._scheduler.start(job)
+
+    async def keep_trying_unreadable(self) -> NoReturn:
+        """Queued runs whose disk reported errors. They keep their place, and hold up no other."""
+        while True:
+            await asyncio.sleep(self._settle_s)
+            for name in sorted(self._scheduler.unreadable):
+                async with self._scheduler.changing:
+                    with suppress(UnavailableError):
+                        if name in self._scheduler.unreadable and (
+                            job := await self._inherited(name)
+                        ):
+                            self._scheduler.unreadable.discard(name)
+                            self._scheduler.start(job)
+
+    async def _inherited(self, name: str) -> TrainingJob | None:
+        """The job of a run in the last leader's queue, if it can go on now."""
+        unreadable = self._scheduler.unreadable
+        try:
+            run = await asyncio.to_thread(Run, self._runs.log_of(name))
+            plan = partial(run.blob, run.spec.plan)
+            await asyncio.to_thread(records.require_kernels, run.entry, plan)
+        except UnreadableError as error:
+            if name not in unreadable:
+                log.error("run %s waits in the queue: %s", name, error)
+            unreadable.add(name)
+            return None
+        except (InputError, DamagedError) as error:
+            log.error("run %s is dropped from the queue: %s", name, error)
+            unreadable.discard(name)
+            return None
+        if run.entry.term > self._context.term:
+            await self._election.skip_to(run.entry.term)
+            raise FencedError(f"run {name} has a later term, so another must begin")
+        goal = records.goal_of(run.entry)
+        is_waiting = run.activity.state in ("queued", "running", "refused")
+        if not (goal and is_waiting) or self._scheduler.job_of(name):
+            unreadable.discard(name)
+            return None
+        job = TrainingJob(name, goal, run, self._context)
+        job.inherit()
+        return job

@@ -1,0 +1,196 @@
+"""The calls that change a run or the queue. Each takes effect once, and one after the other."""
+
+import asyncio
+from contextlib import suppress
+
+from qshard.cluster.coordinator.failure import Failure, NotYetError
+from qshard.cluster.coordinator.job import Job
+from qshard.cluster.coordinator.leader_runs import LeaderRuns, has_receipt
+from qshard.cluster.coordinator.run_job import RunJob
+from qshard.cluster.coordinator.training import TrainingJob
+from qshard.cluster.protocol import calls, records
+from qshard.cluster.protocol.calls import RunRef
+from qshard.cluster.protocol.goals import goal_for
+from qshard.errors import InputError
+from qshard.faults import fault_point
+from qshard.storage.history import Receipt, StoredEvent
+from qshard.storage.ledger import (
+    DamagedError,
+    FencedError,
+    UnavailableError,
+)
+from qshard.storage.names import RunName
+from qshard.storage.retention import Retention
+from qshard.storage.run import Run
+from qshard.storage.view import RunView
+
+
+class RunChanges:
+    """Submits, stops, annotates and deletes runs."""
+
+    def __init__(self, runs: LeaderRuns) -> None:
+        self._runs, self._scheduler, self._context = runs, runs.scheduler, runs.context
+        self._surveyor = runs.surveyor
+
+    async def submit(self, call: calls.Submit) -> calls.Accepted:
+        if call.new_plan and not self._context.is_private:  # A private client has checked.
+            await self._require_room_for(call, call.new_plan[1])
+        async with self._scheduler.changing:
+            name, jobs_before = call.run.name, {job.key for job in self._scheduler.runners}
+            run = await self._runs.open(call.run, call.creation)
+            records.require_training(name, run.entry)
+            entry, receipts = run.entry, await asyncio.to_thread(run.receipts)
+            if not has_receipt(receipts, call.request):
+                with self._surveyor.showing_as_queued(name):
+                    entry = (await self._queue(call, run)).entry
+                receipts = [*entry.receipts.recent]
+            elif records.is_unfinished(run.entry) and (goal := records.goal_of(run.entry)):
+                # A coordinator may have ended between the run's write and the queue's.
+                job = TrainingJob(name, goal, run, self._context)
+                if job.key not in jobs_before:
+                    job.inherit()
+                    self._scheduler.start(job)
+            await self._scheduler.store_queue()
+            if call.creation.plan:  # Another client may have started the run that this one created.
+                receipts = [Receipt(call.request, 0, 0)]
+            receipt = next(each for each in receipts if each.request == call.request)
+            ref, steps = RunRef(name, run.identity), entry.activity.total_steps
+            return calls.Accepted(ref, receipt.step, receipt.events, steps)
+
+    async def _require_room_for(self, call: calls.Submit, plan: bytes) -> None:
+        """Before the plan is replaced, since no command brings the old one back."""
+        run = await self._runs.existing(RunView, call.run)
+        if not has_receipt(await asyncio.to_thread(run.receipts), call.request):
+            try:
+                await self._scheduler.require_room(
+                    plan, goal_for(run.entry, call.goal, False).options
+                )
+            except Failure as failure:
+                if failure.cause != "crash":
+                    raise
+                raise NotYetError(f"a node was lost while it placed the plan: {failure}") from None
+
+    async def _queue(self, call: calls.Submit, run: Run) -> RunJob:
+        """Carry out a submission that has not taken effect yet. Returns the job that has it."""
+        name, goal = call.run.name, goal_for(run.entry, call.goal, self._context.is_private)
+        ref, old = RunRef(name, run.identity), self._runs.job_of(name, run.identity)
+        _require_not_ending(old)
+        if isinstance(old, TrainingJob) and not call.new_plan:
+            if goal.repair_only:
+                raise InputError(f"{name} is {old.state}. Stop it before repairing it")
+            if old.goal == goal:
+                await old.annotate(call.request)
+                return old
+        job = TrainingJob(name, goal, run, self._context)
+        accepting = call.request, call.new_plan, call.creation.spec.plan
+        if old is None:
+            await job.accept(*accepting)
+            self._scheduler.start(job)
+            return job
+        # If the write fails, the run goes on as it was. Had it landed, this job would be fenced.
+        before = await self._runs.existing(Run, ref)
+        successor = TrainingJob(name, records.goal_of(before.entry) or goal, before, self._context)
+        _require_not_ending(old)
+        await self._scheduler.suspend(old)
+        try:
+            for each in job, successor:
+                each.take_notices(old)
+            await job.accept(*accepting)
+            successor = job
+        finally:
+            successor.succeed(old)
+            old.ended.set()
+            self._scheduler.start(successor, in_place_of=old)
+        return job
+
+    async def stop(self, call: calls.Stop) -> calls.Done:
+        """A repeat completes the first try, unless a later request has taken effect since."""
+        async with self._scheduler.changing:
+            name, run, receipts = call.run.name, None, []
+            self._scheduler.unreadable.discard(name)
+            with suppress(InputError, DamagedError):
+                run = await self._runs.existing(Run, call.run)
+                receipts = await asyncio.to_thread(run.receipts)
+            job = self._runs.job_of(name, call.run.identity)
+            is_overtaken = has_receipt(receipts[:-1], call.request)
+            if job and not is_overtaken:
+                _require_not_ending(job)
+                await self._stop_job(job, call.request)
+                return calls.Done()
+            await self._scheduler.store_queue()  # A later leader may have the run.
+            if run and not (is_overtaken or self._context.is_private):
+                await asyncio.to_thread(records.stop_at_rest, run, call.request, self._context.term)
+                self._surveyor.mark_changed(name)
+            return calls.Done()
+
+    async def _stop_job(self, job: RunJob, request: str) -> None:
+        await self._scheduler.suspend(job)
+        await job.acknowledge(request)
+        try:
+            await self._scheduler.end(job, "stopped")
+        except (UnavailableError, FencedError):
+            await job.acknowledge(None)
+            self._scheduler.start(job, in_place_of=job)
+            raise
+        if not (self._context.is_private or has_receipt(job.entry.receipts.recent, request)):
+            raise NotYetError("the ledger has not recorded that the run is stopped")
+
+    async def remark(self, call: calls.Remark) -> calls.Done:
+        async with self._scheduler.changing:
+            run = await self._runs.existing(Run, call.run)
+            if any(call.message == each.message for each in await asyncio.to_thread(run.events)):
+                return calls.Done()
+            if job := self._runs.job_of(call.run.name, call.run.identity):
+                if all(call.message != each.message for each in job.notices):
+                    job.announce("yardstick", call.message)
+                await job.annotate()
+            elif not (self._context.is_private and records.is_unfinished(run.entry)):
+                events = [StoredEvent("yardstick", call.message)]
+                await asyncio.to_thread(run.begin_epoch, None, events, self._context.term)
+            return calls.Done()
+
+    async def delete(self, run: RunRef) -> calls.Done:
+        """One write to the run's log deletes it. Any repeat removes what is left of it.
+
+        The queue's write shows that no other leader had the run when its log was read. If one
+        has written to it since, the deletion fails.
+        """
+        if self._runs.ledger is None:
+            raise InputError("a private cluster has no ledger to delete from")
+        name = RunName(self._runs.log_of(run.name))
+        async with self._scheduler.changing:
+            try:
+                if delete := await asyncio.to_thread(name.deleter, run.identity):
+                    if job := self._scheduler.job_of(run.name):
+                        _require_not_ending(job)
+                        raise InputError(f"{run.name} is {job.state}. Stop it before deleting it")
+                    await self._scheduler.store_queue()
+                    fault_point("run.deleting")
+                    await asyncio.to_thread(delete)
+                    fault_point("run.deleted")
+                deleted = (await asyncio.to_thread(name.read)).deleted
+                pruning = self._context.store.prune(run.name, Retention(deleted))
+                await pruning.wait(self._context.ledger_s)
+                if pruning.failures:
+                    raise NotYetError("a node was lost while it removed the run's files")
+                await asyncio.to_thread(name.tidy)
+            finally:
+                self._surveyor.mark_changed(run.name)
+        return calls.Done()
+
+    async def keep_removing_deleted(self) -> None:
+        """From the disks of machines that missed a deletion."""
+        await self._context.store.keep_removing(self._deleted_runs_of)
+
+    def _deleted_runs_of(self, name: str) -> tuple[str, ...]:
+        """Only what the ledger records as deleted. A run that it does not know is left alone."""
+        try:
+            return RunName(self._runs.log_of(name)).read().deleted
+        except (InputError, DamagedError):
+            return ()
+
+
+def _require_not_ending(job: Job | None) -> None:
+    """Its end is decided, so a request must wait, and then act on the run at rest."""
+    if job and job.is_ending:
+        raise NotYetError(f"{job.run} is still ending")

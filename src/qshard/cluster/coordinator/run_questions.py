@@ -1,0 +1,132 @@
+"""The calls that ask about a run, and leave it as it is."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from qshard.cluster.coordinator.failure import Failure, NotYetError
+from qshard.cluster.coordinator.job import Job
+from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
+from qshard.cluster.protocol import calls, records
+from qshard.cluster.protocol.calls import RunRef
+from qshard.cluster.protocol.events import Event, Process, Verdict
+from qshard.errors import QshardError, RefusedError
+from qshard.progress import Progress
+from qshard.storage.manifest import identity_of
+from qshard.storage.state import StoredState
+from qshard.storage.view import RunView
+
+
+class RunQuestions:
+    """Describes, follows and verifies runs."""
+
+    def __init__(self, runs: LeaderRuns, process: Process) -> None:
+        self._runs, self._scheduler, self._context = runs, runs.scheduler, runs.context
+        self._surveyor, self._process = runs.surveyor, process
+
+    async def describe(self, call: calls.Describe) -> calls.Description:
+        """A run that a submission has reached, but that has no job yet, would look stopped."""
+        job = self._scheduler.job_of(call.run.name)
+        found = await self._look_at(call)
+        seems_interrupted = not job and found.entry and records.is_unfinished(found.entry)
+        if seems_interrupted or job is not self._scheduler.job_of(call.run.name):
+            async with self._scheduler.changing:
+                return await self._look_at(call)
+        return found
+
+    async def _look_at(self, call: calls.Describe) -> calls.Description:
+        job = self._scheduler.job_of(call.run.name)
+        group = self._scheduler.runners[job].group if job else None
+        state = job.state if job else None
+        ranks = group.processes if group else ()
+        progress = self._scheduler.progress_of(job) if job else None
+        found = await asyncio.to_thread(records.read, self._runs.log_of(call.run.name), call)
+        assert isinstance(found, calls.Description)
+        found = replace(found, coordinator=self._process)
+        if job is None or (found.entry and job.identity != identity_of(found.entry.spec)):
+            return found
+        spares = self._surveyor.spares_for(group) if group and call.with_figures else None
+        is_kept = job.outlives_refusal
+        return replace(
+            found, state=state, ranks=ranks, progress=progress, spares=spares, is_kept=is_kept
+        )
+
+    async def watch(self, call: calls.Watch, tell: Tell) -> calls.Description:
+        """Replays what the client has missed, then follows the run. The client drops repeats."""
+        while True:
+            async with self._scheduler.changing:
+                job = self._runs.job_of(call.run.name, call.run.identity)
+            live: list[Event | Progress] = [*job.notices] if job else []
+            listeners = job.listeners if job else []
+            listeners.append(live.append)
+            try:
+                view, past = await asyncio.to_thread(
+                    records.read_events,
+                    self._runs.log_of(call.run.name),
+                    call.run,
+                    call.after_step,
+                    call.after_notice,
+                )
+            finally:
+                listeners.remove(live.append)
+            for event in records.in_order([*past, *(e for e in live if isinstance(e, Event))]):
+                tell(event)
+            if job is None:
+                if records.is_unfinished(view.entry):
+                    await self._scheduler.store_queue()  # A later leader may have the run.
+                    if await self._was_resumed(call.run):
+                        continue
+                return _verdict_on(view, self._context.is_private)
+            await _follow(job, tell)
+            if job.error:
+                raise job.error
+            if job.successor is None:
+                return calls.Description(job.entry)
+            call = replace(call, after_step=job.step)
+
+    async def _was_resumed(self, run: RunRef) -> bool:
+        """For a run that had no job, and was then read as unfinished."""
+        async with self._scheduler.changing:
+            if self._runs.job_of(run.name, run.identity):
+                return True
+            view = await self._runs.existing(RunView, run)
+            return not records.is_unfinished(view.entry)
+
+    async def verify(self, run: RunRef) -> Verdict:
+        loop = asyncio.get_running_loop()
+
+        def check_files(state: StoredState) -> list[str]:
+            checking = self._context.store.check(run.name, state)
+            return asyncio.run_coroutine_threadsafe(checking, loop).result()
+
+        try:
+            return await asyncio.to_thread(
+                records.verdict_of, self._runs.log_of(run.name), run, check_files
+            )
+        except Failure as failure:
+            if failure.cause != "crash":
+                raise
+            raise NotYetError(f"a node was lost while it read the files: {failure}") from None
+
+
+async def _follow(job: Job, tell: Tell) -> None:
+    job.listeners.append(tell)
+    try:
+        await job.ended.wait()
+    finally:
+        job.listeners.remove(tell)
+
+
+def _verdict_on(view: RunView, is_private: bool) -> calls.Description:
+    """How a run that has left the queue ended."""
+    activity = view.activity
+    if activity.state == "refused":
+        raise RefusedError(activity.message)
+    if activity.state == "failed":
+        raise QshardError(activity.message)
+    if is_private and records.is_unfinished(view.entry):
+        raise NotYetError("the run's command has not submitted it again")
+    # One that is queued only in its log was at rest, and is being resumed by another client.
+    if activity.state not in ("done", "stopped", "queued"):
+        raise QshardError(f"the run was interrupted at step {view.step}. Resume it")
+    return calls.Description(view.entry)
