@@ -10,8 +10,8 @@ State: fixed
 for Numba's compiler lock, for the lock of each `cached_property` in Python 3.11, and for the writing ends of pipes.
 
 **Fix.** `fork_guard.py` has a fork wait until no other thread imports, compiles or has such a pipe open, for two
-minutes at most. The child gets new locks for qshard's cached properties. It reads the interpreter's table of import
-locks, for which there is no public way.
+minutes at most. The child gets new locks for qshard's cached properties. Imports are found in the threads' stacks
+(`sys._current_frames`). No new one can begin while `_imp`'s global lock is held, for which Python has no public name.
 The first version still stalled for those two minutes, because `logging`'s own hook had run first, and held a lock that
 the import needed. The guard is now added after that hook, and so runs before it.
 

@@ -7,20 +7,30 @@ from __future__ import annotations
 
 import _imp
 import functools
-import importlib._bootstrap
+import gc
+import importlib
 import os
 import sys
 import threading
 import time
+from collections.abc import Iterator
+from itertools import islice
+from types import FrameType
 
 _LONGEST_WAIT_S = 120
-"""A thread that waits for the forking one cannot be waited for."""
+"""For qshard's own imports and locks. They end by themselves, unless a disk hangs."""
+_OTHERS_S = 3
+"""For any other import. It may be of a module that runs a program, and waits for this fork."""
+_IMPORT_SYSTEM = "importlib._bootstrap", "importlib._bootstrap_external"
+_IMPORTERS = "qshard", "lazy_loader"
 _POLL_S = 0.002
 
 no_fork = threading.RLock()
 """Hold it while a descriptor is open that no child may inherit."""
 _locks = [no_fork]
 _this_fork = threading.local()
+_endless: set[FrameType] = set()
+"""The imports that the last fork gave up on. No later one waits for them."""
 
 
 def hold_across_forks(lock: threading.RLock) -> None:
@@ -29,23 +39,57 @@ def hold_across_forks(lock: threading.RLock) -> None:
 
 def _before() -> None:
     _this_fork.releases = []
-    deadline = time.monotonic() + _LONGEST_WAIT_S
-    while threading.active_count() > 1 and not _take_all() and time.monotonic() < deadline:
+    began_at = time.monotonic()
+    while threading.active_count() > 1 and not _take_all(time.monotonic() - began_at):
         _release()
         time.sleep(_POLL_S)
 
 
-def _take_all() -> bool:
-    """While the global import lock is held, no import can begin."""
+def _take_all(waited_s: float) -> bool:
+    """While the global import lock is held, no import can begin. `fork` takes it too."""
     for lock in _locks:
-        if not lock.acquire(blocking=False):
+        if lock.acquire(blocking=False):
+            _this_fork.releases.append(lock.release)
+        elif waited_s < _LONGEST_WAIT_S:
             return False
-        _this_fork.releases.append(lock.release)
     _imp.acquire_lock()
     _this_fork.releases.append(_imp.release_lock)
-    references = list(vars(importlib._bootstrap)["_module_locks"].values())
-    owners = {lock.owner for each in references if (lock := each())}
-    return owners <= {None, threading.get_ident()}
+    imports = set(_imports_of_other_threads())
+    limits_s = [_LONGEST_WAIT_S if _is_ours(each) else _OTHERS_S for each in imports - _endless]
+    if waited_s < max(limits_s, default=0):
+        return False
+    _endless.clear()
+    _endless.update(imports)
+    return True
+
+
+def _imports_of_other_threads() -> Iterator[FrameType]:
+    """The innermost frame of the import system in each thread that has one."""
+    was_collecting = gc.isenabled()
+    gc.disable()  # In Python 3.11 a collection inside the next call can deadlock.
+    try:
+        frames = sys._current_frames()
+    finally:
+        if was_collecting:
+            gc.enable()
+    del frames[threading.get_ident()]
+    for top in frames.values():
+        importing = (each for each in _outwards(top) if _module_of(each) in _IMPORT_SYSTEM)
+        yield from islice(importing, 1)
+
+
+def _is_ours(importing: FrameType) -> bool:
+    return any(_module_of(each).split(".")[0] in _IMPORTERS for each in _outwards(importing))
+
+
+def _outwards(frame: FrameType | None) -> Iterator[FrameType]:
+    while frame:
+        yield frame
+        frame = frame.f_back
+
+
+def _module_of(frame: FrameType) -> str:
+    return str(frame.f_globals.get("__name__"))
 
 
 def _release() -> None:

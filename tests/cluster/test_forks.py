@@ -189,17 +189,22 @@ import logging
 from qshard.compiler.planner import Planner
 from numba.core.compiler_lock import global_compiler_lock
 
-inside, forking, parent = threading.Event(), threading.Event(), os.getpid()
+inside, forking, parent, seconds = threading.Event(), threading.Event(), os.getpid(), 0.5
 
 def linger(*_):
     if os.getpid() == parent:
         inside.set()
         forking.wait()
-        threading.Event().wait(0.5)
+        threading.Event().wait(seconds)
         logging.getLogger("any")
 
 def importing():
     import lingering
+
+def importing_for_qshard():
+    global seconds
+    seconds = 2 * qshard.fork_guard._OTHERS_S
+    exec("import lingering", {"__name__": "qshard.anything"})
 
 def compiling():
     with global_compiler_lock:
@@ -223,8 +228,22 @@ sys.exit(os.wait()[1])
 """
 
 
-@pytest.mark.parametrize("work", ["importing", "compiling", "planning"])
+@pytest.mark.parametrize("work", ["importing", "importing_for_qshard", "compiling", "planning"])
 def test_a_child_can_do_what_another_thread_was_doing_at_the_fork(tmp_path, work):
     (tmp_path / "lingering.py").write_text("import __main__; __main__.linger()")
     (tmp_path / "program.py").write_text(HELD_AT_THE_FORK)
     subprocess.run([sys.executable, tmp_path / "program.py", work], check=True, timeout=100)
+
+
+FORKS_WHILE_IT_IS_IMPORTED = """
+import multiprocessing, qshard
+
+with multiprocessing.get_context("fork").Pool(1, maxtasksperchild=1) as pool:
+    assert [pool.apply(abs, [-k]) for k in range(40)] == list(range(40))
+"""
+
+
+def test_forks_do_not_keep_waiting_for_a_module_that_waits_for_them(tmp_path):
+    """The pool's own thread forks each new worker."""
+    (tmp_path / "program.py").write_text(FORKS_WHILE_IT_IS_IMPORTED)
+    subprocess.run([sys.executable, "-c", "import program"], cwd=tmp_path, check=True, timeout=100)
