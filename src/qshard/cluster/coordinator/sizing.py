@@ -141,10 +141,12 @@ class Sizer:
         if not ready and (broken := self._membership.having("broken")):
             names = listing(machine.name for machine in broken)
             raise QshardError(f"the kernels do not load on {names}. The node's log says why")
+        # A forecast for what is left of the machines would settle for few ranks, and never grow.
+        is_short = job.has_started and self._usable_slots() < job.most_wanted
         wanted = job.most_wanted = job.wanted(self._usable_slots())
         if (speeds := self.speeds.for_sizing(job)) != job.speeds:
             job.speeds, job.helpful_ranks = speeds, 0
-        forecast = job.chooses_ranks and wanted > job.helpful_ranks
+        forecast = job.chooses_ranks and wanted > job.helpful_ranks and not is_short
         limited = {each.name for each in ready if job.limit_on(each)}
         usable = frozenset(each.name for each in self.usable()) - limited
         ready.sort(key=lambda machine: int(self._health.strikes(machine.name)))
