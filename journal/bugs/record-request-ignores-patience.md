@@ -8,7 +8,9 @@ State: fixed
 
 **Cause.** Only following a run passed `patience_s`.
 
-**Fix.** So do computing, simulating, submitting, and the reads that end `train` and `solve`. A command that only asks,
-such as `status`, still gives up after twice `ledger_s`, and points to `--offline`.
+**Fix.** Every call now waits `patience_s` for a silent cluster. A first fix left out `status`, `stop`, and the questions
+that come before a submission. Coordinators that say why their ledger is out of use are not silent: submitted work waits
+for them too, and any other command ends with their reason after twice `ledger_s`, as it always has.
 
-**Test.** `tests/cluster/test_following.py::test_a_request_waits_patience_s_for_a_silent_cluster`
+**Test.** `tests/cluster/test_following.py::test_a_request_waits_patience_s_for_a_silent_cluster`,
+`tests/cluster/test_following.py::test_every_command_waits_patience_s_for_a_silent_cluster`

@@ -236,6 +236,9 @@ def test_an_error_of_a_pool_worker_can_be_sent_to_its_parent():
     assert pickle.loads(pickle.dumps(records.HistoryGapError("gap", [1]))).events == [1]
 
 
+RUN = calls.RunRef("a")
+
+
 class ScriptedCluster:
     """A clock, and a coordinator that is away until `back_at` and then sends `messages`."""
 
@@ -274,6 +277,20 @@ def test_a_request_waits_patience_s_for_a_silent_cluster():
     assert ScriptedCluster(Timeouts().patience_s - 5, [calls.PlanWanted()]).compute()
     with pytest.raises(UnreachableError):
         ScriptedCluster(Timeouts().patience_s + 5, [calls.PlanWanted()]).compute()
+
+
+@pytest.mark.parametrize("call", [calls.Describe(RUN), calls.Stop(RUN), calls.Survey()])
+def test_every_command_waits_patience_s_for_a_silent_cluster(call):
+    assert ScriptedCluster(Timeouts().patience_s - 5, [calls.Done()]).leader.ask(call, calls.Done)
+    with pytest.raises(UnreachableError, match="no leader answered"):
+        ScriptedCluster(Timeouts().patience_s + 5, [calls.Done()]).leader.ask(call, calls.Done)
+
+
+def test_a_question_ends_with_what_is_wrong_with_the_ledger_once_that_has_lasted():
+    cluster = ScriptedCluster(100, [calls.Standby("starting", trouble="n1 is needed")])
+    with pytest.raises(UnreachableError, match="n1 is needed"):
+        cluster.leader.ask(calls.Describe(RUN), calls.Description)
+    assert cluster.now == pytest.approx(100 + 2 * Timeouts().ledger_s, abs=1, rel=0)
 
 
 def test_a_log_that_cannot_be_written_does_not_start_a_request_again(caplog, monkeypatch):

@@ -62,7 +62,6 @@ def follow(
     run: RunRef,
     after_step: int,
     after_notice: int,
-    patience_s: float | None = None,
     again: Callable[[], calls.Submit] | None = None,
 ) -> Following:
     """`again` is submitted after each lost connection, for a cluster whose queue does not last."""
@@ -79,7 +78,7 @@ def follow(
         assert isinstance(end, calls.Description)
         last_entry = end.entry
 
-    for event in leader.converse(attempt, patience_s):
+    for event in leader.converse(attempt, is_patient=True):
         if isinstance(event, Committed):
             if event.step > after_step:
                 after_step, refusal = event.step, None

@@ -1,6 +1,7 @@
 """A client's line to whichever coordinator leads."""
 
 import errno
+import math
 import time
 from collections.abc import Callable, Generator
 from contextlib import suppress
@@ -69,6 +70,8 @@ class Leader:
     ) -> None:
         self.clock, self._dial = clock, dial
         self._cluster, self.timeouts = cluster, cluster.timeouts
+        self.patience_s = cluster.timeouts.patience_s
+        """How long a cluster may stay silent."""
         self.known_failure: Callable[[], QshardError | None] = lambda: None
         """Whoever has started the cluster may know that no leader will come."""
         self.before_repeating: Callable[[calls.Call], None] = lambda _: None
@@ -100,9 +103,8 @@ class Leader:
         announce: Callable[[Notice], None] | None = None,
         is_patient: bool = False,
     ) -> R:
-        """Work waits `patience_s` for a silent cluster. A mere question gives up sooner."""
         require_readable(call)
-        patience_s = self.timeouts.patience_s if is_patient or isinstance(call, _PATIENT) else None
+        is_patient = is_patient or isinstance(call, _PATIENT)
         attempts = count()
 
         def attempt() -> Generator[Event | None, None, calls.Reply]:
@@ -110,19 +112,20 @@ class Leader:
                 self.before_repeating(call)
             return (yield from self.exchange(call))
 
-        return _reply_of(self.converse(attempt, patience_s), kind, announce)
+        return _reply_of(self.converse(attempt, is_patient), kind, announce)
 
     def ask_once(self, call: calls.Call, kind: type[R]) -> R:
         """Raises `OSError` instead of trying again."""
         return _reply_of(self.exchange(call), kind, None)
 
     def converse(
-        self,
-        attempt: Callable[[], Generator[Event | None, None, R]],
-        patience_s: float | None = None,
+        self, attempt: Callable[[], Generator[Event | None, None, R]], is_patient: bool
     ) -> Generator[Event | None, None, R]:
-        """Repeat `attempt` whenever its line fails. Keep-alives are yielded as None."""
-        trouble_since, redial_s, losses = None, _FIRST_REDIAL_S, 0
+        """Repeat `attempt` whenever its line fails. Keep-alives are yielded as None.
+
+        Unless the caller `is_patient`, a lasting report that the ledger is out of use is an answer.
+        """
+        trouble_since, told_at, redial_s, losses = None, math.inf, _FIRST_REDIAL_S, 0
         while True:
             heard, events = False, attempt()
             try:
@@ -145,10 +148,14 @@ class Leader:
                 if error.errno == errno.EMFILE:
                     raise RefusedError(f"refused: {error}. {lasting_cause(error)}") from error
                 now, losses = self.clock.monotonic(), losses + heard
-                trouble_since = now if heard or trouble_since is None else trouble_since
-                limit_s = patience_s or 2 * self.timeouts.ledger_s
-                limit_s = limit_s if self._exists else self.timeouts.connect_s
-                if now - trouble_since > limit_s or losses > _MAX_LOSSES or self._closed:
+                if heard or trouble_since is None:
+                    trouble_since, told_at = now, math.inf
+                limit_s = self.patience_s if self._exists else self.timeouts.connect_s
+                is_over = now - trouble_since > limit_s
+                if self._trouble.current and not is_patient:
+                    told_at = min(told_at, now)
+                    is_over |= now - told_at > 2 * self.timeouts.ledger_s
+                if is_over or losses > _MAX_LOSSES or self._closed:
                     raise self._unreachable(error, now - trouble_since) from error
             finally:
                 events.close()

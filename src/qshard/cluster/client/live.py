@@ -13,8 +13,6 @@ from functools import partial
 from pathlib import Path
 from typing import IO
 
-from msgspec.structs import replace
-
 from qshard.cluster.client.following import Following, RunEvents, follow
 from qshard.cluster.client.leader import Leader, UnreachableError
 from qshard.cluster.node.limits import exceeded_limit
@@ -146,8 +144,9 @@ def watch(run: RunRef, after_step: int) -> Following:
 
 def _leader_of(run: str) -> Leader | None:
     if cluster := _holder(Path(run, _LIVE_FILE)):
-        brief = replace(cluster.timeouts, ledger_s=_RESTART_S / 2)
-        return Leader(replace(cluster, timeouts=brief), is_starting=True)
+        leader = Leader(cluster, is_starting=True)
+        leader.patience_s = _RESTART_S
+        return leader
     return None
 
 

@@ -25,7 +25,6 @@ class StandingBackend:
 
     def __init__(self, cluster: ClusterFile, leader: Leader | None = None) -> None:
         self._leader = leader or Leader(cluster)
-        self._patience_s = cluster.timeouts.patience_s
 
     def leader(self) -> Leader:
         return self._leader
@@ -39,7 +38,7 @@ class StandingBackend:
     def machines_for(self, options: JobOptions) -> Machines:
         if options.ranks:
             return Machines(options.ranks, options.ranks)
-        nodes = self.leader().ask(calls.Survey(settled=True), ClusterStatus).nodes
+        nodes = self.leader().ask(calls.Survey(settled=True), ClusterStatus, is_patient=True).nodes
         ranks = max(options.min_ranks, sum(node.slots for node in nodes) - options.spares)
         return Machines(
             most_ranks=ranks,
@@ -71,12 +70,10 @@ class StandingBackend:
         """Nothing was claimed."""
 
     def follow(self, submitted: calls.Submit, accepted: calls.Accepted) -> Following:
-        return follow(
-            self.leader(), accepted.run, accepted.step, accepted.notices, self._patience_s
-        )
+        return follow(self.leader(), accepted.run, accepted.step, accepted.notices)
 
     def watch(self, run: RunRef, after_step: int) -> Following:
-        return follow(self.leader(), run, after_step, 0, self._patience_s)
+        return follow(self.leader(), run, after_step, 0)
 
     def stop(self, run: RunRef) -> None:
         self.leader().ask(calls.Stop(run), calls.Done)
