@@ -2,8 +2,11 @@
 
 import csv
 import shutil
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
 from pathlib import Path
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
@@ -13,8 +16,10 @@ from tests.compat.runs import stored_runs
 from tests.support import commands
 from tests.support.clusters import (
     ADAM,
+    ENDLESS,
     PLANNED_RANKS,
     QUICK,
+    StandingCluster,
     assert_matches_reference_run,
     descendant,
     fingerprint,
@@ -22,6 +27,7 @@ from tests.support.clusters import (
     said,
     steps_in,
     train,
+    until_step,
 )
 from tests.support.etcd import eventually
 
@@ -129,11 +135,58 @@ def test_a_shard_folder_that_only_looks_shared_is_noticed_and_tidied(standing, m
         monkeypatch.chdir(disk)
         cluster.start(index)
     list(train(cluster.client, "a", 8, save_state=1, ranks=2, min_ranks=2))
-    eventually(lambda: len([*cluster.folder.glob("disk?/shards/a/*")]) == 2)
+    assert len([*cluster.folder.glob("disk?/shards/a/*")]) == 2
     problems = cluster.client.verify("a").problems
     assert {problem.partition(":")[0] for problem in problems} == {"n0", "n1"}
     cluster.client.delete("a")
-    eventually(lambda: not [*cluster.folder.glob("disk?/shards/*")])
+    assert not [*cluster.folder.glob("disk?/shards/[!.]*")]
+
+
+@pytest.mark.parametrize("command", ["stop", "delete"])
+def test_a_command_waits_for_each_writer_to_tidy(standing, arm, tmp_path, command):
+    patient = replace(QUICK, ledger_s=86400, silence_s=86400)
+    cluster = standing(timeouts=patient, shard_folder=str(tmp_path / "shards"))
+    cluster.start(0, 1)
+    list(train(cluster.client, "a", 2, ranks=2, min_ranks=2))
+    if command == "stop":
+        until_step(cluster.client.resume("a", ENDLESS, "never"), step=3)
+    late = arm("shard.collecting", "pause", node="n1")
+    with ThreadPoolExecutor() as pool:
+        answer = pool.submit(getattr(cluster.client, command), "a")
+        agent = descendant(eventually(lambda: late.firings)[0].pid)
+        eventually(lambda: agent.status() == psutil.STATUS_STOPPED)
+        answered_early = wait([answer], timeout=2).done
+        agent.resume()
+        answer.result()
+    assert not answered_early
+
+
+def test_a_restored_copy_spares_the_files_of_its_running_original(standing, tmp_path):
+    shards = tmp_path / "shards"
+    original = standing(shard_folder=str(shards))
+    original.start(0)
+    list(train(original.client, "a", 2, ranks=1))
+    eventually(lambda: [*shards.glob(".cluster-*")])
+    shutil.copytree(tmp_path / "ledger/runs", tmp_path / "copy/ledger/runs")
+    with closing(StandingCluster(tmp_path / "copy", shard_folder=str(shards))) as copy:
+        copy.start(0)
+        list(copy.client.resume("a", 4))
+        assert not copy.client.verify("a").problems and not original.client.verify("a").problems
+        copy.client.delete("a")
+        assert len([*shards.glob("a/*")]) == 1 and not original.client.verify("a").problems
+
+
+def test_a_ledger_that_was_moved_removes_its_old_files(standing, tmp_path):
+    shards = tmp_path / "shards"
+    original = standing(shard_folder=str(shards))
+    original.start(0)
+    list(train(original.client, "a", 2, ranks=1))
+    original.kill(0)
+    shutil.copytree(tmp_path / "ledger/runs", tmp_path / "moved/ledger/runs")
+    with closing(StandingCluster(tmp_path / "moved", shard_folder=str(shards))) as moved:
+        moved.start(0)
+        list(moved.client.resume("a", 4))
+        assert len([*shards.glob("a/*")]) == 1 and not moved.client.verify("a").problems
 
 
 def test_the_manifest_names_the_files_of_a_repair_after_a_new_plan(run):
@@ -177,4 +230,4 @@ def test_a_drained_node_with_a_hung_mount_holds_up_no_command(standing, arm, tmp
     list(train(cluster.client, "a", 2, ranks=1))
     cluster.client.delete("a")
     eventually(lambda: hang.firings)
-    assert not [*tmp_path.glob("shards/*")]
+    assert not [*tmp_path.glob("shards/[!.]*")]

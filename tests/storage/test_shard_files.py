@@ -124,7 +124,7 @@ def test_a_shard_is_streamed_without_a_copy(tmp_path, qubits):
 
 
 @pytest.mark.xfail(strict=True, reason="a copy of a ledger looks like the ledger after a move")
-def test_a_copy_of_a_ledger_spares_the_original_s_files_in_a_common_shard_folder(tmp_path):
+def test_a_copy_of_a_ledger_spares_the_files_of_an_original_that_is_down(tmp_path):
     def save_a_step(run):
         commit_step(run, state=make_state(folder=shards, attempt=run.new_attempt()))
         collect_garbage(shards, run.retention())

@@ -12,7 +12,7 @@ from msgspec import Struct
 
 UNMARKED = ""
 """Stands for the identity in the attempts of a run of format 1 or 2, which end without one."""
-_ATTEMPT = re.compile(r"epoch([0-9]+)-save([0-9]+)-[0-9a-f]{8}(?:-([0-9a-f]+))?")
+_ATTEMPT = re.compile(r"epoch([0-9]+)-save([0-9]+)-[0-9a-f]{8}(?:-([0-9a-f]+))?(?:\+(.+))?")
 
 
 class Retention(Struct, frozen=True):
@@ -26,8 +26,10 @@ class Retention(Struct, frozen=True):
     """No attempt before this (epoch, save) can be committed any more. By default none can."""
 
 
-def attempt_name(identity: str, epoch: int, save: int) -> str:
-    return f"epoch{epoch}-save{save}-{secrets.token_hex(4)}-{identity}".removesuffix("-")
+def attempt_name(identity: str, epoch: int, save: int, cluster: str = "") -> str:
+    """`cluster` marks the attempts in a folder that other clusters may use too."""
+    name = f"epoch{epoch}-save{save}-{secrets.token_hex(4)}-{identity}".removesuffix("-")
+    return f"{name}+{cluster}".removesuffix("+")
 
 
 def attempt_order(name: str) -> tuple[int, int] | None:
@@ -37,12 +39,15 @@ def attempt_order(name: str) -> tuple[int, int] | None:
 
 
 def collect_garbage(
-    folder: Path, retention: Retention, owns_unmarked: Callable[[], bool] = lambda: True
+    folder: Path,
+    retention: Retention,
+    owns_unmarked: Callable[[], bool] = lambda: True,
+    is_other_user: Callable[[str], bool] = lambda _: False,
 ) -> None:
     """Tidy one name's shard folder. What cannot be removed now is left for the next call.
 
     `owns_unmarked` is asked after the listing. No attempt's name comes twice, so what was listed
-    is that run's however late it is removed.
+    is that run's however late it is removed. `is_other_user` is asked about a cluster's mark.
     """
     for path in list(folder.glob("epoch*")):
         match = _ATTEMPT.fullmatch(path.name)
@@ -52,6 +57,7 @@ def collect_garbage(
             and (int(match[1]), int(match[2])) < retention.first_live
             and path.name not in retention.named
             and (match[3] or owns_unmarked())
+            and not (match[4] and is_other_user(match[4]))
         ):
             shutil.rmtree(path, ignore_errors=True)
     if retention == Retention(retention.runs):

@@ -204,10 +204,10 @@ class Run(RunView):
                 return self._write("note", None, events)
         raise self._taken_over(term)
 
-    def new_attempt(self) -> str:
+    def new_attempt(self, cluster: str = "") -> str:
         """A fresh name under which ranks may write shard files in this epoch."""
         self._saves += 1
-        return attempt_name(self._attempt_mark, self.epoch, self._saves)
+        return attempt_name(self._attempt_mark, self.epoch, self._saves, cluster)
 
     def commit(
         self,

@@ -14,11 +14,7 @@ from qshard.cluster.protocol.goals import goal_for
 from qshard.errors import InputError
 from qshard.faults import fault_point
 from qshard.storage.history import Receipt, StoredEvent
-from qshard.storage.ledger import (
-    DamagedError,
-    FencedError,
-    UnavailableError,
-)
+from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
 from qshard.storage.names import RunName
 from qshard.storage.retention import Retention
 from qshard.storage.run import Run
@@ -157,8 +153,11 @@ class RunChanges:
         """
         if self._runs.ledger is None:
             raise InputError("a private cluster has no ledger to delete from")
-        name = RunName(self._runs.log_of(run.name))
+        name, store, saved = RunName(self._runs.log_of(run.name)), self._context.store, None
         async with self._scheduler.changing:
+            if store.is_shared:
+                with suppress(InputError, DamagedError):
+                    saved = (await self._runs.existing(RunView, run)).saved
             try:
                 if delete := await asyncio.to_thread(name.deleter, run.identity):
                     if job := self._scheduler.job_of(run.name):
@@ -169,7 +168,7 @@ class RunChanges:
                     await asyncio.to_thread(delete)
                     fault_point("run.deleted")
                 deleted = (await asyncio.to_thread(name.read)).deleted
-                pruning = self._context.store.prune(run.name, Retention(deleted))
+                pruning = store.prune(run.name, Retention(deleted), saved=saved)
                 await pruning.wait(self._context.ledger_s)
                 if pruning.failures:
                     raise NotYetError("a node was lost while it removed the run's files")

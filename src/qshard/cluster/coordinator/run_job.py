@@ -155,16 +155,15 @@ class RunJob(Job):
             await self._take_run(activity)
 
     def new_attempt(self) -> str:
-        return self._run.new_attempt()
+        return self._run.new_attempt(self.context.store.mark)
 
     async def save(self, saved: SavedState) -> None:
         await self.write(lambda run, events: run.save(saved, None, events))
         await self.prune_files()
 
     async def prune_files(self) -> Round:
-        return self.context.store.prune(
-            self.run, await self.read(Run.retention), self._file_holders, self.inode
-        )
+        retention, store = await self.read(Run.retention), self.context.store
+        return store.prune(self.run, retention, self._file_holders, self.inode, self.entry.saved)
 
     async def conclude(self, state: RunState, message: str) -> None:
         """Leaves one stored state. Older ones last only while an entry that is kept names them."""

@@ -13,6 +13,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.errors import RefusedError
 from qshard.storage.ledger import UnavailableError
+from qshard.storage.manifest import SavedState
 from qshard.storage.retention import Retention
 from qshard.storage.state import StoredState
 
@@ -27,6 +28,7 @@ class ShardStore:
         self._timeouts = settings.cluster.timeouts
         self._is_private = settings.private
         self.is_shared = settings.private or settings.cluster.shard_folder is not None
+        self.mark = settings.shard_mark
 
     def holders_of(self, job: str) -> set[str]:
         """The machines on which a job's ranks may write files now."""
@@ -38,14 +40,19 @@ class ShardStore:
         retention: Retention,
         names: Iterable[str] | None = None,
         inode: int | None = None,
+        saved: SavedState | None = None,
     ) -> Round:
         """Remove the files that nothing needs, on the machines that are named or else on all.
 
-        Every machine tidies a shared folder, since one may lack the mount. Only one is waited for.
+        Every machine tidies a shared folder, since one may lack the mount. The mount of an idle one
+        may hang, so the wait is only for those that wrote `saved`, and one more.
         """
         machines, drained = self._membership.machines, self._membership.drained
         asked = sorted(machines if names is None or self.is_shared else machines.keys() & names)
-        awaited = sorted(asked, key=drained.__contains__)[:1] if self.is_shared else asked
+        awaited = asked
+        if self.is_shared:
+            writers = machines.keys() & (saved.state.nodes if saved else ())
+            awaited = [*sorted(asked, key=drained.__contains__)[:1], *sorted(writers - drained)]
         round_ = Round([machines[name] for name in awaited])
         encoded = codec.encode(orders.CollectGarbage(round_.ticket, run, retention, inode))
         for name in asked:

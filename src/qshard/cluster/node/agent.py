@@ -22,6 +22,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
 from qshard.storage.directory import RunFolder
+from qshard.storage.folder_users import is_user, use_folder
 from qshard.storage.ledger import NOWHERE, UnavailableError, is_name
 from qshard.storage.names import RunName
 from qshard.storage.retention import collect_garbage
@@ -76,6 +77,7 @@ class Agent:
             await self._relay.open_port()
         jobs = [
             *([self._fork_server.keep_running()] if self._settings.slots else []),
+            *([self._use_shard_folder()] if self._settings.shard_mark else []),
             *map(self._follow, self._settings.cluster.coordinators),
             self._send_periodically(),
             self._call_silent_leader(),
@@ -219,6 +221,14 @@ class Agent:
         self._background.add(task)
         task.add_done_callback(self._background.remove)
 
+    async def _use_shard_folder(self) -> None:
+        """The node works without the lock, too: the folder may be out of reach, or have none."""
+        folder, mark = self._settings.shard_folder(""), self._settings.shard_mark
+        while True:
+            with suppress(OSError), await asyncio.to_thread(use_folder, folder, mark):
+                await asyncio.Event().wait()
+            await asyncio.sleep(self._timeouts.silence_s)
+
     async def _check_or_collect(self, order: orders.Check | orders.CollectGarbage) -> None:
         if isinstance(order, orders.Check):
             fault_point("shard.checking")
@@ -235,7 +245,11 @@ class Agent:
         """Nothing is removed from another folder that has taken a private run's place."""
         held = self._settings.held_shard_folder(order.run, order.inode)
         with suppress(UnavailableError), held as folder:
-            collect_garbage(folder, order.retention, partial(self._owns_unmarked, order))
+            owns_unmarked = partial(self._owns_unmarked, order)
+            collect_garbage(folder, order.retention, owns_unmarked, self._is_other_user)
+
+    def _is_other_user(self, mark: str) -> bool:
+        return mark != self._settings.shard_mark and is_user(self._settings.shard_folder(""), mark)
 
     def _owns_unmarked(self, order: orders.CollectGarbage) -> bool:
         """A user may empty a private run's folder, and put another old run's files in it."""

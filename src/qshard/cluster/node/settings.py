@@ -6,6 +6,7 @@ from pathlib import Path
 
 from msgspec import Struct
 
+from qshard import codec
 from qshard.cluster.etcd.labels import MEMBER_FOLDER
 from qshard.storage.disk import same_folder
 from qshard.wire.cluster_file import ClusterFile
@@ -41,6 +42,14 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
         if not (first := self.rank_port):
             return None
         return range(first, min(first + _PORTS_PER_SLOT * self.slots, 1 << 16))
+
+    @property
+    def shard_mark(self) -> str:
+        """Tells this cluster from others that use its shared shard folder, if it has one."""
+        cluster = self.cluster
+        if self.private or cluster.shard_folder is None:
+            return ""
+        return codec.content_hash(codec.encode((cluster.coordinators, cluster.ledger)))[:8]
 
     def shard_folder(self, run: str) -> Path:
         if self.private:
