@@ -9,6 +9,7 @@ State: fixed
 **Cause.** The fix for [the constant ISYM](chemist-k10-pyscf-isym.md) said nothing. The file does not show which state its writer had.
 
 **Fix.** Where the lowest state is not totally symmetric, the two readings differ. `solve` trains the lowest, warns at the start, and has a
-`doubt` that names both values of `--irrep`. `exact_energy` alone still gives the lowest without a warning.
+`doubt` that names both values of `--irrep`. `exact_energy` gives the lowest too, and warns in the same case.
 
-**Test.** `tests/chemistry/test_wanted_state.py::test_an_ignored_isym_is_told_where_it_would_choose_another_state`
+**Test.** `tests/chemistry/test_wanted_state.py::test_an_ignored_isym_is_told_where_it_would_choose_another_state`,
+`tests/chemistry/test_unproved_states.py::test_the_exact_energy_says_when_it_passes_over_isym`

@@ -51,3 +51,23 @@ def test_a_run_without_a_stored_order_goes_on_with_one_given(train, cluster, cap
     run = train("run", 2, spin_order="blocked")
     assert "did not store a spin order" in caplog.text
     assert qshard.analyze(run=run, spin_order="blocked", cluster=cluster).sector.leak < 1e-10
+
+
+@pytest.mark.parametrize("operator", [OPERATOR, LIH])
+def test_a_warm_start_of_the_same_circuit_inherits_the_order(operator, cluster, tmp_path):
+    first, second = tmp_path / "first", tmp_path / "second"
+    asked = {"steps": 1, "cluster": cluster}
+    qshard.train(ANSATZ.circuit, operator, ANSATZ.params, run=first, spin_order="blocked", **asked)
+    for _ in range(2):
+        status = qshard.train(ANSATZ.circuit, operator, run=second, warm_start=first, **asked)
+    assert status.energy == pytest.approx(chemistry.exact_energy(LIH), abs=0.01)
+    assert qshard.analyze(run=second, cluster=cluster).sector.spin_order == "blocked"
+
+
+def test_a_warm_start_of_a_circuit_in_the_other_order_does_not(train, cluster, tmp_path):
+    first, circuit = (
+        train("first", 1, spin_order="blocked"),
+        qshard.build_ansatz("uccsd", LIH).circuit,
+    )
+    qshard.train(circuit, LIH, run=tmp_path / "run", warm_start=first, steps=1, cluster=cluster)
+    assert qshard.analyze(run=tmp_path / "run", cluster=cluster).sector.spin_order == "interleaved"

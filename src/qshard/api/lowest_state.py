@@ -29,7 +29,7 @@ from qshard.chemistry.fci import is_cheap
 from qshard.chemistry.operators import spin_weight, state_penalty
 from qshard.chemistry.point_groups import high_spin_electrons
 from qshard.chemistry.pools import build_pool
-from qshard.chemistry.states.evidence import TOLERATED_CONTAMINATION, Expectation
+from qshard.chemistry.states.evidence import TOLERATED_CONTAMINATION, Expectation, lower_state
 from qshard.chemistry.states.start import (
     START_WEIGHT,
     has_symmetry,
@@ -118,7 +118,7 @@ class StateSearch:
             other, tried = self._reached(goal, None), tried + 1
             if other.energy < best.energy - DEGENERATE:
                 best = other
-        return best if best.doubt else replace(best, doubt=_missed_state(molecule, best.energy))
+        return best if best.doubt else replace(best, doubt=_missed_state(molecule, best))
 
     def followed(self, molecule: Molecule, earlier: TrainedState) -> TrainedState:
         """A few steps on the circuit as it is, for integrals that have changed a little."""
@@ -290,10 +290,12 @@ def _goals(levels: list[Level]) -> list[_Goal]:
     return [_Goal(level, Expectation(energy, None), energy) for level, energy in lowest]
 
 
-def _missed_state(molecule: Molecule, energy: float) -> str | None:
+def _missed_state(molecule: Molecule, state: TrainedState) -> str | None:
     """The survey can overlook a state or a whole symmetry. Full CI of the target cannot."""
-    if is_surveyed_whole(molecule) or not is_cheap(molecule):
+    if is_surveyed_whole(molecule):
         return None
+    if not is_cheap(molecule):
+        return lower_state(molecule, state.molecule, state.energy, TOLERANCE)
     least, multiplicity = (
         abs(molecule.electrons[0] - molecule.electrons[1]) + 1,
         molecule.target.multiplicity,
@@ -301,7 +303,7 @@ def _missed_state(molecule: Molecule, energy: float) -> str | None:
     if multiplicity not in (None, least):
         electrons = high_spin_electrons(sum(molecule.electrons), molecule.orbitals, multiplicity)
         molecule = structs.replace(molecule, electrons=electrons, occupied=None)
-    exact = yardstick(molecule, exact=True).exact_energy
+    exact, energy = yardstick(molecule, exact=True).exact_energy, state.energy
     if exact is None or energy - exact < TOLERANCE + DEGENERATE:
         return None
     return f"its energy is {1000 * (energy - exact):.3g} mHa above the exact one"

@@ -246,7 +246,7 @@ def solve(
             outcome = follow(connection, events, on_step)
             resources["cluster"] = connection
             analysis = _analysis(events.run, resources)
-            return solution_from(pending.result(), outcome, analysis)
+            return solution_from(pending.result(), outcome, analysis, question)
 
 
 def usual_ansatz(system: Molecule | SpinLattice) -> AnsatzName:

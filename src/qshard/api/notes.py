@@ -45,7 +45,7 @@ class Penalties(Struct, frozen=True, omit_defaults=True):
         return terms + self.lz * axial.penalty(molecule.orbitals, spin_order)
 
 
-class ChosenState(Struct, frozen=True):
+class ChosenState(Struct, frozen=True, omit_defaults=True):
     """The state that `solve` trains for."""
 
     name: str = field(name="name")
@@ -54,8 +54,6 @@ class ChosenState(Struct, frozen=True):
     expectation: Expectation = field(name="expectation")
     group: str | None = field(name="group", default=None)
     """The point group in which an irrep was asked for."""
-    rival: float | None = field(name="rival", default=None)
-    """How low a state of another symmetry may lie, where the survey could not rule that out."""
     unmet: str | None = field(name="unmet", default=None)
     """As in `Target`."""
 

@@ -5,7 +5,8 @@ from msgspec import Struct
 from qshard.api.analysis import Analysis
 from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes
-from qshard.chemistry.states.evidence import Expectation
+from qshard.chemistry import Molecule, SpinLattice
+from qshard.chemistry.states.evidence import Expectation, lower_state
 from qshard.cluster.protocol.events import RunStatus
 from qshard.units import CHEMICAL_ACCURACY
 
@@ -40,8 +41,10 @@ class Solution(Struct, frozen=True, eq=False):
     """What speaks against a molecule's state being that one."""
 
 
-def solution_from(notes: ChemistryNotes, status: RunStatus, analysis: Analysis) -> Solution:
-    """Warns if the state has another total spin, or a part with one."""
+def solution_from(
+    notes: ChemistryNotes, status: RunStatus, analysis: Analysis, asked: Molecule | SpinLattice
+) -> Solution:
+    """For the target of `asked`. Warns if the state has another total spin, or a part with one."""
     energy, sector, contamination = analysis.energy, analysis.sector, None
     assert energy is not None
     if sector and sector.spin_squared is not None:
@@ -56,6 +59,9 @@ def solution_from(notes: ChemistryNotes, status: RunStatus, analysis: Analysis) 
     known = notes.yardstick
     error = energy - known[1] if known else None
     doubt = _doubt(notes, analysis, error, contamination or 0.0)
+    if not doubt and notes.state and notes.exact_energy is None and isinstance(asked, Molecule):
+        doubt = lower_state(asked, asked, energy, CHEMICAL_ACCURACY)
+        doubt = doubt and f"{doubt}; --irrep chooses a symmetry, and --exact decides"
     if doubt and status.converged and notes.state:
         log.warning(
             "warning: the run has not converged to the lowest %s: %s.", notes.state.name, doubt
@@ -94,8 +100,6 @@ def _doubt(
         return None if error is not None else "there is no energy to compare it with"
     if state.unmet:
         return state.unmet
-    if not is_exact and state.rival is not None and state.rival < energy - CHEMICAL_ACCURACY:
-        return "a state of another symmetry may lie lower; --irrep chooses one, and --exact decides"
     expected = (
         state.expectation if notes.exact_energy is None else Expectation(notes.exact_energy, None)
     )

@@ -86,7 +86,7 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
     wanted = replace(system, target=replace(asked, multiplicity=multiplicity))
     lowest = lowest_levels(replace(system, target=Target()))
     levels = [each for each in lowest if _is_target(each, wanted)] or lowest_levels(wanted)
-    level, rival = _likeliest(levels, system)
+    level = _likeliest(levels, system)
     level.require_momentum_of(wanted)
     if others := [each for each in lowest if not _is_target(each, wanted)]:
         _report_lower(others[0], level, wanted, asked)
@@ -116,7 +116,7 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
         lz=shift if axial_momentum(molecule) else 0.0,
     )
     assert molecule.occupied
-    evidence = Expectation.of(level), _group_of_irrep(molecule), rival, unmet
+    evidence = Expectation.of(level), _group_of_irrep(molecule), unmet
     state = ChosenState(_name(molecule), molecule.occupied, multiplicity, *evidence)
     return Aim(molecule, state, penalties, start)
 
@@ -169,25 +169,21 @@ def _group_of_irrep(molecule: Molecule) -> str | None:
     return group.name if group and molecule.target.irrep is not None else None
 
 
-def _likeliest(levels: list[Level], molecule: Molecule) -> tuple[Level, float | None]:
-    """Where neither full CI nor the selected one can tell, the reference's symmetry is kept.
-
-    The second result is then how low a state of another symmetry may lie.
-    """
+def _likeliest(levels: list[Level], molecule: Molecule) -> Level:
+    """Where neither full CI nor the selected one can tell, the reference's symmetry is kept."""
 
     def own_among(levels: list[Level]) -> Level:
         return next((x for x in levels if _weight(x, x, molecule) is not None), levels[0])
 
     own = own_among(levels)
-    if not (others := [each for each in levels if each.space is not own.space]):
-        return own, None
+    if all(each.space is own.space for each in levels):
+        return own
     is_beaten = levels[0].estimate < own.estimate - _PARTNERS
     if exact := settled(levels, may_wait=is_beaten):
-        return own_among([each for each in levels if each.space in exact]), None
+        return own_among([each for each in levels if each.space in exact])
     if is_beaten:
         log.warning("warning: a state of another symmetry may lie lower; --irrep chooses one.")
-    rivals = (each.least for each in others if abs(each.estimate - own.estimate) > _PARTNERS)
-    return own, min(rivals, default=None)
+    return own
 
 
 def _is_target(level: Level, wanted: Molecule) -> bool:

@@ -1,6 +1,7 @@
 """Training runs. Each step is committed to the run's ledger before it is reported."""
 
 from contextlib import suppress
+from functools import partial
 from typing import Unpack
 
 import numpy as np
@@ -21,6 +22,7 @@ from qshard.api.inputs import (
     CircuitLike,
     OperatorLike,
     ParamsLike,
+    load_circuit,
     load_params,
     load_problem,
     read_operator,
@@ -30,7 +32,7 @@ from qshard.api.notes import ChemistryNotes, Penalties
 from qshard.api.pools import PoolLike, with_pool
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.starts import start_for
-from qshard.api.warm_start import is_among, lowest_start, warm_starts
+from qshard.api.warm_start import inherited_order, is_among, lowest_start, warm_starts
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder, qubit_map
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import RunStatus
@@ -68,6 +70,7 @@ def train(
     Whatever is not given stays as the run has stored it. A new run uses Adam, interleaved spins
     and no penalties. Parameters that the run `warm_start` also has, by name, start from its result,
     adapted to this molecule's orbitals if both circuits are qshard's ansatz circuits.
+    A circuit that begins as that run's does also takes its spin order.
     `determinants` replace the circuit's reference, as in `start_from`, and so are part of it.
 
     With a `pool` this is ADAPT-VQE: its generators are added after the circuit, within `limits`.
@@ -84,6 +87,10 @@ def train(
         earlier = _stored(connection, ref) if entry else None
         stored_order = ChemistryNotes.order_of(earlier) if earlier else None
         stated = spin_order or stored_order
+        if not (stated or entry) and warm_start is not None:
+            circuit = load_circuit(circuit)
+            starting = partial(start_for, content, determinants, circuit)
+            stated = inherited_order(connection, warm_start, starting)
         order, is_molecular = stated or "interleaved", isinstance(content, Molecule)
         notes = ChemistryNotes.of(earlier) if earlier and is_molecular else ChemistryNotes()
         weights = completed(Penalties, penalties, asdict(notes.penalties))

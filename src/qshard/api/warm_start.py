@@ -16,6 +16,7 @@ from qshard import codec
 from qshard.api.connection import Connection, log, run_name
 from qshard.api.notes import ChemistryNotes
 from qshard.arrays import Floats
+from qshard.chemistry import SpinOrder
 from qshard.chemistry.ansatz.transfer import MolecularCircuit, relabelled, transferred_params
 from qshard.chemistry.determinants import Determinants, reference_flips
 from qshard.chemistry.orbital_matching import (
@@ -58,6 +59,27 @@ def require_same_source(
             f"the run {run} was started from the result that {stored[0]} had then, and {given} "
             "has another. Go on with it without --warm-start, or choose another --run"
         )
+
+
+def inherited_order(
+    connection: Connection, run: FilePath, circuit_in: Callable[[SpinOrder], Circuit]
+) -> SpinOrder | None:
+    """That of `run`, if the new circuit starts by filling the same qubits, or has its gates."""
+    earlier = connection.client.result(connection.client.find(run_name(run)))[0]
+    if (order := ChemistryNotes.order_of(earlier)) is None:
+        return None
+    old, new = earlier.circuit, circuit_in(order)
+    before, now = ({gate.qubits for gate in reference_flips(each)} for each in (old, new))
+    before_gates, gates = (
+        [(gate.name, gate.qubits) for gate in dropwhile(_is_constant, each.gates)]
+        for each in (old, new)
+    )
+    is_alike = before == now if before and now else before_gates == gates[: len(before_gates)]
+    if old.qubits != new.qubits or not is_alike:
+        return None
+    if order != "interleaved":
+        log.info("The spins are %s, as in %s.", order, run)
+    return order
 
 
 def warm_starts(

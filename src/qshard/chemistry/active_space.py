@@ -8,11 +8,13 @@ from typing import Any, TypeAlias
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.basis_sets import minimal_basis
 from qshard.chemistry.molecule import Molecule, Occupation, check_size, log
-from qshard.chemistry.occupation import filling, fock_operators, restricted_filling
+from qshard.chemistry.occupation import fock_operators
+from qshard.chemistry.orbital_order import orbital_order
 from qshard.errors import InputError
 from qshard.model.numbers import whole_numbers
 
@@ -109,24 +111,18 @@ def checked_numbers(orbitals: OrbitalList, available: int) -> Ints:
 
 
 def active_part(molecule: Molecule, selection: OrbitalChoice) -> Molecule:
-    """From integrals alone. Orbitals are ranked by their filling, and then by their Fock energy.
+    """From integrals alone, whose orbitals are ranked as `orbital_order` says.
 
     Restricted orbitals stay so: both spins get the same core and the same active orbitals.
     """
     if molecule.spinors:
         raise InputError("choose the active spinors from their mean field, not from integrals")
-    is_searched = molecule.restricted and molecule.occupied is None
-    filled = restricted_filling(molecule) if is_searched else filling(molecule)
-    levels = np.einsum("spp->sp", fock_operators(molecule, filled)).real.round(9)
-    if molecule.restricted:
-        order = np.array(
-            [np.lexsort((levels.sum(axis=0), -filled.sum(axis=0), -own)) for own in filled]
-        )
-    else:
-        order = np.lexsort((levels, -filled))
+    order, same_irrep = orbital_order(molecule)
     core, active, occupied = partition(order, molecule.electrons, selection)
     if molecule.restricted and any({*up} != {*down} for up, down in (core, active)):
         raise InputError("the active orbitals must include all that are singly occupied")
+    if same_irrep is not None and not isinstance(selection, OrbitalList):
+        _check_estimate(core[0], active[0], same_irrep)
     frozen = np.array([np.isin(range(molecule.orbitals), core[s]) for s in (0, -1)], float)
     one, two = fock_operators(molecule, frozen), molecule.two_body
     energy = np.einsum("spp,sp->", molecule.one_body + one, frozen).real / 2
@@ -146,6 +142,22 @@ def active_part(molecule: Molecule, selection: OrbitalChoice) -> Molecule:
     if group and irrep is not None and group.irrep_of(*occupied) != irrep % 10:
         return part
     return part.with_reference(*occupied)
+
+
+def _check_estimate(core: Ints, active: Ints, same_irrep: NDArray[np.bool_]) -> None:
+    """It is wrong if it takes the orbitals of one irrep out of their order."""
+    parts = np.full(len(same_irrep), 2)
+    parts[core], parts[active] = 0, 1
+    if (parts == 1).all():
+        return
+    cause = "these are not Hartree-Fock's orbitals, and seem not to be in the order of their energy"
+    if (np.triu(same_irrep) & (parts[:, None] > parts)).any():
+        raise InputError(f"{cause}; list the active ones with --orbitals")
+    log.warning(
+        "warning: %s. By their Fock energies, the active space is --orbitals %s.",
+        cause,
+        ",".join(map(str, active.tolist())),
+    )
 
 
 def _with_avas_orbitals(mean_field: Any, choice: Avas) -> tuple[Any, OrbitalList]:

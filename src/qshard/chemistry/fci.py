@@ -18,12 +18,13 @@ from qshard import progress
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.axial import require_momentum
 from qshard.chemistry.blas import one_blas_thread
-from qshard.chemistry.molecule import Molecule
+from qshard.chemistry.molecule import Molecule, log
 from qshard.chemistry.occupation import diagonal_energies
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.pyscf_import import has_pyscf, single_threaded_pyscf
 from qshard.chemistry.spinors import with_one_spin
 from qshard.chemistry.states.projection import Projector
+from qshard.chemistry.symmetry import is_of_target
 from qshard.errors import InputError, QshardError
 
 MAX_DETERMINANTS = 250_000
@@ -84,11 +85,25 @@ def exact_energy(molecule: Molecule) -> float:
     an irrep, it is that of its target.
     """
     is_given = molecule.target.multiplicity or molecule.target.irrep is not None
-    return target_energy(molecule if is_given else replace(molecule, target=Target()))
+    energy, state = _lowest_state(molecule if is_given else replace(molecule, target=Target()))
+    if molecule.target.ignores_isym and molecule.point_group:
+        alpha, beta = (strings_of(molecule.orbitals, count) for count in molecule.electrons)
+        symmetric = replace(molecule, target=Target(irrep=0))
+        part = state[is_of_target(symmetric, alpha[:, None], beta << molecule.orbitals).ravel()]
+        if np.linalg.norm(part) < _PURITY:
+            log.warning(
+                "warning: the file has ISYM=1, which PySCF writes for every state, and the lowest "
+                "state has another symmetry. This is its energy, and irrep=1 obeys the file."
+            )
+    return energy
 
 
 def target_energy(molecule: Molecule) -> float:
     """As `exact_energy`, but the target may also be the symmetry of the reference alone."""
+    return _lowest_state(molecule)[0]
+
+
+def _lowest_state(molecule: Molecule) -> _Eigenpair:
     require_within_limit(molecule)
     size, most = determinant_count(molecule), most_determinants(molecule)
     if molecule.spinors:
@@ -100,7 +115,7 @@ def target_energy(molecule: Molecule) -> float:
     if not project(np.random.default_rng(0).normal(size=size)).round(6).any():
         raise InputError("the active space has no state of that spin and symmetry")
 
-    def lowest(solve: _Solver, apply: _Operator) -> float:
+    def lowest(solve: _Solver, apply: _Operator) -> _Eigenpair:
         """Projections cost more than the Hamiltonian, and the target is often lowest without."""
         for keep in (lambda vector: vector * project.allowed), project:
             energy, state = solve(partial(_within, keep, apply, top), diagonal, keep)
@@ -110,7 +125,7 @@ def target_energy(molecule: Molecule) -> float:
         require_momentum(
             molecule, squared, lambda: np.ravel(alpha[:, None] | beta << molecule.orbitals), state
         )
-        return molecule.constant + energy
+        return molecule.constant + energy, state
 
     try:
         if size > _QUICK_DETERMINANTS and most > MAX_DETERMINANTS:

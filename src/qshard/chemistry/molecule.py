@@ -1,6 +1,7 @@
 """A molecule as its integrals over orthonormal orbitals."""
 
 import logging
+import math
 from collections.abc import Iterable
 from typing import Literal, TypeAlias
 
@@ -9,7 +10,7 @@ from msgspec import Struct, structs
 from numpy.typing import ArrayLike
 
 from qshard.arrays import Ints, Numbers
-from qshard.chemistry.point_groups import PointGroup, Target, high_spin_electrons
+from qshard.chemistry.point_groups import PointGroup, Target, high_spin_electrons, turned_irrep
 from qshard.errors import InputError
 from qshard.model.numbers import number_array, real_number, whole_numbers, whole_pair
 from qshard.model.pauli import MAX_QUBITS
@@ -24,6 +25,7 @@ SYMMETRY_TOLERANCE = 1e-9
 """Integrals that should be equal may differ by this much without a word."""
 LARGEST_ROUNDING = 1e-5
 """And by this much with a warning. Nearly dependent basis functions magnify rounding."""
+_DEGENERATE = 1e-7
 
 log = logging.getLogger("qshard.api.chemistry")
 """Below the logger whose messages the commands show."""
@@ -136,15 +138,16 @@ class Molecule(Struct, frozen=True, eq=False):
                     f"the occupation {list(filled)} is not {count} different orbitals "
                     f"from 0 to {self.orbitals - 1}"
                 )
-        irrep = self.target.irrep
-        if (
-            self.point_group
-            and irrep is not None
-            and self.point_group.irrep_of(*occupied) != irrep % 10
-        ):
-            irrep = None
+        group, irrep = self.point_group, self.target.irrep
+        if group and irrep is not None and group.irrep_of(*occupied) != irrep % 10:
+            if group.linear and group.turned().irrep_of(*occupied) == irrep % 10:
+                group = group.turned()
+            else:
+                irrep = None
         target = Target(self.target.multiplicity, irrep, keeps_reference=True)
-        return structs.replace(self, electrons=electrons, occupied=occupied, target=target)
+        return structs.replace(
+            self, electrons=electrons, occupied=occupied, point_group=group, target=target
+        )
 
     def with_reference(self, alpha: Iterable[int], beta: Iterable[int]) -> "Molecule":
         """As `with_occupation`, but the state that is wanted stays the same."""
@@ -175,11 +178,31 @@ class Molecule(Struct, frozen=True, eq=False):
                 )
             group = self.point_group.that_has(irrep)
             target = Target(target.multiplicity, number := group.irrep_number(irrep))
+            if group.linear and turned_irrep(number) != number:
+                group = _best_turned(molecule, group, number)
             fits = molecule.occupied and group.irrep_of(*molecule.occupied) == number % 10
             molecule = structs.replace(
                 molecule, point_group=group, occupied=molecule.occupied if fits else None
             )
         return structs.replace(molecule, target=target)
+
+
+def _best_turned(molecule: Molecule, group: PointGroup, irrep: int) -> PointGroup:
+    """Hartree-Fock's orbitals suit one component of a Pi state, which both names then mean."""
+    from qshard.chemistry.occupation import reference_energy  # It imports this module.
+
+    def energy(way: PointGroup) -> float:
+        if molecule.occupied and way.irrep_of(*molecule.occupied) == irrep % 10:
+            return -math.inf
+        trial = structs.replace(
+            molecule, occupied=None, point_group=way, target=Target(None, irrep)
+        )
+        try:
+            return reference_energy(trial)
+        except InputError:
+            return math.inf
+
+    return group.turned() if energy(group.turned()) < energy(group) - _DEGENERATE else group
 
 
 def electron_counts(electrons: object) -> tuple[int, int]:

@@ -57,7 +57,12 @@ class PointGroup(Struct, frozen=True):
     def abelian(self) -> "PointGroup":
         """The largest subgroup in which every determinant has an irrep."""
         name = _ABELIAN_SUBGROUP.get(self.name, self.name)
-        return PointGroup(name, tuple(each % 10 for each in self.orbitals))
+        return PointGroup(name, tuple(each % 10 for each in self.orbitals), self.linear)
+
+    def turned(self) -> "PointGroup":
+        """For the same orbitals after a quarter turn about a linear molecule's axis."""
+        irreps = tuple(map(turned_irrep, self.orbitals))
+        return PointGroup(self.name, irreps, self.linear and self.linear.turned())
 
     def among(self, orbitals: Sequence[int]) -> "PointGroup":
         """For these of the orbitals."""
@@ -74,7 +79,7 @@ class PointGroup(Struct, frozen=True):
         own, below = ({*map(str.lower, _NAMES[each.name])} for each in (full, full.abelian))
         if str(irrep).strip().lower() in below - own:
             return self.abelian if self.is_linear else self
-        return full
+        return full if full is self else PointGroup(full.name, full.orbitals, full)
 
     def irrep_name(self, irrep: int) -> str:
         """Such as "B1"."""
@@ -120,6 +125,11 @@ class Target(Struct, frozen=True):
 def momentum_of(irrep: int) -> int:
     """|Lz| of an irrep of a linear molecule."""
     return irrep // 10 * 2 + (irrep % 10 in (2, 3, 6, 7))
+
+
+def turned_irrep(irrep: int) -> int:
+    """A quarter turn about a linear molecule's axis swaps x and y if the momentum is odd."""
+    return irrep ^ momentum_of(irrep) % 2
 
 
 def is_sine(irrep: int) -> bool:

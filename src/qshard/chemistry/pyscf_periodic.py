@@ -20,9 +20,12 @@ from qshard.chemistry.pyscf_integrals import (
     private_copy,
     without_noise,
 )
+from qshard.errors import InputError
 
 _SAME_LEVEL = 6
 """Decimals. Orbitals at k and -k then keep their order, whatever rounding did."""
+_SAME_POINT = 1e-9
+"""In units of the reciprocal lattice, as in PySCF's integrals."""
 
 
 def molecule_from_k_points(pyscf: Any, mean_field: Any, selection: OrbitalChoice) -> Molecule:
@@ -33,7 +36,7 @@ def molecule_from_k_points(pyscf: Any, mean_field: Any, selection: OrbitalChoice
         mean_field = convert_to_kscf(mean_field)
     elif not isinstance(mean_field.kpts, np.ndarray):
         mean_field = mean_field.to_khf()  # It holds only the irreducible points.
-    mean_field = private_copy(mean_field)
+    fourth, mean_field = _fourth_points(mean_field), private_copy(mean_field)
     bands, cells = _Bands(mean_field), len(mean_field.kpts)
     core, active, occupied = partition(bands.fullest_first, bands.electrons, selection)
 
@@ -53,7 +56,7 @@ def molecule_from_k_points(pyscf: Any, mean_field: Any, selection: OrbitalChoice
         places, columns = bands.at(spin, k, active[spin])
         one_body[spin][np.ix_(places, places)] = adjoint(columns) @ operator[spin, k] @ columns
     sides = [(0, 0)] if len(active) == 1 else [(0, 0), (0, 1), (1, 1)]
-    two_body = np.array([_coulomb(pyscf, mean_field, bands, active, *each) for each in sides])
+    two_body = np.array([_coulomb(mean_field, fourth, bands, active, *each) for each in sides])
     electrons = len(occupied[0]), len(occupied[1])
     molecule = without_noise(constant / cells, one_body / cells, two_body / cells**2, electrons)
     molecule = molecule.with_reference(*occupied)
@@ -65,6 +68,21 @@ def molecule_from_k_points(pyscf: Any, mean_field: Any, selection: OrbitalChoice
             mean_field, densities.sum(axis=0) if is_spin_summed else densities, molecule
         )
     return molecule
+
+
+def _fourth_points(mean_field: Any) -> Ints:
+    """The place of k1 - k2 + k3. PySCF's own table takes any list for a mesh in its usual order."""
+    points, table = mean_field.cell.get_scaled_kpts(mean_field.kpts), []
+    for first, second in product(points, points):
+        gaps = points[:, None] + first - second - points
+        is_same = abs(gaps - gaps.round()).sum(axis=2) < _SAME_POINT
+        if (is_same.sum(axis=1) != 1).any():
+            raise InputError(
+                f"these {len(points)} k-points are no regular mesh, so they stand for no "
+                "supercell; take them from cell.make_kpts"
+            )
+        table.append(is_same.argmax(axis=1))
+    return np.reshape(table, (len(points),) * 3)
 
 
 class _Bands:
@@ -99,14 +117,13 @@ class _Bands:
 
 
 def _coulomb(
-    pyscf: Any, mean_field: Any, bands: _Bands, active: Ints, left: int, right: int
+    mean_field: Any, fourth: Ints, bands: _Bands, active: Ints, left: int, right: int
 ) -> Numbers:
     """For one cell. Only those that conserve the crystal momentum are not zero."""
     points, spins = mean_field.kpts, (left, left, right, right)
-    fourth = pyscf.pbc.lib.kpts_helper.get_kconserv(mean_field.cell, points)
     integrals = np.zeros((active.shape[1],) * 4, complex)
     for first_three in np.ndindex(fourth.shape):
-        ks = [*first_three, fourth[first_three]]
+        ks = [*first_three, int(fourth[first_three])]
         places, columns = zip(*map(bands.at, spins, ks, active[[*spins]]), strict=True)
         if all(map(len, places)):
             block = mean_field.with_df.ao2mo(columns, points[ks], compact=False)

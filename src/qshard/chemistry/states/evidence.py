@@ -4,7 +4,10 @@ from typing import Self
 
 from msgspec import Struct, field
 
-from qshard.chemistry.states.survey import Level
+from qshard.chemistry.fci import determinant_count
+from qshard.chemistry.molecule import Molecule
+from qshard.chemistry.states.survey import FULL_CI_DETERMINANTS, Level, rival_energy
+from qshard.chemistry.yardsticks import yardstick
 
 TOLERATED_CONTAMINATION = 0.005
 """The mean of a penalty that is at least 1 on unwanted states, and so a bound on their weight."""
@@ -48,3 +51,18 @@ class Expectation(Struct, frozen=True):
                 f"its variance, {variance:.2g}, allows an error of {1000 * variance / gap:.3g} mHa"
             )
         return None
+
+
+def lower_state(asked: Molecule, trained: Molecule, energy: float, tolerance: float) -> str | None:
+    """Why the target of `asked` may be another state than the `trained` one, or None.
+
+    Full CI decides what the selected CI leaves open, if that takes seconds.
+    """
+    if rival_energy(asked, trained) > energy - tolerance:
+        return None
+    is_quick = determinant_count(asked) <= FULL_CI_DETERMINANTS
+    if not is_quick or (exact := yardstick(asked, exact=True).exact_energy) is None:
+        return "another state lies too close for the selected CI to show that it is not lower"
+    if energy - exact > tolerance:
+        return f"its energy is {1000 * (energy - exact):.3g} mHa above the exact one"
+    return None

@@ -4,6 +4,7 @@ The energy of a determinant does not tell: in C2 the lowest one belongs to an ex
 """
 
 import math
+from collections.abc import Iterator
 from typing import NamedTuple
 
 import numpy as np
@@ -19,7 +20,7 @@ from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.operators import state_penalty
 from qshard.chemistry.point_groups import Target, high_spin_electrons, multiplet_name
 from qshard.chemistry.states.selected_ci import Couplings, Root, SelectedCi, determinant_energies
-from qshard.chemistry.symmetry import is_of_target, symmetry_labels
+from qshard.chemistry.symmetry import determinant_of, is_of_target, symmetry_labels
 from qshard.errors import InputError
 from qshard.model.symmetry import label_of
 
@@ -29,7 +30,9 @@ FULL_CI_DETERMINANTS = 100_000
 DEGENERATE = 1e-6
 _NEAR, _FAR = 0.03, 0.2
 """Margins in hartree: for a selected CI to grow, and for one to be started."""
-_MOST_STRINGS, _MOST_SYMMETRIES = 256, 32
+_MOST_STRINGS = 256
+_USUAL_SYMMETRIES, _MOST_SYMMETRIES = 32, 256
+"""Distant fragments have more than the usual number. Those get a CI only if they may be lowest."""
 
 
 class Level(NamedTuple):
@@ -82,31 +85,61 @@ def lowest_levels(molecule: Molecule) -> list[Level]:
 
     They have the target's multiplicity, or else any that the molecule's Sz allows.
     """
+    if not (levels := _contenders(_levels(_surveyed(molecule)[0]))):
+        raise InputError(f"the active space has no {state_name(molecule)}")
+    levels[0].require_momentum_of(molecule)
+    return levels
+
+
+def rival_energy(molecule: Molecule, trained: Molecule) -> float:
+    """How low a state of the target may lie, but for the first with the `trained` one's symmetry.
+
+    The estimate of each is lowered by its second-order part, and by half of the correlation energy
+    in its symmetry. What was solved exactly counts as it is.
+    """
+    spaces, floor = _surveyed(molecule)
+    assert trained.occupied
+    reference = determinant_of(trained.occupied, molecule.orbitals)
+    for space in spaces:
+        if not (levels := _levels([space])):
+            continue
+        labels = symmetry_labels(space.molecule)
+        is_own = space.molecule.electrons == trained.electrons and not any(
+            label_of(space.determinants[:1] ^ reference, labels)
+        )
+        margin = 0.0 if space.is_exact else _correlation(levels[0]) / 2
+        floor = min([floor, *(level.least - margin for level in levels[is_own:])])
+    return floor
+
+
+def _surveyed(molecule: Molecule) -> tuple[list[SelectedCi], float]:
+    """The selected CIs, and how low a state may lie in a symmetry that got none."""
     with one_blas_thread():
         hamiltonian = Couplings(jordan_wigner(molecule, "blocked"))
-        spaces = [
-            space
-            for each in _multiplicities(molecule)
-            for space in _spaces(_with_multiplicity(molecule, each), hamiltonian)
-        ]
-        best, correlation = math.inf, 0.0
-        for space in spaces:
-            if space.is_within(SIZES[-1]):
-                space.grow(SIZES[-1])
-            elif space.lowest_determinant - 2 * correlation < best + _FAR:
-                space.grow(SIZES[0])
-            for level in _levels([space])[:1]:
-                best, correlation = min(best, level.most), max(correlation, _correlation(level))
+        spaces, best, correlation, left_out = list[SelectedCi](), math.inf, 0.0, math.inf
+        for each in _multiplicities(molecule):
+            for count, space in enumerate(_spaces(_with_multiplicity(molecule, each), hamiltonian)):
+                height = space.lowest_determinant - 2 * correlation - best
+                is_usual = count < _USUAL_SYMMETRIES
+                if not is_usual and (height > -DEGENERATE or count == _MOST_SYMMETRIES):
+                    left_out = min(left_out, space.lowest_determinant)
+                    break
+                if space.is_within(SIZES[-1]):
+                    space.grow(SIZES[-1])
+                elif height < _FAR:
+                    space.grow(SIZES[0])
+                else:
+                    left_out = min(left_out, space.lowest_determinant)
+                spaces.append(space)
+                for level in _levels([space])[:1]:
+                    best, correlation = min(best, level.most), max(correlation, _correlation(level))
         for size in SIZES[1:]:
             best = min((level.most for level in _levels(spaces)), default=math.inf)
             for space in spaces:
                 least = (each.least - _correlation(each) / 2 for each in _levels([space]))
                 if space.roots and min(least, default=-math.inf) < best + _NEAR:
                     space.grow(size)
-    if not (levels := _contenders(_levels(spaces))):
-        raise InputError(f"the active space has no {state_name(molecule)}")
-    levels[0].require_momentum_of(molecule)
-    return levels
+    return spaces, left_out - 2 * correlation
 
 
 def is_surveyed_whole(molecule: Molecule) -> bool:
@@ -114,7 +147,7 @@ def is_surveyed_whole(molecule: Molecule) -> bool:
     if determinant_count(molecule) > SIZES[-1]:
         return False
     labels = label_of(_low_determinants(molecule)[0], symmetry_labels(molecule))
-    return len(np.unique(labels)) <= _MOST_SYMMETRIES
+    return len(np.unique(labels)) <= _USUAL_SYMMETRIES
 
 
 def settled(levels: list[Level], may_wait: bool = False) -> dict[SelectedCi, float] | None:
@@ -193,7 +226,7 @@ def _with_multiplicity(molecule: Molecule, multiplicity: int | None) -> Molecule
     return replace(molecule, electrons=electrons, occupied=None, target=target)
 
 
-def _spaces(molecule: Molecule, hamiltonian: Couplings) -> list[SelectedCi]:
+def _spaces(molecule: Molecule, hamiltonian: Couplings) -> Iterator[SelectedCi]:
     """One for each symmetry that the target allows, in the order of their lowest determinants."""
     determinants, is_whole = _low_determinants(molecule)
     determinants = determinants[is_of_target(molecule, determinants)]
@@ -203,10 +236,8 @@ def _spaces(molecule: Molecule, hamiltonian: Couplings) -> list[SelectedCi]:
     found = label_of(determinants, labels)
     penalty = state_penalty(molecule, axial_momentum(molecule), "blocked")
     operators = hamiltonian, Couplings(penalty)
-    return [
-        SelectedCi(molecule, operators, labels, determinants[found == found[first]], is_whole)
-        for first in np.sort(np.unique(found, return_index=True)[1])[:_MOST_SYMMETRIES]
-    ]
+    for first in np.sort(np.unique(found, return_index=True)[1]):
+        yield SelectedCi(molecule, operators, labels, determinants[found == found[first]], is_whole)
 
 
 def _low_determinants(molecule: Molecule) -> tuple[Ints, bool]:

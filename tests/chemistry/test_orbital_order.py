@@ -1,0 +1,83 @@
+"""An active space of integrals is the one that their writer would have taken."""
+
+import numpy as np
+import pytest
+from pyscf import fci, gto, mcscf, mp, symm
+from pyscf.tools import fcidump
+
+import qshard
+from qshard import chemistry
+
+WATER = "O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59"
+NITROGEN, CARBON = "N 0 0 0; N 0 0 1.1", "C 0 0 0; C 0 0 1.25"
+
+
+def orbitals_of(kind, atoms, **options):
+    system = gto.M(atom=atoms, basis="6-31g", verbose=0, **options)
+    field = system.RKS(xc="pbe").run() if kind == "kohn-sham" else system.RHF().run()
+    if kind == "natural":
+        return field, np.array(mcscf.make_natural_orbitals(mp.MP2(field).run())[1])
+    if kind == "casscf":
+        return field, np.array(mcscf.CASSCF(field, 4, 4).run().mo_coeff)
+    return field, np.array(field.mo_coeff)
+
+
+def casci_energy(field, orbitals, size):
+    cas = mcscf.casci.CASCI(field.mol.RHF(), size[1], size[0])
+    (one, core), two = (
+        cas.get_h1eff(orbitals),
+        cas.get_h2eff(orbitals[:, cas.ncore :][:, : size[1]]),
+    )
+    matrix = fci.direct_spin1.pspace(one, two, size[1], cas.nelecas, np=10**4)[1]
+    return core + np.linalg.eigvalsh(matrix)[0]
+
+
+@pytest.mark.parametrize(
+    ("kind", "atoms", "options"),
+    [
+        ("natural", WATER, {}),
+        ("natural", NITROGEN, {"symmetry": True}),
+        ("natural", CARBON, {}),
+        ("casscf", WATER, {"symmetry": True}),
+        ("kohn-sham", NITROGEN, {}),
+        ("kohn-sham", "Be 0 0 0; O 0 0 1.33", {"symmetry": True}),
+        ("kohn-sham", "C 0 0 0; N 0 0 1.17", {"spin": 1}),
+    ],
+)
+def test_orbitals_that_are_not_canonical_keep_the_order_of_their_file(
+    kind, atoms, options, tmp_path
+):
+    field, orbitals = orbitals_of(kind, atoms, **options)
+    fcidump.from_mo(field.mol, str(tmp_path / "FCIDUMP"), orbitals, ms=field.mol.spin)
+    whole = qshard.load_molecule(tmp_path / "FCIDUMP")
+    for count in 2, 4, 6:
+        size = count - field.mol.spin, count
+        found = chemistry.exact_energy(qshard.load_molecule(whole, active_space=size))
+        assert found == pytest.approx(casci_energy(field, orbitals, size), abs=1e-7), size
+
+
+def test_a_molecule_has_the_active_space_of_its_kohn_sham_field():
+    field = gto.M(atom=NITROGEN, basis="6-31g", verbose=0).UKS(xc="pbe").run()
+    direct, later = (
+        qshard.load_molecule(each, active_space=(2, 3))
+        for each in (field, qshard.load_molecule(field))
+    )
+    assert later.one_body == pytest.approx(direct.one_body, abs=1e-9)
+
+
+@pytest.mark.parametrize("are_filled_first", [False, True])
+def test_a_file_sorted_by_irrep_does_not_tell_the_order_of_such_orbitals(
+    are_filled_first, tmp_path, caplog
+):
+    def loaded(kind, **choice):
+        field, orbitals = orbitals_of(kind, WATER, symmetry=True)
+        irreps = symm.label_orb_symm(field.mol, field.mol.irrep_id, field.mol.symm_orb, orbitals)
+        order = np.lexsort((irreps, (field.mo_occ == 0) * are_filled_first))
+        fcidump.from_mo(field.mol, str(tmp_path / "FCIDUMP"), orbitals[:, order])
+        found = chemistry.exact_energy(qshard.load_molecule(tmp_path / "FCIDUMP", **choice))
+        return found - casci_energy(field, orbitals, (4, 4))
+
+    assert abs(loaded("canonical", active_space=(4, 4))) < 1e-7 and "--orbitals" not in caplog.text
+    assert abs(loaded("kohn-sham", active_space=(4, 4))) < 1e-7 and "--orbitals" in caplog.text
+    with pytest.raises(qshard.InputError, match="--orbitals"):
+        loaded("natural", active_space=(2, 3))
