@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The fix for a hung mount on a drained node stopped waiting for all machines, and not only for idle ones.
 
-**Fix.** The leader also waits for each machine that wrote the saved state, unless it is drained. The two assertions are immediate again; the second now skips the folder's lock file.
+**Fix.** The leader waits for each ready machine that wrote the saved state, unless it is drained. The two assertions are immediate again; the second now skips the folder's lock file.
 
 **Test.** `tests/cluster/test_lost_files.py::test_a_command_waits_for_each_writer_to_tidy`, which pauses a writer.

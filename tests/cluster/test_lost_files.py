@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 import qshard
 from qshard.cluster.client import Client
+from qshard.cluster.protocol.options import Options
 from tests.compat.runs import stored_runs
 from tests.support import commands
 from tests.support.clusters import (
@@ -220,6 +221,20 @@ def test_lost_amplitudes_hold_up_no_run_that_is_to_save_none(client, run, arm):
     assert not full.firings and client.verify(run).problems
 
 
+@pytest.mark.parametrize("save_state", ["final", "never"])
+def test_a_hung_mount_on_the_first_node_by_name_holds_up_no_command(
+    standing, arm, tmp_path, save_state
+):
+    patient = replace(QUICK, ledger_s=86400, silence_s=86400)
+    cluster = standing(timeouts=patient, shard_folder=str(tmp_path / "shards"))
+    cluster.start(0, slots=0)
+    cluster.start(1)
+    hang = arm("shard.collecting", "hang", node="n0")
+    list(train(cluster.client, "a", 2, save_state=save_state, ranks=1))
+    cluster.client.delete("a")
+    assert eventually(lambda: hang.firings) and not [*tmp_path.glob("shards/[!.]*")]
+
+
 def test_a_drained_node_with_a_hung_mount_holds_up_no_command(standing, arm, tmp_path):
     patient = replace(QUICK, ledger_s=86400, silence_s=86400)
     cluster = standing(timeouts=patient, shard_folder=str(tmp_path / "shards"))
@@ -231,3 +246,18 @@ def test_a_drained_node_with_a_hung_mount_holds_up_no_command(standing, arm, tmp
     cluster.client.delete("a")
     eventually(lambda: hang.firings)
     assert not [*tmp_path.glob("shards/[!.]*")]
+
+
+@pytest.mark.parametrize("kind", ["drained", "idle", "holder"])
+def test_one_hung_shard_folder_keeps_no_run_from_going_on(standing, arm, tmp_path, kind):
+    timeouts = replace(QUICK, setup_s=86400, ledger_s=10)
+    shared = None if kind == "holder" else str(tmp_path / "shards")
+    cluster = standing(timeouts=timeouts, shard_folder=shared)
+    cluster.start(0, 1)
+    list(train(cluster.client, "a", 2, ranks=2, min_ranks=2))
+    if kind != "idle":
+        cluster.client.drain("n1")
+    arm("shard.folder", "hang", node="n1", times=100)
+    events = list(cluster.client.resume("a", 4, "never", Options(ranks=1, min_ranks=1)))
+    assert [each.step for each in steps_in(events)] == [3, 4]
+    assert bool(said(events, "damaged")) == (kind == "holder")

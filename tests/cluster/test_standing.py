@@ -358,7 +358,6 @@ def test_calls_that_are_repeated_late_spare_the_next_run_of_that_name(standing, 
 
 
 def delete_while_the_tending_node_sleeps(standing, folder, timeouts):
-    """The leader waits for the first node by name to tidy a shared folder."""
     cluster = standing(2, timeouts=timeouts, shard_folder=str(folder))
     cluster.start(0, slots=0)
     cluster.start(1, slots=4)

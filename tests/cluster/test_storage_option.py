@@ -89,6 +89,17 @@ def test_a_new_plan_that_the_cluster_has_no_memory_for_is_not_stored(standing):
     assert qshard.resume("a", steps=2, **where).manifest["plan"] == before.manifest["plan"]
 
 
+def test_options_that_the_cluster_cannot_hold_are_not_stored(standing):
+    cluster = standing()
+    cluster.start(0)
+    list(train(cluster.client, "a", 1, ranks=1))
+    with pytest.raises(qshard.RefusedError, match="rank slots"):
+        qshard.resume("a", steps=900, ranks=4, min_ranks=4, cluster=cluster.path)
+    status = qshard.status("a", cluster=cluster.path)
+    assert (status.state, status.steps) == ("done", 1)
+    assert qshard.resume("a", steps=2, cluster=cluster.path).step == 2
+
+
 def test_a_node_that_cannot_place_a_new_plan_is_passed_over(standing, arm):
     cluster = standing()
     cluster.start(0, 1)

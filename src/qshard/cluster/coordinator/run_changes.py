@@ -10,8 +10,8 @@ from qshard.cluster.coordinator.run_job import RunJob
 from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.calls import RunRef
-from qshard.cluster.protocol.goals import goal_for
-from qshard.errors import InputError
+from qshard.cluster.protocol.goals import goal_for, is_complete
+from qshard.errors import InputError, RefusedError
 from qshard.faults import fault_point
 from qshard.storage.history import Receipt, StoredEvent
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
@@ -31,6 +31,9 @@ class RunChanges:
     async def submit(self, call: calls.Submit) -> calls.Accepted:
         if call.new_plan and not self._context.is_private:  # A private client has checked.
             await self._require_room_for(call, call.new_plan[1])
+        elif not (call.new_plan or call.creation.plan) and (plan := await self._resized(call)):
+            with suppress(Failure):  # The job meets it again, and may retry.
+                await self._require_room_for(call, plan)
         async with self._scheduler.changing:
             name, jobs_before = call.run.name, {job.key for job in self._scheduler.runners}
             run = await self._runs.open(call.run, call.creation)
@@ -53,14 +56,30 @@ class RunChanges:
             ref, steps = RunRef(name, run.identity), entry.activity.total_steps
             return calls.Accepted(ref, receipt.step, receipt.events, steps)
 
+    async def _resized(self, call: calls.Submit) -> bytes | None:
+        """The plan of a run at rest that is to train on other ranks than those it has stored."""
+        given = call.goal.options
+        asks_for_ranks = any((given.ranks, given.min_ranks, given.threads, given.spares))
+        if not asks_for_ranks or self._runs.job_of(call.run.name, call.run.identity):
+            return None
+        with suppress(InputError, DamagedError):
+            run = await self._runs.existing(RunView, call.run)
+            stored = records.goal_of(run.entry)
+            goal = goal_for(run.entry, call.goal, self._context.is_private)
+            if stored and stored.options != goal.options and not is_complete(run.entry, goal):
+                return await asyncio.to_thread(run.blob, run.spec.plan)
+        return None
+
     async def _require_room_for(self, call: calls.Submit, plan: bytes) -> None:
-        """Before the plan is replaced, since no command brings the old one back."""
+        """Before the plan or the options are replaced, since a refusal must change nothing."""
         run = await self._runs.existing(RunView, call.run)
         if not has_receipt(await asyncio.to_thread(run.receipts), call.request):
+            options = goal_for(run.entry, call.goal, self._context.is_private).options
             try:
-                await self._scheduler.require_room(
-                    plan, goal_for(run.entry, call.goal, False).options
-                )
+                await self._scheduler.require_room(plan, options)
+            except RefusedError:
+                await self._scheduler.store_queue()  # A replaced leader has no machines either.
+                raise
             except Failure as failure:
                 if failure.cause != "crash":
                     raise

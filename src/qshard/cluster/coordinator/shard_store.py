@@ -17,7 +17,17 @@ from qshard.storage.manifest import SavedState
 from qshard.storage.retention import Retention
 from qshard.storage.state import StoredState
 
+_HUNG = "its shard folder does not answer"
+
 log = logging.getLogger(__name__)
+
+
+class _AnyAnswer(Round):
+    """A round that the first answer settles."""
+
+    def hear(self, machine: Machine, answer: orders.NodeAnswer) -> None:
+        self.awaited.clear()
+        super().hear(machine, answer)
 
 
 class ShardStore:
@@ -45,15 +55,17 @@ class ShardStore:
         """Remove the files that nothing needs, on the machines that are named or else on all.
 
         Every machine tidies a shared folder, since one may lack the mount. The mount of an idle one
-        may hang, so the wait is only for those that wrote `saved`, and one more.
+        may hang, so the wait is only for those that wrote `saved`, or else for the first answer.
         """
-        machines, drained = self._membership.machines, self._membership.drained
+        machines = self._membership.machines
         asked = sorted(machines if names is None or self.is_shared else machines.keys() & names)
-        awaited = asked
-        if self.is_shared:
-            writers = machines.keys() & (saved.state.nodes if saved else ())
-            awaited = [*sorted(asked, key=drained.__contains__)[:1], *sorted(writers - drained)]
-        round_ = Round([machines[name] for name in awaited])
+        nodes = {*saved.state.nodes} if saved else set()
+        if not self.is_shared:
+            round_ = Round(map(machines.__getitem__, asked))
+        elif writers := [each for each in self._membership.having("ready") if each.name in nodes]:
+            round_ = Round(writers)
+        else:
+            round_ = _AnyAnswer(machines.values())
         encoded = codec.encode(orders.CollectGarbage(round_.ticket, run, retention, inode))
         for name in asked:
             machines[name].channel.post(encoded)
@@ -78,9 +90,7 @@ class ShardStore:
         self, machines: list[Machine], deleted_runs_of: Callable[[str], tuple[str, ...]]
     ) -> list[Machine]:
         """Returns the machines that have answered."""
-        round_ = Round(machines)
-        for machine in machines:
-            machine.channel.post(orders.ListRuns(round_.ticket))
+        round_ = self._list_runs(machines)
         await round_.wait(self._timeouts.silence_s)
         held = {machine: answer.names for machine, answer in round_.answers.items() if answer}
         names = sorted({name for each in held.values() for name in each})
@@ -96,11 +106,14 @@ class ShardStore:
         machines = self._membership.machines
         if not (machines if self.is_shared else machines.keys() >= set(state.nodes)):
             await self._membership.await_quiet()
-        shares, problems = self._shares(state)
-        round_ = Round(shares)
-        for machine, shards in shares.items():
-            machine.channel.post(orders.Check(round_.ticket, run, state, tuple(shards)))
-        await await_setup(round_, self._timeouts)
+        hung: set[Machine] = set()
+        while True:
+            shares, problems = self._shares(state, hung)
+            round_ = await self._read(run, state, shares)
+            stalled = {each for each, report in round_.failures if report.cause == "stall"}
+            hung |= stalled
+            if not stalled or (self.is_shared and hung >= {*machines.values()}):
+                break
         if round_.failures:
             raise diagnose([(each.name, report) for each, report in round_.failures], str)
         for machine, answer in round_.answers.items():
@@ -108,12 +121,42 @@ class ShardStore:
             problems += [prefix + problem for problem in answer.problems]
         return problems
 
-    def _shares(self, state: StoredState) -> tuple[dict[Machine, list[int]], list[str]]:
-        machines = self._membership.machines
+    async def _read(self, run: str, state: StoredState, shares: dict[Machine, list[int]]) -> Round:
+        round_ = Round(shares)
+        for machine, shards in shares.items():
+            machine.channel.post(orders.Check(round_.ticket, run, state, tuple(shards)))
+        watching = asyncio.create_task(self._fail_hung_disks(round_))
+        try:
+            await await_setup(round_, self._timeouts)
+        finally:
+            watching.cancel()
+        return round_
+
+    async def _fail_hung_disks(self, reading: Round) -> None:
+        """Reading may rightly take long, but listing the folder may not."""
+        timeouts = self._timeouts
+        while not (self._is_private or await reading.wait(timeouts.silence_s)):
+            listing = self._list_runs(reading.awaited)
+            await listing.wait(timeouts.silence_s if self.is_shared else timeouts.ledger_s)
+            for machine in () if listing.failures else listing.awaited & reading.awaited:
+                reading.hear(machine, orders.Failed(reading.ticket, "stall", _HUNG))
+
+    def _list_runs(self, machines: Iterable[Machine]) -> Round:
+        round_ = Round(machines)
+        for machine in round_.answers:
+            machine.channel.post(orders.ListRuns(round_.ticket))
+        return round_
+
+    def _shares(
+        self, state: StoredState, hung: set[Machine]
+    ) -> tuple[dict[Machine, list[int]], list[str]]:
+        present, drained = self._membership.machines, self._membership.drained
+        machines = {name: each for name, each in present.items() if each not in hung}
         if self.is_shared:
             if not machines:
                 raise RefusedError("no node is there to read the shard files. Start one")
             readers, shares = list(machines.values()), dict[Machine, list[int]]()
+            readers = [m for m in readers if m.hello.slots and m.name not in drained] or readers
             for shard in range(state.shards):
                 # Its writer would find it even in a folder that only looks shared.
                 writer = state.nodes[state.ownership.owner_of(shard)] if state.nodes else ""
@@ -122,7 +165,8 @@ class ShardStore:
             return shares, []
         holders = {name: state.shards_on(name) for name in dict.fromkeys(state.nodes)}
         missing = [
-            f"{name}: {state.record(shard).file} is missing, as that node is not in the cluster"
+            f"{name}: {state.record(shard).file} is missing, as "
+            + (_HUNG if name in present else "that node is not in the cluster")
             for name, shards in holders.items()
             if name not in machines
             for shard in shards

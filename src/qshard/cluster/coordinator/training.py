@@ -18,6 +18,7 @@ from qshard.cluster.coordinator.run_job import RunContext, RunJob, matching_stat
 from qshard.cluster.protocol import records
 from qshard.cluster.protocol.calls import Goal
 from qshard.cluster.protocol.events import Notice, NoticeKind, RunState
+from qshard.cluster.protocol.goals import is_complete
 from qshard.compiler.miscompiled import is_miscompiled, may_be_miscompiled
 from qshard.errors import InputError
 from qshard.model.problem import Problem
@@ -57,9 +58,7 @@ class TrainingJob(RunJob):
 
     @property
     def is_complete(self) -> bool:
-        manifest = self.entry.manifest
-        has_ended = bool(manifest and manifest.converged) or records.has_stalled(self.entry)
-        return self.step >= self.goal.steps or has_ended
+        return is_complete(self.entry, self.goal)
 
     @property
     def steps_left(self) -> int:

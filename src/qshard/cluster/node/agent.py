@@ -5,11 +5,11 @@ import ipaddress
 import logging
 import os
 import socket
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
@@ -32,6 +32,8 @@ from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import Coordinator
 from qshard.wire.errors import AuthenticationError
 from qshard.wire.timeouts import LONG_STEP_FACTOR, LONGEST_TIMEOUT_S, congested_timeout_s
+
+T = TypeVar("T")
 
 _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.5
@@ -68,8 +70,7 @@ class Agent:
         self._recording = asyncio.Lock()
         self._shutdown = asyncio.Event()
         self._background: set[asyncio.Task[None]] = set()
-        self._collecting: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
-        """By run, so that a hung mount holds one thread and not all."""
+        self._folder_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
 
     async def run(self, supervisor: socket.socket) -> int:
         """The exit code. 0 asks the supervisor to end the node."""
@@ -232,14 +233,23 @@ class Agent:
     async def _check_or_collect(self, order: orders.Check | orders.CollectGarbage) -> None:
         if isinstance(order, orders.Check):
             fault_point("shard.checking")
-            folder = self._settings.shard_folder(order.run)
-            faults = await asyncio.to_thread(verify_shards, folder, order.state, order.shards)
+            read = partial(verify_shards, state=order.state, shards=order.shards)
+            faults = await self._in_folder(order.run, read)
             self._tell_leader(orders.Checked(order.ticket, tuple(map(str, faults))))
         else:
             fault_point("shard.collecting")
-            async with self._collecting.setdefault(order.run, asyncio.Lock()):
-                await asyncio.to_thread(self._collect, order)
+            await self._in_folder(order.run, lambda _: self._collect(order))
             self._tell_leader(orders.Checked(order.ticket))
+
+    async def _in_folder(self, run: str, work: Callable[[Path], T]) -> T:
+        """One at a time for each folder, so that a hung mount holds few threads and not all."""
+
+        def enter() -> T:
+            fault_point("shard.folder")
+            return work(self._settings.shard_folder(run))
+
+        async with self._folder_locks.setdefault(run, asyncio.Lock()):
+            return await asyncio.to_thread(enter)
 
     def _collect(self, order: orders.CollectGarbage) -> None:
         """Nothing is removed from another folder that has taken a private run's place."""
@@ -262,7 +272,7 @@ class Agent:
     async def _list_runs(self, ticket: int) -> None:
         names = []
         with suppress(OSError):
-            names = await asyncio.to_thread(os.listdir, self._settings.shard_folder(""))
+            names = await self._in_folder("", os.listdir)
         self._tell_leader(orders.Listed(ticket, tuple(filter(is_name, names))))
 
     async def _record_position(self, ticket: int) -> None:
