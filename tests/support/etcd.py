@@ -4,12 +4,15 @@ import os
 import re
 import socket
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, suppress
+
+from msgspec.structs import replace
 
 from qshard.cluster.etcd.maintenance import up_to_date_members
 from qshard.cluster.etcd.member import EtcdMember
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.access import own_client
+from qshard.storage.etcd.voters import Voters
 from qshard.storage.view import RunView
 from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd, Timeouts
 from tests.support.programs import require_programs
@@ -59,6 +62,19 @@ def saved_steps(cluster):
     view = RunView(cluster.ledger.run_log("run"))
     assert [record.step for record in view.history()] == list(range(1, view.step + 1))
     return view.step
+
+
+def read_briefly(cluster):
+    """For a ledger that is expected to wait."""
+    brief = replace(cluster.file, timeouts=replace(cluster.file.timeouts, ledger_s=3))
+    with closing(open_ledger(brief)) as ledger:
+        return ledger.run_logs()
+
+
+def await_obstacle(cluster, index):
+    """Why that member's answers do not count."""
+    with closing(Voters(cluster.file)) as voters:
+        return eventually(lambda: voters._ask(index, 30).obstacle)
 
 
 def await_news(cluster, pattern, since=0):

@@ -21,8 +21,9 @@ def open_ledger(
     # TLS takes long to import, and most runs never need it.
     from qshard.storage.etcd.access import own_client, site_client
     from qshard.storage.etcd.ledger import EtcdLedger
+    from qshard.storage.etcd.voters import Voters
 
     if isinstance(choice, SiteEtcd):
         site = site_client(choice, cluster.timeouts.ledger_s)
         return EtcdLedger(site, choice.prefix, identify=site.identity)
-    return EtcdLedger(own_client(cluster), "/qshard", before_reporting, is_own=True)
+    return EtcdLedger(own_client(cluster), "/qshard", before_reporting, Voters(cluster))

@@ -12,6 +12,7 @@ from typing import Self
 
 from qshard.faults import fault_point
 from qshard.storage.disk import (
+    BAD_DATA,
     disk_access,
     file_stamp,
     make_folder,
@@ -35,8 +36,6 @@ from qshard.storage.ledger import (
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(?:\.copy|(\.[0-9a-f]+\.draft))?")
 _READ_TRIES = 1000
 """A writer may drop an entry between its being listed and read."""
-_BAD_DATA = errno.EIO, errno.EBADMSG, errno.EUCLEAN
-"""How disks and file systems with checksums report damage."""
 
 
 class DirectoryLog:
@@ -199,7 +198,7 @@ class DirectoryLog:
         try:
             first, second = _read_both(item, path)
         except OSError as error:
-            if error.errno not in _BAD_DATA:
+            if error.errno not in BAD_DATA:
                 raise
             raise UnreadableError(f"cannot read {self.locate(item)}: {error.strerror}") from error
         if second is None or first == second:

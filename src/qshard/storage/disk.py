@@ -8,6 +8,8 @@ from pathlib import Path
 
 from qshard.storage.ledger import UnavailableError
 
+BAD_DATA = errno.EIO, errno.EBADMSG, errno.EUCLEAN
+"""How disks and file systems with checksums report damage."""
 _HELD = Path("/proc/self/fd")
 
 

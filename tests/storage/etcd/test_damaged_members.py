@@ -14,14 +14,15 @@ import pytest
 from qshard.cluster.etcd import launch, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.audit import AuditResult, audit
+from qshard.cluster.etcd.auditor import Auditor
 from qshard.cluster.etcd.generation import Generation
-from qshard.cluster.etcd.member import EtcdMember
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.offline_copy import serve_copies
 from qshard.cluster.etcd.wal import crc32c
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.client import RejectedError
 from qshard.storage.etcd.majority import Majority
+from qshard.storage.etcd.voters import Voters
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.view import RunView
 from tests.support.etcd import (
@@ -180,7 +181,7 @@ def test_a_running_member_that_falls_out_of_step_is_outvoted(tmp_path):
         commit_step(run)
         for _ in range(2):  # The second write drives the step out of etcd's caches.
             await_applied(cluster, 0, 1, 2)
-        eventually(lambda: cluster.members[1]._audit_at)
+        eventually(lambda: cluster.members[1]._auditor.due_at)
         flip_counter(cluster.folders[1])
         counters = {"key": b"/qshard/next/", "range_end": b"/qshard/next0"}
         sound, damaged = (cluster.client.call_member(m, "kv/range", counters, 30) for m in (0, 1))
@@ -226,18 +227,24 @@ def test_a_member_that_is_sent_a_damaged_database_does_not_outvote_the_sound_one
         assert not any("1 is stopped" in line for line in cluster.news)
 
 
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, reason="until its supervisor has looked, a copy votes in reads")
 def test_a_database_that_was_just_copied_makes_no_majority_with_its_source(tmp_path, monkeypatch):
     async def has_not_looked_yet(*_):
         return True
 
-    monkeypatch.setattr(EtcdMember, "_is_like_all", has_not_looked_yet)
-    with damaged_leader_and_laggard(tmp_path, monkeypatch, "paused") as cluster:
+    monkeypatch.setattr(Auditor, "_is_like_all", has_not_looked_yet)
+    with (
+        damaged_leader_and_laggard(tmp_path, monkeypatch, "paused") as cluster,
+        closing(Voters(cluster.file)) as voters,
+    ):
         cluster.await_serving(0, 1, 2)
         counters = {"key": b"/qshard/next/", "range_end": b"/qshard/next0"}
-        sound = cluster.client.call_member(1, "kv/range", counters, 30)["kvs"]
-        assert Majority(cluster.client).call("kv/range", counters)["kvs"] == sound
+        source, sound, copy = (
+            cluster.client.call_member(m, "kv/range", counters, 30)["kvs"] for m in range(3)
+        )
+        assert source == copy != sound
+        cluster.client._timeout_s = 5
+        with pytest.raises(UnavailableError, match="needs a majority"):
+            Majority(cluster.client, voters).call("kv/range", counters)
 
 
 def test_a_log_counts_only_as_far_as_its_checksums_hold(tmp_path):

@@ -1,14 +1,15 @@
 """Real members whose files belong to another ledger, seat or cluster file."""
 
 import shutil
+import socket
 from base64 import b64decode
-from contextlib import closing, suppress
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.sharing import SharingProof, UnsharedLedgerError
-from qshard.cluster.etcd import witness
+from qshard.cluster.etcd import maintenance, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.maintenance import replace_member, up_to_date_members
 from qshard.cluster.etcd.member_disk import MemberDisk
@@ -19,9 +20,11 @@ from qshard.wire.cluster_file import Coordinator, SiteEtcd
 from tests.support.etcd import (
     EtcdCluster,
     await_news,
+    await_obstacle,
     commit_steps,
     eventually,
     free_ports,
+    read_briefly,
     saved_steps,
     stored_values,
 )
@@ -31,6 +34,15 @@ PATIENT = {"regroup_s": 600, "ledger_s": 90}
 
 def new_host():
     return Coordinator("127.0.0.1", *free_ports(4))
+
+
+def change_hosts(cluster, kept, *added):
+    """As the manual says."""
+    eventually(lambda: all(MemberDisk(folder).seat for folder in cluster.folders))
+    cluster.stop(*cluster.everyone)
+    cluster.use(replace(cluster.file, coordinators=(*cluster.file.coordinators[:kept], *added)))
+    cluster.folders[kept:] = [cluster.folders[0].with_name(f"new{each.port}") for each in added]
+    cluster.start(*cluster.everyone)
 
 
 def await_voters(cluster, count):
@@ -113,13 +125,7 @@ def test_etcds_members_follow_the_cluster_file(tmp_path, before, kept, added):
     """A host is replaced as the manual says, the file is shortened, or a lone member gets peers."""
     with EtcdCluster(tmp_path, before, **PATIENT) as cluster:
         commit_steps(cluster, 3)
-        disks = list(map(MemberDisk, cluster.folders))
-        eventually(lambda: all(disk.seat for disk in disks))
-        cluster.stop(*cluster.everyone)
-        hosts = *cluster.file.coordinators[:kept], *(new_host() for _ in range(added))
-        cluster.use(replace(cluster.file, coordinators=hosts))
-        cluster.folders[kept:] = [tmp_path / f"new{index}" for index in range(added)]
-        cluster.start(0, 1, 2)
+        change_hosts(cluster, kept, *(new_host() for _ in range(added)))
         cluster.await_serving(0, 1, 2)
         await_voters(cluster, 3)
         cluster.stop(0)
@@ -127,19 +133,58 @@ def test_etcds_members_follow_the_cluster_file(tmp_path, before, kept, added):
         assert saved_steps(cluster) == 5
 
 
-@pytest.mark.xfail(strict=True, reason="it serves before the old members have been removed")
-def test_a_shortened_cluster_serves_only_once_it_can_lose_a_member(tmp_path, monkeypatch):
-    monkeypatch.setattr("qshard.cluster.etcd.maintenance.follow_cluster_file", lambda *_: None)
-    with EtcdCluster(tmp_path, 5, **PATIENT) as cluster:
+@pytest.mark.parametrize(
+    ("before", "kept", "added", "delayed"),
+    [
+        (5, 3, 0, "follow_cluster_file"),
+        (3, 2, 1, "replace_member"),
+        (3, 3, 2, "replace_member"),
+    ],
+)
+def test_a_changed_cluster_serves_only_once_it_can_lose_a_member(
+    tmp_path, monkeypatch, before, kept, added, delayed
+):
+    def refuse(*_):
+        raise UnavailableError("not yet")
+
+    with EtcdCluster(tmp_path, before, **PATIENT) as cluster:
         commit_steps(cluster, 3)
-        eventually(lambda: all(MemberDisk(folder).seat for folder in cluster.folders))
-        cluster.stop(*cluster.everyone)
-        cluster.use(replace(cluster.file, coordinators=cluster.file.coordinators[:3]))
-        cluster.start(0, 1, 2)
-        cluster.await_serving(0, 1, 2)
-        with suppress(UnavailableError):
-            saved_steps(cluster)
-            assert len(eventually(lambda: up_to_date_members(cluster.client, 0))) == 3
+        with monkeypatch.context() as patch:
+            patch.setattr(maintenance, delayed, refuse)
+            change_hosts(cluster, kept, *(new_host() for _ in range(added)))
+            cluster.await_serving(*range(kept))
+            assert "until etcd's members are those" in await_obstacle(cluster, 0)
+            with pytest.raises(UnavailableError):
+                read_briefly(cluster)
+        assert saved_steps(cluster) == 3
+        cluster.stop(*range(len(cluster.everyone) // 2))
+        commit_steps(cluster, 2)
+        assert saved_steps(cluster) == 5
+
+
+def test_a_newcomer_that_cannot_join_delays_the_others_only_for_a_while(tmp_path):
+    with EtcdCluster(tmp_path, regroup_s=2, ledger_s=90) as cluster:
+        commit_steps(cluster, 3)
+        with socket.create_server(("127.0.0.1", (host := new_host()).etcd_peer_port)):
+            change_hosts(cluster, 2, host)
+            assert saved_steps(cluster) == 3
+
+
+def test_a_power_cut_before_the_seats_show_that_three_have_become_five_heals(tmp_path):
+    with EtcdCluster(tmp_path, **PATIENT) as cluster:
+        commit_steps(cluster, 3)
+        disks = list(map(MemberDisk, cluster.folders))
+        seats = [eventually(lambda disk=disk: disk.seat) for disk in disks]
+        change_hosts(cluster, 3, new_host(), new_host())
+        commit_steps(cluster, 2)
+        cluster.await_serving(*cluster.everyone)
+        cluster.stop(3, 4)
+        commit_steps(cluster, 2)
+        cluster.stop(0, 1, 2)
+        for disk, seat in zip(disks, seats, strict=True):
+            disk.take_seat(seat)
+        cluster.start(*cluster.everyone)
+        assert saved_steps(cluster) == 7
 
 
 def test_a_power_cut_just_after_a_lone_member_has_added_a_second_heals(tmp_path):

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import random
 import re
 import secrets
 import threading
@@ -17,25 +16,27 @@ from msgspec.structs import replace
 
 from qshard.cluster.etcd import advice, launch, maintenance, rejoin, reports, wal, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
-from qshard.cluster.etcd.audit import AuditResult, audit, is_in_step
+from qshard.cluster.etcd.audit import AuditResult, audit
+from qshard.cluster.etcd.auditor import Auditor
 from qshard.cluster.etcd.disk_status import status_of
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.member_disk import MemberDisk
-from qshard.cluster.etcd.member_status import ASK_S, ask_member_statuses, supervisor_label
+from qshard.cluster.etcd.member_status import ASK_S, ask_member_statuses
 from qshard.cluster.etcd.program import EtcdProcess, find_etcd
 from qshard.cluster.etcd.rejoin import DEADLOCKS, MemberAction, Quorum
 from qshard.cluster.etcd.reports import MemberStatus, Statuses
+from qshard.cluster.etcd.voting import MemberVote
 from qshard.errors import InputError, QshardError
 from qshard.storage.disk import make_folder
 from qshard.storage.etcd.access import own_client, peer_urls
+from qshard.storage.etcd.voters import VoteQuery, VotingRight, supervisor_label
 from qshard.storage.ledger import NOWHERE, UnavailableError
 from qshard.wire.channel import Channel, listen
 from qshard.wire.cluster_file import ClusterFile
 
 _POLL_S = 0.1
 _TIDY_S = 1.0
-_AUDIT_S = 3600.0
 _LONGEST_JOIN_S = 60.0
 _USELESS_AFTER_EXITS = 2
 _FULL_DISK = re.compile("no space left on device|disk quota exceeded", re.IGNORECASE)
@@ -86,12 +87,13 @@ class EtcdMember:
         self._testimonies: dict[str | None, witness.Testimony] = {}
         """The highest for each ledger, since the member last served."""
         self._has_listened = not awaits_nodes
-        self._audit_at = 0.0
+        self._auditor = Auditor(cluster, index, self._client, self._say)
+        self._vote = MemberVote(self._addresses, cluster.timeouts.regroup_s)
         self._is_newcomer = False
         """Its files came from the quorum a moment ago, and have not yet passed an audit."""
         self._notice = "", 0.0
         """That steps were discarded, and until when clients are told so."""
-        self._failure = self._dispute = self._waiting = self._last_news = ""
+        self._failure = self._waiting = self._last_news = ""
         self._strangers: list[int] = []
         """The members whose cluster files have other addresses."""
         self._listening: Future[Callable[[], object]] = Future()
@@ -122,7 +124,7 @@ class EtcdMember:
                 port,
                 key=cluster.key,
                 label=supervisor_label(self._index),
-                kind=witness.Testimonies,
+                kind=witness.Testimonies | VoteQuery,
                 timeout_s=ASK_S,
             )
         except OSError as error:
@@ -142,6 +144,7 @@ class EtcdMember:
                 launch.require_free_ports(cluster, index)
                 self._can_start = True
                 extra = await self._await_turn()
+                self._vote.note_start(self._disk.seat)
                 self._process = launch.launch(self._program, cluster, index, self._disk, extra)
                 self._was_interrupted = False
                 await self._watch(self._process)
@@ -189,10 +192,11 @@ class EtcdMember:
                 waiting_since, self._proposal = now, None
             if quorum:
                 self._spend_word()
-            if rejoin.copies_a_database(
-                self._index, statuses, quorum, action
-            ) and not await self._others_agree(via, statuses):
+            may_copy = rejoin.copies_a_database(self._index, statuses, quorum, action)
+            if may_copy and quorum and not await self._others_agree(via, statuses, quorum):
                 continue
+            is_chosen = not quorum and any(one.proposal for one in statuses.values())
+            self._vote.trust_next_copy(may_copy or is_chosen)
             if action in DEADLOCKS:
                 self._waiting = self._say(action.value + self._way_out(action, statuses))
             else:
@@ -243,11 +247,12 @@ class EtcdMember:
         entered = self._disk.generation
         self._disk.enter_generation(entered if entered.name == generation.name else generation)
 
-    async def _others_agree(self, via: int, statuses: Statuses) -> bool:
+    async def _others_agree(self, via: int, statuses: Statuses, quorum: Quorum) -> bool:
         """This member will copy one of their databases, and would then vouch for its damage."""
         others = [member for member, one in statuses.items() if one.running and member != via]
         serving = list((await self._member_lists(others)).keys())
-        verdict = await audit(self._client, via, serving, 1 + len(serving))
+        needed = max(1 + len(serving), rejoin.majority(len(quorum.voters)))
+        verdict = await audit(self._client, via, serving, needed)
         if verdict is not AuditResult.SOUND:
             self._waiting = self._say(
                 f"waits to join: the databases of members {sorted([via, *serving])} differ. If "
@@ -280,7 +285,8 @@ class EtcdMember:
 
     async def _watch(self, process: EtcdProcess) -> None:
         """Returns when etcd has exited, or is to be stopped."""
-        duties = self._keep_tidy(), self._await_reason_to_stop(), self._await_being_outvoted()
+        audits = self._auditor.await_rejection(self._disk, self._note_audited)
+        duties = self._keep_tidy(), self._await_reason_to_stop(), audits
         tasks = [asyncio.create_task(duty) for duty in duties]
         try:
             deadline = time.monotonic() + self._join_s
@@ -293,7 +299,6 @@ class EtcdMember:
                     return
                 await asyncio.sleep(_POLL_S)
         finally:
-            self._dispute = ""
             for task in tasks:
                 task.cancel()
         self._process = None
@@ -316,50 +321,8 @@ class EtcdMember:
                 await asyncio.to_thread(self._disk.position)  # It remembers the highest.
                 await asyncio.to_thread(routine.tidy)
 
-    async def _await_being_outvoted(self) -> str:
-        """Compares this member's database with the others': at the start, and then now and then."""
-        self._audit_at = 0.0
-        while True:
-            await asyncio.sleep(2 * _POLL_S if self._audit_at == 0 else _TIDY_S)
-            if not (seat := self._disk.seat):
-                continue
-            try:
-                if not await self._is_like_all(seat):
-                    self._disk.disown()
-                    return "is stopped, since it has copied a database that another disputes"
-                if time.monotonic() < self._audit_at and await self._is_in_step():
-                    continue
-                needed = rejoin.majority(len(seat.voters))
-                verdict = await audit(self._client, self._index, self._others, needed)
-            except UnavailableError:
-                continue
-            if verdict is AuditResult.OUTVOTED:
-                others = await ask_member_statuses(self._cluster, self._others)
-                if sum(one.running and not one.is_echo for one in others.values()) >= needed:
-                    self._disk.disown()
-                    return "is stopped, since its database differs from those of the majority"
-                verdict = AuditResult.DISPUTED
-            self._exits, self._is_newcomer, self._dispute, pause_s = 0, False, "", _AUDIT_S
-            if verdict is AuditResult.DISPUTED:
-                news = "has a database that differs from another's, and neither is outvoted"
-                self._dispute, pause_s = self._say(news), _LONGEST_RETRY_S
-            self._audit_at = time.monotonic() + pause_s
-
-    async def _is_in_step(self) -> bool:
-        if self._dispute or not self._others:
-            return True
-        other = random.choice(self._others)
-        return await asyncio.to_thread(is_in_step, self._client, self._index, other)
-
-    async def _is_like_all(self, seat: Seat) -> bool:
-        """A database that came from the leader breaks no tie. False if it is part of one."""
-        with suppress(UnavailableError, OSError):
-            if index := await asyncio.to_thread(self._disk.unchecked_copy):
-                verdict = await audit(self._client, self._index, self._others, len(seat.voters))
-                if verdict is not AuditResult.SOUND:
-                    return False
-                await asyncio.to_thread(self._disk.note_checked, index)
-        return True
+    def _note_audited(self) -> None:
+        self._exits, self._is_newcomer = 0, False
 
     async def _await_reason_to_stop(self) -> str:
         """Returns when this member serves nothing, and a restart may change that."""
@@ -368,9 +331,8 @@ class EtcdMember:
             await asyncio.sleep(pause_s)
             began = time.monotonic()
             if await asyncio.to_thread(maintenance.up_to_date_members, self._client, self._index):
-                hung_s, pause_s = 0.0, _TIDY_S
-                self._note_serving()
-                await asyncio.to_thread(self._keep_seat, has_quorum=True)
+                await self._note_serving()
+                hung_s, pause_s = 0.0, _TIDY_S if self._vote.is_settled else 2 * _POLL_S
                 continue
             statuses = await self._statuses()
             _, quorum = await self._quorum(statuses)
@@ -381,17 +343,25 @@ class EtcdMember:
         hung_s, self._hang_s, self._was_interrupted = self._hang_s, 2 * self._hang_s, True
         return f"has served nothing for {hung_s:g} s, and is started again"
 
-    def _note_serving(self) -> None:
+    async def _note_serving(self) -> None:
         self._hang_s, self._failures, self._failure = self._cluster.timeouts.ledger_s, 0, ""
         self._proposal, self._testimonies = None, {}
-        self._spend_word()
+        if self._spend_word():
+            self._vote.trust_next_copy(True)
+        await asyncio.to_thread(self._vote.note_serving, self._disk)
+        seat = await asyncio.to_thread(self._keep_seat, has_quorum=True)
+        if seat and not self._vote.is_settled:
+            present = list(await self._statuses())
+            self._vote.settle(seat, len(await self._member_lists(present)) == len(present))
 
-    def _spend_word(self) -> None:
+    def _spend_word(self) -> bool:
         with suppress(OSError):
             (self._disk.folder / SOLE_SURVIVOR_FILE).unlink()
+            return True
+        return False
 
-    def _keep_seat(self, has_quorum: bool) -> bool:
-        """Record etcd's list of members, and have it follow the file. False if etcd is silent."""
+    def _keep_seat(self, has_quorum: bool) -> Seat | None:
+        """Record etcd's list of members, and have it follow the file. None if etcd is silent."""
         seat = maintenance.seat_of(self._client, self._index)
         with suppress(OSError, UnavailableError):
             if seat:
@@ -399,7 +369,7 @@ class EtcdMember:
             # The peer key covers the file's addresses, so all of a quorum have the same ones.
             if seat and has_quorum and not {*seat.voters} <= {*self._addresses}:
                 maintenance.follow_cluster_file(self._client, self._index, self._addresses)
-        return seat is not None
+        return seat
 
     async def _is_at_fault(self, statuses: Statuses, quorum: Quorum | None) -> bool:
         """A member that answers for itself, but has no quorum anywhere, waits for another."""
@@ -414,16 +384,24 @@ class EtcdMember:
         kin = {member: one for member, one in found.items() if member not in self._strangers}
         return kin | {self._index: await self._status()}
 
-    async def _answer(self, channel: Channel[witness.Testimonies]) -> None:
+    async def _answer(self, channel: Channel[witness.Testimonies | VoteQuery]) -> None:
         while True:
             message = await channel.receive(self._cluster.timeouts.silence_s)
+            if isinstance(message, VoteQuery):
+                await channel.send(await self._voting_right(), ASK_S)
+                continue
             for each in message.heard:
                 if each.position > self._testimonies.get(each.ledger, witness.Testimony()).position:
                     self._testimonies[each.ledger] = each
             self._has_listened |= message.has_listened
             if message.wants_audit:
-                self._audit_at = 0.0
+                self._auditor.due_at = 0.0
             await channel.send(await self._status(), ASK_S)
+
+    async def _voting_right(self) -> VotingRight:
+        process = self._process
+        right = await asyncio.to_thread(self._vote.right, self._disk)
+        return right if process and process is self._process else VotingRight(obstacle="is stopped")
 
     async def _status(self) -> MemberStatus:
         (proposal, lapses_at), now = self._proposal or (None, 0.0), time.monotonic()
@@ -433,6 +411,10 @@ class EtcdMember:
         )
         flaw = found.failure and self._for_clients(found.failure)
         notice = self._notice[0] if now < self._notice[1] else ""
+        troubles = [self._failure, flaw, self._auditor.dispute, notice]
+        if self._process:
+            state = (await self._voting_right()).obstacle or "catches up" * self._vote.awaits_copy
+            troubles.append(state and self._for_clients(state))
         return replace(
             found,
             running=self._process is not None,
@@ -441,7 +423,7 @@ class EtcdMember:
             has_listened=self._has_listened,
             proposal=proposal if now < lapses_at else None,
             can_start=self._can_start,
-            failure=". ".join(filter(None, [self._failure, flaw, self._dispute, notice])),
+            failure=". ".join(filter(None, troubles)),
             waiting=self._waiting,
         )
 

@@ -5,14 +5,11 @@ from contextlib import closing, suppress
 
 from qshard.cluster.etcd.reports import MemberStatus
 from qshard.cluster.etcd.witness import Testimonies
+from qshard.storage.etcd.voters import supervisor_label
 from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import ClusterFile
 
 ASK_S = 2.0
-
-
-def supervisor_label(member: int) -> str:
-    return f"etcd supervisor {member}"
 
 
 async def connect_to_supervisor(cluster: ClusterFile, member: int) -> Channel[MemberStatus]:

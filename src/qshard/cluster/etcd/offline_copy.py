@@ -70,10 +70,15 @@ def serve_copies(cluster: ClusterFile, stack: ExitStack) -> ServedCopies:
     stack.callback(shutil.rmtree, folder, ignore_errors=True)
     # etcd dies with the thread that starts it, and the caller's may end first.
     parent = stack.enter_context(ThreadPoolExecutor(1))
-    copies, errors = [], []
+    copies = []
+    errors: list[UnavailableError] = []
     for place, original in enumerate(originals):
         disk = MemberDisk(Path(folder, str(place)))
-        shutil.copytree(original.data, disk.data, ignore=shutil.ignore_patterns("*.tmp"))
+        try:
+            shutil.copytree(original.data, disk.data, ignore=shutil.ignore_patterns("*.tmp"))
+        except OSError as error:
+            errors.append(UnavailableError(f"cannot copy {original.data}: {error}"))
+            continue
         disk.log.finish(commits_all=not doubt)  # As the members will when they start.
         alone = ClusterFile(
             data_folder=folder,

@@ -17,6 +17,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qshard.numerics.jit import kernel
+from qshard.storage.disk import BAD_DATA
 from qshard.storage.ledger import NOWHERE, Position
 
 _METADATA, _ENTRY, _STATE, _CHAIN, _SNAPSHOT = range(1, 6)
@@ -41,34 +42,37 @@ class WriteAheadLog:
         """The peer URLs of the members that these entries add and do not remove."""
         self.copied_index = 0
         """Of the last snapshot that came from another member, whose database it brought."""
+        self.read_error = ""
+        """Why the disk gave no more when it was last read."""
 
     def position(self) -> Position:
         """Of the last entry or snapshot that etcd would load."""
-        with self._lock, suppress(FileNotFoundError):
-            segments = sorted(self._folder.glob("*.wal"))
-            if self._segment not in segments:  # etcd removes old segments.
-                self._segment, self._crc, self._last_index = None, 0, 0
-            for segment in segments[segments.index(self._segment) if self._segment else 0 :]:
-                if segment != self._segment:
-                    self._segment, self._offset = segment, 0
-                if not self._read_on(segment):
-                    break
+        with self._lock:
+            try:
+                with suppress(FileNotFoundError):
+                    self._read_segments()
+                self.read_error = ""
+            except OSError as error:
+                if error.errno not in BAD_DATA:
+                    raise
+                self.read_error = str(error)
         return self._position
 
     def is_broken(self) -> bool:
         """Whether records lie beyond a bad one. A power cut tears only the last."""
         self.position()
-        if not self._segment:
-            return False
+        if self.read_error or not self._segment:
+            return bool(self.read_error)
         if self._segment != max(self._folder.glob("*.wal")):
             return True
-        with self._segment.open("rb") as file:
+        with suppress(OSError), self._segment.open("rb") as file:
             file.seek(self._offset)
             length, padding = _read_frame(file)
             if length < _LONGEST_RECORD_BYTES:
                 file.seek(length + padding, os.SEEK_CUR)
             blocks = iter(partial(file.read, _BLOCK_BYTES), b"")
             return any(block != bytes(len(block)) for block in blocks)
+        return True
 
     def finish(self, commits_all: bool) -> None:
         """End a copy at its last sound record. etcd's own record of what is committed lags."""
@@ -88,6 +92,16 @@ class WriteAheadLog:
             file.seek(self._offset)
             file.write(frame.to_bytes(_FRAME_BYTES, "little") + record + bytes(padding))
             file.truncate()
+
+    def _read_segments(self) -> None:
+        segments = sorted(self._folder.glob("*.wal"))
+        if self._segment not in segments:  # etcd removes old segments.
+            self._segment, self._crc, self._last_index = None, 0, 0
+        for segment in segments[segments.index(self._segment) if self._segment else 0 :]:
+            if segment != self._segment:
+                self._segment, self._offset = segment, 0
+            if not self._read_on(segment):
+                break
 
     def _read_on(self, segment: Path) -> bool:
         """False at a bad record."""
@@ -116,7 +130,7 @@ class WriteAheadLog:
                 self._note_change(_leading_integers(data)[1])
         elif kind == _SNAPSHOT:
             self.snapshot = fields.get(2, 0), fields.get(1, 0)
-            if self.snapshot[1] > self._last_index:
+            if self.snapshot[1] > self._last_index or self.snapshot > self._position:
                 self.copied_index = self._last_index = self.snapshot[1]
         elif kind == _STATE:
             self._term, self._commit = fields.get(1, 0), fields.get(3, 0)

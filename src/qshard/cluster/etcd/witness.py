@@ -35,7 +35,7 @@ class Testimony(Struct, frozen=True):
     """For people."""
 
 
-class Testimonies(Struct, frozen=True):
+class Testimonies(Struct, frozen=True, tag=True):
     """What a coordinator hears now."""
 
     heard: tuple[Testimony, ...] = ()

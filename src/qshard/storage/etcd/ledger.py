@@ -13,6 +13,7 @@ from qshard.faults import fault_point
 from qshard.storage.disk import disk_access
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.etcd.majority import Majority
+from qshard.storage.etcd.voters import Voters
 from qshard.storage.ledger import KEPT_ENTRIES, NESTED, Position, UnavailableError, checked_name
 
 QUOTA_BYTES = 8 << 30
@@ -219,7 +220,7 @@ class EtcdLog:
 class EtcdLedger:
     """A `Ledger` in etcd. `before_reporting` goes to the logs of its runs.
 
-    If it `is_own`, the client's endpoints are etcd's members, and its quota is `QUOTA_BYTES`.
+    With `voters` it is the cluster's own: its endpoints are members, and its quota `QUOTA_BYTES`.
     """
 
     def __init__(
@@ -227,12 +228,12 @@ class EtcdLedger:
         client: EtcdClient,
         prefix: str,
         before_reporting: Callable[[], None] = lambda: None,
-        is_own: bool = False,
+        voters: Voters | None = None,
         identify: Callable[[], str] = lambda: "",
     ) -> None:
         self._client, self._before_reporting = client, before_reporting
-        self._is_own, self._identify = is_own, identify
-        self._keys = Majority(client) if is_own and len(client.endpoints) > 1 else client
+        self._voters, self._identify = voters, identify
+        self._keys = Majority(client, voters) if voters and len(client.endpoints) > 1 else client
         self._prefix = prefix.rstrip("/")
 
     def run_log(self, name: str) -> EtcdLog:
@@ -268,10 +269,12 @@ class EtcdLedger:
 
     def close(self) -> None:
         self._client.close()
+        if self._voters:
+            self._voters.close()
 
     def _require_room(self) -> None:
         """A full etcd takes no write at all, and a deletion begins with one."""
-        if not self._is_own:
+        if not self._voters:
             return
         used = int(self._client.call("maintenance/status", {})["dbSizeInUse"])
         if used > _FULLEST_SHARE * QUOTA_BYTES:

@@ -1,0 +1,91 @@
+"""When a running member's database is compared with the others', and what follows."""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable
+from contextlib import suppress
+
+from qshard.cluster.etcd.audit import AuditResult, audit, is_in_step
+from qshard.cluster.etcd.labels import Seat
+from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.etcd.member_status import ask_member_statuses
+from qshard.cluster.etcd.rejoin import majority
+from qshard.storage.etcd.client import EtcdClient
+from qshard.storage.ledger import UnavailableError
+from qshard.wire.cluster_file import ClusterFile
+
+_FIRST_LOOK_S = 0.2
+_LOOK_S = 1.0
+_AUDIT_S = 3600.0
+_DISPUTED_S = 3.0
+
+
+class Auditor:
+    """Of member `index`. `say` announces news, and returns it as clients are to hear it."""
+
+    def __init__(
+        self, cluster: ClusterFile, index: int, client: EtcdClient, say: Callable[[str], str]
+    ) -> None:
+        self._cluster, self._index, self._client, self._say = cluster, index, client, say
+        self._others = [member for member in range(len(cluster.coordinators)) if member != index]
+        self.due_at = 0.0
+        self.dispute = ""
+
+    async def await_rejection(self, disk: MemberDisk, on_passing: Callable[[], None]) -> str:
+        """Audits at once, and then now and then. Returns why the files are not to be used."""
+        self.due_at = 0.0
+        try:
+            while True:
+                await asyncio.sleep(_LOOK_S if self.due_at else _FIRST_LOOK_S)
+                with suppress(UnavailableError):
+                    if (seat := disk.seat) and (flaw := await self._look(disk, seat, on_passing)):
+                        disk.disown()
+                        return f"is stopped, since {flaw}"
+        finally:
+            self.dispute = ""
+
+    async def _look(self, disk: MemberDisk, seat: Seat, on_passing: Callable[[], None]) -> str:
+        needed = majority(len(seat.voters))
+        if not await self._is_like_all(disk, seat):
+            return "it has copied a database that another disputes"
+        if (error := disk.log.read_error) and len(await self._originals()) >= needed:
+            return f"it cannot read its log: {error}"
+        if time.monotonic() < self.due_at and await self._is_in_step():
+            return ""
+        verdict = await audit(self._client, self._index, self._others, needed)
+        if verdict is AuditResult.OUTVOTED and len(await self._originals()) >= needed:
+            return "its database differs from those of the majority"
+        on_passing()
+        self.dispute, pause_s = "", _AUDIT_S
+        if verdict is not AuditResult.SOUND:
+            news = "has a database that differs from another's, and neither is outvoted"
+            self.dispute, pause_s = self._say(news), _DISPUTED_S
+        self.due_at = time.monotonic() + pause_s
+        return ""
+
+    async def _is_in_step(self) -> bool:
+        if self.dispute or not self._others:
+            return True
+        other = random.choice(self._others)
+        return await asyncio.to_thread(is_in_step, self._client, self._index, other)
+
+    async def _is_like_all(self, disk: MemberDisk, seat: Seat) -> bool:
+        """A database that came from the leader breaks no tie. False if it is part of one.
+
+        It must be like those of all members, or of a majority that are no such copies.
+        """
+        with suppress(UnavailableError, OSError):
+            if index := await asyncio.to_thread(disk.unchecked_copy):
+                others, needed = await self._originals(), 1 + majority(len(seat.voters))
+                if 1 + len(others) < needed:
+                    others, needed = self._others, len(seat.voters)
+                if await audit(self._client, self._index, others, needed) is not AuditResult.SOUND:
+                    return False
+                await asyncio.to_thread(disk.note_checked, index)
+        return True
+
+    async def _originals(self) -> list[int]:
+        """The other members that run, on databases that are no unchecked copies."""
+        statuses = await ask_member_statuses(self._cluster, self._others)
+        return [member for member, one in statuses.items() if one.running and not one.is_echo]

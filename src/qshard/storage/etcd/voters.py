@@ -1,0 +1,83 @@
+"""Whose answers count. Only a member's supervisor knows where its database came from."""
+
+import threading
+import time
+from contextlib import suppress
+
+from msgspec import Struct
+
+from qshard.storage.ledger import UnavailableError
+from qshard.wire.blocking import BlockingChannel
+from qshard.wire.cluster_file import ClusterFile
+
+
+class VoteQuery(Struct, frozen=True, tag=True):
+    """Asks a supervisor for its member's `VotingRight`."""
+
+
+class VotingRight(Struct, frozen=True):
+    """Covers what the member has answered in the last `running_s`, unless there is an obstacle."""
+
+    running_s: float = 0.0
+    obstacle: str = ""
+
+
+def supervisor_label(member: int) -> str:
+    return f"etcd supervisor {member}"
+
+
+class Voters:
+    """Asks the supervisors of the cluster's own etcd, for any number of threads."""
+
+    def __init__(self, cluster: ClusterFile) -> None:
+        self._cluster = cluster
+        self._idle: list[list[BlockingChannel[VotingRight]]] = [[] for _ in cluster.coordinators]
+        self._lock = threading.Lock()
+
+    def require(self, member: int, asked_at: float, timeout_s: float) -> None:
+        """Call after the member has answered what it was asked at `asked_at`."""
+        try:
+            right = self._ask(member, timeout_s)
+        except OSError as error:
+            host = self._cluster.coordinators[member].host
+            raise UnavailableError(
+                f"the node of etcd member {member} on {host}: {error}"
+            ) from error
+        if right.obstacle or right.running_s < time.monotonic() - asked_at:
+            raise UnavailableError(f"etcd member {member} {right.obstacle or 'has just started'}")
+
+    def close(self) -> None:
+        with self._lock:
+            for channels in self._idle:
+                while channels:
+                    channels.pop().close()
+
+    def _ask(self, member: int, timeout_s: float) -> VotingRight:
+        with self._lock:
+            idle = self._idle[member].pop() if self._idle[member] else None
+        if idle:
+            with suppress(ConnectionError):  # A supervisor hangs up on silent callers.
+                return self._exchange(member, idle, timeout_s)
+        coordinator = self._cluster.coordinators[member]
+        channel: BlockingChannel[VotingRight] = BlockingChannel(
+            coordinator.host,
+            coordinator.etcd_supervisor_port or 0,
+            key=self._cluster.key,
+            label=supervisor_label(member),
+            kind=VotingRight,
+            timeout_s=timeout_s,
+        )
+        return self._exchange(member, channel, timeout_s)
+
+    def _exchange(
+        self, member: int, channel: BlockingChannel[VotingRight], timeout_s: float
+    ) -> VotingRight:
+        try:
+            channel.send(VoteQuery(), timeout_s)
+            right = channel.receive(timeout_s)
+        except OSError:
+            channel.close()
+            raise
+        with self._lock:
+            self._idle[member].append(channel)
+        return right
