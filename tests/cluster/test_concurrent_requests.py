@@ -13,8 +13,9 @@ from qshard.cluster.coordinator.run_job import RunJob
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.options import DEFAULTS, Options
-from qshard.errors import InputError, QshardError
+from qshard.errors import InputError, QshardError, RefusedError
 from qshard.storage.directory import DirectoryLedger
+from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.view import RunView
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory, Timeouts
 from tests.support.clusters import said
@@ -201,5 +202,57 @@ def test_a_failure_is_recorded_if_the_options_change_before_the_next_write(play)
         leader.job.failed("crash", "w1 is lost")
         await leader.submit(ranks=1)
         assert said(leader.history, "failed") == ["w1 is lost"]
+
+    play(story)
+
+
+def fail_next_lease_write(monkeypatch, error):
+    errors = [error]
+
+    async def set_queue(*_):
+        if errors:
+            raise errors.pop()
+
+    monkeypatch.setattr(Election, "set_queue", set_queue)
+
+
+def test_a_leader_that_is_cut_off_does_not_refuse_a_run_for_lack_of_machines(play, monkeypatch):
+    is_cut_off, is_tried_again = asyncio.Event(), asyncio.Event()
+
+    async def work(job):
+        if not is_cut_off.is_set():
+            await is_cut_off.wait()
+            raise RefusedError("refused: 0 healthy rank slots")
+        is_tried_again.set()
+        await job.ended.wait()
+
+    async def story(leader):
+        await leader.submit(10)
+        fail_next_lease_write(monkeypatch, UnavailableError("no answer"))
+        is_cut_off.set()
+        waits = [asyncio.create_task(each.wait()) for each in (leader.job.ended, is_tried_again)]
+        await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+        assert leader.job and leader.entry.activity.state == "queued"
+
+    play(story, work)
+
+
+def test_the_runs_to_clear_include_unreadable_ones_and_come_from_the_leader(play, monkeypatch):
+    async def story(leader):
+        await leader.submit(10)
+        leader.scheduler.unreadable.add("b")
+        assert (await leader.ask(calls.ListQueue())).runs == (leader.ref, calls.RunRef("b"))
+        fail_next_lease_write(monkeypatch, FencedError("replaced"))
+        with pytest.raises(FencedError):
+            await leader.ask(calls.ListQueue())
+
+    play(story)
+
+
+def test_a_run_that_became_readable_is_stopped_by_its_name(play):
+    async def story(leader):
+        await leader.submit(10)
+        await leader.ask(calls.Stop(calls.RunRef("a")))
+        assert not leader.job and leader.entry.activity.state == "stopped"
 
     play(story)

@@ -1,7 +1,10 @@
 """A run takes a machine that has become usable, whenever that happened."""
 
 import resource
+from contextlib import suppress
 
+import psutil
+import pytest
 from msgspec.structs import replace
 
 from qshard.wire.cluster_file import Timeouts
@@ -23,6 +26,28 @@ def test_a_node_that_met_a_limit_is_taken_back_when_it_is_started_without(standi
     cluster.kill(1)
     cluster.start(1)
     assert_grows(cluster.client, 2)
+
+
+@pytest.mark.parametrize("nodes", [1, 2], ids=["refused", "short"])
+@pytest.mark.parametrize("remedy", ["time", "resume", "lift"])
+def test_a_mended_folder_is_tried_again(standing, nodes, remedy):
+    wait_s = 1.5 if remedy == "time" else 1000
+    cluster = standing(timeouts=replace(QUICK, set_aside_s=wait_s, refuse_s=wait_s))
+    cluster.start(*range(nodes))
+    events = train(cluster.client, "a", ENDLESS, ranks=nodes, save_state=1)
+    until_step(events, active_ranks=nodes)
+    last, limit = cluster.nodes[nodes - 1], resource.getrlimit(resource.RLIMIT_FSIZE)
+    server = role(last, "node.fork_server")
+    server.rlimit(resource.RLIMIT_FSIZE, (100, limit[1]))
+    descendant(cluster.client.status("a").ranks[-1].pid).parent().kill()
+    until(events, lambda each: "ulimit -f" in getattr(each, "message", ""))
+    for each in server, *role(last, "node.agent").children(recursive=True):
+        with suppress(psutil.NoSuchProcess):
+            each.rlimit(resource.RLIMIT_FSIZE, limit)
+    step = cluster.client.status("a").step
+    if remedy != "time":
+        getattr(cluster.client, remedy)("a" if remedy == "resume" else f"n{nodes - 1}")
+    eventually(lambda: (now := cluster.client.status("a")).step > step and len(now.ranks) == nodes)
 
 
 def test_a_machine_that_comes_while_a_run_is_sized_is_taken(standing, arm):

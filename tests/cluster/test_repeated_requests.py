@@ -141,6 +141,14 @@ def test_a_drain_or_lift_does_not_undo_a_later_one(cluster, lose_reply, lifts):
     assert cluster.other.cluster_status().drained == ("n0",) * lifts
 
 
+def test_a_drain_is_not_made_again_after_its_token_has_been_forgotten(cluster, lose_reply):
+    lose_reply(
+        calls.Drain, lambda: [*(cluster.other.lift("n0") for _ in range(257)), cluster.hand_over()]
+    )
+    cluster.client.drain("n0")
+    assert not cluster.other.cluster_status().drained
+
+
 @pytest.mark.parametrize("point", ["run.creating", "run.naming", "epoch.before", "epoch.after"])
 def test_a_submission_that_its_leader_left_half_done_is_completed(standing, arm, point):
     fault, cluster = arm(point, "kill"), standing()

@@ -49,7 +49,7 @@ _CLIENTS_FILL_IN_THE_LENGTH = {
 _ENDING_JOBS_TAKE_REQUESTS = {
     "cluster/coordinator/run_changes.py": {"if job and job.is_ending:": "if False:"}
 }
-_CLEAR_STOPS_ONE_RUN = {"cluster/client/client.py": {"stopped.append(name)": "break"}}
+_CLEAR_STOPS_ONE_RUN = {"cluster/client/client.py": {"stopped.append(run.name)": "break"}}
 
 
 @pytest.mark.parametrize(

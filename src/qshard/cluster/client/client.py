@@ -271,15 +271,12 @@ class Client:
     def clear(self) -> list[str]:
         """Stop every run of the queue, the last first. One that fails keeps no other going."""
         leader, stopped, problems, kind = self._backend.leader(), [], [], QshardError
-        for name in [job.run for job in reversed(self.cluster_status().jobs) if job.run]:
+        for run in reversed(leader.ask(calls.ListQueue(), calls.QueuedRuns).runs):
             try:
-                if (run := leader.ask(calls.Identify(name), calls.Identified).run).identity:
-                    self._backend.stop(run)
-                    stopped.append(name)
-                elif name in self.cluster_status().queue:
-                    problems.append(f"{name} cannot be read")
+                self._backend.stop(run)
+                stopped.append(run.name)
             except QshardError as error:
-                problems.append(f"{name}: {error}")
+                problems.append(f"{run.name}: {error}")
                 if isinstance(error, UnreachableError):
                     kind = UnreachableError
                     break
@@ -289,10 +286,14 @@ class Client:
         return stopped
 
     def drain(self, node: str) -> None:
-        self._backend.leader().ask(calls.Drain(node), calls.Done)
+        self._set_drained(calls.Drain, node)
 
     def lift(self, node: str) -> None:
-        self._backend.leader().ask(calls.Lift(node), calls.Done)
+        self._set_drained(calls.Lift, node)
+
+    def _set_drained(self, kind: type[calls.Drain | calls.Lift], node: str) -> None:
+        leader = self._backend.leader()
+        leader.ask(kind(node, leader.ask(calls.CountDrains(), calls.DrainCount).count), calls.Done)
 
     def _ref(self, run: str | RunRef) -> RunRef:
         if isinstance(run, RunRef):

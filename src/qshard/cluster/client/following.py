@@ -66,7 +66,7 @@ def follow(
 ) -> Following:
     """`again` is submitted after each lost connection, for a cluster whose queue does not last."""
     seen: deque[tuple[float, str]] = deque(maxlen=_REMEMBERED_NOTICES)
-    refusal: tuple[float, str] | None = None
+    refusal, refused_s, looked_at = "", 0.0, leader.clock.monotonic()
     attempts, last_entry = 0, None
 
     def attempt() -> Generator[Event | None, None, None]:
@@ -79,18 +79,18 @@ def follow(
         last_entry = end.entry
 
     for event in leader.converse(attempt, is_patient=True):
+        # A refused run is tried again now and then. Only a step ends the count.
+        before, looked_at = looked_at, leader.clock.monotonic()
+        refused_s += looked_at - before if refusal else 0.0
         if isinstance(event, Committed):
             if event.step > after_step:
-                after_step, refusal = event.step, None
+                after_step, refusal, refused_s = event.step, "", 0.0
                 yield event
         elif event and event.step >= after_step and (event.time, event.message) not in seen:
             seen.append((event.time, event.message))
             if event.kind in ("refused", "started", "queued"):
-                started = refusal[0] if refusal else leader.clock.monotonic()
-                refusal = (started, event.message) if event.kind == "refused" else None
+                refusal = event.message if event.kind == "refused" else ""
             yield event
-        if refusal and leader.clock.monotonic() - refusal[0] > leader.timeouts.patience_s:
-            raise RefusedError(
-                f"{refusal[1]}. It stays queued, but this client has stopped waiting"
-            )
+        if refusal and refused_s > leader.timeouts.patience_s:
+            raise RefusedError(f"{refusal}. It stays queued, but this client has stopped waiting")
     return last_entry

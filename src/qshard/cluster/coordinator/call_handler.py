@@ -106,9 +106,12 @@ class CallHandler:
                 return await self._computations.simulate(call, tell)
             case calls.Survey():
                 return await self._runs.surveyor.survey(call)
+            case calls.ListQueue():
+                return await self._questions.list_queue()
+            case calls.CountDrains():
+                return calls.DrainCount(self.scheduler.drain_count)
             case calls.Drain() | calls.Lift():
-                is_drained = isinstance(call, calls.Drain)
-                await self.scheduler.set_drained(call.node, is_drained, call.request)
+                await self.scheduler.set_drained(call)
                 return calls.Done()
         raise InputError(f"the leader does not answer {type(call).__name__}")
 

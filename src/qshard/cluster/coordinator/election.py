@@ -42,6 +42,8 @@ class Lease(Struct, frozen=True):
     drained: tuple[str, ...] = field(name="drained", default=())
     requests: tuple[str, ...] = field(name="requests", default=())
     """The latest drains and lifts, so that a repeat changes nothing."""
+    drain_numbers: dict[str, int] = field(name="drain_numbers", default_factory=dict)
+    """For each node, the number of its last drain or lift among all of the cluster's."""
     speeds: Speeds | None = field(name="speeds", default=None)
     measured_at: float = field(name="measured_at", default=0.0)
     """In seconds since 1970."""

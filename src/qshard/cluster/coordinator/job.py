@@ -20,6 +20,7 @@ from qshard.rank.queries import Query
 from qshard.rank.requests import Prepare, RequestSeries
 from qshard.wire import clock
 
+_MOST_DOUBLINGS = 6
 _KEPT_NOTICES = 100
 _REPRODUCED_AFTER = 3
 
@@ -75,6 +76,8 @@ class Job:
         """The machines that were the first suspect of one of those."""
         self.limited: dict[str, str] = {}
         """For each node whose limits or permissions rule the job out, by instance, the cause."""
+        self.limited_at = 0.0
+        self._limit_retries = 0
         self.listeners: list[Callable[[Event | Progress], None]] = []
         self.notices: deque[Notice] = deque(maxlen=_KEPT_NOTICES)
         self.ended = asyncio.Event()
@@ -116,6 +119,17 @@ class Job:
 
     def limit_on(self, machine: Machine) -> str | None:
         return self.limited.get(machine.hello.instance)
+
+    def forget_limits(self) -> None:
+        self.limited.clear()
+        self.causes = [each for each in self.causes if each != "limit"]
+
+    def forget_old_limits(self, first_s: float) -> None:
+        """Nobody says when a folder is mended. Each try waits twice as long as the last."""
+        wait_s = first_s * 2 ** min(self._limit_retries, _MOST_DOUBLINGS)
+        if self.limited and clock.now() - self.limited_at >= wait_s:
+            self._limit_retries += 1
+            self.forget_limits()
 
     def wanted(self, slots: int) -> int:
         """Without a rank count, spares are the slots that were left over at the best of times."""

@@ -152,6 +152,7 @@ class JobRunner:
         news = self._health.succeeded(self.group.names, clock.now(), self.key)
         for message in news or ():
             job.announce("set_aside", message)
+        job.forget_old_limits(self._timeouts.set_aside_s)
         reason = None
         if self._stragglers.should_move(job, self.group) or news is not None:
             reason = Reason.MACHINE_LEFT_OUT
@@ -369,7 +370,7 @@ class JobRunner:
         machines = self._membership.having("ready")
         for machine in machines:
             if machine.name in failure.culprits:
-                job.limited[machine.hello.instance] = str(failure)
+                job.limited[machine.hello.instance], job.limited_at = str(failure), clock.now()
         is_common = job.causes.count("limit") >= _MAX_LIMITS
         if is_common or all(map(job.limit_on, machines)):
             raise RefusedError(f"refused: {failure}")

@@ -59,7 +59,8 @@ class LeaderRuns:
     def job_of(self, name: str, identity: str | None) -> RunJob | None:
         """A private cluster may still have the job of a run whose directory was replaced."""
         jobs = (job for job in self.scheduler.runners if isinstance(job, RunJob))
-        return next((job for job in jobs if (job.run, job.identity) == (name, identity)), None)
+        named = (job for job in jobs if job.run == name)
+        return next((job for job in named if identity in (None, job.identity)), None)
 
 
 def has_receipt(receipts: Iterable[Receipt], request: str) -> bool:

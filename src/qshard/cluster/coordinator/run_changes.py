@@ -95,6 +95,7 @@ class RunChanges:
                 raise InputError(f"{name} is {old.state}. Stop it before repairing it")
             if old.goal == goal:
                 await old.annotate(call.request)
+                self._scheduler.forget_limits(old)
                 return old
         job = TrainingJob(name, goal, run, self._context)
         accepting = call.request, call.new_plan, call.creation.spec.plan

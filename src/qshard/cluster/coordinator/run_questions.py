@@ -51,6 +51,11 @@ class RunQuestions:
             found, state=state, ranks=ranks, progress=progress, spares=spares, is_kept=is_kept
         )
 
+    async def list_queue(self) -> calls.QueuedRuns:
+        await self._scheduler.store_queue()  # A later leader may have other runs.
+        runs = [RunRef(job.run, job.identity) for job in self._scheduler.jobs if job.run]
+        return calls.QueuedRuns((*runs, *map(RunRef, sorted(self._scheduler.unreadable))))
+
     async def watch(self, call: calls.Watch, tell: Tell) -> calls.Description:
         """Replays what the client has missed, then follows the run. The client drops repeats."""
         while True:

@@ -21,6 +21,7 @@ from qshard.cluster.coordinator.sizing import Sizer
 from qshard.cluster.coordinator.speeds import ClusterSpeeds
 from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.node.settings import NodeSettings
+from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.events import RunState
 from qshard.cluster.protocol.options import JobOptions
 from qshard.cluster.protocol.orders import Load
@@ -139,30 +140,46 @@ class Scheduler:
             return None
         return activity.progress.after(clock.now() - first.heartbeat_at + heartbeat_s / 2)
 
-    async def set_drained(self, name: str, is_drained: bool, request: str) -> None:
+    @property
+    def drain_count(self) -> int:
+        return max(self._election.lease.drain_numbers.values(), default=0)
+
+    async def set_drained(self, call: calls.Drain | calls.Lift) -> None:
         """Jobs leave a drained machine after their step. Lifting also ends a quarantine."""
+        name = call.node
         if name not in self._membership.machines:
             await self._membership.await_quiet()  # It may not have joined this leader yet.
-        if request in self._election.lease.requests:
+        lease, number = self._election.lease, self.drain_count + 1
+        # A request that may have been forgotten counts as made before the node's last one.
+        is_overtaken = number - _KEPT_REQUESTS > call.after < lease.drain_numbers.get(name, 0)
+        if call.request in lease.requests or is_overtaken:
             return await self.store_queue()
         membership, now = self._membership, clock.now()
         if name not in {*membership.machines, *membership.drained, *self.health.quarantined(now)}:
             raise InputError(f"the cluster has no node {name}. See: qshard cluster status")
-        if is_drained:
+        if isinstance(call, calls.Drain):
             membership.drained.add(name)
         else:
             membership.drained.discard(name)
             self.health.lift(name)
+            for job in self.runners if name in membership.machines else ():
+                job.limited.pop(membership.machines[name].hello.instance, None)
         for runner in [each for each in self.idle if not each.has_usable_ranks]:
             self._discard(runner)
         membership.note_change(unsettling=False)
         self._election.lease = replace(
             self._election.lease,
+            drain_numbers=lease.drain_numbers | {name: number},
             drained=tuple(sorted(membership.drained)),
             quarantines=self.health.quarantines(now),
-            requests=(*self._election.lease.requests, request)[-_KEPT_REQUESTS:],
+            requests=(*lease.requests, call.request)[-_KEPT_REQUESTS:],
         )
         return await self.store_queue()
+
+    def forget_limits(self, job: Job) -> None:
+        if job.limited:
+            job.forget_limits()
+            self._membership.note_change(unsettling=False)  # A refused run waits for one.
 
     def release_idle(self, plan_hash: str, options: JobOptions, is_between_plans: bool) -> None:
         """A client that ranks were kept for has left, or has turned to another plan."""
@@ -186,7 +203,9 @@ class Scheduler:
                     raise
                 error = fence
             except UnavailableError as failure:
-                if job.outlives_refusal:
+                if job.outlives_refusal or (
+                    isinstance(job, TrainingJob) and not await self._reaches_ledger()
+                ):
                     # The run stays queued for whoever reaches the ledger next.
                     raise
                 log.warning("cannot record the end of %s: %s", job.run, failure)
@@ -207,6 +226,13 @@ class Scheduler:
         trainings.sort(key=lambda job: self.runners[job].reservation.claim.number)
         names = *(job.run for job in trainings), *sorted(self.unreadable)
         await self._election.set_queue(tuple(dict.fromkeys(names)))
+
+    async def _reaches_ledger(self) -> bool:
+        try:
+            await self.store_queue()
+        except UnavailableError:
+            return False
+        return True
 
     async def _keep_publishing_progress(self) -> None:
         while True:
@@ -236,11 +262,14 @@ class Scheduler:
             runner.halt()
             runner.reservation.leave_queue()
             changes = self._membership.changes
-            with suppress(UnavailableError):
-                await self.store_queue()  # A leader that was replaced has no machines either.
-            if not job.outlives_refusal:
+            # A leader that is cut off or replaced has no machines either.
+            is_leading = await self._reaches_ledger()
+            if job.outlives_refusal:
+                await self._await_machines(job, error, changes)
+            elif is_leading or not isinstance(job, TrainingJob):
                 return await self.end(job, "refused", error)
-            await self._await_machines(job, error, changes)
+            else:
+                await self._membership.await_change(self._timeouts.heartbeat_s)
         if job.is_request and not error and runner.has_usable_ranks:
             self.idle[self.runners.pop(job)] = job.load.plan_hash, job.options
             runner.reservation.rest()
@@ -277,7 +306,8 @@ class Scheduler:
         if changes == self._membership.changes:
             await self._membership.await_change(self._timeouts.refuse_s)
         if changes != self._membership.changes:
-            job.limited.clear()  # On other machines the shards are of another size.
+            job.forget_limits()  # On other machines the shards are of another size.
+        job.forget_old_limits(self._timeouts.refuse_s)
 
     async def _conclude(self, job: Job, state: RunState, message: str) -> None:
         for _ in range(_CONCLUDE_TRIES - 1):

@@ -179,10 +179,32 @@ class Survey(_ClientMessage, frozen=True):
     """Also describe the runs that are not in the queue, and answer even if the ledger fails."""
 
 
+class ListQueue(_ClientMessage, frozen=True):
+    """Asks for the `QueuedRuns`. Unlike `Survey`, no leader that was replaced answers it."""
+
+
+class QueuedRuns(_ClientMessage, frozen=True):
+    """Every run that is running or waiting, in the queue's order."""
+
+    runs: tuple[RunRef, ...]
+
+
+class CountDrains(_ClientMessage, frozen=True):
+    """Asks for the `DrainCount`."""
+
+
+class DrainCount(_ClientMessage, frozen=True):
+    """How many drains and lifts the cluster has had."""
+
+    count: int
+
+
 class Drain(_ClientMessage, frozen=True):
     """Keep jobs off a machine."""
 
     node: str
+    after: int
+    """The `DrainCount` when the command began."""
     request: str = field(default_factory=new_token)
 
 
@@ -190,6 +212,7 @@ class Lift(_ClientMessage, frozen=True):
     """End a machine's drain and its quarantine."""
 
     node: str
+    after: int
     request: str = field(default_factory=new_token)
 
 
@@ -267,7 +290,8 @@ class Error(_ClientMessage, frozen=True):
 
 Reading: TypeAlias = Describe | FetchObject | FetchHistory
 _ChangingCall: TypeAlias = Submit | Stop | Remark | Delete | Drain | Lift | Shutdown
-Call: TypeAlias = Reading | _ChangingCall | Identify | Watch | Verify | Compute | Simulate | Survey
-_Stored: TypeAlias = Description | Identified | Blob | History
+_Question: TypeAlias = Identify | Watch | Verify | Survey | ListQueue | CountDrains
+Call: TypeAlias = Reading | _ChangingCall | _Question | Compute | Simulate
+_Stored: TypeAlias = Description | Identified | Blob | History | QueuedRuns | DrainCount
 Reply: TypeAlias = _Stored | Accepted | Done | PlanWanted | Verdict | Result | ClusterStatus
 FromLeader: TypeAlias = Reply | Error | Standby | KeepAlive | Event | Progress
