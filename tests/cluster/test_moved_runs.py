@@ -4,7 +4,7 @@ import os
 import shutil
 import subprocess
 import sys
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
@@ -20,10 +20,12 @@ from tests.compat import runs as stored
 from tests.compat.test_stored_runs import files_in
 from tests.storage.test_damage import copies, put_on_a_bad_sector
 from tests.support.clusters import (
+    ADAM,
     ENDLESS,
     StandingCluster,
     assert_matches_reference_run,
     descendant,
+    small_problem,
     train,
     until_step,
 )
@@ -122,11 +124,49 @@ def fill_the_disk_after_a_save(folder):
     qshard(*["resume", "r", "--save-state", "never"])
 
 
-def test_files_that_leave_no_room_for_their_entry_are_removed(tmp_path):
-    call = f"import {__spec__.name} as m; m.fill_the_disk_after_a_save({str(tmp_path)!r})"
-    unshare = "unshare", "--map-root-user", "--mount"
+def delete_on_a_full_disk(folder):
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", folder], check=True)
+    with closing(StandingCluster(Path(folder))) as cluster:
+        cluster.start(0)
+        list(cluster.client.train("a", *small_problem(17), ADAM, 2))
+        with suppress(OSError), Path(folder, "filler").open("wb", buffering=0) as filler:
+            while True:
+                filler.write(bytes(4096))
+        cluster.client.delete("a")
+        assert not [*Path(folder).rglob("*.shard")] and not cluster.client.cluster_status().runs
+
+
+def work_beside_forbidden_runs(folder):
+    """Without the right to override a file's mode."""
+    with closing(StandingCluster(Path(folder))) as cluster:
+        cluster.start(0, slots=2)
+        list(train(cluster.client, "resting", 1, ranks=1))
+        until_step(train(cluster.client, "queued", ENDLESS, ranks=1))
+        cluster.kill(0)
+        logs = [*Path(folder).glob("ledger/runs/*/run-*/log")]
+        for log in logs:
+            log.chmod(0)
+        cluster.start(0, slots=2)
+        list(train(cluster.client, "new", 1))
+        cluster.client.delete("new")
+        assert cluster.client.cluster_status().runs == ("queued", "resting")
+        for log in logs:
+            log.chmod(0o700)
+        eventually(lambda: cluster.client.status("queued").state == "running")
+
+
+@pytest.mark.parametrize(
+    ("scene", "rights"),
+    [
+        (fill_the_disk_after_a_save, ["--map-root-user", "--mount"]),
+        (delete_on_a_full_disk, ["--map-root-user", "--mount"]),
+        (work_beside_forbidden_runs, ["--map-user=1000", "--map-group=1000"]),
+    ],
+)
+def test_a_disk_that_is_full_or_partly_forbidden(tmp_path, scene, rights):
+    call = f"import {__spec__.name} as m; m.{scene.__name__}({str(tmp_path)!r})"
     subprocess.run(
-        [*unshare, sys.executable, "-c", call], check=True, cwd=Path(__file__).parents[2]
+        ["unshare", *rights, sys.executable, "-c", call], check=True, cwd=Path(__file__).parents[2]
     )
 
 

@@ -45,6 +45,14 @@ class UnreadableError(DamagedError, UnavailableError):
     """Of the entry, if it is one."""
 
 
+def is_of_one_file(error: UnavailableError) -> bool:
+    """Whether other runs can be read, as after a bad sector or a file of another user."""
+    cause = error.__cause__
+    return isinstance(error, UnreadableError) or (
+        isinstance(cause, OSError) and bool(cause.filename)
+    )
+
+
 class Log(Protocol):
     """Entries numbered from 0, and named objects beside them. Both may be many megabytes.
 

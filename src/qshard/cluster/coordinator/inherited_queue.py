@@ -11,12 +11,7 @@ from qshard.cluster.coordinator.leader_runs import LeaderRuns
 from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.protocol import records
 from qshard.errors import InputError
-from qshard.storage.ledger import (
-    DamagedError,
-    FencedError,
-    UnavailableError,
-    UnreadableError,
-)
+from qshard.storage.ledger import DamagedError, FencedError, UnavailableError, is_of_one_file
 from qshard.storage.run import Run
 
 log = logging.getLogger(__name__)
@@ -54,7 +49,9 @@ class InheritedQueue:
             run = await asyncio.to_thread(Run, self._runs.log_of(name))
             plan = partial(run.blob, run.spec.plan)
             await asyncio.to_thread(records.require_kernels, run.entry, plan)
-        except UnreadableError as error:
+        except UnavailableError as error:
+            if not is_of_one_file(error):
+                raise
             if name not in unreadable:
                 log.error("run %s waits in the queue: %s", name, error)
             unreadable.add(name)

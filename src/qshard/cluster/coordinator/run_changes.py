@@ -13,8 +13,9 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.goals import goal_for, is_complete
 from qshard.errors import InputError, RefusedError
 from qshard.faults import fault_point
+from qshard.storage.disk import is_full_disk
 from qshard.storage.history import Receipt, StoredEvent
-from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
+from qshard.storage.ledger import DamagedError, FencedError, UnavailableError, is_of_one_file
 from qshard.storage.names import RunName
 from qshard.storage.retention import Retention
 from qshard.storage.run import Run
@@ -183,9 +184,14 @@ class RunChanges:
                     if job := self._scheduler.job_of(run.name):
                         _require_not_ending(job)
                         raise InputError(f"{run.name} is {job.state}. Stop it before deleting it")
-                    await self._scheduler.store_queue()
-                    fault_point("run.deleting")
-                    await asyncio.to_thread(delete)
+                    try:
+                        await self._scheduler.store_queue()
+                        fault_point("run.deleting")
+                        await asyncio.to_thread(delete)
+                    except UnavailableError as error:
+                        if is_full_disk(error.__cause__):  # The client asks again.
+                            await self._remove_amplitudes(run)
+                        raise
                     fault_point("run.deleted")
                 deleted = (await asyncio.to_thread(name.read)).deleted
                 pruning = store.prune(run.name, Retention(deleted), saved=saved)
@@ -197,6 +203,15 @@ class RunChanges:
                 self._surveyor.mark_changed(run.name)
         return calls.Done()
 
+    async def _remove_amplitudes(self, ref: RunRef) -> None:
+        """They may be what leaves no room to delete their run. A later epoch's files stay."""
+        with suppress(InputError, DamagedError):
+            run = await self._runs.existing(Run, ref)
+            if not records.is_unfinished(run.entry):
+                retention = Retention(run.retention().runs, (), (run.epoch + 1, 0))
+                pruning = self._context.store.prune(ref.name, retention, saved=run.saved)
+                await pruning.wait(self._context.ledger_s)
+
     async def keep_removing_deleted(self) -> None:
         """From the disks of machines that missed a deletion."""
         await self._context.store.keep_removing(self._deleted_runs_of)
@@ -206,6 +221,10 @@ class RunChanges:
         try:
             return RunName(self._runs.log_of(name)).read().deleted
         except (InputError, DamagedError):
+            return ()
+        except UnavailableError as error:
+            if not is_of_one_file(error):
+                raise
             return ()
 
 

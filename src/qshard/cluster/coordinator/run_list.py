@@ -6,7 +6,7 @@ from contextlib import suppress
 from qshard.cluster.protocol import records
 from qshard.cluster.protocol.status import JobStatus
 from qshard.errors import InputError
-from qshard.storage.ledger import DamagedError, Ledger, UnavailableError, UnreadableError
+from qshard.storage.ledger import DamagedError, Ledger, UnavailableError, is_of_one_file
 from qshard.storage.names import is_taken
 from qshard.storage.view import RunView
 from qshard.wire import clock
@@ -93,8 +93,10 @@ class RunList:
             if not is_taken(log):
                 return newest, None
             entry = RunView(log).entry
-        except UnreadableError:  # Without a number it is read again at the next listing.
-            return None, JobStatus(name, "failed")
+        except UnavailableError as error:
+            if not is_of_one_file(error):
+                raise
+            return None, JobStatus(name, "failed")  # Without a number it is read again.
         except (InputError, DamagedError):
             return newest, JobStatus(name, "failed")
         goal, state = records.goal_of(entry), records.resting_state(entry)
