@@ -96,11 +96,15 @@ def test_an_empty_mount_point_is_not_taken_for_the_ledger(standing):
     cluster.start(0, 1, slots=4)
     list(train(cluster.client, "a", 3))
     leader, folder = cluster.leader(), cluster.folder / "ledger"
+    eventually((mark := cluster.folder / f"nodes/n{1 - leader}/ledger-mark/name.copy").exists)
     cluster.signal(1 - leader, signal.SIGSTOP)
     cluster.kill(leader)
     folder.rename(cluster.folder / "unmounted")
     folder.mkdir()
     cluster.signal(1 - leader, signal.SIGCONT)
+    with pytest.raises(QshardError, match="does not find the ledger that it knew"):
+        cluster.client.status("a")
+    shutil.rmtree(mark.parent)
     with pytest.raises(QshardError, match="must see that most coordinators share"):
         cluster.client.status("a")
     cluster.signal(1 - leader, signal.SIGSTOP)
@@ -108,3 +112,26 @@ def test_an_empty_mount_point_is_not_taken_for_the_ledger(standing):
     (cluster.folder / "unmounted").rename(folder)
     cluster.signal(1 - leader, signal.SIGCONT)
     assert eventually(lambda: cluster.client.status("a")).step == 3
+
+
+@pytest.mark.parametrize("replaced", [(2,), (1, 2)])
+def test_new_machines_do_not_lead_a_ledger_that_an_old_one_rejects(standing, replaced):
+    cluster = standing(3, timeouts=IMPATIENT)
+    cluster.start(0, 1, 2, slots=2)
+    list(train(cluster.client, "a", 3))
+    eventually(lambda: len(list(cluster.folder.glob("nodes/*/ledger-mark/name"))) == 3)
+    cluster.kill(0, 1, 2)
+    shutil.rmtree(cluster.folder / "ledger")
+    for index in replaced:
+        shutil.rmtree(cluster.folder / f"nodes/n{index}")
+    old = [index for index in range(3) if index not in replaced]
+    cluster.start(*old, slots=2)
+    with pytest.raises(QshardError, match="does not find the ledger that it knew"):
+        cluster.client.cluster_status()
+    cluster.start(*replaced, slots=2)
+    for _ in range(2):
+        with pytest.raises(QshardError, match="does not find the ledger that it knew"):
+            cluster.client.cluster_status()
+    for index in old:
+        shutil.rmtree(cluster.folder / f"nodes/n{index}/ledger-mark")
+    assert len(steps_in(train(cluster.client, "a", 2))) == 2

@@ -13,6 +13,7 @@ from qshard.cluster.etcd import maintenance, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.maintenance import replace_member, up_to_date_members
 from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.etcd.wal import WriteAheadLog
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.access import url
 from qshard.storage.ledger import UnavailableError
@@ -34,6 +35,10 @@ PATIENT = {"regroup_s": 600, "ledger_s": 90}
 
 def new_host():
     return Coordinator("127.0.0.1", *free_ports(4))
+
+
+def peer_url(host):
+    return url(host.host, host.etcd_peer_port)
 
 
 def change_hosts(cluster, kept, *added):
@@ -192,7 +197,7 @@ def test_a_power_cut_just_after_a_lone_member_has_added_a_second_heals(tmp_path)
         commit_steps(cluster, 3)
         disk = MemberDisk(cluster.folders[0])
         alone, hosts = disk.seat, (*cluster.file.coordinators, new_host(), new_host())
-        replace_member(cluster.client, 0, url(hosts[1].host, hosts[1].etcd_peer_port))
+        replace_member(cluster.client, 0, peer_url(hosts[1]))
         cluster.stop(0)
         disk.take_seat(alone)
         cluster.use(replace(cluster.file, coordinators=hosts))
@@ -200,6 +205,59 @@ def test_a_power_cut_just_after_a_lone_member_has_added_a_second_heals(tmp_path)
         cluster.start(0, 1, 2)
         cluster.await_serving(0, 1, 2)
         assert saved_steps(cluster) == 3
+
+
+def test_a_growth_that_stops_with_one_newcomer_added_and_one_proposed_heals(tmp_path):
+    with EtcdCluster(tmp_path, size=1, regroup_s=1, ledger_s=120) as cluster:
+        commit_steps(cluster, 3)
+        first, second = new_host(), new_host()
+        replace_member(cluster.client, 0, peer_url(first))
+        with pytest.raises(UnavailableError):
+            replace_member(cluster.client, 0, peer_url(second))
+        with next(cluster.folders[0].rglob("*.wal")).open("rb") as log:
+            assert peer_url(second).encode() in log.read(1 << 20)
+        change_hosts(cluster, 1, first, second)
+        assert saved_steps(cluster) == 3
+
+
+def test_members_without_seats_start_though_etcd_has_one_more_than_the_file(tmp_path):
+    """As an earlier release left a cluster in which a host had been replaced."""
+    with EtcdCluster(tmp_path, regroup_s=600, ledger_s=120) as cluster:
+        commit_steps(cluster, 3)
+        cluster.stop(0, 1, 2)
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr(maintenance, "follow_cluster_file", lambda *_: None)
+            cluster.start(0, 1, 2)
+            cluster.await_serving(0, 1, 2)
+            replace_member(cluster.client, 0, peer_url(new_host()))
+            cluster.client.call("kv/put", {"key": b"/after"})
+            cluster.await_serving(0, 1, 2)
+            cluster.stop(0, 1, 2)
+        for seat in tmp_path.glob("*/data/seat*"):
+            seat.unlink()
+        cluster.start(0, 1, 2)
+        assert saved_steps(cluster) == 3
+        await_voters(cluster, 3)
+
+
+def test_a_survivor_whose_seat_still_has_a_removed_member_is_revived(tmp_path, monkeypatch):
+    """The power fails between a removal and an addition, and takes a second disk."""
+    monkeypatch.setattr(WriteAheadLog, "voters", lambda _, recorded: {*recorded})  # As if trimmed.
+    with EtcdCluster(tmp_path, regroup_s=2, ledger_s=20) as cluster:
+        commit_steps(cluster, 3)
+        seat, removed = (disk := MemberDisk(cluster.folders[0])).seat, cluster.identity(2)
+        cluster.stop(2)
+        eventually(lambda: up_to_date_members(cluster.client, 0))
+        cluster.client.call_member(0, "cluster/member/remove", {"ID": removed}, 30)
+        commit_steps(cluster, 2)
+        cluster.stop(0, 1)
+        disk.take_seat(seat)
+        for index in 1, 2:
+            shutil.rmtree(cluster.folders[index])
+        (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
+        cluster.start(0, 1, 2)
+        cluster.await_serving(0, 1, 2)
+        assert saved_steps(cluster) == 5
 
 
 def test_a_lone_member_may_move(tmp_path):
@@ -210,7 +268,7 @@ def test_a_lone_member_may_move(tmp_path):
         cluster.start(0)
         assert saved_steps(cluster) == 3
         disk = MemberDisk(cluster.folders[0])
-        eventually(lambda: disk.seat.address == url(host.host, host.etcd_peer_port))
+        eventually(lambda: disk.seat.address == peer_url(host))
 
 
 def test_a_sites_etcd_is_told_from_another(shared_etcd, tmp_path):

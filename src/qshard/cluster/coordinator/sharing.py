@@ -6,7 +6,8 @@ coordinators. So a folder that one machine has for itself, or an empty mount poi
 while a shared one can later be led by any coordinator alone.
 
 That shows nothing if there is one coordinator, or if all lose their mount at once. So each also
-leaves a mark in the ledger and keeps its name, and leads nothing at that place that lacks it.
+leaves a mark in the ledger and keeps its name, and leads nothing at that place that lacks it. Nor
+does it help another to, and a coordinator that has no mark yet heeds its objection.
 """
 
 import asyncio
@@ -34,7 +35,9 @@ log = logging.getLogger(__name__)
 
 
 class Challenge(Struct, frozen=True, tag=True):
-    """From one coordinator to another: read this object. The answer is whether it is there."""
+    """From one coordinator to another: read this object. The answer is whether it is there,
+    or the reason why the ledger that has it is not the cluster's.
+    """
 
     name: str
 
@@ -61,6 +64,8 @@ class SharingProof:
         self._others = [i for i in range(len(cluster.coordinators)) if i != index]
         self._answers: dict[int, bool] = {}
         """For each coordinator that has answered, whether it saw this ledger."""
+        self._objections: dict[int, str] = {}
+        """Of those that saw it, and knew another in its place."""
         self._is_folder = isinstance(cluster.ledger, SharedDirectory)
         self._etcd = ""
         """The cluster ID of a site's etcd, once it has answered."""
@@ -70,7 +75,8 @@ class SharingProof:
 
     async def answer(self, challenge: Challenge, channel: Channel[Challenge]) -> None:
         with suppress(QshardError):
-            channel.post(await asyncio.to_thread(self._objects.get, challenge.name) is not None)
+            is_shared = await asyncio.to_thread(self._objects.get, challenge.name) is not None
+            channel.post(is_shared and (await asyncio.to_thread(self._objection) or True))
 
     async def challenge_others(self) -> None:
         """Once each, leaving out those that have passed."""
@@ -94,11 +100,16 @@ class SharingProof:
 
     def require(self) -> None:
         """Reads afresh, since a mount may have gone."""
+        if objection := self._objection():
+            raise UnsharedLedgerError(objection)
+        is_new = (self._is_folder or self._etcd) and not self._mark()
+        if is_new and (objections := list(self._objections.values())):
+            raise UnsharedLedgerError(objections[0])
         if self._others:
             self._require_notes()
-        self._identify()
-        if self._is_folder or self._etcd:
-            self._require_mark()
+        if is_new:
+            self._leave_mark()
+        self._is_marked = True
 
     def _identify(self) -> None:
         if not self._is_folder:
@@ -112,22 +123,32 @@ class SharingProof:
         if not self._is_marked:
             self.require()
 
-    def _require_mark(self) -> None:
-        choice, mark = self._cluster.ledger, read_label(self._mark_file, _Mark)
-        place = f"etcd {choice.prefix}" if isinstance(choice, SiteEtcd) else self._place()
-        if mark is None or mark.place != place:
-            mark = _Mark(place, f"mark-{secrets.token_hex(16)}", self._etcd)
-            self._objects.put(mark.name, b"")
-            with disk_access("write", self._mark_file):
-                write_label(self._mark_file, mark)
-        elif mark.etcd != self._etcd or self._objects.get(mark.name) is None:
-            self._is_misled = mark.etcd != self._etcd
-            raise UnsharedLedgerError(
-                f"{self._describe([self._index])} does not find the ledger that it knew in "
-                f"{self._place()}, which is empty or holds another. Check the way to it. To "
-                f"go on with what is there now, remove {self._mark_file.parent} on that machine"
-            )
-        self._is_marked = True
+    def _mark(self) -> _Mark | None:
+        mark = read_label(self._mark_file, _Mark)
+        return mark if mark and mark.place == self._marked_place() else None
+
+    def _marked_place(self) -> str:
+        choice = self._cluster.ledger
+        return f"etcd {choice.prefix}" if isinstance(choice, SiteEtcd) else self._place()
+
+    def _leave_mark(self) -> None:
+        mark = _Mark(self._marked_place(), f"mark-{secrets.token_hex(16)}", self._etcd)
+        self._objects.put(mark.name, b"")
+        with disk_access("write", self._mark_file):
+            write_label(self._mark_file, mark)
+
+    def _objection(self) -> str:
+        """Empty unless this node knew another ledger at this place. Then it vouches for nobody."""
+        self._identify()
+        mark = self._mark()
+        if not mark or (mark.etcd == self._etcd and self._objects.get(mark.name) is not None):
+            return ""
+        self._is_misled = mark.etcd != self._etcd
+        return (
+            f"{self._describe([self._index])} does not find the ledger that it knew in "
+            f"{self._place()}, which is empty or holds another. Check the way to it. To "
+            f"go on with what is there now, remove {self._mark_file.parent} on that machine"
+        )
 
     def _require_notes(self) -> None:
         unproven = [i for i in self._others if self._objects.get(self._note_of(i)) is None]
@@ -149,22 +170,28 @@ class SharingProof:
         peer, timeouts = self._cluster.coordinators[other], self._cluster.timeouts
         name = f"challenge-{secrets.token_hex(16)}"
         with suppress(OSError, UnavailableError):
-            channel: Channel[bool] = await connect(
+            channel: Channel[bool | str] = await connect(
                 peer.host,
                 peer.port,
                 key=self._cluster.key,
                 label=orders.LABEL,
-                kind=bool,
+                kind=bool | str,
                 timeout_s=timeouts.connect_s / 4,
             )
             with closing(channel):
+                if await asyncio.to_thread(self._objection):
+                    return
                 await asyncio.to_thread(self._objects.put, name, b"")
                 try:
                     channel.post(Challenge(name))
-                    is_shared = await channel.receive(timeouts.silence_s)
+                    answer = await channel.receive(timeouts.silence_s)
                 finally:
                     await asyncio.to_thread(self._objects.discard, name)
-            await asyncio.to_thread(self._note, other, is_shared)
+            if isinstance(answer, str):
+                self._objections[other] = answer
+            else:
+                self._objections.pop(other, None)
+                await asyncio.to_thread(self._note, other, answer)
 
     def _note(self, other: int, is_shared: bool) -> None:
         if is_shared:

@@ -38,8 +38,7 @@ def status_of(disk: MemberDisk, address: str, is_rejected: bool) -> MemberStatus
         snapshot=disk.log.snapshot[1],
         is_echo=disk.unchecked_copy() > 0,
         has_remains=position[0] > reports.FOUNDING_TERM or not disk.is_blank(),
-        # The seat is recorded a moment after a member was added.
-        voters=tuple(sorted({*seat.voters, *disk.log.joined.values()})) if seat else (),
+        voters=tuple(sorted(disk.log.voters(seat.voters))) if seat else (),
         sole_survivor=has_word,
         testimonies=(replace(recorded, witness=f"node {disk.folder.parent.name}"),),
         failure=failure,

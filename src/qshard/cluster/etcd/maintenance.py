@@ -1,7 +1,13 @@
 """What a supervisor asks of etcd: health, changes of membership, and room on the disk."""
 
+import ssl
 from collections.abc import Sequence
+from contextlib import closing, suppress
+from http.client import HTTPException, HTTPSConnection
 from typing import Any
+from urllib.parse import urlsplit
+
+import msgspec
 
 from qshard.cluster.etcd.labels import Seat
 from qshard.storage.etcd.client import EtcdClient
@@ -31,6 +37,17 @@ def seat_of(client: EtcdClient, member: int) -> Seat | None:
     except UnavailableError:
         return None
     return Seat(urls[me], tuple(sorted(urls.values()))) if me in urls else None
+
+
+def seat_at_peer_port(address: str, tls: ssl.SSLContext, member_id: int) -> Seat | None:
+    """A member that has had no quorum since its start tells only its peers who its members are."""
+    connection = HTTPSConnection(urlsplit(address).netloc, timeout=_PROBE_S, context=tls)
+    with closing(connection), suppress(OSError, HTTPException, ValueError, LookupError, TypeError):
+        connection.request("GET", "/members")
+        members = msgspec.json.decode(connection.getresponse().read())
+        urls = {one["id"]: one["peerURLs"][0] for one in members}
+        return Seat(urls[member_id], tuple(sorted(urls.values())))
+    return None
 
 
 def follow_cluster_file(client: EtcdClient, via: int, addresses: Sequence[str]) -> None:

@@ -29,7 +29,7 @@ from qshard.cluster.etcd.reports import MemberStatus, Statuses
 from qshard.cluster.etcd.voting import MemberVote
 from qshard.errors import InputError, QshardError
 from qshard.storage.disk import make_folder
-from qshard.storage.etcd.access import own_client, peer_urls
+from qshard.storage.etcd.access import caller_tls, own_client, peer_urls
 from qshard.storage.etcd.voters import VoteQuery, VotingRight, supervisor_label
 from qshard.storage.ledger import NOWHERE, UnavailableError
 from qshard.wire.channel import Channel, listen
@@ -37,6 +37,8 @@ from qshard.wire.cluster_file import ClusterFile
 
 _POLL_S = 0.1
 _TIDY_S = 1.0
+_REPLAY_S = 3.0
+"""For etcd to apply its log. Until then it may list the members of an earlier time."""
 _LONGEST_JOIN_S = 60.0
 _USELESS_AFTER_EXITS = 2
 _FULL_DISK = re.compile("no space left on device|disk quota exceeded", re.IGNORECASE)
@@ -326,7 +328,7 @@ class EtcdMember:
 
     async def _await_reason_to_stop(self) -> str:
         """Returns when this member serves nothing, and a restart may change that."""
-        hung_s, pause_s = 0.0, 2 * _POLL_S
+        hung_s, pause_s, replayed_at = 0.0, 2 * _POLL_S, time.monotonic() + _REPLAY_S
         while hung_s < self._hang_s:
             await asyncio.sleep(pause_s)
             began = time.monotonic()
@@ -334,6 +336,8 @@ class EtcdMember:
                 await self._note_serving()
                 hung_s, pause_s = 0.0, _TIDY_S if self._vote.is_settled else 2 * _POLL_S
                 continue
+            if began > replayed_at:
+                await asyncio.to_thread(self._keep_seat_without_quorum)
             statuses = await self._statuses()
             _, quorum = await self._quorum(statuses)
             if self._disk.has_log() and rejoin.is_outdated(self._index, statuses, quorum):
@@ -370,6 +374,17 @@ class EtcdMember:
             if seat and has_quorum and not {*seat.voters} <= {*self._addresses}:
                 maintenance.follow_cluster_file(self._client, self._index, self._addresses)
         return seat
+
+    def _keep_seat_without_quorum(self) -> None:
+        """The others decide by the seat how many must start. It may be stale, or missing."""
+        disk = self._disk
+        tls = caller_tls(
+            self._cluster, disk.generation.peer_key(self._cluster.key, self._addresses)
+        )
+        seat = maintenance.seat_at_peer_port(self._addresses[self._index], tls, disk.log.member_id)
+        if seat:
+            with suppress(OSError):
+                disk.take_seat(seat)
 
     async def _is_at_fault(self, statuses: Statuses, quorum: Quorum | None) -> bool:
         """A member that answers for itself, but has no quorum anywhere, waits for another."""

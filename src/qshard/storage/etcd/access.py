@@ -49,12 +49,16 @@ def credentials(cluster: ClusterFile, key: bytes) -> bytes:
     return holder_pem(key, (one.host for one in cluster.coordinators))
 
 
+def caller_tls(cluster: ClusterFile, key: bytes) -> ssl.SSLContext:
+    tls = ssl.create_default_context(cadata=authority_pem(key).decode())
+    load_credentials(tls, credentials(cluster, key))
+    return tls
+
+
 def own_client(cluster: ClusterFile) -> EtcdClient:
     """Its member i is coordinator i's."""
-    tls = ssl.create_default_context(cadata=authority_pem(cluster.key).decode())
-    load_credentials(tls, credentials(cluster, cluster.key))
     endpoints = [url(one.host, one.etcd_client_port) for one in cluster.coordinators]
-    return EtcdClient(endpoints, tls, cluster.timeouts.ledger_s)
+    return EtcdClient(endpoints, caller_tls(cluster, cluster.key), cluster.timeouts.ledger_s)
 
 
 def site_client(site: SiteEtcd, timeout_s: float) -> SiteClient:
