@@ -10,7 +10,7 @@ fitting ORBSYM was dropped, and the ground state called converged.
 **Cause.** Both were guesses.
 
 **Fix.** Such indices are refused if they pair up and no electron can move between the two halves. An ISYM that cannot be applied is a
-doubt. Unchanged, since no wrong value is known from them: unknown keys, records that differ by rounding, and the normalising of a start.
+doubt. Records that differ by rounding and the normalising of a start are told, and so now are [unknown keys](inputs-changed-in-silence.md).
 
 **Test.** `tests/formats/test_fcidump_spins.py::test_real_spin_orbitals_that_pair_up_only_roughly_are_not_read_as_orbitals`,
 `tests/chemistry/test_wanted_state.py::test_an_isym_that_cannot_be_applied_leaves_doubt`

@@ -1,5 +1,7 @@
 """Geometries and determinants whose text could mean two things."""
 
+import math
+
 import pytest
 
 from qshard import InputError, load_molecule
@@ -90,3 +92,44 @@ def test_a_title_may_hold_numbers():
 def test_a_sign_before_a_bracket_is_not_given_to_the_real_part_alone(value):
     with pytest.raises(InputError, match="line 2"):
         parse_determinants(f"0.8 20\n{value} 02", "start.txt")
+
+
+@pytest.mark.parametrize(
+    ("comment", "is_bohr"),
+    [
+        *((f"{label} (bohr)", True) for label in ("frame 1", "E = -7.88", "t=0.5", "i = 5", "0 1")),
+        ("step 12 [Bohr]", True),
+        ("positions and gradients in bohr", True),
+        ("in bohr, not angstrom", True),
+        ("units=bohr ang=104.5", True),
+        ("R = 2.00 (bohr)", True),
+        ("R=2 bohr", True),
+        ("R = 3.78 (bohr)", False),
+        ("in angstrom, not bohr", False),
+        ("converted bohr to angstrom", False),
+        ("Angstrom, gradient in Eh bohr^-1", False),
+        ("Angstrom, dipole in e*bohr", False),
+    ],
+)
+def test_a_comment_with_one_reading_is_read(comment, is_bohr):
+    assert bond(comment) == pytest.approx(1.058354 if is_bohr else 2, abs=1e-6)
+
+
+@pytest.mark.parametrize("text", ["H; H 1 r; r=1; r=1.0", "2\n\nO 2 0 0 0.1 0\nO 3 0 0 0 0.1"])
+def test_a_geometry_that_only_seems_to_contradict_itself_is_read(text):
+    (_, here), (_, there) = parse_geometry(text).atoms
+    assert math.dist(here, there) == 1
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        "0.74 angstrom H2 ground state",
+        "0.05 threshold for printing",
+        "top 10 determinants at R 1.6",
+        "ab initio wave function at 1.6 A",
+    ],
+)
+@pytest.mark.parametrize("row", ["0.99 20", "0.99 0b1 0b1", "[0] [0] 0.99"])
+def test_a_title_that_has_no_coefficient_with_a_determinant_is_skipped(title, row):
+    assert len(parse_determinants(f"{title}\n{row}", "start.txt").rows) == 1

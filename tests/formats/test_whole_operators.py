@@ -4,6 +4,8 @@ import marshal
 import subprocess
 import sys
 import textwrap
+import tracemalloc
+from contextlib import suppress
 
 import pytest
 
@@ -111,3 +113,49 @@ def test_no_flipped_bit_of_a_binary_operator_crashes_python():
     data = marshal.dumps(("FermionOperator", hops))
     done = subprocess.run([sys.executable, "-c", EVERY_FLIP], input=data, capture_output=True)
     assert (done.returncode, done.stdout) == (0, b"3\n"), done.stderr
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "X0\nZ0 + Z1",
+        "X0 X1\nZ2 + Z3 + Z4",
+        "X0 X1 X2 X3\nZ0 + Z1",
+        "Z0 Z1\nZ1 Z2\n0.5 X0 + 0.5 X1",
+        "Z0\nZ1\n0.5 (X0 + X1)",
+        "-0.09 * I(0)\n(0.17 * X(0)) @ Y(1)",
+        "(X0 X1)\n(Z0 Z1)",
+    ],
+)
+def test_lines_that_no_wrapping_explains_are_added(text):
+    assert terms(text) == terms(text.replace("\n", " + "))
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_no_width_turns_the_products_of_a_long_line_into_sums(order):
+    products = [[f"{p}{k + j}" for j, p in enumerate("XZY" * 4)][::order] for k in range(3)]
+    text = " + ".join(map(" ".join, products))
+    for width in range(20, 100):
+        with suppress(InputError):
+            assert terms(textwrap.fill(text, width)) == terms(text), width
+
+
+@pytest.mark.parametrize("name", ["float_", "int_", "asarray", "real"])
+def test_numpy_s_names_that_change_no_value_are_read(name):
+    assert terms(f"np.{name}(2) * Z0") == {"Z0": 2}
+
+
+@pytest.mark.parametrize("as_pairs", [False, True])
+def test_a_long_literal_is_read_without_a_syntax_tree_of_the_whole(as_pairs):
+    given = {f"X{k % 30} Z{30 + k // 30 % 30} Y{60 + k // 900 % 2}": k + 0.5 for k in range(1800)}
+    entries = [f"({x!r}, {s!r})" if as_pairs else f"{s!r}: {x!r}" for s, x in given.items()] * 15
+    text = ("[{}]" if as_pairs else "{{{}}}").format(",\n".join(entries))
+    tracemalloc.start()
+    try:
+        found, peak = terms(text), tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert found == {string: 15 * value for string, value in given.items()}
+    assert peak < 50 * len(text)
+    with pytest.raises(InputError, match=f"line {len(entries)}:"):
+        parse_operator(text[:-1] + " ?" + text[-1])

@@ -4,6 +4,7 @@ The hosts' own syntheses round small numbers to zero or lose half their digits. 
 rounding, global phase included. In all of them `qubits[k]` is bit k of an index.
 """
 
+import warnings
 from collections.abc import Callable, Sequence
 from itertools import pairwise
 
@@ -24,7 +25,7 @@ ROUNDING_TOLERANCE = 1e-5
 """How far from unitary or normalised an input may be. Single precision is well within it."""
 MAX_DIAGONALISED_QUBITS = 8
 
-_EXACT = 1e-13
+_EXACT, _NOTICEABLE = 1e-13, 1e-11
 _DENSE_FRACTION = 1 / 8
 _MOST_FLIPS, _MOST_FREE_STATES = 16, 64
 """Beyond these the angles stay constants, so that the plan can load the state."""
@@ -39,7 +40,18 @@ def check_unitary(matrix: Complexes, name: str) -> float:
             f"the matrix of {name} is {error:.1e} from unitary, and {ROUNDING_TOLERANCE:.0e} is "
             "allowed; only unitary gates can be simulated"
         )
+    if error > _NOTICEABLE:
+        _warn_of_rounding("a matrix", "unitary")
     return error
+
+
+def _warn_of_rounding(what: str, wanted: str) -> None:
+    """Python shows it once, and not at each step of a training."""
+    warnings.warn(
+        f"{what} is not quite {wanted}, and the nearest one that is takes its place; give it in "
+        "double precision",
+        stacklevel=1,
+    )
 
 
 def unitary_gates(matrix: ArrayLike, qubits: Sequence[int], name: str) -> list[Gate]:
@@ -89,6 +101,8 @@ def state_gates(
     values = np.asarray(amplitudes, complex)
     if not abs((norm := np.linalg.norm(values)) - 1) <= ROUNDING_TOLERANCE:
         raise InputError(f"a prepared state has the norm {norm:.6g}; normalise it")
+    if abs(norm - 1) > _NOTICEABLE:
+        _warn_of_rounding("a prepared state", "normalised")
     states, sizes = indices[values != 0], values[values != 0]
     if not np.ptp(np.bitwise_count(states)):
         is_plain = len(qubits) <= _MOST_FLIPS and len(states) <= _MOST_FREE_STATES

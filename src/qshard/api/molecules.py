@@ -53,11 +53,12 @@ from qshard.model.problem import Problem
 from qshard.optimizers.scale import tolerance_scale
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.paths import FilePath
+from qshard.storage.ledger import DamagedError
 from qshard.units import UNLIMITED_STEPS, counted
 
 DEFAULT_STEPS = 200
 _GRADIENT_TOLERANCE = 1e-5
-_INTEGRAL_NOISE = 1e-7
+_INTEGRAL_NOISE, _ACCURACY = 1e-7, 1e-10
 
 
 class AnsatzSettings(Struct, frozen=True):
@@ -161,7 +162,10 @@ def solve(
         if exact:
             require_exact_in_reach(loaded)
         ref, entry = client.look_up(run_name(run))
-        earlier = client.problem(ref) if entry else None
+        try:
+            earlier, damage = client.problem(ref) if entry else None, None
+        except DamagedError as error:
+            earlier, damage = None, error
         stored = ChemistryNotes.of(earlier) if earlier else ChemistryNotes()
         defaults: Fields = {"name": usual_ansatz(loaded), "spin_order": stored.spin_order}
         choice = chosen_ansatz(ansatz, {**defaults, **stored.ansatz}, determinants is not None)
@@ -235,10 +239,17 @@ def solve(
                 if pool.parameters:  # Otherwise the reference is exact.
                     ceiling = None if choice.limits else aim.ceiling
                     problem = with_pool(problem, pool, choice.limits, optimizer, ceiling=ceiling)
+            total = steps or default_steps
+            if entry and damage:
+                notes = _notes_of_damaged(run, entry.spec.problem, problem, notes, recipes, damage)
+                start, total = (
+                    entry.spec.initial_params,
+                    steps or entry.activity.total_steps or total,
+                )
             problem = replace(problem, notes=notes.stored())
-            events = client.train(
-                ref, problem, start, optimizer, steps or default_steps, save_state, options
-            )
+            if damage:
+                notes = notes.with_remarks(client.surviving_history(ref).events)
+            events = client.train(ref, problem, start, optimizer, total, save_state, options)
         if detach:
             return detach_from(connection, events)
         question = aim.question(system)
@@ -247,6 +258,26 @@ def solve(
             resources["cluster"] = connection
             analysis = _analysis(events.run, resources)
             return solution_from(pending.result(), outcome, analysis, question)
+
+
+def _notes_of_damaged(
+    run: FilePath,
+    stored_hash: str,
+    problem: Problem,
+    notes: ChemistryNotes,
+    recipes: list[str],
+    damage: DamagedError,
+) -> ChemistryNotes:
+    """Those with which `problem` has the stored bytes. Older notes have fewer fields."""
+    state = notes.state and replace(notes.state, group=None, unmet=None)
+    older = replace(notes, is_judged_as_asked=False, warm_start_source=None, state=state)
+    for each in notes, *(replace(older, recipe=recipe) for recipe in recipes):
+        if codec.content_hash(codec.encode(replace(problem, notes=each.stored()))) == stored_hash:
+            return each
+    raise DamagedError(
+        f"the problem of the run {run} cannot be read, and this command makes another. Give every "
+        f"option that the run began with, on the same kind of machine. The cause: {damage}"
+    )
 
 
 def usual_ansatz(system: Molecule | SpinLattice) -> AnsatzName:
@@ -343,12 +374,19 @@ def _require_same_start(run: FilePath, stored: Determinants | None, given: Deter
             f"the run {run} was started from other determinants. Go on with it as it is "
             f"(qshard resume {shlex.quote(os.fspath(run))}), or choose another --run"
         )
+    if (change := stored.distance(given)) > _ACCURACY:
+        log.warning(
+            "warning: the run goes on from its stored determinants, whose coefficients differ "
+            "from the given ones by up to %.1e.",
+            change,
+        )
 
 
 def is_same_hamiltonian(one: PauliSum, other: PauliSum) -> bool:
     """But for the last digits of PySCF."""
     change = one - other
-    return bool(np.abs(change.coefficients).max(initial=abs(change.constant)) < _INTEGRAL_NOISE)
+    largest = np.abs(change.coefficients).max(initial=abs(change.constant))
+    return bool(largest < _INTEGRAL_NOISE * tolerance_scale(one))
 
 
 def _require_alike(run: FilePath, earlier: Problem, problem: Problem, recipes: list[str]) -> None:
@@ -368,6 +406,14 @@ def _require_alike(run: FilePath, earlier: Problem, problem: Problem, recipes: l
             f"the run {run} was started with another molecule, state, ansatz or optimizer, or with "
             "other orbitals by an earlier release. Go on with it as it is "
             f"(qshard resume {quoted}), or {anew}"
+        )
+    change = earlier.hamiltonian - problem.hamiltonian
+    bound = abs(change.constant) + np.abs(change.coefficients).sum()
+    if bound > _ACCURACY * tolerance_scale(problem.hamiltonian):
+        log.warning(
+            "warning: the run goes on with its stored integrals, whose energies may differ from "
+            "those of the given ones by %.1e. To use the given ones, %s.",
+            *(bound, anew),
         )
     if not earlier.adaptation and earlier.circuit.parameters != problem.circuit.parameters:
         log.warning(

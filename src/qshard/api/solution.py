@@ -4,10 +4,12 @@ from msgspec import Struct
 
 from qshard.api.analysis import Analysis
 from qshard.api.connection import log
+from qshard.api.inputs import load_operator
 from qshard.api.notes import ChemistryNotes
 from qshard.chemistry import Molecule, SpinLattice
 from qshard.chemistry.states.evidence import Expectation, lower_state
 from qshard.cluster.protocol.events import RunStatus
+from qshard.optimizers.scale import tolerance_scale
 from qshard.units import CHEMICAL_ACCURACY
 
 _TOLERATED_CONTAMINATION = 0.01
@@ -58,9 +60,12 @@ def solution_from(
             )
     known = notes.yardstick
     error = energy - known[1] if known else None
-    doubt = _doubt(notes, analysis, error, contamination or 0.0)
+    tolerance = CHEMICAL_ACCURACY
+    if isinstance(asked, SpinLattice) or asked.on_sites:
+        tolerance *= tolerance_scale(load_operator(asked, notes.spin_order))
+    doubt = _doubt(notes, analysis, error, contamination or 0.0, tolerance)
     if not doubt and notes.state and notes.exact_energy is None and isinstance(asked, Molecule):
-        doubt = lower_state(asked, asked, energy, CHEMICAL_ACCURACY)
+        doubt = lower_state(asked, asked, energy, tolerance)
         doubt = doubt and f"{doubt}; --irrep chooses a symmetry, and --exact decides"
     if doubt and status.converged and notes.state:
         log.warning(
@@ -83,7 +88,11 @@ def solution_from(
 
 
 def _doubt(
-    notes: ChemistryNotes, analysis: Analysis, error: float | None, contamination: float
+    notes: ChemistryNotes,
+    analysis: Analysis,
+    error: float | None,
+    contamination: float,
+    tolerance: float,
 ) -> str | None:
     if analysis.sector and analysis.sector.has_left:
         return "it has other numbers of electrons"
@@ -92,10 +101,10 @@ def _doubt(
     other = "exact one" if is_exact else "estimate of CCSD(T)"
     if state and state.expectation.gaps is None and not is_exact:
         error, other = energy - state.expectation.ceiling, "exact one of its symmetry"
-    if error is not None and error > CHEMICAL_ACCURACY:
+    if error is not None and error > tolerance:
         return f"its energy is {1000 * error:.3g} mHa above the {other}"
     if state is None or notes.electrons is None:
-        if error is not None and is_exact and error < -CHEMICAL_ACCURACY:
+        if error is not None and is_exact and error < -tolerance:
             return f"its energy is {-1000 * error:.3g} mHa below the exact one"
         return None if error is not None else "there is no energy to compare it with"
     if state.unmet:
@@ -104,4 +113,4 @@ def _doubt(
         state.expectation if notes.exact_energy is None else Expectation(notes.exact_energy, None)
     )
     weight = contamination / (abs(notes.electrons[0] - notes.electrons[1]) + 2)
-    return expected.doubt(energy, analysis.variance, weight, CHEMICAL_ACCURACY)
+    return expected.doubt(energy, analysis.variance, weight, tolerance)

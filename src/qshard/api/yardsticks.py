@@ -8,8 +8,7 @@ from msgspec.structs import replace
 
 from qshard.api.notes import ChemistryNotes
 from qshard.chemistry import Molecule, SpinLattice
-from qshard.chemistry.fci import is_cheap
-from qshard.chemistry.yardsticks import yardstick
+from qshard.chemistry.yardsticks import is_exact_usual, yardstick
 from qshard.cluster.client import Client
 from qshard.cluster.protocol.calls import RunRef
 from qshard.errors import QshardError
@@ -38,11 +37,7 @@ class PendingYardstick:
         if notes.exact_energy is None:
             is_due = bool(exact or not notes.yardstick)
         else:
-            is_due = (
-                isinstance(system, Molecule)
-                and not notes.is_judged_as_asked
-                and (bool(exact) or is_cheap(system))
-            )
+            is_due = not notes.is_judged_as_asked and (bool(exact) or is_exact_usual(system))
             exact = True
         if is_due:
             self._found = Future()
@@ -69,7 +64,8 @@ class PendingYardstick:
             energies, stored = yardstick(system, exact), self._notes.exact_energy
             notes = replace(self._notes, **energies._asdict())
             if stored is not None and (
-                notes.exact_energy is None or notes.exact_energy > stored - _SAME_ENERGY
+                notes.exact_energy is None
+                or notes.exact_energy > stored - _SAME_ENERGY * min(abs(stored), 1)
             ):
                 notes = self._notes
             self._record(notes)

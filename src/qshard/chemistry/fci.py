@@ -36,6 +36,8 @@ _CHEAP_PRODUCTS = 2e9
 _QUICK_DETERMINANTS, _PYSCF_DETERMINANTS = 5000, 50_000_000
 _MAX_ITERATIONS = 3000
 _RESIDUAL = 1e-7
+_LARGEST_COUPLING = 1e4
+"""In units that make it larger, rounding could keep the residual above its limit."""
 _PYSCF_TOLERANCE = 1e-11
 """Of the energy. Its root is that of the residual."""
 _PURITY = 1e-3
@@ -108,6 +110,11 @@ def _lowest_state(molecule: Molecule) -> _Eigenpair:
     size, most = determinant_count(molecule), most_determinants(molecule)
     if molecule.spinors:
         molecule = with_one_spin(molecule.constant, *molecule.spinors, sum(molecule.electrons))
+    hopping = abs(molecule.one_body * (1 - np.eye(molecule.orbitals))).max()
+    unit = usual_unit(max(abs(molecule.one_body).max(), abs(molecule.two_body).max()), hopping)
+    molecule = replace(
+        molecule, one_body=molecule.one_body / unit, two_body=molecule.two_body / unit
+    )
     alpha, beta = (strings_of(molecule.orbitals, count) for count in molecule.electrons)
     diagonal, project = _diagonal(molecule, alpha, beta), Projector(molecule, alpha, beta)
     top = diagonal.max()
@@ -125,7 +132,7 @@ def _lowest_state(molecule: Molecule) -> _Eigenpair:
         require_momentum(
             molecule, squared, lambda: np.ravel(alpha[:, None] | beta << molecule.orbitals), state
         )
-        return molecule.constant + energy, state
+        return molecule.constant + unit * energy, state
 
     try:
         if size > _QUICK_DETERMINANTS and most > MAX_DETERMINANTS:
@@ -135,6 +142,16 @@ def _lowest_state(molecule: Molecule) -> _Eigenpair:
         return lowest(solve, _hamiltonian(molecule, alpha, beta))
     finally:
         progress.report(None)
+
+
+def usual_unit(largest: float, hopping: float) -> float:
+    """A power of two, in which the eigensolvers' thresholds suit couplings of these sizes.
+
+    It is 1 for molecules in hartree. A large repulsion alone does not raise it, since the hopping
+    then sets the gaps.
+    """
+    size = max(min(largest, 1.0), hopping, largest / _LARGEST_COUPLING)
+    return 1.0 if not size or 1 / 8 < size < 256 else math.ldexp(1.0, math.frexp(size)[1] - 1)
 
 
 def _within(project: _Operator, apply: _Operator, top: float, vector: Numbers) -> Numbers:

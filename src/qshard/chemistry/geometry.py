@@ -14,7 +14,7 @@ from qshard.errors import InputError
 Atom: TypeAlias = tuple[str, tuple[float, ...]]
 """A symbol as PySCF spells it, and a position in ångström."""
 
-_CLOSEST_ANGSTROM = 1e-3
+_CLOSEST_ANGSTROM, _ROUNDED_BOHR = 1e-3, 5e-3
 _SYMBOL = re.compile(r"(?:(?:ghost|x)[-_:])?[a-z]+\d*|\d{1,3}", re.IGNORECASE)
 _GHOST = re.compile(r"^(?:@(\w+)|gh\((\w+)\)|(\w+)(?::|-bq))$", re.IGNORECASE)
 _FRAGMENT = re.compile(r"\((?:fragment=)?\d+\)", re.IGNORECASE)
@@ -28,12 +28,22 @@ _STATE_WORD = re.compile(r"\b(?:(?:doubl|tripl|quart|quint|sext|sept)et|(?:di)?(
 _BOHR = r"(?:bohrs?|au|a\.u\.)"
 _LENGTHS = r"\b(?:coord(?:inate)?s?|geometry|positions?|lengths?|distances?)"
 _ATOMIC_UNITS = r"(?:au\b|a\.u\b|atomic units)(?![*^/])"
-_ANGSTROM = r"(?:\b[aå]ng(?:s|str[oö]e?ms?)?\b|\bå\b|\bin (?-i:A)\b(?!\.u))"
+_ANGSTROM = r"(?:\b[aå]ng(?:s|str[oö]e?ms?)?\b(?!\s*=\s*\d)|\bå\b|\bin (?-i:A)\b(?!\.u))"
+_UNIT = rf"(?:bohrs?\b|{_ANGSTROM})"
 _UNIT_OF_SOMETHING_ELSE = re.compile(
-    r"(?i)(?:(?<![\w.])\d[\d.]*(?![\d.]*\s+in )|/|\b(?:from|originally|box|cell|grid"
-    r"|radi(?:us|i)|cut-? ?off|forces?|gradients?|dipoles?)\b)"
-    rf"\s*(?:in )?[(\[]?(?:bohrs?\b|{_ANGSTROM})"
+    r"(?i)(?:(?<![\w.])\d[\d.]*(?![\d.]*\s+in )|/|(?<!and )\b(?:from|originally|not|per|for"
+    r"|box|cell|grid|radi(?:us|i)|cut-? ?off|forces?|gradients?|dipoles?)\b)"
+    rf"\s*(?:in )?[(\[]?{_UNIT}|{_UNIT}(?=\s*(?:to |-+>)\s*{_UNIT})"
 )
+_NO_LENGTH = re.compile(
+    r"(?i)(?:(?<![\w.])-\d[\d.]*|\b(?:e|energy|t|time|frame|step|i|charge|mult\w*)\W+\d[\d.]*"
+    r"|(?<![\w.=])(?<!= )\d+)(?=\s*[(\[])"
+)
+"""An energy, a time or a count. A unit of length in brackets behind it cannot be its own."""
+_MAY_BE_BOHR = re.compile(
+    rf"(?i)(?:^|>|\b(?:to|into|in|as|now|or))\W*bohr|\bbohrs?\W*(?:$|units|{_LENGTHS})(?<!e.bohr)"
+)
+_LENGTH_IN_BOHR = re.compile(r"(?i)(?<![\w.-])(\d{1,3}(?:\.\d*)?)\s*[(\[]?bohr")
 _OTHER_UNIT = re.compile(
     rf"(?i)(?:\bunits?|{_LENGTHS}|^\s*(?=in ))\W*(?:in )?(nm|pm|(?:nano|pico)met\w+)\b"
 )
@@ -63,7 +73,8 @@ def parse_geometry(text: str) -> Geometry:
     ):
         comment = "".join(lines[1:2])
         geometry = _parse_xyz(int(start[1]), comment, _entries(lines[2:]))
-        if _is_xyz_in_bohr(comment, bool(start[2]) if start[2] or start[3] else None):
+        after_count = bool(start[2]) if start[2] or start[3] else None
+        if _is_xyz_in_bohr(comment, after_count, geometry.atoms):
             geometry = _from_bohr(geometry)
     else:
         geometry = _parse_block(_entries([line.partition("#")[0] for line in lines]))
@@ -96,7 +107,7 @@ def _parse_block(entries: list[str]) -> Geometry:
         raise InputError("join the fragments between '--', under one charge and multiplicity")
     settings = [match for entry in entries if (match := _SETTING.fullmatch(entry))]
     variables = {match[2]: match[3] for match in settings if match[2]}
-    if twice := [m[2] for m in settings if m[2] and variables[m[2]] != m[3]]:
+    if twice := [m[2] for m in settings if m[2] and _value(variables[m[2]]) != _value(m[3])]:
         raise InputError(f"the geometry gives {twice[0]!r} two values")
     if len({bool(m[1]) for m in settings if m[0].lower().startswith("unit") and not m[2]}) > 1:
         raise InputError("the geometry's units are given both as bohr and as ångström")
@@ -117,6 +128,11 @@ def _parse_block(entries: list[str]) -> Geometry:
         atoms = [_atom(entry, " ".join(row)) for entry, row in zip(entries, rows, strict=True)]
     geometry = Geometry(atoms, int(state[1]), int(state[2]) - 1) if state else Geometry(atoms)
     return _from_bohr(geometry) if any(match[1] for match in settings) else geometry
+
+
+def _value(word: str) -> float | str:
+    number = _NUMBER.fullmatch(word)
+    return float(f"{number[1]}e{number[2] or 0}") if number else word
 
 
 def _z_matrix(entries: list[str], rows: list[list[str]]) -> list[Atom]:
@@ -156,8 +172,11 @@ def _parse_xyz(count: int, comment: str, entries: list[str]) -> Geometry:
         raise InputError(f"the XYZ file's positions are in {unit[1]}; give ångström or bohr")
     charge, spin = _charge_and_spin(comment)
     atoms = [_atom(entry, _xyz_columns(entry)) for entry in entries[:count]]
+    charges = {symbol: x for symbol, (x, _, _) in atoms}
     if all(len(entry.split()) not in (1, 2, 3, 4, 7) for entry in entries[:count]) and all(
-        x >= 1 and x.is_integer() and (x == 1) == bool(re.fullmatch(r"(?i)h\d*|1", symbol))
+        charges[symbol] == x >= 1
+        and x.is_integer()
+        and (x == 1) == bool(re.fullmatch(r"(?i)h\d*|1", symbol))
         for symbol, (x, _, _) in atoms
     ):
         raise InputError("the second column seems to hold nuclear charges; give 'H x y z'")
@@ -166,22 +185,34 @@ def _parse_xyz(count: int, comment: str, entries: list[str]) -> Geometry:
     return Geometry(atoms, charge, spin)
 
 
-def _is_xyz_in_bohr(comment: str, after_count: bool | None) -> bool:
+def _is_xyz_in_bohr(comment: str, after_count: bool | None, atoms: list[Atom]) -> bool:
     """`after_count` says whether a unit in the first line is bohr. None is no unit."""
-    plain = _UNIT_OF_SOMETHING_ELSE.sub(" ", comment)
+    plain = _UNIT_OF_SOMETHING_ELSE.sub(" ", _NO_LENGTH.sub(";", comment))
     stated = {True} if _in_bohr(plain) else set()
     if re.search(rf"(?i){_ANGSTROM}", plain):
-        stated |= {False, *[True] * bool(re.search(r"(?i)\bbohr", plain))}
+        stated |= {False, *[True] * bool(_MAY_BE_BOHR.search(plain))}
     if after_count is not None:
         stated = {after_count} if len(stated) > 1 else {after_count, *stated}
-    elif not stated and _in_bohr(comment):
-        stated = {True, False}
+    elif not stated:
+        shown = _units_of_distances(comment, atoms)
+        stated = shown if len(shown) == 1 else {False, _in_bohr(comment)}
     if len(stated) > 1:
         raise InputError(
             f"the XYZ file's comment {comment.strip()[:80]!r} leaves open whether the positions "
             "are in bohr or in ångström; let it say only units=bohr or units=angstrom"
         )
     return True in stated
+
+
+def _units_of_distances(comment: str, atoms: list[Atom]) -> set[bool]:
+    """Whether each distance of two atoms that the comment gives in bohr is so in the positions."""
+    return {
+        is_bohr
+        for length in _LENGTH_IN_BOHR.findall(comment)
+        for (_, here), (_, there) in combinations(atoms, 2)
+        for is_bohr, unit in ((True, 1.0), (False, _BOHR_ANGSTROM))
+        if abs(math.dist(here, there) / unit - float(length)) < _ROUNDED_BOHR
+    }
 
 
 def _in_bohr(comment: str) -> bool:
@@ -214,10 +245,10 @@ def _atom(entry: str, columns: str) -> Atom:
 def _parse_atom(columns: str) -> Atom | None:
     symbol, *rest = columns.split() or [""]
     symbol = _GHOST.sub(r"ghost-\1\2\3", _FRAGMENT.sub("", symbol))
-    numbers = [number for column in rest if (number := _NUMBER.fullmatch(column))]
+    numbers = [number for column in rest if isinstance(number := _value(column), float)]
     if not _SYMBOL.fullmatch(symbol) or not len(numbers) == len(rest) == 3:
         return None
-    return symbol, tuple(float(f"{number[1]}e{number[2] or 0}") for number in numbers)
+    return symbol, tuple(numbers)
 
 
 def _charge_and_spin(comment: str) -> tuple[int | None, int | None]:

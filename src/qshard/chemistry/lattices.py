@@ -8,7 +8,7 @@ import numpy as np
 from msgspec import Struct, structs
 
 from qshard.arrays import Numbers
-from qshard.chemistry.fci import lowest_eigenvalue, strings_of
+from qshard.chemistry.fci import lowest_eigenvalue, strings_of, usual_unit
 from qshard.chemistry.molecule import Molecule, check_size, electron_counts
 from qshard.errors import InputError
 from qshard.model.numbers import real_number, whole_number
@@ -70,10 +70,11 @@ class SpinLattice(Struct, frozen=True):
         """The lowest with this number of spins down, by Davidson's method."""
         self.require_within_limit()
         states = strings_of(self.qubits, self.down)
-        diagonal, swaps = np.zeros(len(states)), []
+        unit = usual_unit(abs(self.j) * max(1, abs(self.delta)), abs(self.j))
+        j, diagonal, swaps = self.j / unit, np.zeros(len(states)), []
         for p, q in self.bonds:
             differ = (states >> p ^ states >> q) & 1
-            diagonal += self.j * self.delta * (0.25 - differ / 2)
+            diagonal += j * self.delta * (0.25 - differ / 2)
             sources = np.flatnonzero(differ).astype(np.int32)
             targets = np.searchsorted(states, states[sources] ^ (1 << p | 1 << q))
             swaps.append((sources, targets.astype(np.int32)))
@@ -81,10 +82,10 @@ class SpinLattice(Struct, frozen=True):
         def apply(vector: Numbers) -> Numbers:
             image: Numbers = diagonal * vector
             for sources, targets in swaps:
-                image[sources] += self.j / 2 * vector[targets]
+                image[sources] += j / 2 * vector[targets]
             return image
 
-        return lowest_eigenvalue(apply, diagonal)
+        return unit * lowest_eigenvalue(apply, diagonal)
 
 
 def hubbard(

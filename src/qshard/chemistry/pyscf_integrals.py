@@ -20,6 +20,8 @@ from qshard.errors import InputError
 
 _NOISE = 1e-13
 """Integrals that symmetry forbids come out below this, and are set to zero."""
+_NOISY_SHARE = 1e-10
+"""Of the largest integral. Below that alone, a model in small units has noise."""
 _LARGEST_OVERLAP_ERROR = 1e-4
 _LARGEST_ENERGY_ERROR = 1e-6
 
@@ -211,7 +213,8 @@ def without_noise(
 
 
 def cleaned(integrals: Numbers) -> Numbers:
-    real, imaginary = (np.where(abs(x) < _NOISE, 0.0, x) for x in (integrals.real, integrals.imag))
+    noise = min(_NOISE, _NOISY_SHARE * abs(integrals).max(initial=0))
+    real, imaginary = (np.where(abs(x) < noise, 0.0, x) for x in (integrals.real, integrals.imag))
     return real + 1j * imaginary if imaginary.any() else real
 
 

@@ -32,10 +32,10 @@ def yardstick(molecule: Molecule | SpinLattice, exact: bool | None = None) -> Ya
     Whatever goes wrong here gives a warning, and must not cost the trained result.
     """
     try:
+        is_wanted = is_exact_usual(molecule) if exact is None else exact
         if isinstance(molecule, SpinLattice):
-            is_wanted = molecule.state_count <= CHEAP_DETERMINANTS if exact is None else exact
             return Yardstick(molecule.exact_energy() if is_wanted else None)
-        if is_cheap(molecule) if exact is None else exact:
+        if is_wanted:
             return Yardstick(target_energy(molecule))
         _require_one_determinant(molecule)
         return Yardstick(ccsd_t_energy=ccsd_t_energy(molecule))
@@ -43,6 +43,13 @@ def yardstick(molecule: Molecule | SpinLattice, exact: bool | None = None) -> Ya
         cause = error if isinstance(error, QshardError) else repr(error)
         log.warning("warning: only the variance will show how accurate the energy is: %s.", cause)
         return Yardstick()
+
+
+def is_exact_usual(system: Molecule | SpinLattice) -> bool:
+    """Whether the exact energy is cheap enough to be computed unasked."""
+    if isinstance(system, SpinLattice):
+        return system.state_count <= CHEAP_DETERMINANTS
+    return is_cheap(system)
 
 
 def _require_one_determinant(molecule: Molecule) -> None:

@@ -24,6 +24,7 @@ _COMPLEX = re.compile(r"(?<=[\d.])\s*([+-])\s*([\d.]+(?:[eE][+-]?\d+)?)[ij]\b")
 _WRAPPING = re.compile(NUMPY_TYPE + r"""|['"(){}\[\]|>\N{MATHEMATICAL RIGHT ANGLE BRACKET}]""")
 _NEGATED = re.compile(rf"[-\N{{MINUS SIGN}}]\s*(?:{NUMPY_TYPE})?\(([^(),]*[\d.][ij])\s*\)")
 _BRACKETED = re.compile(r"(?<!\w)\(\d*\.\d+\)")
+_AT_MOST_ONE = re.compile(r"[+-]?(?:0?\.\d|1\.00|1(?:\.0?)?(?![\d.])|0[+-]|[\d.]+[eEdD]-)")
 _PRINTED_WEIGHT = 0.015
 """How far a weight may be from its coefficient's square, if both have two decimals."""
 _NAME = re.compile(r"[^\W\d][^\d.]*")
@@ -115,18 +116,16 @@ def _has_number(text: str) -> bool:
 
 
 def _may_be_determinant(line: str, usual: Spelling) -> bool:
-    """Whether it begins with a coefficient, or has a number and a determinant like the others."""
+    """Whether it has a coefficient and a determinant like the others, or begins with nearly one."""
     words = re.split(r"[\s;:,=]+", _WRAPPING.sub(" ", line.replace("*", " ")).strip())
-    if re.match(r"[+-]?\s*(?:0?\.\d|1\.0)", " ".join(words)):
+    start = re.match(r"[+-]?\s*(?:0?\.\d|1\.0)\S* (?:[+-]?\d*\.\S* )?(\S+)", " ".join(words))
+    if start and 2 * len(re.findall("[012udab]", start[1])) >= len(start[1]) > 1:
         return True
     if not isinstance(usual[0], str):
-        return len(_ORBITALS.findall(line)) > 1
-    alike = [
-        word
-        for word in words
-        if _STRING.fullmatch(word) and (len(word) == len(usual[0]) or word.startswith("0b"))
-    ]
-    return bool(alike) and any(re.match(r"[+-]?\.?\d", x) for x in words if x not in alike)
+        return len(_ORBITALS.findall(line)) > (not start)
+    width = None if usual[0].startswith("0b") else len(usual[0])
+    alike = [x for x in words if _STRING.fullmatch(x) and (len(x) == width or x.startswith("0b"))]
+    return bool(alike) and any(_AT_MOST_ONE.match(x) for x in words if x not in alike)
 
 
 def _is_title(words: list[str]) -> bool:

@@ -72,6 +72,10 @@ def fcidump_molecule(text: str, source: str, for_active_space: bool) -> Molecule
             check_size(header.orbitals, (0, 0))
     except InputError as error:
         raise located(source, text.count("\n", 0, start.end()) + 1, error) from None
+    if unknown := ", ".join(header.unknown_keys)[:200]:
+        log.warning(
+            "warning: in the header of %s, qshard does not know or use %s.", source, unknown
+        )
     records = _records(chain([first], lines), source, header)
     constant, one, two, has_spinors = _integrals(records, header, source)
     try:

@@ -12,6 +12,11 @@ from qshard.errors import InputError
 _KEY = re.compile(r"\b([A-Za-z]\w*)\s*=")
 _PYSCF_ENDING = re.compile(r"ORBSYM=[\d,]*\d\s*\n\s*ISYM=1,\s*\Z")
 """PySCF writes ISYM=1 for every state. Programs that mean it put a comma after ORBSYM."""
+_KNOWN_KEYS = {
+    *("NORB", "NELEC", "MS2", "ORBSYM", "ISYM", "OCC", "CLOSED", "ST", "TREL", "ICMPLX"),
+    *("COMPLEX", "IUHF", "UHF", "SYMLZ", "PERMSYM", "NPROP", "IGENERAL"),
+    *("PNTGRP", "SYML", "PROPBITLEN", "FOCK"),  # Labels and energies of the orbitals.
+}
 
 
 class FcidumpHeader:
@@ -24,6 +29,10 @@ class FcidumpHeader:
             key.upper(): value.replace(",", " ").split()
             for key, value in zip(parts[::2], parts[1::2], strict=True)
         }
+        self.unknown_keys = [key for key in self._values if key not in _KNOWN_KEYS]
+        for key, value in zip(parts[::2], parts[1::2], strict=True):
+            if value.replace(",", " ").split() != self._values[key.upper()]:
+                log.warning("warning: the header gives %s twice, and the last one counts.", key)
         if self._is_set("ST"):
             raise InputError(
                 "ST marks a similarity-transformed Hamiltonian, which is not Hermitian; "

@@ -5,7 +5,7 @@ from typing import Any, TypeAlias
 
 from qshard.errors import InputError
 from qshard.formats.parameter_names import ParameterNames, without_repeats
-from qshard.formats.text import located, parse_float, without_comments
+from qshard.formats.text import located, log, parse_float, without_comments
 from qshard.paths import FilePath
 
 _Lines: TypeAlias = list[tuple[int, str]]
@@ -28,16 +28,17 @@ def with_names_uncommented(text: str, path: FilePath, names: ParameterNames) -> 
     first = _words(re.sub("[=:{(]", " ", filled[0][0])) if filled else []
     if not filled or (any(map(names.is_name, first)) and (len(first) > 1 or len(filled) == 1)):
         return without_comments(text)  # It has names of its own.
-    if names.are_all(beside := [comment for _, comment in filled]) and names.contradict(beside):
+    is_named = names.are_all(beside := [comment for _, comment in filled])
+    if is_named and names.contradict(beside):
         return "\n".join(f"{name} {value}" if value.strip() else "" for value, _, name in parts)
     said, is_above = list[str](), True
     for place, (value, _, comment) in enumerate(parts):
         is_above &= not value.strip()
         words = _words(comment.strip("#,; \t\r"))
         mentioned = [word for word in words if names.first_place(word) is not None]
-        if 2 * len(mentioned) < len(words):
+        if 2 * len(mentioned) < len(words) or (is_named and not names.are_all(words)):
             continue
-        if is_above and names.are_all(words) and names.contradict(words):
+        if is_above and not is_named and names.are_all(words) and names.contradict(words):
             lines[place] = " ".join(words)
             return without_comments("\n".join(lines))
         said += [word for word in mentioned if word not in said]
@@ -96,6 +97,8 @@ def _without_labels(lines: _Lines, path: FilePath, names: ParameterNames) -> _Li
     # A lone 0 above a column is a header only if there is no parameter left for it.
     is_spare = len(rows) == 1 < len(header) or len(rows) == len(names)
     is_numbered = header == counted(len(header)) and are_floats and is_spare
+    if is_numbered and not has_index and len(header) == 1:
+        log.warning("warning: the 0 in line %d of %s is taken for a header.", lines[0][0], path)
     if has_index and not all(map(is_name, header)):
         if len(rows) == 1 < len(header) and not is_name(rows[0][0]) and not _counts(header):
             cause = "the header neither names the parameters nor counts them in order"

@@ -116,8 +116,10 @@ def _of_object(content: dict[str, Any], names: ParameterNames) -> Any:
         return values
     for key, words in sorted(lists.items(), key=lambda each: each[0] != "names"):
         fits = np.shape(values) == (len(words),)
-        is_of_inputs = fits and any(names.place(word) is not None for word in words)
-        if words and (key == "names" or (is_of_inputs and _KEY_OF_NAMES.fullmatch(key))):
+        marks = fits, any(names.place(word) is not None for word in words)
+        if words and (
+            any(marks) if key == "names" else all(marks) and _KEY_OF_NAMES.fullmatch(key)
+        ):
             if not fits:
                 raise InputError(f"{key!r} has {len(words)} names, but 'params' has not as many")
             return without_repeats(zip(words, values, strict=True))

@@ -63,6 +63,16 @@ def parse_formula(text: str, source: str) -> PauliSum:
         raise InputError(f"{source}: {error}") from None
 
 
+def _may_be_wrapped(text: str, place: int, width: int) -> bool:
+    """Whether the line before `place` was too full for its word, which may be one more factor."""
+    end = text.rfind("\n", 0, place)
+    before = text[text.rfind("\n", 0, end) + 1 : end].rstrip()
+    word = text[place : place + width].split()[0]
+    qubits = {*re.findall(r"[IXYZ]\D{0,9}(\d+)", re.split("[+-]", before)[-1])}
+    is_factor = qubits.isdisjoint(re.findall(r"\d+", word)[:1])
+    return is_factor and " " in before.strip() and len(before) + 1 + len(word) > width
+
+
 class _FormulaReader:
     """A recursive-descent parser that multiplies out parentheses as it goes."""
 
@@ -71,16 +81,20 @@ class _FormulaReader:
         self._word, self._kind, self._starts_line, self._place = "", "", False, 0
         self._expanded = 0
         self._has_identity = self._has_signs = False
-        self._bare_line: tuple[int, str] | None = None
-        """The place and first word of a line that starts with neither a sign nor a number."""
+        self._last_kind = ""
+        self._bare_lines: list[tuple[int, str]] = []
+        """The place and first word of each line that starts with neither a sign nor a number."""
         self._advance()
 
     def read(self) -> _Terms:
         terms = self._sum(0)
         if self._word:
             raise InputError("a ')' has no '('")
-        if self._bare_line and self._has_signs:  # It may be one long line, wrapped.
-            raise self._factor_or_term(*self._bare_line)
+        if self._bare_lines and self._has_signs:
+            width = max(len(line.rstrip()) for line in self._text.split("\n"))
+            for place, word in self._bare_lines:
+                if _may_be_wrapped(self._text, place, width):
+                    raise self._factor_or_term(place, word)
         if self._has_identity and re.search(rf"[+-] *\(?-?{_REAL} *\Z", self._text[-80:]):
             raise InputError(
                 "the file ends in a bare number, though it writes constants with I, so it seems to "
@@ -94,6 +108,7 @@ class _FormulaReader:
     def _advance(self) -> None:
         """The word is empty at the end of the text."""
         token = next(self._matches)
+        self._last_kind = self._kind
         self._kind = kind = token.lastgroup or ""
         self._word, self._starts_line = token[kind], "\n" in token[1]
         if self._word:
@@ -104,17 +119,18 @@ class _FormulaReader:
             raise InputError(f"parentheses are nested more than {MAX_DEPTH} deep")
         terms = self._product(depth)
         while self._word not in ("", ")"):
-            start, before = (self._place, self._word), terms[-1]
+            start = self._place, self._word
+            is_after_term = any(terms[-1][1:]) or self._last_kind == "identity"
             is_bracket = self._word == "(" or self._kind == "enclosed_paulis"
             self._has_signs |= depth > 0 or self._word == "+" or not self._starts_line
             if self._kind in _OPERATORS:
-                self._bare_line = self._bare_line or start
+                self._bare_lines.append(start)
             more = self._product(depth)
             # PennyLane prints one term as (0.5 * X(0)) @ Y(1).
-            if is_bracket and not (
-                len(more) == 1 and any(before[1:]) and _WITH_COEFFICIENT.match(self._text, start[0])
-            ):
+            if is_bracket and not (len(more) == 1 and is_after_term):
                 raise self._factor_or_term(*start)
+            if is_bracket and not _WITH_COEFFICIENT.match(self._text, start[0]):
+                self._bare_lines.append(start)
             terms += more
         return terms
 

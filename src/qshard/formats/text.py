@@ -14,8 +14,8 @@ from qshard.paths import FilePath
 
 MAX_TEXT_BYTES = 512 << 20
 NUMPY_TYPE = (
-    r"np\.(?:(?:float\d*|complex\d*|c?(?:long)?double|str_|array|tensor)(?=\()"
-    r"|u?int\d*(?=\(-?\d+\)))"
+    r"np\.(?:(?:(?:float|complex)(?:_|\d*)|c?(?:long)?double|str_|(?:as)?array|tensor)(?=\()"
+    r"|u?int(?:_|\d*)(?=\(-?\d+\))|real(?=\([^()j]*\)))"
 )
 """What NumPy prints before a value in brackets. Any other name there is a function."""
 

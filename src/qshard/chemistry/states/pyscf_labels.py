@@ -99,9 +99,12 @@ def irrep_of_wfnsym(group: PointGroup, wfnsym: int | str) -> int:
 def fixed_multiplicity(solver: Any, molecule: Molecule) -> int | None:
     """`fix_spin_` leaves `ss_value` on the solver, which is None for the lowest spin.
 
+    Its shift only holds that spin, so any positive one means the same, and 0 holds none.
     The solvers of `direct_spin0` are for singlets, and those over spin couplings have `smult`.
     """
-    if not hasattr(solver, "ss_value"):
+    if (shift := getattr(solver, "ss_penalty", None)) is not None and not shift >= 0:
+        raise InputError(f"fix_spin_ needs a positive shift, not {shift}")
+    if not hasattr(solver, "ss_value") or shift == 0:
         is_singlet = any("spin0" in each.__module__ for each in type(solver).__mro__)
         return 1 if is_singlet else getattr(solver, "smult", None)
     least = abs(molecule.electrons[0] - molecule.electrons[1]) + 1

@@ -132,7 +132,7 @@ def _with_remedy(damage: str, spec: RunSpec) -> str:
     if spec.plan in damage:
         return f"{damage}. It is the simulation's plan. Simulate again with another --run"
     if spec.problem in damage:
-        command = "train" if spec.optimizer else "simulate"
+        command = "train or solve" if spec.optimizer else "simulate"
         return f"{damage}. It is the run's problem. The same qshard {command} stores it again"
     return damage
 
