@@ -1,7 +1,8 @@
-"""The search for machines that damage every attempt, when no report names them."""
+"""The search for machines that damage attempts, when no report names them."""
 
 from itertools import combinations
 
+import numpy as np
 import pytest
 
 from qshard.cluster.coordinator.failure import Failure
@@ -31,6 +32,61 @@ def test_all_faulty_machines_and_no_others_are_set_aside(count):
     assert_only_faulty_ones_are_set_aside(count, fewest=1)
 
 
-@pytest.mark.xfail(strict=True, reason="machines that the job cannot spare are taken for sound")
 def test_no_sound_machine_is_set_aside_if_the_job_needs_half_of_all():
     assert_only_faulty_ones_are_set_aside(2, fewest=4)
+
+
+def set_aside_by_chance(rng, faulty, chance, fewest, attempts):
+    """The job keeps its machines until it fails, or is told to leave them."""
+    health, group = NodeHealth(set_aside_s=1e9), None
+    for _ in range(attempts):
+        groups = (MACHINES - each for each in health.exclusions(0, "a"))
+        group = group or next(each for each in groups if len(each) >= fewest)
+        if (rng.random(len(group & faulty)) < chance).any():
+            health.failed(Failure("corruption", "the norm is wrong"), group, 0, "a")
+            group = None
+        elif health.succeeded(group, 0, "a") is not None:
+            group = None
+    return health.quarantined(0).keys()
+
+
+@pytest.mark.parametrize("chance", [0.7, 0.3, 0.1])
+@pytest.mark.parametrize("faulty", [{"n5"}, {"n0", "n6"}], ids=["one", "two"])
+def test_machines_that_fail_at_random_are_told_from_sound_ones(faulty, chance):
+    """No search can be sure of a fault that may not show, so one miss in 50 is allowed."""
+    rng = np.random.default_rng(1)
+    found = [set_aside_by_chance(rng, faulty, chance, 4, 2000) for _ in range(50)]
+    assert sum(each == faulty for each in found) >= 49
+
+
+@pytest.mark.parametrize("fewest", [1, 6, 8])
+def test_no_machine_is_set_aside_for_a_job_that_fails_everywhere(fewest):
+    assert not set_aside_by_chance(np.random.default_rng(1), MACHINES, 1, fewest, 100)
+
+
+def test_no_machine_is_set_aside_for_a_fault_that_has_passed():
+    health = NodeHealth(set_aside_s=1000)
+    for _ in range(3):
+        health.failed(Failure("stall", "no progress"), MACHINES, 0, "a")
+    for _ in range(50):
+        health.succeeded(MACHINES - next(health.exclusions(0, "a")), 0, "a")
+    assert list(health.exclusions(0, "a")) == [set()]
+
+
+def test_a_job_with_spares_does_not_keep_failing_on_a_suspect():
+    for faulty in map(set, combinations(sorted(MACHINES), 2)):
+        health, failures = NodeHealth(set_aside_s=1000), 0
+        for _ in range(200):
+            groups = (sorted(MACHINES - each) for each in health.exclusions(0, "a"))
+            group = set(next(each for each in groups if len(each) >= 4)[:4])
+            if group & faulty:
+                health.failed(Failure("corruption", "the norm is wrong"), group, 0, "a")
+                failures += 1
+            else:
+                health.succeeded(group, 0, "a")
+        assert failures <= MAX_RETRIES and health.quarantined(0).keys() <= faulty
+
+
+@pytest.mark.xfail(strict=True, reason="28 pairs to leave out, and only 21 attempts")
+def test_two_faulty_machines_are_found_if_the_job_can_spare_only_two():
+    assert_only_faulty_ones_are_set_aside(2, fewest=6)

@@ -3,11 +3,11 @@
 import math
 from collections import Counter, deque
 from collections.abc import Iterable, Iterator, Mapping, Set
-from dataclasses import dataclass
 
 from msgspec import Struct, field
 
 from qshard.cluster.coordinator.failure import Failure
+from qshard.cluster.coordinator.fault_search import FaultSearch
 from qshard.cluster.coordinator.machine_speeds import MachineSpeeds
 
 _STRIKES = {"crash": 1.0, "resource": 1.0, "link": 1.5, "stall": 1.5}
@@ -27,20 +27,6 @@ class Quarantine(Struct, frozen=True):
     times: int = field(name="times")
     left_s: float = field(name="left_s")
     reason: str = field(name="reason")
-
-
-@dataclass
-class _Bisection:
-    """Finds the machine behind failures that name none, by leaving out half of the suspects."""
-
-    job: str
-    """Whose attempts fail. Other jobs neither leave machines out nor clear them."""
-    suspects: list[str]
-    proof: int
-    """This many successes in a row clear the machines that took part."""
-    untried: frozenset[str] = frozenset()
-    """Left out of an attempt that failed. They are no suspects now, but may be faulty too."""
-    successes: int = 0
 
 
 class NodeHealth:
@@ -66,7 +52,7 @@ class NodeHealth:
         self._just_blamed: tuple[str, ...] = ()
         self._unexplained: list[tuple[float, int]] = []
         """The time and the success count of each recent failure that named no machine."""
-        self._search: _Bisection | None = None
+        self._search: FaultSearch | None = None
 
     @property
     def slow(self) -> dict[str, str]:
@@ -109,16 +95,9 @@ class NodeHealth:
         """
         quarantined = sorted(self.quarantined(now), key=self._last_failed.__getitem__)
         search = self._search
-        suspects = search.suspects if search and search.job in (job, "") else []
-        # If every attempt fails, a second faulty machine among them would frame a sound one.
-        untried = [search.untried] if search and suspects and search.proof == 1 else []
-        count = max(1, len(suspects))
-        while count:
-            count //= 2
+        for suspects in search.exclusions() if search and search.job in (job, "") else [set()]:
             for back in range(len(quarantined) + 1):
-                left_out = {*quarantined[back:], *suspects[len(suspects) - count :]}
-                yield from (left_out | each for each in untried if each)
-                yield left_out
+                yield {*quarantined[back:], *suspects}
 
     def failed(
         self,
@@ -150,12 +129,12 @@ class NodeHealth:
             self._just_blamed = culprits
         if failure.cause == "link" and len(ends := tuple(sorted(culprits))) == 2:
             self.doubtful_links += {ends}.difference(self.doubtful_links)
-        is_on_trial = self._search and group <= set(self._search.suspects)
+        is_on_trial = self._search and self._search.job in (job, "")
         if len(group) == 1 and failure.cause == "corruption" and not is_on_trial:
             culprits = tuple(group)
         if failure.cause in ("corruption", "stall") and len(culprits) not in (1, 2):
             is_counted = any(moment > worked_at for moment, _ in self._unexplained)
-            return [] if is_counted and failure.cause == "stall" else self._bisect(group, now, job)
+            return [] if is_counted and failure.cause == "stall" else self._suspect(group, now, job)
         if failure.cause == "resource" and len(culprits) > 1 and set(culprits) == group:
             return []
         self._struck_by |= dict.fromkeys(culprits, job)
@@ -180,10 +159,11 @@ class NodeHealth:
                 del self._strikes[name]
         if (search := self._search) and search.job in (job, ""):
             search.job = job
-            search.successes += 1
-            search.untried -= group
-            if search.successes >= search.proof:
-                return self._narrow([name for name in search.suspects if name not in group], now)
+            if search.succeeded(group):
+                return []
+            if (faulty := search.verdict(group)) is not None:
+                self._search, reason = None, "attempts fail whenever it takes part"
+                return [self._quarantine(name, reason, now) for name in faulty]
         return None
 
     def forget(self, job: str) -> None:
@@ -219,30 +199,20 @@ class NodeHealth:
             self._struck_at[name] = now
         return self.strikes(name) >= _STRIKES_OUT
 
-    def _bisect(self, group: Set[str], now: float, job: str) -> list[str]:
+    def _suspect(self, group: Set[str], now: float, job: str) -> list[str]:
         if self._search and self._search.job not in (job, ""):
             return []
         if self._search:
-            self._search.untried |= set(self._search.suspects) - group
-            return self._narrow([name for name in self._search.suspects if name in group], now)
+            self._search.failed(group)
+            return []
         recent = [each for each in self._unexplained if now - each[0] < _CORRUPTION_MEMORY_S]
         self._unexplained = [*recent, (now, self._successes)]
         if len(self._unexplained) < _CORRUPTIONS_OUT or len(group) < 2:
             return []
         # Three times the mean gap between failures: a faulty machine passes one time in twenty.
         proof = 1 + 3 * (self._successes - recent[0][1]) // len(recent)
-        self._search, self._unexplained = _Bisection(job, sorted(group), proof), []
+        self._search, self._unexplained = FaultSearch(job, group, proof), []
         return ["attempts keep failing, so machines are left out in turn to find the faulty one"]
-
-    def _narrow(self, suspects: list[str], now: float) -> list[str]:
-        assert self._search
-        if 1 < len(suspects) < len(self._search.suspects):
-            self._search.suspects, self._search.successes = suspects, 0
-            return []
-        self._search = None
-        if len(suspects) != 1:
-            return []
-        return [self._quarantine(suspects[0], "attempts fail whenever it takes part", now)]
 
     def _quarantine(self, name: str, reason: str, now: float, least_s: float = 0.0) -> str:
         doublings = min(self._times_quarantined[name], _MOST_DOUBLINGS)
