@@ -242,6 +242,7 @@ def test_the_runs_to_clear_include_unreadable_ones_and_come_from_the_leader(play
         await leader.submit(10)
         leader.scheduler.unreadable.add("b")
         assert (await leader.ask(calls.ListQueue())).runs == (leader.ref, calls.RunRef("b"))
+        assert (await leader.ask(calls.Survey())).queue == ("a", "b")
         fail_next_lease_write(monkeypatch, FencedError("replaced"))
         with pytest.raises(FencedError):
             await leader.ask(calls.ListQueue())

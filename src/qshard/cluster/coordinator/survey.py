@@ -64,6 +64,7 @@ class Surveyor:
                 await asyncio.sleep(self._settings.cluster.timeouts.heartbeat_s / 10)
         runs, ledger = await self._read_ledger(call.with_runs)
         queue = [self._describe(job) for job in self._scheduler.jobs]
+        queue += [JobStatus(name, "queued") for name in sorted(self._scheduler.unreadable)]
         queued = {job.run for job in queue}
         resting = [
             replace(each, state="queued")
