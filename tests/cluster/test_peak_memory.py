@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -29,18 +30,36 @@ def own_bytes(process):
     return 0
 
 
+def peak_and_reserved(client, work):
+    agent, peak, reserved = service_of(client, "node.agent"), 0, 0
+    with ThreadPoolExecutor(1) as pool:
+        working = pool.submit(work)
+        while not wait([working], 0.01).done:
+            peak = max(peak, sum(map(own_bytes, [agent, *agent.children(recursive=True)])))
+            reserved = max(reserved, client.cluster_status().nodes[0].reserved_bytes)
+        working.result()
+    return peak, max(reserved, client.cluster_status().nodes[0].reserved_bytes)
+
+
 def assert_within_reservation(problem, ranks, *requests):
     """Of the last request. The earlier ones leave compiled kernels, and ranks that are kept."""
-    with Client() as client, ThreadPoolExecutor(1) as pool:
+    with Client() as client:
         session = client.session(problem, Options(ranks=ranks, threads=1))
         for each in requests[:-1]:
             session.request(each)
-        agent, peak = service_of(client, "node.agent"), 0
-        working = pool.submit(session.request, requests[-1])
-        while not wait([working], 0.01).done:
-            peak = max(peak, sum(map(own_bytes, [agent, *agent.children(recursive=True)])))
-        working.result()
-        assert 0 < peak <= client.cluster_status().nodes[0].reserved_bytes
+        peak, _ = peak_and_reserved(client, lambda: session.request(requests[-1]))
+        reserved = client.cluster_status().nodes[0].reserved_bytes
+    assert 0 < peak <= reserved
+    return peak, reserved
+
+
+def assert_call_within_reservation(call, *arguments, **options):
+    """The first call compiles what the second needs."""
+    with qshard.Connection() as connection:
+        work = partial(call, *arguments, cluster=connection, threads=1, **options)
+        work()
+        peak, reserved = peak_and_reserved(connection.client, work)
+    assert 0 < peak <= reserved
 
 
 @pytest.mark.parametrize(
@@ -62,7 +81,8 @@ def test_reading_stays_within_what_is_reserved(arm, make_query):
     assert_within_reservation(Problem(builder.build()), 8, Prepare(none), reading)
 
 
-def test_a_lopsided_sector_stays_within_what_is_reserved(arm):
+@pytest.mark.parametrize("ranks", [1])
+def test_a_lopsided_sector_stays_within_what_is_reserved(arm, ranks):
     orbitals, builder = 22, qshard.CircuitBuilder(44)
     for qubit in range(orbitals // 2):
         builder.x(qubit)
@@ -73,4 +93,45 @@ def test_a_lopsided_sector_stays_within_what_is_reserved(arm):
     molecule = random_molecule(np.random.default_rng(1), orbitals, (11, 0))
     problem = Problem(builder.build(), load_operator(molecule, "blocked"))
     request = Evaluate(np.full(12, 0.4), gradient=True)
-    assert_within_reservation(problem, 1, request, request)
+    peak, reserved = assert_within_reservation(problem, ranks, request, request)
+    assert reserved < 1.8 * peak
+
+
+def test_growing_a_circuit_stays_within_what_is_reserved(arm, tmp_path):
+    orbitals, runs = 24, (tmp_path / name for name in "ab")
+    start, pool = qshard.CircuitBuilder(2 * orbitals), qshard.CircuitBuilder(2 * orbitals)
+    for qubit in range(4):
+        start.x(qubit)
+    for orbital in range(2, orbitals):
+        pool.single_excitation(pool.parameter(), 0, 2 * orbital)
+    molecule = random_molecule(np.random.default_rng(1), orbitals, (2, 2))
+
+    def grow(**options):
+        qshard.train(start.build(), molecule, run=next(runs), pool=pool.build(), **options)
+
+    assert_call_within_reservation(grow, steps=2, limits={"max_angles": 1}, ranks=2)
+
+
+def test_a_tapered_vector_stays_within_what_is_reserved(arm):
+    builder = qshard.CircuitBuilder(24)
+    for qubit in range(23):
+        builder.rxx(0.3, qubit, qubit + 1).rz(0.2, qubit)
+    terms = [(1.0, f"X{qubit} X{qubit + 1}") for qubit in range(23)] + [(0.5, "Z0")]
+    inputs = builder.build(), qshard.PauliSum.from_terms(terms)
+    assert_call_within_reservation(qshard.analyze, *inputs, variance=True, storage="irrep", ranks=4)
+
+
+def test_density_matrices_of_a_full_vector_stay_within_what_is_reserved(arm):
+    builder = qshard.CircuitBuilder(20)
+    for qubit in range(20):
+        builder.ry(1.3, qubit)
+    assert_call_within_reservation(qshard.analyze, builder.build(), density_matrices=True, ranks=4)
+
+
+@pytest.mark.slow
+def test_one_irrep_stays_within_what_is_reserved(arm):
+    pytest.importorskip("pyscf")
+    molecule = qshard.load_molecule("N 0 0 0; N 0 0 1.1", basis="cc-pvdz", active_space=(10, 16))
+    ansatz = qshard.build_ansatz("uccsd", molecule, threshold=1e-2)
+    inputs, wanted = (ansatz.circuit, molecule, ansatz.params), {"density_matrices": True}
+    assert_call_within_reservation(qshard.analyze, *inputs, **wanted, storage="irrep", ranks=4)

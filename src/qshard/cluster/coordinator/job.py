@@ -59,6 +59,8 @@ class Job:
         self.load = orders.Load("", b"")
         self.queries: tuple[Query, ...] = ()
         """All that it asks of the state."""
+        self.problem_bytes = 0
+        """Of a run whose ranks plan its next round."""
         self.placements: dict[tuple[object, ...], orders.Placed] = {}
         self.state: RunState = "queued"
         self.has_started = self.has_waited = self.is_ending = False

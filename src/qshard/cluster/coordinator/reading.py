@@ -1,4 +1,4 @@
-"""The memory that reading a state takes beyond its plan's. See docs/reference/capacity.md."""
+"""The memory that requests take beyond their plan's. See docs/reference/capacity.md."""
 
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -11,6 +11,8 @@ _LEAST_BYTES = 4 << 20
 _REQUEST_COPIES = 5
 _ANSWER_COPIES = 8
 """In the ranks that collect it, and on its way through job server, agent and leader."""
+_PLANNING_COPIES = 24
+"""A term of the Hamiltonian or a gate of the pool takes so many times its stored size."""
 
 
 class ReadingBytes(NamedTuple):
@@ -42,5 +44,13 @@ def reading_bytes(asked: Iterable[queries.Query], shape: Shape) -> ReadingBytes:
                 answer += 16 * shots
             case queries.Marginals(qubits):
                 table, answer = max(table, 24 << len(qubits)), answer + (8 << len(qubits))
-    sizes = _REQUEST_COPIES * request + table, _ANSWER_COPIES * answer
+    return _unless_small(_REQUEST_COPIES * request + table, _ANSWER_COPIES * answer)
+
+
+def growing_bytes(problem_bytes: int) -> ReadingBytes:
+    """Between ADAPT-VQE's rounds every rank is sent the problem, and rank 0 plans it again."""
+    return _unless_small(_REQUEST_COPIES * problem_bytes, _PLANNING_COPIES * problem_bytes)
+
+
+def _unless_small(*sizes: int) -> ReadingBytes:
     return ReadingBytes(*(each * (each >= _LEAST_BYTES) for each in sizes))

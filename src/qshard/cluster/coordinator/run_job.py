@@ -17,7 +17,7 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import InputError
 from qshard.storage import history
 from qshard.storage.disk import is_full_disk
-from qshard.storage.ledger import FencedError, UnavailableError
+from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
 from qshard.storage.manifest import Activity, SavedState
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
@@ -84,6 +84,9 @@ class RunJob(Job):
         if self.load.plan_hash != (plan_hash := self.entry.spec.plan):
             plan = await self.read(lambda run: records.blob_of(run, plan_hash))
             self.load = orders.Load(plan_hash, plan)
+        if self.entry.growth and not self.problem_bytes:
+            with suppress(DamagedError):  # The next round says what to do about that.
+                self.problem_bytes = len(await self.read(lambda run: run.blob(run.spec.problem)))
         return True
 
     async def adopt_epoch(

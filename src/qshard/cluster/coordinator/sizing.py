@@ -15,7 +15,7 @@ from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.rank_group import await_setup, listing
-from qshard.cluster.coordinator.reading import reading_bytes
+from qshard.cluster.coordinator.reading import growing_bytes, reading_bytes
 from qshard.cluster.coordinator.speeds import ClusterSpeeds
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
@@ -100,6 +100,10 @@ class Sizer:
         demand = _demand_of(found, whole.demand.excluded)
         return whole._replace(assignment=found, demand=demand, notice=notice)
 
+    @property
+    def _is_compiling(self) -> bool:
+        return any(each.heartbeat.is_compiling for each in self._membership.having("loading"))
+
     def _usable_slots(self) -> int:
         return sum(machine.hello.slots for machine in self.usable())
 
@@ -111,7 +115,7 @@ class Sizer:
         while self._usable_slots() < wanted or {*job.home} - {each.name for each in self.usable()}:
             waited_s = clock.now() - asked_at
             if self._membership.having("loading") and not job.has_started:
-                if waited_s > self._timeouts.setup_s:
+                if waited_s > self._timeouts.setup_s and not self._is_compiling:
                     return
             elif self._membership.quiet_s >= settle_s or waited_s >= longest_s:
                 return
@@ -121,7 +125,7 @@ class Sizer:
         """Whether a refusal stands. While machines come and go, it may not."""
         now, refuse_s = clock.now(), self._timeouts.refuse_s
         unchanged_s = now - self._membership.changed_at
-        if now - asked_at > self._timeouts.setup_s:
+        if now - asked_at > self._timeouts.setup_s and not self._is_compiling:
             return True
         if self._membership.having("loading"):
             return False
@@ -214,11 +218,11 @@ class Sizer:
             cache[key] = placed
             if len(cache) > _KEPT_PLACEMENTS:
                 del cache[next(iter(cache))]
-        extra = reading_bytes(job.queries, placed.shape)
+        extra, growing = reading_bytes(job.queries, placed.shape), growing_bytes(job.problem_bytes)
         return replace(
             placed,
-            rank_bytes=placed.rank_bytes + extra.rank,
-            machine_bytes=placed.machine_bytes + extra.machine,
+            rank_bytes=placed.rank_bytes + extra.rank + growing.rank,
+            machine_bytes=placed.machine_bytes + extra.machine + growing.machine,
         )
 
     async def _ask(self, job: Job, machines: list[Machine], order: orders.Place) -> orders.Placed:
@@ -228,7 +232,7 @@ class Sizer:
 
         machine = min(machines, key=load_on)
         self._membership.upload(job.key, job.load, [machine])
-        round_ = Round([machine])
+        round_ = Round([machine], job.key)
         machine.channel.post(replace(order, ticket=round_.ticket))
         await await_setup(round_, self._timeouts)
         if round_.failures:
