@@ -154,11 +154,14 @@ def _common(stored: Ints, wanted: Ints) -> Ints:
 
 
 def verify_shards(
-    folder: Path, state: StoredState, shards: Iterable[int] | None = None
+    folder: Path,
+    state: StoredState,
+    shards: Iterable[int] | None = None,
+    on_progress: Callable[[], object] = _ignore,
 ) -> list[ShardFault]:
     """Read the files of these shards, by default all, and name each one that is wrong."""
     records = state.records() if shards is None else map(state.record, shards)
-    faults = (_read(folder, state, r, 0, memoryview(bytearray()), _ignore) for r in records)
+    faults = (_read(folder, state, r, 0, memoryview(bytearray()), on_progress) for r in records)
     return [fault for fault in faults if fault]
 
 

@@ -1,6 +1,8 @@
 """Timeouts that grow with the work that giving up would lose, with congestion or with size."""
 
 LONGEST_TIMEOUT_S = 120
+BUSY_PATIENCE = 40
+"""A process that computes without making progress gets this many times longer than an idle one."""
 LONG_STEP_FACTOR = 1.5
 """With much work at stake, a machine that nobody hears gets this many times `silence_s`."""
 _ROUND_TRIPS = 10

@@ -67,7 +67,7 @@ class Round:
         self.awaited = set(self.answers)
         self.failures: list[tuple[Machine, orders.Failed]] = []
         self.settled = asyncio.Event()
-        self.advanced = self.busy = False
+        self.advanced = self.busy = self.is_setting_up = False
         """Whether any machine has said so since these were cleared."""
         self.is_setup = False
         for machine in self.answers:
@@ -306,6 +306,7 @@ class Membership:
                 if activity := message.jobs.get(round_.job):
                     round_.advanced |= activity.advanced
                     round_.busy |= activity.busy
+                    round_.is_setting_up |= activity.is_setting_up
             if message.readiness == "stuck":
                 for round_ in [each for each in machine.rounds.values() if each.is_setup]:
                     round_.hear(machine, orders.Failed(round_.ticket, "stall", orders.STUCK))

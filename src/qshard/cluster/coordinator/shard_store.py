@@ -122,7 +122,7 @@ class ShardStore:
         return problems
 
     async def _read(self, run: str, state: StoredState, shares: dict[Machine, list[int]]) -> Round:
-        round_ = Round(shares)
+        round_ = Round(shares, run)
         for machine, shards in shares.items():
             machine.channel.post(orders.Check(round_.ticket, run, state, tuple(shards)))
         watching = asyncio.create_task(self._fail_hung_disks(round_))

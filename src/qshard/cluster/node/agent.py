@@ -5,6 +5,7 @@ import ipaddress
 import logging
 import os
 import socket
+from collections import deque
 from collections.abc import Callable, Coroutine
 from contextlib import suppress
 from functools import partial
@@ -68,6 +69,8 @@ class Agent:
         )
         self._recorded = self._seen
         self._recording = asyncio.Lock()
+        self._read_runs: deque[str] = deque()
+        """For each block of a stored file that was checked since the last heartbeat, its run."""
         self._shutdown = asyncio.Event()
         self._background: set[asyncio.Task[None]] = set()
         self._folder_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
@@ -233,7 +236,8 @@ class Agent:
     async def _check_or_collect(self, order: orders.Check | orders.CollectGarbage) -> None:
         if isinstance(order, orders.Check):
             fault_point("shard.checking")
-            read = partial(verify_shards, state=order.state, shards=order.shards)
+            note = partial(self._read_runs.append, order.run)
+            read = partial(verify_shards, state=order.state, shards=order.shards, on_progress=note)
             faults = await self._in_folder(order.run, read)
             self._tell_leader(orders.Checked(order.ticket, tuple(map(str, faults))))
         else:
@@ -290,10 +294,12 @@ class Agent:
     async def _send_periodically(self) -> None:
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
+            read = [self._read_runs.pop() for _ in range(len(self._read_runs))]
             if self._leader:
                 heartbeat = self._fork_server.heartbeat()
                 fetching = dict.fromkeys(self._relay.jobs_that_wait, orders.JobActivity(busy=True))
-                jobs, silences = heartbeat.jobs | fetching, self._standby_silences
+                checking = dict.fromkeys(read, orders.JobActivity(is_setting_up=True))
+                jobs, silences = heartbeat.jobs | fetching | checking, self._standby_silences
                 self._leader.post(replace(heartbeat, jobs=jobs, standby_silences=silences))
             elif clock.now() - self._heard_leader_at > LONGEST_TIMEOUT_S:
                 for job in self._fork_server.kept_ranks:

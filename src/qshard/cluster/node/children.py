@@ -21,6 +21,7 @@ from qshard.faults import fault_context
 from qshard.fork_guard import no_fork
 from qshard.wire.channel import Channel
 from qshard.wire.frames import Incoming
+from qshard.wire.timeouts import BUSY_PATIENCE
 
 _LENGTH_BYTES = 4
 
@@ -107,23 +108,27 @@ async def relay_until_stuck(
     channel: Channel[Incoming],
     hear: Callable[[Incoming], None],
     settings: NodeSettings,
-    on_silence: Callable[[], None] = lambda: None,
+    on_silence: Callable[[bool], None] = lambda _: None,
     is_loading: Callable[[], bool] = lambda: False,
 ) -> str:
-    """Pass a child's messages on. Returns a complaint if it is stuck, or "" if it has died."""
+    """Pass a child's messages on. Returns a complaint if it is stuck, or "" if it has died.
+
+    `on_silence` is told whether the child has computed meanwhile.
+    """
     timeouts = settings.cluster.timeouts
-    silent_s = idle_s = cpu_s = 0.0
-    while silent_s < timeouts.setup_s and idle_s < timeouts.silence_s:
+    silent_s = counted_s = idle_s = cpu_s = 0.0
+    while counted_s < timeouts.setup_s and idle_s < timeouts.silence_s:
         try:
             hear(await channel.receive(timeouts.heartbeat_s))
-            silent_s = idle_s = 0.0
+            silent_s = counted_s = idle_s = 0.0
         except TimeoutError:
             working = "T" not in thread_states(pid) and (is_loading() or _has_work(pid))
             # One that is stopped again and again is seldom seen running, but it uses CPU time.
             before_s, cpu_s = cpu_s, _cpu_seconds(pid)
             silent_s += timeouts.heartbeat_s
+            counted_s += timeouts.heartbeat_s / (BUSY_PATIENCE if cpu_s > before_s else 1)
             idle_s = 0.0 if working or cpu_s > before_s else idle_s + timeouts.heartbeat_s
-            on_silence()
+            on_silence(cpu_s > before_s)
         except OSError:
             return ""
     return f"did not answer for {silent_s:.0f} s"

@@ -115,8 +115,8 @@ class JobServerMonitor:
     def take_activity(self) -> orders.JobActivity:
         """What the ranks did since the last call."""
         activity = self._activity
-        self._activity = replace(activity, advanced=False, busy=False)
-        return activity
+        self._activity = replace(activity, advanced=False, busy=False, is_setting_up=False)
+        return replace(activity, is_setting_up=True) if self.is_compiling else activity
 
     def is_stuck(self) -> bool:
         """Whether killed processes have neither ended nor run for `silence_s`. Ask regularly.
@@ -209,8 +209,9 @@ class JobServerMonitor:
                     self.memory_is_back.clear()
                 channel.post(order)
 
-    def _note_busy(self) -> None:
-        self._activity = replace(self._activity, busy=True)
+    def _note_busy(self, has_computed: bool) -> None:
+        is_setting_up = has_computed or self._activity.is_setting_up
+        self._activity = replace(self._activity, busy=True, is_setting_up=is_setting_up)
 
     def _hear(self, message: _FromJobServer) -> None:
         self.is_compiling = isinstance(message, orders.Compiling)

@@ -258,6 +258,8 @@ class JobActivity(_NodeMessage, frozen=True):
     peer_silences: bytes = b""
     """For each machine of the roster: heartbeats since data came from it, or `NEVER_HEARD`."""
     gauge: Gauge | None = None
+    is_setting_up: bool = False
+    """The job's server has computed, or a stored file was read."""
 
 
 class Compiling(_NodeMessage, frozen=True):
