@@ -20,6 +20,8 @@ class FaultSearch:
         self._passes: Counter[str] = Counter()
         """For each machine, the successes since a failure that it may have caused."""
         self._accused: set[str] = set()
+        self._suspects: list[str] = []
+        self._turns_left = 0
         self._rank()
         self._failures_in_a_row = self._quiet = 0
         """The second counts the successes since the last failure, or change of the suspects."""

@@ -23,7 +23,7 @@ from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 
 T = TypeVar("T")
-_Change: TypeAlias = Callable[[Run, list[history.StoredEvent]], object]
+_RunChange: TypeAlias = Callable[[Run, list[history.StoredEvent]], object]
 
 _OPERATIONS_PER_WRITE = 3
 _PAGE_S = 0.1
@@ -187,13 +187,13 @@ class RunJob(Job):
         except OSError as error:
             raise UnavailableError(f"the ledger failed: {error}") from error
 
-    async def write(self, change: _Change, extra_s: float = 0.0) -> None:
+    async def write(self, change: _RunChange, extra_s: float = 0.0) -> None:
         """One change to the run. Then publishes all that is new, whichever write brought it."""
         self._holds_run = False  # If this is cancelled or fails, its outcome is unknown.
         await self._write(change, extra_s)
         self._holds_run = True
 
-    async def _write(self, change: _Change, extra_s: float = 0.0) -> None:
+    async def _write(self, change: _RunChange, extra_s: float = 0.0) -> None:
         async with self._writing:
             before, events = self.entry, list(self._unrecorded.values())
 
