@@ -190,7 +190,8 @@ def test_a_queued_run_goes_on_when_its_disk_can_be_read_again(cluster):
 
 
 @pytest.mark.parametrize("point", ["rank.start", "rank.request", "shard.collecting"])
-def test_a_backup_that_takes_a_run_s_place_is_left_as_it_is(tmp_path, arm, point):
+@pytest.mark.parametrize("moved", ["folder", "contents"])
+def test_a_backup_that_takes_a_run_s_place_is_left_as_it_is(tmp_path, arm, point, moved):
     run, backup = tmp_path / "run", tmp_path / "backup"
     with Client() as client:
         list(train(client, run, 2, ranks=1))
@@ -201,8 +202,14 @@ def test_a_backup_that_takes_a_run_s_place_is_left_as_it_is(tmp_path, arm, point
         events = client.resume(str(run), 8)
         paused = descendant(eventually(lambda: pause.firings)[0].pid)
         eventually(lambda: paused.status() == "stopped")
-        run.rename(tmp_path / "moved")
-        backup.rename(run)
+        if moved == "folder":
+            run.rename(tmp_path / "moved")
+            backup.rename(run)
+        else:
+            (tmp_path / "moved").mkdir()
+            for each in backup.iterdir():
+                (run / each.name).rename(tmp_path / "moved" / each.name)
+                each.rename(run / each.name)
         paused.resume()
         with pytest.raises(QshardError):
             list(events)

@@ -111,7 +111,7 @@ LATE_WRITES = {
 }
 
 
-@pytest.mark.parametrize("is_old", [False, True], ids=["format 3", "format 2"])
+@pytest.mark.parametrize("is_old", [False, True], ids=["nested", "format 2"])
 @pytest.mark.parametrize("write", LATE_WRITES)
 def test_a_late_write_spares_the_next_run(place, at_point, write, is_old):
     (point, act), steps = LATE_WRITES[write], PAGE_ROWS if write == "page" else 2

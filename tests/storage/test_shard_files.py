@@ -10,7 +10,7 @@ from qshard.state.layout import Shape
 from qshard.storage import shard_files
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import UnavailableError
-from qshard.storage.retention import collect_garbage
+from qshard.storage.retention import Retention, attempt_name, collect_garbage
 from qshard.storage.shard_files import ShardsDamagedError, read_range, verify_shards
 from qshard.storage.state import StoredState
 from tests.support.runs import (
@@ -136,3 +136,17 @@ def test_a_copy_of_a_ledger_spares_the_files_of_an_original_that_is_down(tmp_pat
     for _ in range(3):
         save_a_step(copy)
     assert not verify_shards(shards, original.saved.state)
+
+
+def test_tidying_a_folder_that_cannot_be_listed_is_left_for_later(tmp_path, monkeypatch):
+    def removed_by_another_machine(*_):
+        raise FileNotFoundError
+
+    (tmp_path / (name := attempt_name("ab", 1, 1))).mkdir()
+    with monkeypatch.context() as patch:
+        patch.setattr("os.scandir", removed_by_another_machine)
+        patch.setattr("os.listdir", removed_by_another_machine)
+        collect_garbage(tmp_path, Retention(("ab",), (), (2, 0)))
+    assert (tmp_path / name).exists()
+    collect_garbage(tmp_path, Retention(("ab",), (), (2, 0)))
+    assert not (tmp_path / name).exists()

@@ -1,5 +1,6 @@
 """One rank's answer to each request. A training step reads top to bottom in `_step`."""
 
+from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
@@ -51,12 +52,18 @@ class Worker:
     """
 
     def __init__(
-        self, program: Program, mesh: Mesh, threads: int | Team, shard_folder: Path
+        self,
+        program: Program,
+        mesh: Mesh,
+        threads: int | Team,
+        shard_folder: Path,
+        before_saving: Callable[[], object] = lambda: None,
     ) -> None:
         mesh.limit_in_flight(program.placement.costs.in_flight_bytes)
         self._state = LocalState(program, mesh, threads)
         self.team, self.timeline = self._state.team, self._state.timeline
         self._plan, self._mesh, self._folder = program.plan, mesh, shard_folder
+        self._before_saving = before_saving
         bounds = even_bounds(program.plan.parameter_count, mesh.ranks)
         self._first_parameter, self._stop_parameter = bounds[mesh.rank : mesh.rank + 2]
         self._point = np.zeros(0)
@@ -257,6 +264,8 @@ class Worker:
 
     def _record(self, save_as: str | None) -> Outcome:
         """Digest the state as it is now, and save it if asked."""
+        if save_as:
+            self._before_saving()
         check_padding(self._state)
         self._prepared = digest = self._state.digest()
         expect(self._plan, "its norm", digest.norm, 1.0)

@@ -16,6 +16,7 @@ from qshard.storage.disk import (
     disk_access,
     file_stamp,
     make_folder,
+    shown,
     sync_ancestors,
     sync_folder,
     write_new_file,
@@ -234,7 +235,7 @@ class RunFolder(DirectoryLog):
     """
 
     inode: int | None = None
-    """Of the folder that it keeps open, by which ranks and agents know it too."""
+    """Of the `log` folder that it keeps open, by which ranks and agents know the run too."""
 
     def append(self, number: int, data: bytes) -> bool:
         if self._has_left():
@@ -247,8 +248,8 @@ class RunFolder(DirectoryLog):
         if self._entries.parent == self._folder:
             with disk_access("read", self._folder), suppress(FileNotFoundError, NotADirectoryError):
                 folder = self._keep_open(self._folder)
-                self.inode = folder.stat().st_ino
                 self._entries, self._objects = self._keep_open(folder / "log"), folder / "objects"
+                self.inode = self._entries.stat().st_ino
                 self._objects = self._keep_open(self._objects)
         return super().entries()
 
@@ -301,6 +302,14 @@ class DirectoryLedger:
 
     def close(self) -> None:
         """Nothing is held open."""
+
+
+def require_same_run(folder: Path, inode: int | None) -> None:
+    """By a `RunFolder`'s inode. A backup that takes a run's place has the same identity."""
+    if inode is not None:
+        with disk_access("open", shown(folder / "log")):
+            if (folder / "log").stat().st_ino != inode:
+                raise UnavailableError(f"another run has been put in the place of {shown(folder)}")
 
 
 def is_in_a_ledger(run: Path) -> bool:

@@ -60,20 +60,18 @@ def file_stamp(path: Path) -> str:
 
 
 @contextmanager
-def same_folder(folder: Path, inode: int) -> Iterator[Path]:
-    """A path that stays with the folder that has this inode, whatever is later put in its place."""
+def held_open(folder: Path) -> Iterator[Path]:
+    """A path that stays with the folder, whatever is later put in its place."""
     with disk_access("open", folder):
         descriptor = os.open(folder, os.O_PATH | os.O_DIRECTORY)
     try:
-        if os.fstat(descriptor).st_ino != inode:
-            raise UnavailableError(f"another folder has been put in the place of {folder}")
         yield _HELD / str(descriptor)
     finally:
         os.close(descriptor)
 
 
 def shown(path: Path) -> str:
-    """For messages, also of a path under `same_folder`."""
+    """For messages, also of a path under `held_open`."""
     return os.path.realpath(path) if path.is_relative_to(_HELD) else str(path)
 
 

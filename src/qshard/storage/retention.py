@@ -49,7 +49,10 @@ def collect_garbage(
     `owns_unmarked` is asked after the listing. No attempt's name comes twice, so what was listed
     is that run's however late it is removed. `is_other_user` is asked about a cluster's mark.
     """
-    for path in list(folder.glob("epoch*")):
+    paths = []
+    with suppress(OSError):  # Another machine may be removing the folder.
+        paths = list(folder.iterdir())
+    for path in paths:
         match = _ATTEMPT.fullmatch(path.name)
         if (
             match

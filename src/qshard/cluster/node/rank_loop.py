@@ -35,6 +35,7 @@ from qshard.rank.program import Program
 from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import Step
 from qshard.rank.worker import Worker
+from qshard.storage.directory import require_same_run
 from qshard.storage.ledger import DamagedError
 
 PROGRESS_WORDS = 8
@@ -139,7 +140,8 @@ class Rank:
         held = self._setup.settings.held_shard_folder(self._launch.run, self._launch.inode)
         self._held_folder.close()
         program, folder = self._program, self._held_folder.enter_context(held)
-        self._worker = Worker(program, self._mesh, self._team, folder)
+        is_still_the_run = partial(require_same_run, folder.parent, self._launch.inode)
+        self._worker = Worker(program, self._mesh, self._team, folder, is_still_the_run)
         self._estimator = ProgressEstimator(program, self._worker.timeline, self._setup.threads)
 
     def _work(self, work: orders.Work) -> orders.Worked:

@@ -8,7 +8,8 @@ from msgspec import Struct
 
 from qshard import codec
 from qshard.cluster.etcd.labels import MEMBER_FOLDER
-from qshard.storage.disk import same_folder
+from qshard.storage.directory import require_same_run
+from qshard.storage.disk import held_open
 from qshard.wire.cluster_file import ClusterFile
 
 _PORTS_PER_SLOT = 4
@@ -58,11 +59,12 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
 
     @contextmanager
     def held_shard_folder(self, run: str, inode: int | None) -> Iterator[Path]:
-        """To write or remove in. A backup that takes a run's place has the same identity."""
+        """To write or remove in."""
         if inode is None:
             yield self.shard_folder(run)
             return
-        with same_folder(Path(run), inode) as folder:
+        with held_open(Path(run)) as folder:
+            require_same_run(folder, inode)
             yield local_shard_folder(str(folder))
 
 

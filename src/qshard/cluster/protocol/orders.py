@@ -146,7 +146,7 @@ class Launch(_JobMessage, frozen=True):
     probes: tuple[int, ...] = ()
     """Ranks to be dialled first, because links from this machine to theirs have failed."""
     inode: int | None = None
-    """Of the run's folder, in a private cluster."""
+    """Of the run's `log` folder, in a private cluster."""
 
 
 class Work(_JobMessage, frozen=True):
@@ -223,7 +223,7 @@ class CollectGarbage(_NodeMessage, frozen=True):
     run: str
     retention: Retention
     inode: int | None = None
-    """Of the run's folder, in a private cluster."""
+    """Of the run's `log` folder, in a private cluster."""
 
 
 class ListRuns(_NodeMessage, frozen=True):
