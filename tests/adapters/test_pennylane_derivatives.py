@@ -1,5 +1,7 @@
 """A traced number keeps its derivatives of every order, or the call is refused."""
 
+from contextlib import suppress
+
 import numpy as np
 import pennylane as qml
 import pytest
@@ -302,3 +304,81 @@ def test_a_matrix_from_a_checkpoint_of_torch():
     x = torch.tensor(1.0, requires_grad=True)
     on_both(turned)[0](checkpoint(torch.neg, x, use_reentrant=True)).backward()
     close(x.grad, -2 * np.sin(2), 1e-4)
+
+
+def two_angles(x):
+    qml.RY(x[0], 0)
+    qml.CRX(x[1] * x[0], [0, 1])
+    return qml.expval(qml.Z(0) @ qml.Z(1) + qml.X(0)), qml.probs([1])
+
+
+@pytest.mark.parametrize("size", [1e-9, 1e-40])
+@pytest.mark.parametrize("options", [{}, {"diff_method": "parameter-shift"}])
+def test_products_of_a_hessian_with_small_vectors(jax, size, options):
+    def products(node):
+        def loss(x):
+            mean, probabilities = node(x)
+            return mean * probabilities[0]
+
+        def slope(x):
+            return jax.jvp(loss, (x,), (vector,))[1]
+
+        forward = jax.jvp(jax.grad(loss), (point,), (vector,))[1]
+        first, second = jax.jvp(slope, (point,), (vector / size,))
+        return np.array([slope(point), first, second, *forward, *jax.grad(slope)(point)]) / size
+
+    point, vector = jax.numpy.array([0.4, 0.9]), size * jax.numpy.array([1.0, -2.0])
+    exact = qml.QNode(two_angles, qml.device("default.qubit"), diff_method="backprop")
+    close(products(on_both(two_angles, max_diff=2, **options)[0]), products(exact))
+
+
+def test_a_second_derivative_where_the_first_tangent_is_zero(jax):
+    def slope(x):
+        return jax.jvp(lambda y: node(y**2 + 0.4), (x,), (1.0,))[1]
+
+    node, _ = on_both(cosine, max_diff=2)
+    close(jax.jvp(slope, (0.0,), (1.0,))[1], -2 * np.sin(0.4))
+
+
+TURN = np.array([[0, 1.0, 0.3], [-1, 0, 0.2], [-0.3, -0.2, 0]])
+
+
+def rotated_basis(jax, generator):
+    def circuit(x):
+        qml.X(0)
+        qml.RY(0.3, 2)
+        qml.BasisRotation([0, 1, 2], jax.scipy.linalg.expm(x * generator))
+        return qml.expval(qml.X(0) @ qml.X(1) + qml.Y(1) @ qml.X(2) + qml.Z(0) + qml.X(2))
+
+    return on_both(circuit)[0]
+
+
+@pytest.mark.parametrize("mode", ["grad", "jvp"])
+@pytest.mark.parametrize("generator", [TURN, TURN + 1j * abs(TURN)])
+def test_a_basis_rotation_that_is_trained_from_the_identity(jax, generator, mode):
+    node = rotated_basis(jax, generator)
+    with pytest.raises(DeviceError, match="away from the identity"):
+        jax.grad(node)(0.0) if mode == "grad" else jax.jvp(node, (0.0,), (1.0,))
+
+
+@pytest.mark.xfail(strict=True, reason="under jit a matrix and its tangent have no values to check")
+def test_a_compiled_gradient_of_a_basis_rotation_at_the_identity(jax):
+    node = rotated_basis(jax, TURN)
+    with suppress(DeviceError):
+        close(jax.jit(jax.grad(node))(0.0), (node(1e-4) - node(-1e-4)) / 2e-4, 1e-6)
+
+
+@pytest.mark.parametrize("generator", [TURN, TURN + 1j * abs(TURN), TURN * (abs(TURN) == 1)])
+def test_a_basis_rotation_whose_zeros_stay(jax, generator):
+    node = rotated_basis(jax, generator)
+    close(jax.grad(node)(0.7), (node(0.7001) - node(0.6999)) / 2e-4, 1e-6)
+
+
+@pytest.mark.parametrize("interface", INTERFACES)
+def test_a_fable_of_equal_entries(interface):
+    def circuit(x):
+        qml.FABLE(qml.math.reshape(qml.math.stack([x, *[0 * x + 0.3] * 3]), (2, 2)), [0, 1, 2], 0)
+        return qml.expval(qml.Z(0) + qml.X(1) @ qml.Z(0))
+
+    ours, theirs = on_both(circuit)
+    close(derivative(ours, 0.3, interface), (theirs(0.30001) - theirs(0.29999)) / 2e-5, 1e-8)

@@ -298,3 +298,23 @@ def test_brackets_keep_their_digits(angle):
 def test_long_sums_of_parameters(join):
     terms = [(0.1 + k / 100) * each for k, each in enumerate(ParameterVector("t", 150))]
     assert_same_estimates(after_a_layer(library.RYGate(reduce(join, terms))))
+
+
+@pytest.mark.parametrize("state", [0, 1])
+@pytest.mark.parametrize("times", [1, 2])
+def test_a_circuit_in_reverse_order(state, times):
+    inner, turn = QuantumCircuit(2), library.XXMinusYYGate(0.5, 0.9)
+    inner.ry(0.4, 0)
+    inner.cx(0, 1)
+    inner.rx(1.1, 1)
+    circuit = QuantumCircuit(3)
+    circuit.h(range(3))
+    circuit.append(inner.to_gate().control(1, ctrl_state=state), range(3))
+    assert turn.definition  # Only one that exists is reversed.
+    circuit.append(turn, [0, 2])
+    circuit.ry(0.8, range(3))
+    for _ in range(times):
+        circuit = circuit.reverse_ops()
+    pub = circuit, SparsePauliOp(["ZIX", "YXI", "IZZ", "XII"], [1, 0.7, -0.4, 0.2])
+    ours, theirs = (each.run([pub]).result()[0] for each in (Estimator(), StatevectorEstimator()))
+    close(ours.data.evs, theirs.data.evs)

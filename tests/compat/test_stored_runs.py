@@ -266,3 +266,13 @@ def test_the_runs_of_format_1_hold_every_optimizer_and_every_way_to_stop():
     assert entries["real-adam"]["steps"]["pages"] == 1
     assert entries["simulation-finished"]["saved"]["passes_done"] is None
     assert entries["simulation-interrupted"]["saved"]["passes_done"] > 0
+
+
+def test_a_run_goes_on_though_its_only_copy_of_the_problem_is_lost(tmp_path):
+    name = next(name for name in runs.TRAININGS if name not in runs.RETIRED)
+    run, steps = copy_of(name, tmp_path), runs.TRAININGS[name].steps
+    whole = qshard_json("resume", shutil.copytree(run, tmp_path / "whole"), "--steps", steps)
+    (run / "objects" / qshard_json("status", run)[0]["manifest"]["problem"]).write_bytes(b"")
+    found = qshard_json("resume", run, "--steps", steps)
+    assert [each["energy"] for each in found] == [each["energy"] for each in whole]
+    assert "cannot be checked" in qshard("history", run, "--notices").stdout

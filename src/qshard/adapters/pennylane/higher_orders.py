@@ -1,15 +1,18 @@
-"""Derivatives of any order under autograd and PyTorch.
+"""Derivatives of any order under autograd and PyTorch, and those by small tangents under JAX.
 
-Neither tells the forward pass that a derivative will itself be differentiated, and PennyLane then
-gives zeros. So each tape's results pass through a node of the device's own. Its backward pass hands
-plain cotangents on to PennyLane. Traced ones it multiplies by a Jacobian from shifted circuits,
-which pass through such nodes in turn.
+Neither of the first two tells the forward pass that a derivative will itself be differentiated, and
+PennyLane then gives zeros. So each tape's results pass through a node of the device's own. Its
+backward pass hands plain cotangents on to PennyLane. Traced ones it multiplies by a Jacobian from
+shifted circuits, which pass through such nodes in turn.
 """
 
-from collections.abc import Callable, Mapping, Sequence
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import cache, partial
+from operator import mul
 from typing import Any, NamedTuple
 
+import numpy as np
 import pennylane as qml
 from autograd.extend import defvjp_argnums, primitive, vspace
 from autograd.tracer import isbox
@@ -26,7 +29,7 @@ from qshard.adapters.pennylane.autodiff import (
 from qshard.adapters.pennylane.packing import unpacked
 from qshard.adapters.pennylane.wires import SettledTape
 
-_NO_TANGENT, _SMALL_TANGENT = 1e-30, 1e-6
+_SMALL_TANGENT = 1e-6
 
 
 class ShiftRule(NamedTuple):
@@ -56,13 +59,17 @@ def keep_derivatives(tape: Any, config: Any, rule: ShiftRule) -> Any:
                 f"JAX takes derivatives of order {order} of a circuit that is not the first of its "
                 f"batch; give max_diff={order}"
             )
-        if order == 1 and not config.use_device_gradient:
-            return _with_larger_tangents(tape, traced)
-        return (tape,), null_postprocessing
-    node = _Node(tape, list(traced), rule)
-    # PennyLane's product with shifts takes PyTorch's cotangents below 1e-8 for zero.
-    on_torch = partial(_through_torch, hands_on=bool(config.use_device_gradient))
-    through = on_torch if interface == "torch" else _through_autograd
+        is_shifted = order > 1 or not config.use_device_gradient
+        if not (is_shifted and _has_small_tangents(traced.values(), order)):
+            return (tape,), null_postprocessing
+    node, own = _Node(tape, list(traced), rule), tape
+    if interface == "jax":
+        through, own = _through_jax, _detached(tape, traced)
+    elif interface == "torch":
+        # PennyLane's product with shifts takes PyTorch's cotangents below 1e-8 for zero.
+        through = partial(_through_torch, hands_on=bool(config.use_device_gradient))
+    else:
+        through = _through_autograd
 
     def postprocessing(results: Sequence[Any]) -> Any:
         bins = _by_bin_and_measurement(results[0], tape)
@@ -74,31 +81,35 @@ def keep_derivatives(tape: Any, config: Any, rule: ShiftRule) -> Any:
         by_bin = tuple(each[0] if len(each) == 1 else tuple(each) for each in bins)
         return by_bin if tape.shots.has_partitioned_shots else by_bin[0]
 
-    return (tape,), postprocessing
+    return (own,), postprocessing
 
 
-def _with_larger_tangents(tape: Any, traced: Mapping[int, Any]) -> Any:
-    """PennyLane's product with shifts takes the tangents of `jax.jvp` for zero if all are small."""
+def _has_small_tangents(numbers: Iterable[Any], order: int) -> bool:
+    """PennyLane's product with shifts takes those of a `jax.jvp` for zero if all are small.
+
+    Within another derivative, even tangents that are zero have slopes.
+    """
     import jax
 
-    tangents = [getattr(each, "tangent", None) for each in traced.values()]
-    if not all(each is not None and is_known(each) for each in tangents):
-        return (tape,), null_postprocessing
-    if (
-        not _NO_TANGENT
-        < (largest := max(float(abs(as_array(each)).max()) for each in tangents))
-        < _SMALL_TANGENT
-    ):
-        return (tape,), null_postprocessing
+    by_trace, arrays = defaultdict[int, list[Any]](list), (jax.Array, np.ndarray, float)
+    for number in numbers:
+        while hasattr(number, "primal"):
+            by_trace[id(number._trace)].append(number.tangent)
+            number = number.primal
+    sizes = (
+        max(float(abs(as_array(each)).max()) for each in tangents)
+        for tangents in by_trace.values()
+        if all(isinstance(each, arrays) and is_known(each) for each in tangents)
+    )
+    return any(size < _SMALL_TANGENT and (size > 0 or order > 1) for size in sizes)
 
-    def scaled(number: Any, factor: float) -> Any:
-        fixed = jax.lax.stop_gradient(number)
-        return fixed + factor * (number - fixed)
+
+def _detached(tape: Any, traced: Mapping[int, Any]) -> Any:
+    import jax
 
     with qml.QueuingManager.stop_recording():
-        numbers = [scaled(each, 1 / largest) for each in traced.values()]
-        own = tape.bind_new_parameters(numbers, list(traced))
-    return (own,), lambda results: jax.tree.map(partial(scaled, factor=largest), results[0])
+        numbers = [jax.lax.stop_gradient(each) for each in traced.values()]
+        return tape.bind_new_parameters(numbers, list(traced))
 
 
 class _Node:
@@ -172,6 +183,21 @@ def _joined_vjp(
 
 
 defvjp_argnums(_joined, _joined_vjp)
+
+
+def _through_jax(node: _Node, values: list[Any], numbers: list[Any]) -> Any:
+    import jax
+
+    joined = jax.custom_jvp(lambda *_: values)
+
+    def rule(primals: Sequence[Any], tangents: Sequence[Any]) -> Any:
+        jacobian = node.jacobian(primals, range(len(primals)))
+        slopes = (sum(map(mul, row, tangents)) for row in jacobian)
+        typed = [jax.numpy.asarray(a, b.dtype) for a, b in zip(slopes, values, strict=True)]
+        return joined(*primals), typed
+
+    joined.defjvp(rule)
+    return joined(*numbers)
 
 
 def _through_torch(node: _Node, values: list[Any], numbers: list[Any], hands_on: bool) -> Any:

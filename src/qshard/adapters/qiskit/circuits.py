@@ -98,6 +98,8 @@ class CircuitConversion:
             return self._body(synth_permutation_basic(op.pattern), qubits, [])
         if isinstance(op, qk.AnnotatedOperation):
             return self._modified(op.base_op, op.modifiers, qubits)
+        if _is_reversed(op) and hasattr(op, "__array__"):
+            return self._matrix(op, qubits)
         if _is_plainly_controlled(op, qubits) and not (
             self._as_statevector and _holds_product_formula(op.base_gate)
         ):
@@ -231,13 +233,19 @@ def _holds_product_formula(op: Any) -> bool:
     return any(_holds_product_formula(p.operation) for p in parts if not p.is_standard_gate())
 
 
+def _is_reversed(op: Any) -> bool:
+    """`reverse_ops` renames a gate and reverses its definition, but not its matrix or its base."""
+    base = op.base_gate.name if isinstance(op, qk.ControlledGate) else ""
+    return bool(op.name.count("_reverse") > base.count("_reverse"))
+
+
 def _is_plainly_controlled(op: Any, qubits: tuple[int, ...]) -> bool:
     """Whether the gate is exactly its `base_gate` under controls.
 
     Some controlled gates have ancillas, or like `cu` an angle that their base lacks. And
     `assign_parameters` does not reach the definition of a base, which so keeps its old angles.
     """
-    if not isinstance(op, qk.ControlledGate):
+    if not isinstance(op, qk.ControlledGate) or _is_reversed(op):
         return False
     base = op.base_gate
     if op.num_ctrl_qubits + base.num_qubits != len(qubits):

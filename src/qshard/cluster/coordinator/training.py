@@ -27,6 +27,7 @@ from qshard.rank.requests import Grow, Prepare, Step
 from qshard.state.ownership import even_bounds
 from qshard.storage.growth import Growth
 from qshard.storage.history import StepRecord
+from qshard.storage.ledger import DamagedError
 from qshard.storage.manifest import Activity, SavedState
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
@@ -147,7 +148,12 @@ class TrainingJob(RunJob):
         spec, growth, plan = self.entry.spec, self.entry.growth, self.load.plan
         if not may_be_miscompiled(plan):
             return
-        problem = await self.read(lambda run: records.blob_of(run, spec.problem))
+        try:
+            problem = await self.read(lambda run: records.blob_of(run, spec.problem))
+        except DamagedError as error:  # Steps do not need it.
+            doubt = "the plan cannot be checked for an earlier release's controlled constant term"
+            self.announce("damaged", f"{error}. Until then {doubt}")
+            return
         generators = growth.chosen.tolist() if growth else []
         if await asyncio.to_thread(
             lambda: is_miscompiled(codec.decode(problem, Problem), plan, generators)
