@@ -152,6 +152,7 @@ SHORT: dict[str, Trial] = {
         f"two-commands/{point}": partial(restarts.two_commands, point=point)
         for point in ("commit.before", "ledger.placing")
     },
+    "two-commands/late-commit": restarts.late_commit,
     "two-commands/long-pause": partial(
         restarts.two_commands, point="commit.before", longer_s=_DEFAULTS.silence_s
     ),

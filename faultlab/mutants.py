@@ -31,14 +31,6 @@ def _script(name: str, transport: str = "auto") -> Callable[[Lab], None]:
     return partial(scripts.on_one_machine, faults=faults, transport=transport)
 
 
-def _two_patient_commands(lab: Lab) -> None:
-    """A client that is frozen for `silence_s` hangs up, and then never hears of its late commit."""
-    edit_product(
-        lab, "wire/cluster_file.py", {"silence_s: Seconds = 8.0": "silence_s: Seconds = 60.0"}
-    )
-    restarts.two_commands(lab, "commit.before")
-
-
 _ONE_JOB_A_NODE = Setup(memory_gib=0.5)
 _COMMIT = "        await self.write(\n            lambda run, events: run.commit("
 _ANNOUNCE = """\
@@ -60,11 +52,8 @@ MUTANTS = {
         {
             "max(entries, default=-1) == number - 1": "True",
             "os.link(": "os.replace(",
-            # Otherwise a quick rival removes the late write, which is then fenced after all.
-            "if wanted < number:": "if False:",
-            "if old <= number - KEPT_ENTRIES:": "if False:",
         },
-        _two_patient_commands,
+        restarts.late_commit,
         promise=4,
     ),
     "no-chunk-checksum": Mutant(

@@ -120,6 +120,32 @@ def two_commands(lab: Lab, point: str, longer_s: float = 0) -> None:
     job.finish(lab)
 
 
+def late_commit(lab: Lab) -> None:
+    """As `two_commands`, but the first one's commit meets a rival that stands still.
+
+    Its client wakes last, so that it hears of the outcome however long it was frozen.
+    """
+    job = Job(str(lab.folder / "run"))
+    scene = Scene(lab, Random(0), lambda: job, lab.folder)
+    compile_kernels(lab)
+    first = job.train(lab, demand=Demand(9, excuses=("another coordinator",)))
+    lab.await_steps()
+    scene.trip("commit.before", "pause")
+    send(signal.SIGSTOP, frozen := lab.sandbox.processes())
+    second = job.train(lab, demand=first.started.demand)
+    lab.await_steps()
+    send(signal.SIGSTOP, rival := [each for each in lab.sandbox.processes() if each not in frozen])
+    told = len(first.output) + 3
+    with scene.armed("ledger.placing", "damage"):  # The point ignores that action.
+        send(signal.SIGCONT, [each for each in frozen if each.pid != first.process.pid])
+    send(signal.SIGCONT, frozen)
+    lab.wait_until("the first acts", lambda: first.ended.is_set() or len(first.output) > told)
+    send(signal.SIGCONT, rival)
+    lab.await_steps()
+    _kill_all(lab, "two-commands", second.started.time)
+    job.finish(lab)
+
+
 def variants_of(job: Job) -> list[tuple[Job, dict[str, str]]]:
     return [
         (job, {}),

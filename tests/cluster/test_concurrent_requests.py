@@ -4,7 +4,9 @@ import asyncio
 import threading
 
 import pytest
+from msgspec.structs import replace
 
+from qshard import codec
 from qshard.cluster.coordinator.call_handler import CallHandler
 from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.failure import NotYetError
@@ -16,6 +18,8 @@ from qshard.cluster.protocol.options import DEFAULTS, Options
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import FencedError, UnavailableError
+from qshard.storage.manifest import Activity
+from qshard.storage.run import Run
 from qshard.storage.view import RunView
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory, Timeouts
 from tests.support.clusters import said
@@ -36,8 +40,9 @@ class Leader:
         self.log = ledger.run_log("a")
         run = create_run(self.log)
         self.ref, self.creation = calls.RunRef("a", run.identity), calls.Creation(run.spec)
+        self.election = Election()
         self.handler = CallHandler(
-            settings, ledger, Membership(timeouts), Election(), lambda: ({}, "")
+            settings, ledger, Membership(timeouts), self.election, lambda: ({}, "")
         )
         self.scheduler = self.handler.scheduler
 
@@ -77,7 +82,8 @@ def play(tmp_path, monkeypatch):
                 await story(Leader(tmp_path))
 
         target = "qshard.cluster.coordinator.job_runner.JobRunner.run_to_end"
-        monkeypatch.setattr(target, lambda _, job: work(job))
+        if work:
+            monkeypatch.setattr(target, lambda _, job: work(job))
         asyncio.run(main())
 
     return play
@@ -235,6 +241,30 @@ def test_a_leader_that_is_cut_off_does_not_refuse_a_run_for_lack_of_machines(pla
         assert leader.job and leader.entry.activity.state == "queued"
 
     play(story, work)
+
+
+def test_only_a_request_starts_a_run_that_its_last_leader_finished_meanwhile(play, monkeypatch):
+    async def story(leader):
+        old, goal = Run(leader.log), codec.encode(calls.Goal(1, "never", DEFAULTS))
+        old.begin_epoch(queued := Activity(state="queued", total_steps=1, job=goal))
+        leader.election.lease = replace(leader.election.lease, queue=("a",))
+        await leader.handler.inherit_queue()
+        commit_step(old)
+        old.note(replace(queued, state="done"))
+        states, write = [], Run._write
+
+        def write_and_note(run, *arguments, **fields):
+            write(run, *arguments, **fields)
+            states.append(run.activity.state)
+
+        monkeypatch.setattr(Run, "_write", write_and_note)
+        await leader.job.ended.wait()
+        assert set(states) == {"done"} and leader.entry.steps.length == 1
+        await leader.submit(2)
+        assert leader.entry.activity.state == "queued" and leader.job
+
+    monkeypatch.setattr("qshard.cluster.coordinator.training.may_be_miscompiled", lambda _: False)
+    play(story, work=None)
 
 
 def test_the_runs_to_clear_include_unreadable_ones_and_come_from_the_leader(play, monkeypatch):
