@@ -217,6 +217,20 @@ def test_a_job_that_crashes_everywhere_leaves_no_machine_in_quarantine(cluster, 
     assert [node.set_aside for node in cluster.client.cluster_status().nodes] == ["", ""]
 
 
+@pytest.mark.parametrize("kind", ["evaluate", "train"])
+def test_a_run_that_keeps_failing_makes_room_between_its_attempts(standing, arm, kind):
+    cluster = standing(timeouts=replace(QUICK, settle_s=2))
+    cluster.start(0, 1, slots=2)
+    full = arm("shard.writing", "disk_full", times=1000)
+    until(events := train(cluster.client, "a", 1, ranks=4, save_state=1), notice("failed"))
+    if kind == "evaluate":
+        evaluate(cluster.client, ranks=4)
+    else:
+        list(train(cluster.client, "b", 2, ranks=4, priority=1, save_state="never"))
+    full.disarm()
+    assert len(steps_in(events)) == 1
+
+
 def test_status_follows_each_run_from_its_start_to_its_deletion(cluster):
     def rows():
         jobs = qshard.cluster_status(cluster.path).jobs

@@ -91,9 +91,13 @@ class JobRunner:
 
     async def run_to_end(self, job: Job) -> None:
         """Launch ranks for the job to work on, and again after each failure or change of ranks."""
+        pause_s = None
         while True:
             has_ranks, began_at = False, clock.now()
             try:
+                if pause_s is not None:
+                    await self.reservation.pause(job, pause_s)
+                    pause_s, began_at = None, clock.now()
                 is_adopted = job.is_inherited and await self._inherit(job)
                 if not await job.prepare():
                     return
@@ -120,7 +124,7 @@ class JobRunner:
                 if isinstance(error, Failure) and error.cause == "defect" and not has_ranks:
                     # Placing a plan and building its tables give the same result every time.
                     raise QshardError(f"the job cannot be set up: {error}") from None
-                await self._recover(job, error, began_at)
+                pause_s = self._recover(job, error, began_at)
 
     def halt(self, is_between_plans: bool = False) -> None:
         """End the epoch. The job keeps its room."""
@@ -323,8 +327,8 @@ class JobRunner:
             f"{group.ranks} {'rank' if group.ranks == 1 else 'ranks'} started on {machines}"
         )
 
-    async def _recover(self, job: Job, error: AttemptError, began_at: float) -> None:
-        """End the ranks after a failure. Raise if a retry cannot help, or else back off."""
+    def _recover(self, job: Job, error: AttemptError, began_at: float) -> float:
+        """End the ranks after a failure. Returns the pause, or raises if no retry can help."""
         names = self.group.names if self.group else set()
         worked_at = self.group.worked_at if self.group else began_at
         if self.group:
@@ -337,7 +341,7 @@ class JobRunner:
             raise RefusedError(f"refused: {error}. {remedy}")
         if isinstance(error, Failure) and cause == "limit":
             self._exclude_limited(job, error)
-            return
+            return 0.0
         job.failed(cause, str(error))
         retries = len(job.causes)
         if isinstance(error, Failure) and not self._private and cause in ("crash", "link"):
@@ -362,8 +366,7 @@ class JobRunner:
         # A full disk or a cut needs time to be mended. A dead process does not.
         slow = min(retries - job.causes.count("crash"), MAX_RETRIES)
         longest_s = self._timeouts.settle_s * (1 if self._private else 30)
-        if cause != "crash" and slow > 1:
-            await asyncio.sleep(min(0.05 * 2**slow, longest_s))
+        return min(0.05 * 2.0**slow, longest_s) if cause != "crash" and slow > 1 else 0.0
 
     def _exclude_limited(self, job: Job, failure: Failure) -> None:
         """A machine that has met a limit gets no second attempt. Others may have no such limit."""

@@ -91,6 +91,15 @@ class Reservation:
             job.announce("displaced", "gave its slots to a job that is ahead of it in the queue")
             await job.enter("queued")
 
+    async def pause(self, job: Job, seconds: float) -> None:
+        """Between two attempts. A run that keeps failing never ends a step, so it yields now."""
+        until = clock.now() + seconds
+        if self.claim.must == "vacate":
+            await self.make_room(job)
+        while (left_s := until - clock.now()) > 0:
+            await self.make_room(job)
+            await asyncio.sleep(min(left_s, self._timeouts.heartbeat_s))
+
     def rest(self) -> None:
         """Keep the ranks for as long as no other job needs their room."""
         self.claim.rest()
