@@ -136,7 +136,7 @@ def delete_on_a_full_disk(folder):
         assert not [*Path(folder).rglob("*.shard")] and not cluster.client.cluster_status().runs
 
 
-def work_beside_forbidden_runs(folder):
+def work_beside_forbidden_runs(folder, mode=0):
     """Without the right to override a file's mode."""
     with closing(StandingCluster(Path(folder))) as cluster:
         cluster.start(0, slots=2)
@@ -145,14 +145,19 @@ def work_beside_forbidden_runs(folder):
         cluster.kill(0)
         logs = [*Path(folder).glob("ledger/runs/*/run-*/log")]
         for log in logs:
-            log.chmod(0)
+            log.chmod(mode)
         cluster.start(0, slots=2)
         list(train(cluster.client, "new", 1))
+        assert cluster.client.cluster_status().term == 2
         cluster.client.delete("new")
         assert cluster.client.cluster_status().runs == ("queued", "resting")
         for log in logs:
             log.chmod(0o700)
         eventually(lambda: cluster.client.status("queued").state == "running")
+
+
+def work_beside_read_only_runs(folder):
+    work_beside_forbidden_runs(folder, 0o500)
 
 
 @pytest.mark.parametrize(
@@ -161,6 +166,7 @@ def work_beside_forbidden_runs(folder):
         (fill_the_disk_after_a_save, ["--map-root-user", "--mount"]),
         (delete_on_a_full_disk, ["--map-root-user", "--mount"]),
         (work_beside_forbidden_runs, ["--map-user=1000", "--map-group=1000"]),
+        (work_beside_read_only_runs, ["--map-user=1000", "--map-group=1000"]),
     ],
 )
 def test_a_disk_that_is_full_or_partly_forbidden(tmp_path, scene, rights):

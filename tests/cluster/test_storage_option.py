@@ -1,10 +1,14 @@
 """A run keeps its storage, and memory is refused by what is really stored."""
 
+import resource
+
 import numpy as np
+import psutil
 import pytest
 
 import qshard
 from qshard.cluster.protocol.options import Options
+from tests.cluster.test_limits import limited
 from tests.support import commands
 from tests.support.clusters import said, steps_in, train
 from tests.support.sectors import conserving_circuit, spin_qubits
@@ -107,3 +111,14 @@ def test_a_node_that_cannot_place_a_new_plan_is_passed_over(standing, arm):
     failure = arm("job_server.placing", "io_error")
     events = cluster.client.resume("a", 2, options=Options(ranks=1, min_ranks=1), replan=True)
     assert steps_in(events) and failure.firings
+
+
+def test_a_new_plan_that_meets_a_limit_gives_way_to_the_old_one(run, arm):
+    if psutil.virtual_memory().available < 6 << 30:
+        pytest.skip("the state would be refused for lack of memory first")
+    inputs = circuit_of(14, [2, 2]), HAMILTONIAN, [0.1, 0.2, 0.3]
+    before = qshard.train(*inputs, run=run, steps=1, storage="sector", ranks=1, threads=1)
+    words = "resume", run, "--steps", 2, "--replan", "--storage", "full"
+    refusal = commands.qshard(*words, expect=3, **limited(resource.RLIMIT_AS, 3 << 30))
+    assert "ulimit -v" in refusal.stderr
+    assert qshard.resume(run, steps=2).manifest["plan"] == before.manifest["plan"]

@@ -52,6 +52,11 @@ class DirectoryLog:
     def require_room(self) -> None:
         """Anyone can make room on a disk."""
 
+    def require_right_to_write(self) -> None:
+        with disk_access("write in", self._folder / "log"):
+            if not os.access(self._entries, os.W_OK):
+                raise OSError(errno.EACCES, os.strerror(errno.EACCES), self._entries)
+
     def append(self, number: int, data: bytes) -> bool:
         """Write a draft, see that the number is next, then link the draft to it.
 

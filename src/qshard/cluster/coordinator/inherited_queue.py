@@ -11,6 +11,7 @@ from qshard.cluster.coordinator.leader_runs import LeaderRuns
 from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.protocol import records
 from qshard.errors import InputError
+from qshard.storage.directory import DirectoryLog
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError, is_of_one_file
 from qshard.storage.run import Run
 
@@ -30,7 +31,7 @@ class InheritedQueue:
                 self._scheduler.start(job)
 
     async def keep_trying_unreadable(self) -> NoReturn:
-        """Queued runs whose disk reported errors. They keep their place, and hold up no other."""
+        """Queued runs that could not be read or written keep their place, and hold up no other."""
         while True:
             await asyncio.sleep(self._settle_s)
             for name in sorted(self._scheduler.unreadable):
@@ -49,6 +50,8 @@ class InheritedQueue:
             run = await asyncio.to_thread(Run, self._runs.log_of(name))
             plan = partial(run.blob, run.spec.plan)
             await asyncio.to_thread(records.require_kernels, run.entry, plan)
+            if isinstance(run.log, DirectoryLog):
+                await asyncio.to_thread(run.log.require_right_to_write)
         except UnavailableError as error:
             if not is_of_one_file(error):
                 raise

@@ -3,6 +3,7 @@
 import asyncio
 from collections import deque
 from collections.abc import Iterable
+from contextlib import suppress
 from functools import partial
 
 from msgspec.structs import replace
@@ -28,7 +29,7 @@ from qshard.state.ownership import even_bounds
 from qshard.storage.growth import Growth
 from qshard.storage.history import StepRecord
 from qshard.storage.ledger import DamagedError
-from qshard.storage.manifest import Activity, SavedState
+from qshard.storage.manifest import Activity, RunEntry, SavedState
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 from qshard.wire import clock
@@ -56,6 +57,7 @@ class TrainingJob(RunJob):
         self._has_committed = False
         self._of_last_launch: dict[NoticeKind, Notice] = {}
         self._has_just_grown = False
+        self._before_replan: RunEntry | None = None
 
     @property
     def is_complete(self) -> bool:
@@ -96,6 +98,24 @@ class TrainingJob(RunJob):
             # They were given a step, so they had reproduced the state.
             self._proven |= {machine.hello.instance for machine in machines}
         return is_adopted
+
+    async def accept(
+        self, request: str, new_plan: tuple[int, bytes] | None, plan_before: str
+    ) -> None:
+        self._before_replan = self.entry if new_plan else None
+        await super().accept(request, new_plan, plan_before)
+
+    async def conclude(self, state: RunState, message: str) -> None:
+        """A new plan that no ranks could run gives way to the old one, whose bits would be lost."""
+        before = self._before_replan
+        if state == "refused" and before and _progress_of(before) == _progress_of(self.entry):
+            with suppress(DamagedError):
+                plan = await self.read(lambda run: run.blob(before.spec.plan))
+                self.goal = records.goal_of(before) or self.goal
+                refused = self.activity(state, message)
+                await self.write(lambda run, _: run.replan(plan, before.spec.arithmetic, refused))
+            self._before_replan = None
+        await super().conclude(state, message)
 
     def succeed(self, old: Job) -> None:
         """Take the place of a job for the same run with another goal."""
@@ -355,3 +375,7 @@ def _steps_ahead(group: RankGroup, reports: Reports) -> int:
     if group.worked_s > _LONG_STEP_S:
         return 0
     return 2 if group.ranks == 1 and sum(reports.phase_seconds.values()) < _QUICK_STEP_S else 1
+
+
+def _progress_of(entry: RunEntry) -> tuple[int, int]:
+    return entry.steps.length, entry.growth.round if entry.growth else 0
