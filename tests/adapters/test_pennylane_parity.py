@@ -313,3 +313,15 @@ def test_seeds_of_default_qubit(jax):
 
     assert samples("global") == samples("global")
     assert samples(jax.random.key(1)) == samples(jax.random.PRNGKey(1)) != samples(2)
+
+
+@pytest.mark.parametrize("wrap", [lambda op: op, qml.adjoint, lambda op: qml.pow(op, 3)])
+@pytest.mark.parametrize("value", [0, 1])
+def test_samples_of_an_observable_with_an_open_control(wrap, value):
+    def circuit():
+        qml.X(1)
+        qml.H(1)
+        return qml.expval(wrap(qml.ctrl(qml.X(1), [0], control_values=[value])))
+
+    found = qml.QNode(circuit, qml.device("qshard.qubit", wires=2), shots=20)()
+    assert found == (1 if value else -1)

@@ -318,3 +318,13 @@ def test_a_circuit_in_reverse_order(state, times):
     pub = circuit, SparsePauliOp(["ZIX", "YXI", "IZZ", "XII"], [1, 0.7, -0.4, 0.2])
     ours, theirs = (each.run([pub]).result()[0] for each in (Estimator(), StatevectorEstimator()))
     close(ours.data.evs, theirs.data.evs)
+
+
+@pytest.mark.parametrize("steps", [40, 400])
+def test_an_angle_that_is_a_long_recurrence(steps):
+    first, *later = ParameterVector("u", steps)
+    circuit = QuantumCircuit(1)
+    circuit.rx(reduce(lambda level, each: (level + each) / 2, later, first), 0)
+    pub = circuit, SparsePauliOp("Z"), np.linspace(0, 1, steps)
+    ours, theirs = (each.run([pub]).result()[0] for each in (Estimator(), StatevectorEstimator()))
+    close(ours.data.evs, theirs.data.evs)

@@ -91,6 +91,17 @@ def test_a_cluster_s_run_that_is_read_as_a_folder_is_not_called_damaged(cluster)
         client.verify(str(cluster.folder / "ledger/runs/run"), repair=True)
 
 
+def test_a_repair_of_a_cluster_s_run_as_a_folder_leaves_its_amplitudes_alone(cluster):
+    cluster.start(0, slots=4)
+    list(train(cluster.client, "run", 2))
+    cluster.kill(0)
+    max((folder := cluster.folder / "ledger/runs/run").glob("run-*/log/*.copy")).write_bytes(b"")
+    with Client() as client:
+        assert client.verify(str(folder), repair=True).repaired
+    cluster.start(0, slots=4)
+    assert not cluster.client.verify("run").problems and not (folder / "shards").exists()
+
+
 def fill_the_disk_after_a_save(folder):
     """The disk has room for one state, and then none for the entry that would name it."""
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", folder], check=True)

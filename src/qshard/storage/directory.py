@@ -317,8 +317,10 @@ def require_same_run(folder: Path, inode: int | None) -> None:
                 raise UnavailableError(f"another run has been put in the place of {shown(folder)}")
 
 
-def is_in_a_ledger(run: Path) -> bool:
-    return run.parent.name == "runs" and (run.parents[1] / "cluster" / "leader").is_dir()
+def has_shards_elsewhere(run: Path) -> bool:
+    """Whether the folder is a run in a standing cluster's ledger, whose nodes keep its files."""
+    is_in_a_ledger = run.parent.name == "runs" and (run.parents[1] / "cluster" / "leader").is_dir()
+    return is_in_a_ledger and not (run / "shards").exists()
 
 
 def _draft_of(path: Path) -> Path:

@@ -40,6 +40,8 @@ def spectrum_of(observable: Any) -> Spectrum:
     if isinstance(observable, qml.ops.SProd):
         inner, scalar = spectrum_of(observable.base), as_array(observable.scalar)
         return Spectrum(inner.gates, lambda bits: scalar * inner.values(bits))
+    if isinstance(observable, qml.ops.Adjoint | qml.ops.Pow | qml.ops.Controlled):
+        return _through_modifier(observable, spectrum_of(observable.base))
     wires = observable.wires
     if isinstance(observable, qml.ops.Sum | qml.ops.Prod):
         if not observable.has_overlapping_wires:
@@ -58,6 +60,21 @@ def spectrum_of(observable: Any) -> Spectrum:
         return Spectrum([], lambda bits: 1.0 * math.prod(bits[w] == b for w, b in state.items()))
     gates, listed = observable.diagonalizing_gates(), as_array(observable.eigvals())
     return Spectrum(gates, lambda bits: listed[index_of(bits, wires)])
+
+
+def _through_modifier(observable: Any, inner: Spectrum) -> Spectrum:
+    """PennyLane's eigenvalues of a controlled operator ignore its control values."""
+
+    def values(bits: WireBits) -> Any:
+        own = inner.values(bits)
+        if isinstance(observable, qml.ops.Adjoint):
+            return np.conj(own)
+        if isinstance(observable, qml.ops.Pow):
+            return np.emath.power(own, observable.z)
+        pairs = zip(observable.control_wires, observable.control_values, strict=True)
+        return np.where(math.prod(bits[wire] == value for wire, value in pairs), own, 1.0)
+
+    return Spectrum(inner.gates, values)
 
 
 def index_of(bits: WireBits, wires: Any) -> Any:

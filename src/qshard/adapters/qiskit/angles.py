@@ -1,6 +1,7 @@
 """Qiskit's parameter expressions as angles."""
 
 import cmath
+from contextlib import suppress
 from functools import reduce
 from operator import add, mul
 from typing import Any
@@ -10,7 +11,15 @@ from qiskit.circuit import Parameter, ParameterExpression
 
 from qshard.adapters.qiskit.brackets import as_written, has_inner_sum
 from qshard.errors import InputError
-from qshard.model.expression import FUNCTIONS, Angle, call, parameter, power, substitute
+from qshard.model.expression import (
+    FUNCTIONS,
+    Angle,
+    call,
+    check_angle,
+    parameter,
+    power,
+    substitute,
+)
 
 
 class UnboundParameterError(InputError):
@@ -55,7 +64,7 @@ class AngleConversion:
         angle = self._from_sympy(value.sympify())
         # SymPy's form is kept where it is as exact, since stored runs know their circuit by it.
         written = as_written(value, lambda name: parameter(self._index(name)))
-        if written is not None and has_inner_sum(written):
+        if written is not None and self._is_allowed(written) and has_inner_sum(written):
             angle = written
         try:
             found = substitute(angle, self._test_point)
@@ -69,6 +78,12 @@ class AngleConversion:
                 f"Qiskit misreports the structure of the angle {value}; simplify or bind it"
             )
         return angle
+
+    def _is_allowed(self, angle: Angle) -> bool:
+        """A recurrence may be nested too deep as it is written, and be a flat sum in SymPy."""
+        with suppress(InputError):
+            return bool(check_angle(angle, len(self.names)))
+        return False
 
     def _index(self, name: str) -> int:
         if name not in self._index_of:

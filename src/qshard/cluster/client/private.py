@@ -27,12 +27,16 @@ from qshard.cluster.protocol.options import MAX_RANKS, JobOptions
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError
 from qshard.forecast.machines import Machines
-from qshard.storage.directory import RunFolder, is_in_a_ledger
+from qshard.storage.directory import RunFolder, has_shards_elsewhere
 from qshard.storage.names import RunName
 from qshard.storage.shard_files import verify_shards
 from qshard.wire.cluster_file import LOOPBACK, ClusterFile, Coordinator, SharedDirectory, Timeouts
 
 R = TypeVar("R")
+
+
+class AmplitudesElsewhereError(InputError):
+    """A cluster's run was given as a folder, and has no problem that can be seen from there."""
 
 
 class PrivateBackend:
@@ -92,13 +96,13 @@ class PrivateBackend:
 
     def check(self, run: RunRef) -> Verdict:
         log, folder = RunFolder(Path(run.name)), local_shard_folder(run.name)
-        if folder.exists() or not is_in_a_ledger(Path(run.name)):
+        if not has_shards_elsewhere(Path(run.name)):
             return records.verdict_of(
                 log, run, lambda state: list(map(str, verify_shards(folder, state)))
             )
         verdict = records.verdict_of(log, run, lambda _: [])
         if verdict.files and not verdict.problems:
-            raise InputError(
+            raise AmplitudesElsewhereError(
                 "the run's ledger is intact, but its cluster keeps the amplitudes elsewhere. To "
                 "check them, start the cluster and give the run's name and --cluster"
             )

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 from collections.abc import Callable, Iterable
+from pathlib import Path
 from typing import NoReturn
 
 from qshard import codec
@@ -12,6 +13,7 @@ from qshard.cluster.coordinator.rank_group import await_setup
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.errors import RefusedError
+from qshard.storage.directory import has_shards_elsewhere
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.manifest import SavedState
 from qshard.storage.retention import Retention
@@ -103,6 +105,8 @@ class ShardStore:
 
     async def check(self, run: str, state: StoredState) -> list[str]:
         """Read every file, on many machines at once, and name those that are wrong."""
+        if self._is_private and await asyncio.to_thread(has_shards_elsewhere, Path(run)):
+            return []
         machines = self._membership.machines
         if not (machines if self.is_shared else machines.keys() >= set(state.nodes)):
             await self._membership.await_quiet()
