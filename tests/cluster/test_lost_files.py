@@ -235,9 +235,10 @@ def test_a_hung_mount_on_the_first_node_by_name_holds_up_no_command(
     assert eventually(lambda: hang.firings) and not [*tmp_path.glob("shards/[!.]*")]
 
 
-def test_a_drained_node_with_a_hung_mount_holds_up_no_command(standing, arm, tmp_path):
+@pytest.mark.parametrize("shared", [True, False])
+def test_a_drained_node_with_a_hung_mount_holds_up_no_command(standing, arm, tmp_path, shared):
     patient = replace(QUICK, ledger_s=86400, silence_s=86400)
-    cluster = standing(timeouts=patient, shard_folder=str(tmp_path / "shards"))
+    cluster = standing(timeouts=patient, shard_folder=str(tmp_path / "shards") if shared else None)
     cluster.start(0, 1)
     eventually(lambda: len(cluster.client.cluster_status().nodes) == 2)
     cluster.client.drain("n1")
@@ -245,7 +246,7 @@ def test_a_drained_node_with_a_hung_mount_holds_up_no_command(standing, arm, tmp
     list(train(cluster.client, "a", 2, ranks=1))
     cluster.client.delete("a")
     eventually(lambda: hang.firings)
-    assert not [*tmp_path.glob("shards/[!.]*")]
+    assert not [*tmp_path.glob("**/shards/[!.]*")]
 
 
 @pytest.mark.parametrize("kind", ["drained", "idle", "holder"])

@@ -58,12 +58,14 @@ class ShardStore:
 
         Every machine tidies a shared folder, since one may lack the mount. The mount of an idle one
         may hang, so the wait is only for those that wrote `saved`, or else for the first answer.
+        On their own disks, the machines that take work are waited for too.
         """
         machines = self._membership.machines
         asked = sorted(machines if names is None or self.is_shared else machines.keys() & names)
         nodes = {*saved.state.nodes} if saved else set()
         if not self.is_shared:
-            round_ = Round(map(machines.__getitem__, asked))
+            nodes |= {each.name for each in self._membership.having("ready")}
+            round_ = Round(machines[name] for name in asked if name in nodes)
         elif writers := [each for each in self._membership.having("ready") if each.name in nodes]:
             round_ = Round(writers)
         else:
