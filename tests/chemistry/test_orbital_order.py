@@ -81,3 +81,14 @@ def test_a_file_sorted_by_irrep_does_not_tell_the_order_of_such_orbitals(
     assert abs(loaded("kohn-sham", active_space=(4, 4))) < 1e-7 and "--orbitals" in caplog.text
     with pytest.raises(qshard.InputError, match="--orbitals"):
         loaded("natural", active_space=(2, 3))
+
+
+def test_rohf_orbitals_that_diagonalise_one_spin_s_matrix_are_canonical(tmp_path, caplog):
+    """Molpro's empty ones do."""
+    field, orbitals = orbitals_of("canonical", "N 0 0 0; H 0 0.8 0.6; H 0 -0.8 0.6", spin=1)
+    empty = orbitals[:, 5:]
+    orbitals[:, 5:] = empty @ np.linalg.eigh(empty.T @ field.get_fock().focka @ empty)[1]
+    fcidump.from_mo(field.mol, str(tmp_path / "FCIDUMP"), orbitals[:, ::-1], ms=1)
+    found = chemistry.exact_energy(qshard.load_molecule(tmp_path / "FCIDUMP", active_space=(3, 4)))
+    assert found == pytest.approx(casci_energy(field, orbitals, (3, 4)), abs=1e-7)
+    assert "--orbitals" not in caplog.text

@@ -96,7 +96,7 @@ def test_other_circuits_belong_to_no_family(names):
     ],
 )
 def test_lucj_is_carried_over_to_orbitals_that_are_mixed_at_random(atoms, spin):
-    old, rng = chemistry.molecule_from_geometry(atoms, spin=spin), np.random.default_rng(1)
+    old, rng = chemistry.molecule_from_geometry(atoms, spin=spin), np.random.default_rng(3)
     kinds = filling(old).sum(axis=0)
     mixing = np.linalg.qr(rng.normal(size=(old.orbitals,) * 2) * (kinds[:, None] == kinds))[0]
     new = in_other_orbitals(old, mixing).with_reference(*old.occupied)

@@ -116,6 +116,7 @@ def test_labels_are_distinct_and_safe_as_names():
 
 
 def test_a_label_keeps_the_decimals_of_its_point():
+    assert names(["hubbard 2x2 u=0.5", "hubbard 2x2 u=1.5"])[0] == "hubbard_2x2_u_0.5"
     assert names(["hubbard 2x2 u=0.5", "FCIDUMP_r1.25", "h.txt", HYDROGEN.format(1)]) == [
         *("hubbard_2x2_u_0.5", "FCIDUMP_r1.25", "h", "3")
     ]

@@ -6,6 +6,7 @@ import pytest
 
 from qshard import InputError, load_molecule
 from qshard.chemistry.geometry import parse_geometry
+from qshard.formats import parse_fcidump
 from qshard.formats.determinant_text import parse_determinants
 
 
@@ -133,3 +134,19 @@ def test_a_geometry_that_only_seems_to_contradict_itself_is_read(text):
 @pytest.mark.parametrize("row", ["0.99 20", "0.99 0b1 0b1", "[0] [0] 0.99"])
 def test_a_title_that_has_no_coefficient_with_a_determinant_is_skipped(title, row):
     assert len(parse_determinants(f"{title}\n{row}", "start.txt").rows) == 1
+
+
+@pytest.mark.parametrize("name", ["a0", "a_0", "a\N{SUBSCRIPT ZERO}"])
+def test_the_bohr_radius_is_known_by_its_symbol(name):
+    for comment in "units={}", "LiH in {}", "LiH ({})", "coordinates: {}", "R = 2.0 {}":
+        assert bond(comment.format(name)) == pytest.approx(1.058354, abs=1e-6), comment
+    for comment in "{}=0.529", "isomer {}", "fcc ({} = 3.6)", "gradient in Eh/{}", "R = 3.78 {}":
+        assert bond(comment.format(name)) == 2, comment
+    with pytest.raises(InputError, match="bohr"):
+        bond(name)
+
+
+@pytest.mark.parametrize("keys", ["NORB=2, NELEC=2,1", "NORB=2,1, NELEC=2", "NORB=2, NELEC=1,1"])
+def test_a_count_of_an_fcidump_has_one_value(keys):
+    with pytest.raises(InputError, match="one number"):
+        parse_fcidump(f"&FCI {keys} /\n1.0 1 1 0 0\n0.0 0 0 0 0\n")

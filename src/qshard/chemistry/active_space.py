@@ -148,7 +148,7 @@ def _check_estimate(core: Ints, active: Ints, same_irrep: NDArray[np.bool_]) -> 
     """It is wrong if it takes the orbitals of one irrep out of their order."""
     parts = np.full(len(same_irrep), 2)
     parts[core], parts[active] = 0, 1
-    if (parts == 1).all():
+    if (np.diff(parts) >= 0).all():  # The given order agrees.
         return
     cause = "these are not Hartree-Fock's orbitals, and seem not to be in the order of their energy"
     if (np.triu(same_irrep) & (parts[:, None] > parts)).any():

@@ -43,6 +43,8 @@ _NO_LENGTH = re.compile(
 _MAY_BE_BOHR = re.compile(
     rf"(?i)(?:^|>|\b(?:to|into|in|as|now|or))\W*bohr|\bbohrs?\W*(?:$|units|{_LENGTHS})(?<!e.bohr)"
 )
+_A0 = r"(?-i:a_?[0\N{SUBSCRIPT ZERO}])"
+_BOHR_SYMBOL = re.compile(rf"(?i)((?:\bin |[(\[]|\d |(?:\bunits?|{_LENGTHS})\W+)){_A0}\b(?!\s*=)")
 _LENGTH_IN_BOHR = re.compile(r"(?i)(?<![\w.-])(\d{1,3}(?:\.\d*)?)\s*[(\[]?bohr")
 _OTHER_UNIT = re.compile(
     rf"(?i)(?:\bunits?|{_LENGTHS}|^\s*(?=in ))\W*(?:in )?(nm|pm|(?:nano|pico)met\w+)\b"
@@ -71,7 +73,7 @@ def parse_geometry(text: str) -> Geometry:
     if lines and (
         start := re.fullmatch(rf"(?i)(\d{{1,9}})[\s,]*(?:({_BOHR})|(ang\w*))?\s*", lines[0])
     ):
-        comment = "".join(lines[1:2])
+        comment = _BOHR_SYMBOL.sub(r"\1bohr", "".join(lines[1:2]))
         geometry = _parse_xyz(int(start[1]), comment, _entries(lines[2:]))
         after_count = bool(start[2]) if start[2] or start[3] else None
         if _is_xyz_in_bohr(comment, after_count, geometry.atoms):
@@ -194,8 +196,9 @@ def _is_xyz_in_bohr(comment: str, after_count: bool | None, atoms: list[Atom]) -
     if after_count is not None:
         stated = {after_count} if len(stated) > 1 else {after_count, *stated}
     elif not stated:
+        is_symbol = bool(re.fullmatch(_A0, comment.strip()))  # It may be a name too.
         shown = _units_of_distances(comment, atoms)
-        stated = shown if len(shown) == 1 else {False, _in_bohr(comment)}
+        stated = shown if len(shown) == 1 else {False, _in_bohr(comment) or is_symbol}
     if len(stated) > 1:
         raise InputError(
             f"the XYZ file's comment {comment.strip()[:80]!r} leaves open whether the positions "

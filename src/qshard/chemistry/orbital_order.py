@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from qshard.arrays import Floats, Ints
+from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.molecule import LARGEST_ROUNDING, Molecule
 from qshard.chemistry.occupation import filling, fock_operators, restricted_filling
 
@@ -34,12 +34,9 @@ def orbital_order(molecule: Molecule) -> OrbitalOrder:
         order = np.array(
             [np.lexsort((levels.sum(axis=0), -filled.sum(axis=0), -own)) for own in filled]
         )
-        kept = filled[0] == filled[1]
-        fock = fock.mean(axis=0) * (kept[:, None] & kept)  # Programs differ on open shells.
     else:
         order = np.lexsort((levels, -filled))
-    mixing = abs(fock * (1 - np.eye(molecule.orbitals))).max()
-    if molecule.on_sites or mixing < _NEARLY_CANONICAL:
+    if molecule.on_sites or _mixing(fock, filled, molecule.restricted) < _NEARLY_CANONICAL:
         return OrbitalOrder(order)
     same_irrep = _coupled(molecule)
     first = (np.arange(molecule.orbitals) < np.array(molecule.electrons)[:, None]).astype(float)
@@ -47,6 +44,22 @@ def orbital_order(molecule: Molecule) -> OrbitalOrder:
     if may_be_first and _is_aufbau(molecule, first) and not _is_sorted(same_irrep, first):
         return OrbitalOrder(np.tile(np.arange(molecule.orbitals), (2, 1)))
     return OrbitalOrder(order, same_irrep)
+
+
+def _mixing(fock: Numbers, filled: Floats, is_restricted: bool) -> float:
+    """The largest element off the diagonal that Hartree-Fock would have made zero.
+
+    For ROHF, programs diagonalise either spin's matrix or their mean, within each shell.
+    """
+    fock = fock * (1 - np.eye(filled.shape[1]))
+    if not is_restricted:
+        return float(abs(fock).max())
+    mean, (full, empty) = fock.mean(axis=0), (filled.sum(axis=0) == count for count in (2, 0))
+    within = (
+        min(abs(each[np.ix_(shell, shell)]).max(initial=0) for each in (*fock, mean))
+        for shell in (full, empty)
+    )
+    return float(max(*within, abs(mean[np.ix_(full, empty)]).max(initial=0)))
 
 
 def _coupled(molecule: Molecule) -> NDArray[np.bool_]:

@@ -114,6 +114,8 @@ class FcidumpHeader:
     def _integer(self, key: str) -> int:
         if not (values := self._integers(key)):
             raise InputError(f"the header needs a whole number for {key}")
+        if len(values) > 1:
+            raise InputError(f"{key} is one number, but the header gives {len(values)}")
         return values[0]
 
     def _integers(self, key: str) -> list[int]:
