@@ -382,3 +382,25 @@ def test_a_fable_of_equal_entries(interface):
 
     ours, theirs = on_both(circuit)
     close(derivative(ours, 0.3, interface), (theirs(0.30001) - theirs(0.29999)) / 2e-5, 1e-8)
+
+
+def test_a_batch_of_coefficients_in_an_evolution(jax):
+    def circuit(x):
+        qml.RY(0.3, 0)
+        qml.evolve(qml.s_prod(x, qml.X(0)) + 0.5 * qml.Z(0) @ qml.Z(1), 0.3)
+        return qml.expval(qml.Y(0))
+
+    (ours, theirs), batch = on_both(circuit), np.array([0.1, 0.2])
+    close(ours(batch), [theirs(each) for each in batch])
+    close(np.diag(jax.jacobian(ours)(batch)), [jax.grad(theirs)(each) for each in batch])
+
+
+@pytest.mark.parametrize("interface", ["autograd", "jax"])
+@pytest.mark.parametrize("power", [lambda x: qml.U3(x, 1, 2, 0) ** 0.5, lambda x: qml.X(0) ** x])
+def test_a_trained_power_that_is_only_a_matrix(interface, power):
+    def circuit(x):
+        power(x)
+        return qml.expval(qml.Z(0))
+
+    with pytest.raises(DeviceError, match="has no derivative; use qml.evolve"):
+        derivative(on_both(circuit)[0], 0.4, interface)

@@ -165,8 +165,11 @@ def test_pennylanes_molecule_keeps_its_unit_charge_and_basis(unit):
     options = {"basis": "6-31g", "charge": 1, "spin": 1, "unit": unit, "verbose": 0}
     expected = pyscf.M(atom=[*zip(atoms, places, strict=True)], **options).RHF().kernel()
     assert chemistry.reference_energy(load_molecule(source)) == pytest.approx(expected, abs=1e-7)
-    with pytest.raises(InputError, match="its own basis"):
-        load_molecule(qchem.Molecule(["H", "H"], places, alpha=np.ones((2, 3))))
+    for normalize in True, False:
+        own = qchem.Molecule(["H", "H"], places, alpha=np.ones((2, 3)), normalize=normalize)
+        with pytest.raises(InputError, match="its own basis"):
+            load_molecule(own)
+    load_molecule(qchem.Molecule(["H", "H"], places, normalize=False))
 
 
 @pytest.mark.parametrize(

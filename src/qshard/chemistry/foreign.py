@@ -70,11 +70,10 @@ def foreign_geometry(source: Any) -> tuple[str, str | None] | None:
     """The text and basis of PennyLane's `Molecule`, or of atoms listed as PySCF takes them."""
     if _kind(source) == "pennylane.Molecule":
         settings = source.charge, source.mult, source.basis_name
-        usual = type(source)(
-            source.symbols, source.coordinates, *settings, load_data=source.load_data
-        )
+        options = {"load_data": source.load_data, "normalize": source.normalize}
+        usual = type(source)(source.symbols, source.coordinates, *settings, **options)
         given, standard = (np.concatenate([*x.l, *x.alpha, *x.coeff]) for x in (source, usual))
-        if source.normalize and not np.array_equal(given, standard):
+        if not np.array_equal(given, standard):
             raise InputError("this PennyLane Molecule has its own basis; give its Hamiltonian")
         atoms = [*zip(source.symbols, np.reshape(source.coordinates, (-1, 3)), strict=True)]
         return f"{source.charge} {source.mult}; units bohr; {_atom_lines(atoms)}", source.basis_name

@@ -114,7 +114,7 @@ def _parts(op: Any, used_wires: set[Any] | None, in_matrix: bool) -> list[Any]:
         raise DeviceError(
             "PennyLane's BlockEncode detaches PyTorch's matrices; use autograd or JAX"
         )
-    if op.has_decomposition and not _is_better_as_matrix(op):
+    if not _is_better_as_matrix(op) and op.has_decomposition:
         return _decomposition(op)
     return _from_matrix(op)
 
@@ -203,6 +203,8 @@ def _is_principal_power(op: Any, parts: list[Any]) -> bool:
 
 
 def _is_better_as_matrix(op: Any) -> bool:
+    if isinstance(op, qml.ops.Exp) and op.base.batch_size is not None:
+        return True
     return isinstance(op, _DEFINED_BY_MATRIX) or (
         op.has_matrix and _borrows_its_decomposition(type(op))
     )
@@ -227,6 +229,11 @@ def _from_matrix(op: Any) -> list[Any]:
             raise DeviceError(
                 "a gradient by the entries of a QubitUnitary needs matrices that are not unitary; "
                 "build the matrix from trained angles, or use qml.SpecialUnitary"
+            )
+        if isinstance(op, qml.ops.Pow):
+            raise DeviceError(
+                f"PennyLane's matrix of {op.name} has no derivative; use qml.evolve, or multiply "
+                "the gate's angle instead"
             )
         check_trainable_width(op.name, op.wires)
         if not is_differentiated(matrix := matrix_of(op)):
