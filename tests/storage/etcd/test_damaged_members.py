@@ -193,6 +193,23 @@ def test_a_running_member_that_falls_out_of_step_is_outvoted(tmp_path):
         assert saved_steps(cluster) == 2
 
 
+def test_a_record_that_has_lost_its_key_is_outvoted(tmp_path):
+    """The bit is in the tag of that field."""
+    with EtcdCluster(tmp_path, regroup_s=600, ledger_s=90) as cluster:
+        commit_steps(cluster, 2)
+        for _ in range(2):
+            await_applied(cluster, 0, 1, 2)
+        eventually(lambda: cluster.members[0]._auditor.due_at)
+        key, path = b"/qshard/next/runs/run", cluster.folders[0] / "data/member/snap/db"
+        for found in re.finditer(re.escape(bytes([10, len(key)]) + key), path.read_bytes()):
+            overwrite(path, found.start(), lambda old: bytes([old[0] ^ 64]))
+        assert "key" not in cluster.client.call_member(0, "kv/range", {"key": key}, 30)["kvs"][0]
+        cluster.ledger._client._order.sort()
+        assert saved_steps(cluster) == 2
+        cluster.members[0]._auditor.due_at = 0.0
+        await_news(cluster, "0 is stopped, since its database differs")
+
+
 @contextmanager
 def damaged_leader_and_laggard(folder, monkeypatch, laggard):
     """Member 0 is damaged, 1 is sound, and 2 is so far behind that it needs a snapshot."""

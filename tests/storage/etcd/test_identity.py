@@ -73,6 +73,23 @@ def test_a_start_on_empty_folders_costs_the_real_disks_nothing(tmp_path):
         assert not list(tmp_path.glob("*/superseded*"))
 
 
+def test_a_member_joins_once_another_ledgers_folder_is_moved_away(tmp_path):
+    with EtcdCluster(tmp_path, **PATIENT) as cluster:
+        cluster.stop(0, 1, 2)
+        earlier, cluster.folders = cluster.folders, [tmp_path / f"later{i}" for i in range(3)]
+        cluster.start(0, 1, 2)
+        commit_steps(cluster, 3)
+        cluster.await_serving(0, 1, 2)
+        cluster.stop(2)
+        cluster.folders[2] = earlier[2]
+        cluster.start(2)
+        await_news(cluster, "move this folder away")
+        earlier[2].rename(tmp_path / "unwanted")
+        cluster.await_serving(2)
+        cluster.stop(0)
+        assert saved_steps(cluster) == 3
+
+
 def test_files_that_are_set_aside_are_never_overwritten(tmp_path):
     with EtcdCluster(tmp_path, **PATIENT) as cluster:
         for _ in range(2):

@@ -11,11 +11,12 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
-from threading import Event
+from threading import Event, Thread
 
 import psutil
 import pytest
 
+from qshard.cluster.etcd import launch
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.ledger import FencedError, UnavailableError
@@ -83,6 +84,37 @@ def back_up(cluster, index):
 def leader_of(cluster):
     leader = eventually(lambda: cluster.client.call("maintenance/status", {}).get("leader"))
     return next(index for index in cluster.members if cluster.identity(index) == leader)
+
+
+def lengthen_log(cluster, index):
+    """Stops all members. This one's log then has an entry that no other has."""
+    while (leader := leader_of(cluster)) != index:
+        with suppress(UnavailableError):
+            target = {"targetID": cluster.identity(index)}
+            cluster.client.call_member(leader, "maintenance/transfer-leadership", target, 5)
+    others = [member for member in cluster.everyone if member != index]
+    for member in others:
+        os.kill(cluster.members[member].pid, signal.SIGSTOP)
+    with suppress(UnavailableError):
+        cluster.client.call_member(index, "kv/put", {"key": b"/uncommitted"}, 1)
+    cluster.stop(*cluster.everyone)
+    positions = [MemberDisk(folder).position() for folder in cluster.folders]
+    if any(positions[member] >= positions[index] for member in others):  # It had stepped down.
+        cluster.start(*cluster.everyone)
+        cluster.await_serving(*cluster.everyone)
+        lengthen_log(cluster, index)
+
+
+def cut_off_from_peers(monkeypatch, faulty, folder):
+    """From its next start, it has certificates that no peer accepts."""
+    launch_etcd = launch.launch
+
+    def launch_cut_off(program, file, index, disk, extra):
+        if index == faulty:
+            extra = launch._write_certificates(file, bytes(32), folder, "peer-")
+        return launch_etcd(program, file, index, disk, extra)
+
+    monkeypatch.setattr(launch, "launch", launch_cut_off)
 
 
 def test_commits_go_on_while_leaders_are_killed_paused_and_wiped(cluster):
@@ -349,6 +381,46 @@ def test_a_hung_member_is_started_again(tmp_path, absent):
         os.kill(cluster.members[1].pid, signal.SIGSTOP)
         await_news(cluster, "1 has served nothing")
         assert cluster.identity(1) == old and saved_steps(cluster) == 3
+
+
+@pytest.mark.parametrize("faulty", [1, 2])
+def test_a_member_that_no_peer_can_reach_gives_way_to_the_third(tmp_path, monkeypatch, faulty):
+    """Member 0 has the longest log, so the other two must not run together."""
+    with EtcdCluster(tmp_path, regroup_s=2, ledger_s=15) as cluster:
+        commit_steps(cluster, 3)
+        lengthen_log(cluster, 0)
+        cut_off_from_peers(monkeypatch, faulty, tmp_path)
+        cluster.start(0, 1, 2)
+        cluster.await_serving(0, 3 - faulty)
+        assert saved_steps(cluster) == 3
+
+
+def test_the_longest_log_is_waited_for_though_no_peer_can_reach_it(tmp_path, monkeypatch):
+    with EtcdCluster(tmp_path, regroup_s=2, ledger_s=15) as cluster:
+        commit_steps(cluster, 3)
+        lengthen_log(cluster, 0)
+        positions = [MemberDisk(folder).position() for folder in cluster.folders[1:]]
+        with monkeypatch.context() as patch:
+            cut_off_from_peers(patch, 0, tmp_path)
+            cluster.start(0, 1, 2)
+            await_news(cluster, "0 waits: the members at .* run, but have made no quorum")
+            eventually(lambda: MemberDisk(cluster.folders[0]).generation.number > 1)
+            assert [MemberDisk(folder).position() for folder in cluster.folders[1:]] == positions
+        cluster.await_serving(0, 1, 2)
+        assert saved_steps(cluster) == 3
+
+
+def test_a_supervisor_outlasts_a_lack_of_threads(cluster, monkeypatch):
+    def refuse(_):
+        raise RuntimeError("can't start new thread")
+
+    commit_steps(cluster, 3)
+    cluster.stop(2)
+    with monkeypatch.context() as patch:
+        patch.setattr(Thread, "start", refuse)
+        os.kill(cluster.members[0].pid, signal.SIGKILL)
+        await_news(cluster, "0 could not start: can't start new thread")
+    assert saved_steps(cluster) == 3
 
 
 def test_five_members_replace_two_at_once(tmp_path):

@@ -55,6 +55,17 @@ def way_out(
     return ". ".join(sentences)
 
 
+def describe_no_quorum(cluster: ClusterFile, running: list[int]) -> str:
+    ports = ", ".join(
+        f"{cluster.coordinators[member].host}:{cluster.coordinators[member].etcd_peer_port}"
+        for member in running
+    )
+    return (
+        f"waits: the members at {ports} run, but have made no quorum. Check that each can reach "
+        "the others' ports. If one machine cannot be mended, end its node"
+    )
+
+
 def name_witnesses(statuses: Statuses) -> str:
     """Those who have seen entries that no member here holds."""
     names = sorted({each.witness for each in rejoin.overruled(statuses)})

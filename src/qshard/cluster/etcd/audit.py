@@ -52,6 +52,8 @@ async def audit(client: EtcdClient, me: int, others: Sequence[int], needed: int)
                 break
         if len(revisions) < needed:
             raise UnavailableError("too few of etcd's members answer to compare their databases")
+        if needed == 1:
+            return AuditResult.SOUND
         read = partial(_page, client, start, keys, median_high(revisions.values()))
         # `me` is asked first, so a compaction that spoils its page spoils the others' too.
         pages: list[Page] = []
@@ -70,7 +72,8 @@ async def audit(client: EtcdClient, me: int, others: Sequence[int], needed: int)
             return _judge(pages, needed)
         if len(mine) < keys:
             return AuditResult.SOUND
-        start, keys, spoiled = b64decode(mine[-1]["key"]) + b"\0", min(keys + 1, _PAGE_KEYS), 0
+        start = max(start, *(b64decode(pair.get("key", "")) for pair in mine)) + b"\0"
+        keys, spoiled = min(keys + 1, _PAGE_KEYS), 0
 
 
 def is_in_step(client: EtcdClient, me: int, other: int) -> bool:
@@ -99,9 +102,9 @@ def _judge(pages: list[Page], needed: int) -> AuditResult:
     mine, theirs = pages[0] or [], max(pages, key=pages.count)
     if theirs is None or pages.count(theirs) < needed:
         return AuditResult.DISPUTED
-    values = {pair["key"]: pair.get("value", "") for pair in mine}
+    values = {pair.get("key"): pair.get("value", "") for pair in mine}
     is_worse = any(
-        _passes(values.get(pair["key"], "")) and not _passes(pair.get("value", ""))
+        _passes(values.get(pair.get("key"), "")) and not _passes(pair.get("value", ""))
         for pair in theirs
     )
     return AuditResult.DISPUTED if is_worse else AuditResult.OUTVOTED

@@ -1,15 +1,8 @@
 """What a supervisor asks of etcd: health, changes of membership, and room on the disk."""
 
-import ssl
 from collections.abc import Sequence
-from contextlib import closing, suppress
-from http.client import HTTPException, HTTPSConnection
 from typing import Any
-from urllib.parse import urlsplit
 
-import msgspec
-
-from qshard.cluster.etcd.labels import Seat
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.etcd.ledger import QUOTA_BYTES
 from qshard.storage.ledger import UnavailableError
@@ -30,29 +23,9 @@ def up_to_date_members(client: EtcdClient, member: int) -> list[Any] | None:
         return None
 
 
-def seat_of(client: EtcdClient, member: int) -> Seat | None:
-    """None unless it answers. It needs no quorum for this, once it has had one."""
-    try:
-        me, urls = _members(client, member)
-    except UnavailableError:
-        return None
-    return Seat(urls[me], tuple(sorted(urls.values()))) if me in urls else None
-
-
-def seat_at_peer_port(address: str, tls: ssl.SSLContext, member_id: int) -> Seat | None:
-    """A member that has had no quorum since its start tells only its peers who its members are."""
-    connection = HTTPSConnection(urlsplit(address).netloc, timeout=_PROBE_S, context=tls)
-    with closing(connection), suppress(OSError, HTTPException, ValueError, LookupError, TypeError):
-        connection.request("GET", "/members")
-        members = msgspec.json.decode(connection.getresponse().read())
-        urls = {one["id"]: one["peerURLs"][0] for one in members}
-        return Seat(urls[member_id], tuple(sorted(urls.values())))
-    return None
-
-
 def follow_cluster_file(client: EtcdClient, via: int, addresses: Sequence[str]) -> None:
     """Remove the members that are not at these addresses. A lone member is moved instead."""
-    me, urls = _members(client, via)
+    me, urls = member_urls(client, via)
     if urls.keys() == {me} and urls[me] != addresses[via]:
         moved = {"ID": me, "peerURLs": [addresses[via]]}
         client.call_member(via, "cluster/member/update", moved, _CHANGE_S)
@@ -66,14 +39,14 @@ def replace_member(client: EtcdClient, via: int, address: str) -> tuple[str, ...
 
     Removal comes first, so the quorum never needs the newcomer. It is safe to repeat.
     """
-    for identity, url in _members(client, via)[1].items():
+    for identity, url in member_urls(client, via)[1].items():
         if url == address:
             client.call_member(via, "cluster/member/remove", {"ID": identity}, _CHANGE_S)
     added = client.call_member(via, "cluster/member/add", {"peerURLs": [address]}, _CHANGE_S)
     return tuple(sorted(one["peerURLs"][0] for one in added["members"]))
 
 
-def _members(client: EtcdClient, member: int) -> tuple[str, dict[str, str]]:
+def member_urls(client: EtcdClient, member: int) -> tuple[str, dict[str, str]]:
     """This member's identity, and each member's peer URL by its identity."""
     answer = client.call_member(member, "cluster/member/list", {}, _PROBE_S)
     urls = {one["ID"]: one["peerURLs"][0] for one in answer["members"]}

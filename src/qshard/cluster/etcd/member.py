@@ -14,7 +14,7 @@ from typing import NoReturn
 
 from msgspec.structs import replace
 
-from qshard.cluster.etcd import advice, launch, maintenance, rejoin, reports, wal, witness
+from qshard.cluster.etcd import advice, launch, maintenance, rejoin, reports, seats, wal, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.audit import AuditResult, audit
 from qshard.cluster.etcd.auditor import Auditor
@@ -29,7 +29,7 @@ from qshard.cluster.etcd.reports import MemberStatus, Statuses
 from qshard.cluster.etcd.voting import MemberVote
 from qshard.errors import InputError, QshardError
 from qshard.storage.disk import make_folder
-from qshard.storage.etcd.access import caller_tls, own_client, peer_urls
+from qshard.storage.etcd.access import own_client, peer_urls
 from qshard.storage.etcd.voters import VoteQuery, VotingRight, supervisor_label
 from qshard.storage.ledger import NOWHERE, UnavailableError
 from qshard.wire.channel import Channel, listen
@@ -41,6 +41,9 @@ _REPLAY_S = 3.0
 """For etcd to apply its log. Until then it may list the members of an earlier time."""
 _LONGEST_JOIN_S = 60.0
 _USELESS_AFTER_EXITS = 2
+_MOST_DOUBLINGS = 4
+_NO_QUORUM_S = 10.0
+"""After this, members that run and elect nobody say so."""
 _FULL_DISK = re.compile("no space left on device|disk quota exceeded", re.IGNORECASE)
 _LONGEST_RETRY_S = 3.0
 """Between looks at a full disk or a port in use."""
@@ -142,7 +145,6 @@ class EtcdMember:
         cluster, index = self._cluster, self._index
         while True:
             try:
-                make_folder(self._disk.folder, mode=0o700)
                 launch.require_free_ports(cluster, index)
                 self._can_start = True
                 extra = await self._await_turn()
@@ -150,18 +152,19 @@ class EtcdMember:
                 self._process = launch.launch(self._program, cluster, index, self._disk, extra)
                 self._was_interrupted = False
                 await self._watch(self._process)
-            except OSError as error:
-                self._can_start = False
-                self._fail("could not start", str(error))
             except QshardError as error:
                 self._say(f"could not start: {error}")
+            except Exception as error:  # Such as a lack of threads. Nothing else would restart it.
+                self._can_start = False
+                self._was_interrupted |= self._process is not None
+                self._fail("could not start", str(error))
             finally:
                 if self._process:
                     # All that etcd acknowledged is synced, and a polite stop can take 7 s.
                     self._process.kill()
                     self._process.wait()
                     self._process = None
-            with suppress(OSError):
+            with suppress(Exception):
                 await asyncio.to_thread(self._disk.position)  # It remembers the highest.
             pause_s = min(_POLL_S * 2 ** min(1 + self._failures, 9), cluster.timeouts.regroup_s)
             await asyncio.sleep(pause_s if self._can_start else min(pause_s, _LONGEST_RETRY_S))
@@ -184,6 +187,8 @@ class EtcdMember:
         regroup_s = self._cluster.timeouts.regroup_s
         began = waiting_since = time.monotonic()
         while True:
+            if await asyncio.to_thread(self._disk.is_replaced):
+                await asyncio.to_thread(self._reread_disk)
             statuses = await self._statuses()
             via, quorum = await self._quorum(statuses)
             now = time.monotonic()
@@ -197,8 +202,8 @@ class EtcdMember:
             may_copy = rejoin.copies_a_database(self._index, statuses, quorum, action)
             if may_copy and quorum and not await self._others_agree(via, statuses, quorum):
                 continue
-            is_chosen = not quorum and any(one.proposal for one in statuses.values())
-            self._vote.trust_next_copy(may_copy or is_chosen)
+            is_chosen = not quorum and any(one.sole_survivor for one in statuses.values())
+            self._vote.trust_next_copy(may_copy or is_chosen or action is MemberAction.REVIVE)
             if action in DEADLOCKS:
                 self._waiting = self._say(action.value + self._way_out(action, statuses))
             else:
@@ -220,6 +225,7 @@ class EtcdMember:
 
     def _reread_disk(self) -> bool:
         """Whether the files still hold all that was seen in them."""
+        make_folder(self._disk.folder, mode=0o700)
         seen, fresh = self._disk.highest, MemberDisk(self._disk.folder)
         is_whole = fresh.position() >= seen and not (fresh.is_original() and fresh.log.is_broken())
         if not is_whole:
@@ -237,7 +243,9 @@ class EtcdMember:
 
     def _propose(self, statuses: Statuses) -> None:
         now, timeouts = time.monotonic(), self._cluster.timeouts
-        lapses_at = now + max(timeouts.regroup_s, timeouts.ledger_s)
+        # Members that are only slow to load their databases get there in the end.
+        slack = 2 ** min(rejoin.failed_generations(statuses) // 2, _MOST_DOUBLINGS)
+        lapses_at = now + slack * max(timeouts.regroup_s, timeouts.ledger_s)
         self._proposal = rejoin.next_generation(statuses, secrets.token_hex(8)), lapses_at
         if witnesses := advice.name_witnesses(statuses):
             news = f"obeys {SOLE_SURVIVOR_FILE}, and discards the later steps known to {witnesses}"
@@ -301,6 +309,7 @@ class EtcdMember:
                     return
                 await asyncio.sleep(_POLL_S)
         finally:
+            self._waiting = ""
             for task in tasks:
                 task.cancel()
         self._process = None
@@ -328,20 +337,29 @@ class EtcdMember:
 
     async def _await_reason_to_stop(self) -> str:
         """Returns when this member serves nothing, and a restart may change that."""
-        hung_s, pause_s, replayed_at = 0.0, 2 * _POLL_S, time.monotonic() + _REPLAY_S
+        hung_s, pause_s = 0.0, 2 * _POLL_S
+        started_at = served_at = time.monotonic()
         while hung_s < self._hang_s:
             await asyncio.sleep(pause_s)
             began = time.monotonic()
             if await asyncio.to_thread(maintenance.up_to_date_members, self._client, self._index):
                 await self._note_serving()
+                served_at, self._waiting = began, ""
                 hung_s, pause_s = 0.0, _TIDY_S if self._vote.is_settled else 2 * _POLL_S
                 continue
-            if began > replayed_at:
-                await asyncio.to_thread(self._keep_seat_without_quorum)
+            if began > started_at + _REPLAY_S:
+                await asyncio.to_thread(
+                    seats.record_seat_as_peer, self._cluster, self._index, self._disk
+                )
             statuses = await self._statuses()
             _, quorum = await self._quorum(statuses)
             if self._disk.has_log() and rejoin.is_outdated(self._index, statuses, quorum):
                 return "is stopped, since the others are not in its generation"
+            running = sorted(member for member, one in statuses.items() if one.running)
+            is_stuck = not quorum and 2 * len(running) > self._size
+            self._waiting = ""
+            if is_stuck and began > served_at + _NO_QUORUM_S:
+                self._waiting = self._say(advice.describe_no_quorum(self._cluster, running))
             is_at_fault = await self._is_at_fault(statuses, quorum)
             hung_s = hung_s + pause_s + min(time.monotonic() - began, ASK_S) if is_at_fault else 0.0
         hung_s, self._hang_s, self._was_interrupted = self._hang_s, 2 * self._hang_s, True
@@ -353,7 +371,7 @@ class EtcdMember:
         if self._spend_word():
             self._vote.trust_next_copy(True)
         await asyncio.to_thread(self._vote.note_serving, self._disk)
-        seat = await asyncio.to_thread(self._keep_seat, has_quorum=True)
+        seat = await asyncio.to_thread(self._follow_cluster_file)
         if seat and not self._vote.is_settled:
             present = list(await self._statuses())
             self._vote.settle(seat, len(await self._member_lists(present)) == len(present))
@@ -364,31 +382,17 @@ class EtcdMember:
             return True
         return False
 
-    def _keep_seat(self, has_quorum: bool) -> Seat | None:
-        """Record etcd's list of members, and have it follow the file. None if etcd is silent."""
-        seat = maintenance.seat_of(self._client, self._index)
-        with suppress(OSError, UnavailableError):
-            if seat:
-                self._disk.take_seat(seat)
-            # The peer key covers the file's addresses, so all of a quorum have the same ones.
-            if seat and has_quorum and not {*seat.voters} <= {*self._addresses}:
+    def _follow_cluster_file(self) -> Seat | None:
+        """The peer key covers the file's addresses, so all of a quorum have the same ones."""
+        seat = seats.record_seat(self._client, self._index, self._disk)
+        if seat and not {*seat.voters} <= {*self._addresses}:
+            with suppress(UnavailableError):
                 maintenance.follow_cluster_file(self._client, self._index, self._addresses)
         return seat
 
-    def _keep_seat_without_quorum(self) -> None:
-        """The others decide by the seat how many must start. It may be stale, or missing."""
-        disk = self._disk
-        tls = caller_tls(
-            self._cluster, disk.generation.peer_key(self._cluster.key, self._addresses)
-        )
-        seat = maintenance.seat_at_peer_port(self._addresses[self._index], tls, disk.log.member_id)
-        if seat:
-            with suppress(OSError):
-                disk.take_seat(seat)
-
     async def _is_at_fault(self, statuses: Statuses, quorum: Quorum | None) -> bool:
         """A member that answers for itself, but has no quorum anywhere, waits for another."""
-        answers = await asyncio.to_thread(self._keep_seat, has_quorum=False)
+        answers = await asyncio.to_thread(seats.record_seat, self._client, self._index, self._disk)
         if 2 * sum(one.running for one in statuses.values()) <= self._size:
             return False
         return bool(quorum) or not answers

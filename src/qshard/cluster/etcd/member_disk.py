@@ -39,6 +39,7 @@ class MemberDisk:
         self._anchor_stamp = self.folder / "anchor.stamp"
         self._log_folder = self.data / "member/wal"
         self.log = WriteAheadLog(self._log_folder)
+        self._log_folder_stamp = self._stamp_log_folder()
         self.highest = NOWHERE
         """That `position` has found since etcd was last started on these files."""
 
@@ -121,6 +122,10 @@ class MemberDisk:
         kept = self._next_place()
         return shutil.copytree(self.data, kept, ignore=shutil.ignore_patterns("*.tmp"))
 
+    def is_replaced(self) -> bool:
+        """Whether the log was moved or exchanged. Ask only if etcd has not run on this object."""
+        return self._stamp_log_folder() != self._log_folder_stamp
+
     def has_log(self) -> bool:
         return self._log_folder.exists()
 
@@ -142,6 +147,11 @@ class MemberDisk:
 
     def _forget(self) -> None:
         self.log, self.highest = WriteAheadLog(self._log_folder), NOWHERE
+
+    def _stamp_log_folder(self) -> str:
+        with suppress(OSError):
+            return file_stamp(self._log_folder)
+        return ""
 
     def _next_place(self) -> Path:
         places = (self.folder / f"superseded{f'.{n}' * (n > 1)}" for n in count(1))

@@ -78,7 +78,12 @@ class EtcdProcess(subprocess.Popen[bytes]):
         )
         self._fatal_line = self._last_line = ""
         self._reader = threading.Thread(target=self._read, args=(log_path,), daemon=True)
-        self._reader.start()
+        try:
+            self._reader.start()
+        except RuntimeError:
+            with self:
+                self.kill()
+            raise
 
     def last_error(self) -> str:
         """In etcd's own words, once it has exited."""

@@ -7,6 +7,7 @@ shown their logs, or on an operator's word.
 """
 
 from enum import Enum
+from itertools import combinations
 
 from msgspec import Struct
 
@@ -92,12 +93,26 @@ def decide(
     if any(one.position > newest for one in counted.values()):
         return MemberAction.AWAIT_LONGEST
     # A vote may have been cast in a generation that a disk has entered, so it never goes back.
-    if _highest_number(kin, generation.ledger) > generation.number:
+    if failed_generations(kin) or _open_proposal(counted):
         return _start_anew(me, counted, size)
+    if me in first or patient:
+        return MemberAction.RESTART if me in first else MemberAction.AWAIT_QUORUM
     # If one of the first hangs, the rest may try, unless they could outvote the newest log.
     behind = {m for m in (*own, *first) if counted[m].position < newest}
-    is_needed = not patient and me in own and len(behind) < needed
-    return MemberAction.RESTART if me in first or is_needed else MemberAction.AWAIT_QUORUM
+    if len(behind) < needed and {*own} - {*first}:
+        return MemberAction.RESTART if me in own else MemberAction.AWAIT_QUORUM
+    # Then they take its place in a new generation, which shuts it out.
+    has_spares = sum(one.is_usable for one in counted.values()) > needed
+    if has_spares and all(counted[member].running for member in first):
+        return _start_anew(me, counted, size)
+    return MemberAction.AWAIT_QUORUM
+
+
+def failed_generations(statuses: Statuses) -> int:
+    """How many were entered since the last in which an entry was written."""
+    kin = reports.of_one_ledger(statuses) or {}
+    generation = reports.newest_generation(kin)
+    return _highest_number(kin, generation.ledger) - generation.number if generation else 0
 
 
 def generation_to_run(statuses: Statuses, quorum: Quorum | None) -> Generation | None:
@@ -193,13 +208,13 @@ def _found(me: int, statuses: Statuses, size: int) -> MemberAction:
 
 def _start_anew(me: int, statuses: Statuses, size: int) -> MemberAction:
     """In a new generation. Members with no data make up the majority, if the others are too few."""
-    if not _open_proposal(statuses):
+    if not (proposal := _open_proposal(statuses)):
         return _if_speaker(me, statuses, MemberAction.PROPOSE)
-    first, empty, needed = _first_to_start(statuses, size)
+    first, empty, needed = _first_to_start(statuses, size, proposal)
     if me in first:
         return MemberAction.RESTART
     head = statuses[first[0]]
-    is_ready = head.running and head.generation == _open_proposal(statuses)
+    is_ready = head.running and head.generation == proposal
     is_needed = me in empty[: needed - len(first)]
     return MemberAction.REVIVE if is_needed and is_ready else MemberAction.AWAIT_QUORUM
 
@@ -232,7 +247,9 @@ def _if_speaker(me: int, statuses: Statuses, action: MemberAction) -> MemberActi
     return action if me == min(stopped, default=me) else MemberAction.AWAIT_QUORUM
 
 
-def _first_to_start(statuses: Statuses, size: int) -> tuple[list[int], list[int], int]:
+def _first_to_start(
+    statuses: Statuses, size: int, proposal: Generation | None = None
+) -> tuple[list[int], list[int], int]:
     """At most a majority, with the newest log at its head. Then the voters that have no data,
     and how many make a majority."""
     voters = _voters(statuses, size)
@@ -245,9 +262,26 @@ def _first_to_start(statuses: Statuses, size: int) -> tuple[list[int], list[int]
         key=lambda m: (others[m].running, others[m].disk == "own", others[m].position, -m),
         reverse=True,
     )
+    if proposal and len(usable) >= needed:
+        usable = _take_turns({m: others[m] for m in usable}, needed - 1, statuses, proposal)
     empty = [m for m, one in others.items() if one.disk == "useless" and one.can_start]
     empty.sort(key=lambda member: (not others[member].running, member))
     return [newest, *usable][:needed], empty, needed
+
+
+def _take_turns(
+    usable: Statuses, count: int, statuses: Statuses, proposal: Generation
+) -> list[int]:
+    """Each generation that fails is followed by one with another choice. The chosen come first."""
+    ranked = sorted(
+        usable, key=lambda m: (usable[m].disk == "own", usable[m].position, -m), reverse=True
+    )
+    choices = list(combinations(ranked, count))
+    has_word = any(one.sole_survivor for one in statuses.values())
+    turn = proposal.number - proposal.author_of(proposal.start).number - has_word
+    chosen = choices[turn % len(choices)]
+    started = {m for m, one in usable.items() if one.running and one.generation == proposal}
+    return sorted(ranked, key=lambda m: (m not in started, m not in chosen))
 
 
 def _voters(statuses: Statuses, size: int) -> tuple[int | None, ...]:

@@ -296,6 +296,6 @@ def _under(folder: str) -> dict[str, bytes]:
 def _values(answer: Any) -> dict[str, bytes]:
     pairs = answer.get("kvs", ())
     return {
-        b64decode(pair["key"]).decode(errors="replace"): b64decode(pair.get("value", ""))
+        b64decode(pair.get("key", "")).decode(errors="replace"): b64decode(pair.get("value", ""))
         for pair in pairs
     }

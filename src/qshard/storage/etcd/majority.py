@@ -95,7 +95,7 @@ class _Vote:
 def _identity(answer: Any) -> Hashable:
     ranges = [each["response_range"] for each in answer.get("responses", ())] or [answer]
     return tuple(
-        (pair["key"], pair.get("value", "")[:_COMPARED_CHARACTERS])
+        (pair.get("key"), pair.get("value", "")[:_COMPARED_CHARACTERS])
         for each in ranges
         for pair in each.get("kvs", ())
     )
