@@ -4,12 +4,14 @@ import os
 import shutil
 import signal
 import subprocess
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
+from qshard.cluster.admin import standing as admin
 from qshard.cluster.admin.standing import cluster_down, init_cluster
 from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.member_disk import MemberDisk
@@ -17,7 +19,7 @@ from qshard.cluster.node.identity import choose_coordinator, living_nodes, lock_
 from qshard.errors import InputError, QshardError
 from qshard.storage.etcd.access import peer_urls
 from qshard.wire.cluster_file import Coordinator, write_cluster_file
-from tests.support.clusters import QUICK, steps_in, train
+from tests.support.clusters import QUICK, are_gone, steps_in, train
 from tests.support.etcd import EtcdCluster, eventually, free_ports
 
 IMPATIENT = replace(QUICK, ledger_s=4)
@@ -49,6 +51,37 @@ def test_cluster_down_ends_no_other_cluster_and_says_when_it_has_failed(standing
     assert living_nodes(tmp_path / "nodes", cluster.file).keys() == {"n0"}
     cluster_down(cluster.path)
     assert cluster.nodes.pop(0).wait(60) == 0
+
+
+def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
+    standing, tmp_path, monkeypatch, caplog
+):
+    cluster = standing(timeouts=replace(QUICK, silence_s=120))
+    cluster.start(0, 1, slots=0)
+    eventually(lambda: len(cluster.client.cluster_status().nodes) == 2)
+    coordinator = psutil.Process(cluster.client.cluster_status().coordinator.pid)
+    cluster.nodes[0].suspend()
+    coordinator.kill()
+    eventually(lambda: are_gone([coordinator]))
+    dial = admin.dial
+
+    def restart_after_a_refusal(*arguments):
+        try:
+            return dial(*arguments)
+        finally:
+            with suppress(psutil.NoSuchProcess):
+                cluster.nodes[0].resume()
+
+    monkeypatch.setattr(admin, "dial", restart_after_a_refusal)
+    monkeypatch.setattr(admin, "is_local", lambda _: False)
+    login = replace(cluster.file, data_folder=str(tmp_path / "absent"))
+    write_cluster_file(tmp_path / "login.toml", login)
+    cluster_down(tmp_path / "login.toml")
+    assert [node.wait(60) for node in cluster.nodes.values()] == [0, 0]
+    write_cluster_file(tmp_path / "again.toml", replace(login, timeouts=QUICK))
+    cluster_down(tmp_path / "again.toml")
+    assert "No coordinator is running" in caplog.text
+    cluster.nodes.clear()
 
 
 def test_a_node_takes_the_seat_that_its_files_have(tmp_path):

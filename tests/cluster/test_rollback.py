@@ -15,6 +15,7 @@ import pytest
 from msgspec.structs import replace
 
 from qshard.cluster.etcd.maintenance import up_to_date_members
+from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.witness import recall
 from qshard.storage.etcd.access import own_client
 from tests.support.clusters import QUICK, fingerprint, reference_run, steps_in, train
@@ -100,10 +101,9 @@ def assert_finishes(cluster, client, steps, confirmed):
     assert fingerprint(cluster.client, "a") == reference_run(steps)
 
 
-def assert_waits_for_a(cluster, reason, confirmed, is_true=lambda message: True):
+def assert_waits_for_a(cluster, reason, confirmed):
     with resuming(cluster, 40) as client:
         message = await_message(client, reason)
-        assert is_true(message), message
         assert "Start coordinator 0 on 127.0.0.1" in message and "sole-survivor" in message
         with pytest.raises(subprocess.TimeoutExpired):
             client.wait(2 * TIMEOUTS.regroup_s)
@@ -116,21 +116,31 @@ def test_with_no_worker_the_cluster_waits_for_the_missing_member_and_says_so(sta
     cluster = started_cluster(standing)
     train_to(cluster, 10)
     cluster.kill(C) if c_was == "down" else cluster.signal(C, signal.SIGSTOP)
+    # Until the leader gives it up, news of later steps would wait in a frozen node's sockets.
+    eventually(lambda: len(cluster.client.cluster_status().nodes) == 2)
     roll_back = take_snapshot(cluster, B)
     confirmed = train_to(cluster, 30)
     cut_power(cluster, A, B)
     roll_back()
-    position_files = [cluster.folder / f"nodes/n{index}/ledger.position" for index in (B, C)]
-    known_before = max(recall(each).position for each in position_files)
     cluster.start(B, slots=2)
     cluster.start(C, slots=2) if c_was == "down" else cluster.signal(C, signal.SIGCONT)
+    assert_waits_for_a(cluster, "no node can rule that out", confirmed)
 
-    def is_true(message):
-        return "have seen later" not in message or recall(position_files[1]).position > known_before
 
-    # A frozen node can find messages about the later steps in its sockets, and then knows of them.
-    knows = "|have seen later entries" if c_was == "frozen" else ""
-    assert_waits_for_a(cluster, f"no node can rule that out{knows}", confirmed, is_true)
+def test_a_node_whose_member_lags_knows_of_the_later_steps_and_is_named(standing):
+    cluster = started_cluster(standing)
+    train_to(cluster, 10)
+    (etcd,) = (each for each in cluster.processes(C) if each.name() == "etcd")
+    cluster.nodes[C].suspend()  # Its agent goes on, and nothing starts its member again.
+    etcd.kill()
+    roll_back = take_snapshot(cluster, B)
+    confirmed = train_to(cluster, 30)
+    longest = MemberDisk(cluster.folder / f"nodes/n{A}/etcd").position()
+    eventually(lambda: recall(cluster.folder / f"nodes/n{C}/ledger.position").position >= longest)
+    cut_power(cluster, A, B, C)
+    roll_back()
+    cluster.start(B, C, slots=2)
+    assert_waits_for_a(cluster, f"have seen later entries.* known to .*node n{C}", confirmed)
 
 
 def test_a_closed_port_does_not_let_a_member_back_in(standing):

@@ -15,6 +15,7 @@ from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.errors import InputError, RefusedError
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.access import peer_urls, url
+from qshard.storage.etcd.client import RejectedError
 from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError
 from qshard.wire.certificates import authority_pem, holder_pem
 from qshard.wire.cluster_file import SiteEtcd, Timeouts
@@ -101,6 +102,21 @@ def test_a_database_over_its_quota_is_named_without_a_wait(tmp_path, monkeypatch
     ):
         for number in range(100):
             cluster.ledger.run_log("run").put(f"filler{number}", os.urandom(400_000))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=RejectedError, reason="a deletion is a write, and a full etcd takes none"
+)
+def test_a_run_is_deleted_from_a_sites_etcd_that_is_full(tmp_path, monkeypatch):
+    monkeypatch.setitem(launch._SETTINGS, "quota-backend-bytes", 1 << 20)
+    monkeypatch.setattr(Maintenance, "tidy", lambda _: None)  # That is the site's to do.
+    with EtcdCluster(tmp_path, size=1, ledger_s=90) as cluster:
+        run = begun_run(log := cluster.ledger.run_log("run"))
+        commit_step(run)
+        with pytest.raises(UnavailableError, match="is full"):
+            for number in range(100):
+                cluster.ledger.run_log("other").put(f"filler{number}", os.urandom(400_000))
+        delete_run(log)
 
 
 def test_the_secret_can_be_changed(tmp_path):

@@ -310,6 +310,19 @@ def test_a_lone_member_with_a_damaged_log_names_a_way_out_that_works(tmp_path):
         assert RunView(ledger.run_log("run")).step == 4 and "log is damaged" in served.doubt
 
 
+def test_a_damaged_log_on_which_etcd_keeps_failing_is_copied_once(tmp_path):
+    with EtcdCluster(tmp_path, regroup_s=1, ledger_s=90) as cluster:
+        commit_steps(cluster, 4)
+        await_applied(cluster, 0, 1, 2)
+        cluster.stop(0, 1, 2)
+        shutil.rmtree(cluster.folders[1])
+        with (path := log_file(cluster.folders[2])).open("rb") as file:
+            overwrite(path, file.read(1 << 20).index(b"/qshard/runs/"), lambda _: b".")
+        cluster.start(0, 1, 2)
+        eventually(lambda: sum("2 has a damaged log" in line for line in cluster.news) > 2)
+        assert [kept.name for kept in cluster.folders[2].glob("superseded*")] == ["superseded"]
+
+
 def test_a_comparison_ends_though_every_long_page_meets_a_compaction(tmp_path, monkeypatch):
     with EtcdCluster(tmp_path) as cluster:
         log, ask = cluster.ledger.run_log("filler"), cluster.client.call_member

@@ -15,13 +15,14 @@ from threading import Event, Thread
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
-from qshard.cluster.etcd import launch
+from qshard.cluster.etcd import launch, program
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.view import RunView
-from qshard.wire.cluster_file import write_cluster_file
+from qshard.wire.cluster_file import Timeouts, write_cluster_file
 from tests.support.etcd import (
     EtcdCluster,
     await_news,
@@ -109,10 +110,10 @@ def cut_off_from_peers(monkeypatch, faulty, folder):
     """From its next start, it has certificates that no peer accepts."""
     launch_etcd = launch.launch
 
-    def launch_cut_off(program, file, index, disk, extra):
+    def launch_cut_off(etcd, file, index, disk, extra):
         if index == faulty:
             extra = launch._write_certificates(file, bytes(32), folder, "peer-")
-        return launch_etcd(program, file, index, disk, extra)
+        return launch_etcd(etcd, file, index, disk, extra)
 
     monkeypatch.setattr(launch, "launch", launch_cut_off)
 
@@ -357,6 +358,22 @@ def test_losing_most_disks_needs_an_operators_word(cluster):
     assert saved_steps(cluster) == 5
 
 
+def test_an_operators_word_works_though_a_start_outlasts_the_first_generations(
+    tmp_path, monkeypatch
+):
+    """As when a dead host's name no longer resolves, or a database is large."""
+    with EtcdCluster(tmp_path, regroup_s=1, ledger_s=60) as cluster:
+        commit_steps(cluster, 3)
+        cluster.stop(0, 1, 2)
+        cluster.file = replace(cluster.file, timeouts=Timeouts(regroup_s=1, ledger_s=2))
+        slow_start = f"import time; time.sleep(3){program._DIE_WITH_PARENT}"
+        monkeypatch.setattr(program, "_DIE_WITH_PARENT", slow_start)
+        (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
+        cluster.start(0, 1)
+        cluster.await_serving(0, 1)
+        assert saved_steps(cluster) == 3
+
+
 def test_a_first_start_without_a_member_needs_an_operators_word(tmp_path):
     cluster = EtcdCluster(tmp_path, ledger_s=90)
     with ExitStack() as stack:
@@ -459,9 +476,18 @@ def test_etcd_dies_with_its_supervisor(tmp_path):
     cluster.client.close()
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize(("size", "seed"), [(3, 1), (3, 2), (3, 3), (5, 4)])
-def test_no_acknowledged_step_is_lost_to_random_faults(tmp_path, size, seed):
+@pytest.mark.parametrize(
+    ("size", "seed", "rounds"),
+    [
+        (3, 5, 20),
+        (5, 6, 8),
+        *(
+            pytest.param(size, seed, 40, marks=pytest.mark.slow)
+            for size, seed in [(3, 1), (3, 2), (3, 3), (5, 4)]
+        ),
+    ],
+)
+def test_no_acknowledged_step_is_lost_to_random_faults(tmp_path, size, seed, rounds):
     rng, done, acknowledged = random.Random(seed), Event(), {}
 
     def load(writer):
@@ -478,7 +504,7 @@ def test_no_acknowledged_step_is_lost_to_random_faults(tmp_path, size, seed):
     with EtcdCluster(tmp_path, size, regroup_s=600) as cluster, ThreadPoolExecutor() as pool:
         loads, restores = [pool.submit(load, writer) for writer in range(2)], {}
         try:
-            for _ in range(40):
+            for _ in range(rounds):
                 victim = rng.randrange(size)
                 if victim not in restores:
                     restores[victim] = back_up(cluster, victim)
@@ -495,6 +521,8 @@ def test_no_acknowledged_step_is_lost_to_random_faults(tmp_path, size, seed):
                     cluster.start(index)
                     done.wait(rng.random() * 0.3)
                 cluster.await_serving(*cluster.everyone)
+            if rounds < 40:  # A busy machine may have saved few steps so far.
+                eventually(lambda: len(acknowledged) > 100 or any(each.done() for each in loads))
         finally:
             done.set()
         for loading in loads:

@@ -1,5 +1,6 @@
 """Making, starting and ending a standing cluster."""
 
+import logging
 import random
 import socket
 import subprocess
@@ -9,7 +10,7 @@ from collections import Counter
 from collections.abc import Sequence
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeAlias
 
 import psutil
 
@@ -38,6 +39,10 @@ _DEFAULT_PORT = 7340
 _PORTS_PER_COORDINATOR = 4
 _LOG_TAIL_BYTES = 2000
 _SHUTDOWN_TRIES = 3
+
+_Outcomes: TypeAlias = dict[Coordinator, OSError | None]
+
+log = logging.getLogger("qshard.api")
 
 
 def init_cluster(
@@ -124,13 +129,22 @@ def cluster_down(path: Path) -> None:
     """End every node. Queued and running runs go on when the cluster is started again."""
     cluster = read_cluster_file(path)
     here = list(living_nodes(Path(cluster.data_folder), cluster).values())
-    failures = _tell_to_end(cluster, cluster.coordinators)
+    outcomes = _tell_to_end(cluster, cluster.coordinators)
     _end_processes(cluster, here)
+    # A closed port on another machine may be that of a coordinator which its node is restarting.
+    elsewhere = [one for one in cluster.coordinators if not is_local(one.host)]
+    deadline = time.monotonic() + cluster.timeouts.silence_s
+    while elsewhere and _are_all_closed(outcomes) and time.monotonic() < deadline:
+        time.sleep(cluster.timeouts.heartbeat_s)
+        outcomes |= _tell_to_end(cluster, elsewhere)
+    if elsewhere and _are_all_closed(outcomes):
+        log.warning("No coordinator is running, so no node on another machine could be told.")
     # One that was ending, or was frozen on this machine, has closed its port by now.
     for _ in range(_SHUTDOWN_TRIES - 1):
-        if failures:
+        if failures := _failures(outcomes):
             time.sleep(cluster.timeouts.heartbeat_s)
-            failures = _tell_to_end(cluster, list(failures))
+            outcomes |= _tell_to_end(cluster, list(failures))
+    failures = _failures(outcomes)
     said = "; ".join(f"{one.host}:{one.port}: {error}" for one, error in failures.items())
     if any(isinstance(error, AuthenticationError) for error in failures.values()):
         raise InputError(f"the cluster refused this client, and may still run: {said}")
@@ -140,21 +154,30 @@ def cluster_down(path: Path) -> None:
         )
 
 
-def _tell_to_end(
-    cluster: ClusterFile, coordinators: Sequence[Coordinator]
-) -> dict[Coordinator, OSError]:
-    """Each passes it on to the nodes that it hears. Returns those that may be running still."""
-    failures = {}
+def _tell_to_end(cluster: ClusterFile, coordinators: Sequence[Coordinator]) -> _Outcomes:
+    """Each passes it on to the nodes that it hears."""
+    outcomes: _Outcomes = dict.fromkeys(coordinators)
     for coordinator in coordinators:
         try:
             with closing(dial(cluster, coordinator)) as channel:
                 channel.send(orders.Shutdown(), cluster.timeouts.connect_s)
                 channel.receive(cluster.timeouts.connect_s)
-        except ConnectionRefusedError:
-            pass
         except OSError as error:
-            failures[coordinator] = error
-    return failures
+            outcomes[coordinator] = error
+    return outcomes
+
+
+def _are_all_closed(outcomes: _Outcomes) -> bool:
+    return all(isinstance(error, ConnectionRefusedError) for error in outcomes.values())
+
+
+def _failures(outcomes: _Outcomes) -> dict[Coordinator, OSError]:
+    """Of those that may be running still."""
+    return {
+        coordinator: error
+        for coordinator, error in outcomes.items()
+        if error and not isinstance(error, ConnectionRefusedError)
+    }
 
 
 def _end_processes(cluster: ClusterFile, here: list[psutil.Process]) -> None:
@@ -185,12 +208,12 @@ def _start_node(
     )
     log_path = _log_path(cluster, name)
     make_node_folder(log_path.parent)
-    with log_path.open("ab") as log:
+    with log_path.open("ab") as output:
         return subprocess.Popen(
             [sys.executable, "-P", "-c", program, str(path.absolute())],
             stdin=subprocess.DEVNULL,
-            stdout=log,
-            stderr=log,
+            stdout=output,
+            stderr=output,
             env=child_environment(),
             start_new_session=True,
         )

@@ -43,6 +43,8 @@ _FROM_AGENTS = (
 )
 _INCOMING = calls.Call | calls.PositionReport | Challenge | _FROM_AGENTS
 _FOR_EVER_S = 1e6
+_GATHERING_S = 1.5
+"""For the nodes to reach a coordinator that has just started. They dial twice a second."""
 
 log = logging.getLogger(__name__)
 
@@ -215,6 +217,7 @@ class CoordinatorProcess:
 
     async def _serve_client(self, channel: Channel[Any], call: calls.Call) -> None:
         if isinstance(call, orders.Shutdown):
+            await asyncio.sleep(self._started_at + _GATHERING_S - clock.now())
             for agent in self._agents:
                 agent.post(call)
             channel.post(calls.Done())

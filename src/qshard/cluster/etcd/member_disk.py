@@ -27,6 +27,13 @@ class _CheckedCopy(Struct, frozen=True):
     index: int = field(name="index")
 
 
+class _KeptCopy(Struct, frozen=True):
+    """The folder of this name has a copy of the log segments that have these stamps."""
+
+    name: str = field(name="name")
+    stamps: tuple[str, ...] = field(name="stamps")
+
+
 class MemberDisk:
     """The folder of one member. etcd's own files are in `data`."""
 
@@ -118,9 +125,20 @@ class MemberDisk:
         return kept
 
     def keep_copy(self) -> Path:
-        """etcd is about to cut a broken log short."""
-        kept = self._next_place()
-        return shutil.copytree(self.data, kept, ignore=shutil.ignore_patterns("*.tmp"))
+        """etcd is about to cut a broken log short. If it fails instead, one copy is enough."""
+        stamps = tuple(map(file_stamp, sorted(self._log_folder.glob("*.wal"))))
+        last = read_label(label := self.data / "kept", _KeptCopy)
+        if last and last.stamps == stamps and (kept := self.folder / last.name).exists():
+            return kept
+        draft = self.folder / "discarded"
+        shutil.rmtree(draft, ignore_errors=True)
+        try:
+            shutil.copytree(self.data, draft, ignore=shutil.ignore_patterns("*.tmp"))
+            kept = draft.rename(self._next_place())
+        finally:
+            shutil.rmtree(draft, ignore_errors=True)
+        write_label(label, _KeptCopy(kept.name, stamps))
+        return kept
 
     def is_replaced(self) -> bool:
         """Whether the log was moved or exchanged. Ask only if etcd has not run on this object."""

@@ -36,7 +36,7 @@ class MemberAction(Enum):
     REPLACE = "drops its old identity and joins as a new member"
     REVIVE = "takes its old identity with an empty disk, to make a quorum with the survivor"
     PROPOSE_LEDGER = "proposes a new ledger"
-    PROPOSE = "begins a new generation, without what only the missing members hold"
+    PROPOSE = "begins a new generation, from the newest log of the members that answer"
     AWAIT_QUORUM = "waits for the other members to form an up-to-date quorum"
     AWAIT_NODES = "waits a little for the nodes, which may know how far the ledger had got"
     AWAIT_MEMBERS = "waits: too few members with data answer"

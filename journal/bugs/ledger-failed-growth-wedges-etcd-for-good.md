@@ -1,0 +1,20 @@
+# Growing etcd stopped it for good if the first newcomer failed to start
+
+State: fixed
+
+**Found by** independent testing of the ledger, by a model.
+
+**How it showed.** One member was to become three, and its peer port was closed for 6 s. No quorum ever formed, and
+`sole-survivor` did not help.
+
+**Cause.** The second newcomer's addition was in the log, uncommitted. The supervisor counted it and etcd did not, so etcd
+refused the list with which a member was revived.
+
+**Fix.** Only committed changes count, removals among them, and a recorded seat is corrected by them. A member that runs
+without a quorum also records the list that etcd gives on its peer port. That mends a seat which is stale for any other
+reason, such as a crash between a removal and an addition.
+
+**Test.** `tests/storage/etcd/test_identity.py::test_a_growth_that_stops_with_one_newcomer_added_and_one_proposed_heals`,
+`test_a_survivor_whose_seat_still_has_a_removed_member_is_revived` and
+`test_a_power_cut_before_the_seats_show_that_three_have_become_five_heals`. The last follows a suspicion, and passed before
+the fix too.
