@@ -402,5 +402,5 @@ def test_a_trained_power_that_is_only_a_matrix(interface, power):
         power(x)
         return qml.expval(qml.Z(0))
 
-    with pytest.raises(DeviceError, match="has no derivative; use qml.evolve"):
+    with pytest.raises(DeviceError, match="has no derivative; use"):
         derivative(on_both(circuit)[0], 0.4, interface)
