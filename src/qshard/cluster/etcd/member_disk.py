@@ -40,6 +40,7 @@ class MemberDisk:
     def __init__(self, folder: Path) -> None:
         self.folder = folder.absolute()
         self.data = self.folder / "data"
+        self.database = self.data / "member/snap/db"
         self._generation_file = self.data / "generation"
         """Among etcd's files, so that it is rolled back and set aside with them."""
         self._anchor = self.folder / "anchor"
@@ -161,7 +162,7 @@ class MemberDisk:
         return found
 
     def applied_index(self) -> int:
-        return applied_index(self.data / "member/snap/db")
+        return applied_index(self.database)
 
     def _forget(self) -> None:
         self.log, self.highest = WriteAheadLog(self._log_folder), NOWHERE

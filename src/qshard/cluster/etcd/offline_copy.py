@@ -39,7 +39,7 @@ class ServedCopy(NamedTuple):
     cluster: ClusterFile
     """Reaches it."""
     is_newest: bool
-    """No member's log goes further."""
+    """No copy that can be read goes further."""
 
 
 class ServedCopies(NamedTuple):
@@ -60,26 +60,18 @@ def serve_copies(cluster: ClusterFile, stack: ExitStack) -> ServedCopies:
     """
     program, disks = find_etcd(), _members_of(cluster)
     ranked = _newest_first(disks)
-    doubt, newest = _doubt(cluster, ranked[0], disks), ranked[0].position()
-    originals = ranked[:1] if doubt else ranked
-    log.info(
-        "Reading a copy of the etcd member in %s.", ", ".join(str(d.folder) for d in originals)
-    )
+    cause, newest = _cause_for_doubt(cluster, ranked[0], disks), ranked[0].position()
+    needed = 1 if cause else majority(_voters(cluster, ranked[0]))
     # Unlike a TemporaryDirectory, this is not removed when a forked child exits.
     folder = tempfile.mkdtemp(prefix="qshard-etcd-")
     stack.callback(shutil.rmtree, folder, ignore_errors=True)
     # etcd dies with the thread that starts it, and the caller's may end first.
     parent = stack.enter_context(ThreadPoolExecutor(1))
-    copies = []
-    errors: list[UnavailableError] = []
-    for place, original in enumerate(originals):
-        disk = MemberDisk(Path(folder, str(place)))
-        try:
-            shutil.copytree(original.data, disk.data, ignore=shutil.ignore_patterns("*.tmp"))
-        except OSError as error:
-            errors.append(UnavailableError(f"cannot copy {original.data}: {error}"))
-            continue
-        disk.log.finish(commits_all=not doubt)  # As the members will when they start.
+
+    def serve(original: MemberDisk, with_log: bool) -> ClusterFile:
+        disk = MemberDisk(Path(tempfile.mkdtemp(dir=folder)))
+        _copy(original, disk, with_log)
+        disk.log.finish(commits_all=not cause)  # As the members will when they start.
         alone = ClusterFile(
             data_folder=folder,
             coordinators=(Coordinator(LOOPBACK, *_free_ports(4)),),
@@ -89,21 +81,54 @@ def serve_copies(cluster: ClusterFile, stack: ExitStack) -> ServedCopies:
         process = parent.submit(launch, program, alone, 0, disk, _ALONE).result()
         stack.callback(process.wait)
         stack.callback(process.kill)
-        try:
-            _await_serving(alone, process, original.folder)
-            copies.append(ServedCopy(alone, original.position() == newest))
-        except UnavailableError as error:
-            errors.append(error)
+        _await_serving(alone, process, original.folder)
+        return alone
+
+    copies: dict[Path, ServedCopy] = {}
+    errors: list[UnavailableError] = []
+    for original in _furthest_first(ranked) if cause else ranked:
+        # A database that has applied anything can be read without the log and the snapshots.
+        is_wanted = len(copies) < needed and original.applied_index() > 0
+        for with_log in (True, False) if is_wanted else (True,):
+            try:
+                alone = serve(original, with_log)
+            except UnavailableError as error:
+                errors.append(error)
+            else:
+                is_newest = bool(cause) or (with_log and original.position() == newest)
+                copies[original.folder] = ServedCopy(alone, is_newest)
+                break
+        if cause and copies:
+            break
     if not copies:
         raise errors[0]
-    return ServedCopies(copies, 1 if doubt else majority(_voters(cluster, ranked[0])), doubt)
+    log.info("Reading a copy of the etcd member in %s.", ", ".join(map(str, copies)))
+    if not any(copy.is_newest for copy in copies.values()):
+        cause = cause or f"the newest log is of no use ({errors[0]})"
+    doubt = cause and (
+        f"the copy in {next(iter(copies))} may lack the latest steps and runs: {cause}. To be "
+        "sure, start the cluster, or gather all coordinators' node folders in "
+        f"{cluster.data_folder}"
+    )
+    return ServedCopies([*copies.values()], needed, doubt)
+
+
+def _copy(original: MemberDisk, disk: MemberDisk, with_log: bool) -> None:
+    try:
+        if with_log:
+            shutil.copytree(original.data, disk.data, ignore=shutil.ignore_patterns("*.tmp"))
+        else:
+            disk.database.parent.mkdir(parents=True)
+            shutil.copyfile(original.database, disk.database)
+    except OSError as error:
+        raise UnavailableError(f"cannot copy {original.data}: {error}") from error
 
 
 def _members_of(cluster: ClusterFile) -> list[MemberDisk]:
     """Those that last ran with its secret. Failing that, those at its addresses."""
     data_folder, addresses = Path(cluster.data_folder), peer_urls(cluster)
     found = map(MemberDisk, sorted(data_folder.glob(f"*/{MEMBER_FOLDER}")))
-    stored = [disk for disk in found if disk.has_log()]
+    stored = [disk for disk in found if disk.has_log() or disk.applied_index()]
     disks = [disk for disk in stored if _has_secret(disk, cluster)] or [
         disk for disk in stored if disk.seat and disk.seat.address in addresses
     ]
@@ -151,11 +176,20 @@ def _newest_first(disks: list[MemberDisk]) -> list[MemberDisk]:
     return [disks[place] for place in usable]
 
 
+def _furthest_first(ranked: list[MemberDisk]) -> list[MemberDisk]:
+    """A database may have applied more than is left of any log. All of that was committed."""
+    kin = (disk for disk in ranked if disk.generation.name == ranked[0].generation.name)
+    furthest = max(kin, key=MemberDisk.applied_index)
+    if furthest.applied_index() <= ranked[0].position()[1]:
+        return ranked
+    return sorted(ranked, key=lambda disk: disk is not furthest)
+
+
 def _voters(cluster: ClusterFile, disk: MemberDisk) -> int:
     return len(disk.seat.voters if disk.seat else cluster.coordinators)
 
 
-def _doubt(cluster: ClusterFile, newest: MemberDisk, disks: list[MemberDisk]) -> str:
+def _cause_for_doubt(cluster: ClusterFile, newest: MemberDisk, disks: list[MemberDisk]) -> str:
     """One member cannot know what the others did after it had stopped."""
     voters = _voters(cluster, newest)
     here = {disk.seat.address if disk.seat else disk.folder for disk in disks}
@@ -166,17 +200,13 @@ def _doubt(cluster: ClusterFile, newest: MemberDisk, disks: list[MemberDisk]) ->
         and record.ledger == newest.generation.ledger
     ]
     if seen:
-        cause = f"the node {seen[0]} has seen later entries"
-    elif len(here) < voters:
-        cause = f"this machine has the files of only {len(here)} of etcd's {voters} members"
-    elif voters == 1 and (newest.log.is_broken() or newest.applied_index() > newest.position()[1]):
-        cause = "its log is damaged"
-    else:
-        return ""
-    return (
-        f"the copy in {newest.folder} may lack the latest steps and runs: {cause}. To be sure, "
-        f"start the cluster, or gather all coordinators' node folders in {cluster.data_folder}"
-    )
+        return f"the node {seen[0]} has seen later entries"
+    if len(here) < voters:
+        return f"this machine has the files of only {len(here)} of etcd's {voters} members"
+    damaged = (disk.log.is_broken() or disk.applied_index() > disk.position()[1] for disk in disks)
+    if sum(damaged) >= majority(voters):
+        return "its log is damaged" if voters == 1 else "most members' logs are damaged"
+    return ""
 
 
 def _free_ports(count: int) -> list[int]:

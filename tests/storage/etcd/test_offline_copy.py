@@ -1,0 +1,106 @@
+"""Stopped members are read for as long as a database is intact, whatever became of the logs."""
+
+import os
+import shutil
+from contextlib import ExitStack, closing
+
+import pytest
+from msgspec.structs import replace
+
+from qshard.cluster.etcd import launch
+from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.etcd.offline_copy import serve_copies
+from qshard.storage.backends import open_ledger
+from qshard.storage.ledger import UnavailableError
+from qshard.storage.view import RunView
+from tests.storage.etcd.test_damaged_members import BLOCK, await_applied, overwrite
+from tests.support.etcd import EtcdCluster, commit_steps
+
+
+def cluster_in_nodes(folder, size):
+    cluster = EtcdCluster(folder, size, ledger_s=90)
+    cluster.folders = [folder / f"node{index}/etcd" for index in cluster.everyone]
+    return cluster
+
+
+def segments(folder):
+    return sorted(folder.glob("data/member/wal/*.wal"))
+
+
+def read_offline(file):
+    with ExitStack() as stack:
+        served = serve_copies(file, stack)
+        ledger = stack.enter_context(closing(open_ledger(served.copies[0].cluster)))
+        return [record.step for record in RunView(ledger.run_log("run")).history()], served.doubt
+
+
+@pytest.fixture(scope="module")
+def long_lived(tmp_path_factory):
+    """A lone member that has dropped the first segment of its log."""
+    cluster = cluster_in_nodes(tmp_path_factory.mktemp("long-lived"), 1)
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setitem(launch._SETTINGS, "snapshot-count", 20)
+        with cluster:
+            while not segments(cluster.folders[0])[-1].name.startswith(f"{2:016x}"):
+                filler = {"key": b"/filler", "value": os.urandom(1 << 20)}
+                cluster.client.call_member(0, "kv/put", filler, 90)
+            commit_steps(cluster, 30)
+            await_applied(cluster, 0)
+    for dropped in segments(cluster.folders[0])[:-2]:  # etcd does this only twice a minute.
+        dropped.unlink()
+    return cluster
+
+
+def flip_bit(path, start):
+    overwrite(path, start, lambda old: bytes([old[0] ^ 1]))
+
+
+def make_unreadable(path):
+    path.unlink()
+    path.symlink_to("/proc/self/mem")
+
+
+DAMAGES = {
+    "none": lambda _: None,
+    "bit": lambda folder: flip_bit(segments(folder)[0], 1 << 19),
+    "block": lambda folder: overwrite(segments(folder)[-1], 0, lambda _: bytes(BLOCK)),
+    "read error": lambda folder: make_unreadable(segments(folder)[0]),
+    "no log": lambda folder: shutil.rmtree(folder / "data/member/wal"),
+    "snapshots": lambda folder: [flip_bit(path, 40) for path in folder.rglob("*.snap")],
+}
+
+
+@pytest.fixture
+def lone_member(long_lived, tmp_path):
+    shutil.copytree(long_lived.folders[0], folder := tmp_path / "node/etcd")
+    yield replace(long_lived.file, data_folder=str(tmp_path)), folder
+    shutil.rmtree(folder)
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_a_long_lived_member_is_read_from_its_database(lone_member, damage):
+    file, folder = lone_member
+    DAMAGES[damage](folder)
+    steps, doubt = read_offline(file)
+    assert steps == list(range(1, 31))
+    assert ("may lack the latest steps" in doubt) == (damage != "none")
+
+
+def test_a_lost_database_is_not_taken_for_an_empty_ledger(lone_member):
+    file, folder = lone_member
+    MemberDisk(folder).database.unlink()
+    with pytest.raises(UnavailableError, match="etcd cannot read"):
+        read_offline(file)
+
+
+def test_a_database_outranks_the_logs_that_end_before_it(tmp_path):
+    with cluster_in_nodes(tmp_path, 3) as cluster:
+        commit_steps(cluster, 2)
+        cluster.await_serving(0)
+        cluster.stop(0)
+        commit_steps(cluster, 3)
+        await_applied(cluster, 1, 2)
+    for folder in cluster.folders[1:]:
+        DAMAGES["block"](folder)
+    steps, doubt = read_offline(cluster.file)
+    assert steps == [1, 2, 3, 4, 5] and "logs are damaged" in doubt
