@@ -12,6 +12,7 @@ from contextlib import closing
 import pytest
 from msgspec.structs import replace
 
+import qshard
 from qshard.cluster.admin.standing import cluster_down, cluster_up, init_cluster
 from qshard.cluster.client import Client
 from qshard.cluster.coordinator.election import Lease
@@ -410,3 +411,16 @@ def test_strangers_and_junk_are_turned_away(standing, tmp_path):
     with pytest.raises(InputError, match="cannot name a run"):
         train(cluster.client, "../outside", 1)
     assert cluster.client.cluster_status().coordinator == leader
+
+
+def test_two_machines_that_damage_unseen_are_found_if_the_job_needs_half_of_all(standing, arm):
+    for name in "n1", "n4":
+        arm("memory.amplitude", "damage", times=1000, node=name)
+    cluster = standing(timeouts=replace(QUICK, silence_s=600, set_aside_s=3600, settle_s=0.1))
+    cluster.start(*range(6))
+    qshard.cluster_status(cluster.path, wait_for=6)
+    events = train(cluster.client, "a", ENDLESS, ranks=6, min_ranks=3)
+    seen = until(events, lambda event: "n4 is set aside" in getattr(event, "message", ""))
+    assert [n.name for n in cluster.client.cluster_status().nodes if n.set_aside] == ["n1", "n4"]
+    cluster.client.stop("a")
+    assert_matches_reference_run(cluster.client, "a", [*seen, *events], planned_ranks=6)
