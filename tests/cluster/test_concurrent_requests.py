@@ -222,6 +222,32 @@ def fail_next_lease_write(monkeypatch, error):
     monkeypatch.setattr(Election, "set_queue", set_queue)
 
 
+def test_a_stop_that_was_recorded_is_not_undone_when_its_call_fails(play, monkeypatch):
+    states, is_running = [], asyncio.Event()
+
+    async def work(job):
+        if await job.prepare():
+            await job.begin_epoch()
+            states.append("running")
+            is_running.set()
+            await job.ended.wait()
+
+    async def story(leader):
+        await leader.submit(10)
+        await is_running.wait()
+        job = leader.job
+        fail_next_lease_write(monkeypatch, FencedError("replaced"))
+        is_running.clear()
+        with pytest.raises(FencedError):
+            await leader.ask(calls.Stop(leader.ref))
+        waits = [asyncio.create_task(each.wait()) for each in (job.ended, is_running)]
+        await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
+        assert (states, leader.entry.activity.state) == (["running"], "stopped")
+
+    monkeypatch.setattr("qshard.cluster.coordinator.training.may_be_miscompiled", lambda _: False)
+    play(story, work)
+
+
 def test_a_leader_that_is_cut_off_does_not_refuse_a_run_for_lack_of_machines(play, monkeypatch):
     is_cut_off, is_tried_again = asyncio.Event(), asyncio.Event()
 

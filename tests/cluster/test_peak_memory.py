@@ -81,7 +81,7 @@ def test_reading_stays_within_what_is_reserved(arm, make_query):
     assert_within_reservation(Problem(builder.build()), 8, Prepare(none), reading)
 
 
-@pytest.mark.parametrize("ranks", [1])
+@pytest.mark.parametrize("ranks", [1, 4])
 def test_a_lopsided_sector_stays_within_what_is_reserved(arm, ranks):
     orbitals, builder = 22, qshard.CircuitBuilder(44)
     for qubit in range(orbitals // 2):

@@ -1,10 +1,15 @@
 """How much memory a placed plan needs. docs/reference/capacity.md has the measurements."""
 
+from collections.abc import Iterator
 from math import comb
+from typing import NamedTuple
 
 from qshard.arithmetic.plan import Plan
-from qshard.placement.passes.row import PassSetting, usual_scratch
+from qshard.arithmetic.sector_molecular import SameSpinPass
+from qshard.placement.passes.row import PassSetting
+from qshard.placement.passes.sector_operators import same_spin_scratch_by_rank
 from qshard.placement.passes.table import row_of
+from qshard.state.layout import Pass
 from qshard.state.ownership import Ownership
 
 MIB = 1 << 20
@@ -16,9 +21,16 @@ _THREAD_BYTES = 10 * MIB
 """Its scratch memory, unless a sector's blocks need more."""
 _SMALLEST_RANK_BYTES = 12 * MIB
 _STRING_BYTES = 320
-"""Of tables, for each string of a sector's sides. It counts if one side has nearly all."""
+"""Of shared tables, for each string of a sector's sides. It counts if one side has nearly all."""
 _DENSITY_BYTES = 480
 """For each element of a two-particle matrix: three pairs of spins, and copies of their sums."""
+
+
+class Reserve(NamedTuple):
+    """Enough for a machine, however many of the ranks it gets, and whichever."""
+
+    rank_bytes: int
+    machine_bytes: int
 
 
 class Memory:
@@ -26,43 +38,59 @@ class Memory:
 
     def __init__(self, plan: Plan, ownership: Ownership, threads: int) -> None:
         scratch = max(threads * _THREAD_BYTES, scratch_bytes(plan, ownership, threads))
-        least = _SMALLEST_RANK_BYTES + _sector_bytes(plan, ownership, threads)
         densities = _density_bytes(plan)
         self.by_rank = [
-            vectors + max(usual, least) + densities
-            for rank in range(ownership.ranks)
+            vectors + max(usual, _SMALLEST_RANK_BYTES + panels) + densities
+            for rank, panels in enumerate(_sector_scratch_bytes(plan, ownership, threads))
             for vectors in [8 * plan.vectors * ownership.doubles_of(rank)]
             # A tile's scratch is touched only as far as the vectors fill it.
             for usual in [min(_RANK_BYTES + scratch, _SMALLEST_RANK_BYTES + 2 * threads * vectors)]
         ]
         """Each one's own."""
+        self._shared_bytes = MACHINE_BYTES + _string_bytes(ownership)
 
     def fullest_machine(self, together: int) -> int:
         """If the ranks fill the machines in order, so many `together` on each."""
         firsts = range(0, len(self.by_rank), together)
-        return MACHINE_BYTES + max(sum(self.by_rank[first : first + together]) for first in firsts)
+        own = max(sum(self.by_rank[first : first + together]) for first in firsts)
+        return self._shared_bytes + own
+
+    def reserve(self, together: int) -> Reserve:
+        """What a few ranks need beyond the others is reserved once a machine, not for each rank."""
+        largest = sorted(self.by_rank, reverse=True)[: max(2, together)]
+        return Reserve(largest[-1], self._shared_bytes + sum(largest) - len(largest) * largest[-1])
 
 
-def scratch_bytes(plan: Plan, ownership: Ownership, threads: int, with_usual: bool = True) -> int:
+def scratch_bytes(plan: Plan, ownership: Ownership, threads: int) -> int:
     """For the pass that needs most. All sweeps of a rank share that memory."""
-    doubles = (
-        scratch_doubles(each, PassSetting(plan.shape, phase, ownership, threads))
-        for phase in plan.phases.values()
-        for each in phase.passes
-        if (scratch_doubles := row_of(each).scratch_doubles) is not usual_scratch or with_usual
-    )
-    return 8 * max(doubles, default=0)
+    passes = _passes(plan, ownership, threads)
+    return 8 * max((row_of(each).scratch_doubles(each, at) for each, at in passes), default=0)
 
 
-def _sector_bytes(plan: Plan, ownership: Ownership, threads: int) -> int:
+def _passes(plan: Plan, ownership: Ownership, threads: int) -> Iterator[tuple[Pass, PassSetting]]:
+    for phase in plan.phases.values():
+        setting = PassSetting(plan.shape, phase, ownership, threads)
+        yield from ((each, setting) for each in phase.passes)
+
+
+def _sector_scratch_bytes(plan: Plan, ownership: Ownership, threads: int) -> list[int]:
     """A panel has all its lanes for every string of a side, however few amplitudes fill them."""
+    everywhere, doubles = 0, [0] * ownership.ranks
+    for each, setting in _passes(plan, ownership, threads) if ownership.sector else ():
+        if isinstance(each, SameSpinPass):
+            doubles = list(map(max, doubles, same_spin_scratch_by_rank(each, setting)))
+        else:
+            everywhere = max(everywhere, row_of(each).scratch_doubles(each, setting))
+    return [8 * max(everywhere, each) for each in doubles]
+
+
+def _string_bytes(ownership: Ownership) -> int:
     if not (stored := ownership.sector):
         return 0
     bits = stored.row_bits + stored.global_row_bits, stored.column_bits + stored.global_column_bits
-    strings = sum(
+    return _STRING_BYTES * sum(
         comb(bits[side], ones) for side in (0, 1) for ones in {each[side] for each in stored.counts}
     )
-    return scratch_bytes(plan, ownership, threads, with_usual=False) + _STRING_BYTES * strings
 
 
 def _density_bytes(plan: Plan) -> int:

@@ -24,12 +24,10 @@ from qshard.rank.seals import hash_of
 from qshard.storage.state import StoredState
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
-from qshard.wire.timeouts import scaled_timeout_s, timeout_among_s
+from qshard.wire.timeouts import BUSY_PATIENCE, scaled_timeout_s, timeout_among_s
 
 _LATE_REPORTS_S = 0.05
 """How long other machines get to report on a failure, so that its cause can be told."""
-_BUSY_PATIENCE = 40
-"""Ranks that compute without making progress get this many times longer than idle ones."""
 
 
 class RestartOnOtherRanks(Exception):
@@ -184,7 +182,7 @@ class RankGroup:
         self._wait_for(round_)
         stalled_s, was_busy, advanced_at = 0.0, False, round_.began_at
         while not await round_.wait(tick_s):
-            stalled_s += tick_s / _BUSY_PATIENCE if round_.busy or was_busy else tick_s
+            stalled_s += tick_s / BUSY_PATIENCE if round_.busy or was_busy else tick_s
             if round_.advanced:
                 stalled_s, advanced_at = 0.0, clock.now()
                 self.worked_s = self.work_s
@@ -286,10 +284,15 @@ class RankGroup:
 
 
 async def await_setup(round_: Round, timeouts: Timeouts) -> None:
-    round_.is_setup = True
-    if not await round_.wait(timeouts.setup_s):
-        names = tuple(sorted(machine.name for machine in round_.awaited))
-        raise Failure("stall", f"{listing(names)} did not answer in {timeouts.setup_s:g} s", names)
+    """`setup_s` limits only the time in which no machine gets on with it."""
+    round_.is_setup, active_at = True, clock.now()
+    while not await round_.wait(timeouts.heartbeat_s):
+        if round_.is_setting_up:
+            round_.is_setting_up, active_at = False, clock.now()
+        elif clock.now() - active_at >= timeouts.setup_s:
+            names = tuple(sorted(machine.name for machine in round_.awaited))
+            message = f"{listing(names)} did not answer in {timeouts.setup_s:g} s"
+            raise Failure("stall", message, names)
 
 
 def listing(items: Iterable[str], most: int = 6) -> str:

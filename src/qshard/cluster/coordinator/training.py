@@ -143,6 +143,8 @@ class TrainingJob(RunJob):
     async def prepare(self) -> bool:
         """Check the stored files once, and say whether there is work that needs ranks."""
         await super().prepare()
+        if self.entry.activity.state == "stopped":  # A stop has landed, though its call failed.
+            return False
         if self._replanned_at is None:
             await self._refuse_a_wrong_plan()
             events = await self.read(Run.events)

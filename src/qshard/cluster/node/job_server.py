@@ -33,7 +33,7 @@ from qshard.exchange import arena
 from qshard.exchange.fabric import Address, Fabric
 from qshard.faults import fault_point
 from qshard.forecast.hardware import Hardware
-from qshard.forecast.memory import MACHINE_BYTES, Memory
+from qshard.forecast.memory import Memory
 from qshard.forecast.step_time import step_time
 from qshard.memory_file import open_memory_file
 from qshard.numerics.jit import load_entries
@@ -161,8 +161,7 @@ class JobServer:
             order.ticket,
             encoded,
             placement.ownership.ranks,
-            max(Memory(plan, placement.ownership, order.threads).by_rank),
-            MACHINE_BYTES,
+            *Memory(plan, placement.ownership, order.threads).reserve(together),
             8 * plan.vectors * placement.ownership.stored_doubles,
             plan.shape,
             placement.ownership,

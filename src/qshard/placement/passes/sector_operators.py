@@ -130,6 +130,25 @@ def _same_spin_scratch(each: SameSpinPass, setting: PassSetting) -> int:
     return 2 * panel * local_panels(setting.threads, panel)
 
 
+def same_spin_scratch_by_rank(each: SameSpinPass, setting: PassSetting) -> list[int]:
+    """Panels are dealt out from rank 0 on. If they are few, the last ranks only lend pieces."""
+    ownership, most = setting.ownership, _same_spin_scratch(each, setting)
+    doubles, stored = [most] * ownership.ranks, ownership.sector
+    assert stored
+    if _streamed_bits(each, ownership):
+        order, lanes = order_of(stored.labels), PANEL_ROW // stored.planes
+        # Labels of unequal sizes may take more panels than their mean does.
+        holders = min(order, 2) * max(panels.items for panels in _panels(each, ownership))
+        for rank in range(holders, ownership.ranks):
+            sides = (
+                (comb(stored.row_bits, k.row_ones), comb(stored.column_bits, k.column_ones))
+                for k in ownership.matrices_of(rank)
+            )
+            rows = sum(k[not each.on_rows] * -(-k[each.on_rows] // (order * lanes)) for k in sides)
+            doubles[rank] = Results.APART.parts * PANEL_ROW * rows
+    return doubles
+
+
 def _same_spin_bits(each: SameSpinPass | LocalSpinPass, site: Site) -> int:
     """Those of its side, unless it borrows panels."""
     if isinstance(each, SameSpinPass) and _streamed_bits(each, site.ownership):
