@@ -73,6 +73,24 @@ def test_no_machine_is_set_aside_for_a_fault_that_has_passed():
     assert list(health.exclusions(0, "a")) == [set()]
 
 
+@pytest.mark.parametrize("is_lifted", [False, True], ids=["after two hours", "lifted"])
+def test_an_old_search_does_not_leave_a_mended_machine_out_of_the_next_job(is_lifted):
+    health = NodeHealth(set_aside_s=1000)
+    for _ in range(12):
+        if "n2" in (group := MACHINES - next(health.exclusions(0, "a"))):
+            health.failed(Failure("corruption", "the norm is wrong"), group, 0, "a")
+        else:
+            health.succeeded(group, 0, "a")
+    assert next(health.exclusions(0, "a")) == {"n2"} and not health.quarantined(0)
+    health.forget("a")
+    if is_lifted:
+        health.lift("n2")
+    now = 0 if is_lifted else 7200
+    for _ in range(50):
+        assert not next(health.exclusions(now, "b"))
+        assert not health.succeeded(MACHINES, now, "b")
+
+
 def test_a_job_with_spares_does_not_keep_failing_on_a_suspect():
     for faulty in map(set, combinations(sorted(MACHINES), 2)):
         health, failures = NodeHealth(set_aside_s=1000), 0

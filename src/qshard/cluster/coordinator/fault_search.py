@@ -67,6 +67,13 @@ class FaultSearch:
         self._quiet, self._failures_in_a_row = 0 if has_changed else self._quiet + 1, 0
         return has_changed
 
+    def forgive(self, name: str) -> None:
+        """It may have been mended, so the failures that it could explain no longer count."""
+        if self._doubted({name}):
+            self._failed = [each for each in self._failed if name not in each]
+            self._accused = {n for n in self._accused if any(n in each for each in self._failed)}
+            self._rank()
+
     def verdict(self, group: Set[str]) -> list[str] | None:
         """The faulty machines, once the job has long gone well on `group`."""
         if self._quiet < 5 * self._proof + 4:

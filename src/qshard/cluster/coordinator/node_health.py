@@ -53,6 +53,7 @@ class NodeHealth:
         self._unexplained: list[tuple[float, int]] = []
         """The time and the success count of each recent failure that named no machine."""
         self._search: FaultSearch | None = None
+        self._suspected_at = 0.0
 
     @property
     def slow(self) -> dict[str, str]:
@@ -94,8 +95,8 @@ class NodeHealth:
         Those that were set aside come back one by one, first the one that failed longest ago.
         """
         quarantined = sorted(self.quarantined(now), key=self._last_failed.__getitem__)
-        search = self._search
-        for suspects in search.exclusions() if search and search.job in (job, "") else [set()]:
+        search = self._search_of(job, now)
+        for suspects in search.exclusions() if search else [set()]:
             for back in range(len(quarantined) + 1):
                 yield {*quarantined[back:], *suspects}
 
@@ -129,7 +130,7 @@ class NodeHealth:
             self._just_blamed = culprits
         if failure.cause == "link" and len(ends := tuple(sorted(culprits))) == 2:
             self.doubtful_links += {ends}.difference(self.doubtful_links)
-        is_on_trial = self._search and self._search.job in (job, "")
+        is_on_trial = self._search_of(job, now)
         if len(group) == 1 and failure.cause == "corruption" and not is_on_trial:
             culprits = tuple(group)
         if failure.cause in ("corruption", "stall") and len(culprits) not in (1, 2):
@@ -157,7 +158,7 @@ class NodeHealth:
             self._strikes[name] -= _FORGIVEN_PER_SUCCESS
             if self._strikes[name] <= 0:
                 del self._strikes[name]
-        if (search := self._search) and search.job in (job, ""):
+        if search := self._search_of(job, now):
             search.job = job
             if search.succeeded(group):
                 return []
@@ -187,6 +188,9 @@ class NodeHealth:
         for record in self._quarantined, self._times_quarantined, self._strikes, self._corruptions:
             record.pop(name, None)
         self.speeds.forget(name)
+        self._unexplained = []
+        if self._search:
+            self._search.forgive(name)
 
     def _strike(self, name: str, failure: Failure, now: float) -> bool:
         self._last_failed[name] = now
@@ -199,9 +203,20 @@ class NodeHealth:
             self._struck_at[name] = now
         return self.strikes(name) >= _STRIKES_OUT
 
+    def _search_of(self, job: str, now: float) -> FaultSearch | None:
+        """One that no job has gone on with ages as its failures do."""
+        if (
+            self._search
+            and not self._search.job
+            and now - self._suspected_at > _CORRUPTION_MEMORY_S
+        ):
+            self._search = None
+        return self._search if self._search and self._search.job in (job, "") else None
+
     def _suspect(self, group: Set[str], now: float, job: str) -> list[str]:
         if self._search and self._search.job not in (job, ""):
             return []
+        self._suspected_at = now
         if self._search:
             self._search.failed(group)
             return []
