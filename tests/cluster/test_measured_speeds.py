@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+import qshard
 from qshard.api.probing import speed_problem
 from qshard.cluster.coordinator.election import Lease
 from qshard.cluster.protocol.options import Options
@@ -72,3 +73,14 @@ def test_a_rank_that_fails_in_the_probe_costs_only_time(standing, arm, point, ac
     assert len(fault.firings) == len(said(events, "failed")) == len(said(events, "measured")) == 1
     train(cluster, "spared")
     assert fingerprint(cluster.client, "hit") == fingerprint(cluster.client, "spared")
+
+
+def test_measuring_needs_no_point_at_which_the_circuit_is_defined(standing):
+    cluster = standing()
+    cluster.start(0, 1, cores=1)
+    gates = "".join(f"ry(asin(2 * t)) q[{k}]; cx q[{k}], q[{(k + 1) % 23}];" for k in range(23))
+    text = f'OPENQASM 3.0; include "stdgates.inc"; input float t; qubit[23] q; {gates}'
+    inputs = qshard.parse_qasm(text), qshard.PauliSum.from_terms([(1.0, "Z1")]), [0.0]
+    found = qshard.evaluate(*inputs, cluster=cluster.path, ranks=2, storage="full", threads=1)
+    assert found.energy == pytest.approx(1, abs=1e-10, rel=0)
+    assert restart(cluster).speeds

@@ -110,8 +110,12 @@ class LocalState:
 
     def begin(self, params: Floats, with_lam: bool = False) -> None:
         """Take a new point. The amplitudes stay as they are."""
-        self.work.angles = self.program.combinations.after(self.program.tape.values(params))
-        self._phase = self.program.global_phase.values(params)
+        angles, phase = self.program.tape.values(params), self.program.global_phase.values(params)
+        self.take_angles(angles, phase, with_lam)
+
+    def take_angles(self, angles: Floats, phase: Floats, with_lam: bool) -> None:
+        """They need not be those of any point."""
+        self.work.angles, self._phase = self.program.combinations.after(angles), phase
         self.seal = Seal("angles", (self.work.angles, self._phase))
         self.work.lam = self._vectors[1] if with_lam else None
         work = self.work

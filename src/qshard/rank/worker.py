@@ -120,7 +120,8 @@ class Worker:
             case Grow():
                 outcome = self._grow(request)
             case Probe():
-                self._state.begin(np.ones(self._plan.parameter_count), self._plan.vectors > 1)
+                angles = np.ones(len(self._plan.angles))  # The circuit's own may not be finite.
+                self._state.take_angles(angles, np.zeros(1), self._plan.vectors > 1)
                 outcome = Outcome(answers=(Values(probe(self._state, request)),))
         self._state.seal.check()
         return outcome
