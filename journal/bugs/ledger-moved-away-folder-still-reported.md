@@ -9,6 +9,7 @@ the next start of the others.
 
 **Cause.** The log's position was kept in memory, and the folder was read afresh only before a start.
 
-**Fix.** A stopped member reads its folder afresh whenever the log's folder has changed.
+**Fix.** A stopped member reads its folder afresh whenever the log's folder or a segment has changed.
 
-**Test.** `tests/storage/etcd/test_identity.py::test_a_member_joins_once_another_ledgers_folder_is_moved_away`.
+**Test.** `tests/storage/etcd/test_identity.py::test_a_member_joins_once_another_ledgers_folder_is_moved_away` and
+`tests/storage/etcd/test_member_status.py::test_a_waiting_member_notices_a_log_that_is_restored_in_place`.

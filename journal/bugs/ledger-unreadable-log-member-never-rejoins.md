@@ -11,6 +11,9 @@ the cluster waited for it.
 
 **Fix.** Such a log counts as damaged, and the error is shown. A running member abstains from reads, since a copy could go
 unseen, and joins anew if a majority runs without it. `--offline` passes over a member that it cannot copy.
+Any other error, such as a denied permission, says nothing about what the files hold. The member then counts as missing, and
+clients are told the error.
 
 **Test.** `tests/storage/etcd/test_voting.py::test_a_member_whose_log_gives_eio_joins_anew`,
 `test_a_member_that_is_needed_outlasts_a_passing_eio` and `test_offline_reading_passes_over_a_log_that_gives_eio`.
+`tests/storage/etcd/test_member_status.py::test_files_that_may_not_be_read_are_named_and_not_taken_for_empty`.

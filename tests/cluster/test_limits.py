@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 import qshard
 from qshard.cluster.client import submission
+from qshard.cluster.node import supervisor
 from qshard.cluster.node.limits import ForkError, lasting_cause
 from qshard.errors import AttemptError
 from qshard.storage.directory import DirectoryLog
@@ -60,6 +61,19 @@ def test_a_private_cluster_that_cannot_start_is_not_waited_for(client, run, monk
         with pytest.raises(qshard.RefusedError, match="cannot run here"):
             client.cluster_status()
     assert_matches_reference_run(client, run, list(train(client, run, 1)))
+
+
+def test_a_node_outlasts_a_lack_of_memory_while_it_starts_its_processes(client, monkeypatch):
+    spawn, failed = supervisor.spawn, set()
+
+    def fail_at_first(module, settings):
+        if module not in failed:
+            failed.add(module)
+            raise MemoryError
+        return spawn(module, settings)
+
+    monkeypatch.setattr(supervisor, "spawn", fail_at_first)
+    assert client.cluster_status().coordinator.pid and len(failed) == 2
 
 
 def test_a_digest_that_differs_alike_each_time_is_not_computed_twenty_times(client, run):

@@ -115,7 +115,7 @@ class SupervisorLinks:
     @property
     def members(self) -> dict[str, str]:
         """The state of each, by its address."""
-        states = {n: "running" if each.running else "stopped" for n, each in self._statuses.items()}
+        states = {number: each.state for number, each in self._statuses.items()}
         return {
             f"{each.host}:{each.etcd_client_port}": states.get(number, "unreachable")
             for number, each in enumerate(self._cluster.coordinators)

@@ -43,7 +43,7 @@ _LONGEST_JOIN_S = 60.0
 _USELESS_AFTER_EXITS = 2
 _MOST_DOUBLINGS = 4
 _NO_QUORUM_S = 10.0
-"""After this, members that run and elect nobody say so."""
+"""After this, members that run and serve nothing say so."""
 _FULL_DISK = re.compile("no space left on device|disk quota exceeded", re.IGNORECASE)
 _LONGEST_RETRY_S = 3.0
 """Between looks at a full disk or a port in use."""
@@ -87,6 +87,8 @@ class EtcdMember:
         self._was_interrupted = False
         """Whether etcd ended through no fault of its files, until it is started again."""
         self._can_start = True
+        self._served_at: float | None = None
+        """When the running etcd last showed that it is up to date."""
         self._proposal: tuple[Generation, float] | None = None
         """With the time at which it lapses."""
         self._testimonies: dict[str | None, witness.Testimony] = {}
@@ -150,7 +152,7 @@ class EtcdMember:
                 extra = await self._await_turn()
                 self._vote.note_start(self._disk.seat)
                 self._process = launch.launch(self._program, cluster, index, self._disk, extra)
-                self._was_interrupted = False
+                self._was_interrupted, self._served_at = False, None
                 await self._watch(self._process)
             except QshardError as error:
                 self._say(f"could not start: {error}")
@@ -338,13 +340,13 @@ class EtcdMember:
     async def _await_reason_to_stop(self) -> str:
         """Returns when this member serves nothing, and a restart may change that."""
         hung_s, pause_s = 0.0, 2 * _POLL_S
-        started_at = served_at = time.monotonic()
+        started_at = time.monotonic()
         while hung_s < self._hang_s:
             await asyncio.sleep(pause_s)
             began = time.monotonic()
             if await asyncio.to_thread(maintenance.up_to_date_members, self._client, self._index):
+                self._served_at, self._waiting = began, ""
                 await self._note_serving()
-                served_at, self._waiting = began, ""
                 hung_s, pause_s = 0.0, _TIDY_S if self._vote.is_settled else 2 * _POLL_S
                 continue
             if began > started_at + _REPLAY_S:
@@ -358,7 +360,7 @@ class EtcdMember:
             running = sorted(member for member, one in statuses.items() if one.running)
             is_stuck = not quorum and 2 * len(running) > self._size
             self._waiting = ""
-            if is_stuck and began > served_at + _NO_QUORUM_S:
+            if is_stuck and began > (self._served_at or started_at) + _NO_QUORUM_S:
                 self._waiting = self._say(advice.describe_no_quorum(self._cluster, running))
             is_at_fault = await self._is_at_fault(statuses, quorum)
             hung_s = hung_s + pause_s + min(time.monotonic() - began, ASK_S) if is_at_fault else 0.0
@@ -415,7 +417,12 @@ class EtcdMember:
             self._has_listened |= message.has_listened
             if message.wants_audit:
                 self._auditor.due_at = 0.0
-            await channel.send(await self._status(), ASK_S)
+            try:
+                status = await self._status()
+            except Exception as error:  # Silence would be taken for a node that is down.
+                failure = self._for_clients(f"cannot be examined by its node: {error}")
+                status = MemberStatus("useless", NOWHERE, False, failure=failure, is_known=False)
+            await channel.send(status, ASK_S)
 
     async def _voting_right(self) -> VotingRight:
         process = self._process
@@ -437,6 +444,7 @@ class EtcdMember:
         return replace(
             found,
             running=self._process is not None,
+            is_serving=self._served_at is not None and now < self._served_at + _NO_QUORUM_S,
             addresses=self._addresses,
             testimonies=(*found.testimonies, *self._testimonies.values()),
             has_listened=self._has_listened,

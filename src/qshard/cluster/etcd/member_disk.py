@@ -127,7 +127,7 @@ class MemberDisk:
 
     def keep_copy(self) -> Path:
         """etcd is about to cut a broken log short. If it fails instead, one copy is enough."""
-        stamps = tuple(map(file_stamp, sorted(self._log_folder.glob("*.wal"))))
+        stamps = tuple(map(file_stamp, self._segments()))
         last = read_label(label := self.data / "kept", _KeptCopy)
         if last and last.stamps == stamps and (kept := self.folder / last.name).exists():
             return kept
@@ -142,7 +142,7 @@ class MemberDisk:
         return kept
 
     def is_replaced(self) -> bool:
-        """Whether the log was moved or exchanged. Ask only if etcd has not run on this object."""
+        """Whether the log was moved or overwritten. Ask only if etcd has not run on this object."""
         return self._stamp_log_folder() != self._log_folder_stamp
 
     def has_log(self) -> bool:
@@ -167,10 +167,15 @@ class MemberDisk:
     def _forget(self) -> None:
         self.log, self.highest = WriteAheadLog(self._log_folder), NOWHERE
 
-    def _stamp_log_folder(self) -> str:
+    def _segments(self) -> list[Path]:
+        return sorted(self._log_folder.glob("*.wal"))
+
+    def _stamp_log_folder(self) -> list[str]:
+        stamps = []
         with suppress(OSError):
-            return file_stamp(self._log_folder)
-        return ""
+            stamps.append(file_stamp(self._log_folder))
+            stamps += map(file_stamp, self._segments())
+        return stamps
 
     def _next_place(self) -> Path:
         places = (self.folder / f"superseded{f'.{n}' * (n > 1)}" for n in count(1))

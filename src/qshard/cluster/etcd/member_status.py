@@ -34,7 +34,8 @@ async def ask_member_statuses(
     async def ask(member: int) -> None:
         with suppress(OSError), closing(await connect_to_supervisor(cluster, member)) as channel:
             channel.post(Testimonies(wants_audit=wants_audit))
-            statuses[member] = await channel.receive(cluster.timeouts.connect_s)
+            if (status := await channel.receive(cluster.timeouts.connect_s)).is_known:
+                statuses[member] = status
 
     await asyncio.gather(*map(ask, members))
     return statuses

@@ -49,6 +49,17 @@ class MemberStatus(Struct, frozen=True):
     """For people: why etcd last failed, or what else is wrong with it."""
     waiting: str = ""
     """For people: what it waits for, if that takes another machine or an operator."""
+    is_serving: bool = False
+    """It has lately shown that it holds all committed entries."""
+    is_known: bool = True
+    """False if its supervisor could not look. It then counts as missing, and says only why."""
+
+    @property
+    def state(self) -> str:
+        """For people."""
+        if not self.running:
+            return "stopped" if self.is_known else "in an unknown state"
+        return "running" if self.is_serving else "not serving"
 
     @property
     def has_history(self) -> bool:

@@ -66,7 +66,7 @@ class Supervisor:
             started = time.monotonic()
             try:
                 code = self._run(module, patience_s)
-            except OSError as error:
+            except Exception as error:  # Such as a lack of memory. Nothing would restart it.
                 log.error("cannot start %s: %s", module, error)
                 code, cause = _UNCAUGHT_ERROR, f"{error}. {lasting_cause(error) or ''}"
             else:

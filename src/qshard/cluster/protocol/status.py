@@ -55,7 +55,8 @@ class LedgerStatus(Struct, frozen=True):
     read_s: float | None = None
     """How long it took to list the runs. None if that failed."""
     members: dict[str, str] = {}
-    """For an etcd that the nodes run: "running", "stopped" or "unreachable", by address."""
+    """For an etcd that the nodes run, by address: "running", "not serving", "stopped",
+    "in an unknown state" or "unreachable"."""
     free_bytes: int | None = None
     """On a directory's disk."""
     trouble: str = ""

@@ -1,0 +1,89 @@
+"""What a supervisor says of its member is what an operator would find there."""
+
+import asyncio
+import errno
+import os
+import signal
+from contextlib import closing
+
+from qshard.cluster.etcd import member
+from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.etcd.member_status import ask_member_statuses, connect_to_supervisor
+from qshard.cluster.etcd.wal import WriteAheadLog
+from qshard.cluster.etcd.witness import Testimonies as News
+from tests.storage.etcd.test_damaged_members import log_file
+from tests.storage.etcd.test_member import cut_off_from_peers
+from tests.support.etcd import EtcdCluster, await_news, commit_steps, eventually, saved_steps
+
+PATIENT = {"regroup_s": 600, "ledger_s": 600}
+
+
+def status(cluster, index):
+    """As a coordinator asks for it."""
+
+    async def ask():
+        with closing(await connect_to_supervisor(cluster.file, index)) as channel:
+            channel.post(News())
+            return await channel.receive(90)
+
+    def try_to_ask():
+        try:
+            return asyncio.run(ask())
+        except TimeoutError:
+            return None
+
+    return eventually(try_to_ask)
+
+
+def test_a_member_that_its_peers_cannot_reach_is_not_serving(tmp_path, monkeypatch):
+    with EtcdCluster(tmp_path, **PATIENT) as cluster:
+        commit_steps(cluster, 1)
+        eventually(lambda: status(cluster, 2).state == "running")
+        cut_off_from_peers(monkeypatch, 2, tmp_path)
+        os.kill(first := cluster.members[2].pid, signal.SIGKILL)
+        eventually(lambda: cluster.members[2].pid not in (first, None))
+        assert status(cluster, 2).state == "not serving"
+        eventually(lambda: status(cluster, 0).state == "running")
+
+
+def test_a_member_that_hangs_is_not_serving(tmp_path, monkeypatch):
+    monkeypatch.setattr(member, "_NO_QUORUM_S", 3)
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
+        eventually(lambda: status(cluster, 0).state == "running")
+        os.kill(pid := cluster.members[0].pid, signal.SIGSTOP)
+        eventually(lambda: status(cluster, 0).state == "not serving")
+        os.kill(pid, signal.SIGCONT)
+        eventually(lambda: status(cluster, 0).state == "running")
+
+
+def test_files_that_may_not_be_read_are_named_and_not_taken_for_empty(tmp_path, monkeypatch):
+    def refuse(_, segment):
+        raise PermissionError(errno.EACCES, os.strerror(errno.EACCES), str(segment))
+
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
+        commit_steps(cluster, 2)
+        cluster.stop(0)
+        with monkeypatch.context() as patch:
+            patch.setattr(WriteAheadLog, "_read_on", refuse)
+            cluster.start(0)
+            failure = status(cluster, 0).failure
+            assert f"Permission denied: '{log_file(cluster.folders[0])}'" in failure
+            assert asyncio.run(ask_member_statuses(cluster.file, [0])) == {}
+        assert saved_steps(cluster) == 2
+
+
+def test_a_waiting_member_notices_a_log_that_is_restored_in_place(tmp_path):
+    with EtcdCluster(tmp_path, **PATIENT) as cluster:
+        cluster.stop(0)
+        folder = cluster.folders[0]
+        backup, position = log_file(folder).read_bytes(), MemberDisk(folder).position()
+        cluster.start(0)
+        commit_steps(cluster, 2)
+        cluster.await_serving(0)
+        cluster.stop(0, 1, 2)
+        since = len(cluster.news)
+        cluster.start(0)
+        await_news(cluster, "0 waits: too few members", since)
+        assert status(cluster, 0).position > position
+        log_file(folder).write_bytes(backup)
+        eventually(lambda: status(cluster, 0).position == position)
