@@ -361,7 +361,8 @@ def test_losing_most_disks_needs_an_operators_word(cluster):
 def test_an_operators_word_works_though_a_start_outlasts_the_first_generations(
     tmp_path, monkeypatch
 ):
-    """As when a dead host's name no longer resolves, or a database is large."""
+    """As when a database is large."""
+    monkeypatch.setattr("qshard.cluster.etcd.member._SILENT_PEER_S", 0)
     with EtcdCluster(tmp_path, regroup_s=1, ledger_s=60) as cluster:
         commit_steps(cluster, 3)
         cluster.stop(0, 1, 2)
@@ -372,6 +373,21 @@ def test_an_operators_word_works_though_a_start_outlasts_the_first_generations(
         cluster.start(0, 1)
         cluster.await_serving(0, 1)
         assert saved_steps(cluster) == 3
+
+
+def test_a_member_is_revived_at_the_first_try_beside_one_that_hangs(tmp_path):
+    with EtcdCluster(tmp_path, ledger_s=90) as cluster:
+        commit_steps(cluster, 3)
+        cluster.await_serving(0)
+        cluster.stop(0, 1, 2)
+        shutil.rmtree(cluster.folders[1])
+        cluster.file = replace(cluster.file, timeouts=Timeouts(regroup_s=5, ledger_s=5))
+        (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
+        with socket.create_server(("127.0.0.1", cluster.file.coordinators[2].etcd_peer_port)):
+            since = len(cluster.news)
+            cluster.start(0, 1)
+            assert saved_steps(cluster) == 3
+        assert sum("takes its old identity" in line for line in cluster.news[since:]) == 1
 
 
 def test_a_first_start_without_a_member_needs_an_operators_word(tmp_path):

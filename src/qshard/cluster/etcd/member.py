@@ -40,6 +40,8 @@ _TIDY_S = 1.0
 _REPLAY_S = 3.0
 """For etcd to apply its log. Until then it may list the members of an earlier time."""
 _LONGEST_JOIN_S = 60.0
+_SILENT_PEER_S = 35.0
+"""What a joining etcd may spend on each peer that hangs, or whose name does not resolve."""
 _USELESS_AFTER_EXITS = 2
 _MOST_DOUBLINGS = 4
 _NO_QUORUM_S = 10.0
@@ -82,6 +84,8 @@ class EtcdMember:
         """How often in a row it has failed for any reason."""
         self._join_s = 2.0 + index
         """Two members that join at once wait for each other for ever, until one gives way."""
+        self._silent_peers_s = 0.0
+        """For the members that were missing at the last decision."""
         self._hang_s = cluster.timeouts.ledger_s
         """It doubles with each restart, so a member that is only slow gets there in the end."""
         self._was_interrupted = False
@@ -194,6 +198,7 @@ class EtcdMember:
             statuses = await self._statuses()
             via, quorum = await self._quorum(statuses)
             now = time.monotonic()
+            self._silent_peers_s = _SILENT_PEER_S * (self._size - len(statuses))
             is_patient = now < waiting_since + regroup_s
             action = rejoin.decide(self._index, statuses, self._size, quorum, is_patient)
             generation = rejoin.generation_to_run(statuses, quorum)
@@ -247,7 +252,7 @@ class EtcdMember:
         now, timeouts = time.monotonic(), self._cluster.timeouts
         # Members that are only slow to load their databases get there in the end.
         slack = 2 ** min(rejoin.failed_generations(statuses) // 2, _MOST_DOUBLINGS)
-        lapses_at = now + slack * max(timeouts.regroup_s, timeouts.ledger_s)
+        lapses_at = now + slack * max(timeouts.regroup_s, timeouts.ledger_s) + self._silent_peers_s
         self._proposal = rejoin.next_generation(statuses, secrets.token_hex(8)), lapses_at
         if witnesses := advice.name_witnesses(statuses):
             news = f"obeys {SOLE_SURVIVOR_FILE}, and discards the later steps known to {witnesses}"
@@ -301,7 +306,7 @@ class EtcdMember:
         duties = self._keep_tidy(), self._await_reason_to_stop(), audits
         tasks = [asyncio.create_task(duty) for duty in duties]
         try:
-            deadline = time.monotonic() + self._join_s
+            deadline = time.monotonic() + self._join_s + self._silent_peers_s
             while process.poll() is None:
                 if time.monotonic() > deadline and not self._disk.has_log():
                     self._join_s = min(2 * self._join_s, _LONGEST_JOIN_S + self._index)
