@@ -100,9 +100,11 @@ class Sizer:
         demand = _demand_of(found, whole.demand.excluded)
         return whole._replace(assignment=found, demand=demand, notice=notice)
 
-    @property
-    def _is_compiling(self) -> bool:
-        return any(each.heartbeat.is_compiling for each in self._membership.having("loading"))
+    def _is_overdue(self, waited_s: float) -> bool:
+        """Whether to stop waiting for machines that load their kernels."""
+        limit_s = max(self._timeouts.setup_s, _FRESH_PATIENCE * self._timeouts.silence_s)
+        loading = self._membership.having("loading")
+        return waited_s > limit_s and not any(each.heartbeat.is_compiling for each in loading)
 
     def _usable_slots(self) -> int:
         return sum(machine.hello.slots for machine in self.usable())
@@ -115,7 +117,7 @@ class Sizer:
         while self._usable_slots() < wanted or {*job.home} - {each.name for each in self.usable()}:
             waited_s = clock.now() - asked_at
             if self._membership.having("loading") and not job.has_started:
-                if waited_s > self._timeouts.setup_s and not self._is_compiling:
+                if self._is_overdue(waited_s):
                     return
             elif self._membership.quiet_s >= settle_s or waited_s >= longest_s:
                 return
@@ -125,7 +127,7 @@ class Sizer:
         """Whether a refusal stands. While machines come and go, it may not."""
         now, refuse_s = clock.now(), self._timeouts.refuse_s
         unchanged_s = now - self._membership.changed_at
-        if now - asked_at > self._timeouts.setup_s and not self._is_compiling:
+        if self._is_overdue(now - asked_at):
             return True
         if self._membership.having("loading"):
             return False
