@@ -5,7 +5,9 @@ from collections import deque
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
 
+from msgspec import Struct, field
 from msgspec.structs import replace
 
 from qshard import codec
@@ -16,7 +18,7 @@ from qshard.cluster.coordinator.job import Job, Reason, ReasonToLeave
 from qshard.cluster.coordinator.membership import Machine
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports, RestartOnOtherRanks
 from qshard.cluster.coordinator.run_job import RunContext, RunJob, matching_state
-from qshard.cluster.protocol import records
+from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.calls import Goal
 from qshard.cluster.protocol.events import Notice, NoticeKind, RunState
 from qshard.cluster.protocol.goals import is_complete
@@ -29,7 +31,7 @@ from qshard.state.ownership import even_bounds
 from qshard.storage.growth import Growth
 from qshard.storage.history import StepRecord
 from qshard.storage.ledger import DamagedError
-from qshard.storage.manifest import Activity, RunEntry, SavedState
+from qshard.storage.manifest import Activity, Manifest, RunEntry, SavedState
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
 from qshard.wire import clock
@@ -38,6 +40,19 @@ from qshard.wire.timeouts import scaled_timeout_s
 _QUICK_STEP_S = 0.25
 _LONG_STEP_S = 10.0
 """Such a step is committed before the next one loads the network that the ledger needs."""
+
+
+class _PlanOutline(Struct, frozen=True):
+    parameter_count: int = field(name="parameter_count")
+
+
+class _Detour(NamedTuple):
+    """Ranks go back to the last round's plan, since only that gives the last committed digest."""
+
+    ranks: int
+    """Those of the new round, so that the same machines take part."""
+    instances: set[str]
+    most_wanted: int
 
 
 class TrainingJob(RunJob):
@@ -53,6 +68,9 @@ class TrainingJob(RunJob):
         """Whether the last leader had read the stored files."""
         self._proven: set[str] = set()
         """The nodes that have reproduced a committed state, by instance."""
+        self._detour: _Detour | None = None
+        self._detoured: set[str] = set()
+        """The nodes for which this round has made one."""
         self._last_commit_at: float | None = None
         self._has_committed = False
         self._of_last_launch: dict[NoticeKind, Notice] = {}
@@ -74,6 +92,13 @@ class TrainingJob(RunJob):
         if self.context.is_private or (self.limited and not self._has_committed):
             return False
         return self.has_started or self.has_waited
+
+    @property
+    def chooses_ranks(self) -> bool:
+        return super().chooses_ranks and not self._detour
+
+    def wanted(self, slots: int) -> int:
+        return self._detour.ranks if self._detour else super().wanted(slots)
 
     def inherit(self) -> None:
         """Restore from the ledger what the last leader knew of this job."""
@@ -151,6 +176,9 @@ class TrainingJob(RunJob):
             self._replanned_at = max((e.step for e in events if e.kind == "replan"), default=0)
         if self._files_are_damaged is None:
             self._files_are_damaged = await self._check_files()
+        if self._detour and (manifest := self.entry.manifest):
+            plan = await self.read(lambda run: records.blob_of(run, manifest.plan))
+            self.load = orders.Load(manifest.plan, plan)
         return self._files_are_damaged or self._has_steps_left or self._result_is_unsaved
 
     async def _check_files(self) -> bool:
@@ -189,16 +217,16 @@ class TrainingJob(RunJob):
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         """Repair, train, grow and save, as needed."""
         reason = None
+        if (self._has_steps_left or self.entry.growth) and not await self._reproduce(group):
+            return Reason.NEW_PLAN
         if self._files_are_damaged and (saved := self.entry.saved):
             await self._store(group, saved.step, saved.params, saved.state.digest)
             self._files_are_damaged = False
             self.announce(
                 "repaired", f"the state of step {saved.step} was computed and saved again"
             )
-        if self._has_steps_left:
-            await self._reproduce(group)
-            if not self._is_due_to_grow:
-                reason = await self._take_steps(group, reason_to_leave)
+        if self._has_steps_left and not self._is_due_to_grow:
+            reason = await self._take_steps(group, reason_to_leave)
         if self._has_steps_left and self._is_due_to_grow:
             await self._grow(group)
             reason = Reason.NEW_PLAN
@@ -225,15 +253,36 @@ class TrainingJob(RunJob):
             return False
         return saved is None or saved.step != manifest.result.step
 
-    async def _reproduce(self, group: RankGroup) -> None:
-        """A machine that is new to the job must first get the last committed state right."""
+    async def _reproduce(self, group: RankGroup) -> bool:
+        """A machine that is new to the job must first get the last committed state right.
+
+        False if the ranks must be started again, with another plan.
+        """
         instances = {machine.hello.instance for machine in group.counts}
         manifest, growth = self.entry.manifest, self.entry.growth
         if manifest and growth and manifest.step == growth.step:
-            return  # No state of this round is committed yet.
+            return await self._reproduce_last_round(group, instances, manifest, growth)
         if manifest and not instances <= self._proven:
             await self._compute(group, manifest.step, manifest.params, manifest.state.digest, None)
         self._proven |= instances
+        return True
+
+    async def _reproduce_last_round(
+        self, group: RankGroup, instances: set[str], manifest: Manifest, growth: Growth
+    ) -> bool:
+        """No state of this round is committed yet."""
+        if detour := self._detour:
+            count = codec.decode(self.load.plan, _PlanOutline).parameter_count
+            reports = await group.ask(Prepare(manifest.params[:count]))
+            matching_state(group, reports, manifest.state.digest, f"step {manifest.step}'s state")
+            self._proven |= instances
+            self._detoured |= detour.instances
+            self._detour, self.most_wanted = None, detour.most_wanted
+            return False
+        is_comparable = manifest.plan == growth.previous_plan and self._replanned_at != self.step
+        if is_comparable and instances - self._proven - self._detoured:
+            self._detour = _Detour(group.ranks, instances, self.most_wanted)
+        return not self._detour
 
     async def _store(self, group: RankGroup, step: int, params: Floats, digest: int) -> None:
         state = await self._compute(group, step, params, digest, self.new_attempt())
@@ -264,7 +313,7 @@ class TrainingJob(RunJob):
         self._matching(group, reports, result.step, result.digest)
         assert reports.outcome.grown
         await self.write(partial(commit_growth, reports.outcome.grown))
-        self.causes, self._has_just_grown = [], True
+        self.causes, self._has_just_grown, self._detoured = [], True, set()
 
     async def _take_steps(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason | None:
         """Ranks start on the next step while this one is committed.
