@@ -1,13 +1,15 @@
-# A sign that flips in memory while the circuit is applied is missed unless a gradient follows
+# A sign that flipped in memory while the circuit was applied was missed unless a gradient followed
 
-State: open
+State: partly fixed
 
 **Found by** independent testing of the ranks and their exchange, by a model.
 
 **How it showed.** The sign bit of one amplitude was flipped during `simulate`. Amplitudes were off by 1e-5, with no retry.
 
-**Cause.** Flipping a sign is a unitary operation, and without the adjoint sweep only the norm checks the circuit.
+**Cause.** Flipping a sign is a unitary operation, and without the adjoint sweep only the norm checked the circuit.
 
-**Fix.** None. Any check must know something that a unitary change breaks. A linear checksum has to be carried through every gate, which is a second vector and a second sweep. Digests between passes cover only the gaps, while nearly all the time is spent inside passes. Asking for the gradient detects it, as does memory with error correction.
+**Fix.** A checksum that is linear in the amplitudes needs a second vector, which is why the first attempt gave up. But it need not pass through the gates. Each kernel now subtracts a word for every double that it reads from psi, and adds one for every double that it writes. Moves only permute, so the total over all ranks must equal the sum of the words of the final state, which the digest's trip finds. That covers any change in the state's own memory, at any moment, and in remaps within a machine. The first word was the double's bits with the upper half folded down. Four flipped signs cancelled under it in a test, so it now has a product of the two halves. The cost is in [the bug of the sums](ranks-derivative-sums-unchecked.md).
 
-**Test.** `tests/rank/test_damage.py::test_a_sign_that_flips_in_a_forward_sweep_alone_is_detected`, which is expected to fail.
+What remains is the one tile or block that a thread is rotating, between its read and its write. Each gate rewrites it, so only computing it twice could tell a flipped sign from a gate.
+
+**Test.** `tests/rank/test_damage.py::test_a_flipped_sign_is_detected_or_harmless`, and `tests/rank/test_damage_on_several_ranks.py`. For the rest, `tests/rank/test_damage.py::test_a_sign_that_flips_in_the_tile_of_a_thread_is_detected`, which is expected to fail.

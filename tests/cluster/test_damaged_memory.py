@@ -1,5 +1,6 @@
 """Damage in the memory of a running cluster costs a retry, and changes no result."""
 
+import shutil
 from pathlib import Path
 
 import numpy as np
@@ -7,6 +8,7 @@ import pytest
 import xxhash
 from msgspec.structs import replace
 
+import qshard
 from qshard import codec
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports
@@ -15,15 +17,25 @@ from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.options import Options
 from qshard.compiler.planner import make_plan
 from qshard.errors import QshardError
+from qshard.numerics import seals
+from qshard.numerics.seals import arrays_in
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state
 from qshard.placement.placement import place
 from qshard.rank.queries import Amplitudes
 from qshard.rank.requests import Evaluate, Prepare, Step
-from qshard.rank.seals import arrays_in
 from qshard.storage.directory import DirectoryLog
 from qshard.storage.run import Run
-from tests.support.clusters import said, small_problem
+from tests.support.clusters import (
+    ENDLESS,
+    QUICK,
+    descendant,
+    said,
+    small_problem,
+    steps_in,
+    until_step,
+)
+from tests.support.etcd import eventually
 from tests.support.ranks import run_ranks
 
 
@@ -43,7 +55,7 @@ def test_the_leader_refuses_a_step_from_other_parameters_or_with_changed_moments
     assert (raised.value.cause, raised.value.culprits) == ("corruption", ("machine 1",))
 
 
-@pytest.mark.parametrize("part", ["plan", "tables"])
+@pytest.mark.parametrize("part", ["plan", "tables", "cached tables"])
 def test_a_job_server_whose_plan_or_tables_are_damaged_starts_no_ranks(part, monkeypatch):
     monkeypatch.setattr(job_server, "_programs", {})
     plan = make_plan(small_problem()[0], 1)
@@ -53,6 +65,9 @@ def test_a_job_server_whose_plan_or_tables_are_damaged_starts_no_ranks(part, mon
     server._end_if_damaged()
     if part == "plan":
         server._plan = encoded[:-1] + bytes([encoded[-1] ^ 1])
+    elif part == "cached tables":
+        monkeypatch.setattr(seals, "_used", {})
+        seals.sealed_cache()(np.arange)(5)[2] += 1
     else:
         max(arrays_in(program.sweeps), key=np.size).flat[0] += 1
     with pytest.raises(SystemExit):
@@ -89,3 +104,53 @@ def test_the_leader_keeps_no_plan_under_the_hash_of_another(client):
     with pytest.raises(QshardError, match="hash"):
         client._backend.leader().ask(call, object)
     assert session.request(Evaluate(params, True)).outcome.gradient is not None
+
+
+GROWING = {"name": "adapt", "batch": 1, "pool_gain": 0, "pool_gradient": 0}
+
+
+def stopped_as_a_round_begins(client, run, arm):
+    qshard.solve("h2o", run=run, ansatz=GROWING, steps=1, ranks=1, exact=False)
+    growing = arm("grow.after", "pause", round=2)
+    client.resume(run, ENDLESS)
+    descendant(eventually(lambda: growing.firings)[0].pid).kill()
+    client.close()
+    stored = Run(DirectoryLog(Path(run)))
+    assert stored.manifest.step == stored.entry.growth.step
+    return stored
+
+
+def test_a_machine_that_comes_as_a_round_begins_must_reproduce_the_last_round(client, run, arm):
+    forged = stopped_as_a_round_begins(client, run, arm)
+    step, sound = forged.step, run + "-sound"
+    shutil.copytree(run, sound)
+    forged.begin_epoch()
+    state = replace(forged.manifest.state, digests=bytes(len(forged.manifest.state.digests)))
+    forged._write("note", None, (), manifest=replace(forged.manifest, state=state))
+    with pytest.raises(QshardError, match=f"step {step}'s state has digest"):
+        list(client.resume(run, step + 2))
+    assert client.status(run).step == step
+    assert len(steps_in(client.resume(run, step + 2, replan=True))) == 2
+
+    found = [each.energy for each in steps_in(client.resume(sound, step + 2))]
+    qshard.solve("h2o", run=run + "-plain", ansatz=GROWING, steps=step + 2, ranks=1, exact=False)
+    plain = Run(DirectoryLog(Path(run + "-plain"))).history(step)
+    assert found == [each.energy for each in plain]
+
+
+def test_a_machine_that_joins_as_a_round_begins_computes_with_the_last_plan_first(standing, arm):
+    cluster = standing(timeouts=replace(QUICK, silence_s=600, pause_s=600, stall_s=600))
+    cluster.start(0, 1, slots=2)
+    client, options = cluster.client, {"ranks": 4, "threads": 1, "storage": "full", "exact": False}
+    qshard.solve("h2o", run="a", ansatz=GROWING, steps=1, cluster=cluster.path, **options)
+    client.drain("n1")
+    growing = arm("rank.report", "pause", request="grow", rank=0)
+    events = client.resume("a", ENDLESS)
+    measuring = descendant(eventually(lambda: growing.firings)[0].pid)
+    preparing = arm("rank.report", "pause", request="prepare", rank=3)
+    client.lift("n1")
+    measuring.resume()
+    proving = descendant(eventually(lambda: preparing.firings)[0].pid)
+    assert client.status("a").step == 1
+    proving.resume()
+    assert steps_in(until_step(events, step=2))[-1].active_ranks == 4

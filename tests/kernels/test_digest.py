@@ -26,10 +26,10 @@ def test_two_small_shards_of_a_40_qubit_state(seed):
     psi = rng.normal(size=1024) * rng.choice([0.0, -0.0, 1e-9, 0.02], 1024)
     column_keys = (deposit_bits(np.arange(64), layout) + 1) * KEY_MULTIPLIER
     row_keys = deposit_bits(first_index + np.arange(0, 1024, 64), layout) * KEY_MULTIPLIER
-    sums, team = np.zeros((2, 4), np.int64), Team(3)
+    sums, team = np.zeros((2, 5), np.int64), Team(3)
     for values, keys, own in zip(psi.reshape(2, -1), row_keys.reshape(2, -1), sums, strict=True):
         team.run(digest_grid, values, np.arange(0, 512, 64), keys, column_keys, own)
-    digests, norm = sums[:, 0], sums[:, 1:].sum(axis=0)
+    digests, norm = sums[:, 0], sums[:, 1:4].sum(axis=0)
 
     expected = [0, 0]
     for offset, value in enumerate(psi):

@@ -4,6 +4,7 @@ from fractions import Fraction
 import numpy as np
 import pytest
 
+from qshard.errors import CorruptionError
 from qshard.numerics.exact import accumulate_all, carry, to_float, to_floats, to_integer, zero_sums
 
 
@@ -41,3 +42,16 @@ def test_an_addend_out_of_range_is_not_hidden(value):
 
 def test_the_largest_addend_fits():
     assert to_float(exact_sum([-(2.0**67) * 1.5] * 100)) == -(2.0**67) * 150
+
+
+@pytest.mark.parametrize("values", [[], [1.0, -3e-20, 7e9], [1.0, math.inf]])
+def test_any_flipped_bit_shows_whatever_is_added_afterwards(values):
+    for limb, bit in np.ndindex(8, 64):
+        total = exact_sum(values)
+        total.view(np.uint64)[limb] ^= np.uint64(1 << bit)
+        accumulate_all(total, np.array([-0.1, 2.0**60]))
+        carry(total)
+        with pytest.raises(CorruptionError):
+            to_float(total + exact_sum([0.3]))
+        with pytest.raises(CorruptionError):
+            to_floats(total[None])

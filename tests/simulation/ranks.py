@@ -16,10 +16,10 @@ from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
 from qshard.cluster.node.job_server_monitor import JobServerMonitor
 from qshard.cluster.protocol import orders
 from qshard.forecast.measured import RankProbe
+from qshard.numerics.seals import hash_of
 from qshard.optimizers.state import OptimizerState, arrays_of
 from qshard.rank.queries import Values
 from qshard.rank.requests import Grow, Grown, Outcome, Probe, Report, Step
-from qshard.rank.seals import hash_of
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.state import ShardRecord, file_name

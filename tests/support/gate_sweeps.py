@@ -5,6 +5,7 @@ import numpy as np
 from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.operations import Flip, Rotation, Sign, Unitary
 from qshard.compiler.gates.stages import Stage
+from qshard.kernels.state.digest import checksum_of
 from qshard.kernels.team import Team, allocate
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.exact import to_floats, zero_sums
@@ -148,6 +149,7 @@ def run_passes(passes, shape, vectors, angles, rng, threads=1):
         else:
             sweep = bind_gates(run, layout, shard_bits, len(vectors) == 2)
         cut = int(rng.integers(len(index) >> shard_bits)) << shard_bits
+        checksum = np.array([checksum_of(before[0])])
         for first, end in [(0, cut), (cut, len(index))][not cut :]:
 
             def stream(streamed, flip, _, consume, first=first, end=end, before=before):
@@ -155,7 +157,9 @@ def run_passes(passes, shape, vectors, angles, rng, threads=1):
                 consume(0, [vector[partners] for vector in before[: len(streamed)]])
 
             psi, lam = (*(vector[first:end] for vector in after), None)[:2]
-            sweep.run(Workspace(team, psi, lam, first, angles, sums, zero_sums(), stream))
+            fields = team, psi, lam, first, angles, sums, zero_sums(), stream
+            sweep.run(Workspace(*fields, checksum=checksum))
+        assert len(vectors) == 2 or checksum[0] == checksum_of(after[0])
         for each in run:
             layout = each.layout_after(layout)
         vectors = [vector[np.argsort(by_axis(index, layout))] for vector in after]

@@ -99,7 +99,7 @@ def run_passes(passes, shape, doubles, rng, *, ranks=1, threads=1, with_lam=True
     natural = layout = tuple(range(shape.axes))
     psi, lam = doubles, np.full(len(doubles), np.nan)
     energy, lam_sum = zero_sums(), zero_sums()
-    passes = list(passes)
+    passes, copies = list(passes), np.zeros(1, np.int64)
     while passes:
         before, layout = layout, random_layout(rng, passes[0], shape, shard_bits)
         psi, lam = rearranged(psi, before, layout), rearranged(lam, before, layout)
@@ -113,9 +113,9 @@ def run_passes(passes, shape, doubles, rng, *, ranks=1, threads=1, with_lam=True
             stream = stream_from(psi, start, stop - start)
             unused = np.empty(0), zero_sums(0)
             team = team_of(threads)
-            sweep.run(
-                Workspace(team, psi[start:stop], part, start, *unused, energy, stream, lam_sum)
-            )
+            fields = team, psi[start:stop], part, start, *unused, energy, stream
+            sweep.run(Workspace(*fields, lam_sum=lam_sum, copies=copies))
+    assert not copies[0]
     assert np.array_equal(rearranged(psi, layout, natural), doubles)
     if with_lam:
         assert abs(to_float(lam_sum) - lam.sum()) < 1e-9

@@ -9,6 +9,7 @@ from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.operations import LoweredCircuit
 from qshard.arithmetic.sector_gates import SectorDirectPass
 from qshard.compiler.sector.detection import find_sector
+from qshard.kernels.state.digest import checksum_of
 from qshard.kernels.team import Team, allocate
 from qshard.numerics.exact import zero_sums
 from qshard.numerics.gf2 import combine, union, units
@@ -67,8 +68,10 @@ def run_gate_passes(passes, shape, vectors, angles, rng):
             for stored, vector in zip(own, old, strict=True):
                 put(vector, stored, binding.ownership, rank, binding.layout)
             work = bare_workspace(int(rng.integers(1, 4)), own, angles, sums, rank)
+            work.checksum[0] = checksum_of(own[0])
             for value in rng.permutation(1 << len(fixed)).tolist():
                 sweep.run(work, part=Slice(sum(fixed), combine(fixed, value)))
+            assert len(own) == 2 or work.checksum[0] == checksum_of(own[0])
             for stored, vector in zip(own, vectors, strict=True):
                 take(vector, stored, binding.ownership, rank, after)
                 assert not stored[len(logical_indices(binding.ownership, rank, after)) :].any()

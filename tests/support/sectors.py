@@ -111,6 +111,7 @@ def run_phase(plan, phase, psi, ranks, *, threads=1, placement=None, **options):
         work = state.work
         put(doubles, work.psi, ownership, mesh.rank, state.layout)
         state.run(phase)
+        state.check_copies()
         lam = np.zeros(len(doubles))
         if work.lam is not None:
             take(lam, work.lam, ownership, mesh.rank, state.layout)

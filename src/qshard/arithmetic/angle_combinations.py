@@ -55,6 +55,5 @@ def _combine(terms: Ints, values: Floats) -> None:
 def _pass_back(terms: Ints, sums: Ints) -> None:
     for term in range(len(terms) - 1, -1, -1):
         total, angle, weight = terms[term, 0], terms[term, 1], terms[term, 2]
-        for digit in range(LIMBS - 1):
-            sums[angle, digit] += weight * sums[total, digit]
-        sums[angle, LIMBS - 1] |= sums[total, LIMBS - 1]
+        for limb in range(LIMBS):
+            sums[angle, limb] += weight * sums[total, limb]

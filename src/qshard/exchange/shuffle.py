@@ -1,7 +1,6 @@
 """Permuting the local bits of the index, in place."""
 
 from collections.abc import Iterator, Sequence
-from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +9,7 @@ from qshard.arrays import Floats, Ints
 from qshard.exchange.primitive import addresses_of
 from qshard.kernels.movement.tiles import permute_tiles
 from qshard.kernels.team import Team
+from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import Layout, members_of
 from qshard.state.slices import WHOLE, Slice
 
@@ -66,7 +66,7 @@ def shuffle(
         team.run(permute_tiles, shards, *move, scratch, non_temporal, threads=threads)
 
 
-@lru_cache(256)
+@sealed_cache(256)
 def _plan(moves: Moves, fixed: int) -> list[_TileMove]:
     if _FEWEST_TILE_BITS <= len(_tile(moves, fixed)) <= _MOST_TILE_BITS:
         return [_tile_move(moves, fixed)]

@@ -3,6 +3,8 @@
 from collections.abc import Callable, Hashable
 from typing import Generic, TypeVar
 
+from qshard.numerics.seals import CachedTables
+
 T = TypeVar("T")
 
 
@@ -11,14 +13,14 @@ class TableCache(Generic[T]):
 
     def __init__(self, most_bytes: int, bytes_of: Callable[[T], int]) -> None:
         self._most_bytes, self._room, self._bytes_of = most_bytes, most_bytes, bytes_of
-        self._tables: dict[Hashable, T] = {}
+        self._tables: dict[Hashable, CachedTables[T]] = {}
 
     def clear(self) -> None:
         self._tables, self._room = {}, self._most_bytes
 
     def get(self, key: Hashable, make: Callable[[], T]) -> T:
-        if (table := self._tables.get(key)) is None:
-            table = make()
+        if (cached := self._tables.get(key)) is None:
+            cached = CachedTables(table := make())
             if (size := self._bytes_of(table) + 1024) <= self._room:
-                self._tables[key], self._room = table, self._room - size
-        return table
+                self._tables[key], self._room = cached, self._room - size
+        return cached.use()

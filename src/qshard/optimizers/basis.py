@@ -10,7 +10,7 @@ import math
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.numerics.exact import to_floats, zero_sums
+from qshard.numerics.exact import add_units, to_floats, zero_sums
 from qshard.numerics.jit import entry
 from qshard.optimizers.conjugate import dot
 from qshard.optimizers.method import Total, dots
@@ -73,7 +73,7 @@ def _project(basis: QuantizedBasis, vector: Ints, sums: Ints) -> None:
         for column in range(len(vector)):
             code = np.int64(basis[row, column])
             total += code * abs(code) * vector[column]
-        sums[row, 0] = total
+        add_units(sums[row], total)
 
 
 @entry("void(i1[:, ::1], f8[::1], f8[::1])")

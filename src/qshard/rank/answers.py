@@ -20,6 +20,7 @@ from qshard.numerics.exact import to_float, to_floats, zero_sums
 from qshard.numerics.softmath import cos, sin
 from qshard.rank.collecting import add_everywhere, add_to_first_rank, joined_on_first_rank
 from qshard.rank.evaluation import total
+from qshard.rank.health import expect
 from qshard.rank.queries import (
     AllAmplitudes,
     AmplitudeBlock,
@@ -85,7 +86,10 @@ def _read(state: LocalState, norm: float, query: Query) -> Answer:
         case Counts(shots, seed):
             return _tally(state, shots, seed)
         case Marginals(qubits):
-            return Values(_marginals(state, qubits) / norm)
+            probabilities = _marginals(state, qubits) / norm
+            if len(probabilities):
+                expect(state.program.plan, "its probabilities' sum", probabilities.sum(), 1.0)
+            return Values(probabilities)
     raise TypeError(f"{query} is not read from amplitudes")
 
 

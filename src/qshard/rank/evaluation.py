@@ -8,13 +8,20 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.errors import CorruptionError
 from qshard.faults import fault_context
-from qshard.numerics.exact import accumulate_all, carry, to_float, to_floats, zero_sums
+from qshard.numerics.exact import (
+    accumulate_all,
+    are_in_range,
+    carry,
+    to_float,
+    to_floats,
+    zero_sums,
+)
+from qshard.numerics.seals import Seal
 from qshard.optimizers.scale import energy_factor
 from qshard.rank.health import Discrepancy, expect
 from qshard.rank.outside_parities import square_of_other_parities
 from qshard.rank.outside_sector import exact_square, square_outside
 from qshard.rank.padding import check_padding
-from qshard.rank.seals import Seal
 from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
 
@@ -61,7 +68,7 @@ def _change_basis(state: LocalState, prepared: Digest) -> Digest:
     changes = bool(plan.phases["basis"].passes)
     values = state.digest(by_place=False) if changes and not plan.shape.sector else None
     state.run("basis", "hamiltonian")
-    digest = state.digest() if changes else prepared
+    digest = state.digest_after_gates() if changes else prepared
     if digest.exact_norm != prepared.exact_norm or (
         values and state.whole_digest(values) != state.whole_digest(state.digest(by_place=False))
     ):
@@ -137,6 +144,8 @@ def _own_gradient(state: LocalState, params: Floats) -> Floats:
     tape, mesh = state.program.tape, state.mesh
     owners = even_bounds(len(params), mesh.ranks)
     bounds = np.searchsorted(tape.parameter_of_entry, owners).tolist()
+    if not are_in_range(state.work.angle_sums):
+        raise CorruptionError("the state is damaged: a derivative is not finite")
     state.program.combinations.pass_back(state.work.angle_sums)
     rows = state.work.angle_sums[tape.angle_of_entry]
     carry(rows)

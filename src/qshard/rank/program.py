@@ -13,10 +13,10 @@ from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.sector.density import for_one_shard
 from qshard.model.tape import AngleTape
+from qshard.numerics.seals import Seal, arrays_in
 from qshard.placement.moves import PassRange
 from qshard.placement.placement import Placement
 from qshard.rank.health import HamiltonianChecks
-from qshard.rank.seals import Seal, arrays_in
 from qshard.state.layout import Layout
 from qshard.sweeps.chain import Chain
 from qshard.sweeps.dropping import DropSweep

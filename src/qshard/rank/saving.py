@@ -41,7 +41,7 @@ def load_state(state: LocalState, folder: Path, stored: StoredState, start_pass:
         state.layout = stored.layout
         for part in state.work.ranges():
             read_range(folder, stored, part.first_index, part.psi, state.note_file_progress)
-    if state.whole_digest() != stored.digest:
+    if state.whole_digest(state.adopt()) != stored.digest:
         raise DamagedError("the state that was loaded does not have its manifest's digest")
 
 

@@ -13,7 +13,7 @@ from qshard.numerics.bit_tables import deposit_bits
 from qshard.rank.state import LocalState
 from qshard.state.layout import members_of
 from qshard.state.strings import strings
-from qshard.sweeps.density_totals import DensityTotals, StringScales
+from qshard.sweeps.density_totals import DensityTotals, StringScales, check_added
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.density import sides_of
 
@@ -51,11 +51,13 @@ def measure_densities(state: LocalState, phase: str, lam_bound: float = 0.0) -> 
         [_string_scales(state, *each) for each in zip(vectors, bounds, strict=True)],
         np.zeros((*leading, 2, *orbitals, 2), np.int64),
         np.zeros((*leading, 3, *orbitals, *orbitals, 2), np.int64),
+        np.zeros(1, np.int64),
     )
     state.run(phase, "hamiltonian")
     work.densities = None
     one = _with_adjoints(state.mesh.all_reduce(totals.one), (1, 0), bounds[0])
     down, up, mixed = _with_adjoints(state.mesh.all_reduce(totals.two), (1, 0, 3, 2), bounds[0])
+    check_added(totals.added, totals.one, totals.two)
     two = _antisymmetric(up), mixed, _antisymmetric(down)
     return SpinDensities(one[::-1].transpose(0, 2, 1).copy(), np.stack(two))
 
@@ -81,6 +83,8 @@ def _string_scales(state: LocalState, vector: Floats, bound: float) -> list[Stri
         found = (columns, by_column.sum(axis=0)[columns.labels, columns.offsets]), (rows, by_row)
         for number, (side, added) in enumerate(found):
             squares[number][known[number].searchsorted(side.occupied)] += added
+    if squares[0].sum() != squares[1].sum():
+        raise CorruptionError("the lengths of a vector's rows and columns are damaged in memory")
     scales = []
     for each, own in zip(known, squares, strict=True):
         total = state.mesh.all_reduce(own)

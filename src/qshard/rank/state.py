@@ -1,7 +1,7 @@
 """A rank's part of the state, and the phases that move it forward."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
-from functools import cache, cached_property, lru_cache
+from functools import cache, cached_property
 from hashlib import sha256
 from itertools import groupby
 from typing import Any, NamedTuple
@@ -15,11 +15,18 @@ from qshard.exchange.mesh import Mesh
 from qshard.exchange.shuffle import shuffle
 from qshard.faults import fault_context, memory_fault_point
 from qshard.kernels.state import lookup  # noqa: F401  It must be loaded before ranks are forked.
-from qshard.kernels.state.digest import COARSE_BITS, FINE_BITS, KEY_MULTIPLIER, digest_grid
+from qshard.kernels.state.digest import (
+    COARSE_BITS,
+    FINE_BITS,
+    KEY_MULTIPLIER,
+    checksum_of,
+    digest_grid,
+)
 from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import extract_bits
 from qshard.numerics.exact import zero_sums
+from qshard.numerics.seals import Seal, sealed_cache
 from qshard.placement.costs import MOST_CORE_SHARE
 from qshard.placement.direct_runs import Travelling
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle
@@ -28,7 +35,6 @@ from qshard.placement.pipeline import ComputeSlice, PipelinedRemap, Wait
 from qshard.rank.background import BackgroundPasses
 from qshard.rank.program import Program
 from qshard.rank.progress import Timeline
-from qshard.rank.seals import Seal
 from qshard.rank.stopwatch import Stopwatch
 from qshard.state.layout import Layout, bits_of
 from qshard.state.shard_format import Grid
@@ -50,6 +56,8 @@ class Digest(NamedTuple):
     """Of the whole state."""
     exact_norm: int
     """In units of 2^-FINE_BITS. No order or sign of the amplitudes changes it."""
+    unexplained: int = 0
+    """The whole state's checksum, less that which the gate passes have kept up."""
 
 
 class LocalState:
@@ -71,8 +79,8 @@ class LocalState:
         self.team.scratch(program.scratch_doubles)
         self._instructions = cache(self._arrange)
         self._compare_pieces_once = cache(self._compare_pieces)
-        self._offsets = cache(self._find_offsets)
-        self._digest_keys = lru_cache(2)(self._make_digest_keys)
+        self._offsets = sealed_cache()(self._find_offsets)
+        self._digest_keys = sealed_cache(2)(self._make_digest_keys)
         self._vectors = mesh.allocate(self.ownership, program.plan.vectors, self.team)
         home, *overflow = self.ownership.ranges_of(mesh.rank)
         shard_bits = self.ownership.shard_bits
@@ -130,7 +138,7 @@ class LocalState:
         self.layout = self.program.placement.start_layout
         self.scan(clear, self.work.psi)
         offsets, values = self.start_of("forward")
-        self.work.psi[offsets] = values
+        self.work.psi[offsets], self.work.checksum[0] = values, checksum_of(values)
 
     def start_of(self, phase: str) -> tuple[Ints, Floats]:
         """This rank's offsets and values of the state at which a sweep starts, or is undone."""
@@ -316,6 +324,24 @@ class LocalState:
         own = np.array([sum((digest or self.digest()).shards) % (1 << 64)], np.uint64)
         return int(self.mesh.all_reduce(own.view(np.int64)).view(np.uint64)[0])
 
+    def adopt(self) -> Digest:
+        """Start the checksum from psi as it was loaded. The caller must check the digest."""
+        digest = self.digest()
+        if self.mesh.rank == 0:
+            self.work.checksum[:] += digest.unexplained
+        return digest
+
+    def digest_after_gates(self) -> Digest:
+        """Damage that keeps the norm, such as a flipped sign, still breaks the checksum."""
+        if (digest := self.digest()).unexplained:
+            raise CorruptionError("the state is damaged: it changed between two passes of gates")
+        return digest
+
+    def check_copies(self) -> None:
+        """When no copy of amplitudes is in use."""
+        if self.mesh.all_reduce(self.work.copies)[0]:
+            raise CorruptionError("the state is damaged: a copy of it changed while it was used")
+
     def check_unchanged(self, before: Digest, while_it_was: str) -> None:
         """psi may have moved to another layout since."""
         change = np.array([(sum(self.digest().shards) - sum(before.shards)) % (1 << 64)], np.uint64)
@@ -327,15 +353,19 @@ class LocalState:
     def digest(self, by_place: bool = True) -> Digest:
         """Unless it is `by_place`, the whole digest is the same for any order of the amplitudes."""
         shards = self.ownership.shards_of(self.mesh.rank)
-        sums = np.zeros((len(shards), 4), np.int64)
+        sums = np.zeros((len(shards), 5), np.int64)
         sums_of = dict(zip(shards, sums, strict=True))
         for shard, (starts, *keys) in self._digest_keys(self.layout):
             threads = -(-len(keys[0]) * len(keys[1]) // _DOUBLES_PER_THREAD)
             keys = keys if by_place else [np.zeros_like(each) for each in keys]
             self.scan(digest_grid, self.work.psi, starts, *keys, sums_of[shard], threads=threads)
-        coarse, upper, lower = self.mesh.all_reduce(sums[:, 1:].sum(axis=0)).tolist()
+        own = sums[:, 1:].sum(axis=0)
+        own[-1:] -= self.work.checksum
+        coarse, upper, lower, unexplained = self.mesh.all_reduce(own).tolist()
         fine = (coarse << (FINE_BITS - COARSE_BITS)) + (upper << 32) + lower
-        return Digest(sums[:, 0].view(np.uint64).tolist(), fine / (1 << FINE_BITS), fine)
+        return Digest(
+            sums[:, 0].view(np.uint64).tolist(), fine / (1 << FINE_BITS), fine, unexplained
+        )
 
     def _make_digest_keys(self, layout: Layout) -> list[tuple[int, Grid]]:
         return [

@@ -12,6 +12,7 @@ from qshard.errors import InputError
 from qshard.exchange.mesh import Mesh
 from qshard.faults import fault_context
 from qshard.kernels.team import Team
+from qshard.numerics.seals import Seal, check_used_tables, hash_of
 from qshard.optimizers.method import Move, length_of
 from qshard.optimizers.settings import OptimizerSettings, needs_gradient
 from qshard.optimizers.state import OptimizerState, arrays_of, as_reported, block_of
@@ -39,7 +40,6 @@ from qshard.rank.requests import (
 )
 from qshard.rank.saving import load_state, run_forward_between, shard_records
 from qshard.rank.screening import screen
-from qshard.rank.seals import Seal, hash_of
 from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
 from qshard.storage.state import ShardRecord
@@ -94,6 +94,7 @@ class Worker:
         finally:  # Damage can also look like bad input, which would end the run.
             for seal in seals:
                 seal.check()
+            check_used_tables()
         own = self._optimizer if isinstance(request, Step) else None
         return Report(
             rank=self._mesh.rank,
@@ -124,6 +125,7 @@ class Worker:
                 self._state.take_angles(angles, np.zeros(1), self._plan.vectors > 1)
                 outcome = Outcome(answers=(Values(probe(self._state, request)),))
         self._state.seal.check()
+        self._state.check_copies()
         return outcome
 
     def _keep(self, block: OptimizerState) -> None:
@@ -268,7 +270,7 @@ class Worker:
         if save_as:
             self._before_saving()
         check_padding(self._state)
-        self._prepared = digest = self._state.digest()
+        self._prepared = digest = self._state.digest_after_gates()
         expect(self._plan, "its norm", digest.norm, 1.0)
         self._shards = shard_records(self._state, digest.shards, self._folder, save_as)
         if save_as:

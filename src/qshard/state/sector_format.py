@@ -14,6 +14,7 @@ from qshard.arrays import Ints
 from qshard.kernels.strings.tables import Labels, string_table
 from qshard.numerics.bit_tables import bit_counts, subset_table
 from qshard.numerics.gf2 import units
+from qshard.numerics.seals import CachedTables
 from qshard.state.layout import Layout, Shape, mask_of, members_of
 from qshard.state.row_widths import Widths, aligned, longest_of, longest_rows, side_by_side
 from qshard.state.sector import Counts, Sector
@@ -223,12 +224,16 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
     def doubles(self, prefix: int) -> int:
         return self.planes * sum(each.height * each.width for each in self.matrices(prefix))
 
-    @cached_property
+    @property
     def shard_of_prefix(self) -> Ints:
         """-1 where there is none."""
+        return self._shard_of_prefix.use()
+
+    @cached_property
+    def _shard_of_prefix(self) -> CachedTables[Ints]:
         shards = np.full(1 << self.global_bits, -1)
         shards[list(self.prefixes)] = np.arange(len(self.prefixes))
-        return shards
+        return CachedTables(shards)
 
     @cached_property
     def _starts(self) -> tuple[int, ...]:

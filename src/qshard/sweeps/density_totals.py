@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from qshard.arrays import Floats, Ints
+from qshard.errors import CorruptionError
 
 
 class StringScales(NamedTuple):
@@ -28,3 +29,10 @@ class DensityTotals(NamedTuple):
     """By side, then <p+ q>."""
     two: Ints
     """By side and then for rows with columns, <p+ r+ s q> at [p, q, r, s]."""
+    added: Ints
+    """One word: the sum of all that was added to `one` and `two`."""
+
+
+def check_added(added: Ints, *totals: Ints) -> None:
+    if (sum(int(each.sum()) for each in totals) - int(added[0])) % (1 << 64):
+        raise CorruptionError("the sums of a density matrix are damaged in memory")

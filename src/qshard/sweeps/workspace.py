@@ -4,7 +4,11 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Protocol
 
+import numpy as np
+
 from qshard.arrays import Floats, Ints
+from qshard.kernels.state.digest import add_checksum
+from qshard.kernels.state.sums import TICKET_DOUBLES
 from qshard.kernels.team import Team
 from qshard.numerics.exact import zero_sums
 from qshard.state.slices import WHOLE, Slice
@@ -92,6 +96,15 @@ class Workspace:
     exchange_buffers: BufferExchange = _copy_own_buffer
     overlaps: bool = False
     """Whether some ranks are reached by TCP, so that exchanges can run beside the arithmetic."""
+    checksum: Ints = field(default_factory=lambda: np.zeros(1, np.int64))
+    """This rank's share of psi's checksum, which gate passes keep up unless they are adjoint."""
+    copies: Ints = field(default_factory=lambda: np.zeros(1, np.int64))
+    """The checksums of the copies that operators have made, less those after their last use."""
+
+    def note_copy(self, values: Floats, sign: int) -> None:
+        """With the sign 1 for a copy or its source, and -1 after the copy's last use."""
+        threads = 1 + len(values) // (2 * TICKET_DOUBLES)
+        self.team.run(add_checksum, values, sign, self.copies, threads=threads)
 
     def index_at(self, offset: int) -> int:
         if self.overflow and offset >= self.overflow[0]:

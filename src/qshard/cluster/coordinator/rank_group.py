@@ -18,9 +18,9 @@ from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import Process
 from qshard.cluster.protocol.gauge import Gauge
 from qshard.cluster.protocol.options import JobOptions
+from qshard.numerics.seals import hash_of
 from qshard.optimizers.state import arrays_of
 from qshard.rank.requests import Outcome, Report, Request, Step, points_of
-from qshard.rank.seals import hash_of
 from qshard.storage.state import StoredState
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts

@@ -37,6 +37,7 @@ from qshard.forecast.memory import Memory
 from qshard.forecast.step_time import step_time
 from qshard.memory_file import open_memory_file
 from qshard.numerics.jit import load_entries
+from qshard.numerics.seals import used_tables_are_intact
 from qshard.placement.placement import Placement, cost, place
 from qshard.rank.program import Program
 from qshard.state.ownership import Ownership
@@ -140,7 +141,7 @@ class JobServer:
 
     def _end_if_damaged(self) -> None:
         """Tables are built from cached parts, so only a new process is sure to be rid of damage."""
-        is_intact = codec.content_hash(self._plan) == self._plan_hash
+        is_intact = codec.content_hash(self._plan) == self._plan_hash and used_tables_are_intact()
         if not (is_intact and all(each.seal.is_intact for each in _programs.values())):
             log.warning("a plan or its tables are damaged in memory, so the job server ends")
             raise SystemExit(1)

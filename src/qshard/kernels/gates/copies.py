@@ -12,6 +12,7 @@ from numba import types
 from qshard.arrays import Floats, Ints
 from qshard.kernels import vector
 from qshard.kernels.bits import trailing_zeros
+from qshard.kernels.checksum import emit_add_words, sum_of_words
 from qshard.kernels.gates import tables as t
 from qshard.kernels.gates.elements import word
 from qshard.kernels.registers import WIDE
@@ -27,18 +28,37 @@ from qshard.kernels.vector import (
 from qshard.numerics.jit import kernel
 
 _BLOCKS_AHEAD = 8
+_BLOCK = ARRAY, ARRAY, types.int64, ARRAY, types.int64, types.float64
 
 
-@vector.instruction(types.void, ARRAY, ARRAY, types.int64, ARRAY, types.int64, types.float64)
+@vector.instruction(types.void, *_BLOCK)
 def _copy_block(
     builder: Any, table: Any, source: Any, read: Any, target: Any, write: Any, scale: Any
 ) -> None:
+    _emit_copy(builder, table, source, read, target, write, scale)
+
+
+@vector.instruction(vector.vector, *_BLOCK, vector.vector)
+def _copy_and_add_words(
+    builder: Any, table: Any, source: Any, read: Any, target: Any, write: Any, scale: Any, to: Any
+) -> Any:
+    for value in _emit_copy(builder, table, source, read, target, write, scale):
+        to = emit_add_words(builder, to, value)
+    return to
+
+
+def _emit_copy(
+    builder: Any, table: Any, source: Any, read: Any, target: Any, write: Any, scale: Any
+) -> list[Any]:
+    """Returns the vectors that it stores."""
     aligned = builder.and_(write, write.type(-LANES))
     rows = (_by_permutes if WIDE else _by_lanes)(builder, table, source, read, write)
     for row, value in enumerate(rows):
         index = builder.xor(aligned, entry_of(builder, table, t.TO + t.OFFSETS + row))
         at = vector_pointer(builder, target, index)
-        builder.store(builder.fmul(broadcast(builder, scale), value), at, align=8)
+        rows[row] = builder.fmul(broadcast(builder, scale), value)
+        builder.store(rows[row], at, align=8)
+    return rows
 
 
 def _by_lane(builder: Any, table: Any, column: int, index: Any) -> Any:
@@ -85,17 +105,32 @@ def _by_lanes(builder: Any, table: Any, source: Any, read: Any, write: Any) -> l
 
 @kernel
 def copy_tile(
-    table: Ints, source: Floats, read: int, target: Floats, write: int, scale: float, far: int
-) -> None:
-    """`far` is the side, FROM or TO, that lies in the state and is worth prefetching, or 0."""
+    table: Ints,
+    source: Floats,
+    read: int,
+    target: Floats,
+    write: int,
+    scale: float,
+    far: int,
+    is_summed: bool,
+) -> int:
+    """Returns the checksum of what it writes if that `is_summed`, and otherwise 0.
+
+    `far` is the side, FROM or TO, that lies in the state and is worth prefetching, or 0.
+    """
     distant, ahead = (source, read) if far == t.FROM else (target, write)
-    count = table[t.BLOCK_COUNT]
+    count, words = table[t.BLOCK_COUNT], vector.splat(0.0)
     for done in range(1 - _BLOCKS_AHEAD, count + 1):
         if far and done + _BLOCKS_AHEAD <= count:
             for row in range(LANES):
                 vector.prefetch(distant, ahead ^ word(table, far + t.OFFSETS + row))
             ahead ^= word(table, far + t.STRIDES + trailing_zeros(done + _BLOCKS_AHEAD))
         if done > 0:
-            _copy_block(table, source, read, target, write, scale)
+            if is_summed:
+                words = _copy_and_add_words(table, source, read, target, write, scale, words)
+            else:
+                _copy_block(table, source, read, target, write, scale)
             read ^= table[t.FROM + t.STRIDES + trailing_zeros(done)]
             write ^= table[t.TO + t.STRIDES + trailing_zeros(done)]
+    checksum: int = sum_of_words(words)
+    return checksum

@@ -69,7 +69,7 @@ def _run_steps(
         step = steps[number]
         if step[t.KIND] == t.CHANGE_COORDINATES:
             for first in range(0, vectors * LANES, LANES):
-                copy_tile(copies[step[t.COPY]], scratch, first, scratch, first, 1.0, 0)
+                copy_tile(copies[step[t.COPY]], scratch, first, scratch, first, 1.0, 0, False)
         elif step[t.KIND] == t.SUBTILES:
             tables = steps, rotations, conditions, entries
             _run_subtiles(*tables, number, label, scratch, slots, vectors)
@@ -168,7 +168,7 @@ def _locate(row: Ints, bits: int) -> tuple[int, int, int]:
 @entry(
     "void(i8[::1], i8, i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
     " f8[::1], f8[:, ::1], f8[::1], f8[::1], i8, i8, i8, i8, i8, f8[:, ::1], i8[:, ::1], i8,"
-    " i8[:, ::1])"
+    " i8[:, ::1], i8[::1])"
 )
 def run_passes(
     tickets: Ints,
@@ -192,13 +192,14 @@ def run_passes(
     all_sums: Ints,
     slots: int,
     angle_sums: Ints,
+    checksum: Ints,
 ) -> None:
     """`factors` has each rotation's cosine, sine and gradient weight. `all_sums` is the scratch.
 
     Only the tiles are done that have `value` in the bits `fixed`.
     """
     scratch, sums = all_scratch[thread], all_sums[thread]
-    tiles_before = 0
+    tiles_before, change, is_forward = 0, 0, vectors == 1
     for number in range(len(passes)):
         row = passes[number]
         tiles = len(psi) >> (row[t.TILE_BITS] + bit_count(fixed))
@@ -212,16 +213,16 @@ def run_passes(
                 if _is_live(row, conditions, label):
                     gather, scatter = copies[row[t.GATHER]], copies[row[t.SCATTER]]
                     for each in range(vectors):
-                        state = lam if each else psi
-                        copy_tile(
-                            gather, state, origin, scratch, read ^ (each * LANES), 1.0, t.FROM
+                        state, place = lam if each else psi, read ^ (each * LANES)
+                        change -= copy_tile(
+                            gather, state, origin, scratch, place, 1.0, t.FROM, is_forward
                         )
                     tables = row, steps, rotations, conditions, copies, entries
                     _run_steps(*tables, label, scratch, slots, vectors)
                     for each in range(vectors):
-                        state = lam if each else psi
-                        copy_tile(
-                            scatter, scratch, write ^ (each * LANES), state, origin, scale, t.TO
+                        state, place = lam if each else psi, write ^ (each * LANES)
+                        change += copy_tile(
+                            scatter, scratch, place, state, origin, scale, t.TO, is_forward
                         )
                     if vectors == 2:
                         _collect_gradients(row, steps, rotations, scratch, sums, slots)
@@ -233,3 +234,4 @@ def run_passes(
                 first = slots + t.SLOT * (rotation - row[t.FIRST_ROTATION]) + t.SUM
                 publish(sums, first, rotations[rotation, t.ANGLE], angle_sums)
         tiles_before += tiles
+    fetch_add(checksum, 0, change)

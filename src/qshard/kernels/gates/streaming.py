@@ -2,9 +2,10 @@
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import parity
+from qshard.kernels.checksum import change_by_copy
 from qshard.kernels.gates.passes import publish
 from qshard.kernels.gates.tables import ANGLE, MASK, VALUE, X, Z
-from qshard.kernels.team import finish, take
+from qshard.kernels.team import fetch_add, finish, take
 from qshard.numerics.exact import LIMBS, accumulate
 from qshard.numerics.jit import entry
 
@@ -13,7 +14,7 @@ _TICKET = 1 << 14
 
 @entry(
     "void(i8[::1], i8, i8[::1], i8[:, ::1], f8[::1], f8[::1], f8[::1], f8[::1], f8[::1],"
-    " i8, i8, i8, i8[:, ::1], i8[:, ::1])"
+    " i8, i8, i8, i8[:, ::1], i8[:, ::1], i8[::1])"
 )
 def stream_rotation(
     tickets: Ints,
@@ -30,13 +31,14 @@ def stream_rotation(
     tile: int,
     all_sums: Ints,
     angle_sums: Ints,
+    checksum: Ints,
 ) -> None:
     """Masks are of physical bits. The partners differ already in the flips outside the `tile`."""
     total = all_sums[thread, :LIMBS]
     for limb in range(LIMBS):
         total[limb] = 0
     cos, sin, flip = factors[0], factors[1], rotation[X] & (tile - 1)
-    first = take(tickets) * _TICKET
+    first, change = take(tickets) * _TICKET, 0
     while first < len(psi):
         for origin in range(first, min(first + _TICKET, len(psi)), tile):
             gradient = 0.0
@@ -47,8 +49,10 @@ def stream_rotation(
                 if failed:
                     continue
                 sign = 1.0 - 2.0 * parity(rotation[Z] & index)
-                partner = sign * psi_partners[place ^ flip]
-                psi[place] = cos * psi[place] + sin * partner
+                own, other = psi[place], psi_partners[place ^ flip]
+                partner = sign * other
+                psi[place] = new = cos * own + sin * partner
+                change += change_by_copy(own, other, new)
                 if vectors == 2:
                     gradient += lam[place] * partner
                     lam[place] = cos * lam[place] + sin * sign * lam_partners[place ^ flip]
@@ -56,3 +60,4 @@ def stream_rotation(
         finish(tickets)
         first = take(tickets) * _TICKET
     publish(total, 0, rotation[ANGLE], angle_sums)
+    fetch_add(checksum, 0, change)

@@ -8,6 +8,7 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import deposit, parity
+from qshard.kernels.checksum import checksum_of_vectors
 from qshard.kernels.hamiltonian import electron_tables as at
 from qshard.kernels.hamiltonian.electron_tables import Block, Scratch, Tables
 from qshard.kernels.hamiltonian.lanes import nonzero_lanes
@@ -90,9 +91,16 @@ def list_rows(tables: Tables, block: Block, line: int, vector: Floats, addresses
 
 
 @inlined
-def gather(tables: Tables, scratch: Scratch, block: Block, psi: Floats) -> bool:
-    """Whether the block holds anything but zeros."""
-    present = start = 0
+def checksum_of_line(tables: Tables, scratch: Scratch, block: Block, line: int) -> int:
+    first, end, _ = rows_of(tables, block, line)
+    x = scratch.x[at.start_of(scratch, block, line) :]
+    return checksum_of_vectors(x[: ROW * (end - first)])
+
+
+@inlined
+def gather(tables: Tables, scratch: Scratch, block: Block, psi: Floats) -> tuple[bool, int]:
+    """Whether the block holds anything but zeros, and the checksum of its copy."""
+    present = start = checksum = 0
     first_line, end_line = block.job[at.FIRST_LINE], block.job[at.END_LINE]
     for line in range(first_line, end_line):
         first, end, origin = rows_of(tables, block, line)
@@ -109,9 +117,10 @@ def gather(tables: Tables, scratch: Scratch, block: Block, psi: Floats) -> bool:
                 store(
                     scratch.x, start + ROW * number + half, value * load(tables.signs, code + half)
                 )
+        checksum += checksum_of_line(tables, scratch, block, line)
         # Lines of odd length fall on different sets of the cache.
         start += ROW * ((end - first) | 1)
-    return present != 0
+    return present != 0, checksum
 
 
 @inlined

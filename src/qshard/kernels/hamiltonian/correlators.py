@@ -4,6 +4,7 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import bit_count, deposit, next_within, parity
+from qshard.kernels.checksum import checksum_of_vectors
 from qshard.kernels.hamiltonian import rows as tiled
 from qshard.kernels.hamiltonian.lanes import flip_lanes
 from qshard.kernels.hamiltonian.rows import gather, list_offsets
@@ -23,7 +24,10 @@ def scratch_for(tile_bits: int, correlators: int) -> int:
     return (1 << tiled.MAX_ROW_BITS) + (2 << tile_bits) + LIMBS * correlators
 
 
-@entry("void(i8[::1], i8, f8[:, ::1], i8[:, ::1], i8[:, ::1], f8[::1], f8[::1], i8, i8[:, ::1])")
+@entry(
+    "void(i8[::1], i8, f8[:, ::1], i8[:, ::1], i8[:, ::1], f8[::1], f8[::1], i8, i8[:, ::1],"
+    " i8[::1])"
+)
 def measure_correlators(
     tickets: Ints,
     thread: int,
@@ -34,11 +38,12 @@ def measure_correlators(
     psi: Floats,
     first_index: int,
     sums: Ints,
+    copies: Ints,
 ) -> None:
     """`source` is psi or a copy of its partner."""
     offsets = scratches[thread, : 1 << tiled.MAX_ROW_BITS].view(np.int64)
     scratch = scratches[thread, 1 << tiled.MAX_ROW_BITS :]
-    ticket, first_ticket = take(tickets), 0
+    ticket, first_ticket, change = take(tickets), 0, 0
     for pass_row in passes:
         size = 8 << pass_row[tiled.ROW_BITS]
         end_ticket = first_ticket + len(psi) // size
@@ -51,17 +56,20 @@ def measure_correlators(
             totals[:] = 0
             while ticket < end_ticket:
                 base = deposit(ticket - first_ticket, ~pass_row[tiled.TILE])
-                present = gather(psi, base, offsets, own)
-                if present and (
-                    not apart or gather(source, base ^ pass_row[tiled.PARTNER], offsets, other)
-                ):
+                present, checksum = gather(psi, base, offsets, own)
+                if present and apart:
+                    present, more = gather(source, base ^ pass_row[tiled.PARTNER], offsets, other)
+                    checksum += more
+                if present:
                     _measure_tile(members, first_index + base, own, other, totals)
+                    change += checksum - checksum_of_vectors(scratch[: size + apart * size])
                 finish(tickets)
                 ticket = take(tickets)
             for slot in range(len(members)):
                 for limb in range(LIMBS):
                     fetch_add(sums[members[slot, NUMBER]], limb, totals[LIMBS * slot + limb])
         first_ticket = end_ticket
+    fetch_add(copies, 0, change)
 
 
 @kernel

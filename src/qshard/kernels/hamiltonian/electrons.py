@@ -15,7 +15,7 @@ from qshard.kernels.hamiltonian.lanes import flip_lanes
 from qshard.kernels.hamiltonian.multiply import MAX_SOURCES, PANEL_STRIDE, ROW, multiply_rows
 from qshard.kernels.hamiltonian.packed import gather_lanes, scatter_lanes
 from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES, close_totals
-from qshard.kernels.team import finish, take, wait_until
+from qshard.kernels.team import fetch_add, finish, take, wait_until
 from qshard.kernels.vector import LANES, fma, load, negate_lanes, splat, store
 from qshard.numerics.jit import entry, inlined, kernel
 
@@ -39,7 +39,7 @@ def scratch_for(block_rows: int) -> int:
 
 @entry(
     f"void(i8[::1], i8, f8[:, ::1], {at.TABLES_TYPE}, i8, f8[::1], f8[::1], i8, i8, i8, i8[::1],"
-    " i8[::1])"
+    " i8[::1], i8[::1])"
 )
 def apply_excitations(
     tickets: Ints,
@@ -54,6 +54,7 @@ def apply_excitations(
     value: int,
     energy_sum: Ints,
     lam_sum: Ints,
+    copies: Ints,
 ) -> None:
     """lam += excitations * psi. lam may be empty. Threads share blocks of over `part_rows`."""
     tables, doubles = Tables(*arrays), scratches[thread]
@@ -73,7 +74,7 @@ def apply_excitations(
     )
     scratch.totals[:] = 0
     scratch.y[:] = 0.0
-    ticket, first_ticket = take(tickets), 0
+    ticket, first_ticket, change = take(tickets), 0, 0
     for pass_row in tables.passes:
         jobs, parts = tables.jobs[pass_row[at.FIRST_JOB] : pass_row[at.END_JOB]], 1
         for job in jobs:
@@ -87,9 +88,10 @@ def apply_excitations(
             if present:
                 blocks.find_signs(tables, scratch, block, first_index)
                 if pass_row[at.PACKED]:
-                    gather_lanes(tables, scratch, block, psi)
+                    change += gather_lanes(tables, scratch, block, psi)
                 else:
-                    present = blocks.gather(tables, scratch, block, psi)
+                    present, checksum = blocks.gather(tables, scratch, block, psi)
+                    change += checksum
             for each in range(present * pass_row[at.PARTS]):
                 sum_outer_parts(tables, scratch, at.part_of(block, each), first_index)
             if len(lam):
@@ -102,10 +104,13 @@ def apply_excitations(
                         scatter_lanes(tables, scratch, block, line, lam)
                     else:
                         blocks.scatter(tables, scratch, block, line, lam)
+            for line in range(block.job[at.FIRST_LINE], block.job[at.END_LINE] * present):
+                change -= blocks.checksum_of_line(tables, scratch, block, line)
             finish(tickets)
             ticket = take(tickets)
         first_ticket = end_ticket
     close_totals(scratch.totals, energy_sum, lam_sum, len(lam) > 0)
+    fetch_add(copies, 0, change)
 
 
 @inlined

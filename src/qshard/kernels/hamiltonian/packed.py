@@ -9,7 +9,7 @@ import numpy as np
 from qshard.arrays import Floats
 from qshard.kernels.bits import parity
 from qshard.kernels.hamiltonian import electron_tables as at
-from qshard.kernels.hamiltonian.blocks import rows_of
+from qshard.kernels.hamiltonian.blocks import checksum_of_line, rows_of
 from qshard.kernels.hamiltonian.electron_tables import Block, Scratch, Tables
 from qshard.kernels.hamiltonian.multiply import ROW
 from qshard.kernels.vector import fma, lane_sum, load, negate_lanes, prefetch, splat, store
@@ -20,9 +20,10 @@ _ROWS_AHEAD = 6
 
 
 @inlined
-def gather_lanes(tables: Tables, scratch: Scratch, block: Block, psi: Floats) -> None:
+def gather_lanes(tables: Tables, scratch: Scratch, block: Block, psi: Floats) -> int:
+    """Returns the checksum of the copy."""
     odd_lanes, x, lanes = scratch.odd_lanes, scratch.x, block.lanes
-    odd_lanes[0] = start = 0
+    odd_lanes[0] = start = checksum = 0
     for string in range(1, 1 << block.pass_row[at.SIDE_B]):
         lowest = string & -string
         if string == lowest:
@@ -41,7 +42,9 @@ def gather_lanes(tables: Tables, scratch: Scratch, block: Block, psi: Floats) ->
                 prefetch(psi, ahead + lanes[lane])
                 x[np.uint64(here + lane)] = psi[np.uint64(there + lanes[lane])]
         _apply_signs(tables, scratch, block, line, x[start:])
+        checksum += checksum_of_line(tables, scratch, block, line)
         start += ROW * ((end - first) | 1)
+    return checksum
 
 
 @inlined

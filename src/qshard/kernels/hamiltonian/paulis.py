@@ -11,12 +11,13 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import bit_count, deposit, parity, trailing_zeros
+from qshard.kernels.checksum import checksum_of_vectors
 from qshard.kernels.hamiltonian import factors as loop
 from qshard.kernels.hamiltonian import rows as tiled
 from qshard.kernels.hamiltonian.lanes import nonzero_lanes
 from qshard.kernels.hamiltonian.rows import gather, list_offsets
 from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES, add_totals, close_totals
-from qshard.kernels.team import finish, take, wait_until
+from qshard.kernels.team import fetch_add, finish, take, wait_until
 from qshard.kernels.vector import LANE_BITS, fma, load, negate_lanes, prefetch, splat, store
 from qshard.numerics.jit import entry, inlined, kernel
 
@@ -47,7 +48,7 @@ def scratch_for(tile_bits: int) -> int:
 
 @entry(
     "void(i8[::1], i8, f8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], f8[::1], "
-    "f8[::1], f8[::1], f8[::1], i8, i8, i8, i8[::1], i8[::1])"
+    "f8[::1], f8[::1], f8[::1], i8, i8, i8, i8[::1], i8[::1], i8[::1])"
 )
 def apply_paulis(
     tickets: Ints,
@@ -66,6 +67,7 @@ def apply_paulis(
     value: int,
     energy_sum: Ints,
     lam_sum: Ints,
+    copies: Ints,
 ) -> None:
     """lam += terms * source. `source` is psi or a copy of its partner, and lam may be empty."""
     scratch = scratches[thread]
@@ -74,7 +76,7 @@ def apply_paulis(
     tables = scratch[_TABLES:_INTEGERS]
     integers = scratch[_INTEGERS:_ROWS].view(np.int64)
     records, strides, offsets = integers, integers[_STRIDES:], integers[_OFFSETS:]
-    ticket, first_ticket = take(tickets), 0
+    ticket, first_ticket, change = take(tickets), 0, 0
     for pass_row in passes:
         rows = 1 << pass_row[tiled.ROW_BITS]
         end_ticket = first_ticket + (len(psi) >> bit_count(fixed)) // (8 * rows)
@@ -83,7 +85,7 @@ def apply_paulis(
             list_offsets(pass_row, offsets)
         while ticket < end_ticket:
             base = deposit(ticket - first_ticket, ~(pass_row[tiled.TILE] | fixed)) | value
-            present = gather(source, base ^ pass_row[tiled.PARTNER], offsets, x)
+            present, checksum = gather(source, base ^ pass_row[tiled.PARTNER], offsets, x)
             if present or pass_row[tiled.OVERWRITES]:
                 y[:] = 0.0
                 first, end = pass_row[tiled.FIRST], pass_row[tiled.END]
@@ -102,10 +104,13 @@ def apply_paulis(
                 in_x = not pass_row[tiled.PARTNER] and source.ctypes.data == psi.ctypes.data
                 own, overwrites = x if in_x else x[:0], pass_row[tiled.OVERWRITES]
                 _scatter(y, own, psi, lam, base, offsets, overwrites, totals)
+            if present:
+                change += checksum - checksum_of_vectors(x)
             finish(tickets)
             ticket = take(tickets)
         first_ticket = end_ticket
     close_totals(totals, energy_sum, lam_sum, len(lam) > 0)
+    fetch_add(copies, 0, change)
 
 
 @kernel

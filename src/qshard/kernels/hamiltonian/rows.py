@@ -2,8 +2,9 @@
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import trailing_zeros
+from qshard.kernels.checksum import add_words, sum_of_words
 from qshard.kernels.hamiltonian.lanes import nonzero_lanes
-from qshard.kernels.vector import LANE_BITS, load, prefetch, store
+from qshard.kernels.vector import LANE_BITS, load, prefetch, splat, store
 from qshard.numerics.jit import inlined, kernel
 
 MAX_ROW_BITS = 13
@@ -22,12 +23,13 @@ def list_offsets(pass_row: Ints, offsets: Ints) -> None:
 
 
 @kernel
-def gather(source: Floats, base: int, offsets: Ints, x: Floats) -> bool:
-    """Whether the tile holds anything but zeros."""
-    present, rows = 0, len(x) >> LANE_BITS
+def gather(source: Floats, base: int, offsets: Ints, x: Floats) -> tuple[bool, int]:
+    """Whether the tile holds anything but zeros, and its checksum."""
+    present, rows, words = 0, len(x) >> LANE_BITS, splat(0.0)
     for row in range(rows):
         prefetch(source, base + offsets[(row + ROWS_AHEAD) & (rows - 1)])
         value = load(source, base + offsets[row])
         present |= nonzero_lanes(value)
+        words = add_words(words, value)
         store(x, 8 * row, value)
-    return present != 0
+    return present != 0, sum_of_words(words)

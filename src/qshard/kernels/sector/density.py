@@ -23,6 +23,7 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import parity
+from qshard.kernels.checksum import add_words, sum_of_words
 from qshard.kernels.sector.outer_products import (
     LINE_BITS,
     MOST_SUMS,
@@ -33,7 +34,7 @@ from qshard.kernels.sector.outer_products import (
 )
 from qshard.kernels.sector.pauli_lanes import signed_by_parity
 from qshard.kernels.strings.numbers import list_strings, number_of
-from qshard.kernels.team import finish, take
+from qshard.kernels.team import fetch_add, finish, take
 from qshard.kernels.vector import LANES, load, splat, store
 from qshard.numerics.jit import entry, inlined, kernel
 
@@ -123,7 +124,7 @@ def _parts_of(doubles: Floats, sizes: Ints) -> _DensityScratch:
 @entry(
     "void(i8[::1], i8, f8[:, ::1], Tuple((i8[::1], i8[:, ::1], i8[:, ::1], i8[::1], i8[:, ::1],"
     " f8[:, ::1], i8[:, ::1], i8[::1], i8[::1], i8[::1], i8[::1])), f8[::1], f8[::1], b1, f8,"
-    " i8[:, :, :, :, :, ::1])"
+    " i8[:, :, :, :, :, ::1], i8[::1])"
 )
 def add_densities(
     tickets: Ints,
@@ -135,8 +136,9 @@ def add_densities(
     differ: bool,
     unit: float,
     totals: Ints,
+    added: Ints,
 ) -> None:
-    """Adds multiples of `unit` to `totals[thread, part, excitation, x, y]`.
+    """Adds multiples of `unit` to `totals[thread, part, excitation, x, y]`, and all to `added`.
 
     The vectors start with the matrix. Some elements that are not wanted get meaningless sums.
     """
@@ -151,7 +153,8 @@ def add_densities(
         list_strings(tables.string_table, sizes[CORE_ONES], 0, first, cores)
         while len(cores):
             taken = _take_cores(tables, scratch, cores, unit)
-            _measure(tables, scratch, taken, band, bra, ket, differ, totals[thread])
+            own = _measure(tables, scratch, taken, band, bra, ket, differ, totals[thread])
+            fetch_add(added, 0, own)
             cores = cores[taken:]
             finish(tickets)
         ticket = take(tickets)
@@ -223,9 +226,12 @@ def _measure(
     ket: Floats,
     differ: bool,
     totals: Ints,
-) -> None:
-    """Each pair of classes in turn, with the excitations that join them."""
-    sizes, packed = tables.sizes, 0
+) -> int:
+    """Each pair of classes in turn, with the excitations that join them.
+
+    Returns the sum of what it adds to the totals, unless a panel changes meanwhile.
+    """
+    sizes, packed, added = tables.sizes, 0, 0
     firsts = scratch.edges[taken * sizes[ORDER] :]
     for ket_class in range(sizes[ORDER]):
         lines = len(_lines_of(tables, ket_class, band))
@@ -238,12 +244,32 @@ def _measure(
                 continue
             for own in classes:
                 if not (packed >> own) & 1:
-                    _pack(tables, scratch, own, firsts[own], band, bra, 0)
-                    if differ:
-                        _pack(tables, scratch, own, firsts[own], band, ket, 1)
+                    for vector in range(1 + differ):
+                        values = ket if vector else bra
+                        _pack(tables, scratch, own, firsts[own], band, values, vector)
+                        added += _checksum_of_panel(tables, scratch, own, firsts[own], band, vector)
                     packed |= 1 << own
             _multiply(tables, scratch, classes, firsts[ket_class], excitations, lines, differ)
-            _flush(tables, scratch, classes, firsts[ket_class], excitations, totals)
+            added += _flush(tables, scratch, classes, firsts[ket_class], excitations, totals)
+    for own in range(sizes[ORDER]):
+        for vector in range((packed >> own & 1) * (1 + differ)):
+            added -= _checksum_of_panel(tables, scratch, own, firsts[own], band, vector)
+    return added
+
+
+@kernel
+def _checksum_of_panel(
+    tables: DensityTables, scratch: _DensityScratch, own: int, first: int, band: int, vector: int
+) -> int:
+    """0 for the small panels without excitations, which take each other's place."""
+    stride, total = tables.sizes[PANEL_STRIDE], splat(0.0)
+    for plane in range(tables.sizes[PLANES] * tables.sizes[IS_EXCITED]):
+        place = _panel_of(tables, own, vector, plane)
+        for line in range(len(_lines_of(tables, own, band))):
+            for lane in range(first & -LANES, (own + 1) * stride, LANES):
+                total = add_words(total, load(scratch.panels, place + line * stride + lane))
+    checksum: int = sum_of_words(total)
+    return checksum
 
 
 @inlined
@@ -362,11 +388,14 @@ def _flush(
     first: int,
     excitations: tuple[int, int],
     totals: Ints,
-) -> None:
-    """Add the sums within each core to the totals without rounding, and start all sums again."""
+) -> int:
+    """Add the sums within each core to the totals without rounding, and start all sums again.
+
+    Returns the sum of the integers that it added.
+    """
     stride, order = tables.sizes[PANEL_STRIDE], tables.sizes[ORDER]
     numbers, sums, inverses = scratch.numbers, scratch.sums, scratch.inverses
-    terms = 2 * tables.sizes[PLANES] - 1
+    terms, added = 2 * tables.sizes[PLANES] - 1, 0
     for lane in range(first & -LANES, (classes[1] + 1) * stride, LANES):
         ket_inverses = load(inverses, order * stride + lane)
         for x in range(scratch.partners[lane], scratch.partners[lane + 1]):
@@ -383,10 +412,13 @@ def _flush(
                     for y in own:
                         value = sums[np.uint64(at + y - lane)]
                         upper, column = np.int64(value), np.uint64(numbers[np.uint64(y)])
+                        lower = np.int64((value - upper) * (1 << LOWER_BITS))
                         row[column, 0] += upper
-                        row[column, 1] += np.int64((value - upper) * (1 << LOWER_BITS))
+                        row[column, 1] += lower
+                        added += int(upper + lower)
                     store(sums, at, splat(ORIGIN))
                     at += stride * stride
+    return added
 
 
 @entry("void(i8[::1], i8[::1], i8[::1], i8[::1], i8[:, ::1], i8, i8[::1], i8[::1])")

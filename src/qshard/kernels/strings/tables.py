@@ -5,12 +5,12 @@ Each bit may have a *label*, and a string's label is the XOR of its ones' labels
 of possible labels, a power of two. With order 1 the counts are binomials.
 """
 
-from functools import lru_cache
 from math import comb
 
 import numpy as np
 
 from qshard.arrays import Ints
+from qshard.numerics.seals import sealed_cache
 
 Labels = tuple[int, ...]
 """One for each bit, lowest first."""
@@ -22,7 +22,7 @@ COUNTS = LABELS + 64
 """A string table. `BYTE_LABELS` and `BYTE_NUMBERS` hold where those two parts start."""
 
 
-@lru_cache(512)
+@sealed_cache(512)
 def string_counts(labels: Labels, order: int, mask: int = -1) -> Ints:
     """[bits, ones, label]: the strings within the mask that use only so many of the lowest bits."""
     counts = np.zeros((len(labels) + 1, len(labels) + 1, order), np.int64)
@@ -35,7 +35,7 @@ def string_counts(labels: Labels, order: int, mask: int = -1) -> Ints:
     return counts
 
 
-@lru_cache(128)
+@sealed_cache(128)
 def string_table(labels: Labels, order: int, mask: int = -1) -> Ints:
     """For `kernels.strings.numbers`, of the strings within the mask. Callers must not change it.
 

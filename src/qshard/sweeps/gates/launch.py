@@ -7,6 +7,7 @@ from typing import Any
 import numpy as np
 
 from qshard.kernels.gates.claims import no_claims
+from qshard.numerics.seals import unchanged
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.gates.factors import RotationFactors
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
@@ -34,23 +35,24 @@ class GateSweep(ABC):
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
         scratch, rows = work.team.scratch(self.scratch_doubles), self._tables[0][passes]
         threads = min(work.team.size, max(1, len(work.psi) >> (self._tile_bits + part.bits)))
-        work.team.run(
-            self._kernel,
-            no_claims(threads, len(rows)),
-            rows,
-            *self._tables[1:],
-            self._factors.at(work.angles),
-            work.psi,
-            work.psi if work.lam is None else work.lam,
-            self._vectors,
-            work.first_index,
-            self._shard_bits,
-            *part,
-            scratch,
-            scratch.view(np.int64),
-            *self._last_arguments(work),
-            threads=threads,
-        )
+        with unchanged("sines and cosines", self._factors.at(work.angles)) as factors:
+            work.team.run(
+                self._kernel,
+                no_claims(threads, len(rows)),
+                rows,
+                *self._tables[1:],
+                factors,
+                work.psi,
+                work.psi if work.lam is None else work.lam,
+                self._vectors,
+                work.first_index,
+                self._shard_bits,
+                *part,
+                scratch,
+                scratch.view(np.int64),
+                *self._last_arguments(work),
+                threads=threads,
+            )
 
     @abstractmethod
     def _last_arguments(self, work: Workspace) -> tuple[Any, ...]: ...

@@ -8,6 +8,7 @@ from qshard.arithmetic.gate_passes import StreamPass
 from qshard.arrays import Floats
 from qshard.kernels.gates.streaming import stream_rotation
 from qshard.numerics.exact import LIMBS
+from qshard.numerics.seals import unchanged
 from qshard.state.layout import Layout, bits_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.gates.factors import RotationFactors
@@ -52,6 +53,8 @@ class StreamedSweep:
                 1 << self._tile_bits,
                 work.team.scratch(LIMBS).view(np.int64),
                 work.angle_sums,
+                work.checksum,
             )
 
-        work.stream(vectors, self._flip, self._tile_bits, consume)
+        with unchanged("sines and cosines", factors):
+            work.stream(vectors, self._flip, self._tile_bits, consume)

@@ -52,8 +52,8 @@ class TiledSweep(GateSweep):
         most_rotations = int((rows[:, t.END_ROTATION] - rows[:, t.FIRST_ROTATION]).max())
         self.scratch_doubles = self._slots + t.SLOT * most_rotations
 
-    def _last_arguments(self, work: Workspace) -> tuple[int, Ints]:
-        return self._slots, work.angle_sums
+    def _last_arguments(self, work: Workspace) -> tuple[int, Ints, Ints]:
+        return self._slots, work.angle_sums, work.checksum
 
 
 class _TileTables:

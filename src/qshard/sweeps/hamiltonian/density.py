@@ -41,6 +41,7 @@ class DensitySweep(RowSweep):
             work.psi[block],
             work.index_at(block.start),
             work.density_sums,
+            work.copies,
             threads=1 + ((len(passes) * len(source)) >> 15),
         )
 

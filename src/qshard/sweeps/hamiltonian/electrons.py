@@ -41,5 +41,6 @@ class ElectronSweep:
             *part,
             work.energy_sum,
             work.lam_sum,
+            work.copies,
             threads=threads,
         )

@@ -42,6 +42,7 @@ class PauliSweep(RowSweep):
             *part,
             work.energy_sum,
             work.lam_sum,
+            work.copies,
             threads=1 + ((len(passes) * len(source)) >> (15 + part.bits)),
         )
 

@@ -40,12 +40,16 @@ class RowSweep(ABC):
                 work.stream([work.psi], remote, int(table[:, TILE].max()).bit_length(), consume)
             else:
                 for view in work.ranges():
-                    self._consume(view, table, part, 0, [view.psi])
+                    self._apply(view, table, part, view.psi, slice(0, len(view.psi)))
 
     def _consume(
         self, work: Workspace, passes: Ints, part: Slice, offset: int, copy: Sequence[Floats]
     ) -> None:
-        self._apply(work, passes, part, copy[0], slice(offset, offset + len(copy[0])))
+        """Each block is copied once, so the copies add up to the blocks."""
+        block = slice(offset, offset + len(copy[0]))
+        work.note_copy(work.psi[block], 1)
+        self._apply(work, passes, part, copy[0], block)
+        work.note_copy(copy[0], -1)
 
     @abstractmethod
     def _apply(

@@ -19,7 +19,7 @@ from qshard.state.layout import members_of
 from qshard.state.sector_format import Matrix
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import labels_of, strings
-from qshard.sweeps.density_totals import DensityTotals
+from qshard.sweeps.density_totals import DensityTotals, check_added
 from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -135,7 +135,7 @@ class _BoundPass:
         values = [work.psi] if work.lam is None or vectors == 1 else [work.lam, work.psi]
         excitations, members = max(1, len(each.excitations)), len(each.members)
         found = np.zeros((work.team.size, self._planes, excitations, members, members, 2), np.int64)
-        used = 0
+        used, added = 0, np.zeros(1, np.int64)
         for matrix, sides in matrices:
             side, other = sides[each.on_rows], sides[not each.on_rows]
             if side.ones < each.members.shape[1] or (len(each.excitations) and not other.ones):
@@ -169,10 +169,13 @@ class _BoundPass:
                 vectors == 2,
                 totals.bounds[0],
                 found,
+                added,
                 threads=threads,
             )
             used = max(used, threads)
-        self._add(totals, bra, found[:used].sum(axis=0))
+        found = found[:used].sum(axis=0)
+        self._add(totals, bra, found)
+        check_added(added, found)
 
     def _scales(self, totals: DensityTotals, vector: int, side: SideStrings) -> Floats:
         known, scales = totals.scales[vector][self._pass.on_rows]
@@ -235,3 +238,4 @@ class _BoundPass:
         else:
             (p, r), (q, s) = created, annihilated
             totals.two[bra, :, int(each.on_rows)][:, p, q, r, s] += found[:, 0]
+        totals.added[:] += found.sum()

@@ -1,7 +1,7 @@
 """The kernel calls that apply Pauli terms to a sector."""
 
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from functools import cache, lru_cache
+from functools import lru_cache
 from itertools import product
 from typing import NamedTuple
 
@@ -15,6 +15,7 @@ from qshard.kernels.sector import paulis as kernel
 from qshard.kernels.state.sums import clear
 from qshard.kernels.strings.tables import string_counts, string_table
 from qshard.kernels.vector import LANES
+from qshard.numerics.seals import sealed_cache
 from qshard.placement.streaming import PAULI_ROUND_DOUBLES
 from qshard.state.ownership import Ownership
 from qshard.state.sector import Sector
@@ -81,7 +82,7 @@ class SectorPauliSweep:
             binding.ownership.ranks > 1 and bool((each >> self._format.shard_bits).any())
             for each in self._flips
         ]
-        self._schedule = cache(self._make_schedule)
+        self._schedule = sealed_cache()(self._make_schedule)
 
     @classmethod
     def of(cls, passes: Sequence[SectorPauliPass], binding: Binding) -> "SectorPauliSweep":
@@ -174,6 +175,8 @@ class SectorPauliSweep:
                     for plane in range(self._format.planes)
                 ]
                 np.concatenate(runs, out=each.buffer[part])
+                for run in runs:
+                    work.note_copy(run, 1)
 
         def compute(each: RoundMemory) -> None:
             """The kernel finds all sources by their offsets from psi."""
@@ -187,6 +190,8 @@ class SectorPauliSweep:
             targets = _target_table(blocks[high], labelling, self._format.shard_bits)
             sources = _source_table(held, self._ownership)
             self._apply(work, each.scratches, fetch.batches, targets, sources, bits, lam, sums)
+            for part in transfers[each.number].borrowed.values():
+                work.note_copy(each.buffer[part], -1)
 
         borrow(work, transfers, self.scratch_doubles, lend, compute)
 
@@ -240,7 +245,7 @@ class SectorPauliSweep:
         )
 
 
-@lru_cache(64)
+@sealed_cache(64)
 def _own_tables(ownership: Ownership, labelling: Labelling, rank: int) -> tuple[Ints, Ints]:
     blocks = [MatrixRows.stored(each, range(each.height)) for each in ownership.matrices_of(rank)]
     return _target_table(blocks, labelling, ownership.shard_bits), _source_table(blocks, ownership)

@@ -7,8 +7,9 @@ prefetches its place in the next row.
 """
 
 from qshard.arrays import Floats, Ints
+from qshard.kernels.checksum import change_by_copy
 from qshard.kernels.sector.direct.exact_batches import BATCH_TERMS, accumulate_batch
-from qshard.kernels.team import finish, take
+from qshard.kernels.team import fetch_add, finish, take
 from qshard.kernels.vector import LANES, prefetch
 from qshard.numerics.jit import entry, inlined
 
@@ -57,19 +58,25 @@ def _rotate_line(
     sin: float,
     partners: Floats,
     before: Floats,
-) -> None:
-    """Adding zero clears a zero's sign, so that the exchange can leave it out."""
-    line, later = lines
+) -> int:
+    """Returns the change of the checksum.
+
+    Adding zero clears a zero's sign, so that the exchange can leave it out.
+    """
+    (line, later), change = lines, 0
     for column in range(len(columns)):
         place = columns[column]
         before[column] = value = line[place]
-        line[place] = cos * value + sin * signs[column] * partners[column] + 0.0
+        partner = partners[column]
+        line[place] = new = cos * value + sin * signs[column] * partner + 0.0
+        change += change_by_copy(value, partner, new)
         prefetch(later, place)
+    return change
 
 
 @entry(
     "void(i8[::1], i8, f8[::1], f8[::1], i8[:, ::1], f8[::1], u4[::1], f8[::1], f8[::1],"
-    " f8[:, ::1], f8[:, ::1], i8[:, ::1])"
+    " f8[:, ::1], f8[:, ::1], i8[:, ::1], i8[::1])"
 )
 def rotate_half(
     tickets: Ints,
@@ -84,9 +91,10 @@ def rotate_half(
     partners: Floats,
     scratches: Floats,
     sums: Ints,
+    checksum: Ints,
 ) -> None:
     """With two rows of `partners` lam is rotated too, and `sums[thread]` gets each term."""
-    (first, stop), terms = _next_rows(tickets, rows), scratches[thread]
+    (first, stop), terms, change = _next_rows(tickets, rows), scratches[thread], 0
     while first < stop:
         for row in range(first, stop):
             sin, weight = row_signs[row] * factors[SIN], row_signs[row] * factors[SLOPE_WEIGHT]
@@ -94,13 +102,23 @@ def rotate_half(
             for start in range(rows[row, FIRST_COLUMN], end, BATCH_TERMS):
                 own, signs = columns[start : min(end, start + BATCH_TERMS)], column_signs[start:]
                 at = packed + start - rows[row, FIRST_COLUMN]
-                for number in range(len(partners)):
-                    lines = _lines(lam if number else psi, rows, row)
-                    _rotate_line(lines, own, signs, factors[COS], sin, partners[number, at:], terms)
-                if len(partners) == 2:
-                    theirs = partners[0, at:]
+                cos, lines, theirs = factors[COS], _lines(psi, rows, row), partners[0, at:]
+                if len(partners) == 1:
+                    change += _rotate_line(lines, own, signs, cos, sin, theirs, terms)
+                else:
+                    _rotate_line(lines, own, signs, cos, sin, theirs, terms)
+                    lines = _lines(lam, rows, row)
+                    _rotate_line(lines, own, signs, cos, sin, partners[1, at:], terms)
                     for column in range(len(own)):
                         terms[column] = weight * signs[column] * (terms[column] * theirs[column])
                     accumulate_batch(sums[thread], terms, len(own))
         finish(tickets)
         first, stop = _next_rows(tickets, rows)
+    fetch_add(checksum, 0, change)
+
+
+@entry("void(i8[::1], i8[::1])")
+def add_atomically(total: Ints, addend: Ints) -> None:
+    """A direct pass may run in the background, while other passes add to the same angle's sum."""
+    for limb in range(len(total)):
+        fetch_add(total, limb, addend[limb])

@@ -5,6 +5,7 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import bit_count, next_within
 from qshard.kernels.sector.gates import tables as t
+from qshard.kernels.sector.gates.checksums import checksum_in_place, checksum_of_copy
 from qshard.kernels.sector.gates.copies import read_block, write_block
 from qshard.kernels.sector.gates.lanes import LaneSource, find_lanes, select_block
 from qshard.kernels.sector.gates.patterns import prepare_pass, prepare_tile
@@ -99,9 +100,10 @@ def _run_blocks(
     lam: Floats,
     words: Ints,
     scratch: Floats,
-) -> int:
-    """Run the block of a class's lanes from `first`, and maybe more before `end`. Says how many.
+) -> tuple[int, int]:
+    """Run the block of a class's lanes from `first`, and maybe more before `end`.
 
+    Returns how many, and the change of the checksum.
     Without column axes a block has one cache line of each row, and several are copied together.
     """
     blocks = 1 if row[t.TILE_COLUMNS] else max(1, min(sizes[t.MOST_BLOCKS], (end - first) // LANES))
@@ -111,7 +113,7 @@ def _run_blocks(
         find_lanes(sizes, row, source, first, words)
         if _lane_place(sizes, row, words, 0) != (group, column + 1 - LANES * blocks):
             blocks = 1
-    room = scratch[sizes[t.BLOCKS] :]
+    room, change = scratch[sizes[t.BLOCKS] :], 0
     before, value, copied = 0, 0, min(LANES * blocks, end - first)
     for _ in range(1 << bit_count(row[t.SEQUENTIAL])):
         length = select_block(sizes, row, counts, source[1], before, value, words)
@@ -120,7 +122,9 @@ def _run_blocks(
         if row[t.IN_PLACE]:
             list_offsets(sizes, row, submatrices, places, words)
             apart = int(np.int64(lam.ctypes.data) - np.int64(psi.ctypes.data)) // psi.itemsize
+            change -= checksum_in_place(sizes, submatrices, words, psi)
             _rotate_in_place(sizes, rotations, submatrices, (psi, apart, words))
+            change += checksum_in_place(sizes, submatrices, words, psi)
         else:
             locate_block(sizes, row, submatrices, places, words, copied)
             read_block(sizes, submatrices, words, psi, lam, room, copied)
@@ -128,17 +132,19 @@ def _run_blocks(
                 if blocks > 1:
                     find_lanes(sizes, row, source, first + LANES * each, words)
                 lanes, copy = min(LANES, end - first), room[each * sizes[t.BLOCK_DOUBLES] :]
+                change -= checksum_of_copy(sizes, submatrices, words, copy, lanes)
                 _rotate_copy(sizes, rotations, submatrices, lanes, copy, words)
+                change += checksum_of_copy(sizes, submatrices, words, copy, lanes)
             write_block(sizes, submatrices, words, psi, lam, room, copied)
         for number in range(0, len(submatrices), t.SUBMATRIX_WORDS):
             set_start(sizes, submatrices[number:], -1, words)
-    return blocks
+    return blocks, change
 
 
 @entry(
     "void(i8[::1], i8, i8[::1], i8, i8[::1], i8[:, ::1], i8[:, ::1], i8[:, ::1], i8[:, ::1],"
     " i8[:, ::1], i4[::1], i8[:, ::1], u2[::1], i8[:, ::1], i8[::1], i8[:, ::1],"
-    " f8[:, ::1], f8[::1], f8[::1], i8, i8, f8[:, ::1], i8[:, ::1], i8[:, ::1])"
+    " f8[:, ::1], f8[::1], f8[::1], i8, i8, f8[:, ::1], i8[:, ::1], i8[:, ::1], i8[::1])"
 )
 def run_gate_passes(
     tickets: Ints,
@@ -165,10 +171,11 @@ def run_gate_passes(
     all_scratch: Floats,
     all_words: Ints,
     angle_sums: Ints,
+    checksum: Ints,
 ) -> None:
     """`taken` counts each pass's jobs as they are claimed, and starts at zero."""
     scratch, words, jobs_before = all_scratch[thread], all_words[thread], 0
-    sums = words[sizes[t.SUMS] :]
+    sums, change = words[sizes[t.SUMS] :], 0
     places, tables = (shards, matrix_numbers, row_table), (conditions, groups, buckets, pairs)
     order = 1 << sizes[t.LABEL_BITS]
     for number in range(len(passes)):
@@ -211,7 +218,7 @@ def run_gate_passes(
                 spectators = counts[ranges[t.FIRST_COUNT] : ranges[t.END_COUNT]]
                 source = spectators, current & (order - 1), shards, fixed, value
                 inside = counts[ranges[t.FIRST_SUBMATRIX] : ranges[t.END_SUBMATRIX]]
-                block += _run_blocks(
+                done, own_change = _run_blocks(
                     sizes,
                     row,
                     source,
@@ -225,9 +232,11 @@ def run_gate_passes(
                     words,
                     scratch,
                 )
+                block, change = block + done, change + own_change
             finish(tickets)
             job = fetch_add(taken, number, 1)
         for limb in range(limbs):
             if sums[limb]:
                 angle = rotations[own.start + limb // (2 * LIMBS), t.ANGLE + limb // LIMBS % 2]
                 fetch_add(angle_sums, LIMBS * angle + limb % LIMBS, sums[limb])
+    fetch_add(checksum, 0, change)

@@ -8,6 +8,7 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import parity
+from qshard.kernels.checksum import checksum_of_vectors
 from qshard.kernels.hamiltonian.multiply import ROW
 from qshard.kernels.sector.molecular import opposite_tables as at
 from qshard.kernels.sector.molecular.lanes import combine, gather_signed, note_signs, scatter_runs
@@ -144,9 +145,12 @@ def gather(
     pass_row: Ints,
     shape: Ints,
     psi: Floats,
-) -> None:
-    """A line's last square may spill into the next line, which is written later."""
-    height, stride = shape[at.HEIGHT], shape[at.WIDTH]
+) -> int:
+    """Returns the checksum of the copy, with all that lies between its lines.
+
+    A line's last square may spill into the next line, which is written later.
+    """
+    height, stride, checksum = shape[at.HEIGHT], shape[at.WIDTH], 0
     lines = tables.lines[pass_row[at.FIRST_LINE] + shape[at.LINE] :]
     for number in range(height):
         width = _find_signs(tables, scratch, pass_row, shape, lines[number])
@@ -160,6 +164,8 @@ def gather(
                 gather_signed(psi, starts[half:], column, x, place, ROW, signs, 0, half)
         for lane in range(ROW):
             prefetch(psi, later[lane] + width - 1)
+        checksum += checksum_of_vectors(x[: ROW * stride])
+    return checksum
 
 
 @inlined

@@ -7,6 +7,7 @@ lines that a row excitation links to it, and is then added to lam.
 import numpy as np
 
 from qshard.arrays import Floats, Ints
+from qshard.kernels.checksum import checksum_of_vectors
 from qshard.kernels.hamiltonian.multiply import MAX_SOURCES, PANEL_STRIDE, ROW, multiply_visits
 from qshard.kernels.hamiltonian.totals import close_totals
 from qshard.kernels.sector.molecular import opposite_blocks as blocks
@@ -18,7 +19,7 @@ from qshard.kernels.sector.molecular.opposite_tables import (
     OppositeSpinTables,
     Spectators,
 )
-from qshard.kernels.team import finish, take, wait_until
+from qshard.kernels.team import fetch_add, finish, take, wait_until
 from qshard.kernels.vector import LANES, fma, load, splat, store
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.jit import entry, inlined, kernel
@@ -29,7 +30,7 @@ _CACHED_DOUBLES = 1 << 16
 
 @entry(
     f"void(i8[::1], i8, f8[:, ::1], {at.TABLES_TYPE}, i8[:, ::1], i8[:, ::1], i8[::1], i8, i8,"
-    " f8[::1], f8[::1], i8[::1], i8[::1])"
+    " f8[::1], f8[::1], i8[::1], i8[::1], i8[::1])"
 )
 def apply_opposite_spins(
     tickets: Ints,
@@ -45,6 +46,7 @@ def apply_opposite_spins(
     lam: Floats,
     energy_sum: Ints,
     lam_sum: Ints,
+    copies: Ints,
 ) -> None:
     """lam may be empty. Threads share a block that has more than `ticket_work` multiply-adds.
 
@@ -53,7 +55,7 @@ def apply_opposite_spins(
     tables = OppositeSpinTables(*arrays)
     scratch = _scratch_in(scratches[thread], tables.format[at.MOST_LINES])
     room = ROW // tables.format[at.PLANES]
-    ticket, first_ticket = take(tickets), 0
+    ticket, first_ticket, change = take(tickets), 0, 0
     for number, pass_row in enumerate(tables.passes):
         earlier, (rows, columns) = first_ticket if len(lam) else 0, table_starts[number]
         spectators = Spectators(string_tables[rows:], string_tables[columns:], value)
@@ -67,14 +69,16 @@ def apply_opposite_spins(
                 live = blocks.find_lanes(
                     tables, scratch, pass_row, shape, spectators, matrices, block * room
                 )
-                blocks.gather(tables, scratch, pass_row, shape, psi)
+                change += blocks.gather(tables, scratch, pass_row, shape, psi)
                 wait_until(tickets, earlier)
                 for unit in range(part * units // parts, (part + 1) * units // parts):
                     _apply_lines(tables, scratch, pass_row, shape, unit, live, lam)
+                change -= checksum_of_vectors(scratch.x[: ROW * shape[at.WIDTH] * shape[at.HEIGHT]])
                 finish(tickets)
                 ticket = take(tickets)
             first_ticket = end_ticket
     close_totals(scratch.totals, energy_sum, lam_sum, len(lam) > 0)
+    fetch_add(copies, 0, change)
 
 
 @inlined

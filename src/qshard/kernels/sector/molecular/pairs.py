@@ -11,6 +11,7 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.bits import parity, trailing_zeros
+from qshard.kernels.checksum import add_words, sum_of_words, word_of
 from qshard.kernels.hamiltonian.lanes import nonzero_lanes
 from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES, close_totals
 from qshard.kernels.sector.molecular import pair_tables as at
@@ -85,7 +86,7 @@ def _scratch_in(doubles: Floats, header: Ints, pairs: int) -> _PairScratch:
 
 @entry(
     f"void(i8[::1], i8, f8[:, ::1], {at.TABLES_TYPE}, {at.JOBS_TYPE}, i8[::1], f8[::1], f8[::1],"
-    " b1, i8[::1], i8[::1])"
+    " b1, i8[::1], i8[::1], i8[::1])"
 )
 def apply_pairs(
     tickets: Ints,
@@ -99,8 +100,12 @@ def apply_pairs(
     adds: bool,
     energy_sum: Ints,
     lam_sum: Ints,
+    copies: Ints,
 ) -> None:
-    """The target may be empty. done[0] is 1, and each job sets the entry after its number."""
+    """The target may be empty. done[0] is 1, and each job sets the entry after its number.
+
+    Unless it `adds`, the source is a borrowed copy, whose checksum its lender has noted.
+    """
     tables, jobs, job = PairTables(*arrays), Jobs(*job_arrays), take(tickets)
     if job >= len(jobs.cores):
         return
@@ -108,13 +113,15 @@ def apply_pairs(
     scratch.totals[:] = 0
     for part in scratch.energy, scratch.products, scratch.x[: tables.runs[0, at.PLACE]], scratch.y:
         _clear(part)
+    change = 0
     while job < len(jobs.cores):
-        _transpose_rows(tables.runs, jobs.starts[job], source, scratch.x)
+        change += adds * _transpose_rows(tables.runs, jobs.starts[job], source, scratch.x)
         for batch in range(len(tables.odd)):
             _gather(tables, scratch, batch, jobs.cores[job], jobs.added[job])
             _multiply(tables, scratch, batch)
             if len(target):
                 _scatter(tables, scratch, batch)
+        change -= _checksum_of_rows(tables.runs, scratch.x)
         planes = tables.format[at.PLANES]
         add_lanes(scratch.totals, scratch.energy, planes, PANEL_ROW // planes)
         if len(target):
@@ -125,6 +132,7 @@ def apply_pairs(
         finish(tickets)
         job = take(tickets)
     close_totals(scratch.totals, energy_sum, lam_sum, len(target) > 0)
+    fetch_add(copies, 0, change)
 
 
 @inlined
@@ -134,14 +142,31 @@ def _clear(values: Floats) -> None:
 
 
 @kernel
-def _transpose_rows(runs: Ints, starts: Ints, source: Floats, x: Floats) -> None:
-    """A run's last square spills into the columns of the next prefix, which are written later."""
+def _transpose_rows(runs: Ints, starts: Ints, source: Floats, x: Floats) -> int:
+    """Returns their checksum.
+
+    A run's last square spills into the columns of the next prefix, which are written later.
+    """
+    checksum = 0
     for number, run in enumerate(runs):
         own, place, stride = starts[number], run[at.PLACE], run[at.STRIDE]
         for column in range(0, run[at.LENGTH], LANES):
             for lane in range(LANES):
                 prefetch(source, own[lane] + column + _COLUMNS_AHEAD)
             gather_square(source, own, column, x, place + column * stride, stride)
+        checksum += _checksum_of_rows(runs[number : number + 1], x)
+    return checksum
+
+
+@kernel
+def _checksum_of_rows(runs: Ints, x: Floats) -> int:
+    checksum = 0
+    for run in runs:
+        total = splat(0.0)
+        for column in range(run[at.LENGTH]):
+            total = add_words(total, load(x, run[at.PLACE] + column * run[at.STRIDE]))
+        checksum += sum_of_words(select((1 << run[at.LIVE]) - 1, total, splat(0.0)))
+    return checksum
 
 
 @kernel
@@ -268,15 +293,22 @@ def _multiply(tables: PairTables, scratch: _PairScratch, batch: int) -> None:
             target += targets
 
 
-@entry("void(i8[::1], i8, i8[:, ::1], i8, f8[::1], f8[::1], b1)")
+@entry("void(i8[::1], i8, i8[:, ::1], i8, f8[::1], f8[::1], b1, i8[::1])")
 def move_pieces(
-    tickets: Ints, thread: int, pieces: Ints, parts: int, state: Floats, buffer: Floats, adds: bool
+    tickets: Ints,
+    thread: int,
+    pieces: Ints,
+    parts: int,
+    state: Floats,
+    buffer: Floats,
+    adds: bool,
+    copies: Ints,
 ) -> None:
     """Copies them to the buffer, or adds them to the state in order.
 
     A ticket is one of `parts` stretches of the state, so no two threads add to the same place.
     """
-    part = take(tickets)
+    part, change = take(tickets), 0
     while part < parts:
         first, end = part * len(state) // parts, (part + 1) * len(state) // parts
         for piece in pieces:
@@ -288,6 +320,8 @@ def move_pieces(
                     stored[index] += held[index]
             else:
                 for index in range(len(stored)):
-                    held[index] = stored[index]
+                    held[index] = value = stored[index]
+                    change += word_of(value)
         finish(tickets)
         part = take(tickets)
+    fetch_add(copies, 0, change)

@@ -6,6 +6,7 @@ They apply the signs of the mode order with the panel's side first.
 import numpy as np
 
 from qshard.arrays import Floats, Ints
+from qshard.kernels.checksum import add_words, checksum_of_vectors, sum_of_words
 from qshard.kernels.sector.molecular import same_tables as at
 from qshard.kernels.sector.molecular.lanes import (
     combine,
@@ -93,6 +94,12 @@ def _row_start(strings: Ints, row: int, width: int) -> int:
     return start
 
 
+@inlined
+def checksum_of_chunk(piece: Ints, chunk: int, buffer: Floats) -> int:
+    first, end = _bounds(piece, chunk)
+    return checksum_of_vectors(buffer[piece[at.SOURCE] :][PANEL_ROW * first : PANEL_ROW * end])
+
+
 @kernel
 def gather_piece(
     tables: SameSpinTables,
@@ -103,11 +110,11 @@ def gather_piece(
     results: int,
     words: Ints,
     spare: Floats,
-) -> None:
-    """Also clears the result's place, if that lies `results` > 0 further on."""
-    first, end = _bounds(piece, chunk)
+) -> int:
+    """Returns the copy's checksum, and clears the result's place if it lies `results` > 0 on."""
+    (first, end), total = _bounds(piece, chunk), splat(0.0)
     if chunk and first >= end:
-        return
+        return 0
     _find_lanes(tables, piece, words)
     starts, numbers, width = words[PANEL_ROW:], words[2 * PANEL_ROW :], piece[at.WIDTH]
     strings = tables.strings[piece[at.FIRST_STRING] :][: piece[at.COUNT]]
@@ -138,9 +145,12 @@ def gather_piece(
             for lane in range(0, PANEL_ROW, LANES):
                 value = negate_lanes(signs >> lane, load(spare, PANEL_ROW * row + lane))
                 store(x, PANEL_ROW * (batch + row) + lane, value)
+                total = add_words(total, value)
     if results:
         for place in range(PANEL_ROW * first, PANEL_ROW * end, LANES):
             store(x, results + place, splat(0.0))
+    checksum: int = sum_of_words(total)
+    return checksum
 
 
 @kernel

@@ -22,6 +22,7 @@ from qshard.kernels.sector.molecular.same_lists import LIST_WORDS, lists_in, tai
 from qshard.kernels.sector.molecular.same_pieces import (
     SPARE_DOUBLES,
     WORDS,
+    checksum_of_chunk,
     gather_piece,
     scatter_piece,
 )
@@ -49,7 +50,7 @@ class _SameSpinScratch(NamedTuple):
 
 @entry(
     f"void(i8[::1], i8, f8[:, ::1], {at.TABLES_TYPE}, f8[:, ::1], i8, i8[:, ::1], i8, i8, i8,"
-    " f8[::1], f8[::1], i8[::1], i8[::1])"
+    " f8[::1], f8[::1], i8[::1], i8[::1], i8[::1])"
 )
 def apply_same_spin(
     tickets: Ints,
@@ -66,12 +67,13 @@ def apply_same_spin(
     lam: Floats,
     energy_sum: Ints,
     lam_sum: Ints,
+    copies: Ints,
 ) -> None:
     """Some stages of each round. A panel's result lies `results` further on in the buffer.
 
     If each thread has a buffer, it takes whole rounds. Otherwise threads share so many panels
     `together`, or take whole panels if that is 0. `done` counts, from zero, the rounds in which
-    each group of each shared panel was finished.
+    each group of each shared panel was finished. A call of all stages also checks the panels.
     """
     tables, doubles = SameSpinTables(*arrays), scratches[thread]
     integers = doubles[:_SUMS_AT].view(np.int64)
@@ -85,7 +87,7 @@ def apply_same_spin(
     )
     is_private = len(buffers) > 1
     buffer, groups = buffers[thread * is_private], len(tables.groups) if together else 1
-    ticket, first_ticket = take(tickets), 0
+    ticket, first_ticket, change = take(tickets), 0, 0
     for number in range(len(tables.rounds)):
         if is_private and number != ticket:
             continue
@@ -100,7 +102,10 @@ def apply_same_spin(
                 wait_until(tickets, first_ticket)
                 if stage != at.MULTIPLY:
                     chunk, piece = divmod(job, len(pieces))
-                    _copy(tables, scratch, stage, pieces[piece], chunk, buffer, results, psi, lam)
+                    own = pieces[piece]
+                    change += _copy(tables, scratch, stage, own, chunk, buffer, results, psi, lam)
+                    if stage == at.SCATTER and first_stage == at.GATHER:
+                        change -= checksum_of_chunk(own, chunk, buffer)
                 elif together:
                     first = job // (together * groups) * together
                     group, panel = divmod(job - first * groups, min(together, len(panels) - first))
@@ -118,6 +123,7 @@ def apply_same_spin(
             first_ticket += 0 if is_private else count
         ticket = take(tickets) if is_private else ticket
     close_totals(scratch.totals, energy_sum, lam_sum, len(lam) > 0)
+    fetch_add(copies, 0, change)
 
 
 @inlined
@@ -131,13 +137,15 @@ def _copy(
     results: int,
     psi: Floats,
     lam: Floats,
-) -> None:
+) -> int:
+    """Returns the checksum of what it gathers."""
     words, spare = scratch.words, scratch.spare
     if stage == at.GATHER:
-        gather_piece(tables, piece, chunk, psi, buffer, results, words, spare)
-    else:
+        return gather_piece(tables, piece, chunk, psi, buffer, results, words, spare)
+    if len(lam):
         scatter_piece(tables, piece, chunk, lam, buffer[results:], words, spare, scratch.sums)
         add_lanes(scratch.totals[LIMBS:], scratch.sums, tables.format[at.PLANES], piece[at.LIVE])
+    return 0
 
 
 @kernel

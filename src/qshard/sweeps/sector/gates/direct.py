@@ -23,12 +23,14 @@ from qshard.kernels.sector.direct.halves import (
     FIRST_COLUMN,
     SCRATCH_DOUBLES,
     TICKET_DOUBLES,
+    add_atomically,
     pack_half,
     rotate_half,
 )
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.exact import LIMBS, carry, zero_sums
 from qshard.numerics.gf2 import dot
+from qshard.numerics.seals import unchanged
 from qshard.placement.passes.sector_gates import direct_rounds
 from qshard.state.layout import bits_of
 from qshard.state.sector_format import Labelling
@@ -113,14 +115,15 @@ class DirectSweep:
         def rotate(memory: RoundMemory) -> None:
             for half, partners in packed(memory, lambda half: half.partner):
                 arguments = *vectors, *half[3:], factors, partners, memory.scratches, sums
-                work.team.run(rotate_half, *arguments, threads=half.threads)
+                work.team.run(rotate_half, *arguments, work.checksum, threads=half.threads)
             carry(sums[:, :LIMBS])
 
         fault_context(direct=1)
-        borrow(work, transfers, SCRATCH_DOUBLES, lend, rotate)
+        with unchanged("sines and cosines", factors):
+            borrow(work, transfers, SCRATCH_DOUBLES, lend, rotate)
         fault_context(direct=0)
         if self._binding.is_adjoint and self._angle >= 0:
-            work.angle_sums[self._angle] += sums[:, :LIMBS].sum(axis=0)
+            add_atomically(work.angle_sums[self._angle], sums[:, :LIMBS].sum(axis=0))
 
     def _transfer(self, halves: Sequence[_Half]) -> Transfer:
         doubles: Counter[int] = Counter()

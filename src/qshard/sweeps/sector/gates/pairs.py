@@ -21,6 +21,7 @@ from qshard.kernels.sector.gates import tables as t
 from qshard.kernels.strings.tables import Labels
 from qshard.numerics.bit_tables import bit_counts, parities
 from qshard.numerics.gf2 import Basis, dot, eliminate, units
+from qshard.numerics.seals import sealed_cache
 from qshard.state.sector import Sector
 from qshard.state.strings import labels_of
 from qshard.sweeps.tables import GrowingTable
@@ -140,7 +141,7 @@ def _actions(
     return actions, shared
 
 
-@lru_cache(2048)
+@sealed_cache(2048)
 def _pairs_of(action: _Action) -> tuple[Ints, Ints, NDArray[np.uint16]]:
     """Its groups, buckets and pairs, numbered from zero."""
     firsts, kinds, positions = _patterns(action.labels, action.order, action.planes)
@@ -160,7 +161,7 @@ def _pairs_of(action: _Action) -> tuple[Ints, Ints, NDArray[np.uint16]]:
     return groups, np.column_stack([bounds, both & 0xFFFF, shared]), pairs
 
 
-@lru_cache(64)
+@sealed_cache(64)
 def _patterns(labels: Labels, order: int, planes: int) -> tuple[Ints, Ints, Ints]:
     """All patterns, their kinds, and their positions among those of their kind."""
     patterns = np.arange(planes << len(labels))

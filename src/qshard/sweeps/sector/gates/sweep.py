@@ -12,7 +12,6 @@ spectators also leave the tile one label, which is part of the class. The other 
 """
 
 from collections.abc import Iterator, Sequence
-from functools import lru_cache
 from itertools import accumulate
 from math import comb
 
@@ -28,6 +27,7 @@ from qshard.kernels.strings.tables import COUNTS, string_table
 from qshard.kernels.vector import LANES
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.gf2 import units
+from qshard.numerics.seals import sealed_cache, unchanged
 from qshard.state.blocks import adjacent_columns, block_classes, largest_block
 from qshard.state.layout import Layout, bits_of, members_of
 from qshard.state.ownership import Ownership
@@ -84,23 +84,25 @@ class SectorGateSweep:
         rotations = int(rows[-1, t.END_ROTATION] - rows[0, t.FIRST_ROTATION]) // len(rows)
         steps = (len(work.psi) >> part.bits) * (_COPY_ROTATIONS + rotations)
         threads = min(work.team.size, 1 + steps // _STEPS_A_THREAD, self._most_threads)
-        work.team.run(
-            run_gate_passes,
-            np.zeros(len(rows), np.int64),
-            threads,
-            self._sizes,
-            rows,
-            *self._tables,
-            _shards(self._binding.ownership, work.rank),
-            self._factors.at(work.angles),
-            work.psi,
-            work.psi if work.lam is None else work.lam,
-            *part,
-            scratch,
-            scratch.view(np.int64),
-            work.angle_sums,
-            threads=threads,
-        )
+        with unchanged("sines and cosines", self._factors.at(work.angles)) as factors:
+            work.team.run(
+                run_gate_passes,
+                np.zeros(len(rows), np.int64),
+                threads,
+                self._sizes,
+                rows,
+                *self._tables,
+                _shards(self._binding.ownership, work.rank),
+                factors,
+                work.psi,
+                work.psi if work.lam is None else work.lam,
+                *part,
+                scratch,
+                scratch.view(np.int64),
+                work.angle_sums,
+                work.checksum,
+                threads=threads,
+            )
 
     def _useful_threads(self, each: SectorGatePass) -> int:
         """Every pass moves the state between cores, which only a full set of lanes repays.
@@ -242,7 +244,7 @@ def _where_reached(each: SectorGatePass) -> Iterator[RealRotation]:
             yield rotation
 
 
-@lru_cache(64)
+@sealed_cache(64)
 def _shards(ownership: Ownership, rank: int) -> Ints:
     """The kernel's table of this rank's shards: their global bits and where their matrices lie."""
     stored = ownership.sector

@@ -9,6 +9,7 @@ from qshard.arithmetic.sector_molecular import OppositeSpinPass
 from qshard.arrays import Ints
 from qshard.kernels.sector.molecular.opposite_spins import apply_opposite_spins
 from qshard.kernels.strings.tables import string_table
+from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import bits_of, mask_of, members_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import label_of
@@ -32,7 +33,8 @@ class OppositeSpinSweep:
         self._binding, self._tables, self._work = binding, builder.arrays(), builder.work
         self._tiles = [bits_of(each.tile, binding.layout) for each in passes]
         self._labelling = binding.format.labelling(binding.layout)
-        self._matrices, self._spectators = cache(self._list_matrices), cache(self._list_spectators)
+        self._matrices = sealed_cache()(self._list_matrices)
+        self._spectators = sealed_cache()(self._list_spectators)
         self.length = len(passes)
         self.scratch_doubles = builder.scratch_doubles
 
@@ -54,6 +56,7 @@ class OppositeSpinSweep:
             work.psi[:0] if work.lam is None else work.lam,
             work.energy_sum,
             work.lam_sum,
+            work.copies,
             threads=threads,
         )
 

@@ -1,6 +1,5 @@
 """Builds the tables that `kernels.sector.molecular.opposite_tables` describes."""
 
-from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
@@ -14,6 +13,7 @@ from qshard.kernels.strings.tables import Labels, string_table
 from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import bit_counts, deposit_bits, parities, subset_table
 from qshard.numerics.components import connected_classes
+from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import mask_of, members_of
 from qshard.state.strings import labels_of
 from qshard.sweeps.sector.binding import Binding
@@ -32,7 +32,7 @@ class _Strings(NamedTuple):
     """By value."""
 
 
-@lru_cache(16)
+@sealed_cache(16)
 def _strings_of(labels: Labels, order: int) -> _Strings:
     every = np.arange(1 << len(labels))
     sets = bit_counts(every) * order + labels_of(every, labels)

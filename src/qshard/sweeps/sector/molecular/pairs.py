@@ -1,7 +1,7 @@
 """The kernel calls and exchanges that apply a `PairPass`."""
 
 from collections.abc import Sequence
-from functools import cache, partial
+from functools import partial
 
 import numpy as np
 
@@ -10,6 +10,7 @@ from qshard.arithmetic.sector_molecular import PairPass
 from qshard.arrays import Floats
 from qshard.kernels.sector.molecular.pair_tables import Jobs
 from qshard.kernels.sector.molecular.pairs import apply_pairs, move_pieces, scratch_for
+from qshard.numerics.seals import sealed_cache
 from qshard.placement.streaming import Results
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.chain import Chain
@@ -53,7 +54,7 @@ class _PairProduct:
         builder = PairTableBuilder(cores, bound_sides(binding)[0])
         self._tables, dealer = builder.tables(weights), JobDealer(cores, binding, builder.parts)
         self._local_jobs = dealer.local_jobs() if binding.ownership.ranks == 1 else None
-        self._rounds = cache(dealer.rounds)
+        self._rounds = sealed_cache()(dealer.rounds)
         self._job_work = cores.doubles * (_COPY_WORK + int(cores.pairs_by_batch().max()))
         self.scratch_doubles = scratch_for(self._tables.format, len(weights.pair_classes))
 
@@ -72,7 +73,8 @@ class _PairProduct:
 
         def move(vector: Floats, adds: bool, each: RoundMemory) -> None:
             pieces = rounds[each.number].pieces
-            work.team.run(move_pieces, pieces, threads, vector, each.buffer, adds, threads=threads)
+            arguments = pieces, threads, vector, each.buffer, adds, work.copies
+            work.team.run(move_pieces, *arguments, threads=threads)
 
         def multiply(each: RoundMemory) -> None:
             target = None if work.lam is None else each.buffer
@@ -95,8 +97,9 @@ class _PairProduct:
             done,
             source,
             source[:0] if target is None else target,
-            target is not source,
+            source is work.psi,
             work.energy_sum,
             work.lam_sum,
+            work.copies,
             threads=1 + len(jobs.cores) * self._job_work // WORK_FOR_A_THREAD,
         )

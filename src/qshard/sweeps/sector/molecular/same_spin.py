@@ -1,7 +1,6 @@
 """The kernel calls and exchanges that apply all terms within one spin."""
 
 from collections.abc import Iterator, Sequence
-from functools import cache
 from math import ceil, comb
 
 import numpy as np
@@ -14,6 +13,7 @@ from qshard.kernels.sector.molecular.same_spin import SCRATCH_DOUBLES, apply_sam
 from qshard.kernels.state.sums import clear
 from qshard.kernels.strings.tables import string_table
 from qshard.numerics.bit_tables import deposit_bits
+from qshard.numerics.seals import sealed_cache
 from qshard.placement.streaming import Results, is_shared_panel, local_panels
 from qshard.state.layout import bits_of, mask_of, members_of
 from qshard.state.slices import WHOLE, Slice
@@ -126,7 +126,7 @@ class _Product:
             order.earlier,
             *weights,
         )
-        self._schedule = cache(dealer.schedule)
+        self._schedule = sealed_cache()(dealer.schedule)
         each = 40 + products * weights.products
         self._panel_work = int(dealer.panel_doubles * each)
 
@@ -147,7 +147,7 @@ class _Product:
             is_private, schedule = False, self._schedule(work.rank, count, part)
         results = schedule.most_panels * panel_doubles
         memory = team_memory(work.team, SCRATCH_DOUBLES, size if is_private else 1, 2 * results)
-        stages = at.GATHER, at.MULTIPLY if work.lam is None else at.SCATTER
+        stages = at.GATHER, at.SCATTER
         self._call(work, schedule, memory, results, 0 if is_private else together, stages)
 
     def _stream(self, work: Workspace, schedule: PanelSchedule, together: int) -> None:
@@ -164,6 +164,15 @@ class _Product:
             results = each.buffer[each.results :]
             work.team.run(clear, results, threads=1 + (len(results) >> 19))
             call(each, at.MULTIPLY, each.results)
+            for part in schedule.transfers[each.number].borrowed.values():
+                work.note_copy(each.buffer[part], -1)
+                if work.lam is not None:
+                    work.note_copy(results[part], 1)
+
+        def take_back(each: RoundMemory) -> None:
+            call(each, at.SCATTER, each.results)
+            for part in schedule.transfers[each.number].lent.values():
+                work.note_copy(each.buffer[each.results :][part], -1)
 
         borrow(
             work,
@@ -172,7 +181,7 @@ class _Product:
             lambda each: call(each, at.GATHER, 0),
             multiply,
             Results.APART,
-            None if work.lam is None else lambda each: call(each, at.SCATTER, each.results),
+            None if work.lam is None else take_back,
         )
 
     def _call(
@@ -200,5 +209,6 @@ class _Product:
             work.psi[:0] if work.lam is None else work.lam,
             work.energy_sum,
             work.lam_sum,
+            work.copies,
             threads=1 + multiply_adds // WORK_FOR_A_THREAD,
         )

@@ -1,6 +1,5 @@
 """The weights and the order of cores for one side and one number of electrons."""
 
-from functools import lru_cache
 from itertools import combinations
 from math import comb
 from typing import NamedTuple
@@ -14,6 +13,7 @@ from qshard.compiler.sector.molecular.same_spin import pair_weights_of
 from qshard.kernels.sector.molecular.same_tables import END_EARLIER, FIRST_EARLIER, SPECTATORS
 from qshard.numerics.bit_tables import bit_counts, extract_bits, parities
 from qshard.numerics.components import connected_classes
+from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import members_of
 from qshard.state.strings import labels_of, strings
 from qshard.sweeps.sector.molecular.sides import BoundSide
@@ -120,7 +120,7 @@ class CoreOrder(NamedTuple):
     """All cores, over those on the longest chain of groups that wait for each other."""
 
 
-@lru_cache(64)
+@sealed_cache(64)
 def order_cores(orbitals: int, electrons: int, order: int, *, for_cache: bool = False) -> CoreOrder:
     """The order fixes the rounding, so it depends on nothing but the arguments.
 

@@ -1,0 +1,118 @@
+"""Hashes of what a rank computes from. Wrong angles or weights break no invariant of the state.
+
+A seal is made as soon as its values exist, and is checked after their last use in a request.
+"""
+
+import weakref
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager, suppress
+from functools import lru_cache, wraps
+from typing import Any, Generic, ParamSpec, TypeVar
+
+import numpy as np
+import xxhash
+from msgspec import Struct
+from numpy.typing import NDArray
+
+from qshard.errors import CorruptionError
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+def hash_of(arrays: Iterable[NDArray[Any]]) -> int:
+    hasher = xxhash.xxh3_64()
+    for each in arrays:
+        hasher.update(each.ravel().data)
+    return hasher.intdigest()
+
+
+class Seal:
+    """Arrays that nothing may change any more. `what` names them, in the plural."""
+
+    def __init__(self, what: str, arrays: Iterable[NDArray[Any]]) -> None:
+        self._what, self._arrays = what, list(arrays)
+        self._hash = hash_of(self._arrays)
+
+    @property
+    def is_intact(self) -> bool:
+        return hash_of(self._arrays) == self._hash
+
+    def check(self) -> None:
+        if not self.is_intact:
+            raise CorruptionError(f"the {self._what} are damaged in memory")
+
+
+def arrays_in(*roots: object) -> list[NDArray[Any]]:
+    """Those that containers and qshard's objects hold, each once, but for parts of a plan."""
+    seen: dict[int, object] = {}
+    waiting = list(roots)
+    while waiting:
+        each = waiting.pop()
+        if isinstance(each, int | float | Struct) or id(each) in seen:
+            continue
+        seen[id(each)] = each
+        if isinstance(each, tuple | list | dict):
+            waiting += each.values() if isinstance(each, dict) else each
+        elif type(each).__module__.startswith("qshard."):
+            waiting += getattr(each, "__dict__", {}).values()
+    return [each for each in seen.values() if isinstance(each, np.ndarray)]
+
+
+@contextmanager
+def unchanged(what: str, values: NDArray[Any]) -> Iterator[NDArray[Any]]:
+    seal = Seal(what, [values])
+    yield values
+    seal.check()
+
+
+_used: dict[weakref.ref[Any], Seal] = {}
+"""Of the cached tables that this process has used since `check_used_tables`."""
+_evicted: list[weakref.ref[Any]] = []
+
+
+class CachedTables(Generic[T]):
+    """What a cache holds. Each use notes it for the next check."""
+
+    def __init__(self, tables: T) -> None:
+        self._tables, self._seal = tables, Seal("cached tables", arrays_in(tables))
+        _free_evicted()
+
+    def use(self) -> T:
+        _used[weakref.ref(self, _evicted.append)] = self._seal
+        return self._tables
+
+
+def _free_evicted() -> None:
+    """Damaged tables stay for the check, since others may have been built from them."""
+    with suppress(IndexError):
+        while True:
+            if (seal := _used.get(key := _evicted.pop())) and seal.is_intact:
+                _used.pop(key, None)
+
+
+def sealed_cache(size: int | None = None) -> Callable[[Callable[P, T]], Callable[P, T]]:
+    """`lru_cache` for a function that builds tables, which nothing may change."""
+
+    def decorate(build: Callable[P, T]) -> Callable[P, T]:
+        @lru_cache(size)
+        def cached(*arguments: Any, **options: Any) -> CachedTables[T]:
+            return CachedTables(build(*arguments, **options))
+
+        @wraps(build)
+        def use(*arguments: P.args, **options: P.kwargs) -> T:
+            return cached(*arguments, **options).use()  # type: ignore[arg-type]
+
+        return use
+
+    return decorate
+
+
+def used_tables_are_intact() -> bool:
+    return all(seal.is_intact for seal in [*_used.values()])
+
+
+def check_used_tables() -> None:
+    for seal in [*_used.values()]:
+        seal.check()
+    _used.clear()
