@@ -34,6 +34,8 @@ from qshard.state.layout import Shape, mask_of, members_of
 _CUT_SHARE = 1.0
 """About so much is added to the time of a pair of blocks that must be cut."""
 _OPTIONS_TO_CUT = 12
+_NO_ROOM_PENALTY = 1.05
+"""For a tour that cannot be cut finer, to even out the ranks or to use more."""
 
 
 class PlannedTour(NamedTuple):
@@ -57,10 +59,11 @@ def tour_passes(
     shape: Shape,
     entry_global_mask: int,
     vectors: int,
+    version: int,
 ) -> tuple[float, list[MolecularPass | ClearPass], int]:
     """The time beyond that of the `spins` with panels, all passes, and the last global axes."""
     planner = _BlockPlanner(terms, spins, shape, vectors)
-    tour = planner.quickest(entry_global_mask)
+    tour = planner.quickest(entry_global_mask, _NO_ROOM_PENALTY if version > 2 else 1.0)
     return tour.nanoseconds - planner.costs.of_panels(vectors), planner.passes(tour), tour.last_stop
 
 
@@ -74,7 +77,7 @@ class _BlockPlanner:
         self.costs = SectorCostModel(shape, terms.parts)
         self._partitions = list(partitions(terms, shape))
 
-    def quickest(self, entry_global_mask: int) -> PlannedTour:
+    def quickest(self, entry_global_mask: int, no_room_penalty: float) -> PlannedTour:
         shape, home = self._shape, self._home(entry_global_mask)
         assert shape.sector
         terms, (counts, *others) = [], shape.sector.counts
@@ -82,12 +85,17 @@ class _BlockPlanner:
             terms = [SpinTerms(each, shape, counts[not each.on_rows]) for each in self._spins]
         same = np.concatenate([each.axes for each in terms]) if terms else None
         tours = molecular_tours(self._terms.axes, same, shape, home, closed=self._vectors == 2)
+
+        def price(planned: PlannedTour) -> float:
+            has_room = planned.tour.allows_more_bits(shape)
+            return planned.nanoseconds * (1.0 if has_room else no_room_penalty)
+
         best: PlannedTour | None = None
         for tour in list(tours)[::-1]:  # Shorter tours come first, and may rule out the others.
-            if best and best.nanoseconds < self._least_nanoseconds(tour, home):
+            if best and price(best) < self._least_nanoseconds(tour, home):
                 continue
             options = (self._plan(tour, each, terms, home) for each in self._partitions)
-            best = min([*options, *filter(None, [best])], key=itemgetter(0))
+            best = min([*options, *filter(None, [best])], key=price)
         assert best
         return best
 

@@ -88,7 +88,8 @@ def plan_molecular(
 
     if (time := _product_nanoseconds(shape, product_ns)) < _pauli_nanoseconds(terms, shape):
         integrals = integrals_of(terms, shape, shape.sides[1].axes, unit)
-        blocks = version_1.block_passes if is_first else partial(tour_passes, vectors=vectors)
+        tours = partial(tour_passes, vectors=vectors, version=version)
+        blocks = version_1.block_passes if is_first else tours
         enough = 0.0 if is_first or shape.global_bits else _UNSEARCHED_NS / shape.stored_doubles
         plan = _by_spin(integrals, shape, entry_global_mask, priced, blocks, enough)
         options.append((time * len(integrals.one_body), plan))

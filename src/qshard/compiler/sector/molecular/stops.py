@@ -27,6 +27,13 @@ class MolecularTour(NamedTuple):
     terms: Ints
     """The axes of each that it holds."""
 
+    def allows_more_bits(self, shape: Shape) -> bool:
+        """A pass within a spin needs all axes of its side but those of its widened stop."""
+        return not self.holds_spins or any(
+            all((stop & side.axes).bit_count() > side.global_bits for stop in self.widened)
+            for side in shape.sides
+        )
+
 
 def molecular_tours(
     opposite: Ints, same: Ints | None, shape: Shape, home: int, closed: bool
