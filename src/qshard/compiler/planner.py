@@ -15,7 +15,7 @@ from qshard.arithmetic.reach import label_parities
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.closing import lower_problem
 from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
-from qshard.compiler.lowering.angles import Rules
+from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules
 from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.parities import keeps_parities
@@ -51,7 +51,6 @@ _MOST_COMPARED_QUBITS = 28
 _MOST_TINY_WORK = 1 << 22
 """Gates times amplitudes."""
 _TERMS_A_GATE = 8
-_MOST_ROUNDING = 2.1e-11
 """By which lowering may move a circuit's state."""
 
 
@@ -235,7 +234,7 @@ def _plan_for(
     rules: Rules,
     hasty: bool = False,
 ) -> Plan:
-    allowance = _MOST_ROUNDING * (2 if problem.bra else 1) - circuit.rounding
+    allowance = MOST_ROUNDING * (2 if problem.bra else 1) - circuit.rounding
     if circuit.start and rules.version > 2:
         circuit = with_normalised_start(circuit)
     plan = Plan(

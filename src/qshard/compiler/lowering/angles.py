@@ -21,6 +21,8 @@ _ROUNDING = 1e-15
 _ROUNDING_BUDGET = 1e-11
 _LARGEST_RESIDUE = 1e-13
 _RESIDUE_BUDGET = 1e-12
+MOST_ROUNDING = 2.1e-11
+"""Both budgets, and that of an opening."""
 _LARGEST_SPLIT = 32.0
 """Beyond this, multiples of the double nearest to pi drift too far from those of pi."""
 _LARGEST_SUM = 1024.0
@@ -97,11 +99,17 @@ class AngleTable:
         self._phases: dict[int, list[float]] = {}
         self._eighths = 0
         self._rounding_left, self._residue_left = _ROUNDING_BUDGET, _RESIDUE_BUDGET
+        self._noise = 0.0
 
     @property
     def removed(self) -> float:
         """The total of the errors that have been ignored."""
-        return (_ROUNDING_BUDGET - self._rounding_left) + (_RESIDUE_BUDGET - self._residue_left)
+        spent = (_ROUNDING_BUDGET - self._rounding_left) + (_RESIDUE_BUDGET - self._residue_left)
+        return spent + self._noise
+
+    @property
+    def _room(self) -> float:
+        return MOST_ROUNDING - self.removed - self._residue_left
 
     @property
     def drift(self) -> tuple[DriftTerm, ...]:
@@ -172,10 +180,18 @@ class AngleTable:
 
     def may_round(self, error: float) -> bool:
         """Whether the rounding budget covers this error. If so, the budget is reduced by it."""
-        if error > self._rounding_left:
+        if not error <= min(self._rounding_left, self._room):
             return False
         self._rounding_left -= error
         return True
+
+    def note_noise(self, error: float) -> None:
+        """It may be the arithmetic's own, so it takes only what all budgets leave in the end."""
+        if self.rules.version > 2:
+            self._noise += error
+
+    def fits(self, besides: float = 0.0) -> bool:
+        return not self._noise or besides <= self._room
 
     def is_residue(self, value: float, roundings: int = 1) -> bool:
         """May `value` be taken for zero? What rounding does not explain has a smaller budget."""
