@@ -42,7 +42,9 @@ _LONG_STEP_S = 10.0
 """Such a step is committed before the next one loads the network that the ledger needs."""
 
 
-class _PlanOutline(Struct, frozen=True):
+class _ParameterCount(Struct, frozen=True):
+    """All that the leader reads of the last round's plan."""
+
     parameter_count: int = field(name="parameter_count")
 
 
@@ -272,7 +274,7 @@ class TrainingJob(RunJob):
     ) -> bool:
         """No state of this round is committed yet."""
         if detour := self._detour:
-            count = codec.decode(self.load.plan, _PlanOutline).parameter_count
+            count = codec.decode(self.load.plan, _ParameterCount).parameter_count
             reports = await group.ask(Prepare(manifest.params[:count]))
             matching_state(group, reports, manifest.state.digest, f"step {manifest.step}'s state")
             self._proven |= instances
