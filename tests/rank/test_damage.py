@@ -16,7 +16,9 @@ from qshard.kernels.sector.gates.passes import run_gate_passes
 from qshard.kernels.sector.molecular.opposite_spins import apply_opposite_spins
 from qshard.kernels.state.digest import checksum_of
 from qshard.kernels.team import _FINISHED, Team
+from qshard.model.builder import CircuitBuilder
 from qshard.model.problem import Problem
+from qshard.rank import outside_sector
 from qshard.rank.queries import (
     Largest,
 )
@@ -169,3 +171,29 @@ def test_damage_to_a_block_that_a_thread_has_gathered_is_detected(kernel, monkey
     monkeypatch.setattr(Team, "run", run)
     with pytest.raises(CorruptionError, match="a copy of it"):
         outcome_of(plan, 1, Evaluate(random_params(rng, circuit), True))
+
+
+@pytest.mark.parametrize("storage", ["auto", "sector"])
+def test_damage_to_the_part_of_h_psi_that_is_not_stored_is_detected(storage, monkeypatch):
+    rng = np.random.default_rng(0)
+    if storage == "sector":
+        circuit = conserving_circuit(rng, spin_qubits(6), [3, 3], 60, 9)
+    else:
+        builder = CircuitBuilder(20)
+        for qubit in [*range(19)] * 2:
+            builder.rxx(builder.parameter(), qubit, qubit + 1).rz(builder.parameter(), qubit)
+        circuit = builder.build()
+    operator = random_pauli_sum(rng, circuit.qubits, 20, True, 3)
+    plan = make_plan(Problem(circuit, operator), 1, storage=storage)
+    request = Evaluate(random_params(rng, circuit), variance=True)
+    assert plan.phases["hamiltonian"].leaving and outcome_of(plan, 1, request).variance
+
+    changes = [1e-8]
+
+    def square_after_damage(state, values, square=outside_sector.exact_square):
+        values[np.argmax(abs(values))] += changes.pop() if changes else 0.0
+        return square(state, values)
+
+    monkeypatch.setattr(outside_sector, "exact_square", square_after_damage)
+    with pytest.raises(CorruptionError, match="outside the stored states"):
+        outcome_of(plan, 1, request)

@@ -20,7 +20,7 @@ from qshard.numerics.seals import Seal
 from qshard.optimizers.scale import energy_factor
 from qshard.rank.health import Discrepancy, expect
 from qshard.rank.outside_parities import square_of_other_parities
-from qshard.rank.outside_sector import exact_square, square_outside
+from qshard.rank.outside_sector import Images, exact_square, square_outside
 from qshard.rank.padding import check_padding
 from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
@@ -90,7 +90,11 @@ def evaluate_gradient(
     assert work.lam is not None
     factor = _variance_factor(state) if variance else 1.0
     unstored = square_of_other_parities if plan.shape.tapering else square_outside
-    outside = unstored(state, factor) if variance else None
+    checks, outside, of_images = state.program.checks, None, tuple[Discrepancy, ...]()
+    if variance:
+        outside = unstored(state, images := Images(), factor)
+        added, held, square = map(to_float, total(state, images.sums))
+        of_images = checks.sum_outside(held, added, math.sqrt(square), factor)
     state.run("basis", "hamiltonian")
     state.run("hamiltonian")
     whole = 0.0
@@ -114,11 +118,11 @@ def evaluate_gradient(
     )
     length = math.sqrt(square)
     expect(plan, "its distance from the initial state after the adjoint", math.sqrt(psi_error), 0.0)
-    checks = state.program.checks
     discrepancies = (
         *checks.square("the adjoint", square_after, square),
         *checks.overlap(returned, expectation, length),
         *checks.sum(held, added, length),
+        *of_images,
     )
 
     mean = expectation / norm

@@ -79,7 +79,7 @@ class HamiltonianChecks:
         self.weight = math.fsum(math.fsum(np.abs(each).tolist()) for each in tables)
         """The sizes of H's terms together, without its constant. It bounds every partial sum."""
         shape = plan.shape
-        self._plan = plan
+        self._plan, self._spread = plan, max(1, (1 << (shape.axes // 2)) >> 16)
         self._entries = 2 * shape.sector.size if shape.sector else 1 << shape.axes
         # Each of n additions is off by at most the roundoff times the sum of all addends' sizes.
         # Both sides of a check round, and a stored weight may stand for a term and its adjoint.
@@ -92,9 +92,23 @@ class HamiltonianChecks:
 
         The sizes of a vector's entries add up to at most its length times the root of their number.
         """
-        scale = length * max(1, (1 << (self._plan.shape.axes // 2)) >> 16)
         rounding = self._rounding * math.sqrt(self._entries)
-        return expect(self._plan, "the sum of H psi", held, added, scale, rounding)
+        return expect(self._plan, "the sum of H psi", held, added, self._spread * length, rounding)
+
+    def sum_outside(
+        self, held: float, added: float, length: float, factor: float
+    ) -> tuple[Discrepancy, ...]:
+        """Likewise for the parts of `factor` times H psi that the storage leaves out.
+
+        Each term takes psi to a vector with as many entries, and is applied at most three times.
+        """
+        if not (terms := self._plan.phases["hamiltonian"].leaving):
+            return ()
+        weight = 3 * factor * math.fsum(np.abs(terms.coefficients).tolist())
+        rounding = 4 * _UNIT_ROUNDOFF * (len(terms) + _LONGEST_CHAIN) * weight
+        rounding = rounding * math.sqrt(self._entries) + self._truncation * len(terms)
+        what = "the sum of H psi outside the stored states"
+        return expect(self._plan, what, held, added, self._spread * length, rounding)
 
     def overlap(self, after: float, before: float, length: float) -> tuple[Discrepancy, ...]:
         what = "the overlap of psi and H psi after the adjoint"

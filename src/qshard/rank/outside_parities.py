@@ -11,7 +11,7 @@ from qshard.compiler.operators.flip_tiles import streams
 from qshard.kernels.state.sums import clear
 from qshard.numerics.exact import carry, zero_sums
 from qshard.placement.moves import moves_between
-from qshard.rank.outside_sector import exact_square
+from qshard.rank.outside_sector import Images
 from qshard.rank.state import LocalState
 from qshard.state.layout import MIN_SHARD_QUBITS, bring_lowest, members_of
 from qshard.sweeps.hamiltonian.paulis import PauliSweep
@@ -19,7 +19,7 @@ from qshard.sweeps.hamiltonian.paulis import PauliSweep
 _MOST_TILE_BITS = 12
 
 
-def square_of_other_parities(state: LocalState, factor: float = 1.0) -> Ints:
+def square_of_other_parities(state: LocalState, images: Images, factor: float = 1.0) -> Ints:
     """This rank's share of its squared length, as an exact sum. It overwrites lam.
 
     H is multiplied by `factor`.
@@ -32,7 +32,7 @@ def square_of_other_parities(state: LocalState, factor: float = 1.0) -> Ints:
     size = min(max(MIN_SHARD_QUBITS, *map(int.bit_count, plan.tiles)), _MOST_TILE_BITS)
     lowest = (*members_of(shape.imaginary_mask), *range(size))[:size]
     state.execute(moves_between(layout, bring_lowest(layout, lowest), shard_bits))
-    work = replace(state.work, energy_sum=zero_sums(), lam_sum=zero_sums())
+    work = replace(state.work, energy_sum=zero_sums(), lam_sum=images.added)
     assert work.lam is not None
     changed, flips = np.divmod(terms.x, 1 << shape.axes)
     for parities in np.unique(changed):
@@ -43,7 +43,7 @@ def square_of_other_parities(state: LocalState, factor: float = 1.0) -> Ints:
         ]
         state.scan(clear, work.lam)
         PauliSweep(passes, state.layout, shard_bits).run(work)
-        square += exact_square(state, work.lam)
+        square += images.square(state, work.lam)
         carry(square)
     state.execute(moves_between(state.layout, layout, shard_bits))
     return square

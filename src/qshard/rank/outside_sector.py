@@ -1,6 +1,7 @@
 """The part of H psi that a sector does not store. It adds to the variance and to nothing else."""
 
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
@@ -18,7 +19,22 @@ from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.paulis import SectorPauliSweep
 
 
-def square_outside(state: LocalState, factor: float = 1.0) -> Ints:
+class Images:
+    """Exact sums over the vectors that are squared, by which they are checked as lam is."""
+
+    def __init__(self) -> None:
+        self.sums = zero_sums(3)
+        """Of what the kernels added to them, of their entries afterwards, and of their squares."""
+        self.added = self.sums[0]
+
+    def square(self, state: LocalState, image: Floats) -> Ints:
+        square = exact_square(state, image)
+        self.sums[1:] += state.moments(image)
+        carry(self.sums)
+        return square
+
+
+def square_outside(state: LocalState, images: Images, factor: float = 1.0) -> Ints:
     """This rank's share of that part's squared length, as an exact sum. It clears lam.
 
     H is multiplied by `factor`.
@@ -32,19 +48,20 @@ def square_outside(state: LocalState, factor: float = 1.0) -> Ints:
         return square
     terms = Terms(terms.x, terms.z, factor * terms.coefficients)
     binding = Binding(state.layout, plan.shape, state.ownership, is_adjoint=False)
+    square_on = partial(_square_on, state, images, binding)
     labels = labels_of(terms.x, sector.labels)
     for label in np.unique(labels).tolist():
         own = terms[labels == label]
         narrow, wide = narrow_and_wide(own, sector, label)
-        square += _square_on(state, binding, narrow, reached_outside(narrow, sector, label))
+        square += square_on(narrow, reached_outside(narrow, sector, label))
         if len(wide):
             work = replace(state.work, lam=None, energy_sum=square, lam_sum=zero_sums())
             for products in staying_products(wide, narrow, sector):
                 SectorPauliSweep([products], binding).run(work)
                 carry(square)
         if len(wide) and can_stay(wide.x, sector).any():
-            square += _square_on(state, binding, narrow[can_stay(narrow.x, sector)], sector)
-            square -= _square_on(state, binding, own[can_stay(own.x, sector)], sector)
+            square += square_on(narrow[can_stay(narrow.x, sector)], sector)
+            square -= square_on(own[can_stay(own.x, sector)], sector)
     assert state.work.lam is not None
     state.scan(clear, state.work.lam)
     return square
@@ -58,11 +75,13 @@ def exact_square(state: LocalState, values: Floats) -> Ints:
     return square
 
 
-def _square_on(state: LocalState, binding: Binding, terms: Terms, targets: Sector) -> Ints:
+def _square_on(
+    state: LocalState, images: Images, binding: Binding, terms: Terms, targets: Sector
+) -> Ints:
     """Of the terms times psi, on those states."""
-    square = zero_sums()
+    square, work = zero_sums(), replace(state.work, lam_sum=images.added)
     if len(terms) and targets.size:
-        for image in SectorPauliSweep([terms], binding).images(state.work, targets):
-            square += exact_square(state, image)
+        for image in SectorPauliSweep([terms], binding).images(work, targets):
+            square += images.square(state, image)
             carry(square)
     return square

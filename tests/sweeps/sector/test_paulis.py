@@ -119,6 +119,12 @@ def test_all_pairs_take_few_layouts_and_leave_room_for_twice_the_ranks():
 @pytest.mark.parametrize("widest", [0, 3, 99, None])
 @pytest.mark.parametrize("seed", range(12))
 def test_the_square_outside_the_sector(seed, widest, monkeypatch):
+    def square_outside(state):
+        square = outside_sector.square_outside(state, images := outside_sector.Images())
+        added, held, _ = map(to_float, state.mesh.all_reduce(images.sums))
+        assert abs(added - held) < 1e-10
+        return square
+
     def split_terms(terms, *_):
         is_narrow = np.bitwise_count(terms.x) <= widest
         return terms[is_narrow], terms[~is_narrow]
@@ -133,8 +139,7 @@ def test_the_square_outside_the_sector(seed, widest, monkeypatch):
     operator = random_operator(rng, shape) + heisenberg(combinations(range(shape.qubits), 2))
     psi, plan = random_sector_state(rng, shape), pauli_plan(operator, shape)
     first, second = (
-        to_float(sum(run_on_state(outside_sector.square_outside, plan, placed(rng, plan), psi)))
-        for _ in range(2)
+        to_float(sum(run_on_state(square_outside, plan, placed(rng, plan), psi))) for _ in range(2)
     )
     image = reference.apply_terms(operator, psi)[~in_sector(shape.sector)]
     assert abs(first - np.vdot(image, image).real) < 1e-10 and first == second

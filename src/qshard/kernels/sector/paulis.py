@@ -107,7 +107,7 @@ def apply_sector_paulis(
 ) -> None:
     """lam += terms * psi, where lam may be empty. The offsets of sources count from psi.
 
-    If `energy_sum` is empty the targets need not be stored states, and lam alone is changed.
+    If `energy_sum` is empty the targets need not be stored states, and no energy is summed.
     """
     scratch, tables = scratches[thread], StringTables(*string_tables)
     scratch[:_WEIGHTS] = 0.0
@@ -147,6 +147,7 @@ def apply_sector_paulis(
         ticket = take(tickets)
     for limb in range(len(energy_sum)):
         fetch_add(energy_sum, limb, integers[limb])
+    for limb in range(LIMBS):
         fetch_add(lam_sum, limb, integers[LIMBS + limb])
 
 

@@ -110,12 +110,13 @@ class SectorPauliSweep:
     def images(self, work: Workspace, sector: Sector) -> Iterator[Floats]:
         """Bounded pieces of the terms times psi, on the states of any sector, in no stated order.
 
-        Every rank must take them all. They overwrite lam, unless that is too short.
+        Every rank must take them all. They overwrite lam, unless that is too short, and
+        add to `lam_sum`.
         """
         targets = replace(self._format, counts=sector.counts, irrep=sector.irrep)
         labelling = self._labelling._replace(irrep=sector.irrep)
         rounds, fetches = self._schedule(0, len(self._flips), targets, work.rank)
-        matrices, sums = rounds.targets_of(work.rank), (work.energy_sum[:0], work.lam_sum[:0])
+        matrices, sums = rounds.targets_of(work.rank), (work.energy_sum[:0], work.lam_sum)
         shortest = min(map(self._ownership.doubles_of, range(self._ownership.ranks)))
         widest = max(map(targets.width, range(targets.column_bits + 1)))
         spare = targets.padded(targets.planes * widest) + LANES  # A piece ends with a whole row.
