@@ -5,7 +5,7 @@ numbers, what failed, and why we chose. A folder of the same name holds the code
 lost. Figures here are those of the day, often taken on a busy machine; current ones are in
 [the manual's figures](../docs/reference/performance.md).
 
-Start with the first two. Each bug has a file of its own in [bugs](bugs/README.md).
+Start with the first two. Each bug has a file of its own in [bugs](bugs/README.md), and [contradictions.md](contradictions.md) settles sentences of the manual that disagreed.
 
 | Topic | File | About |
 | --- | --- | --- |

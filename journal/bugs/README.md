@@ -3,21 +3,16 @@
 One file for each: who found it, how it showed, its cause, the fix and the test. Those that users can still meet are under
 [Known issues](../../README.md#known-issues).
 
-## Open
-
-- [A sign that flips in memory while the circuit is applied is missed unless a gradient follows](exchange-K12-sign-flip-returned.md)
-- [A restored copy of a cluster removes the original's amplitudes from a common shard folder](operator-restored-copy-removes-originals-shards.md)
-- [Damage to the sums of the derivatives is missed while they are added up](ranks-derivative-sums-unchecked.md)
-
 ## Partly fixed
 
-- [Tiny differences that rebuilding removes count against no budget](compiler-rebuilding-noise-uncounted.md)
+- [`BasisRotation` at the identity, and `FABLE` of equal entries, had wrong gradients](clients-templates-lose-gradient-at-zero-angles.md)
 - [`convert` froze a branch on a parameter](connectors-k5-convert-freezes-if.md)
 - [A matrix that is unitary only at the point got a projected gradient](connectors-k6-projected-matrix-gradient.md)
-- [A member that has just been sent a damaged database votes with it for a moment](ledger-fresh-copy-votes-in-reads.md)
-- [A replaced host stayed a member of etcd, so one more loss stopped the ledger](ledger-replaced-host-stays-a-member.md)
+- [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
+- [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
+- [A restored copy of a cluster removes the original's amplitudes from a common shard folder](operator-restored-copy-removes-originals-shards.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
-- [With two machines that damaged every attempt, a sound one was set aside](two-faulty-machines-frame-a-sound-one.md)
+- [With two faulty machines, or one that failed at random, a sound one was set aside (K20)](two-faulty-machines-frame-a-sound-one.md)
 
 ## Cannot be fixed here
 
@@ -26,6 +21,20 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A ready `EstimatorPub` loses small terms, and `to_circuit` takes a product formula](connectors-k14-qiskit-small-terms-and-evolution.md)
 - [`qml.gradients.param_shift` of the variance of a sum is wrong](connectors-k7-param-shift-variance.md)
 - [The changelog promised a variance with the same bits on any number of ranks](ranks-variance-bits-depend-on-ranks.md)
+
+## Not reproduced
+
+- [A forked child could hang in OpenSSL if a thread ended during the fork (K17)](client-K17-fork-while-a-thread-ends.md)
+- [`test_standing.py` hung once, and nobody saw why (K18)](cluster-K18-one-hang-in-a-test.md)
+- [A link closed in `spins-40`, and a first step took 64 s after 512 nodes had restarted (K24)](cluster-K24-unexplained-at-scale.md)
+
+## No promise broken
+
+- [`cluster status` can list a run 30 s late, and a new SLURM job stops unfinished runs (K16)](cluster-K16-stale-listing-and-slurm-clear.md)
+- [A job that crashes everywhere keeps machines in quarantine, and a low priority starves (K21)](cluster-K21-crashing-job-and-low-priority.md)
+- [Sound machines can be set aside as slow, and some slow ones are never found (K31)](cluster-K31-slow-machines-misjudged.md)
+- [Some conserving circuits lose their sector (K28)](compiler-K28-conserving-circuit-loses-sector.md)
+- [A site's etcd is open to its clients, rank links lack forward secrecy, and a killed `--offline` leaves a copy (K27)](security-K27-stated-limits.md)
 
 ## Fixed
 
@@ -52,11 +61,17 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`sweep` called converged what `solve` did not](chemist-sweep-says-converged.md)
 - [An XYZ file in ångström was read in bohr](chemist-xyz-angstrom-read-as-bohr.md)
 - [`--spin 0` and `--charge 0` were dropped](chemist-zero-spin-option-ignored.md)
+- [The active space of an FCIDUMP in Kohn-Sham or natural orbitals was not its writer's](chemistry-active-space-of-other-orbitals.md)
+- [k-points that were no mesh, or in another order, gave a wrong Hamiltonian](chemistry-irregular-k-points.md)
 - [A minus before a bracketed pair reached only the real part](chemistry-negated-pair-coefficient.md)
+- [The two components of a Π state had different energies](chemistry-pi-components-differ.md)
 - [PySCF's ISYM=1 was ignored without a word, also where it was meant](chemistry-pyscf-isym-1-dropped-in-silence.md)
 - [`solve` refused an earlier release's run of PySCF's open-shell FCIDUMP](chemistry-released-open-shell-fcidump-run-refused.md)
 - [A run from determinants was judged by the ground state when they were not given again](chemistry-resumed-determinants-judged-by-ground-state.md)
+- [`solve` could not store a run's damaged problem again](chemistry-solve-cannot-mend-its-problem.md)
+- [The survey of states passed over all symmetries but 32](chemistry-survey-stops-at-32-symmetries.md)
 - [A sweep gave a singlet's run to the triplet of the same integrals](chemistry-sweep-gives-run-to-other-spin-state.md)
+- [`train --warm-start` did not take the run's spin order](chemistry-warm-start-forgets-spin-order.md)
 - [Connections without the secret took memory and descriptors without bound](client-K25-idle-connections.md)
 - [The cache of compiled kernels ran code that another user had put there](client-K26-cache-runs-planted-code.md)
 - [No computation started beside an old backport of a standard module](client-backport-shadows-stdlib.md)
@@ -69,6 +84,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A Connection kept an open file for each run that it had trained](client-descriptor-per-run.md)
 - [Output to a closed pipe or a full disk gave exit code 120](client-exit-120-closed-output.md)
 - [A worker that was forked while another thread was in a call hung for ever](client-fork-during-call-hangs.md)
+- [Each fork waited two minutes while another thread was inside a long import](client-fork-waits-for-its-own-program.md)
 - [A Connection's idle ranks made it refuse the next problem](client-idle-ranks-refuse-next-problem.md)
 - [One process killed during a launch ended the run, blaming `ulimit -u`](client-killed-forker-refused-as-ulimit.md)
 - [One trial outside an angle's domain ended a run for good](client-lbfgs-trial-ends-run.md)
@@ -82,14 +98,25 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
 - [`convert` trained PyTorch's fixed tensors, and failed on its trained ones](clients-convert-trains-fixed-torch-tensor.md)
 - [A file of determinants lost the function around a coefficient](clients-determinants-drop-numpy-function.md)
+- [A batch of coefficients in `qml.evolve`, and trained fractional powers, crashed](clients-exponentials-and-powers-crash.md)
 - [`export` wrote the Hamiltonian with the penalties of training](clients-export-includes-automatic-penalty.md)
 - [An FCIDUMP of over 31 orbitals could not be given an active space](clients-fcidump-over-31-orbitals-no-active-space.md)
+- [Under JAX, the product of a Hessian with a small vector was zero](clients-jax-hvp-small-tangent-is-zero.md)
+- [A PennyLane `Molecule` with its own exponents got the standard basis](clients-pennylane-molecule-own-basis-ignored.md)
 - [Two Qiskit angles that print alike got one value](clients-qiskit-angles-that-print-alike.md)
+- [After Qiskit's `reverse_ops()`, a controlled circuit ran in its old order](clients-qiskit-reverse-ops-of-controlled-gate.md)
+- [A Qiskit angle from a recurrence of 34 steps or more was refused as nested too deep](clients-qiskit-running-average-now-refused.md)
+- [With shots, an observable that is controlled on 0 was measured as if on 1](clients-sampled-open-controlled-observable.md)
+- [A lattice in small units had a wrong exact energy, and went on with another's run](clients-small-unit-lattice-wrong-exact-and-old-run.md)
 - [Without device wires, a snapshot lacked the wires that are used later](clients-snapshot-lacks-later-wires.md)
 - [`FciSolver.make_rdm2(reorder=False)` returned the reordered matrix](clients-solver-rdm2-ignores-reorder.md)
 - [In OpenQASM, a `default` before the matching `case` won](clients-switch-default-before-case.md)
 - [`train` did not store the spin order of a qubit operator](clients-train-forgets-spin-order.md)
 - [Density matrices in unrestricted orbitals were summed over two different bases](clients-uhf-density-matrices-mix-two-bases.md)
+- [A repeated drain or lift took effect twice after 256 others (K30)](cluster-K30-late-drain-applied-twice.md)
+- [A run without `--ranks` stayed on one rank after its machines had returned](cluster-auto-ranks-never-grow-back.md)
+- [`cluster down` left a cluster running whose coordinator was just being restarted](cluster-down-misses-a-restarting-coordinator.md)
+- [`setup_s` could end a run whose set-up was only slow](cluster-setup-s-ends-work-that-gets-on.md)
 - [A command could ignore its first SIGTERM or Ctrl-C](command-ignores-first-signal.md)
 - [A small angle written as w (f - f0) lost digits](compiler-bracket-multiplied-out.md)
 - [A Hamiltonian's constant term under a control was compiled as an X rotation](compiler-controlled-identity-term.md)
@@ -97,6 +124,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A long run of constant gates was called damaged](compiler-fused-run-called-damaged.md)
 - [Amplitudes missed 1e-10 at 1,200 ordinary angles](compiler-global-phase-drifts.md)
 - [A circuit that nearly conserves was made to conserve, with an error that grew without limit](compiler-leak-dropped-at-large-angle.md)
+- [A molecule's plan for 256 ranks could not be cut finer, and its test had been loosened](compiler-plan-for-256-ranks-cannot-be-cut-finer.md)
+- [Tiny differences that rebuilding removed counted against no budget](compiler-rebuilding-noise-uncounted.md)
 - [A weighted sum with one very small weight was refused as not finite](compiler-tiny-weight-refused.md)
 - [The gradient of qshard's `param_shift` of a variance was wrong](connectors-adjoint-of-squared-moment.md)
 - [The gradient through a trained `BasisRotation` was zero](connectors-basis-rotation-gradient-zero.md)
@@ -131,6 +160,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Gradients by a prepared state's amplitudes lacked their part along the norm](connectors-trained-state-gradient.md)
 - [Sampling a wide observable listed all its eigenvalues](connectors-wide-sampled-variance-takes-memory.md)
 - [A device without `wires` dropped and reordered wires](connectors-wireless-device-loses-wires.md)
+- [The test of 20,000 steps failed on its limit for the disk](endurance-test-counted-one-copy.md)
 - [Damage to the state while `analyze` measured it went unnoticed](exchange-analyze-measures-unchecked.md)
 - [Damage during a Hamiltonian's change of basis was taken for the state](exchange-change-of-basis-unchecked.md)
 - [Without encryption, chunks that changed places between links passed their checksums](exchange-crossed-links-pass-checksum.md)
@@ -140,18 +170,22 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A node's hung disk held up the retry for `setup_s`](exchange-hung-disk-holds-the-retry.md)
 - [One flipped bit in OpenFermion's binary file crashed Python](inputs-binary-operator-segfault.md)
 - [A bracket that had wrapped to the next line was added instead of multiplied](inputs-bracket-on-next-line-becomes-a-term.md)
+- [Some inputs were changed or passed over in silence](inputs-changed-in-silence.md)
 - [An operator that was cut short was computed, though its title counted its terms](inputs-cut-operator-with-count-accepted.md)
 - [A damaged `.npy` or `.npz` ended in a traceback](inputs-damaged-numpy-file-traceback.md)
 - [`angle(n)`, `uint(n)` and `bit(n)` lost their width in `/` and `<<`](inputs-fixed-width-arithmetic.md)
 - [The limit on gates was not kept when a repeat count was an argument](inputs-gate-limit-passed-by-pow.md)
 - [A table's header of names was dropped, and its values went to other inputs](inputs-header-names-ignored.md)
 - [An included file's `OPENQASM 2.0;` changed the version of the whole program](inputs-include-changes-version.md)
+- [An operator saved as a Python dictionary took 45 times its size in memory](inputs-k22-literal-takes-all-memory.md)
 - [A bit that was measured or assigned through a `let` kept its old value](inputs-measured-bit-through-alias.md)
 - [Parameters by name were refused if an array was called `params`, or was printed in a dictionary](inputs-named-arrays-refused.md)
 - [Qiskit Nature's constant term, and PennyLane's tensors, were refused](inputs-nature-constant-refused.md)
 - [A compressed `.npz` was unpacked whole, whatever its size](inputs-npz-ignores-size-limit.md)
 - [`np.cos(0.3)` was read as 0.3](inputs-numpy-function-dropped.md)
+- [`NELEC=3,1` was read as 3, and positions in `a0` as ångström](inputs-second-count-and-a0-ignored.md)
 - [A pandas Series of named values was bound by position](inputs-series-names-ignored.md)
+- [Files that the last release read rightly were refused](inputs-sound-files-refused.md)
 - [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
 - [Two etcd members started without the third, though one had been rolled back](ledger-K1-rollback-unnoticed.md)
 - [A firewall that rejects packets made a running etcd member look stopped](ledger-K2-rejecting-firewall.md)
@@ -161,37 +195,61 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A power cut while etcd grew from one member stopped it for good](ledger-crash-while-growing-wedges-etcd.md)
 - [A damaged etcd database was copied to the members that replaced the others](ledger-damage-spreads-to-new-members.md)
 - [A bad sector under an old entry, a page or the plan stopped a run, or a whole cluster](ledger-eio-is-not-damage.md)
+- [Growing etcd stopped it for good if the first newcomer failed to start](ledger-failed-growth-wedges-etcd-for-good.md)
 - [One flipped bit in a position kept an intact cluster from starting](ledger-flipped-term-blocks-start.md)
 - [A waiting member of another ledger made the sound ones stop](ledger-foreign-member-stops-sound-quorum.md)
-- [A full etcd advised `qshard delete`, which a full etcd refuses](ledger-full-etcd-cannot-delete.md)
+- [A member that had just been sent a damaged database voted with it](ledger-fresh-copy-votes-in-reads.md)
 - [A lone coordinator confirmed steps on an empty mount point](ledger-lone-coordinator-leads-empty-folder.md)
+- [A waiting member went on reporting a folder that had been moved away](ledger-moved-away-folder-still-reported.md)
 - [A new member never joined a large ledger while runs trained](ledger-new-member-never-joins-while-runs-train.md)
 - [The folders above a member's log were not synced](ledger-node-folders-not-synced.md)
 - [`--offline` believed one damaged member, and called it complete](ledger-offline-believes-one-damaged-member.md)
+- [`--offline` could not read an intact database beside a damaged old log](ledger-offline-fails-on-damaged-old-log.md)
+- [One flipped bit on one member made every read fail with a KeyError](ledger-one-bit-keyerror-stops-cluster.md)
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
+- [A replacement coordinator led a ledger that the other two rejected](ledger-replaced-coordinator-leads-wrong-site-etcd.md)
+- [A replaced host stayed a member of etcd, so one more loss stopped the ledger](ledger-replaced-host-stays-a-member.md)
 - [Restarted coordinators led a snapshot of a site's etcd](ledger-site-etcd-identity-forgotten-at-restart.md)
 - [A lone member with a damaged log asked for a file that did nothing](ledger-sole-survivor-ignored-after-damaged-log.md)
+- [`sole-survivor` gave no quorum if a start took over 30 s](ledger-sole-survivor-lapses-before-revival.md)
 - [Nodes on one host that started in another order never formed a quorum](ledger-start-order-swaps-members.md)
+- [`cluster status` called the ledger healthy while a member held nothing](ledger-status-healthy-with-empty-member.md)
+- [A moment without threads ended a node's etcd supervisor for good](ledger-supervisor-dies-node-lives.md)
+- [One member that its peers could not reach kept the other two from a quorum](ledger-third-member-never-tries.md)
+- [A member whose log gave a read error never joined anew](ledger-unreadable-log-member-never-rejoins.md)
+- [An upgraded cluster in which a host had been replaced could fail to start](ledger-upgraded-cluster-with-old-member-never-starts.md)
+- [A waiting member with a damaged log filled its disk with copies](ledger-waiting-member-fills-disk-with-copies.md)
 - [One zeroed block in a member's log lost confirmed steps](ledger-zeroed-block-loses-steps.md)
 - [`rz(3 f - g)` lost digits at large parameters](numbers-plain-sum-divided-by-first-weight.md)
+- [`cluster clear` left out a queued run whose disk reported errors](operator-clear-misses-run-with-passing-eio.md)
 - [`cluster down` ended another cluster's node](operator-cluster-down-kills-other-cluster.md)
 - [`cluster down` of a copy ended the original](operator-copy-of-live-cluster-kills-original.md)
 - [An interrupted `delete` of a run of format 1 or 2 could not be repeated](operator-delete-of-old-run-cannot-be-finished.md)
 - [Coordinators that were once started on empty folders wiped the real disks](operator-empty-start-destroys-etcd-ledger.md)
 - [Nodes on one host that started in another order never formed a quorum](operator-etcd-nodes-started-in-other-order-never-lead.md)
+- [A hung mount on the first node by name held up every `stop` for 30 s](operator-first-named-hung-node-holds-commands.md)
+- [On a full disk, `delete` could not remove the run that filled it](operator-full-folder-ledger-cannot-delete.md)
+- [4f6ec22 accepted a newer ADAPT-VQE run, and changed its end](operator-going-back-changes-adapt-run.md)
 - [A backup by hard links kept standbys from taking over](operator-hardlink-backup-disables-failover.md)
+- [One node's hung shard mount kept every run with stored amplitudes from being resumed](operator-hung-drained-node-blocks-resume.md)
 - [`cluster init` with no hosts ended in a traceback](operator-init-without-hosts-traceback.md)
 - [`--offline` showed an old copy as if it were the ledger](operator-k4-offline-stale-in-silence.md)
 - [A backup of a running etcd cluster restored members that differed](operator-live-etcd-backup-restores-differing-members.md)
 - [A run whose name's log was gone started again at step 1](operator-lost-name-log-restarts-run.md)
 - [After a new plan and a repair, `status` named files that had been removed](operator-manifest-names-removed-shards.md)
 - [Lost amplitudes on a small disk stopped a run, even with `--save-state never`](operator-never-still-writes-lost-amplitudes.md)
+- [An older run whose problem was damaged could no longer be resumed](operator-old-run-with-damaged-problem-refused.md)
+- [One run that the nodes may not read made commands on all other runs fail](operator-one-unreadable-run-blocks-cluster.md)
 - [Ranks wrote a whole state into a backup that was put in a run's place](operator-ranks-write-into-backup.md)
+- [Ranks wrote a state into a backup whose contents had been put in a live run's folder](operator-ranks-write-into-restored-contents.md)
 - [A `--replan` that was refused for memory was stored anyway](operator-refused-replan-replaces-plan.md)
 - [A refused `resume` changed a run, so that its own release could no longer open it](operator-refused-resume-locks-out-old-release.md)
+- [A `resume` that was refused for its ranks stored them anyway](operator-refused-resume-stores-its-options.md)
+- [Repairing a cluster's run as a folder gave up its sound amplitudes](operator-repair-as-directory-abandons-shards.md)
 - [`verify --repair` left a damaged newest entry in place](operator-repair-leaves-newest-entry-damaged.md)
 - [A replaced host stayed a member of etcd, so one more loss stopped the ledger](operator-replaced-coordinator-leaves-ghost-member.md)
+- [A `--replan` that a process limit refused had replaced the run's plan](operator-replan-refused-by-limit-replaces-plan.md)
 - [A restored backup joined the live etcd cluster](operator-restored-copy-joins-live-etcd.md)
 - [A run that was moved to a younger cluster could never be resumed](operator-restored-run-hangs-on-younger-cluster.md)
 - [`--offline` read another cluster's run](operator-shared-data-folder-offline-reads-other-cluster.md)
@@ -202,15 +260,26 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One unreadable run stopped a whole sweep](operator-sweep-one-damaged-point-stops-all.md)
 - [A sweep of a circuit cut its stored runs to 200 steps](operator-sweep-resets-steps-to-200.md)
 - [A shard folder that was not really shared filled disks, and was called intact](operator-unshared-shard-folder-fills-disks.md)
+- [A queued run that the nodes may not write held up the others, and restarted the leader](operator-unwritable-run-restarts-leader.md)
 - [`verify` called a cluster's sound run damaged when it was given as a folder](operator-verify-as-directory-calls-shards-missing.md)
 - [`verify` could call the discarded plan of a growing run damaged](operator-verify-calls-live-adapt-plan-lost.md)
+- [Planning ADAPT-VQE's next round took memory that admission did not count](ranks-adapt-round-exceeds-reservation.md)
+- [A direct pass in the background could lose another pass's addition to a derivative](ranks-background-pass-loses-an-addition.md)
+- [Damage to tables that a rank builds on first use was missed](ranks-cached-tables-unchecked.md)
+- [Damage to the sums of the derivatives was missed while they were added up](ranks-derivative-sums-unchecked.md)
 - [A high-spin sector took many times the memory that `plan` and admission allowed](ranks-high-spin-sector-exceeds-plan.md)
 - [Reading a state took memory that nothing counted, and `--largest` grew with the square of the ranks](ranks-reading-a-state-exceeds-memory.md)
 - [`simulate` refused a small sector that has a frozen core](ranks-simulate-refuses-frozen-core.md)
 - [`cluster clear` gave up halfway if a run was deleted meanwhile](record-clear-leaves-runs.md)
 - [A converged run ended as failed, from a step that was no part of it](record-converged-run-fails-on-one-rank.md)
+- [A bit that flipped in amplitudes from another rank was committed as a step](record-damaged-copy-of-psi-committed.md)
+- [Nodes raced in `delete`, printed tracebacks, and did not answer](record-delete-races-in-shared-folder.md)
+- [A run that retried against a full disk kept all slots idle for 12 minutes](record-failing-run-holds-idle-cluster.md)
 - [A failure was announced but never recorded, if the options were changed just afterwards](record-failure-missing-from-history.md)
+- [A machine that was mended and lifted was left out of the next run, and quarantined](record-lifted-machine-quarantined-by-old-search.md)
+- [A run stayed refused after its shard folder had been read-only for a moment](record-mended-folder-stays-refused.md)
 - [A node that was left out for a limit was never taken back once mended](record-mended-node-never-taken-back.md)
+- [A standing cluster refused a circuit whose angles are not finite where all parameters are 1](record-probe-refuses-valid-angles.md)
 - [The command of a queued run gave up with a refusal that had passed](record-queued-command-gives-up.md)
 - [`--ranks all` missed a machine that became usable while the run was being sized](record-ranks-all-misses-machine.md)
 - [A new leader dropped a repair, and called the run done](record-repair-dropped-by-new-leader.md)
@@ -220,16 +289,22 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`resume` of a run that was shown as failed was accepted, and did nothing](record-resume-of-failed-run-swallowed.md)
 - [`resume` wrote an old length back over another command's extension](record-resume-undoes-new-length.md)
 - [With `heartbeat_s = 10`, no long step could finish](record-slow-heartbeat-limits-steps.md)
+- [`sole-survivor` gave no quorum beside members that hung](record-sole-survivor-loops-beside-hung-members.md)
 - [`solve` returned the energy of one step beside the parameters of another](record-solve-mixes-two-steps.md)
 - [After a crash, a later run took all of another run's spares](record-spares-taken-after-crash.md)
 - [`status` showed "stopped" for a run that was being resumed](record-status-shows-false-stop.md)
 - [The history recorded a stop one step too early](record-stop-recorded-at-wrong-step.md)
 - [Threads that shared a connection got the energy of another Hamiltonian](record-threads-get-other-problem.md)
+- [A bit that flipped while a variance was formed gave a wrong variance](record-variance-outside-parities-unchecked.md)
 - [A `train` that had finished stopped a later `resume` on the same Connection](requests-finished-call-stops-later-resume.md)
 - [A hung shard folder on one drained node held every submission for 30 s at each stop](requests-idle-hung-mount-blocks-all-commands.md)
 - [A refused call on a shared Connection stopped another thread's training](requests-refused-call-stops-other-thread.md)
 - [A `simulate --run` that had been taken over took the run back](requests-replaced-simulation-takes-run-back.md)
 - [`resume --replan` failed every time if one node met a process limit](requests-replan-fails-on-one-limited-node.md)
+- [`stop` and `delete` returned before the writers had tidied a shard folder](shards-removed-after-the-command-returns.md)
+- [`cluster clear` called a new run unreadable, and could miss runs](simulation-clear-reads-the-queue-in-parts.md)
+- [A leader that was cut off dropped a queued run, and recorded nothing](simulation-cut-off-leader-drops-run.md)
+- [A replaced leader restarted a run whose stop it had just recorded](simulation-recorded-stop-undone.md)
 - [A rank that was stopped again and again was never named as slow](stopped-rank-not-named-slow.md)
 - [Any list of inputs in a JSON record reordered its `params`](storage-any-json-list-reorders-params.md)
 - [A run that had lost both folders called `log` started again at step 1](storage-lost-log-folders-restart-run.md)
@@ -238,9 +313,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A brief I/O error while a leader started stopped a training for good](storage-passing-eio-drops-run-from-queue.md)
 - [After a brief I/O error, `cluster status` kept calling a finished run failed](storage-passing-eio-lists-run-as-failed.md)
 - [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
+- [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
+- [A test of rolled-back disks accepted either of two reasons for waiting](tests-rollback-accepts-two-reasons.md)
 - [ADAPT-VQE said converged while its circuit was untrained](training-adapt-converged-untrained.md)
 - [An ADAPT-VQE run failed at its next round after `--replan`](training-adapt-replan-breaks-run.md)
 - [A warm start of `lucj` lost energy where orbitals had been mixed](training-lucj-warm-start-not-exact.md)
+- [A machine that joined as a round of ADAPT-VQE began took a step unproven](training-new-machine-unproven-between-rounds.md)
 - [Water in joules converged 38 hartree below full CI](training-small-unit-drops-terms.md)
 - [SPSA failed for good once its learning rate had underflowed](training-spsa-rate-underflow.md)
 - [A gradient below 2e-22 counted as zero](training-tiny-gradient-read-as-zero.md)
