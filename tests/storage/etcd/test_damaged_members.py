@@ -7,13 +7,15 @@ import random
 import re
 import shutil
 import signal
+from base64 import b64encode
 from contextlib import ExitStack, closing, contextmanager, suppress
 
 import pytest
+import xxhash
 
 from qshard.cluster.etcd import launch, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
-from qshard.cluster.etcd.audit import AuditResult, audit
+from qshard.cluster.etcd.audit import AuditResult, _judge, audit
 from qshard.cluster.etcd.auditor import Auditor
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.member_disk import MemberDisk
@@ -321,6 +323,31 @@ def test_a_damaged_log_on_which_etcd_keeps_failing_is_copied_once(tmp_path):
         cluster.start(0, 1, 2)
         eventually(lambda: sum("2 has a damaged log" in line for line in cluster.news) > 2)
         assert [kept.name for kept in cluster.folders[2].glob("superseded*")] == ["superseded"]
+
+
+def test_a_log_with_records_beyond_a_bad_block_makes_no_majority(tmp_path):
+    """etcd would cut it short there, and vote as if it had never held the rest."""
+    with EtcdCluster(tmp_path, regroup_s=600, ledger_s=90) as cluster:
+        cluster.ledger.run_log("filler").put("filler", middle := b"m" * 3 * BLOCK)
+        commit_steps(cluster, 3)
+        await_applied(cluster, 0, 1, 2)
+        cluster.stop(0)
+        with (path := log_file(cluster.folders[0])).open("rb") as file:
+            overwrite(path, file.read(1 << 20).index(middle), lambda _: bytes(BLOCK))
+        since = len(cluster.news)
+        cluster.start(0)
+        await_news(cluster, "0 has moved its old files", since)
+        assert not any("0 restarts" in line for line in cluster.news[since:])
+
+
+def test_a_value_that_passes_its_own_hash_is_not_outvoted_by_two_that_fail_theirs():
+    def page(data):
+        value = xxhash.xxh3_128_digest(b"step") + bytes(4) + data
+        return [{"key": "a2V5", "value": b64encode(value).decode()}]
+
+    sound, damaged = page(b"step"), page(b"stop")
+    assert _judge([sound, damaged, damaged], 2) is AuditResult.DISPUTED
+    assert _judge([damaged, sound, sound], 2) is AuditResult.OUTVOTED
 
 
 def test_a_comparison_ends_though_every_long_page_meets_a_compaction(tmp_path, monkeypatch):

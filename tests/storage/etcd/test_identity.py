@@ -1,5 +1,6 @@
 """Real members whose files belong to another ledger, seat or cluster file."""
 
+import asyncio
 import shutil
 import socket
 from base64 import b64decode
@@ -13,6 +14,7 @@ from qshard.cluster.etcd import maintenance, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.maintenance import replace_member, up_to_date_members
 from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.etcd.member_status import ask_member_statuses
 from qshard.cluster.etcd.wal import WriteAheadLog
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.access import url
@@ -137,6 +139,8 @@ def test_a_copy_at_other_addresses_does_not_start_and_says_why(tmp_path):
             copy.start(0, 1, 2)
             await_news(copy, "0 waits: too few.*must keep their addresses")
             assert not any("restarts" in line for line in copy.news)
+            statuses = asyncio.run(ask_member_statuses(copy.file, [0, 1, 2]))
+            assert [one.disk for one in statuses.values()] == ["useless"] * 3
         finally:
             copy.__exit__()
         assert saved_steps(live) == 3

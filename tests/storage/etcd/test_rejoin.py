@@ -10,6 +10,7 @@ from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.rejoin import (
     MemberAction,
     Quorum,
+    copies_a_database,
     decide,
     is_outdated,
     next_generation,
@@ -155,6 +156,26 @@ def test_an_operators_word_founds_a_cluster_without_a_member_but_empties_no_disk
     told = replace(EMPTY, sole_survivor=True)
     assert after_the_proposal(told, EMPTY) == [MemberAction.FOUND] * 2
     assert after_the_proposal(told, OWN) == [MemberAction.AWAIT_QUORUM, MemberAction.RESTART]
+
+
+def test_an_operators_word_founds_nothing_with_a_minority():
+    told = replace(EMPTY, sole_survivor=True)
+    assert {*actions(told), *actions(told, EMPTY, size=5)} == {MemberAction.AWAIT_FOUNDERS}
+
+
+def test_peers_share_a_key_only_within_a_generation_of_one_ledger_at_the_same_addresses():
+    others = Generation(ledger="other"), Generation(number=1), Generation(token="rival")
+    keys = {each.peer_key(b"secret", "abc") for each in (Generation(), *others)}
+    assert len({*keys, Generation().peer_key(b"secret", "abd")}) == 5
+    assert Generation().peer_key(b"secret", "cba") in keys
+
+
+@pytest.mark.parametrize("snapshot", [100, 101])
+def test_a_member_that_is_behind_anothers_snapshot_expects_a_copy(snapshot):
+    ahead = replace(OWN, position=(5, 200), running=True, snapshot=snapshot)
+    statuses = {0: OWN, 1: ahead, 2: ahead}
+    expects = copies_a_database(0, statuses, Quorum(THREE, 2), MemberAction.RESTART)
+    assert expects == (snapshot > OWN.position[1])
 
 
 def test_empty_members_never_outnumber_what_a_survivor_needs():

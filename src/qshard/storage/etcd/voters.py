@@ -1,5 +1,6 @@
 """Whose answers count. Only a member's supervisor knows where its database came from."""
 
+import ssl
 import threading
 import time
 from contextlib import suppress
@@ -47,16 +48,19 @@ class Voters:
             raise UnavailableError(f"etcd member {member} {right.obstacle or 'has just started'}")
 
     def close(self) -> None:
+        for member in range(len(self._idle)):
+            self._drop_idle(member)
+
+    def _drop_idle(self, member: int) -> None:
         with self._lock:
-            for channels in self._idle:
-                while channels:
-                    channels.pop().close()
+            while self._idle[member]:
+                self._idle[member].pop().close()
 
     def _ask(self, member: int, timeout_s: float) -> VotingRight:
         with self._lock:
             idle = self._idle[member].pop() if self._idle[member] else None
         if idle:
-            with suppress(ConnectionError):  # A supervisor hangs up on silent callers.
+            with suppress(ConnectionError, ssl.SSLError):  # It hangs up on silent callers.
                 return self._exchange(member, idle, timeout_s)
         coordinator = self._cluster.coordinators[member]
         channel: BlockingChannel[VotingRight] = BlockingChannel(
@@ -77,6 +81,7 @@ class Voters:
             right = channel.receive(timeout_s)
         except OSError:
             channel.close()
+            self._drop_idle(member)
             raise
         with self._lock:
             self._idle[member].append(channel)
