@@ -33,6 +33,7 @@ from tests.support.clusters import (
     said,
     small_problem,
     steps_in,
+    train,
     until_step,
 )
 from tests.support.etcd import eventually
@@ -74,12 +75,8 @@ def test_a_job_server_whose_plan_or_tables_are_damaged_starts_no_ranks(part, mon
         server._obey(orders.Open(1, b"", 1, 1, True))
 
 
-def test_a_saved_state_that_fails_its_digest_is_computed_again(client, run):
-    """Earlier releases could save an amplitude that was damaged, under a matching file hash."""
-    problem, params = small_problem()
-    request, options = Prepare(params, queries=(Amplitudes(np.arange(8)),)), Options(ranks=2)
-    first = client.simulate(run, problem, request, options)
-    client.close()
+def damage_under_a_matching_hash(run):
+    """As earlier releases could save an amplitude."""
     stored = Run(DirectoryLog(Path(run)))
     state = stored.saved.state
     path = Path(run, "shards", state.record(0).file)
@@ -89,6 +86,24 @@ def test_a_saved_state_that_fails_its_digest_is_computed_again(client, run):
     stored._write(
         "save", None, (), saved=replace(stored.saved, state=replace(state, file_hashes=hashes))
     )
+
+
+def test_verify_names_a_state_that_was_damaged_while_it_was_saved(client, run):
+    list(train(client, run, 2))
+    client.close()
+    assert not client.verify(run).problems
+    damage_under_a_matching_hash(run)
+    verdict = client.verify(run, repair=True)
+    (problem,) = verdict.problems
+    assert "000000.shard is altered: its values" in problem and verdict.repaired
+
+
+def test_a_saved_state_that_fails_its_digest_is_computed_again(client, run):
+    problem, params = small_problem()
+    request, options = Prepare(params, queries=(Amplitudes(np.arange(8)),)), Options(ranks=2)
+    first = client.simulate(run, problem, request, options)
+    client.close()
+    damage_under_a_matching_hash(run)
     heard = []
     again = client.simulate(run, problem, request, options, heard.append)
     assert "does not have its manifest's digest" in said(heard, "damaged")[0]

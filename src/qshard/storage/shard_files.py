@@ -18,6 +18,7 @@ from qshard.arrays import Floats, Ints
 from qshard.faults import fault_point
 from qshard.state.shard_format import Grid
 from qshard.storage.disk import disk_access, is_full_disk, make_folder, shown, sync_folder
+from qshard.storage.file_digests import digest_of_file
 from qshard.storage.ledger import DamagedError, checked_name
 from qshard.storage.state import ShardRecord, StoredState, file_name
 
@@ -158,11 +159,37 @@ def verify_shards(
     state: StoredState,
     shards: Iterable[int] | None = None,
     on_progress: Callable[[], object] = _ignore,
+    digests: bool = False,
 ) -> list[ShardFault]:
-    """Read the files of these shards, by default all, and name each one that is wrong."""
+    """Read the files of these shards, by default all, and name each one that is wrong.
+
+    With `digests` they are read again, for values that were damaged before their file was hashed.
+    """
     records = state.records() if shards is None else map(state.record, shards)
-    faults = (_read(folder, state, r, 0, memoryview(bytearray()), on_progress) for r in records)
+    faults = (
+        _read(folder, state, record, 0, memoryview(bytearray()), on_progress)
+        or (_check_digest(folder, state, record, on_progress) if digests else None)
+        for record in records
+    )
     return [fault for fault in faults if fault]
+
+
+def _check_digest(
+    folder: Path, state: StoredState, record: ShardRecord, on_progress: Callable[[], object]
+) -> ShardFault | None:
+    path = folder / str(record.file)
+    try:
+        with FileIO(path) as file:
+            digest = digest_of_file(file, state, record.shard, on_progress)
+            _drop_cache(file)
+    except OSError as error:
+        return ShardFault(record.shard, shown(path), "unreadable", error.strerror or "")
+    detail = "its values do not have the manifest's digest"
+    return (
+        None
+        if digest == record.digest
+        else ShardFault(record.shard, shown(path), "altered", detail)
+    )
 
 
 @contextmanager

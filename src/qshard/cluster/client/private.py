@@ -98,7 +98,7 @@ class PrivateBackend:
         log, folder = RunFolder(Path(run.name)), local_shard_folder(run.name)
         if not has_shards_elsewhere(Path(run.name)):
             return records.verdict_of(
-                log, run, lambda state: list(map(str, verify_shards(folder, state)))
+                log, run, lambda state: list(map(str, verify_shards(folder, state, digests=True)))
             )
         verdict = records.verdict_of(log, run, lambda _: [])
         if verdict.files and not verdict.problems:

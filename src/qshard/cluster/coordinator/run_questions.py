@@ -101,7 +101,7 @@ class RunQuestions:
         loop = asyncio.get_running_loop()
 
         def check_files(state: StoredState) -> list[str]:
-            checking = self._context.store.check(run.name, state)
+            checking = self._context.store.check(run.name, state, digests=True)
             return asyncio.run_coroutine_threadsafe(checking, loop).result()
 
         try:

@@ -105,7 +105,7 @@ class ShardStore:
                 machine.channel.post(order)
         return list(held)
 
-    async def check(self, run: str, state: StoredState) -> list[str]:
+    async def check(self, run: str, state: StoredState, digests: bool) -> list[str]:
         """Read every file, on many machines at once, and name those that are wrong."""
         if self._is_private and await asyncio.to_thread(has_shards_elsewhere, Path(run)):
             return []
@@ -115,7 +115,7 @@ class ShardStore:
         hung: set[Machine] = set()
         while True:
             shares, problems = self._shares(state, hung)
-            round_ = await self._read(run, state, shares)
+            round_ = await self._read(run, state, shares, digests)
             stalled = {each for each, report in round_.failures if report.cause == "stall"}
             hung |= stalled
             if not stalled or (self.is_shared and hung >= {*machines.values()}):
@@ -127,10 +127,12 @@ class ShardStore:
             problems += [prefix + problem for problem in answer.problems]
         return problems
 
-    async def _read(self, run: str, state: StoredState, shares: dict[Machine, list[int]]) -> Round:
+    async def _read(
+        self, run: str, state: StoredState, shares: dict[Machine, list[int]], digests: bool
+    ) -> Round:
         round_ = Round(shares, run)
         for machine, shards in shares.items():
-            machine.channel.post(orders.Check(round_.ticket, run, state, tuple(shards)))
+            machine.channel.post(orders.Check(round_.ticket, run, state, tuple(shards), digests))
         watching = asyncio.create_task(self._fail_hung_disks(round_))
         try:
             await await_setup(round_, self._timeouts)

@@ -191,7 +191,7 @@ class TrainingJob(RunJob):
             events = await self.read(Run.events)
             if not any(each.kind == "damaged" and each.step == self.step for each in events):
                 return False
-        problems = await self.context.store.check(self.run, saved.state)
+        problems = await self.context.store.check(self.run, saved.state, self.goal.repair_only)
         for problem in problems:
             self.announce("damaged", problem)
         return bool(problems) and not (self._has_steps_left and self.goal.save_state == "never")

@@ -237,7 +237,13 @@ class Agent:
         if isinstance(order, orders.Check):
             fault_point("shard.checking")
             note = partial(self._read_runs.append, order.run)
-            read = partial(verify_shards, state=order.state, shards=order.shards, on_progress=note)
+            read = partial(
+                verify_shards,
+                state=order.state,
+                shards=order.shards,
+                on_progress=note,
+                digests=order.digests,
+            )
             faults = await self._in_folder(order.run, read)
             self._tell_leader(orders.Checked(order.ticket, tuple(map(str, faults))))
         else:

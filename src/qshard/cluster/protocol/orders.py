@@ -214,6 +214,7 @@ class Check(_NodeMessage, frozen=True):
     run: str
     state: StoredState
     shards: tuple[int, ...]
+    digests: bool = False
 
 
 class CollectGarbage(_NodeMessage, frozen=True):
