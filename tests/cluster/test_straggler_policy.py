@@ -59,3 +59,19 @@ def test_another_job_excuses_a_machine_only_while_it_works(monkeypatch, state, i
     own = Claim(state=ClaimState.HOLDING, counts=dict.fromkeys("abc", 1))
     steps = Steps(monkeypatch, [own, Claim(state=state, counts={"c": 2})])
     assert (steps.until_one_is_set_aside("abc") is None) == is_excused
+
+
+@pytest.mark.parametrize(("step_s", "slow_steps"), [(4, range(1, 5)), (2, range(6, 20))])
+def test_slow_cores_are_judged_by_how_much_longer_the_steps_take(monkeypatch, step_s, slow_steps):
+    """Steps of 2 s have little arithmetic. It then takes 2.7 times as long on one machine."""
+    steps, machines, totals = Steps(monkeypatch), [*map(Machine, "abc")], np.zeros((3, 8))
+    group = SimpleNamespace(counts=dict.fromkeys(machines, 1), names=set("abc"), ranks=3)
+    steps.policy.launched(machines, launch_s=0.1)
+    for step in range(-7, 20):
+        group.worked_s, slow_s = (step_s, 0.8) if step > 0 else (2, 0.3)
+        steps.now += group.worked_s
+        totals[:, :4] += [(group.worked_s, 1, own, 0.3) for own in (0.3, 0.3, slow_s)]
+        group.gauges = [Gauge(1, Totals(*each), bytes(3)) for each in totals.tolist()].copy
+        if steps.policy.should_move(steps.job, group):
+            break
+    assert step in slow_steps and steps.health.quarantined(steps.now).keys() == {"c"}

@@ -1,8 +1,9 @@
 """Watching a job's heartbeats for slow machines, naming them, and replacing them when that pays."""
 
 import math
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Sequence, Set
+from statistics import median
 from typing import NamedTuple
 
 import numpy as np
@@ -27,6 +28,7 @@ _MOST_RESTARTS = 2
 _CAUTION_HALF_LIFE = 20
 """In steps. Each replacement doubles the evidence that the next one needs."""
 _MOST_NAMED_PAIRS = 8
+_REMEMBERED_STEPS = 32
 
 
 class _Verdict(NamedTuple):
@@ -63,6 +65,8 @@ class StragglerPolicy:
         self._meter = PaceMeter(len(machines), self._longest_gap_s)
         self._detector, self._sampled_at = StragglerDetector(self._names), clock.now()
         self._suspects: list[Straggler] = []
+        self._steps: deque[tuple[float, float]] = deque(maxlen=_REMEMBERED_STEPS)
+        """When each ended, and how long it took."""
 
     def should_restart(self, job: Job, group: RankGroup) -> bool:
         """Call at every heartbeat of a request. True if it has machines that are now set aside."""
@@ -87,6 +91,9 @@ class StragglerPolicy:
         self._requests, self._restarts = self._requests + 1, 0
         self._caution **= 0.5 ** (1 / _CAUTION_HALF_LIFE)
         is_new = self._look(job, group, REQUEST_SAMPLE_S)
+        self._steps.append((clock.now(), group.worked_s))
+        if not job.is_request and len({each.name for each in self._suspects}) == 1:
+            self._suspects = sorted(map(self._as_timed, self._suspects), key=lambda e: -e.delay)
         lost_s = self._suspects[0].lost_s(group.worked_s) if self._suspects else 0.0
         self._healthy_s = group.worked_s - lost_s
         if not (is_new or group.worked_s >= SAMPLE_S):
@@ -98,6 +105,19 @@ class StragglerPolicy:
         if pays:
             self._set_aside(job, verdict)
         return pays
+
+    def _as_timed(self, slow: Straggler) -> Straggler:
+        """Slow cores also pack and send slowly, which no pass shows. The steps' times do.
+
+        Two in a row must be long, since one may have saved the state.
+        """
+        began_at = clock.now() - slow.slow_for_s
+        before = [seconds for ended_at, seconds in self._steps if ended_at <= began_at]
+        since = [seconds for ended_at, seconds in self._steps if ended_at > began_at][-2:]
+        if slow.part == "link" or len(before) < 3 or len(since) < 2 or min(since) <= 0:
+            return slow
+        timed = 1 - max(median(before) / min(since), 1 / slow.slowness)
+        return slow._replace(delay=max(slow.delay, timed))
 
     def _steps_left(self, job: Job) -> int:
         """A client that sends requests is expected to send as many again."""
