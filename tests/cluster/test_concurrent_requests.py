@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.cluster.coordinator.call_handler import CallHandler
 from qshard.cluster.coordinator.election import Election
-from qshard.cluster.coordinator.failure import NotYetError
+from qshard.cluster.coordinator.failure import Failure, NotYetError
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.run_job import RunJob
 from qshard.cluster.node.settings import NodeSettings
@@ -21,6 +21,7 @@ from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.manifest import Activity
 from qshard.storage.run import Run
 from qshard.storage.view import RunView
+from qshard.wire import clock
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory, Timeouts
 from tests.support.clusters import said
 from tests.support.runs import commit_step, create_run
@@ -40,9 +41,9 @@ class Leader:
         self.log = ledger.run_log("a")
         run = create_run(self.log)
         self.ref, self.creation = calls.RunRef("a", run.identity), calls.Creation(run.spec)
-        self.election = Election()
+        self.election, self.membership = Election(), Membership(timeouts)
         self.handler = CallHandler(
-            settings, ledger, Membership(timeouts), self.election, lambda: ({}, "")
+            settings, ledger, self.membership, self.election, lambda: ({}, "")
         )
         self.scheduler = self.handler.scheduler
 
@@ -291,6 +292,20 @@ def test_only_a_request_starts_a_run_that_its_last_leader_finished_meanwhile(pla
 
     monkeypatch.setattr("qshard.cluster.coordinator.training.may_be_miscompiled", lambda _: False)
     play(story, work=None)
+
+
+@pytest.mark.parametrize(("unrenewed_s", "strikes"), [(-1000, 1.5), (60, 0)])
+def test_a_leader_that_was_away_blames_no_machine_for_a_broken_link(play, unrenewed_s, strikes):
+    async def story(leader):
+        await leader.submit(10)
+        leader.membership.lease_renewed_at = clock.now() - unrenewed_s
+        leader.membership.machines = dict.fromkeys("ab")
+        broken = Failure("link", "reset", ("a", "b"))
+        leader.scheduler.runners[leader.job]._recover(leader.job, broken, clock.now())
+        leader.membership.machines = {}
+        assert leader.scheduler.health.strikes("a") == strikes
+
+    play(story)
 
 
 def test_the_runs_to_clear_include_unreadable_ones_and_come_from_the_leader(play, monkeypatch):

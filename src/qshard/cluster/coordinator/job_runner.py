@@ -359,6 +359,8 @@ class JobRunner:
             isinstance(error, Failure)
             and len(self._membership.machines) > 1
             and self._membership.excused.isdisjoint(error.culprits)
+            # Agents that miss their leader end their ranks, which breaks those ranks' links.
+            and not (cause == "link" and self._membership.is_lease_overdue)
         ):
             for message in self._health.failed(error, names, clock.now(), job.key, worked_at):
                 job.announce("set_aside", message)

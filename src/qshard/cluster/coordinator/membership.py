@@ -264,10 +264,14 @@ class Membership:
                 heard_at = max(heard_at, peer.heartbeat_at - beats[0] * self._timeouts.heartbeat_s)
         return clock.now() - heard_at
 
+    @property
+    def is_lease_overdue(self) -> bool:
+        """This leader may have been paused or cut off."""
+        return clock.now() - self.lease_renewed_at > self._timeouts.silence_s / 2
+
     def _may_be_cut_off(self, silent: Machine) -> bool:
         """Whether this leader misses the ledger too, or most other machines."""
-        unrenewed_s = clock.now() - self.lease_renewed_at
-        return unrenewed_s > self._timeouts.silence_s / 2 or self._are_most_overdue(but=silent)
+        return self.is_lease_overdue or self._are_most_overdue(but=silent)
 
     def _are_most_overdue(self, but: Machine) -> bool:
         others = [each for each in self.machines.values() if each is not but]
