@@ -12,6 +12,7 @@ from functools import cache
 import numpy as np
 from msgspec.structs import replace
 
+from qshard import codec
 from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
 from qshard.cluster.node.job_server_monitor import JobServerMonitor
 from qshard.cluster.protocol import orders
@@ -39,7 +40,8 @@ def grows(problem):
 
 def plan_of(problem, round_=0):
     """Some are so large that machines pass them on."""
-    return (b"%d %d" % (problem, round_)).ljust(17_000 * (problem % 2))
+    padding = bytes(17_000 * (problem % 2))
+    return codec.encode({"problem": problem, "parameter_count": 1 + round_, "padding": padding})
 
 
 def ranks_that_fit(problem, slots):
@@ -104,7 +106,8 @@ class StandInJobServer(JobServerMonitor):
 
     def post(self, order):
         if isinstance(order, orders.Load):
-            self._problem, self._round = map(int, order.plan.split())
+            plan = codec.decode(order.plan, dict)
+            self._problem, self._round = plan["problem"], plan["parameter_count"] - 1
         elif isinstance(order, orders.Place):
             self._answer_soon(self._placed(order))
         elif isinstance(order, orders.Halt | orders.Open):
