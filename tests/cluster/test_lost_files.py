@@ -129,6 +129,11 @@ def test_a_deletion_that_its_leader_left_half_done_is_completed(standing, arm):
     eventually(lambda: not [*cluster.folder.glob("nodes/*/shards/*")])
 
 
+def left_in(folder):
+    """In all shard folders, but for the clusters' lock files."""
+    return [each for each in folder.glob("**/shards/*") if not each.name.startswith(".cluster-")]
+
+
 def test_a_shard_folder_that_only_looks_shared_is_noticed_and_tidied(standing, monkeypatch):
     cluster = standing(shard_folder="/proc/self/cwd/shards")
     for index in 0, 1:
@@ -140,7 +145,7 @@ def test_a_shard_folder_that_only_looks_shared_is_noticed_and_tidied(standing, m
     problems = cluster.client.verify("a").problems
     assert {problem.partition(":")[0] for problem in problems} == {"n0", "n1"}
     cluster.client.delete("a")
-    assert not [*cluster.folder.glob("disk?/shards/[!.]*")]
+    assert not left_in(cluster.folder)
 
 
 @pytest.mark.parametrize("command", ["stop", "delete"])
@@ -160,6 +165,7 @@ def test_a_command_waits_for_each_writer_to_tidy(standing, arm, tmp_path, comman
         agent.resume()
         answer.result()
     assert not answered_early
+    assert len([*tmp_path.glob("shards/a/*")]) == (command == "stop")
 
 
 def test_a_restored_copy_spares_the_files_of_its_running_original(standing, tmp_path):
@@ -232,7 +238,7 @@ def test_a_hung_mount_on_the_first_node_by_name_holds_up_no_command(
     hang = arm("shard.collecting", "hang", node="n0")
     list(train(cluster.client, "a", 2, save_state=save_state, ranks=1))
     cluster.client.delete("a")
-    assert eventually(lambda: hang.firings) and not [*tmp_path.glob("shards/[!.]*")]
+    assert eventually(lambda: hang.firings) and not left_in(tmp_path)
 
 
 @pytest.mark.parametrize("shared", [True, False])
@@ -246,7 +252,7 @@ def test_a_drained_node_with_a_hung_mount_holds_up_no_command(standing, arm, tmp
     list(train(cluster.client, "a", 2, ranks=1))
     cluster.client.delete("a")
     eventually(lambda: hang.firings)
-    assert not [*tmp_path.glob("**/shards/[!.]*")]
+    assert not left_in(tmp_path)
 
 
 @pytest.mark.parametrize("kind", ["drained", "idle", "holder"])
