@@ -176,6 +176,28 @@ def test_constant_differences_below_the_noise_of_doubles_count_against_the_budge
     assert snapped(STEP + 8e-16, table) == STEP and table.removed > 0
 
 
+def gradient_error(circuit, operator, params):
+    plan = make_plan(Problem(circuit, operator), 1)
+    found = outcome_of(plan, 1, Evaluate(np.array(params), True)).gradient
+    return abs(found - reference.gradient(circuit, operator, params)).max()
+
+
+@pytest.mark.parametrize(("factor", "leak"), [(30, 3e-12), (1000, 3e-12), (1000, 9e-14)])
+def test_removed_rounding_does_not_show_in_the_derivative_by_a_large_factor(factor, leak):
+    builder = qshard.CircuitBuilder(2)
+    circuit = builder.x(0).givens(factor * builder.parameter(), 0, 1).rx(leak, 0).build()
+    operator = qshard.PauliSum.from_terms([(1.0, each) for each in ("Y0", "Y0 Z1", "Z0 Y1", "Y1")])
+    assert gradient_error(circuit, operator, [0.3 / factor]) < 1e-10
+
+
+@pytest.mark.xfail(strict=True, reason="the budgets follow factors, and not other derivatives")
+def test_removed_rounding_does_not_show_in_the_derivative_of_a_steep_function():
+    builder = qshard.CircuitBuilder(2)
+    circuit = builder.x(0).givens(call("sqrt", builder.parameter()), 0, 1).rx(3e-12, 0).build()
+    operator = qshard.PauliSum.from_terms([(1.0, each) for each in ("Y0", "Y0 Z1", "Z0 Y1", "Y1")])
+    assert gradient_error(circuit, operator, [1e-6]) < 1e-10
+
+
 def test_an_error_that_is_no_number_is_not_rounded_away():
     table = AngleTable()
     assert not table.may_round(np.nan) and not table.may_round(1.0)

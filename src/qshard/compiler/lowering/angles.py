@@ -4,6 +4,7 @@ Each is a `scale` times a `base`, which is a numbered expression: 2t and -t/2 sh
 """
 
 import math
+from collections.abc import Iterable
 from typing import NamedTuple, TypeGuard
 
 from qshard.arithmetic.drift import DriftTerm
@@ -29,6 +30,7 @@ _LARGEST_SUM = 1024.0
 _LARGEST_RATIO = 2.0**64
 _TERM_ROUNDING = 2.0**-52
 _TERMS_A_SUM = 8
+_ORDINARY_FACTOR = 4.0
 
 
 class Rules(NamedTuple):
@@ -37,6 +39,15 @@ class Rules(NamedTuple):
     version: int = PLANNER_VERSION
     strict: bool = False
     """Whether to make no error that grows with an angle, though structure may then stay hidden."""
+    share: float = 1.0
+    """Of each budget. A derivative multiplies the state's error by its parameter's factor."""
+
+    def for_angles(self, angles: Iterable[Angle]) -> "Rules":
+        if self.version < 3:
+            return self
+        forms = (linear_form(each)[1] for each in angles if isinstance(each, Expression))
+        factor = max([_ORDINARY_FACTOR, *(abs(each) for form in forms for each in form.values())])
+        return self._replace(share=_ORDINARY_FACTOR / factor)
 
 
 USUAL_RULES = Rules()
@@ -98,13 +109,14 @@ class AngleTable:
         self._numbers: dict[object, int] = {}
         self._phases: dict[int, list[float]] = {}
         self._eighths = 0
-        self._rounding_left, self._residue_left = _ROUNDING_BUDGET, _RESIDUE_BUDGET
+        self._budgets = rules.share * _ROUNDING_BUDGET, rules.share * _RESIDUE_BUDGET
+        self._rounding_left, self._residue_left = self._budgets
         self._noise = 0.0
 
     @property
     def removed(self) -> float:
         """The total of the errors that have been ignored."""
-        spent = (_ROUNDING_BUDGET - self._rounding_left) + (_RESIDUE_BUDGET - self._residue_left)
+        spent = (self._budgets[0] - self._rounding_left) + (self._budgets[1] - self._residue_left)
         return spent + self._noise
 
     @property

@@ -18,7 +18,13 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import Flip, LoweredCircuit, Operation, Rotation, Unitary
-from qshard.compiler.lowering.angles import USUAL_RULES, AngleTable, Rules, exact_quarters
+from qshard.compiler.lowering.angles import (
+    MOST_ROUNDING,
+    USUAL_RULES,
+    AngleTable,
+    Rules,
+    exact_quarters,
+)
 from qshard.compiler.lowering.blocks.rebuilding import rebuild
 from qshard.compiler.lowering.cliffords import TooManyTermsError, remove_cliffords
 from qshard.compiler.lowering.conservation import conserved_sets
@@ -51,7 +57,10 @@ def lower(circuit: Circuit, rules: Rules = USUAL_RULES) -> LoweredCircuit:
 
 
 def _with_other_openings(circuit: Circuit, rules: Rules) -> Iterator[LoweredCircuit]:
+    rules = _rules_for(circuit, rules)
     for state, start, rest in replacements(circuit):
+        if state.dropped > rules.share * MOST_ROUNDING:
+            continue
         lowered = lower_whole(replace(circuit, gates=[*start, *rest]), rules)
         yield replace(lowered, rounding=lowered.rounding + state.dropped)
         parts = primitive_gates(replace(circuit, gates=rest))
@@ -72,6 +81,10 @@ def lower_whole(
     first candidate, which is the circuit as it was written.
     """
     return _finished(circuit.qubits, _best_candidate(circuit, rules, searches))
+
+
+def _rules_for(circuit: Circuit, rules: Rules) -> Rules:
+    return rules.for_angles(angle for gate in circuit.gates for angle in gate.angles)
 
 
 def _finished(qubits: int, candidate: "_LoweringCandidate") -> LoweredCircuit:
@@ -117,7 +130,7 @@ class _LoweringCandidate(NamedTuple):
 
 def _best_candidate(circuit: Circuit, rules: Rules, searches: bool) -> _LoweringCandidate:
     """The search stops once every qubit belongs to a conserved set."""
-    candidates = _candidates(circuit.qubits, primitive_gates(circuit), rules)
+    candidates = _candidates(circuit.qubits, primitive_gates(circuit), _rules_for(circuit, rules))
     best = next(candidates)
     if not searches:
         return best
