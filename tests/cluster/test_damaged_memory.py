@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 import qshard
 from qshard import codec
+from qshard.arithmetic.plan import Plan
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.rank_group import RankGroup, Reports
 from qshard.cluster.node import job_server
@@ -21,7 +22,7 @@ from qshard.numerics import seals
 from qshard.numerics.seals import arrays_in
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state
-from qshard.placement.placement import place
+from qshard.placement.placement import most_ranks, place
 from qshard.rank.queries import Amplitudes
 from qshard.rank.requests import Evaluate, Prepare, Step
 from qshard.storage.directory import DirectoryLog
@@ -169,3 +170,20 @@ def test_a_machine_that_joins_as_a_round_begins_computes_with_the_last_plan_firs
     assert client.status("a").step == 1
     proving.resume()
     assert steps_in(until_step(events, step=2))[-1].active_ranks == 4
+
+
+def test_a_round_begins_although_the_last_plan_is_lost(client, run, arm):
+    stored = stopped_as_a_round_begins(client, run, arm)
+    for copy in Path(run).rglob(f"*{stored.manifest.plan}*"):
+        copy.write_bytes(b"damaged")
+    events = list(client.resume(run, stored.step + 1))
+    assert len(steps_in(events)) == 1 and "No step needs it" in said(events, "damaged")[0]
+
+
+def test_a_round_begins_although_the_plan_uses_fewer_ranks_than_the_least(client, run, arm):
+    stored = stopped_as_a_round_begins(client, run, arm)
+    least = most_ranks(codec.decode(stored.blob(stored.spec.plan), Plan)) + 1
+    events = client.resume(
+        run, stored.step + 1, None, Options(ranks=least, min_ranks=least, threads=1)
+    )
+    assert len(steps_in(events)) == 1

@@ -51,6 +51,7 @@ class _ParameterCount(Struct, frozen=True):
 class _Detour(NamedTuple):
     """Ranks go back to the last round's plan, since only that gives the last committed digest."""
 
+    load: orders.Load
     ranks: int
     """Those of the new round, so that the same machines take part."""
     instances: set[str]
@@ -178,9 +179,8 @@ class TrainingJob(RunJob):
             self._replanned_at = max((e.step for e in events if e.kind == "replan"), default=0)
         if self._files_are_damaged is None:
             self._files_are_damaged = await self._check_files()
-        if self._detour and (manifest := self.entry.manifest):
-            plan = await self.read(lambda run: records.blob_of(run, manifest.plan))
-            self.load = orders.Load(manifest.plan, plan)
+        if self._detour:
+            self.load = self._detour.load
         return self._files_are_damaged or self._has_steps_left or self._result_is_unsaved
 
     async def _check_files(self) -> bool:
@@ -283,7 +283,16 @@ class TrainingJob(RunJob):
             return False
         is_comparable = manifest.plan == growth.previous_plan and self._replanned_at != self.step
         if is_comparable and instances - self._proven - self._detoured:
-            self._detour = _Detour(group.ranks, instances, self.most_wanted)
+            try:
+                load = orders.Load(
+                    manifest.plan, await self.read(lambda run: run.blob(manifest.plan))
+                )
+            except DamagedError as error:
+                self._detoured |= instances
+                self.announce("damaged", f"{error}. No step needs it, but it was to test machines")
+            else:
+                ranks = max(group.ranks, self.options.min_ranks)
+                self._detour = _Detour(load, ranks, instances, self.most_wanted)
         return not self._detour
 
     async def _store(self, group: RankGroup, step: int, params: Floats, digest: int) -> None:
