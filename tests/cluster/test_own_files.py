@@ -53,12 +53,14 @@ def test_cluster_down_ends_no_other_cluster_and_says_when_it_has_failed(standing
     assert cluster.nodes.pop(0).wait(60) == 0
 
 
+@pytest.mark.parametrize("is_its_machine", [False, True])
 def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
-    standing, tmp_path, monkeypatch, caplog
+    standing, tmp_path, monkeypatch, caplog, is_its_machine
 ):
     cluster = standing(timeouts=replace(QUICK, silence_s=120))
     cluster.start(0, 1, slots=0)
     eventually(lambda: len(cluster.client.cluster_status().nodes) == 2)
+    (tmp_path / "nodes/n1/node.lock").unlink()  # As if it were on another machine.
     coordinator = psutil.Process(cluster.client.cluster_status().coordinator.pid)
     cluster.nodes[0].suspend()
     coordinator.kill()
@@ -73,8 +75,9 @@ def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
                 cluster.nodes[0].resume()
 
     monkeypatch.setattr(admin, "dial", restart_after_a_refusal)
-    monkeypatch.setattr(admin, "is_local", lambda _: False)
-    login = replace(cluster.file, data_folder=str(tmp_path / "absent"))
+    monkeypatch.setattr(admin, "is_local", lambda _: is_its_machine)
+    folder = tmp_path / ("nodes" if is_its_machine else "absent")
+    login = replace(cluster.file, data_folder=str(folder), listen="0.0.0.0")
     write_cluster_file(tmp_path / "login.toml", login)
     cluster_down(tmp_path / "login.toml")
     assert [node.wait(60) for node in cluster.nodes.values()] == [0, 0]

@@ -8,11 +8,14 @@ import re
 import shutil
 import signal
 from base64 import b64encode
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
+from types import SimpleNamespace
 
 import pytest
 import xxhash
 
+from qshard.cluster.client.offline import OfflineBackend, records
 from qshard.cluster.etcd import launch, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.audit import AuditResult, _judge, audit
@@ -33,6 +36,7 @@ from tests.support.etcd import (
     commit_steps,
     eventually,
     saved_steps,
+    stored_values,
 )
 from tests.support.runs import begun_run, commit_step
 
@@ -96,9 +100,34 @@ def are_alike(cluster):
     return all(each == first for each in others)
 
 
+def write_without(cluster, lagging, victim, filler, suspects):
+    """Damage of an earlier trial that changed no key may end a member's etcd only now.
+
+    Most members are then out. The ledger must say that it waits, and go on when they return.
+    """
+
+    def write():
+        cluster.ledger.run_log("filler").put("filler", filler)
+        commit_steps(cluster, 3)
+        await_applied(cluster, victim)
+
+    def has_lost_a_suspect():
+        news = "\n".join(cluster.news[since:])
+        return any(re.search(f"{m} exited with(.|\n)*{m} waits: ", news) for m in suspects)
+
+    since = len(cluster.news)
+    cluster.stop(*lagging)
+    with ThreadPoolExecutor(1) as pool:
+        writing = pool.submit(write)
+        eventually(lambda: writing.done() or has_lost_a_suspect(), 600)
+        if not writing.done():
+            cluster.start(*lagging)
+        writing.result()
+
+
 def run_trials(folder, size, seed, faults):
     """A wait must be announced, and the operator's word must then lose nothing."""
-    rng, confirmed, words = random.Random(seed), 0, 0
+    rng, confirmed, words, suspects = random.Random(seed), 0, 0, set()
     with EtcdCluster(folder, size, regroup_s=5, ledger_s=90) as cluster:
         for trial, fault in enumerate(faults):
             victim = (seed + trial + trial // len(FAULTS)) % size
@@ -110,11 +139,8 @@ def run_trials(folder, size, seed, faults):
                 cluster.await_serving(victim)
             lagging = rng.sample([m for m in cluster.everyone if m != victim], size // 2)
             commit_steps(cluster, 2)
-            cluster.stop(*lagging)
-            cluster.ledger.run_log("filler").put("filler", rng.randbytes(3 * BLOCK))
-            commit_steps(cluster, 3)
+            write_without(cluster, lagging, victim, rng.randbytes(3 * BLOCK), suspects)
             confirmed += 5
-            await_applied(cluster, victim)
             cluster.stop(*cluster.members)
             if fault in ("old", "empty"):
                 shutil.rmtree(home / "data")
@@ -135,6 +161,8 @@ def run_trials(folder, size, seed, faults):
 
             eventually(is_whole, 240)
             assert saved_steps(cluster) == confirmed
+            if "database" in fault:
+                suspects.add(victim)
             for kept in folder.glob("*/superseded*"):
                 shutil.rmtree(kept)
     print(f"{len(faults)} trials, of which {words} needed an operator's word")
@@ -216,7 +244,9 @@ def test_a_record_that_has_lost_its_key_is_outvoted(tmp_path):
 def damaged_leader_and_laggard(folder, monkeypatch, laggard):
     """Member 0 is damaged, 1 is sound, and 2 is so far behind that it needs a snapshot."""
     monkeypatch.setitem(launch._SETTINGS, "snapshot-count", 20)
-    with EtcdCluster(folder, regroup_s=600, ledger_s=600) as cluster:
+    cluster = EtcdCluster(folder, regroup_s=600, ledger_s=600)
+    cluster.folders = [folder / f"node{index}/etcd" for index in range(3)]
+    with cluster:
         commit_steps(cluster, 2)
         cluster.await_serving(2)
         if laggard == "stopped":
@@ -264,6 +294,31 @@ def test_a_database_that_was_just_copied_makes_no_majority_with_its_source(tmp_p
         cluster.client._timeout_s = 5
         with pytest.raises(UnavailableError, match="needs a majority"):
             Majority(cluster.client, voters).call("kv/range", counters)
+
+
+@pytest.mark.parametrize("was_compared", [True, False])
+def test_a_copy_of_a_damaged_database_misleads_neither_offline_reading_nor_the_repair(
+    tmp_path, monkeypatch, was_compared
+):
+    with damaged_leader_and_laggard(tmp_path, monkeypatch, "paused") as cluster:
+        await_news(cluster, "2 is stopped, since it has copied")
+        cluster.stop(0, 1, 2)
+        if not was_compared:
+            for label in cluster.folders[2].glob("data/rejected*"):
+                label.unlink()
+        with closing(OfflineBackend(cluster.file)) as offline:
+            monkeypatch.setattr(
+                records, "read", lambda log, _: stored_values(log._client, 0, "/qshard/next")
+            )
+            offline._agreed(SimpleNamespace(run=SimpleNamespace(name="run")))
+            assert "too few agree" in offline.doubt
+        shutil.rmtree(cluster.folders[0])
+        since = len(cluster.news)
+        cluster.start(0, 1, 2)
+        await_news(cluster, "0 waits: too few members with data", since)
+        (cluster.folders[1] / SOLE_SURVIVOR_FILE).touch()
+        eventually(lambda: are_alike(cluster))
+        assert saved_steps(cluster) == 62
 
 
 def test_a_log_counts_only_as_far_as_its_checksums_hold(tmp_path):

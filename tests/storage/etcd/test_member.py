@@ -164,6 +164,15 @@ def test_a_killed_member_comes_back_at_once_while_another_is_paused(tmp_path):
         assert saved_steps(cluster) == 5
 
 
+def test_a_member_that_aborts_while_it_serves_comes_back_though_another_is_away(cluster):
+    commit_steps(cluster, 5)
+    eventually(lambda: cluster.members[0]._served_at)
+    cluster.stop(2)
+    os.kill(cluster.members[0].pid, signal.SIGQUIT)  # It exits as after a panic.
+    await_news(cluster, "0 exited with code 2")
+    assert saved_steps(cluster) == 5
+
+
 def test_a_killed_member_whose_files_go_back_meanwhile_waits(cluster):
     restore = back_up(cluster, 1)
     commit_steps(cluster, 2)

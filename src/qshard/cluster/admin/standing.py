@@ -3,6 +3,7 @@
 import logging
 import random
 import socket
+import ssl
 import subprocess
 import sys
 import time
@@ -130,20 +131,22 @@ def cluster_down(path: Path) -> None:
     cluster = read_cluster_file(path)
     here = list(living_nodes(Path(cluster.data_folder), cluster).values())
     outcomes = _tell_to_end(cluster, cluster.coordinators)
-    _end_processes(cluster, here)
-    # A closed port on another machine may be that of a coordinator which its node is restarting.
-    elsewhere = [one for one in cluster.coordinators if not is_local(one.host)]
+    # A closed port may be that of a coordinator which its node is restarting.
+    is_spread = not all(is_local(one.host) for one in cluster.coordinators)
     deadline = time.monotonic() + cluster.timeouts.silence_s
-    while elsewhere and _are_all_closed(outcomes) and time.monotonic() < deadline:
+    while _have_all_hung_up(outcomes) and time.monotonic() < deadline:
+        if not (is_spread or any(map(_is_alive, here))):
+            break
         time.sleep(cluster.timeouts.heartbeat_s)
-        outcomes |= _tell_to_end(cluster, elsewhere)
-    if elsewhere and _are_all_closed(outcomes):
-        log.warning("No coordinator is running, so no node on another machine could be told.")
+        outcomes = _tell_to_end(cluster, cluster.coordinators)
+    _end_processes(cluster, here)
     # One that was ending, or was frozen on this machine, has closed its port by now.
     for _ in range(_SHUTDOWN_TRIES - 1):
         if failures := _failures(outcomes):
             time.sleep(cluster.timeouts.heartbeat_s)
             outcomes |= _tell_to_end(cluster, list(failures))
+    if _have_all_hung_up(outcomes) and (is_spread or cluster.listen != LOOPBACK):
+        log.warning("No coordinator is running, so no node on another machine could be told.")
     failures = _failures(outcomes)
     said = "; ".join(f"{one.host}:{one.port}: {error}" for one, error in failures.items())
     if any(isinstance(error, AuthenticationError) for error in failures.values()):
@@ -167,8 +170,13 @@ def _tell_to_end(cluster: ClusterFile, coordinators: Sequence[Coordinator]) -> _
     return outcomes
 
 
-def _are_all_closed(outcomes: _Outcomes) -> bool:
-    return all(isinstance(error, ConnectionRefusedError) for error in outcomes.values())
+def _have_all_hung_up(outcomes: _Outcomes) -> bool:
+    """A coordinator that is just ending resets the connection instead of refusing it."""
+    return all(
+        isinstance(error, ConnectionError | ssl.SSLEOFError)
+        and not isinstance(error, AuthenticationError)
+        for error in outcomes.values()
+    )
 
 
 def _failures(outcomes: _Outcomes) -> dict[Coordinator, OSError]:

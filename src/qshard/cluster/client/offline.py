@@ -31,13 +31,14 @@ class OfflineBackend(StandingBackend):
             raise InputError(f"this machine does not have the cluster's ledger, {place.path}")
         self.doubt = ""
         """Why what was read may lack confirmed steps."""
-        self._copies, self._needed, doubt = [(cluster, True)], 1, ""
+        self._copies, self._needed, self._voters, doubt = [(cluster, True, False)], 1, 1, ""
         with ExitStack() as stack:
             if isinstance(place, OwnEtcd):
                 from qshard.cluster.etcd.offline_copy import serve_copies
 
                 served = serve_copies(cluster, stack)
-                self._copies, self._needed, doubt = [*served.copies], served.needed, served.doubt
+                self._copies, doubt = [*served.copies], served.doubt
+                self._needed, self._voters = served.needed, served.voters
             self.after_fork()
             self._end = weakref.finalize(self, _release, stack.pop_all(), os.getpid())
         self._note(doubt)
@@ -45,13 +46,13 @@ class OfflineBackend(StandingBackend):
 
     def after_fork(self) -> None:
         """A child reads on connections of its own, for as long as its parent keeps etcd."""
-        self._ledgers = [(open_ledger(file), is_newest) for file, is_newest in self._copies]
+        self._ledgers = [open_ledger(file) for file, *_ in self._copies]
 
     def leader(self) -> NoReturn:
         raise InputError("offline, a run can only be read. This needs the cluster to be running")
 
     def close(self) -> None:
-        for ledger, _ in self._ledgers:
+        for ledger in self._ledgers:
             ledger.close()
         self._end()
 
@@ -63,18 +64,22 @@ class OfflineBackend(StandingBackend):
         return found
 
     def _agreed(self, call: calls.Reading) -> object:
-        """The answer or error that a majority of the copies gives, a newest among them."""
+        """The answer or error that a majority of the copies gives, a newest among them.
+
+        An echo repeats any damage of its source, so it counts only if all members agree.
+        """
         outcomes: list[object] = []
-        voters: defaultdict[bytes, list[bool]] = defaultdict(list)
-        for ledger, is_newest in self._ledgers:
+        voters: defaultdict[bytes, list[tuple[bool, bool]]] = defaultdict(list)
+        for ledger, (_, is_newest, is_echo) in zip(self._ledgers, self._copies, strict=True):
             try:
                 found: object = records.read(ledger.run_log(call.run.name), call)
             except QshardError as error:
                 found = error
             outcomes.append(found)
             alike = voters[codec.encode(str(found) if isinstance(found, QshardError) else found)]
-            alike.append(is_newest)
-            if len(alike) >= self._needed and any(alike):
+            alike.append((is_newest, is_echo))
+            newest, echoes = map(sum, zip(*alike, strict=True))
+            if newest and (len(alike) - echoes >= self._needed or len(alike) >= self._voters):
                 return found
         self._note("the files of etcd's members differ, and too few agree. Start the cluster")
         return next((each for each in outcomes if not isinstance(each, QshardError)), outcomes[0])

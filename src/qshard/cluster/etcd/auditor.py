@@ -48,7 +48,7 @@ class Auditor:
     async def _look(self, disk: MemberDisk, seat: Seat, on_passing: Callable[[], None]) -> str:
         needed = majority(len(seat.voters))
         if not await self._is_like_all(disk, seat):
-            return "it has copied a database that another disputes"
+            return _reject_copy(disk)
         if (error := disk.log.read_error) and len(await self._originals()) >= needed:
             return f"it cannot read its log: {error}"
         if time.monotonic() < self.due_at and await self._is_in_step():
@@ -56,6 +56,8 @@ class Auditor:
         verdict = await audit(self._client, self._index, self._others, needed)
         if verdict is AuditResult.OUTVOTED and len(await self._originals()) >= needed:
             return "its database differs from those of the majority"
+        if verdict is not AuditResult.SOUND and await asyncio.to_thread(disk.unchecked_copy):
+            return _reject_copy(disk)
         on_passing()
         self.dispute, pause_s = "", _AUDIT_S
         if verdict is not AuditResult.SOUND:
@@ -89,3 +91,8 @@ class Auditor:
         """The other members that run, on databases that are no unchecked copies."""
         statuses = await ask_member_statuses(self._cluster, self._others)
         return [member for member, one in statuses.items() if one.running and not one.is_echo]
+
+
+def _reject_copy(disk: MemberDisk) -> str:
+    disk.reject_copy()
+    return "it has copied a database that another disputes"

@@ -24,6 +24,8 @@ def status_of(disk: MemberDisk, address: str, is_rejected: bool) -> MemberStatus
     if seat and len(seat.voters) > 1 and seat.address != address:
         kind = "useless"
         failure = f"has the files of the member at {seat.address}, and they run only there"
+    if disk.has_rejected_copy() and not has_word:
+        kind, failure = "useless", "has a copy of a database that another member disputes"
     if error := disk.log.read_error:
         kind, failure = "useless", f"cannot read its log in {disk.data}: {error}"
     if position == NOWHERE or is_rejected:

@@ -89,7 +89,7 @@ class EtcdMember:
         self._hang_s = cluster.timeouts.ledger_s
         """It doubles with each restart, so a member that is only slow gets there in the end."""
         self._was_interrupted = False
-        """Whether etcd ended through no fault of its files, until it is started again."""
+        """Whether etcd ended with its log intact, as far as is known, until it starts again."""
         self._can_start = True
         self._served_at: float | None = None
         """When the running etcd last showed that it is up to date."""
@@ -329,6 +329,7 @@ class EtcdMember:
             self._was_interrupted, self._can_start = True, False
         else:
             self._exits += 1
+            self._was_interrupted = self._served_at is not None
         self._fail(f"exited with code {process.returncode}", error)
 
     async def _keep_tidy(self) -> NoReturn:

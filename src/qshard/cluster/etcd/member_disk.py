@@ -22,7 +22,7 @@ _MOST_FOUNDING_ENTRIES = 5
 
 
 class _CheckedCopy(Struct, frozen=True):
-    """The database that was copied at this index was then like those of all members."""
+    """The index at which the database was copied. The label's name says what was found."""
 
     index: int = field(name="index")
 
@@ -83,6 +83,13 @@ class MemberDisk:
 
     def note_checked(self, index: int) -> None:
         write_label(self.data / "checked", _CheckedCopy(index))
+
+    def reject_copy(self) -> None:
+        write_label(self.data / "rejected", _CheckedCopy(self.unchecked_copy()))
+
+    def has_rejected_copy(self) -> bool:
+        rejected = read_label(self.data / "rejected", _CheckedCopy)
+        return rejected is not None and 0 < rejected.index == self.unchecked_copy()
 
     def is_original(self) -> bool:
         """False for files put back from a copy."""

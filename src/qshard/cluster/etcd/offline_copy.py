@@ -40,6 +40,8 @@ class ServedCopy(NamedTuple):
     """Reaches it."""
     is_newest: bool
     """No copy that can be read goes further."""
+    is_echo: bool = False
+    """Its database came from another member, and was never found like the others'."""
 
 
 class ServedCopies(NamedTuple):
@@ -48,6 +50,8 @@ class ServedCopies(NamedTuple):
     copies: list[ServedCopy]
     needed: int
     """How many of them must answer alike."""
+    voters: int
+    """That many are needed if the echoes are counted."""
     doubt: str
     """Why they may lack confirmed steps. Empty if they are shown to be complete."""
 
@@ -61,7 +65,8 @@ def serve_copies(cluster: ClusterFile, stack: ExitStack) -> ServedCopies:
     program, disks = find_etcd(), _members_of(cluster)
     ranked = _newest_first(disks)
     cause, newest = _cause_for_doubt(cluster, ranked[0], disks), ranked[0].position()
-    needed = 1 if cause else majority(_voters(cluster, ranked[0]))
+    voters = _voters(cluster, ranked[0])
+    needed = 1 if cause else majority(voters)
     # Unlike a TemporaryDirectory, this is not removed when a forked child exits.
     folder = tempfile.mkdtemp(prefix="qshard-etcd-")
     stack.callback(shutil.rmtree, folder, ignore_errors=True)
@@ -95,8 +100,9 @@ def serve_copies(cluster: ClusterFile, stack: ExitStack) -> ServedCopies:
             except UnavailableError as error:
                 errors.append(error)
             else:
+                is_echo = not cause and original.unchecked_copy() > 0
                 is_newest = bool(cause) or (with_log and original.position() == newest)
-                copies[original.folder] = ServedCopy(alone, is_newest)
+                copies[original.folder] = ServedCopy(alone, is_newest, is_echo)
                 break
         if cause and copies:
             break
@@ -110,7 +116,7 @@ def serve_copies(cluster: ClusterFile, stack: ExitStack) -> ServedCopies:
         "sure, start the cluster, or gather all coordinators' node folders in "
         f"{cluster.data_folder}"
     )
-    return ServedCopies([*copies.values()], needed, doubt)
+    return ServedCopies([*copies.values()], needed, voters, doubt)
 
 
 def _copy(original: MemberDisk, disk: MemberDisk, with_log: bool) -> None:
