@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 from contextlib import ExitStack, suppress
+from itertools import count
 from pathlib import Path
 
 import psutil
@@ -65,9 +66,11 @@ def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
     cluster.nodes[0].suspend()
     coordinator.kill()
     eventually(lambda: are_gone([coordinator]))
-    dial = admin.dial
+    dial, tries = admin.dial, count()
 
     def restart_after_a_refusal(*arguments):
+        if next(tries) == 0:
+            raise ConnectionResetError
         try:
             return dial(*arguments)
         finally:

@@ -56,7 +56,8 @@ class Auditor:
         verdict = await audit(self._client, self._index, self._others, needed)
         if verdict is AuditResult.OUTVOTED and len(await self._originals()) >= needed:
             return "its database differs from those of the majority"
-        if verdict is not AuditResult.SOUND and await asyncio.to_thread(disk.unchecked_copy):
+        copy = await asyncio.to_thread(disk.unchecked_copy)
+        if copy and verdict is not AuditResult.SOUND:
             return _reject_copy(disk)
         on_passing()
         self.dispute, pause_s = "", _AUDIT_S
