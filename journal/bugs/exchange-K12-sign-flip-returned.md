@@ -8,7 +8,7 @@ State: partly fixed
 
 **Cause.** Flipping a sign is a unitary operation, and without the adjoint sweep only the norm checked the circuit.
 
-**Fix.** A checksum that is linear in the amplitudes needs a second vector, which is why the first attempt gave up. But it need not pass through the gates. Each kernel now subtracts a word for every double that it reads from psi, and adds one for every double that it writes. Moves only permute, so the total over all ranks must equal the sum of the words of the final state, which the digest's trip finds. That covers any change in the state's own memory, at any moment, and in remaps within a machine. The first word was the double's bits with the upper half folded down. Four flipped signs cancelled under it in a test, so it now has a product of the two halves. The cost is in [the bug of the sums](ranks-derivative-sums-unchecked.md).
+**Fix.** A checksum that is linear in the amplitudes needs a second vector, which is why the first attempt gave up. But it need not pass through the gates. Each kernel now subtracts a word for every double that it reads from psi, and adds one for every double that it writes. Moves only permute, so the total over all ranks must equal the sum of the words of the final state, which the digest's trip finds. That covers any change in the state's own memory, at any moment, and in remaps within a machine. The first word was the double's bits with the upper half folded down. Four flipped signs cancelled under it in a test, so it now has a product of the two halves. Two changes of the very last bit can still cancel. The cost is in [the bug of the sums](ranks-derivative-sums-unchecked.md).
 
 What remains is the one tile or block that a thread is rotating, between its read and its write. Each gate rewrites it, so only computing it twice could tell a flipped sign from a gate.
 

@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** It adds atomically too.
 
-**Test.** `tests/sweeps/sector/test_gates.py::test_a_direct_pass_loses_nothing_that_another_thread_adds`. The order cannot be forced inside NumPy, so a thread adds without pause.
+**Test.** `tests/sweeps/sector/test_gates.py::test_a_direct_pass_loses_nothing_that_another_thread_adds`. A first version let a real thread add without pause, and passed on the old code.

@@ -18,10 +18,10 @@ from qshard.kernels.state.digest import checksum_of
 from qshard.kernels.team import _FINISHED, Team
 from qshard.model.builder import CircuitBuilder
 from qshard.model.problem import Problem
+from qshard.placement.placement import place
 from qshard.rank import outside_sector
-from qshard.rank.queries import (
-    Largest,
-)
+from qshard.rank.program import Program
+from qshard.rank.queries import DensityMatrices, Largest
 from qshard.rank.requests import Evaluate, Prepare
 from qshard.sweeps.gates.launch import GateSweep
 from tests.support.damage import (
@@ -92,6 +92,15 @@ def test_a_flipped_sign_is_detected_or_harmless(storage, kind, tmp_path):
 @pytest.mark.parametrize("what", SUMS)
 def test_damage_to_a_sum_is_detected_or_harmless(storage, kind, what, tmp_path):
     assert missed(strike_at_each_moment(*case(storage, kind), SUMS[what], tmp_path)) == []
+
+
+def test_damage_to_the_sums_of_a_sector_s_density_matrices_is_detected(tmp_path):
+    rng = np.random.default_rng(0)
+    circuit = conserving_circuit(rng, spin_qubits(4), [2, 2], 30, 9)
+    plan = make_plan(Problem(circuit, None, (), "interleaved"), 1, storage="sector")
+    request = Prepare(random_params(rng, circuit), queries=(DensityMatrices(),))
+    program = Program(plan, place(plan, 1))
+    assert missed(strike_at_each_moment(program, [request], SUMS["density"], tmp_path)) == []
 
 
 @each_storage

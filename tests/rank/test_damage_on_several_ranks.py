@@ -233,12 +233,17 @@ def test_damage_to_what_a_sector_borrows_is_detected(module, stage, monkeypatch)
     request = Evaluate(random.random_params(rng, circuit), stage != "energy")
     outcome_of(plan, RANKS, request)
 
+    bits = [1]
+
     def damaging(work, transfers, scratch, lend, compute, *results):
         def struck(each):
             parts = list(transfers[each.number].borrowed.values()) * (work.rank == 1)
             is_late = stage == "results" and results
             for part in [] if is_late else parts:
-                negate_the_largest(each.buffer[part])
+                if bits and each.buffer[part].any():
+                    each.buffer[part].view(np.int64)[np.argmax(abs(each.buffer[part]))] ^= (
+                        bits.pop()
+                    )
             compute(each)
             for part in parts if is_late else []:
                 negate_the_largest(each.buffer[each.results :][part])

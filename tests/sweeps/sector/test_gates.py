@@ -1,11 +1,9 @@
 import hashlib
 import mmap
 import platform
-import threading
 from itertools import pairwise
 from math import comb
 
-import numba
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -18,7 +16,7 @@ from qshard.compiler.sector import gate_tiles
 from qshard.compiler.sector.detection import find_sector
 from qshard.compiler.sector.gates import plan_gates
 from qshard.kernels.registers import WIDE
-from qshard.kernels.team import allocate, fetch_add, load_acquire
+from qshard.kernels.team import allocate
 from qshard.numerics.exact import to_floats, zero_sums
 from qshard.numerics.gf2 import combine, union
 from qshard.placement.dealing import deal, split
@@ -408,28 +406,30 @@ if __name__ == "__main__":
 
 
 def test_a_direct_pass_loses_nothing_that_another_thread_adds():
-    @numba.njit(nogil=True)
-    def add_until_told(total, count):
-        while not load_acquire(count, 1):
-            fetch_add(total, 0, 1)
-            fetch_add(count, 0, 1)
+    class Shared(np.ndarray):
+        """Another thread adds 1 as a row is looked up, and again between NumPy's read and write."""
 
+        def __getitem__(self, row):
+            add_one(found := super().__getitem__(row))
+            return found
+
+        def __iadd__(self, other):
+            result = np.asarray(self) + other
+            add_one(self)
+            np.copyto(self, result)
+            return self
+
+    def add_one(row):
+        added.append(1)
+        np.asarray(row)[0] += 1
+
+    added = []
     _, circuit, shape, angles, _ = drawn_with_labels("interleaved", True, 4)
     circuit = replace(circuit, operations=tuple(filter(_is_excitation, circuit.operations)))
     turns = (turn for each in plan_gates(circuit, shape, None).forward for turn in each.rotations)
     direct = as_direct_pass(next(turn for turn in turns if turn.angle >= 0), 0)
     binding = Binding(sector_layout(shape, range(12)), shape, deal(shape, 1), True)
     zeros = [allocate(binding.ownership.doubles_of(0)) for _ in range(2)]
-    work, count = bare_workspace(1, zeros, angles, zero_sums(len(angles))), np.zeros(2, np.int64)
-    total = work.angle_sums[direct.rotation.angle]
-    thread = threading.Thread(target=add_until_told, args=(total, count))
-    thread.start()
-    try:
-        while not count[0]:
-            thread.join(0.01)
-        for _ in range(300):
-            DirectSweep(direct, binding).run(work)
-    finally:
-        count[1] = 1
-        thread.join()
-    assert total[0] == count[0]
+    sums = zero_sums(len(angles))
+    DirectSweep(direct, binding).run(bare_workspace(1, zeros, angles, sums.view(Shared)))
+    assert sums[direct.rotation.angle, 0] == len(added) > 0
