@@ -10,7 +10,8 @@ down.
 **Cause.** [The wait](cluster-down-misses-a-restarting-coordinator.md) began only if the very first try found every port
 closed.
 
-**Fix.** A connection that is reset or closed counts like one that is refused.
+**Fix.** A connection that is reset counts like one that is refused, and the wait follows any try, so also one after a
+timeout.
 
-**Test.** `tests/cluster/test_own_files.py::test_cluster_down_waits_for_a_coordinator_that_is_being_restarted`, whose first
-try fails in both ways.
+**Test.** `tests/cluster/test_own_files.py::test_cluster_down_waits_for_a_coordinator_that_is_being_restarted`, which forces
+a reset or a timeout before the refusal.

@@ -54,9 +54,11 @@ def test_cluster_down_ends_no_other_cluster_and_says_when_it_has_failed(standing
     assert cluster.nodes.pop(0).wait(60) == 0
 
 
-@pytest.mark.parametrize("is_its_machine", [False, True])
+@pytest.mark.parametrize(
+    ("is_its_machine", "first_error"), [(False, TimeoutError), (True, ConnectionResetError)]
+)
 def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
-    standing, tmp_path, monkeypatch, caplog, is_its_machine
+    standing, tmp_path, monkeypatch, caplog, is_its_machine, first_error
 ):
     cluster = standing(timeouts=replace(QUICK, silence_s=120))
     cluster.start(0, 1, slots=0)
@@ -70,7 +72,7 @@ def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
 
     def restart_after_a_refusal(*arguments):
         if next(tries) == 0:
-            raise ConnectionResetError
+            raise first_error
         try:
             return dial(*arguments)
         finally:

@@ -130,21 +130,25 @@ def cluster_down(path: Path) -> None:
     """End every node. Queued and running runs go on when the cluster is started again."""
     cluster = read_cluster_file(path)
     here = list(living_nodes(Path(cluster.data_folder), cluster).values())
-    outcomes = _tell_to_end(cluster, cluster.coordinators)
-    # A closed port may be that of a coordinator which its node is restarting.
     is_spread = not all(is_local(one.host) for one in cluster.coordinators)
-    deadline = time.monotonic() + cluster.timeouts.silence_s
-    while _have_all_hung_up(outcomes) and time.monotonic() < deadline:
-        if not (is_spread or any(map(_is_alive, here))):
-            break
-        time.sleep(cluster.timeouts.heartbeat_s)
-        outcomes = _tell_to_end(cluster, cluster.coordinators)
+
+    def outlast_restart(outcomes: _Outcomes) -> _Outcomes:
+        """A closed port may be that of a coordinator which its node is restarting."""
+        deadline = time.monotonic() + cluster.timeouts.silence_s
+        while _have_all_hung_up(outcomes) and time.monotonic() < deadline:
+            if not (is_spread or any(map(_is_alive, here))):
+                break
+            time.sleep(cluster.timeouts.heartbeat_s)
+            outcomes = _tell_to_end(cluster, cluster.coordinators)
+        return outcomes
+
+    outcomes = outlast_restart(_tell_to_end(cluster, cluster.coordinators))
     _end_processes(cluster, here)
     # One that was ending, or was frozen on this machine, has closed its port by now.
     for _ in range(_SHUTDOWN_TRIES - 1):
         if failures := _failures(outcomes):
             time.sleep(cluster.timeouts.heartbeat_s)
-            outcomes |= _tell_to_end(cluster, list(failures))
+            outcomes = outlast_restart(outcomes | _tell_to_end(cluster, list(failures)))
     if _have_all_hung_up(outcomes) and (is_spread or cluster.listen != LOOPBACK):
         log.warning("No coordinator is running, so no node on another machine could be told.")
     failures = _failures(outcomes)
