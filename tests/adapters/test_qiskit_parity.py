@@ -328,3 +328,21 @@ def test_an_angle_that_is_a_long_recurrence(steps):
     pub = circuit, SparsePauliOp("Z"), np.linspace(0, 1, steps)
     ours, theirs = (each.run([pub]).result()[0] for each in (Estimator(), StatevectorEstimator()))
     close(ours.data.evs, theirs.data.evs)
+
+
+TOO_WIDE = pytest.mark.xfail(strict=True, reason="only gates of up to 12 qubits are tried")
+
+
+@pytest.mark.parametrize("width", [2, pytest.param(11, marks=TOO_WIDE)])
+@pytest.mark.parametrize("state", [0, 1])
+def test_a_reversed_gate_that_is_controlled_again(width, state):
+    inner, circuit = QuantumCircuit(width), QuantumCircuit(width + 2)
+    inner.h(0)
+    inner.cx(0, 1)
+    inner.ry(0.4, 0)
+    circuit.h([0, 1])
+    once = inner.to_gate().control(1, annotated=False).reverse_ops()
+    circuit.append(once.control(1, ctrl_state=state, annotated=False), circuit.qubits)
+    pub = circuit, SparsePauliOp.from_sparse_list([("Z", [2], 1), ("XX", [2, 3], 1)], width + 2)
+    ours, theirs = (each.run([pub]).result()[0] for each in (Estimator(), StatevectorEstimator()))
+    close(ours.data.evs, theirs.data.evs)

@@ -8,6 +8,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from qshard.cluster.client import Client
 from qshard.cluster.coordinator.election import Lease
@@ -22,6 +23,7 @@ from tests.storage.test_damage import copies, put_on_a_bad_sector
 from tests.support.clusters import (
     ADAM,
     ENDLESS,
+    QUICK,
     StandingCluster,
     assert_matches_reference_run,
     descendant,
@@ -167,6 +169,21 @@ def work_beside_forbidden_runs(folder, mode=0):
         eventually(lambda: cluster.client.status("queued").state == "running")
 
 
+def clear_beside_a_forbidden_run(folder):
+    with closing(StandingCluster(Path(folder), timeouts=replace(QUICK, patience_s=8e4))) as cluster:
+        cluster.start(0, slots=2)
+        for name in "sound", "forbidden":
+            until_step(train(cluster.client, name, ENDLESS, ranks=1))
+        cluster.kill(0)
+        (log := next(Path(folder).glob("ledger/runs/forbidden/run-*/log"))).chmod(0)
+        cluster.start(0, slots=2)
+        with pytest.raises(QshardError, match="Permission denied"):
+            cluster.client.status("forbidden")
+        assert sorted(cluster.client.clear()) == ["forbidden", "sound"]
+        log.chmod(0o700)
+        assert not cluster.client.cluster_status().queue
+
+
 def work_beside_read_only_runs(folder):
     work_beside_forbidden_runs(folder, 0o500)
 
@@ -177,6 +194,7 @@ def work_beside_read_only_runs(folder):
         (fill_the_disk_after_a_save, ["--map-root-user", "--mount"]),
         (delete_on_a_full_disk, ["--map-root-user", "--mount"]),
         (work_beside_forbidden_runs, ["--map-user=1000", "--map-group=1000"]),
+        (clear_beside_a_forbidden_run, ["--map-user=1000", "--map-group=1000"]),
         (work_beside_read_only_runs, ["--map-user=1000", "--map-group=1000"]),
     ],
 )

@@ -2,12 +2,13 @@
 
 import warnings
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
 from qiskit import circuit as qk
 from qiskit.exceptions import QiskitError
-from qiskit.quantum_info import Operator
+from qiskit.quantum_info import Operator, Statevector, random_statevector
 from qiskit.synthesis import synth_permutation_basic
 
 from qshard.adapters.qiskit.angles import AngleConversion, UnboundParameterError
@@ -19,6 +20,7 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.gates import GATES, modified
 
 _RENAMED = {"c3sx": "c3sqrtx", "rcccx": "rc3x", "global_phase": "gphase"}
+_MOST_TRIED_QUBITS, _MOST_TRIED_GATES = 12, 5000
 _STANDARD: Any = qk.library.get_standard_gate_name_mapping()
 
 
@@ -239,6 +241,27 @@ def _is_reversed(op: Any) -> bool:
     return bool(op.name.count("_reverse") > base.count("_reverse"))
 
 
+def _has_another_definition(op: Any) -> bool:
+    """A further `control`, or a new name, hides a reversal. Small gates are tried on a state."""
+    if type(op) is not qk.ControlledGate or op.num_qubits > _MOST_TRIED_QUBITS:
+        return False
+    if _free_parameters(op) or _holds_product_formula(op.base_gate):
+        return False
+    closed = op.copy()
+    closed.ctrl_state = None
+    if closed.definition is None or len(closed.definition) > _MOST_TRIED_GATES:
+        return False
+    base, controls = op.base_gate, op.num_ctrl_qubits
+    state, ones = (
+        random_statevector(1 << base.num_qubits, 0),
+        Statevector.from_label("1" * controls),
+    )
+    with suppress(TypeError, QiskitError):  # A base may keep parameters that were bound since.
+        defined = state.tensor(ones).evolve(closed.definition)
+        return not np.allclose(defined.data, state.evolve(base).tensor(ones).data, 0, 1e-6)
+    return False
+
+
 def _is_plainly_controlled(op: Any, qubits: tuple[int, ...]) -> bool:
     """Whether the gate is exactly its `base_gate` under controls.
 
@@ -250,6 +273,6 @@ def _is_plainly_controlled(op: Any, qubits: tuple[int, ...]) -> bool:
     base = op.base_gate
     if op.num_ctrl_qubits + base.num_qubits != len(qubits):
         return False
-    if not op.params or isinstance(base, qk.library.UnitaryGate):
-        return True
-    return _is_standard(base) and len(op.params) == len(_STANDARD[base.name].params)
+    has_same_angles = _is_standard(base) and len(op.params) == len(_STANDARD[base.name].params)
+    is_plain = not op.params or isinstance(base, qk.library.UnitaryGate) or has_same_angles
+    return is_plain and not _has_another_definition(op)

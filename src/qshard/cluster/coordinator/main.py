@@ -261,6 +261,8 @@ class CoordinatorProcess:
             channel.post(await handler.answer(call, tell))
         except QshardError as error:
             elsewhere = isinstance(error, FencedError | UnavailableError)
+            if isinstance(error.__cause__, PermissionError) and not self._trouble:
+                elsewhere = isinstance(call, calls.Watch)  # Only one run's folder is forbidden.
             if isinstance(error, NotYetError) or (elsewhere and not self._settings.private):
                 channel.post(calls.Standby(str(error), self._trouble))
             else:

@@ -124,6 +124,10 @@ class RunChanges:
         """A repeat completes the first try, unless a later request has taken effect since."""
         async with self._scheduler.changing:
             name, run, receipts = call.run.name, None, []
+            if name in self._scheduler.unreadable and not call.run.identity:
+                self._scheduler.unreadable.discard(name)  # Its log may take no write.
+                await self._scheduler.store_queue()
+                return calls.Done()
             self._scheduler.unreadable.discard(name)
             with suppress(InputError, DamagedError):
                 run = await self._runs.existing(Run, call.run)
