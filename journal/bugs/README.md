@@ -5,6 +5,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Partly fixed
 
+- [Tiny differences that rebuilding removes count against no budget](compiler-rebuilding-noise-uncounted.md)
 - [`BasisRotation` at the identity, and `FABLE` of equal entries, had wrong gradients](clients-templates-lose-gradient-at-zero-angles.md)
 - [`convert` froze a branch on a parameter](connectors-k5-convert-freezes-if.md)
 - [A matrix that is unitary only at the point got a projected gradient](connectors-k6-projected-matrix-gradient.md)
@@ -125,7 +126,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Amplitudes missed 1e-10 at 1,200 ordinary angles](compiler-global-phase-drifts.md)
 - [A circuit that nearly conserves was made to conserve, with an error that grew without limit](compiler-leak-dropped-at-large-angle.md)
 - [A molecule's plan for 256 ranks could not be cut finer, and its test had been loosened](compiler-plan-for-256-ranks-cannot-be-cut-finer.md)
-- [Tiny differences that rebuilding removed counted against no budget](compiler-rebuilding-noise-uncounted.md)
+- [Counting the noise of rebuilding cost a transpiled Trotter circuit its sector](ranks-transpiled-trotter-loses-sector.md)
 - [A weighted sum with one very small weight was refused as not finite](compiler-tiny-weight-refused.md)
 - [The gradient of qshard's `param_shift` of a variance was wrong](connectors-adjoint-of-squared-moment.md)
 - [The gradient through a trained `BasisRotation` was zero](connectors-basis-rotation-gradient-zero.md)

@@ -10,6 +10,6 @@ State: partly fixed
 
 **Fix.** A circuit whose largest factor is w > 4 gets 4/w of each budget. The cost: such a circuit loses its sector sooner if its constant angles are inexact. Stored runs keep their rules.
 
-It remains for angles that are steep without a factor, such as `sqrt(t)` near 0, whose slope is unknown when the circuit is planned and has no bound. Nor do the budgets for a Hamiltonian's coefficients and for the noise of rebuilding shrink. The error is then at most about 1e-10 times the slope.
+It remains for angles that are steep without a factor, such as `sqrt(t)` near 0, whose slope is unknown when the circuit is planned and has no bound. Nor does the budget for a Hamiltonian's coefficients shrink. The error is then at most about 1e-10 times the slope.
 
 **Test.** `tests/compiler/test_awkward_circuits.py::test_removed_rounding_does_not_show_in_the_derivative_by_a_large_factor`. `test_removed_rounding_does_not_show_in_the_derivative_of_a_steep_function` beside it is expected to fail.

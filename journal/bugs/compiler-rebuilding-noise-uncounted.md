@@ -1,13 +1,15 @@
-# Tiny differences that rebuilding removed counted against no budget
+# Tiny differences that rebuilding removes count against no budget
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the manual's promises, by a model.
 
-**How it showed.** By reading, and then with 80,000 rotations by 9e-16 after an excitation. All were dropped, which moved the state by 3.6e-11, over the stated 2.1e-11. Three times as many would pass 1e-10.
+**How it showed.** By reading, and then with 80,000 rotations by 9e-16 after an excitation. All are dropped, which moves the state by 3.6e-11, over the stated 2.1e-11. Three times as many would pass 1e-10.
 
-**Cause.** While a transpiled circuit is rebuilt, a difference of at most 5e-16 times the root of the number of gates multiplied was taken for the arithmetic's own rounding. Also, an error that was no number passed the test of the budget, and every later one after it.
+**Cause.** While a transpiled circuit is rebuilt, a difference of at most 5e-16 times the root of the number of gates multiplied is taken for the arithmetic's own rounding.
 
-**Fix.** Such differences now count against what the budgets leave of the 2.1e-11, and a circuit that exceeds it is not rebuilt. Counting all of them came to 5e-17 a gate, which would have cost a transpiled UCCSD of 1,200 excitations its sector. Most of that arose in products of exact gates, where no difference can be the circuit's, so each qubit's basis now knows whether it is such a product. That leaves 1.9e-17 to 3.4e-17 a gate, measured on UCCSD of 12 qubits and 40,000 gates from Qiskit's levels 1 and 3. The cost: by extrapolation, such a circuit of over 0.6 to 1.1 million gates now runs on the full vector. Stored runs keep their rules.
+**Fix.** Where such a difference grows with an angle, it is listed in the plan's drift and checked at the real parameters. An error that is no number no longer passes the test of the budget.
 
-**Test.** `tests/compiler/gates/test_rounding.py::test_many_leaks_that_rebuilding_cannot_tell_from_its_own_rounding`, `tests/compiler/test_awkward_circuits.py::test_an_error_that_is_no_number_is_not_rounded_away`
+Counting the constant ones was tried and undone. With products of exact gates left free, the count came to 2e-17 to 3e-17 a gate for transpiled UCCSD. But it came to 5e-16 a gate for [a Trotter circuit](ranks-transpiled-trotter-loses-sector.md), which lost its sector although its energy had been right to 3e-13. Most of the count is the rebuilding's own rounding. Telling the two apart needs wider arithmetic, which was not tried.
+
+**Test.** `tests/compiler/test_awkward_circuits.py::test_an_error_that_is_no_number_is_not_rounded_away`. Expected to fail: `test_constant_differences_below_the_noise_of_doubles_count_against_the_budget` beside it, and `tests/compiler/gates/test_rounding.py::test_many_leaks_that_rebuilding_cannot_tell_from_its_own_rounding`.

@@ -4,9 +4,11 @@ from functools import cache
 
 import numpy as np
 import pytest
-from qiskit import QuantumCircuit
+from qiskit import QuantumCircuit, transpile
 
 from qshard.adapters.qiskit import to_circuit
+from qshard.compiler.lowering.angles import Rules
+from qshard.compiler.lowering.lower import lower
 from qshard.compiler.planner import Planner
 from qshard.model.problem import Problem
 from tests.transpiled import judge, leaks
@@ -62,3 +64,15 @@ def test_a_prepared_state_with_1e_9_in_another_sector_keeps_it(outside):
     circuit.initialize(vector)
     shape = Planner(Problem(to_circuit(circuit)), storage="auto").shapes(1)[0]
     assert judge.dropped_by(shape, vector) == 0
+
+
+def test_the_arithmetic_of_rebuilding_does_not_spend_the_budget_of_a_trotter_circuit():
+    circuit, rng = QuantumCircuit(12), np.random.default_rng(0)
+    circuit.x(range(6))
+    for q in [*range(11)] * 10:
+        for rotate, angle in (circuit.rxx, 0.1), (circuit.ryy, 0.1), (circuit.rzz, 0.07):
+            rotate(angle, q, q + 1)
+        circuit.rz(rng.normal(), q)
+    circuit = transpile(circuit, basis_gates=["u", "cz"], optimization_level=2, seed_transpiler=1)
+    today, released = (lower(to_circuit(circuit), rules) for rules in (Rules(), Rules(2)))
+    assert today.counted_qubits == 12 and today.rounding == released.rounding

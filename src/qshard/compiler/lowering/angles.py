@@ -111,17 +111,11 @@ class AngleTable:
         self._eighths = 0
         self._budgets = rules.share * _ROUNDING_BUDGET, rules.share * _RESIDUE_BUDGET
         self._rounding_left, self._residue_left = self._budgets
-        self._noise = 0.0
 
     @property
     def removed(self) -> float:
         """The total of the errors that have been ignored."""
-        spent = (self._budgets[0] - self._rounding_left) + (self._budgets[1] - self._residue_left)
-        return spent + self._noise
-
-    @property
-    def _room(self) -> float:
-        return MOST_ROUNDING - self.removed - self._residue_left
+        return (self._budgets[0] - self._rounding_left) + (self._budgets[1] - self._residue_left)
 
     @property
     def drift(self) -> tuple[DriftTerm, ...]:
@@ -192,18 +186,10 @@ class AngleTable:
 
     def may_round(self, error: float) -> bool:
         """Whether the rounding budget covers this error. If so, the budget is reduced by it."""
-        if not error <= min(self._rounding_left, self._room):
+        if not error <= self._rounding_left:
             return False
         self._rounding_left -= error
         return True
-
-    def note_noise(self, error: float) -> None:
-        """It may be the arithmetic's own, so it takes only what all budgets leave in the end."""
-        if self.rules.version > 2:
-            self._noise += error
-
-    def fits(self, besides: float = 0.0) -> bool:
-        return not self._noise or besides <= self._room
 
     def is_residue(self, value: float, roundings: int = 1) -> bool:
         """May `value` be taken for zero? What rounding does not explain has a smaller budget."""

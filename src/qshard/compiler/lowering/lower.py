@@ -67,8 +67,7 @@ def _with_other_openings(circuit: Circuit, rules: Rules) -> Iterator[LoweredCirc
         with suppress(NotSparseError):
             for each in _rebuilt(circuit.qubits, parts, rules, state.whole()):
                 lowered = _finished(circuit.qubits, each)
-                if each.angles.fits(state.dropped):
-                    yield replace(lowered, rounding=lowered.rounding + state.dropped)
+                yield replace(lowered, rounding=lowered.rounding + state.dropped)
 
 
 def lower_whole(
@@ -172,8 +171,7 @@ def _rebuilt(
         parts = primitive_gates(Circuit(qubits, [], start.gates))
         _, _, initial, opening = _candidate(SplitCircuit(qubits, parts, angles, True), True)
         operations = opening + operations
-    if angles.fits():
-        yield _LoweringCandidate(angles, rebuilt.start_wires, initial, operations)
+    yield _LoweringCandidate(angles, rebuilt.start_wires, initial, operations)
 
 
 def _with_fewer_cliffords(split: SplitCircuit, gates: list[Gate]) -> Iterator[_LoweringCandidate]:

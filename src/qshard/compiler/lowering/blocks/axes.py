@@ -24,14 +24,10 @@ from qshard.compiler.lowering.blocks.factors import (
 from qshard.compiler.lowering.blocks.rounding import (
     NEGLIGIBLE,
     STEP,
-    is_exact,
-    is_exact_gate,
-    is_tidy,
     noise,
     remove,
     snapped,
     tidied,
-    tidying,
 )
 from qshard.compiler.lowering.quaternions import (
     UNITS,
@@ -73,8 +69,6 @@ class AxisFollower:
 
         Tiny rotations are kept until then, since they are no errors of the circuit.
         """
-        self._is_exact = [True] * qubits
-        """Whether the basis is a product of exact gates. Then all its errors are arithmetic's."""
         self._turns: list[StringRotation] = []
         self._single, self._cartan = cache(_single), cache(self._decomposed)
         self._matrices = cache(pair_matrices)
@@ -95,9 +89,9 @@ class AxisFollower:
             else:
                 qubit = mask.bit_length() - 1
                 for gate in group:
-                    undone, phase, exact = (self._single if gate.matrix is None else _single)(gate)
-                    self._set_basis(qubit, times(undone, self._bases[qubit]), exact)
-                    self._add_phase(phase, exact)
+                    undone, phase = self._single(gate) if gate.matrix is None else _single(gate)
+                    self._bases[qubit] = tidied(times(undone, self._bases[qubit]))
+                    self._add_phase(phase)
             yield from self._turns
             self._turns.clear()
         for qubit in range(len(self.wires)):
@@ -107,25 +101,15 @@ class AxisFollower:
     def _decomposed(self, gates: tuple[Gate, ...], qubits: tuple[int, ...]) -> Cartan:
         matrices = self._matrices if _is_hashable(gates) else pair_matrices
         factors = np.array([each for gate in gates for each in matrices(gate, qubits)[::-1]])
-        found = cartan(np.ascontiguousarray(factors.conj().transpose(0, 2, 1)))
-        return found._replace(error=None) if all(map(is_exact_gate, gates)) else found
+        return cartan(np.ascontiguousarray(factors.conj().transpose(0, 2, 1)))
 
-    def _set_basis(self, qubit: int, basis: Quaternion, exact: bool = True) -> None:
-        """`exact` is said of the factor that has joined it."""
-        self._bases[qubit] = tidy = tidied(basis)
-        if not (exact and self._is_exact[qubit]):
-            self._angles.note_noise(tidying(basis, tidy))
-            self._is_exact[qubit] = is_tidy(tidy)
-
-    def _add_phase(self, phase: float, exact: bool) -> None:
+    def _add_phase(self, phase: float) -> None:
         """Multiples of pi/4 are counted, so that their rounding does not add up."""
         eighths = round(2 * phase / QUARTER)
         rest = phase - eighths * QUARTER / 2
         self._angles.add_eighths(eighths)
         if abs(rest) > 1e-15:
             self._angles.add_phase(rest)
-        elif not exact:
-            self._angles.note_noise(abs(rest))
 
     def _rotate(self, x: int, z: int, angle: Angle) -> None:
         if not x | z:
@@ -136,7 +120,6 @@ class AxisFollower:
         axes = {qubit: _AXES[(x >> qubit) & 1, (z >> qubit) & 1] for qubit in members_of(x | z)}
         if len(axes) == 1:
             ((qubit, axis),) = axes.items()
-            self._is_exact[qubit] &= is_exact(offset)
             self._bases[qubit], offset = times(about(axis, offset), self._bases[qubit]), 0.0
         for qubit, axis in axes.items():
             self._align(qubit, axis)
@@ -151,9 +134,6 @@ class AxisFollower:
         bases, (first, second) = self._bases, qubits
         for qubit, before in zip(qubits, block.before, strict=True):
             bases[qubit] = times(before, bases[qubit])
-        exact = block.error is None and self._is_exact[first] and self._is_exact[second]
-        self._is_exact[first] = self._is_exact[second] = exact
-        self._angles.note_noise(block.error or 0.0)
         x, y, z = map(abs, block.angles)
         largest, joint = max(x, y, z), UNITS[0]
         if largest - min(x, y, z) <= NEGLIGIBLE:
@@ -178,8 +158,8 @@ class AxisFollower:
             bases[first], bases[second] = bases[second], bases[first]
             wires[first], wires[second] = wires[second], wires[first]
         for qubit, after in zip(qubits, block.after, strict=True):
-            self._set_basis(qubit, times(after, times(joint, bases[qubit])), exact)
-        self._add_phase(-block.phase, exact)
+            bases[qubit] = tidied(times(after, times(joint, bases[qubit])))
+        self._add_phase(-block.phase)
 
     def _turn_together(self, joint: Quaternion, qubits: tuple[int, ...]) -> Quaternion:
         for qubit in qubits:
@@ -206,14 +186,12 @@ class AxisFollower:
             self._doubts[wire] -= 1
         self._last_axes[wire] = near
         one, two = direction[near - 2], direction[near - 1]
-        error = size * math.sqrt(one * one + two * two) / 2
-        if not (self._is_exact[qubit] and error <= noise(1)):
-            remove(error, self._angles)
+        remove(size * math.sqrt(one * one + two * two) / 2, self._angles)
         if size == 1 and (one or two):
             tilt = [0.0, 0.0, 0.0]
             tilt[near - 2], tilt[near - 1] = -two / direction[near] / 2, one / direction[near] / 2
             x, y, z = tilt
-            self._set_basis(qubit, times(self._bases[qubit], (1.0, x, y, z)))
+            self._bases[qubit] = tidied(times(self._bases[qubit], (1.0, x, y, z)))
 
     def _split_off(
         self, qubit: int, direction: tuple[float, float, float], axis: int, small: float
@@ -229,7 +207,7 @@ class AxisFollower:
             self._turns.append((*self._string(qubit, axis), CONSTANT, angle))
 
     def _peel(self, qubit: int, axis: int, angle: float) -> None:
-        self._set_basis(qubit, times(self._bases[qubit], about(axis, -angle)), is_exact(angle))
+        self._bases[qubit] = tidied(times(self._bases[qubit], about(axis, -angle)))
 
     def _string(self, qubit: int, axis: int) -> tuple[int, int]:
         return (axis != _Z) << self.wires[qubit], (axis != _X) << self.wires[qubit]
@@ -259,7 +237,7 @@ class AxisFollower:
         self._peel(qubit, axis, quarters * QUARTER)
         self._turns.append((*self._string(qubit, axis), CLIFFORD, quarters))
         w, _, _, z = self._bases[qubit]
-        self._add_phase(phase := softmath.atan2(z, w), self._is_exact[qubit])
+        self._add_phase(phase := softmath.atan2(z, w))
         self.phases[qubit] = -2 * phase
 
 
@@ -272,8 +250,8 @@ def _is_hashable(gates: list[Gate] | tuple[Gate, ...]) -> bool:
     return all(gate.matrix is None for gate in gates)
 
 
-def _single(gate: Gate) -> tuple[Quaternion, float, bool]:
-    """The inverse of a constant gate on one qubit, its phase besides, and whether it is exact."""
+def _single(gate: Gate) -> tuple[Quaternion, float]:
+    """The inverse of a constant gate on one qubit, and the phase that the gate has besides."""
     product, phase = UNITS[0], 0.0
     for x, z, angle in factors_of(gate):
         assert isinstance(angle, float)
@@ -281,4 +259,4 @@ def _single(gate: Gate) -> tuple[Quaternion, float, bool]:
             product = times(about(_AXES[bool(x), bool(z)], angle), product)
         else:
             phase -= angle / 2
-    return inverse(product), phase, is_exact_gate(gate)
+    return inverse(product), phase

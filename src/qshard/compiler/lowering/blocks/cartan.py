@@ -18,7 +18,6 @@ from qshard.compiler.lowering.blocks.rounding import (
     NotConservingError,
     noise,
     tidied,
-    tidying,
 )
 from qshard.compiler.lowering.quaternions import UNITS, Quaternion, inverse, normalised, times
 from qshard.numerics import softmath
@@ -51,8 +50,6 @@ class Cartan(NamedTuple):
     swaps: bool
     after: Pair
     phase: float
-    error: float | None
-    """What was removed to make angles and gates exact. None if the factors were exact."""
 
 
 def cartan(factors: Complexes) -> Cartan:
@@ -67,13 +64,12 @@ def cartan(factors: Complexes) -> Cartan:
     whole = [first + each - 2 * phase for each in others]
     swaps = _complexity([each - QUARTER for each in whole]) < _complexity(whole)
     phase -= swaps * QUARTER / 2
-    angles, error = [], 0.0
+    angles = []
     for unit, angle in zip(UNITS[1:], whole, strict=True):
         halves = round((angle - swaps * QUARTER) / math.pi)
         angle -= (swaps + 2 * halves) * QUARTER
         exact = round(angle / STEP) * STEP
         angles.append(exact if abs(angle - exact) <= 2 * tolerance else angle)
-        error += abs(angles[-1] - angle) / 2
         phase += halves * QUARTER  # A rotation by pi about XX is i times two about X.
         if halves % 2:
             high, low = times(unit, high), times(unit, low)
@@ -86,18 +82,16 @@ def cartan(factors: Complexes) -> Cartan:
     high_turn = times(UNITS[1 + kept[0]], turn) if len(kept) == 1 else turn
     undone = inverse(high_turn), inverse(turn)
     x, y, z = (sign * abs(each) for each in angles)
-    rough = [
-        times(*pair)
+    a, b, c, d = (
+        tidied(times(*pair), tolerance)
         for pair in (
             (high_turn, high),
             (turn, low),
             (last_high, undone[swaps]),
             (last_low, undone[not swaps]),
         )
-    ]
-    a, b, c, d = tidy = [tidied(each, tolerance) for each in rough]
-    error += sum(map(tidying, rough, tidy))
-    return Cartan((a, b), (x, y, z), swaps, (c, d), phase, error)
+    )
+    return Cartan((a, b), (x, y, z), swaps, (c, d), phase)
 
 
 def _complexity(angles: list[float]) -> tuple[int, float]:

@@ -4,9 +4,7 @@ import math
 from functools import cache
 
 from qshard.compiler.lowering.angles import QUARTER, AngleTable
-from qshard.compiler.lowering.quaternions import Quaternion, inverse, normalised, times
-from qshard.model.circuit import Gate
-from qshard.model.expression import Angle
+from qshard.compiler.lowering.quaternions import Quaternion, normalised
 from qshard.numerics import softmath
 
 NEGLIGIBLE = 4e-12
@@ -29,9 +27,7 @@ def noise(steps: int) -> float:
 
 def remove(error: float, angles: AngleTable, steps: int = 1) -> None:
     """Charge the rounding budget for a change of this norm in a product of `steps` gates."""
-    if error <= noise(steps):
-        angles.note_noise(error)
-    elif not angles.may_round(error):
+    if not error <= noise(steps) and not angles.may_round(error):
         raise NotConservingError
 
 
@@ -61,25 +57,6 @@ def tidied(rotation: Quaternion, tolerance: float = _NOISE) -> Quaternion:
         entries.append(exact)
     w, x, y, z = entries
     return w, x, y, z
-
-
-def tidying(rotation: Quaternion, tidy: Quaternion) -> float:
-    """How far `tidied` has turned it."""
-    _, x, y, z = times(inverse(tidy), rotation)
-    return math.sqrt(x * x + y * y + z * z) if is_tidy(tidy) else 0.0
-
-
-def is_tidy(rotation: Quaternion) -> bool:
-    known = _exact_entries()
-    return all(known.get(round(entry * _GRID)) == entry for entry in rotation)
-
-
-def is_exact(angle: Angle) -> bool:
-    return isinstance(angle, float) and angle == round(angle / STEP) * STEP
-
-
-def is_exact_gate(gate: Gate) -> bool:
-    return gate.matrix is None and all(map(is_exact, gate.angles))
 
 
 @cache
