@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** Only a new plan was sized before the request was written.
 
-**Fix.** A run at rest that is given other ranks, threads or spares is sized first, and refused before any write. A resume with the stored options is not: if machines are missing, `refused` is then its true state. Nor can a process limit that is met only at the launch be foreseen. Such a refusal, and that of a new plan, now also waits for a write that shows that the leader still leads.
+**Fix.** A run at rest that is given other ranks, threads or spares is sized first, and refused before any write. A resume with the stored options is not: if machines are missing, `refused` is then its true state. Such a refusal, and that of a new plan, now also waits for a write that shows that the leader still leads.
 
 **Test.** `tests/cluster/test_storage_option.py::test_options_that_the_cluster_cannot_hold_are_not_stored`

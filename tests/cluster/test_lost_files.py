@@ -1,10 +1,13 @@
 """Damaged pages of history, and shard files that missed their run's deletion."""
 
+import asyncio
 import csv
 import shutil
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
+from functools import partial
 from pathlib import Path
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -12,6 +15,10 @@ from msgspec.structs import replace
 
 import qshard
 from qshard.cluster.client import Client
+from qshard.cluster.coordinator.shard_store import ShardStore
+from qshard.cluster.etcd.witness import POSITION_FILE, recall
+from qshard.cluster.node.settings import NodeSettings
+from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.options import Options
 from tests.compat.runs import stored_runs
 from tests.support import commands
@@ -31,6 +38,7 @@ from tests.support.clusters import (
     until_step,
 )
 from tests.support.etcd import eventually
+from tests.support.runs import make_state
 
 STEPS = 150
 
@@ -268,3 +276,42 @@ def test_one_hung_shard_folder_keeps_no_run_from_going_on(standing, arm, tmp_pat
     events = list(cluster.client.resume("a", 4, "never", Options(ranks=1, min_ranks=1)))
     assert [each.step for each in steps_in(events)] == [3, 4]
     assert bool(said(events, "damaged")) == (kind == "holder")
+
+
+def test_a_slow_listing_on_every_node_fails_no_check(standing, tmp_path):
+    """The stand-in for a node never lists its folder, and answers its second order to read."""
+    cluster = standing(
+        shard_folder=str(tmp_path), timeouts=replace(QUICK, silence_s=0.05, heartbeat_s=0.01)
+    )
+    checks = []
+
+    def post(order):
+        if isinstance(order, orders.Check):
+            checks.append(order)
+            if len(checks) == 2:
+                answer = partial(machine.rounds[order.ticket].hear, machine)
+                asyncio.get_running_loop().call_later(0.5, answer, orders.Checked(order.ticket))
+
+    machine = Mock(rounds={}, lost="", channel=Mock(post=post), heartbeat=Mock(jobs={}))
+    settings = NodeSettings(cluster=cluster.file, name="n", instance="", slots=1, coordinator=0)
+    store = ShardStore(settings, Mock(machines={"n": machine}, drained=set()))
+    assert asyncio.run(store.check("a", make_state(), False)) == []
+
+
+def test_a_hung_shard_folder_takes_no_thread_of_the_ledger_s_witness(standing, arm, tmp_path):
+    cluster = standing(ledger="etcd", shard_folder=str(tmp_path / "shards"))
+    cluster.start(0)
+    cluster.start(1, slots=0)
+    arm("shard.folder", "hang", node="n1", times=100)
+    for number in range(34):
+        list(train(cluster.client, f"run{number}", 1, ranks=1))
+    position = tmp_path / "nodes/n1" / POSITION_FILE
+    before = recall(position)
+    list(train(cluster.client, "last", 1, ranks=1))
+    eventually(lambda: recall(position) != before, 30)
+
+
+def test_a_shard_folder_that_was_purged_is_locked_again(standing, tmp_path):
+    standing(shard_folder=str(tmp_path / "shards")).start(0)
+    eventually(lambda: [*tmp_path.glob("shards/.cluster-*")])[0].unlink()
+    eventually(lambda: [*tmp_path.glob("shards/.cluster-*")], 30)

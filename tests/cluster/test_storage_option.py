@@ -1,6 +1,9 @@
 """A run keeps its storage, and memory is refused by what is really stored."""
 
 import resource
+import subprocess
+import sys
+from contextlib import suppress
 
 import numpy as np
 import psutil
@@ -10,7 +13,8 @@ import qshard
 from qshard.cluster.protocol.options import Options
 from tests.cluster.test_limits import limited
 from tests.support import commands
-from tests.support.clusters import said, steps_in, train
+from tests.support.clusters import descendant, said, steps_in, train
+from tests.support.etcd import eventually
 from tests.support.sectors import conserving_circuit, spin_qubits
 
 HAMILTONIAN = qshard.PauliSum.from_terms([(1.0, "Z0"), (0.5, "X0 Z1 X2"), (0.5, "Y0 Z1 Y2")])
@@ -122,3 +126,28 @@ def test_a_new_plan_that_meets_a_limit_gives_way_to_the_old_one(run, arm):
     refusal = commands.qshard(*words, expect=3, **limited(resource.RLIMIT_AS, 3 << 30))
     assert "ulimit -v" in refusal.stderr
     assert qshard.resume(run, steps=2).manifest["plan"] == before.manifest["plan"]
+
+
+def test_options_that_meet_a_limit_give_way_to_the_old_ones(run, arm):
+    inputs = circuit_of(7, [2, 2]), HAMILTONIAN, [0.1, 0.2, 0.3]
+    qshard.train(*inputs, run=run, steps=1, storage="full", ranks=4, threads=1)
+    words = "resume", run, "--steps", 900, "--ranks", 16, "--transport", "tcp"
+    commands.qshard(*words, expect=3, **limited(resource.RLIMIT_NOFILE, 40))
+    assert qshard.status(run).steps == 1
+
+
+def test_a_resume_that_waits_for_machines_ends_with_its_client(standing, arm):
+    cluster = standing()
+    cluster.start(0, slots=2)
+    list(train(cluster.client, "a", 1, ranks=1))
+    pause = arm("job_server.placing", "pause")
+    words = "resume", "a", "--steps", "5", "--ranks", "2", "--cluster", cluster.path
+    with subprocess.Popen([sys.executable, "-m", "qshard", *words]) as command:
+        server = descendant(eventually(lambda: pause.firings)[0].pid)
+        eventually(lambda: server.status() == psutil.STATUS_STOPPED)
+        command.kill()
+    cluster.client.stop("a")
+    with suppress(psutil.NoSuchProcess):
+        server.resume()
+    list(train(cluster.client, "later", 3, ranks=2))
+    assert qshard.status("a", cluster=cluster.path).steps == 1

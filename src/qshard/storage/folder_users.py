@@ -5,6 +5,7 @@ from a ledger that was moved, whose old files must go.
 """
 
 import fcntl
+import os
 from contextlib import ExitStack
 from pathlib import Path
 from typing import IO
@@ -20,6 +21,11 @@ def use_folder(folder: Path, cluster: str) -> IO[bytes]:
         fcntl.flock(file, fcntl.LOCK_SH)
         stack.pop_all()
     return file
+
+
+def is_in_place(lock: IO[bytes]) -> bool:
+    """A purge may remove the file, and a mount may cover it."""
+    return os.path.samestat(Path(lock.name).stat(), os.fstat(lock.fileno()))
 
 
 def is_user(folder: Path, cluster: str) -> bool:

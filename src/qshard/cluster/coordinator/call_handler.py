@@ -86,6 +86,7 @@ class CallHandler:
             case calls.FetchObject() | calls.FetchHistory():
                 return await asyncio.to_thread(records.read, self._runs.log_of(call.run.name), call)
             case calls.Submit():
+                await self._changes.require_room(call)
                 return await _completed(self._changes.submit(call))
             case calls.Watch():
                 return await self._questions.watch(call, tell)

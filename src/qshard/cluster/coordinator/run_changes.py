@@ -29,12 +29,15 @@ class RunChanges:
         self._runs, self._scheduler, self._context = runs, runs.scheduler, runs.context
         self._surveyor = runs.surveyor
 
-    async def submit(self, call: calls.Submit) -> calls.Accepted:
+    async def require_room(self, call: calls.Submit) -> None:
+        """Before `submit`. It may wait long, and must end if the client leaves."""
         if call.new_plan and not self._context.is_private:  # A private client has checked.
             await self._require_room_for(call, call.new_plan[1])
         elif not (call.new_plan or call.creation.plan) and (plan := await self._resized(call)):
             with suppress(Failure):  # The job meets it again, and may retry.
                 await self._require_room_for(call, plan)
+
+    async def submit(self, call: calls.Submit) -> calls.Accepted:
         async with self._scheduler.changing:
             name, jobs_before = call.run.name, {job.key for job in self._scheduler.runners}
             run = await self._runs.open(call.run, call.creation)

@@ -18,6 +18,7 @@ from qshard.storage.ledger import UnavailableError
 from qshard.storage.manifest import SavedState
 from qshard.storage.retention import Retention
 from qshard.storage.state import StoredState
+from qshard.wire import clock
 
 _HUNG = "its shard folder does not answer"
 
@@ -112,14 +113,16 @@ class ShardStore:
         machines = self._membership.machines
         if not (machines if self.is_shared else machines.keys() >= set(state.nodes)):
             await self._membership.await_quiet()
-        hung: set[Machine] = set()
+        hung, is_watched = set[Machine](), not self._is_private
         while True:
             shares, problems = self._shares(state, hung)
-            round_ = await self._read(run, state, shares, digests)
+            round_ = await self._read(run, state, shares, digests, is_watched)
             stalled = {each for each, report in round_.failures if report.cause == "stall"}
             hung |= stalled
-            if not stalled or (self.is_shared and hung >= {*machines.values()}):
+            if not (stalled and is_watched):
                 break
+            if self.is_shared and hung >= {*machines.values()}:  # The file server may be slow.
+                hung, is_watched = set(), False
         if round_.failures:
             raise diagnose([(each.name, report) for each, report in round_.failures], str)
         for machine, answer in round_.answers.items():
@@ -128,25 +131,32 @@ class ShardStore:
         return problems
 
     async def _read(
-        self, run: str, state: StoredState, shares: dict[Machine, list[int]], digests: bool
+        self,
+        run: str,
+        state: StoredState,
+        shares: dict[Machine, list[int]],
+        digests: bool,
+        is_watched: bool,
     ) -> Round:
         round_ = Round(shares, run)
         for machine, shards in shares.items():
             machine.channel.post(orders.Check(round_.ticket, run, state, tuple(shards), digests))
-        watching = asyncio.create_task(self._fail_hung_disks(round_))
+        watching = asyncio.create_task(self._fail_hung_disks(round_, is_watched))
         try:
             await await_setup(round_, self._timeouts)
         finally:
             watching.cancel()
         return round_
 
-    async def _fail_hung_disks(self, reading: Round) -> None:
-        """Reading may rightly take long, but listing the folder may not."""
+    async def _fail_hung_disks(self, reading: Round, is_watched: bool) -> None:
+        """Those that neither read a block nor list their folder for a while."""
         timeouts = self._timeouts
-        while not (self._is_private or await reading.wait(timeouts.silence_s)):
-            listing = self._list_runs(reading.awaited)
-            await listing.wait(timeouts.silence_s if self.is_shared else timeouts.ledger_s)
-            for machine in () if listing.failures else listing.awaited & reading.awaited:
+        while is_watched and not await reading.wait(timeouts.silence_s):
+            listing, idle = self._list_runs(reading.awaited), set(reading.awaited)
+            until = clock.now() + (timeouts.silence_s if self.is_shared else timeouts.ledger_s)
+            while clock.now() < until and not await listing.wait(timeouts.heartbeat_s / 2):
+                idle = {each for each in idle if reading.job not in each.heartbeat.jobs}
+            for machine in () if listing.failures else idle & listing.awaited & reading.awaited:
                 reading.hear(machine, orders.Failed(reading.ticket, "stall", _HUNG))
 
     def _list_runs(self, machines: Iterable[Machine]) -> Round:

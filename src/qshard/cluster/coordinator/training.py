@@ -78,7 +78,7 @@ class TrainingJob(RunJob):
         self._has_committed = False
         self._of_last_launch: dict[NoticeKind, Notice] = {}
         self._has_just_grown = False
-        self._before_replan: RunEntry | None = None
+        self._before_change: RunEntry | None = None
 
     @property
     def is_complete(self) -> bool:
@@ -130,19 +130,21 @@ class TrainingJob(RunJob):
     async def accept(
         self, request: str, new_plan: tuple[int, bytes] | None, plan_before: str
     ) -> None:
-        self._before_replan = self.entry if new_plan else None
+        stored = records.goal_of(self.entry)
+        is_resized = stored and stored.options != self.goal.options
+        self._before_change = self.entry if new_plan or is_resized else None
         await super().accept(request, new_plan, plan_before)
 
     async def conclude(self, state: RunState, message: str) -> None:
-        """A new plan that no ranks could run gives way to the old one, whose bits would be lost."""
-        before = self._before_replan
+        """A plan or options that no ranks could run give way to the old ones."""
+        before = self._before_change
         if state == "refused" and before and _progress_of(before) == _progress_of(self.entry):
-            with suppress(DamagedError):
-                plan = await self.read(lambda run: run.blob(before.spec.plan))
-                self.goal = records.goal_of(before) or self.goal
-                refused = self.activity(state, message)
-                await self.write(lambda run, _: run.replan(plan, before.spec.arithmetic, refused))
-            self._before_replan = None
+            self.goal = records.goal_of(before) or self.goal
+            if before.spec.plan != self.entry.spec.plan:
+                with suppress(DamagedError):
+                    plan = await self.read(lambda run: run.blob(before.spec.plan))
+                    refused, arithmetic = self.activity(state, message), before.spec.arithmetic
+                    await self.write(lambda run, _: run.replan(plan, arithmetic, refused))
         await super().conclude(state, message)
 
     def succeed(self, old: Job) -> None:

@@ -7,6 +7,7 @@ import os
 import socket
 from collections import deque
 from collections.abc import Callable, Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -23,7 +24,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
 from qshard.storage.directory import RunFolder
-from qshard.storage.folder_users import is_user, use_folder
+from qshard.storage.folder_users import is_in_place, is_user, use_folder
 from qshard.storage.ledger import NOWHERE, UnavailableError, is_name
 from qshard.storage.names import RunName
 from qshard.storage.retention import collect_garbage
@@ -36,6 +37,7 @@ from qshard.wire.timeouts import LONG_STEP_FACTOR, LONGEST_TIMEOUT_S, congested_
 
 T = TypeVar("T")
 
+_FOLDER_THREADS = 32
 _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.5
 
@@ -74,6 +76,8 @@ class Agent:
         self._shutdown = asyncio.Event()
         self._background: set[asyncio.Task[None]] = set()
         self._folder_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
+        self._folder_threads = ThreadPoolExecutor(_FOLDER_THREADS)
+        """A hung mount may take them all, but none that the ledger's witness needs."""
 
     async def run(self, supervisor: socket.socket) -> int:
         """The exit code. 0 asks the supervisor to end the node."""
@@ -229,8 +233,9 @@ class Agent:
         """The node works without the lock, too: the folder may be out of reach, or have none."""
         folder, mark = self._settings.shard_folder(""), self._settings.shard_mark
         while True:
-            with suppress(OSError), await asyncio.to_thread(use_folder, folder, mark):
-                await asyncio.Event().wait()
+            with suppress(OSError), await asyncio.to_thread(use_folder, folder, mark) as lock:
+                while await asyncio.to_thread(is_in_place, lock):
+                    await asyncio.sleep(self._timeouts.silence_s)
             await asyncio.sleep(self._timeouts.silence_s)
 
     async def _check_or_collect(self, order: orders.Check | orders.CollectGarbage) -> None:
@@ -259,7 +264,7 @@ class Agent:
             return work(self._settings.shard_folder(run))
 
         async with self._folder_locks.setdefault(run, asyncio.Lock()):
-            return await asyncio.to_thread(enter)
+            return await asyncio.get_running_loop().run_in_executor(self._folder_threads, enter)
 
     def _collect(self, order: orders.CollectGarbage) -> None:
         """Nothing is removed from another folder that has taken a private run's place."""

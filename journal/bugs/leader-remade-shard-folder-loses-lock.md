@@ -1,0 +1,13 @@
+# After a purge of its shard folder, a cluster never took its lock again
+
+State: fixed
+
+**Found by** independent testing of the changes to the leader, by a model.
+
+**How it showed.** A restored copy then removed the amplitudes that it stored afterwards.
+
+**Cause.** The lock was taken once.
+
+**Fix.** Every `silence_s` a node looks whether the path still names its file, and locks it anew if not.
+
+**Test.** `tests/cluster/test_lost_files.py::test_a_shard_folder_that_was_purged_is_locked_again`
