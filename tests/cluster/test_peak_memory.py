@@ -135,3 +135,18 @@ def test_one_irrep_stays_within_what_is_reserved(arm):
     ansatz = qshard.build_ansatz("uccsd", molecule, threshold=1e-2)
     inputs, wanted = (ansatz.circuit, molecule, ansatz.params), {"density_matrices": True}
     assert_call_within_reservation(qshard.analyze, *inputs, **wanted, storage="irrep", ranks=4)
+
+
+@pytest.mark.slow
+def test_many_small_ranks_over_tcp_stay_within_what_is_reserved(arm):
+    molecule = random_molecule(np.random.default_rng(1), 12, (6, 6))
+    builder = qshard.CircuitBuilder(24)
+    for qubit in (*range(6), *range(12, 18)):
+        builder.x(qubit)
+    for layer in range(12):
+        angle = builder.parameter()
+        for qubit in (first + k for first in (0, 12) for k in range(layer % 2, 11, 2)):
+            builder.givens(angle, qubit, qubit + 1)
+    inputs = builder.build(), molecule, np.full(12, 0.4)
+    options = {"gradient": True, "spin_order": "blocked", "ranks": 64, "transport": "tcp"}
+    assert_call_within_reservation(qshard.evaluate, *inputs, **options)

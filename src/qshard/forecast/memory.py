@@ -20,6 +20,8 @@ _RANK_BYTES = 48 * MIB
 _THREAD_BYTES = 10 * MIB
 """Its scratch memory, unless a sector's blocks need more."""
 _SMALLEST_RANK_BYTES = 12 * MIB
+_PEER_BYTES, _PEERS_IN_SMALLEST, _MOST_COUNTED_PEERS = 128 << 10, 8, 64
+"""A small rank needs more for its links if it has many."""
 _STRING_BYTES = 320
 """Of shared tables, for each string of a sector's sides. It counts if one side has nearly all."""
 _DENSITY_BYTES = 480
@@ -39,12 +41,14 @@ class Memory:
     def __init__(self, plan: Plan, ownership: Ownership, threads: int) -> None:
         scratch = max(threads * _THREAD_BYTES, scratch_bytes(plan, ownership, threads))
         densities = _density_bytes(plan)
+        peers = max(0, min(ownership.ranks, _MOST_COUNTED_PEERS) - _PEERS_IN_SMALLEST)
+        least = _SMALLEST_RANK_BYTES + _PEER_BYTES * peers
         self.by_rank = [
-            vectors + max(usual, _SMALLEST_RANK_BYTES + panels) + densities
+            vectors + max(usual, least + panels) + densities
             for rank, panels in enumerate(_sector_scratch_bytes(plan, ownership, threads))
             for vectors in [8 * plan.vectors * ownership.doubles_of(rank)]
             # A tile's scratch is touched only as far as the vectors fill it.
-            for usual in [min(_RANK_BYTES + scratch, _SMALLEST_RANK_BYTES + 2 * threads * vectors)]
+            for usual in [min(_RANK_BYTES + scratch, least + 2 * threads * vectors)]
         ]
         """Each one's own."""
         self._shared_bytes = MACHINE_BYTES + _string_bytes(ownership)
