@@ -11,6 +11,10 @@ The fixes changed what each seed does, and the next sweep had a fourth: in seed 
 **Cause.** For the fourth: a leader that had been paused read, on waking, of a link that broke when the agents ended their
 ranks, and counted that against both ends.
 
+That sweep had two more. In seed 23022 a watcher was told that its run was interrupted, since another client's `resume` had
+been written to the run but not yet to the queue. It is now told that the run is stopped. In seed 25205 the judge did not
+know that a refused change brings back the goal before it. It now allows that, if no step lies between.
+
 **Fix.** A leader whose lease is overdue counts no broken link. Faults this rare will remain to be found, since any change
 to the leader reshuffles the seeds.
 

@@ -308,6 +308,15 @@ def test_a_leader_that_was_away_blames_no_machine_for_a_broken_link(play, unrene
     play(story)
 
 
+def test_a_watcher_gets_no_error_from_a_resume_that_the_last_leader_left_half_done(play):
+    async def story(leader):
+        Run(leader.log).begin_epoch(Activity(state="running"))
+        found = await leader.ask(calls.Watch(leader.ref, 0, 0))
+        assert records.status_of(found.entry, found).state == "stopped"
+
+    play(story)
+
+
 def test_the_runs_to_clear_include_unreadable_ones_and_come_from_the_leader(play, monkeypatch):
     async def story(leader):
         await leader.submit(10)

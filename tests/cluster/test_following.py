@@ -89,16 +89,17 @@ def test_clear_goes_on_past_a_run_that_was_deleted_meanwhile(standing, monkeypat
     cluster.start(0, slots=1)
     for name in "abc":
         train(cluster.client, name, ENDLESS, ranks=1)
-    survey = Client.cluster_status
+    ask = Leader.ask
 
-    def survey_then_delete(*arguments):
-        monkeypatch.setattr(Client, "cluster_status", survey)
-        found = survey(*arguments)
+    def list_then_delete(leader, call, kind):
+        monkeypatch.setattr(Leader, "ask", ask)
+        assert isinstance(call, calls.ListQueue)
+        found = ask(leader, call, kind)
         cluster.client.stop("b")
         cluster.client.delete("b")
         return found
 
-    monkeypatch.setattr(Client, "cluster_status", survey_then_delete)
+    monkeypatch.setattr(Leader, "ask", list_then_delete)
     assert qshard.cluster_clear(cluster.path) == ["c", "a"]
     assert not cluster.client.cluster_status().queue
 

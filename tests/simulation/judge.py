@@ -30,6 +30,8 @@ class _Run:
     """Whether anybody has stopped it, or given it another goal."""
     may_be_deleted: bool = False
     is_gone: bool = False
+    earlier_goals: tuple = ()
+    """Those that it has had since its last step. A change that is refused brings one back."""
 
 
 class Judge:
@@ -199,14 +201,19 @@ class Judge:
             self._require(is_right, f"{name} has {step.energy} at step {step.step}")
             age_s = self._world.now - run.created_at + _MOST_OVERLAP_S
             self._require(0 <= step.seconds <= age_s, f"a step of {name} is older than the run")
+            run.earlier_goals = ()
+        is_taken_back = now.state == "refused" and _parts_of_goal(entry) in run.earlier_goals
+        if _parts_of_goal(entry) != _parts_of_goal(before):
+            run.earlier_goals += (_parts_of_goal(before),)
         is_restarted = was.state in _AT_REST and now.state not in _AT_REST
-        if is_restarted or now.total_steps != was.total_steps:
+        if is_restarted or (now.total_steps != was.total_steps and not is_taken_back):
             self._goals_left[run.problem] -= 1
             what = "was restarted" if was.state == "stopped" else "was submitted again"
             is_asked = self._goals_left[run.problem] >= 0
             self._require(is_asked, f"{name} {what}, and nobody asked for that")
         for part, value in _parts_of_goal(entry).items() - _parts_of_goal(before).items():
-            if goal_of(before) or part == "steps":  # The rest of a first goal may be defaults.
+            # The rest of a first goal may be defaults.
+            if (goal_of(before) or part == "steps") and not is_taken_back:
                 self._changes_left[run.problem, part, value] -= 1
                 is_asked = self._changes_left[run.problem, part, value] >= 0
                 self._require(is_asked, f"{name} got {part} {value}, which no command brought")

@@ -275,8 +275,10 @@ class Client:
         leader, stopped, problems, kind = self._backend.leader(), [], [], QshardError
         for run in reversed(leader.ask(calls.ListQueue(), calls.QueuedRuns).runs):
             try:
+                found = leader.ask(calls.Identify(run.name), calls.Identified).run
                 self._backend.stop(run)
-                stopped.append(run.name)
+                if run.identity in (None, found.identity):  # Or somebody has deleted it.
+                    stopped.append(run.name)
             except QshardError as error:
                 problems.append(f"{run.name}: {error}")
                 if isinstance(error, UnreachableError):

@@ -131,7 +131,7 @@ def _verdict_on(view: RunView, is_private: bool) -> calls.Description:
         raise QshardError(activity.message)
     if is_private and records.is_unfinished(view.entry):
         raise NotYetError("the run's command has not submitted it again")
-    # One that is queued only in its log was at rest, and is being resumed by another client.
-    if activity.state not in ("done", "stopped", "queued"):
+    # One that is unfinished only in its log was at rest, and is being resumed by another client.
+    if activity.state not in ("done", "stopped", "queued", "running"):
         raise QshardError(f"the run was interrupted at step {view.step}. Resume it")
     return calls.Description(view.entry)
