@@ -33,6 +33,7 @@ from tests.support.clusters import (
     fingerprint,
     reference_run,
     said,
+    small_problem,
     steps_in,
     train,
     until_step,
@@ -169,6 +170,12 @@ def test_a_command_waits_for_each_writer_to_tidy(standing, arm, tmp_path, comman
         answer = pool.submit(getattr(cluster.client, command), "a")
         agent = descendant(eventually(lambda: late.firings)[0].pid)
         eventually(lambda: agent.status() == psutil.STATUS_STOPPED)
+        if command == "delete":  # It holds up no other command.
+            with closing(Client(cluster.path)) as other:
+                other.drain("n1")
+                other.stop(
+                    other.train("b", *small_problem(), ADAM, 1, "never", Options(ranks=1)).run
+                )
         answered_early = wait([answer], timeout=2).done
         agent.resume()
         answer.result()

@@ -201,10 +201,15 @@ class RunChanges:
                         raise
                     fault_point("run.deleted")
                 deleted = (await asyncio.to_thread(name.read)).deleted
-                pruning = store.prune(run.name, Retention(deleted), saved=saved)
-                await pruning.wait(self._context.ledger_s)
-                if pruning.failures:
-                    raise NotYetError("a node was lost while it removed the run's files")
+            finally:
+                self._surveyor.mark_changed(run.name)
+        # Other commands need not wait for a node's disk.
+        pruning = store.prune(run.name, Retention(deleted), saved=saved)
+        await pruning.wait(self._context.ledger_s)
+        if pruning.failures:
+            raise NotYetError("a node was lost while it removed the run's files")
+        async with self._scheduler.changing:
+            try:
                 await asyncio.to_thread(name.tidy)
             finally:
                 self._surveyor.mark_changed(run.name)
