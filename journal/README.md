@@ -74,6 +74,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [encryption.md](encryption.md) | TLS, the cipher for chunks, and the compiled loop that serves a link |
 | Surviving faults | [ledger.md](ledger.md) | A log that can be trimmed and still fence |
 | | [one-ledger.md](one-ledger.md) | Proving that coordinators share a ledger, and that it was not rolled back |
+| | [etcd-waits.md](etcd-waits.md) | What the audit costs, and each case in which the cluster waits |
 | | [run-identity.md](run-identity.md) | Storage that belongs to one run, and requests that are safe to repeat |
 | | [etcd-membership.md](etcd-membership.md) | Members that return with the wrong disk |
 | | [coordination.md](coordination.md) | The processes, and their cost for each step |

@@ -346,3 +346,12 @@ def test_a_reversed_gate_that_is_controlled_again(width, state):
     pub = circuit, SparsePauliOp.from_sparse_list([("Z", [2], 1), ("XX", [2, 3], 1)], width + 2)
     ours, theirs = (each.run([pub]).result()[0] for each in (Estimator(), StatevectorEstimator()))
     close(ours.data.evs, theirs.data.evs)
+
+
+def test_a_deep_angle_with_a_large_offset():
+    first, *later = ParameterVector("u", 40)
+    circuit, values = QuantumCircuit(1), np.array([5e9 + 0.3, *np.full(39, 0.01)])
+    circuit.rx(reduce(lambda level, each: 0.99 * (level + each), later, first - 5e9), 0)
+    pub = circuit, SparsePauliOp("Z"), values
+    ours, theirs = (each.run([pub]).result()[0] for each in (Estimator(), StatevectorEstimator()))
+    close(ours.data.evs, theirs.data.evs)

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from qiskit.circuit import Parameter, ParameterExpression
 
-from qshard.adapters.qiskit.brackets import as_written, has_inner_sum
+from qshard.adapters.qiskit.brackets import as_written, has_inner_sum, has_large_offset
 from qshard.errors import InputError
 from qshard.model.expression import (
     FUNCTIONS,
@@ -64,8 +64,13 @@ class AngleConversion:
         angle = self._from_sympy(value.sympify())
         # SymPy's form is kept where it is as exact, since stored runs know their circuit by it.
         written = as_written(value, lambda name: parameter(self._index(name)))
-        if written is not None and self._is_allowed(written) and has_inner_sum(written):
-            angle = written
+        if written is not None and self._is_allowed(written):
+            angle = written if has_inner_sum(written) else angle
+        elif written is not None and has_large_offset(value):
+            raise UnboundParameterError(
+                "an angle is too deep to keep its brackets, and multiplying them out would cost "
+                "digits; bind it, or take its large constants out"
+            )
         try:
             found = substitute(angle, self._test_point)
         except (InputError, ArithmeticError):  # The point lies outside the expression's domain.

@@ -11,6 +11,8 @@ from qiskit.circuit.parameterexpression import op_code_to_method
 
 from qshard.model.expression import FUNCTIONS, Angle, Expression, add, call, divide, power
 
+_LARGE_OFFSET = 1e3
+
 
 def _sum(first: Angle, second: Angle) -> Angle:
     """A longer sum comes first, where it stays flat. The rounding is the same."""
@@ -67,3 +69,9 @@ def has_inner_sum(angle: Angle, is_inner: bool = False) -> bool:
     if angle.operator == "add" and (is_inner or len(angle.operands) > 2):
         return True
     return any(has_inner_sum(operand, True) for operand in angle.operands)
+
+
+def has_large_offset(value: Any) -> bool:
+    sums = (x for x in value._qpy_replay if op_code_to_method(x.op).endswith(("add__", "sub__")))
+    constants = (each for x in sums for each in (x.lhs, x.rhs) if isinstance(each, int | float))
+    return any(abs(each) > _LARGE_OFFSET for each in constants)
