@@ -52,7 +52,7 @@ def test_memory_descriptors_and_disk_stay_flat_through_recoveries(client, run, s
     assert copies and all(each.read_bytes() == each.with_suffix("").read_bytes() for each in copies)
     files = (path for path in Path(run).rglob("*") if path.is_file() and path not in copies)
     stored_bytes = sum(path.stat().st_size for path in files)
-    assert stored_bytes < 200_000 + 250 * client.status(run).step
+    assert stored_bytes < 200_000 + 160 * client.status(run).step
 
 
 @pytest.mark.slow
