@@ -4,7 +4,7 @@ import os
 import shutil
 import signal
 import subprocess
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from itertools import count
 from pathlib import Path
 
@@ -71,13 +71,14 @@ def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
     dial, tries = admin.dial, count()
 
     def restart_after_a_refusal(*arguments):
-        if next(tries) == 0:
+        if (number := next(tries)) == 0:
             raise first_error
         try:
             return dial(*arguments)
         finally:
-            with suppress(psutil.NoSuchProcess):
+            if number == 1:
                 cluster.nodes[0].resume()
+                eventually(lambda: len(cluster.client.cluster_status().nodes) == 2)
 
     monkeypatch.setattr(admin, "dial", restart_after_a_refusal)
     monkeypatch.setattr(admin, "is_local", lambda _: is_its_machine)

@@ -1,5 +1,6 @@
 """Coordinators whose ledger folders are not one folder. Each reads a cluster file of its own."""
 
+import asyncio
 import shutil
 import signal
 from contextlib import suppress
@@ -9,7 +10,9 @@ import pytest
 from msgspec.structs import replace
 
 from qshard.cluster.admin.standing import init_cluster
+from qshard.cluster.coordinator.sharing import SharingProof
 from qshard.errors import QshardError
+from qshard.storage.backends import open_ledger
 from qshard.wire.cluster_file import OwnEtcd, SharedDirectory, read_cluster_file, write_cluster_file
 from tests.support.clusters import QUICK, assert_matches_reference_run, steps_in, train
 from tests.support.etcd import eventually
@@ -135,3 +138,26 @@ def test_new_machines_do_not_lead_a_ledger_that_an_old_one_rejects(standing, rep
     for index in old:
         shutil.rmtree(cluster.folder / f"nodes/n{index}/ledger-mark")
     assert len(steps_in(train(cluster.client, "a", 2))) == 2
+
+
+def test_a_coordinator_that_rejects_a_ledger_leaves_no_note_in_it(standing):
+    """The note would let a replacement lead that has never heard the objection."""
+    cluster = standing(2)
+    ledger, folder = open_ledger(cluster.file), cluster.folder / "nodes/n0"
+    alone = replace(cluster.file, coordinators=cluster.file.coordinators[:1])
+    SharingProof(alone, 0, ledger, folder).require()
+    shutil.rmtree(cluster.folder / "ledger")
+    cluster.start(1, slots=0)
+
+    def has_notes_after_challenging():
+        proof = SharingProof(cluster.file, 0, open_ledger(cluster.file), folder)
+        asyncio.run(proof.challenge_others())
+        return any(cluster.folder.glob("ledger/cluster/sharing/objects/seen-by-*"))
+
+    mark, hidden = folder / "ledger-mark", folder / "hidden"
+    mark.rename(hidden)
+    eventually(has_notes_after_challenging)
+    hidden.rename(mark)
+    for note in cluster.folder.glob("ledger/cluster/sharing/objects/seen-by-*"):
+        note.unlink()
+    assert not has_notes_after_challenging()
