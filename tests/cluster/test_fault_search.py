@@ -91,6 +91,13 @@ def test_an_old_search_does_not_leave_a_mended_machine_out_of_the_next_job(is_li
         assert not health.succeeded(MACHINES, now, "b")
 
 
+def test_a_job_that_keeps_failing_takes_the_search_from_one_that_waits():
+    health = NodeHealth(set_aside_s=1000)
+    for job in "aaabbb":
+        health.failed(Failure("corruption", "the norm is wrong"), MACHINES, 0, job)
+    assert next(health.exclusions(0, "b"))
+
+
 def test_a_job_with_spares_does_not_keep_failing_on_a_suspect():
     for faulty in map(set, combinations(sorted(MACHINES), 2)):
         health, failures = NodeHealth(set_aside_s=1000), 0

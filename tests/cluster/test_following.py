@@ -287,6 +287,13 @@ def test_every_command_waits_patience_s_for_a_silent_cluster(call):
         ScriptedCluster(Timeouts().patience_s + 5, [calls.Done()]).leader.ask(call, calls.Done)
 
 
+def test_a_caller_with_a_timeout_of_its_own_does_not_wait_patience_s():
+    cluster = ScriptedCluster(500, [calls.Done()])
+    with pytest.raises(UnreachableError):
+        cluster.leader.ask(calls.Survey(), calls.Done, silence_s=12)
+    assert cluster.now == pytest.approx(12, abs=1, rel=0)
+
+
 def test_a_question_ends_with_what_is_wrong_with_the_ledger_once_that_has_lasted():
     cluster = ScriptedCluster(100, [calls.Standby("starting", trouble="n1 is needed")])
     with pytest.raises(UnreachableError, match="n1 is needed"):

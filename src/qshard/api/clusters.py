@@ -1,5 +1,6 @@
 """The `qshard cluster` commands. `cluster` is a cluster file, or an open connection to one."""
 
+import math
 import time
 from collections.abc import Sequence
 from functools import partial
@@ -15,6 +16,8 @@ from qshard.paths import FilePath
 from qshard.wire.cluster_file import LOOPBACK, ClusterFile
 
 _DEFAULT_FILE = "cluster.toml"
+_LEAST_WAIT_S = 10
+"""However short a timeout is, a new leader gets so long."""
 _POLL_S = 0.2
 
 
@@ -63,7 +66,8 @@ def cluster_status(
     with connected(cluster) as connection:
         while True:
             try:
-                found = connection.client.cluster_status(with_runs=True)
+                left_s = max(_LEAST_WAIT_S, deadline - time.monotonic()) if wait_for else math.inf
+                found = connection.client.cluster_status(with_runs=True, silence_s=left_s)
                 if len(found.nodes) >= wait_for or time.monotonic() > deadline:
                     return found
             except QshardError as error:
@@ -88,7 +92,8 @@ def cluster_drain(
     began = time.monotonic()
     with connected(cluster) as connection:
         connection.client.drain(node)
-        survey = partial(connection.client.cluster_status, settled=True)
+        silence_s = math.inf if timeout is None else max(_LEAST_WAIT_S, timeout)
+        survey = partial(connection.client.cluster_status, settled=True, silence_s=silence_s)
         while jobs := [job for job in survey().jobs if node in job.machines]:
             if timeout is not None and time.monotonic() - began >= timeout:
                 raise RefusedError(

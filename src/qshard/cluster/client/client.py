@@ -1,5 +1,6 @@
 """The one interface to a cluster, whether it is a standing one or private to this process."""
 
+import math
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
@@ -266,9 +267,13 @@ class Client:
         with self._claimed(call) as (call, _):
             return with_setup_since(started, self._backend.leader().ask(call, Result, announce))
 
-    def cluster_status(self, settled: bool = False, with_runs: bool = False) -> ClusterStatus:
+    def cluster_status(
+        self, settled: bool = False, with_runs: bool = False, silence_s: float = math.inf
+    ) -> ClusterStatus:
         """`settled` first waits for joining machines. `with_runs` adds the runs at rest."""
-        return self._backend.leader().ask(calls.Survey(settled, with_runs), ClusterStatus)
+        return self._backend.leader().ask(
+            calls.Survey(settled, with_runs), ClusterStatus, silence_s=silence_s
+        )
 
     def clear(self) -> list[str]:
         """Stop every run of the queue, the last first. One that fails keeps no other going."""

@@ -102,6 +102,7 @@ class Leader:
         kind: type[R],
         announce: Callable[[Notice], None] | None = None,
         is_patient: bool = False,
+        silence_s: float = math.inf,
     ) -> R:
         require_readable(call)
         is_patient = is_patient or isinstance(call, _PATIENT)
@@ -112,18 +113,22 @@ class Leader:
                 self.before_repeating(call)
             return (yield from self.exchange(call))
 
-        return _reply_of(self.converse(attempt, is_patient), kind, announce)
+        return _reply_of(self.converse(attempt, is_patient, silence_s), kind, announce)
 
     def ask_once(self, call: calls.Call, kind: type[R]) -> R:
         """Raises `OSError` instead of trying again."""
         return _reply_of(self.exchange(call), kind, None)
 
     def converse(
-        self, attempt: Callable[[], Generator[Event | None, None, R]], is_patient: bool
+        self,
+        attempt: Callable[[], Generator[Event | None, None, R]],
+        is_patient: bool,
+        silence_s: float = math.inf,
     ) -> Generator[Event | None, None, R]:
         """Repeat `attempt` whenever its line fails. Keep-alives are yielded as None.
 
         Unless the caller `is_patient`, a lasting report that the ledger is out of use is an answer.
+        `silence_s` shortens the wait for a caller that has a timeout of its own.
         """
         trouble_since, told_at, redial_s, losses = None, math.inf, _FIRST_REDIAL_S, 0
         while True:
@@ -151,7 +156,7 @@ class Leader:
                 if heard or trouble_since is None:
                     trouble_since, told_at = now, math.inf
                 limit_s = self.patience_s if self._exists else self.timeouts.connect_s
-                is_over = now - trouble_since > limit_s
+                is_over = now - trouble_since > min(limit_s, silence_s)
                 if self._trouble.current and not is_patient:
                     told_at = min(told_at, now)
                     is_over |= now - told_at > 2 * self.timeouts.ledger_s

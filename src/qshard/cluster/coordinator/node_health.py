@@ -54,6 +54,8 @@ class NodeHealth:
         """The time and the success count of each recent failure that named no machine."""
         self._search: FaultSearch | None = None
         self._suspected_at = 0.0
+        self._unsearched = 0
+        """Other jobs' failures that named no machine, since the search's last attempt."""
 
     @property
     def slow(self) -> dict[str, str]:
@@ -159,7 +161,7 @@ class NodeHealth:
             if self._strikes[name] <= 0:
                 del self._strikes[name]
         if search := self._search_of(job, now):
-            search.job = job
+            search.job, self._unsearched = job, 0
             if search.succeeded(group):
                 return []
             if (faulty := search.verdict(group)) is not None:
@@ -215,8 +217,11 @@ class NodeHealth:
 
     def _suspect(self, group: Set[str], now: float, job: str) -> list[str]:
         if self._search and self._search.job not in (job, ""):
-            return []
-        self._suspected_at = now
+            self._unsearched += 1
+            if self._unsearched < _CORRUPTIONS_OUT:
+                return []
+            self._search.job = job  # Its owner may be waiting in the queue.
+        self._suspected_at, self._unsearched = now, 0
         if self._search:
             self._search.failed(group)
             return []
