@@ -146,8 +146,9 @@ class SharingProof:
         self._is_misled = mark.etcd != self._etcd
         return (
             f"{self._describe([self._index])} does not find the ledger that it knew in "
-            f"{self._place()}, which is empty or holds another. Check the way to it. To "
-            f"go on with what is there now, remove {self._mark_file.parent} on that machine"
+            f"{self._place()}, which is empty or holds another. Check the way to the shared "
+            f"ledger. To go on with what is there now, remove {self._mark_file.parent} on that "
+            "machine"
         )
 
     def _require_notes(self) -> None:
