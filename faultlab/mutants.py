@@ -4,7 +4,7 @@ The broken file is mounted over the real one, inside the trial's sandbox only.
 """
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from faultlab.rig.cluster import Setup
@@ -20,9 +20,11 @@ class Mutant:
     trial: Callable[[Lab], None]
     promise: int
     """The checker must find this one broken."""
+    other_files: dict[str, dict[str, str]] = field(default_factory=dict)
 
     def run(self, lab: Lab) -> None:
-        edit_product(lab, self.file, self.edits)
+        for file, edits in ({self.file: self.edits} | self.other_files).items():
+            edit_product(lab, file, edits)
         self.trial(lab)
 
 
@@ -67,6 +69,7 @@ MUTANTS = {
         {"raise CorruptionError(": "CorruptionError("},
         _script("damage-psi-in-forward"),
         promise=8,
+        other_files={"rank/state.py": {"self.digest()).unexplained:": "self.digest()) is None:"}},
     ),
     "moments-dropped": Mutant(
         "cluster/coordinator/training.py",

@@ -3,13 +3,24 @@
 One file for each: who found it, how it showed, its cause, the fix and the test. Those that users can still meet are under
 [Known issues](../../README.md#known-issues).
 
+## Open
+
+- [`jax.grad` of a `BasisRotation` is wrong at a zero pivot that is no entry](inputs-basis-rotation-wrong-gradient-at-hidden-pivots.md)
+- [Under `jax.jit`, a real `BasisRotation` has a wrong value](inputs-basis-rotation-wrong-value-under-jit.md)
+- [A product that goes on with a bracket in the next line is split into two terms](inputs-formula-wrapped-before-bracket-split.md)
+- [With shots, an open control inside `exp` or an overlapping sum is measured as closed](inputs-sampled-open-control-inside-sum-or-exp.md)
+- [A model in small units is called converged far above its ground state](inputs-small-units-fcisolver-and-fcidump-converged.md)
+- [Two seeds of the leader's simulation still break a promise](simulation-seeds-18479-and-19353.md)
+
 ## Partly fixed
 
-- [Tiny differences that rebuilding removes count against no budget](compiler-rebuilding-noise-uncounted.md)
 - [`BasisRotation` at the identity, and `FABLE` of equal entries, had wrong gradients](clients-templates-lose-gradient-at-zero-angles.md)
+- [A large factor on a parameter multiplied removed rounding in the gradient](compiler-large-factor-multiplies-removed-rounding.md)
+- [Tiny differences that rebuilding removes count against no budget](compiler-rebuilding-noise-uncounted.md)
 - [`convert` froze a branch on a parameter](connectors-k5-convert-freezes-if.md)
 - [A matrix that is unitary only at the point got a projected gradient](connectors-k6-projected-matrix-gradient.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
+- [A reversed controlled gate that was controlled again, or renamed, still ran in its old order](inputs-qiskit-control-of-reversed-controlled-gate.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
 - [A restored copy of a cluster removes the original's amplitudes from a common shard folder](operator-restored-copy-removes-originals-shards.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
@@ -35,6 +46,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A job that crashes everywhere keeps machines in quarantine, and a low priority starves (K21)](cluster-K21-crashing-job-and-low-priority.md)
 - [Sound machines can be set aside as slow, and some slow ones are never found (K31)](cluster-K31-slow-machines-misjudged.md)
 - [Some conserving circuits lose their sector (K28)](compiler-K28-conserving-circuit-loses-sector.md)
+- [A running node keeps its shard folder's file system from being unmounted](leader-idle-node-keeps-shard-mount-busy.md)
 - [A site's etcd is open to its clients, rank links lack forward secrecy, and a killed `--offline` leaves a copy (K27)](security-K27-stated-limits.md)
 
 ## Fixed
@@ -126,7 +138,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Amplitudes missed 1e-10 at 1,200 ordinary angles](compiler-global-phase-drifts.md)
 - [A circuit that nearly conserves was made to conserve, with an error that grew without limit](compiler-leak-dropped-at-large-angle.md)
 - [A molecule's plan for 256 ranks could not be cut finer, and its test had been loosened](compiler-plan-for-256-ranks-cannot-be-cut-finer.md)
-- [Counting the noise of rebuilding cost a transpiled Trotter circuit its sector](ranks-transpiled-trotter-loses-sector.md)
 - [A weighted sum with one very small weight was refused as not finite](compiler-tiny-weight-refused.md)
 - [The gradient of qshard's `param_shift` of a variance was wrong](connectors-adjoint-of-squared-moment.md)
 - [The gradient through a trained `BasisRotation` was zero](connectors-basis-rotation-gradient-zero.md)
@@ -162,6 +173,10 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Sampling a wide observable listed all its eigenvalues](connectors-wide-sampled-variance-takes-memory.md)
 - [A device without `wires` dropped and reordered wires](connectors-wireless-device-loses-wires.md)
 - [The test of 20,000 steps failed on its limit for the disk](endurance-test-counted-one-copy.md)
+- [`cluster down` on a restarting coordinator's own machine left the workers running](etcd-down-on-coordinators-machine-leaves-workers.md)
+- [`cluster down` did not wait for a coordinator that died while it was called](etcd-down-skips-wait-after-reset.md)
+- [`--offline` counted a copy of a damaged database as a second vote](etcd-offline-believes-rejected-copy.md)
+- [The manual's way out of a dispute failed beside a rejected copy](etcd-way-out-of-dispute-fails-beside-rejected-copy.md)
 - [Damage to the state while `analyze` measured it went unnoticed](exchange-analyze-measures-unchecked.md)
 - [Damage during a Hamiltonian's change of basis was taken for the state](exchange-change-of-basis-unchecked.md)
 - [Without encryption, chunks that changed places between links passed their checksums](exchange-crossed-links-pass-checksum.md)
@@ -174,6 +189,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Some inputs were changed or passed over in silence](inputs-changed-in-silence.md)
 - [An operator that was cut short was computed, though its title counted its terms](inputs-cut-operator-with-count-accepted.md)
 - [A damaged `.npy` or `.npz` ended in a traceback](inputs-damaged-numpy-file-traceback.md)
+- [A first determinant with a remark was still dropped as a title](inputs-first-determinant-with-remark-dropped.md)
 - [`angle(n)`, `uint(n)` and `bit(n)` lost their width in `/` and `<<`](inputs-fixed-width-arithmetic.md)
 - [The limit on gates was not kept when a repeat count was an argument](inputs-gate-limit-passed-by-pow.md)
 - [A table's header of names was dropped, and its values went to other inputs](inputs-header-names-ignored.md)
@@ -184,14 +200,26 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Qiskit Nature's constant term, and PennyLane's tensors, were refused](inputs-nature-constant-refused.md)
 - [A compressed `.npz` was unpacked whole, whatever its size](inputs-npz-ignores-size-limit.md)
 - [`np.cos(0.3)` was read as 0.3](inputs-numpy-function-dropped.md)
+- [A deep Qiskit angle with large offsets was multiplied out, and lost digits](inputs-qiskit-deep-angle-multiplied-out.md)
 - [`NELEC=3,1` was read as 3, and positions in `a0` as ångström](inputs-second-count-and-a0-ignored.md)
 - [A pandas Series of named values was bound by position](inputs-series-names-ignored.md)
 - [Files that the last release read rightly were refused](inputs-sound-files-refused.md)
 - [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
+- [An XYZ file in ångström was read in bohr if its comment gave another length in bohr](inputs-xyz-angstrom-file-now-read-as-bohr.md)
+- [`delete` held up other runs' commands while it waited for a hung node](leader-delete-waits-for-hung-writer-under-lock.md)
+- [A displaced run kept the search for a faulty machine, so the next run failed](leader-displaced-run-keeps-fault-search.md)
+- [Commands on a run that the nodes may not read waited 10 minutes, and `cluster clear` stopped nothing](leader-forbidden-run-holds-commands.md)
+- [A hung shard mount on an idle worker slowed every run of an etcd cluster](leader-hung-mount-uses-up-agent-threads.md)
+- [After a purge of its shard folder, a cluster never took its lock again](leader-remade-shard-folder-loses-lock.md)
+- [A `resume` with new options that a process limit refused had stored them](leader-resume-refused-by-limit-changes-run.md)
+- [A shard folder that was slow to list was called hung](leader-slow-listing-called-hung.md)
+- [`cluster status --wait-for` outlasted its `--timeout` by minutes](leader-wait-for-outlasts-its-timeout.md)
+- [A cancelled `resume --ranks` took effect after a later `stop`](leader-waiting-resume-undoes-later-stop.md)
 - [Two etcd members started without the third, though one had been rolled back](ledger-K1-rollback-unnoticed.md)
 - [A firewall that rejects packets made a running etcd member look stopped](ledger-K2-rejecting-firewall.md)
 - [One flipped bit in a run's plan or problem ended its bit-identical life](ledger-K3-one-copy-of-plan.md)
 - [A generation that never had a quorum outranked the logs that had gone on](ledger-abandoned-generation-wins.md)
+- [An etcd that aborted while another member was away stopped the ledger](ledger-aborted-member-waits-for-the-missing.md)
 - [A coordinator led a restored copy of a site's etcd](ledger-copy-of-site-etcd-is-led.md)
 - [A power cut while etcd grew from one member stopped it for good](ledger-crash-while-growing-wedges-etcd.md)
 - [A damaged etcd database was copied to the members that replaced the others](ledger-damage-spreads-to-new-members.md)
@@ -264,6 +292,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A queued run that the nodes may not write held up the others, and restarted the leader](operator-unwritable-run-restarts-leader.md)
 - [`verify` called a cluster's sound run damaged when it was given as a folder](operator-verify-as-directory-calls-shards-missing.md)
 - [`verify` could call the discarded plan of a growing run damaged](operator-verify-calls-live-adapt-plan-lost.md)
+- [`verify` called a state intact that an earlier release had damaged while saving it](operator-verify-misses-damage-before-saving.md)
+- [The test of a new machine between two rounds was refused by `--min-ranks`](ranks-adapt-detour-refused-by-min-ranks.md)
+- [A damaged plan of the round before ended a run that did not need it](ranks-adapt-last-plan-damaged-verify-intact.md)
 - [Planning ADAPT-VQE's next round took memory that admission did not count](ranks-adapt-round-exceeds-reservation.md)
 - [A direct pass in the background could lose another pass's addition to a derivative](ranks-background-pass-loses-an-addition.md)
 - [Damage to tables that a rank builds on first use was missed](ranks-cached-tables-unchecked.md)
@@ -271,6 +302,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A high-spin sector took many times the memory that `plan` and admission allowed](ranks-high-spin-sector-exceeds-plan.md)
 - [Reading a state took memory that nothing counted, and `--largest` grew with the square of the ranks](ranks-reading-a-state-exceeds-memory.md)
 - [`simulate` refused a small sector that has a frozen core](ranks-simulate-refuses-frozen-core.md)
+- [Many small ranks that talk by TCP took up to 20% more memory than was reserved](ranks-tcp-small-ranks-exceed-plan.md)
+- [Counting the noise of rebuilding cost a transpiled Trotter circuit its sector](ranks-transpiled-trotter-loses-sector.md)
 - [`cluster clear` gave up halfway if a run was deleted meanwhile](record-clear-leaves-runs.md)
 - [A converged run ended as failed, from a step that was no part of it](record-converged-run-fails-on-one-rank.md)
 - [A bit that flipped in amplitudes from another rank was committed as a step](record-damaged-copy-of-psi-committed.md)
@@ -303,6 +336,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A `simulate --run` that had been taken over took the run back](requests-replaced-simulation-takes-run-back.md)
 - [`resume --replan` failed every time if one node met a process limit](requests-replan-fails-on-one-limited-node.md)
 - [`stop` and `delete` returned before the writers had tidied a shard folder](shards-removed-after-the-command-returns.md)
+- [Each new range of seeds finds new faults in the leader (K19)](simulation-K19-new-faults-in-new-seeds.md)
 - [`cluster clear` called a new run unreadable, and could miss runs](simulation-clear-reads-the-queue-in-parts.md)
 - [A leader that was cut off dropped a queued run, and recorded nothing](simulation-cut-off-leader-drops-run.md)
 - [A replaced leader restarted a run whose stop it had just recorded](simulation-recorded-stop-undone.md)
@@ -314,6 +348,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A brief I/O error while a leader started stopped a training for good](storage-passing-eio-drops-run-from-queue.md)
 - [After a brief I/O error, `cluster status` kept calling a finished run failed](storage-passing-eio-lists-run-as-failed.md)
 - [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
+- [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
 - [A test of rolled-back disks accepted either of two reasons for waiting](tests-rollback-accepts-two-reasons.md)
 - [ADAPT-VQE said converged while its circuit was untrained](training-adapt-converged-untrained.md)

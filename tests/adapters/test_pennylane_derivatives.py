@@ -404,3 +404,17 @@ def test_a_trained_power_that_is_only_a_matrix(interface, power):
 
     with pytest.raises(DeviceError, match="has no derivative; use"):
         derivative(on_both(circuit)[0], 0.4, interface)
+
+
+@pytest.mark.xfail(strict=True, reason="under jit PennyLane decomposes a real matrix wrongly")
+def test_the_value_of_a_compiled_basis_rotation(jax):
+    node = rotated_basis(jax, TURN)
+    with suppress(DeviceError):
+        close(jax.jit(node)(0.7), node(0.7))
+
+
+@pytest.mark.xfail(strict=True, reason="only the matrix's own entries are taken for pivots")
+def test_a_complex_basis_rotation_near_the_identity(jax):
+    node = rotated_basis(jax, TURN + 1j * abs(TURN))
+    with suppress(DeviceError):
+        close(jax.grad(node)(1e-6), (node(1e-2) - node(-1e-2)) / 2e-2, 1e-2)

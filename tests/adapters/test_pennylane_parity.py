@@ -325,3 +325,13 @@ def test_samples_of_an_observable_with_an_open_control(wrap, value):
 
     found = qml.QNode(circuit, qml.device("qshard.qubit", wires=2), shots=20)()
     assert found == (1 if value else -1)
+
+
+@pytest.mark.xfail(strict=True, reason="PennyLane lists an exponential's eigenvalues")
+def test_samples_of_an_open_control_inside_an_exponential():
+    def circuit():
+        qml.X(1)
+        return qml.expval(qml.exp(qml.ctrl(qml.Z(1), [0], control_values=[0]), 0.5))
+
+    found = qml.QNode(circuit, qml.device("qshard.qubit", wires=2), shots=20)()
+    assert found == pytest.approx(np.exp(-0.5))

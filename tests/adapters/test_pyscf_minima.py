@@ -1,5 +1,6 @@
 """CASSCF(4, 4) of H2S has several stationary points, and rounding decides which one is reached."""
 
+import numpy as np
 import pytest
 from pyscf import gto, mcscf
 
@@ -33,3 +34,13 @@ def test_each_solver_confirms_the_energy_at_the_other_one_s_orbitals():
     there = mcscf.CASCI(field, 4, 4)
     with FciSolver() as there.fcisolver:
         assert there.kernel(own.mo_coeff)[0] == pytest.approx(own.e_tot, abs=1e-5)
+
+
+@pytest.mark.xfail(strict=True, reason="the solver's tolerances are in hartree")
+def test_a_model_in_small_units_is_not_converged_above_its_ground_state():
+    unit, repulsion = 1e-6, np.zeros((4,) * 4)
+    repulsion[(range(4),) * 4] = 4
+    hopping = -np.eye(4, k=1) - np.eye(4, k=-1)
+    with FciSolver() as solver:
+        energy = solver.kernel(unit * hopping, unit * repulsion, 4, (2, 2))[0] / unit
+    assert not solver.converged or energy == pytest.approx(-1.953145, abs=2e-3)

@@ -4,7 +4,7 @@ import math
 
 import pytest
 
-from qshard import InputError, load_molecule
+from qshard import InputError, load_molecule, read_hamiltonian
 from qshard.chemistry.geometry import parse_geometry
 from qshard.formats import parse_fcidump
 from qshard.formats.determinant_text import parse_determinants
@@ -150,3 +150,28 @@ def test_the_bohr_radius_is_known_by_its_symbol(name):
 def test_a_count_of_an_fcidump_has_one_value(keys):
     with pytest.raises(InputError, match="one number"):
         parse_fcidump(f"&FCI {keys} /\n1.0 1 1 0 0\n0.0 0 0 0 0\n")
+
+
+def spacing(comment):
+    atoms = "".join(f"H 0 0 {k}\n" for k in range(6))
+    return parse_geometry(f"6\n{comment}\n{atoms}").atoms[1][1][2]
+
+
+@pytest.mark.parametrize("comment", ["vacuum 5 bohr", "R_HH (a0): 1.8897", "box 20 (a0)"])
+def test_another_length_does_not_put_a_chain_in_bohr(comment):
+    assert spacing("spacing 1.0 Angstrom, cutoff radius 3.0 bohr") == 1
+    with pytest.raises(InputError, match="leaves open"):
+        spacing(comment)
+
+
+@pytest.mark.parametrize("first", ["\N{MINUS SIGN}0.28 02", "-0.28 [1] [1]"])
+def test_a_first_determinant_in_another_spelling_is_no_title(first):
+    with pytest.raises(InputError, match="title or a determinant"):
+        parse_determinants(f"{first} the double excitation\n0.96 20", "start.txt")
+
+
+@pytest.mark.xfail(strict=True, reason="a line counts as wrapped only if it is nearly the longest")
+def test_a_product_that_goes_on_in_the_next_line_is_refused(tmp_path):
+    (path := tmp_path / "h.txt").write_text("0.25 Z0 Z1 Z2 Z3 Z4 +\n0.5 (X0)\n(Y1)\n")
+    with pytest.raises(InputError):
+        read_hamiltonian(path)

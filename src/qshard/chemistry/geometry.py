@@ -73,7 +73,7 @@ def parse_geometry(text: str) -> Geometry:
     if lines and (
         start := re.fullmatch(rf"(?i)(\d{{1,9}})[\s,]*(?:({_BOHR})|(ang\w*))?\s*", lines[0])
     ):
-        comment = _BOHR_SYMBOL.sub(r"\1bohr", "".join(lines[1:2]))
+        comment = _with_a0_as_bohr("".join(lines[1:2]))
         geometry = _parse_xyz(int(start[1]), comment, _entries(lines[2:]))
         after_count = bool(start[2]) if start[2] or start[3] else None
         if _is_xyz_in_bohr(comment, after_count, geometry.atoms):
@@ -187,6 +187,15 @@ def _parse_xyz(count: int, comment: str, entries: list[str]) -> Geometry:
     return Geometry(atoms, charge, spin)
 
 
+def _with_a0_as_bohr(comment: str) -> str:
+    """Beside a number, `(a0)` and `in a0` may be said of that, so they stay as they are."""
+    has_number = re.search(r"(?<![\w.])\d", comment)
+    return _BOHR_SYMBOL.sub(
+        lambda m: m[0] if has_number and m[1].lower() in ("in ", "(", "[") else f"{m[1]}bohr",
+        comment,
+    )
+
+
 def _is_xyz_in_bohr(comment: str, after_count: bool | None, atoms: list[Atom]) -> bool:
     """`after_count` says whether a unit in the first line is bohr. None is no unit."""
     plain = _UNIT_OF_SOMETHING_ELSE.sub(" ", _NO_LENGTH.sub(";", comment))
@@ -196,9 +205,12 @@ def _is_xyz_in_bohr(comment: str, after_count: bool | None, atoms: list[Atom]) -
     if after_count is not None:
         stated = {after_count} if len(stated) > 1 else {after_count, *stated}
     elif not stated:
-        is_symbol = bool(re.fullmatch(_A0, comment.strip()))  # It may be a name too.
+        is_symbol = bool(re.fullmatch(_A0, comment.strip()) or _BOHR_SYMBOL.search(comment))
         shown = _units_of_distances(comment, atoms)
-        stated = shown if len(shown) == 1 else {False, _in_bohr(comment) or is_symbol}
+        if shown == {True} and len(atoms) > 2:  # It may be chance, as in a chain with a box.
+            stated = {False, not re.search(rf"(?i){_ANGSTROM}", comment)}
+        else:
+            stated = shown if len(shown) == 1 else {False, _in_bohr(comment) or is_symbol}
     if len(stated) > 1:
         raise InputError(
             f"the XYZ file's comment {comment.strip()[:80]!r} leaves open whether the positions "

@@ -117,6 +117,9 @@ def _has_number(text: str) -> bool:
 
 def _may_be_determinant(line: str, usual: Spelling) -> bool:
     """Whether it has a coefficient and a determinant like the others, or begins with nearly one."""
+    line = line.replace("\N{MINUS SIGN}", "-")
+    if _AT_MOST_ONE.match(line.strip()) and len(_ORBITALS.findall(line)) > 1:
+        return True
     words = re.split(r"[\s;:,=]+", _WRAPPING.sub(" ", line.replace("*", " ")).strip())
     start = re.match(r"[+-]?\s*(?:0?\.\d|1\.0)\S* (?:[+-]?\d*\.\S* )?(\S+)", " ".join(words))
     if start and 2 * len(re.findall("[012udab]", start[1])) >= len(start[1]) > 1:
