@@ -14,6 +14,7 @@ from qshard.forecast.measured import speeds_at
 from qshard.storage.backends import open_ledger
 from qshard.storage.register import Register
 from tests.support.clusters import ADAM, fingerprint, said, steps_in
+from tests.support.etcd import eventually
 
 SLOW_CORES = 0.05
 
@@ -83,4 +84,5 @@ def test_measuring_needs_no_point_at_which_the_circuit_is_defined(standing):
     inputs = qshard.parse_qasm(text), qshard.PauliSum.from_terms([(1.0, "Z1")]), [0.0]
     found = qshard.evaluate(*inputs, cluster=cluster.path, ranks=2, storage="full", threads=1)
     assert found.energy == pytest.approx(1, abs=1e-10, rel=0)
-    assert restart(cluster).speeds
+    leases = open_ledger(cluster.file).cluster_log("leader")
+    eventually(lambda: Register(leases, Lease).load().speeds)  # The next renewal stores them.

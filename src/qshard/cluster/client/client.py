@@ -280,9 +280,10 @@ class Client:
         leader, stopped, problems, kind = self._backend.leader(), [], [], QshardError
         for run in reversed(leader.ask(calls.ListQueue(), calls.QueuedRuns).runs):
             try:
-                found = leader.ask(calls.Identify(run.name), calls.Identified).run
+                asking = calls.Identify(run.name)  # One without an identity cannot be read.
+                found = leader.ask(asking, calls.Identified).run if run.identity else run
                 self._backend.stop(run)
-                if run.identity in (None, found.identity):  # Or somebody has deleted it.
+                if run.identity == found.identity:  # Or somebody has deleted it.
                     stopped.append(run.name)
             except QshardError as error:
                 problems.append(f"{run.name}: {error}")
