@@ -34,6 +34,8 @@ def _script(name: str, transport: str = "auto") -> Callable[[Lab], None]:
 
 
 _ONE_JOB_A_NODE = Setup(memory_gib=0.5)
+_NO_STATE_CHECKSUM = {"rank/state.py": {"self.digest()).unexplained:": "self.digest()) is None:"}}
+"""A second guard, which catches any amplitude that changes between two passes of gates."""
 _COMMIT = "        await self.write(\n            lambda run, events: run.commit("
 _ANNOUNCE = """\
         import asyncio
@@ -63,13 +65,14 @@ MUTANTS = {
         {"+= 1\n    return is_done": "+= 1\n    return True"},
         _script("damage-forward-chunk", "tcp"),
         promise=10,
+        other_files=_NO_STATE_CHECKSUM,
     ),
     "no-memory-check": Mutant(
         "rank/health.py",
         {"raise CorruptionError(": "CorruptionError("},
         _script("damage-psi-in-forward"),
         promise=8,
-        other_files={"rank/state.py": {"self.digest()).unexplained:": "self.digest()) is None:"}},
+        other_files=_NO_STATE_CHECKSUM,
     ),
     "moments-dropped": Mutant(
         "cluster/coordinator/training.py",
