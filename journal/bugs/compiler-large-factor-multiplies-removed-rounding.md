@@ -1,6 +1,6 @@
 # A large factor on a parameter multiplied removed rounding in the gradient
 
-State: partly fixed
+State: fixed
 
 **Found by** following a lead from the testing of the compiler, by a model.
 
@@ -10,6 +10,10 @@ State: partly fixed
 
 **Fix.** A circuit whose largest factor is w > 4 gets 4/w of each budget. The cost: such a circuit loses its sector sooner if its constant angles are inexact. Stored runs keep their rules.
 
-It remains for angles that are steep without a factor, such as `sqrt(t)` near 0, whose slope is unknown when the circuit is planned and has no bound. Nor does the budget for a Hamiltonian's coefficients shrink. The error is then at most about 1e-10 times the slope.
+That first fix left out the Hamiltonian's budgets, and angles that are steep without a factor, such as `sqrt(t)` near 0. The Hamiltonian now gets the same
+share. A slope is unknown when the circuit is planned, so the plan's drift lists the angles that are not linear, and the steepest slope that its removals allow.
+Beyond that a request gets a strict plan, from which nothing is removed, and a run asks for `--replan`. Giving such circuits no budget at all would have been
+simpler, but would cost every transpiled circuit with a product of parameters its sector. The check takes 0.2 ms a step for 1,200 such angles, and
+circuits with only linear angles have none.
 
-**Test.** `tests/compiler/test_awkward_circuits.py::test_removed_rounding_does_not_show_in_the_derivative_by_a_large_factor`. `test_removed_rounding_does_not_show_in_the_derivative_of_a_steep_function` beside it is expected to fail.
+**Test.** In `tests/compiler/test_awkward_circuits.py`: `test_removed_rounding_does_not_show_in_the_derivative_by_a_large_factor`, and the three tests after it.

@@ -2,6 +2,7 @@
 
 import math
 from fractions import Fraction
+from functools import partial
 
 import numpy as np
 import pytest
@@ -11,6 +12,7 @@ from numpy.testing import assert_allclose
 import qshard
 from qshard import codec
 from qshard.arithmetic.plan import Plan
+from qshard.chemistry import jordan_wigner
 from qshard.cluster.client.submission import plan_at
 from qshard.compiler import miscompiled
 from qshard.compiler.lowering.angles import AngleTable, Rules
@@ -23,6 +25,7 @@ from qshard.model.problem import Problem
 from qshard.model.tape import AngleTape
 from qshard.rank.requests import Evaluate
 from tests.support.lowered import run_lowered
+from tests.support.operators import random_molecule
 from tests.support.ranks import outcome_of
 
 Z = qshard.PauliSum.from_terms([(1.0, "Z0")])
@@ -191,12 +194,50 @@ def test_removed_rounding_does_not_show_in_the_derivative_by_a_large_factor(fact
     assert gradient_error(circuit, operator, [0.3 / factor]) < 1e-10
 
 
-@pytest.mark.xfail(strict=True, reason="the budgets follow factors, and not other derivatives")
-def test_removed_rounding_does_not_show_in_the_derivative_of_a_steep_function():
+def excited_by(function, leak):
     builder = qshard.CircuitBuilder(2)
-    circuit = builder.x(0).givens(call("sqrt", builder.parameter()), 0, 1).rx(3e-12, 0).build()
-    operator = qshard.PauliSum.from_terms([(1.0, each) for each in ("Y0", "Y0 Z1", "Z0 Y1", "Y1")])
-    assert gradient_error(circuit, operator, [1e-6]) < 1e-10
+    return builder.x(0).givens(function(builder.parameter()), 0, 1).rx(leak, 0).build()
+
+
+ACROSS_SECTORS = qshard.PauliSum.from_terms([(1.0, p) for p in ("Y0", "Y0 Z1", "Z0 Y1", "Y1")])
+STEEP = {
+    "root": (partial(call, "sqrt"), 1e-6),
+    "logarithm": (partial(call, "log"), 1e-3),
+    "square": (lambda t: t * t, 400.5),
+}
+
+
+@pytest.mark.parametrize("name", STEEP)
+def test_removed_rounding_does_not_show_in_the_derivative_of_a_steep_function(name, cluster):
+    function, value = STEEP[name]
+    circuit = excited_by(function, 3e-12)
+    assert lower(circuit).rounding > 0
+    asked = {"gradient": True, "ranks": 2, "cluster": cluster}
+    found = qshard.evaluate(circuit, ACROSS_SECTORS, [value], **asked).gradient
+    assert_allclose(found, reference.gradient(circuit, ACROSS_SECTORS, [value]), rtol=0, atol=1e-10)
+
+
+def test_a_plan_is_kept_at_gentle_slopes_and_kinks_and_refuses_steep_ones():
+    plan = make_plan(Problem(excited_by(partial(call, "sqrt"), 3e-12), Z), 1, storage="sector")
+    assert outcome_of(plan, 1, Evaluate(np.array([0.01]), True)).gradient[0] != 0
+    assert outcome_of(plan, 1, Evaluate(np.array([0.0]))).energy == pytest.approx(-1)
+    with pytest.raises(qshard.InputError, match="--replan"):
+        outcome_of(plan, 1, Evaluate(np.array([1e-6]), True))
+
+
+@pytest.mark.parametrize("function", [lambda t: 3000 * t, lambda t: call("atan", 3000 * t)])
+def test_a_hamiltonians_residue_does_not_show_in_a_steep_derivative(function, cluster):
+    molecule = random_molecule(np.random.default_rng(0), 7)
+    operator = jordan_wigner(molecule) + qshard.PauliSum.from_terms([(2e-13, "X0 X1 X2 X3")])
+
+    def ladder(function):
+        builder = qshard.CircuitBuilder(14)
+        return builder.ry(function(builder.parameter()), 0).cx(0, 1).cx(1, 2).cx(2, 3).build()
+
+    assert make_plan(Problem(ladder(lambda t: t), operator), 2).cleanup > 1e-13
+    asked = {"gradient": True, "ranks": 2, "storage": "full", "cluster": cluster}
+    found = qshard.evaluate(ladder(function), operator, [0.0], **asked).gradient
+    assert found[0] == pytest.approx(3000 * 2e-13, abs=1e-10)
 
 
 def test_an_error_that_is_no_number_is_not_rounded_away():

@@ -1,4 +1,4 @@
-"""Errors of lowering that grow with angles, and so are known only once the parameters are."""
+"""Errors of lowering that grow with angles or their slopes, and so depend on the parameters."""
 
 import math
 from collections.abc import Sequence
@@ -10,6 +10,7 @@ from msgspec import DecodeError, Struct, field
 
 from qshard import codec
 from qshard.arrays import Floats
+from qshard.errors import InputError
 from qshard.model.expression import Angle
 
 
@@ -26,6 +27,10 @@ class Drift(Struct, frozen=True):
 
     terms: tuple[DriftTerm, ...] = field(name="terms")
     allowance: float = field(name="allowance")
+    curved: tuple[Angle, ...] = field(name="curved", default=())
+    """Angles that are not linear. A derivative multiplies what was removed by their slopes."""
+    steepest: float = field(name="steepest", default=0.0)
+    """The largest slope that any of them may have."""
 
 
 class DriftCheck:
@@ -35,12 +40,21 @@ class DriftCheck:
         from qshard.model.tape import AngleTape  # Reading a plan should not cost Numba's import.
 
         self._tape = AngleTape([each.angle for each in drift.terms], parameter_count)
-        self._free, self._rates = np.array([each[1:] for each in drift.terms]).T
-        self._allowance = drift.allowance
+        self._free, self._rates = np.reshape([each[1:] for each in drift.terms], (-1, 2)).T
+        self._curved = AngleTape(drift.curved, parameter_count)
+        self._drift = drift
 
     def holds_at(self, points: Sequence[Floats]) -> bool:
-        excesses = (np.maximum(abs(self._tape.values(each)) - self._free, 0) for each in points)
-        return all(math.fsum((each * self._rates).tolist()) <= self._allowance for each in excesses)
+        return not any(self._is_too_large(each) or self._is_too_steep(each) for each in points)
+
+    def _is_too_large(self, params: Floats) -> bool:
+        excesses = np.maximum(abs(self._tape.values(params)) - self._free, 0)
+        return math.fsum((excesses * self._rates).tolist()) > self._drift.allowance
+
+    def _is_too_steep(self, params: Floats) -> bool:
+        with suppress(InputError):  # No plan has a gradient at a kink, and any has the energy.
+            return bool(np.any(abs(self._curved.derivatives(params)) > self._drift.steepest))
+        return False
 
 
 class _DriftOutline(Struct, frozen=True):

@@ -122,7 +122,7 @@ class Plan(Struct, frozen=True):
     start: Superposition | None = field(name="start", default=None)
     """If the forward sweep starts, and the adjoint sweep ends, at more than their basis state."""
     drift: Drift | None = field(name="drift", default=None)
-    """If `rounding` holds only while some angles are small."""
+    """If what was removed is harmless only while some angles, or their slopes, are small."""
     strict: bool = field(name="strict", default=False)
     """Whether the circuit was lowered so as to have no drift."""
 

@@ -20,6 +20,7 @@ from qshard.compiler.gates.stages import (
     stages_with_opening,
 )
 from qshard.compiler.gates.tiles import plan_passes, plan_sweep
+from qshard.compiler.lowering.angles import operator_share
 from qshard.compiler.operators.density import DensityElements
 from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.operators.planner import Tour, plan_hamiltonian
@@ -93,7 +94,7 @@ def _plan_operator(
     """The stages that change the basis, the operator's own phase, and its clean-up."""
     shape = plan.shape
     tour: Tour = "none" if plan.planner_version == 1 else "closed" if gradient else "open"
-    unit = noise_unit(operator, plan.planner_version)
+    unit = noise_unit(operator, plan.planner_version) * operator_share(plan, gradient)
     planned = plan_hamiltonian(operator, shape, entry_global_mask=entry, tour=tour, unit=unit)
     basis = plan_stages(planned.basis_change, shape) if planned.basis_change else ()
     return basis, Phase("operator", planned.passes, constant=operator.constant), planned.cleanup

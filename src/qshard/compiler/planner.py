@@ -15,7 +15,7 @@ from qshard.arithmetic.reach import label_parities
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.closing import lower_problem
 from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
-from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules
+from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles, steepest_slope
 from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.parities import keeps_parities
@@ -249,14 +249,19 @@ def _plan_for(
         phases={},
         planner_version=rules.version,
         rounding=circuit.rounding,
-        drift=Drift(circuit.drift, allowance) if circuit.drift else None,
         strict=rules.strict,
     )
     if shape.tapering:
-        return _with_tapered_phases(plan, problem, circuit, gradient)
-    if shape.sector:
-        return with_sector_phases(plan, problem, circuit, gradient)
-    return (with_largest_tiles if hasty else with_full_phases)(plan, problem, circuit, gradient)
+        plan = _with_tapered_phases(plan, problem, circuit, gradient)
+    elif shape.sector:
+        plan = with_sector_phases(plan, problem, circuit, gradient)
+    else:
+        plan = (with_largest_tiles if hasty else with_full_phases)(plan, problem, circuit, gradient)
+    drift, removed = Drift(circuit.drift, allowance), plan.rounding + plan.cleanup
+    may_show = gradient and removed > 0 and rules.version > 2 and not rules.strict
+    if may_show and (curved := curved_angles(plan.angles)):
+        drift = replace(drift, curved=curved, steepest=steepest_slope(removed))
+    return replace(plan, drift=drift) if drift.terms or drift.curved else plan
 
 
 def _with_tapered_phases(

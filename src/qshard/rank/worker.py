@@ -234,8 +234,8 @@ class Worker:
         self._state.begin(params, with_lam)
         if (drift := self._state.program.drift) and not drift.holds_at([params]):
             raise InputError(
-                "the angles have grown so large that the rounding errors which were taken out of "
-                "the circuit would show. Go on with qshard resume --replan, which leaves them in"
+                "the angles have grown so large or steep that the rounding errors which were "
+                "taken out would show. Go on with qshard resume --replan, which leaves them in"
             )
 
     def _run_circuit(self, params: Floats, with_lam: bool) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from typing import NamedTuple, TypeGuard
 
 from qshard.arithmetic.drift import DriftTerm
-from qshard.arithmetic.plan import PLANNER_VERSION
+from qshard.arithmetic.plan import PLANNER_VERSION, Plan
 from qshard.compiler.lowering.brackets import cancelling_terms, peeled
 from qshard.model.expression import Angle, Expression, add, call, from_linear_form, linear_form
 from qshard.numerics import softmath
@@ -38,19 +38,42 @@ class Rules(NamedTuple):
 
     version: int = PLANNER_VERSION
     strict: bool = False
-    """Whether to make no error that grows with an angle, though structure may then stay hidden."""
+    """Whether to make no error that grows with an angle or its slope. Structure may stay hidden."""
     share: float = 1.0
     """Of each budget. A derivative multiplies the state's error by its parameter's factor."""
 
     def for_angles(self, angles: Iterable[Angle]) -> "Rules":
         if self.version < 3:
             return self
-        forms = (linear_form(each)[1] for each in angles if isinstance(each, Expression))
+        forms = [linear_form(each)[1] for each in angles if isinstance(each, Expression)]
+        if self.strict and any(map(_is_curved, forms)):
+            return self._replace(share=0.0)
         factor = max([_ORDINARY_FACTOR, *(abs(each) for form in forms for each in form.values())])
         return self._replace(share=_ORDINARY_FACTOR / factor)
 
 
 USUAL_RULES = Rules()
+
+
+def operator_share(plan: Plan, gradient: bool) -> float:
+    """The share of its budgets that an operator gets, which is less if it is differentiated."""
+    return (
+        Rules(plan.planner_version, plan.strict).for_angles(plan.angles if gradient else ()).share
+    )
+
+
+def curved_angles(angles: Iterable[Angle]) -> tuple[Angle, ...]:
+    """The distinct ones that are not linear in the parameters."""
+    return tuple(dict.fromkeys(each for each in angles if _is_curved(linear_form(each)[1])))
+
+
+def steepest_slope(removed: float) -> float:
+    """Of an angle, if a derivative is to be off by no more than at an ordinary factor."""
+    return _ORDINARY_FACTOR * max(MOST_ROUNDING / removed, 1.0)
+
+
+def _is_curved(atoms: Iterable[Expression]) -> bool:
+    return any(atom.operator != "parameter" for atom in atoms)
 
 
 def exact_quarters(angle: float) -> int | None:

@@ -12,6 +12,7 @@ from qshard.arithmetic.plan import Phase, Plan
 from qshard.arithmetic.reach import reached_by
 from qshard.arithmetic.terms import terms_of
 from qshard.compiler.gates.footprints import flipped_qubits
+from qshard.compiler.lowering.angles import operator_share
 from qshard.compiler.operators.excitations import noise_unit
 from qshard.compiler.pool import pool_rotations
 from qshard.compiler.sector.density import plan_density
@@ -58,6 +59,7 @@ def with_sector_phases(
         )
         if exchanged := [] if problem.adaptation else exchanged_modes(terms, shape):
             terms = conjugated(terms, exchanged)
+        unit *= operator_share(plan, vectors == 2)
         molecular = plan_molecular(terms, shape, entry, flips, vectors, plan.planner_version, unit)
         is_closed = vectors == 2 and plan.planner_version > 1
         paulis = plan_paulis(molecular.rest, shape, molecular.last_global_mask, is_closed)
