@@ -157,8 +157,10 @@ def test_a_shard_folder_that_only_looks_shared_is_noticed_and_tidied(standing, m
     assert not left_in(cluster.folder)
 
 
-@pytest.mark.parametrize("command", ["stop", "delete"])
-def test_a_command_waits_for_each_writer_to_tidy(standing, arm, tmp_path, command):
+@pytest.mark.parametrize(
+    ("command", "is_alone"), [("stop", True), ("delete", True), ("delete", False)]
+)
+def test_a_command_waits_for_each_writer_to_tidy(standing, arm, tmp_path, command, is_alone):
     patient = replace(QUICK, ledger_s=86400, silence_s=86400)
     cluster = standing(timeouts=patient, shard_folder=str(tmp_path / "shards"))
     cluster.start(0, 1)
@@ -170,7 +172,7 @@ def test_a_command_waits_for_each_writer_to_tidy(standing, arm, tmp_path, comman
         answer = pool.submit(getattr(cluster.client, command), "a")
         agent = descendant(eventually(lambda: late.firings)[0].pid)
         eventually(lambda: agent.status() == psutil.STATUS_STOPPED)
-        if command == "delete":  # It holds up no other command.
+        if not is_alone:  # It holds up no other command.
             with closing(Client(cluster.path)) as other:
                 other.drain("n1")
                 other.stop(

@@ -101,9 +101,10 @@ def assert_finishes(cluster, client, steps, confirmed):
     assert fingerprint(cluster.client, "a") == reference_run(steps)
 
 
-def assert_waits_for_a(cluster, reason, confirmed):
+def assert_waits_for_a(cluster, reason, confirmed, is_true=lambda message: True):
     with resuming(cluster, 40) as client:
         message = await_message(client, reason)
+        assert is_true(message), message
         assert "Start coordinator 0 on 127.0.0.1" in message and "sole-survivor" in message
         with pytest.raises(subprocess.TimeoutExpired):
             client.wait(2 * TIMEOUTS.regroup_s)
@@ -125,6 +126,27 @@ def test_with_no_worker_the_cluster_waits_for_the_missing_member_and_says_so(sta
     cluster.start(B, slots=2)
     cluster.start(C, slots=2) if c_was == "down" else cluster.signal(C, signal.SIGCONT)
     assert_waits_for_a(cluster, "no node can rule that out", confirmed)
+
+
+def test_the_cluster_waits_too_if_the_lagging_member_was_only_just_frozen(standing):
+    """News of the later steps may wait in its node's sockets. It then knows of them."""
+    cluster = started_cluster(standing)
+    train_to(cluster, 10)
+    cluster.signal(C, signal.SIGSTOP)
+    roll_back = take_snapshot(cluster, B)
+    confirmed = train_to(cluster, 30)
+    cut_power(cluster, A, B)
+    roll_back()
+    position_files = [cluster.folder / f"nodes/n{index}/ledger.position" for index in (B, C)]
+    known_before = max(recall(each).position for each in position_files)
+    cluster.start(B, slots=2)
+    cluster.signal(C, signal.SIGCONT)
+
+    def is_true(message):
+        return "have seen later" not in message or recall(position_files[1]).position > known_before
+
+    reasons = "no node can rule that out|have seen later entries"
+    assert_waits_for_a(cluster, reasons, confirmed, is_true)
 
 
 def test_a_node_whose_member_lags_knows_of_the_later_steps_and_is_named(standing):

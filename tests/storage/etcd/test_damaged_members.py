@@ -101,9 +101,10 @@ def are_alike(cluster):
 
 
 def write_without(cluster, lagging, victim, filler, suspects):
-    """Damage of an earlier trial that changed no key may end a member's etcd only now.
+    """Commits three steps. Returns whether the laggards have missed them.
 
-    Most members are then out. The ledger must say that it waits, and go on when they return.
+    Damage of an earlier trial that changed no key may end a member's etcd only now. Most members
+    are then out. The ledger must say that it waits, and be whole again when they return.
     """
 
     def write():
@@ -111,23 +112,27 @@ def write_without(cluster, lagging, victim, filler, suspects):
         commit_steps(cluster, 3)
         await_applied(cluster, victim)
 
-    def has_lost_a_suspect():
+    def lost_suspects():
         news = "\n".join(cluster.news[since:])
-        return any(re.search(f"{m} exited with(.|\n)*{m} waits: ", news) for m in suspects)
+        return {m for m in suspects if re.search(f"{m} exited with(.|\n)*{m} waits: ", news)}
 
     since = len(cluster.news)
     cluster.stop(*lagging)
     with ThreadPoolExecutor(1) as pool:
         writing = pool.submit(write)
-        eventually(lambda: writing.done() or has_lost_a_suspect(), 600)
-        if not writing.done():
+        eventually(lambda: writing.done() or lost_suspects(), 600)
+        if lost := lost_suspects():
             cluster.start(*lagging)
         writing.result()
+    if lost:
+        eventually(lambda: are_alike(cluster), 240)
+        suspects -= lost
+    return not lost
 
 
 def run_trials(folder, size, seed, faults):
     """A wait must be announced, and the operator's word must then lose nothing."""
-    rng, confirmed, words, suspects = random.Random(seed), 0, 0, set()
+    rng, confirmed, words, repeats, suspects = random.Random(seed), 0, 0, 0, set()
     with EtcdCluster(folder, size, regroup_s=5, ledger_s=90) as cluster:
         for trial, fault in enumerate(faults):
             victim = (seed + trial + trial // len(FAULTS)) % size
@@ -139,7 +144,9 @@ def run_trials(folder, size, seed, faults):
                 cluster.await_serving(victim)
             lagging = rng.sample([m for m in cluster.everyone if m != victim], size // 2)
             commit_steps(cluster, 2)
-            write_without(cluster, lagging, victim, rng.randbytes(3 * BLOCK), suspects)
+            filler = rng.randbytes(3 * BLOCK)
+            while not write_without(cluster, lagging, victim, filler, suspects):
+                confirmed, repeats = confirmed + 3, repeats + 1
             confirmed += 5
             cluster.stop(*cluster.members)
             if fault in ("old", "empty"):
@@ -163,9 +170,11 @@ def run_trials(folder, size, seed, faults):
             assert saved_steps(cluster) == confirmed
             if "database" in fault:
                 suspects.add(victim)
+            elif fault == "empty":
+                suspects.discard(victim)
             for kept in folder.glob("*/superseded*"):
                 shutil.rmtree(kept)
-    print(f"{len(faults)} trials, of which {words} needed an operator's word")
+    print(f"{len(faults)} trials, of which {words} needed an operator's word, {repeats} repeats")
 
 
 @pytest.mark.parametrize(("size", "faults"), [(3, FAULTS), (5, ["block of log"])])
