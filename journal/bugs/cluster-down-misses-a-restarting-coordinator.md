@@ -9,8 +9,8 @@ State: fixed
 **Cause.** A closed port was taken for an ended node. A coordinator that had just started also passed the order only to the
 nodes that had already reached it.
 
-**Fix.** If every port is closed and some are on other machines, it tries for `silence_s`, and then says that nobody could be
-told. It still exits 0 then: a cluster that is down looks the same as one behind a rejecting firewall, and a second `down`
-must work. A new coordinator waits 1.5 s for the nodes before it passes the order on.
+**Fix.** If every port is closed and some are on other machines, it tries for `silence_s`, and then
+[fails](cluster-down-succeeds-with-nobody-told.md). A new coordinator waits 1.5 s for the nodes before it passes the order on.
 
-**Test.** `tests/cluster/test_own_files.py::test_cluster_down_waits_for_a_coordinator_that_is_being_restarted`.
+**Test.** `tests/cluster/test_own_files.py::test_cluster_down_waits_for_a_coordinator_that_is_being_restarted`, and
+`::test_a_coordinator_that_has_just_started_ends_the_nodes_that_dial_after_the_order` for the 1.5 s.

@@ -9,7 +9,7 @@ State: fixed
 **Cause.** [The first fix](cluster-down-misses-a-restarting-coordinator.md) waited and warned only for coordinators on other
 machines, and ended the local nodes first.
 
-**Fix.** It also waits while a node runs here, and ends those afterwards. It warns unless the cluster listens only on
+**Fix.** It also waits while a node runs here, and ends those afterwards. It fails unless the cluster listens only on
 loopback.
 
 **Test.** `tests/cluster/test_own_files.py::test_cluster_down_waits_for_a_coordinator_that_is_being_restarted`.

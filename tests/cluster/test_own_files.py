@@ -1,12 +1,15 @@
 """Commands and nodes that meet another cluster's folders, a copy of their own, or an empty one."""
 
+import asyncio
 import os
 import shutil
 import signal
 import subprocess
 from contextlib import ExitStack
+from functools import partial
 from itertools import count
 from pathlib import Path
+from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
@@ -14,12 +17,18 @@ from msgspec.structs import replace
 
 from qshard.cluster.admin import standing as admin
 from qshard.cluster.admin.standing import cluster_down, init_cluster
+from qshard.cluster.coordinator.main import CoordinatorProcess
 from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.node import agent
 from qshard.cluster.node.identity import choose_coordinator, living_nodes, lock_folder
+from qshard.cluster.node.settings import NodeSettings
+from qshard.cluster.protocol import calls, orders
 from qshard.errors import InputError, QshardError
 from qshard.storage.etcd.access import peer_urls
+from qshard.wire import clock
 from qshard.wire.cluster_file import Coordinator, write_cluster_file
+from tests.support import commands
 from tests.support.clusters import QUICK, are_gone, steps_in, train
 from tests.support.etcd import EtcdCluster, eventually, free_ports
 
@@ -55,10 +64,11 @@ def test_cluster_down_ends_no_other_cluster_and_says_when_it_has_failed(standing
 
 
 @pytest.mark.parametrize(
-    ("is_its_machine", "first_error"), [(False, TimeoutError), (True, ConnectionResetError)]
+    ("is_its_machine", "first_error"),
+    [(False, None), (True, None), (False, TimeoutError), (True, ConnectionResetError)],
 )
 def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
-    standing, tmp_path, monkeypatch, caplog, is_its_machine, first_error
+    standing, tmp_path, monkeypatch, is_its_machine, first_error
 ):
     cluster = standing(timeouts=replace(QUICK, silence_s=120))
     cluster.start(0, 1, slots=0)
@@ -68,7 +78,7 @@ def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
     cluster.nodes[0].suspend()
     coordinator.kill()
     eventually(lambda: are_gone([coordinator]))
-    dial, tries = admin.dial, count()
+    dial, tries = admin.dial, count(0 if first_error else 1)
 
     def restart_after_a_refusal(*arguments):
         if (number := next(tries)) == 0:
@@ -88,9 +98,44 @@ def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
     cluster_down(tmp_path / "login.toml")
     assert [node.wait(60) for node in cluster.nodes.values()] == [0, 0]
     write_cluster_file(tmp_path / "again.toml", replace(login, timeouts=QUICK))
-    cluster_down(tmp_path / "again.toml")
-    assert "No coordinator is running" in caplog.text
+    with pytest.raises(QshardError, match="no coordinator answers"):
+        cluster_down(tmp_path / "again.toml")
     cluster.nodes.clear()
+
+
+def test_cluster_down_fails_if_it_leaves_a_worker_that_no_coordinator_can_tell(standing, tmp_path):
+    cluster = standing()
+    cluster.start(0, 1, 2, slots=0)
+    eventually(lambda: len(cluster.client.cluster_status().nodes) == 3)
+    (tmp_path / "nodes/n1/node.lock").unlink()  # As if it were on another machine.
+    cluster.kill(0)
+    write_cluster_file(tmp_path / "open.toml", replace(cluster.file, listen="0.0.0.0"))
+    done = commands.qshard("cluster", "down", tmp_path / "open.toml", expect=1)
+    assert "may still run" in done.stderr and "is down" not in done.stdout + done.stderr
+    assert cluster.nodes.pop(2).wait(60) == 0 and cluster.nodes[1].poll() is None
+
+
+def test_a_coordinator_that_has_just_started_ends_the_nodes_that_dial_after_the_order(
+    standing, monkeypatch
+):
+    """The event loop runs its timers in their order, however late."""
+    monkeypatch.setattr(clock, "now", lambda: 1000.0)
+    settings = NodeSettings(cluster=standing().file, name="n", instance="", slots=0, coordinator=0)
+    process, worker, client = CoordinatorProcess(settings), Mock(), Mock()
+    client.receive = AsyncMock(return_value=orders.Shutdown())
+
+    async def start_and_end(*duties):
+        for duty in duties:
+            duty.close()
+        joining = partial(process._agents.setdefault, worker, orders.KeepAlive())
+        asyncio.get_running_loop().call_later(2 * agent._LONGEST_REDIAL_S, joining)
+        await process._serve(client)
+
+    monkeypatch.setattr("qshard.cluster.coordinator.main.listen", AsyncMock())
+    monkeypatch.setattr(process, "_exit_after_first", start_and_end)
+    asyncio.run(process._start(Mock()))
+    worker.post.assert_called_once_with(client.receive.return_value)
+    assert isinstance(client.post.call_args.args[0], calls.Done)
 
 
 def test_a_node_takes_the_seat_that_its_files_have(tmp_path):

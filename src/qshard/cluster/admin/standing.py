@@ -1,6 +1,6 @@
 """Making, starting and ending a standing cluster."""
 
-import logging
+import ipaddress
 import random
 import socket
 import ssl
@@ -42,8 +42,6 @@ _LOG_TAIL_BYTES = 2000
 _SHUTDOWN_TRIES = 3
 
 _Outcomes: TypeAlias = dict[Coordinator, OSError | None]
-
-log = logging.getLogger("qshard.api")
 
 
 def init_cluster(
@@ -149,8 +147,12 @@ def cluster_down(path: Path) -> None:
         if failures := _failures(outcomes):
             time.sleep(cluster.timeouts.heartbeat_s)
             outcomes = outlast_restart(outcomes | _tell_to_end(cluster, list(failures)))
-    if _have_all_hung_up(outcomes) and (is_spread or cluster.listen != LOOPBACK):
-        log.warning("No coordinator is running, so no node on another machine could be told.")
+    if _have_all_hung_up(outcomes) and (is_spread or not _is_loopback(cluster.listen)):
+        raise QshardError(
+            "nodes on other machines may still run, since no coordinator answers that could tell "
+            "them. None runs here now. If they have not ended yet, start a coordinator and give "
+            "this command again, or end them with SIGTERM"
+        )
     failures = _failures(outcomes)
     said = "; ".join(f"{one.host}:{one.port}: {error}" for one, error in failures.items())
     if any(isinstance(error, AuthenticationError) for error in failures.values()):
@@ -159,6 +161,12 @@ def cluster_down(path: Path) -> None:
         raise QshardError(
             f"some nodes may still run, since not every coordinator could be reached: {said}"
         )
+
+
+def _is_loopback(host: str) -> bool:
+    with suppress(ValueError):
+        return ipaddress.ip_address(host).is_loopback
+    return host == "localhost"
 
 
 def _tell_to_end(cluster: ClusterFile, coordinators: Sequence[Coordinator]) -> _Outcomes:
