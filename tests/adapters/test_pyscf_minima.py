@@ -36,7 +36,6 @@ def test_each_solver_confirms_the_energy_at_the_other_one_s_orbitals():
         assert there.kernel(own.mo_coeff)[0] == pytest.approx(own.e_tot, abs=1e-5)
 
 
-@pytest.mark.xfail(strict=True, reason="the solver's tolerances are in hartree")
 def test_a_model_in_small_units_is_not_converged_above_its_ground_state():
     unit, repulsion = 1e-6, np.zeros((4,) * 4)
     repulsion[(range(4),) * 4] = 4

@@ -27,7 +27,6 @@ from qshard.errors import InputError
 
 __all__ = ["CiVector", "FciSolver", "TrainedState"]
 
-_LIMITS = {"pool_gain": 1e-7, "pool_gradient": 1e-5}
 _ROUNDING = 1e-13
 _BYTES_FOR_AN_AMPLITUDE = 32
 """The matrix, and the copies that are made of it while it is read and its Sz is lowered."""
@@ -68,10 +67,8 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         **resources: Unpack[Resources],
     ) -> None:
         super().__init__()
-        given = completed(AnsatzSettings, ansatz, {"name": "adapt"})
-        self._persists = not given.limits
-        limits = _LIMITS | dict(given.limits) if given.name == "adapt" else {}
-        self.ansatz, self.steps, self.spin_penalty = replace(given, **limits), steps, spin_penalty
+        self.ansatz = completed(AnsatzSettings, ansatz, {"name": "adapt"})
+        self.steps, self.spin_penalty = steps, spin_penalty
         self._last: TrainedState | None = None
         cluster, options = resources.get("cluster"), replace(options_of(resources), threads=None)
         self._stays_here = cluster is None and options in (Options(), Options(ranks=1))
@@ -109,7 +106,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         molecule = self._molecule(h1e, eri, norb, nelec, ecore, wishes)
         molecule = with_target_of(self, wishes, molecule, given.molecule if given else ci0)
         earlier = given or self._last  # After a large step, PySCF passes no state.
-        self._last = self._search.lowest(molecule, earlier)
+        self._last = self._search(molecule).lowest(molecule, earlier)
         self.converged = self._last.doubt is None
         if self._last.doubt:
             log.warning("warning: the active space has not converged: %s.", self._last.doubt)
@@ -133,7 +130,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
             return self.kernel(h1e, eri, norb, nelec, ci0, ecore, **keywords)
         wishes = Wishes.of(self, keywords)
         molecule = _like(earlier.molecule, self._molecule(h1e, eri, norb, nelec, ecore, wishes))
-        self._last = self._search.followed(molecule, earlier)
+        self._last = self._search(molecule).followed(molecule, earlier)
         return np.float64(self._last.energy), self._vector(self._last, nelec)
 
     def make_rdm12(
@@ -202,7 +199,7 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
             rotate_real_orbitals(builder, f"rotation{block}", u.T[np.ix_(among, among)], among)
         turn = builder.finish()
         turned = Ansatz(state.circuit.compose(turn.circuit.bind(turn.params)), state.params)
-        return self._vector(self._search.analysed(molecule, turned, state.penalty), nelec)
+        return self._vector(self._search(molecule).analysed(molecule, turned, state.penalty), nelec)
 
     states_transform_ci_for_orbital_rotation = transform_ci_for_orbital_rotation
 
@@ -221,11 +218,12 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
             matrix, alpha, beta = _lowered(matrix, norb, alpha, beta), alpha - 1, beta + 1
         return matrix
 
-    @property
-    def _search(self) -> StateSearch:
+    def _search(self, molecule: Molecule) -> StateSearch:
         check_schedule(self.steps, None)
-        choices = self.ansatz, self.steps, self._persists, self.spin_penalty
-        return StateSearch(*choices, self._connection, self._resources, self._stays_here)
+        choices = self.ansatz, self.steps, self.spin_penalty
+        return StateSearch(
+            *choices, self._connection, self._resources, self._stays_here, molecule.energy_unit
+        )
 
     def _molecule(
         self, h1e: Any, eri: Any, norb: int, nelec: Any, ecore: float, wishes: Wishes

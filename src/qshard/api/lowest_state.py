@@ -52,8 +52,9 @@ from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings
 
 TOLERANCE = 1e-5
-"""In hartree."""
-_OPTIMIZER = OptimizerSettings("lbfgs", gradient_tolerance=1e-6)
+"""In hartree, or in the `energy_unit` of a small model, as are the limits below."""
+_GRADIENT_TOLERANCE = 1e-6
+_LIMITS, _TIGHT_POOL_GRADIENT = {"pool_gain": 1e-7, "pool_gradient": 1e-5}, 1e-7
 _RESPONSE_STEPS = 12
 """Between two small orbital steps, the state need only follow roughly."""
 _REFIT_STEPS = 30
@@ -94,16 +95,26 @@ class _Goal(NamedTuple):
 
 @dataclass(frozen=True)
 class StateSearch:
-    """`steps` bounds each run. If `persists`, ADAPT-VQE goes on while the evidence is lacking."""
+    """`steps` bounds each run."""
 
     ansatz: AnsatzSettings
     steps: int
-    persists: bool
     least_spin_penalty: float
     connection: Connection
     resources: Resources
     stays_here: bool
     """Whether a small sector is simulated in this process."""
+    energy_unit: float
+    """That of the molecule."""
+
+    @property
+    def persists(self) -> bool:
+        """Whether ADAPT-VQE goes on while the evidence is lacking."""
+        return not self.ansatz.limits
+
+    @property
+    def tolerance(self) -> float:
+        return TOLERANCE * self.energy_unit
 
     def lowest(self, molecule: Molecule, earlier: TrainedState | None) -> TrainedState:
         """Each state that the survey cannot rule out is trained, `earlier`'s first."""
@@ -111,12 +122,13 @@ class StateSearch:
         goals.sort(key=lambda goal: not (earlier and _has_symmetry_of(goal.level, earlier)))
         best, tried = self._reached(goals[0], earlier), 1
         for goal in goals[1:]:
-            if goal.least > best.energy - TOLERANCE or (best.doubt and goal.level.space.is_exact):
+            is_higher = goal.least > best.energy - self.tolerance
+            if is_higher or (best.doubt and goal.level.space.is_exact):
                 continue
             if tried == _MOST_LEVELS:
                 return replace(best, doubt=best.doubt or "too many other states lie close to it")
             other, tried = self._reached(goal, None), tried + 1
-            if other.energy < best.energy - DEGENERATE:
+            if other.energy < best.energy - DEGENERATE * self.energy_unit:
                 best = other
         return best if best.doubt else replace(best, doubt=_missed_state(molecule, best))
 
@@ -168,7 +180,8 @@ class StateSearch:
             state = self.analysed(molecule, found, shift * unit, unit)
             (contamination,), variance = state.analysis.observables, state.analysis.variance
             value = state.energy + shift * contamination
-            state = replace(state, doubt=expected.doubt(value, variance, contamination, TOLERANCE))
+            doubt = expected.doubt(value, variance, contamination, self.tolerance, self.energy_unit)
+            state = replace(state, doubt=doubt)
             log.debug(
                 "%d angles reach %.8f: %s", len(found.params), value, state.doubt or "converged"
             )
@@ -203,14 +216,16 @@ class StateSearch:
         self, molecule: Molecule, objective: PauliSum, start: Ansatz, is_paired: bool
     ) -> Iterator[tuple[Molecule, Ansatz]]:
         """Later runs free the two spins from each other, and have tighter limits."""
-        limits = self.ansatz.limits
+        limits = {name: each * self.energy_unit for name, each in _LIMITS.items()}
+        limits |= self.ansatz.limits
         for _ in range(3 if self.persists else 1):
             name = self.ansatz.pool or "fermionic"
             pool = build_pool(name, molecule, self.ansatz.spin_order, is_paired)
             if pool.parameters:
                 start = self._trained(objective, start, self.steps, pool, limits)
             yield molecule, start
-            limits = {**limits, "pool_gain": limits["pool_gain"] / 30, "pool_gradient": 1e-7}
+            limits["pool_gain"] /= 30
+            limits["pool_gradient"] = _TIGHT_POOL_GRADIENT * self.energy_unit
             is_paired = False
 
     def _fixed(
@@ -241,16 +256,18 @@ class StateSearch:
     ) -> Ansatz:
         if not (pool or len(start.params)):
             return start
+        least = _GRADIENT_TOLERANCE * self.energy_unit
+        optimizer = OptimizerSettings("lbfgs", gradient_tolerance=least)
         if sector := self._small_sector(start.circuit, [objective], pool):
             problem = Problem(start.circuit, objective)
-            problem = with_pool(problem, pool, limits, _OPTIMIZER) if pool else problem
-            return trained(sector, problem, start.params, _OPTIMIZER, steps)
+            problem = with_pool(problem, pool, limits, optimizer) if pool else problem
+            return trained(sector, problem, start.params, optimizer, steps)
         with self._temporary_run() as run:
             train(
                 *(start.circuit, objective, start.params),
                 run=run,
                 steps=steps,
-                optimizer=_OPTIMIZER,
+                optimizer=optimizer,
                 pool=pool,
                 limits=limits,
                 **self.resources,
@@ -295,7 +312,7 @@ def _missed_state(molecule: Molecule, state: TrainedState) -> str | None:
     if is_surveyed_whole(molecule):
         return None
     if not is_cheap(molecule):
-        return lower_state(molecule, state.molecule, state.energy, TOLERANCE)
+        return lower_state(molecule, state.molecule, state.energy, TOLERANCE * molecule.energy_unit)
     least, multiplicity = (
         abs(molecule.electrons[0] - molecule.electrons[1]) + 1,
         molecule.target.multiplicity,
@@ -304,7 +321,7 @@ def _missed_state(molecule: Molecule, state: TrainedState) -> str | None:
         electrons = high_spin_electrons(sum(molecule.electrons), molecule.orbitals, multiplicity)
         molecule = structs.replace(molecule, electrons=electrons, occupied=None)
     exact, energy = yardstick(molecule, exact=True).exact_energy, state.energy
-    if exact is None or energy - exact < TOLERANCE + DEGENERATE:
+    if exact is None or energy - exact < (TOLERANCE + DEGENERATE) * molecule.energy_unit:
         return None
     return f"its energy is {1000 * (energy - exact):.3g} mHa above the exact one"
 

@@ -60,10 +60,12 @@ def solution_from(
             )
     known = notes.yardstick
     error = energy - known[1] if known else None
-    tolerance = CHEMICAL_ACCURACY
     if isinstance(asked, SpinLattice) or asked.on_sites:
-        tolerance *= tolerance_scale(load_operator(asked, notes.spin_order))
-    doubt = _doubt(notes, analysis, error, contamination or 0.0, tolerance)
+        unit = tolerance_scale(load_operator(asked, notes.spin_order))
+    else:
+        unit = asked.energy_unit
+    tolerance = CHEMICAL_ACCURACY * unit
+    doubt = _doubt(notes, analysis, error, contamination or 0.0, unit)
     if not doubt and notes.state and notes.exact_energy is None and isinstance(asked, Molecule):
         doubt = lower_state(asked, asked, energy, tolerance)
         doubt = doubt and f"{doubt}; --irrep chooses a symmetry, and --exact decides"
@@ -92,8 +94,9 @@ def _doubt(
     analysis: Analysis,
     error: float | None,
     contamination: float,
-    tolerance: float,
+    unit: float,
 ) -> str | None:
+    tolerance = CHEMICAL_ACCURACY * unit
     if analysis.sector and analysis.sector.has_left:
         return "it has other numbers of electrons"
     energy, state, is_exact = analysis.energy, notes.state, notes.exact_energy is not None
@@ -113,4 +116,4 @@ def _doubt(
         state.expectation if notes.exact_energy is None else Expectation(notes.exact_energy, None)
     )
     weight = contamination / (abs(notes.electrons[0] - notes.electrons[1]) + 2)
-    return expected.doubt(energy, analysis.variance, weight, tolerance)
+    return expected.doubt(energy, analysis.variance, weight, tolerance, unit)

@@ -56,7 +56,9 @@ class Aim(NamedTuple):
     @property
     def ceiling(self) -> float | None:
         """An energy above which a state surely lacks chemical accuracy, or nearly so."""
-        return self.state.expectation.ceiling + CHEMICAL_ACCURACY / 2 if self.state else None
+        if self.state is None or isinstance(self.system, SpinLattice):
+            return None
+        return self.state.expectation.ceiling + CHEMICAL_ACCURACY * self.system.energy_unit / 2
 
     def ways_on_from(self, circuit: Circuit, spin_order: SpinOrder) -> list[Circuit]:
         """Those from which training may go on, as far as their symmetry tells.
@@ -109,7 +111,8 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
 
     higher_spins = [each.least for each in lowest if _has_higher_spin(each, level)]
     unwanted = min([level.space.lowest_unwanted(), *higher_spins])
-    reach = (reference_energy(molecule) if grows else level.root.energy) + CHEMICAL_ACCURACY
+    reach = reference_energy(molecule) if grows else level.root.energy
+    reach += CHEMICAL_ACCURACY * level.space.unit
     shift = penalty_shift(level, unwanted) if unwanted < reach else 0.0
     penalties = Penalties(
         spin_squared=shift * spin_weight(molecule) if multiplicity else 0.0,
@@ -178,7 +181,7 @@ def _likeliest(levels: list[Level], molecule: Molecule) -> Level:
     own = own_among(levels)
     if all(each.space is own.space for each in levels):
         return own
-    is_beaten = levels[0].estimate < own.estimate - _PARTNERS
+    is_beaten = levels[0].estimate < own.estimate - _PARTNERS * own.space.unit
     if exact := settled(levels, may_wait=is_beaten):
         return own_among([each for each in levels if each.space in exact])
     if is_beaten:
@@ -226,7 +229,7 @@ def _has_higher_spin(other: Level, level: Level) -> bool:
 
 def _report_lower(lowest: Level, level: Level, wanted: Molecule, asked: Target) -> None:
     """It is a warning unless the user has chosen what tells the two states apart."""
-    if lowest.most > level.least - _NOTICEABLE:
+    if lowest.most > level.least - _NOTICEABLE * level.space.unit:
         return
     other, options = lowest.molecule, []
     if other.electrons != wanted.electrons:

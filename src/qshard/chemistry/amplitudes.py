@@ -46,11 +46,12 @@ def mp2_amplitudes(molecule: Molecule) -> ClusterAmplitudes:
     levels = fock.diagonal().real
     gaps = levels[filled, None] - levels[empty]
     pair_gaps = gaps[:, None, :, None] + gaps[:, None, :]
-    doubles = _quotient(antisymmetric(filled, filled, empty, empty).conj(), pair_gaps)
+    least = _SMALLEST_GAP * molecule.energy_unit
+    doubles = _quotient(antisymmetric(filled, filled, empty, empty).conj(), pair_gaps, least)
     drive = fock[np.ix_(filled, empty)].conj()
     drive += np.einsum("ajbc,ijbc->ia", antisymmetric(empty, filled, empty, empty), doubles) / 2
     drive -= np.einsum("jkib,jkab->ia", antisymmetric(filled, filled, filled, empty), doubles) / 2
-    return ClusterAmplitudes(filled, empty, _quotient(drive, gaps), doubles)
+    return ClusterAmplitudes(filled, empty, _quotient(drive, gaps, least), doubles)
 
 
 def ccsd_amplitudes(molecule: Molecule) -> ClusterAmplitudes:
@@ -85,7 +86,7 @@ def unrestricted_ccsd(
         field.mo_occ = 1.0 * (np.arange(count) < np.array(molecule.electrons)[:, None])
         solver = pyscf.cc.uccsd.UCCSD(field)
         with suppress(np.linalg.LinAlgError):  # DIIS breaks down where orbitals are degenerate.
-            solver.run(max_cycle=300, conv_tol=1e-9)
+            solver.run(max_cycle=300, conv_tol=1e-9 * molecule.energy_unit)
         if not solver.converged:
             raise InputError(f"CCSD did not converge for this molecule{advice}")
         yield solver
@@ -115,7 +116,7 @@ def generalised_ccsd(
         solver = pyscf.cc.gccsd.GCCSD(field)
         with suppress(np.linalg.LinAlgError):
             solver.converged, solver.e_corr, solver.t1, solver.t2 = pyscf.cc.ccsd.kernel(
-                solver, integrals, max_cycle=300, tol=1e-9, verbose=0
+                solver, integrals, max_cycle=300, tol=1e-9 * molecule.energy_unit, verbose=0
             )
         if not solver.converged:
             raise InputError(f"CCSD did not converge for this molecule{advice}")
@@ -154,9 +155,9 @@ def spin_orbital_integrals(molecule: Molecule) -> tuple[Numbers, Numbers]:
     return core, coulomb
 
 
-def _quotient(drive: Numbers, gaps: Floats) -> Numbers:
+def _quotient(drive: Numbers, gaps: Floats, least_gap: float) -> Numbers:
     """An amplitude that is no longer an angle becomes that of two degenerate levels."""
-    found: Numbers = drive / np.where(np.abs(gaps) > _SMALLEST_GAP, gaps, np.inf)
+    found: Numbers = drive / np.where(np.abs(gaps) > least_gap, gaps, np.inf)
     diverged = np.abs(found) > np.pi
     found[diverged] *= np.pi / 4 / np.abs(found[diverged])
     return found

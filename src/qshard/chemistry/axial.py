@@ -123,7 +123,8 @@ def _generator(molecule: Molecule, irreps: np.ndarray) -> tuple[Floats, bool]:
     for momentum, rows, columns in blocks:
         left, _, right = np.linalg.svd(generator[np.ix_(rows, columns)], full_matrices=False)
         generator[np.ix_(rows, columns)] = momentum * left @ right
-    return generator, is_paired and abs(_change(molecule, generator)).max() < _LARGEST_ASYMMETRY
+    change = abs(_change(molecule, generator)).max() / molecule.energy_unit
+    return generator, is_paired and change < _LARGEST_ASYMMETRY
 
 
 def _change(molecule: Molecule, half: Floats) -> Floats:

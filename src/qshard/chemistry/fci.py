@@ -18,6 +18,7 @@ from qshard import progress
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.axial import require_momentum
 from qshard.chemistry.blas import one_blas_thread
+from qshard.chemistry.energy_unit import common_level
 from qshard.chemistry.molecule import Molecule, log
 from qshard.chemistry.occupation import diagonal_energies
 from qshard.chemistry.point_groups import Target
@@ -110,6 +111,13 @@ def _lowest_state(molecule: Molecule) -> _Eigenpair:
     size, most = determinant_count(molecule), most_determinants(molecule)
     if molecule.spinors:
         molecule = with_one_spin(molecule.constant, *molecule.spinors, sum(molecule.electrons))
+    if molecule.energy_unit < 1:
+        level = common_level(molecule.one_body)
+        molecule = replace(
+            molecule,
+            constant=molecule.constant + level * sum(molecule.electrons),
+            one_body=molecule.one_body - level * np.eye(molecule.orbitals),
+        )
     hopping = abs(molecule.one_body * (1 - np.eye(molecule.orbitals))).max()
     unit = usual_unit(max(abs(molecule.one_body).max(), abs(molecule.two_body).max()), hopping)
     molecule = replace(

@@ -8,6 +8,7 @@ from typing import Any
 
 import numpy as np
 
+from qshard.chemistry.energy_unit import energy_unit
 from qshard.chemistry.mapping import LadderTerm, from_ladder_terms
 from qshard.chemistry.molecule import Molecule, SpinOrder, electron_counts, qubit_map
 from qshard.chemistry.spinors import molecule_from_spinors
@@ -61,7 +62,7 @@ def molecule_from_foreign(source: Any, electrons: tuple[int, int] | None) -> Mol
     if kind == "ffsim.MolecularHamiltonianSpinless":
         return molecule_from_spinors(source.constant, one, two, int(np.sum(electrons)))
     is_real = not np.iscomplex(one).any() and np.allclose(
-        two, np.real(two).swapaxes(-1, -2), 0, 1e-9
+        two, np.real(two).swapaxes(-1, -2), 0, 1e-9 * energy_unit(np.asarray(one), np.asarray(two))
     )
     return Molecule.from_integrals(source.constant, one, two, electrons, real_orbitals=is_real)
 

@@ -10,6 +10,7 @@ from msgspec import Struct, structs
 from numpy.typing import ArrayLike
 
 from qshard.arrays import Ints, Numbers
+from qshard.chemistry.energy_unit import energy_unit
 from qshard.chemistry.point_groups import PointGroup, Target, high_spin_electrons, turned_irrep
 from qshard.errors import InputError
 from qshard.model.numbers import number_array, real_number, whole_numbers, whole_pair
@@ -116,6 +117,11 @@ class Molecule(Struct, frozen=True, eq=False):
         is_plain = not (self.is_complex or self.spinors)
         return is_plain and bool((self.two_body == self.two_body.swapaxes(1, 2)).all())
 
+    @property
+    def energy_unit(self) -> float:
+        """What stands for a hartree in tolerances: 1, or less for a model in small units."""
+        return energy_unit(*(self.spinors or (self.one_body, self.two_body)))
+
     def coulomb(self, first_spin: int, second_spin: int) -> Numbers:
         """(pq|rs) with pq of the first spin and rs of the second."""
         block: Numbers = self.two_body[first_spin + second_spin]
@@ -202,7 +208,8 @@ def _best_turned(molecule: Molecule, group: PointGroup, irrep: int) -> PointGrou
         except InputError:
             return math.inf
 
-    return group.turned() if energy(group.turned()) < energy(group) - _DEGENERATE else group
+    is_lower = energy(group.turned()) < energy(group) - _DEGENERATE * molecule.energy_unit
+    return group.turned() if is_lower else group
 
 
 def electron_counts(electrons: object) -> tuple[int, int]:
@@ -255,9 +262,10 @@ def hermitian_integrals(
     one, two = (
         np.asarray(x, complex) if is_complex else np.asarray(x.real, float) for x in (one, two)
     )
-    one = _symmetric(one, (0, 2, 1))
+    unit = energy_unit(one, two)
+    one = _symmetric(one, (0, 2, 1), unit)
     for axes in [(0, 2, 1, 3, 4), (0, 1, 2, 4, 3)] if real_orbitals else [(0, 2, 1, 4, 3)]:
-        two = _symmetric(two, axes)
+        two = _symmetric(two, axes, unit)
     # (pq|rs) and (rs|pq) multiply the same operator, so their mean changes nothing.
     same_orbitals = two[:: 1 if (two == two[0]).all() else 2]
     same_orbitals[:] = (same_orbitals + same_orbitals.transpose(0, 3, 4, 1, 2)) / 2
@@ -282,15 +290,15 @@ def _triangle_places(count: int) -> Ints:
     return np.asarray(high * (high + 1) // 2 + low)
 
 
-def _symmetric(integrals: Numbers, axes: tuple[int, ...]) -> Numbers:
+def _symmetric(integrals: Numbers, axes: tuple[int, ...], unit: float) -> Numbers:
     """Exactly Hermitian, so that Pauli terms that should cancel do."""
     mirrored = integrals.transpose(axes).conj()
     difference = np.abs(integrals - mirrored).max()
-    if difference > LARGEST_ROUNDING:
+    if difference > LARGEST_ROUNDING * unit:
         raise InputError(
             f"integrals that should be equal differ by {difference:.1e}; give Hermitian (pq|rs) in "
             "chemists' order, and real_orbitals=False if they have only fourfold symmetry"
         )
-    if difference > SYMMETRY_TOLERANCE:
+    if difference > SYMMETRY_TOLERANCE * unit:
         log.warning("warning: integrals that should be equal differ by %.1e.", difference)
     return np.asarray((integrals + mirrored) / 2)

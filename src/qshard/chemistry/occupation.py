@@ -25,7 +25,7 @@ def reference_occupation(molecule: Molecule) -> Occupation:
     """
     if molecule.occupied is not None:
         return molecule.occupied
-    single, pair = diagonal_energies(molecule)
+    single, pair = _scaled_energies(molecule)
     first = (np.arange(molecule.orbitals) < np.array(molecule.electrons)[:, None]).ravel()
     starts = first.astype(float), _filled_greedily(single, pair, molecule.electrons)
     group, wanted = molecule.point_group, molecule.target.irrep
@@ -73,7 +73,7 @@ def restricted_filling(molecule: Molecule) -> Floats:
 
     lowest = filling(molecule)
     if (lowest != (start := fullest(lowest.sum(axis=0)))).any():
-        single, pair = diagonal_energies(molecule)
+        single, pair = _scaled_energies(molecule)
         ends = [_descend_restricted(single, pair, each) for each in (first, start)]
         lowest = min(ends, key=lambda end: round(_energy(single, pair, end.ravel()), 9))
     if _is_canonical(molecule, lowest):
@@ -98,15 +98,16 @@ def _is_canonical(molecule: Molecule, filled: Floats, in_order: bool = False) ->
     fock = fock_operators(molecule, filled).mean(axis=0)[np.ix_(kept, kept)]
     levels = fock.diagonal().real
     errors = np.append(abs(fock - np.diag(levels)), -np.diff(levels) * in_order)
-    return bool(errors.max(initial=0) < _UNCONVERGED)
+    return bool(errors.max(initial=0) < _UNCONVERGED * molecule.energy_unit)
 
 
 def _diagonalising_occupations(molecule: Molecule, among: NDArray[np.bool_]) -> Floats:
     """Those that come nearest to a Fock matrix that is diagonal `among` some orbitals."""
     two, pairs = molecule.two_body[0], np.triu(among[:, None] & among, 1)
     fields = np.einsum("pqii->pqi", two) - np.einsum("piiq->pqi", two) / 2
-    equations = np.vstack([fields[pairs].real, np.ones(molecule.orbitals)])
-    values = np.append(-molecule.one_body[0][pairs].real, sum(molecule.electrons))
+    unit = molecule.energy_unit
+    equations = np.vstack([fields[pairs].real, np.full(molecule.orbitals, unit)])
+    values = np.append(-molecule.one_body[0][pairs].real, sum(molecule.electrons) * unit)
     return np.asarray(np.linalg.lstsq(equations, values, rcond=_UNCONVERGED**2)[0])
 
 
@@ -133,6 +134,11 @@ def diagonal_energies(molecule: Molecule) -> tuple[Floats, Floats]:
             "pqqp->pq", molecule.spinors[1]
         )
     return np.einsum("spp->sp", molecule.one_body).ravel().real, pair.real
+
+
+def _scaled_energies(molecule: Molecule) -> tuple[Floats, Floats]:
+    (single, pair), unit = diagonal_energies(molecule), molecule.energy_unit
+    return single / unit, pair / unit
 
 
 def _energy(single: Floats, pair: Floats, filled: Floats) -> float:

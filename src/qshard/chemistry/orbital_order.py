@@ -28,7 +28,7 @@ def orbital_order(molecule: Molecule) -> OrbitalOrder:
     """
     is_searched = molecule.restricted and molecule.occupied is None
     filled = restricted_filling(molecule) if is_searched else filling(molecule)
-    fock = fock_operators(molecule, filled)
+    fock = fock_operators(molecule, filled) / molecule.energy_unit
     levels = np.einsum("spp->sp", fock).real.round(9)
     if molecule.restricted:
         order = np.array(
@@ -64,7 +64,8 @@ def _mixing(fock: Numbers, filled: Floats, is_restricted: bool) -> float:
 
 def _coupled(molecule: Molecule) -> NDArray[np.bool_]:
     """Whether one-electron integrals join two orbitals, directly or through others."""
-    joined = (abs(molecule.one_body[0]) > LARGEST_ROUNDING) | np.eye(molecule.orbitals, dtype=bool)
+    joined = abs(molecule.one_body[0]) > LARGEST_ROUNDING * molecule.energy_unit
+    joined |= np.eye(molecule.orbitals, dtype=bool)
     return np.asarray(np.linalg.matrix_power(joined, molecule.orbitals))
 
 

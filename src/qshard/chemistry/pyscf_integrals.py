@@ -12,6 +12,7 @@ import numpy as np
 
 from qshard.arrays import Floats, Numbers
 from qshard.chemistry.active_space import ActiveSpace, real_array
+from qshard.chemistry.energy_unit import energy_unit
 from qshard.chemistry.hartree_fock import overlap_error
 from qshard.chemistry.molecule import Molecule, check_size, log
 from qshard.chemistry.occupation import reference_energy
@@ -207,7 +208,8 @@ def without_noise(
     if len(one) == 1:
         one, two = one[0], two[0]
     is_real = not np.iscomplexobj(one) and (
-        not np.iscomplexobj(two_body) or np.allclose(two, two.swapaxes(-1, -2).real, 0, 1e-12)
+        not np.iscomplexobj(two_body)
+        or np.allclose(two, two.swapaxes(-1, -2).real, 0, 1e-12 * energy_unit(one, two))
     )
     return Molecule.from_integrals(constant, one, two, electrons, real_orbitals=is_real)
 

@@ -49,7 +49,8 @@ def with_point_group(molecule: Molecule, group: PointGroup) -> Molecule:
 
 
 def _fits(molecule: Molecule, group: PointGroup) -> bool:
-    return not molecule.spinors and asymmetry(molecule, group) < _LARGEST_FORBIDDEN
+    limit = _LARGEST_FORBIDDEN * molecule.energy_unit
+    return not molecule.spinors and asymmetry(molecule, group) < limit
 
 
 def asymmetry(molecule: Molecule, group: PointGroup) -> float:

@@ -8,6 +8,7 @@ from typing import TypeAlias
 import numpy as np
 
 from qshard.arrays import Numbers
+from qshard.chemistry.energy_unit import unit_of
 from qshard.chemistry.molecule import (
     LARGEST_ROUNDING,
     SYMMETRY_TOLERANCE,
@@ -183,12 +184,13 @@ def _integrals(
             f"{source} has no record 'E 0 0 0 0' for the constant (the core energy), so it may be "
             "cut short. If it is whole and has no constant, add the line '0.0 0 0 0 0'"
         )
+    unit = unit_of(np.abs([value for _, indices, value in records if indices != _CONSTANT]))
     if header.unrestricted and len(ends) > 1 and not header.spinors:
         sections = [records[a:b] for a, b in pairwise([0, *ends, len(records)])]
-        return *_molpro_unrestricted(sections, header, source), False
+        return *_molpro_unrestricted(sections, header, source, unit), False
     if ends[-1] != len(records) and not any(p and not r for _, (p, _, r, _), _ in records):
         raise InputError(f"{source} has no one-electron integrals, so it seems to be cut short")
-    table = _table(records, header, source)
+    table = _table(records, header, source, unit)
     constant, one, two = table[_CONSTANT], table[1:, 1:, 0, 0], table[1:, 1:, 1:, 1:]
     if header.spinors:
         return constant, one, two, True
@@ -221,7 +223,7 @@ def _integrals(
 
 
 def _molpro_unrestricted(
-    sections: list[list[_Record]], header: FcidumpHeader, source: str
+    sections: list[list[_Record]], header: FcidumpHeader, source: str, unit: float
 ) -> tuple[float, Numbers, Numbers]:
     """Each section ends in a zero record, and the last one is the constant alone."""
     kinds = [{sum(map(bool, indices)) for _, indices, _ in section} for section in sections]
@@ -231,7 +233,7 @@ def _molpro_unrestricted(
     if not fits or highest > header.orbitals:
         raise _unknown_layout(source)
     aa, bb, ab, a, b, last = (
-        _table(section, header, source, same_spin=place != 2)
+        _table(section, header, source, unit, same_spin=place != 2)
         for place, section in enumerate(sections[:-1])
     )
     two = np.array([aa, ab, bb])[:, 1:, 1:, 1:, 1:]
@@ -247,7 +249,7 @@ def _unknown_layout(source: str) -> InputError:
 
 
 def _table(
-    records: list[_Record], header: FcidumpHeader, source: str, same_spin: bool = True
+    records: list[_Record], header: FcidumpHeader, source: str, unit: float, same_spin: bool = True
 ) -> Numbers:
     """Each value at all index orders that are equivalent. The first record of an integral holds."""
     first: dict[_Indices, _Record] = {}
@@ -258,14 +260,15 @@ def _table(
         _, earlier_indices, earlier = first.setdefault(max(orders), record)
         earlier = earlier.conjugate() if orders.index(earlier_indices) % 2 else earlier
         rounding = max(rounding, difference := abs(value - earlier))
-        if difference > (SYMMETRY_TOLERANCE if indices == earlier_indices else LARGEST_ROUNDING):
+        limit = SYMMETRY_TOLERANCE if indices == earlier_indices else LARGEST_ROUNDING
+        if difference > limit * (1 if indices == _CONSTANT else unit):
             cause = InputError(
                 f"the integral {' '.join(map(str, indices))} was given before as {earlier}; "
                 "unrestricted files need IUHF=1, and complex orbitals, whose integrals have only "
                 "fourfold symmetry, need SYMLZ or PERMSYM=4"
             )
             raise located(source, number, cause)
-    if rounding > SYMMETRY_TOLERANCE:
+    if rounding > SYMMETRY_TOLERANCE * unit:
         log.warning("warning: two records of one integral in %s differ by %.1e.", source, rounding)
     columns = tuple(np.array([indices for _, indices, _ in first.values()]).T)
     values = np.array([value for _, _, value in first.values()])
@@ -273,7 +276,7 @@ def _table(
     table = np.zeros((copies * header.orbitals + 1,) * 4, values.dtype)
     for place, order in enumerate(_equivalent_orders(columns, header.fourfold, same_spin)):
         table[order] = values.conj() if place % 2 else values
-    if np.abs(table[columns] - values).max() > LARGEST_ROUNDING:
+    if np.abs(table[columns] - values).max() > LARGEST_ROUNDING * unit:
         raise InputError(f"{source} is not Hermitian: an integral that must be real is complex")
     if header.lz:
         # Two orders that both conserve Lz are equal, as for real orbitals. The others vanish.

@@ -5,6 +5,7 @@ from typing import Literal
 import numpy as np
 
 from qshard.arrays import Ints, Numbers
+from qshard.chemistry.energy_unit import energy_unit
 from qshard.chemistry.molecule import LARGEST_ROUNDING, log
 from qshard.errors import InputError
 
@@ -68,7 +69,7 @@ def spin_blocks(
         return ones, twos
     # The beta orbitals are the alpha ones, or their complex conjugates.
     for whole in [twos[0]] * 3, [twos[0], twos[0].swapaxes(2, 3), twos[0].conj()]:
-        if np.abs(np.array(whole) - twos)[present].max() < LARGEST_ROUNDING:
+        if np.abs(np.array(whole) - twos)[present].max() < LARGEST_ROUNDING * energy_unit(one, two):
             log.info("%s leaves out the integrals that repeat those of alpha spin.", source)
             ones[1] = ones[1] if ones[1].any() else ones[0]
             return ones, np.array(whole)

@@ -31,9 +31,17 @@ class Expectation(Struct, frozen=True):
         return cls(space.roots[0].energy, None if space.is_exact else gaps)
 
     def doubt(
-        self, energy: float, variance: float | None, contamination: float, tolerance: float
+        self,
+        energy: float,
+        variance: float | None,
+        contamination: float,
+        tolerance: float,
+        unit: float = 1.0,
     ) -> str | None:
-        """Why a state may be further than `tolerance` from the wanted one, or None."""
+        """Why a state may be further than `tolerance` from the wanted one, or None.
+
+        `unit` is the molecule's `energy_unit`.
+        """
         if contamination > TOLERATED_CONTAMINATION:
             return "a part of the state has another spin or angular momentum"
         if energy - self.ceiling > tolerance:
@@ -45,7 +53,7 @@ class Expectation(Struct, frozen=True):
             )
         if variance is None:
             return "its variance is not known"
-        gap = min((each for each in self.gaps if each > tolerance), default=_USUAL_GAP)
+        gap = min((each for each in self.gaps if each > tolerance), default=_USUAL_GAP * unit)
         if variance / gap > _PESSIMISM * tolerance:
             return (
                 f"its variance, {variance:.2g}, allows an error of {1000 * variance / gap:.3g} mHa"

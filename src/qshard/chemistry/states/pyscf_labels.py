@@ -84,9 +84,10 @@ def point_group_of(
         raise InputError(f"the symmetry {wfnsym!r} needs a point group; set the solver's mol")
     else:
         name = "D2h"  # Its numbers include those of the other groups.
+    limit = _LARGEST_ASYMMETRY * molecule.energy_unit
     for irreps in choices:
         group = PointGroup.of(name, irreps)
-        if len(irreps) == molecule.orbitals and asymmetry(molecule, group) < _LARGEST_ASYMMETRY:
+        if len(irreps) == molecule.orbitals and asymmetry(molecule, group) < limit:
             return group
     raise InputError("the solver's orbsym does not fit these orbitals; set it and wfnsym to None")
 

@@ -87,7 +87,8 @@ class SelectedCi:
         self._labels, self._candidates, self._is_whole = labels, candidates, is_whole
         self.determinants = self._promising = np.zeros(0, np.int64)
         self.roots: list[Root] = []
-        self.shift = _FIRST_SHIFT
+        self.unit = molecule.energy_unit
+        self.shift = _FIRST_SHIFT * self.unit
         self.lowest_determinant = float(determinant_energies(molecule, candidates[:1])[0])
         self.last_change = 0.0
         """Of the lowest corrected energy, in the last growth."""
@@ -115,7 +116,7 @@ class SelectedCi:
             x.matrix(self.determinants) for x in (self._hamiltonian, self._penalty)
         )
         for raises in range(_MOST_RAISES + 1):
-            self.shift = _FIRST_SHIFT * 4**raises
+            self.shift = _FIRST_SHIFT * self.unit * 4**raises
             energies, vectors = np.linalg.eigh(hamiltonian + self.shift * penalty)
             self._spectrum = energies, vectors, penalty
             energies, vectors = energies[:_ROOTS], vectors[:, :_ROOTS]

@@ -85,4 +85,5 @@ def penalty_shift(level: Level, unwanted: float) -> float:
 
     Nearer states would slow training down, and so would a larger penalty.
     """
-    return round(max(level.root.energy + _CLEARANCE - unwanted, 0.0), 3)
+    unit = level.space.unit
+    return unit * round(max(level.root.energy + _CLEARANCE * unit - unwanted, 0.0) / unit, 3)

@@ -114,12 +114,13 @@ def rival_energy(molecule: Molecule, trained: Molecule) -> float:
 
 def _surveyed(molecule: Molecule) -> tuple[list[SelectedCi], float]:
     """The selected CIs, and how low a state may lie in a symmetry that got none."""
+    unit = molecule.energy_unit
     with one_blas_thread():
         hamiltonian = Couplings(jordan_wigner(molecule, "blocked"))
         spaces, best, correlation, left_out = list[SelectedCi](), math.inf, 0.0, math.inf
         for each in _multiplicities(molecule):
             for count, space in enumerate(_spaces(_with_multiplicity(molecule, each), hamiltonian)):
-                height = space.lowest_determinant - 2 * correlation - best
+                height = (space.lowest_determinant - 2 * correlation - best) / unit
                 is_usual = count < _USUAL_SYMMETRIES
                 if not is_usual and (height > -DEGENERATE or count == _MOST_SYMMETRIES):
                     left_out = min(left_out, space.lowest_determinant)
@@ -137,7 +138,7 @@ def _surveyed(molecule: Molecule) -> tuple[list[SelectedCi], float]:
             best = min((level.most for level in _levels(spaces)), default=math.inf)
             for space in spaces:
                 least = (each.least - _correlation(each) / 2 for each in _levels([space]))
-                if space.roots and min(least, default=-math.inf) < best + _NEAR:
+                if space.roots and min(least, default=-math.inf) < best + _NEAR * unit:
                     space.grow(size)
     return spaces, left_out - 2 * correlation
 
@@ -162,7 +163,8 @@ def settled(levels: list[Level], may_wait: bool = False) -> dict[SelectedCi, flo
         space: space.roots[0].energy if space.is_exact else target_energy(level.molecule)
         for space, level in {level.space: level for level in levels}.items()
     }
-    return {space: each for space, each in exact.items() if each < min(exact.values()) + DEGENERATE}
+    highest = min(exact.values()) + DEGENERATE * largest.energy_unit
+    return {space: each for space, each in exact.items() if each <= highest}
 
 
 def state_name(molecule: Molecule) -> str:
@@ -186,7 +188,9 @@ def _levels(spaces: list[SelectedCi]) -> list[Level]:
     """Degenerate ones keep their order, so that rounding does not choose between them."""
     levels = [Level(space, root) for space in spaces for root in space.roots if root.is_wanted]
     lowest = min((level.estimate for level in levels), default=0.0)
-    return sorted(levels, key=lambda level: (level.estimate - lowest) // DEGENERATE)
+    return sorted(
+        levels, key=lambda level: (level.estimate - lowest) // (DEGENERATE * level.space.unit)
+    )
 
 
 def _contenders(levels: list[Level]) -> list[Level]:
@@ -197,7 +201,7 @@ def _contenders(levels: list[Level]) -> list[Level]:
     for place, level in enumerate(levels):
         if _unpaired(level) < spin and not level.space.is_exact:
             levels[place], spin = level._replace(margin=_correlation(level) / 2), _unpaired(level)
-    return [level for level in levels if level.least < best + DEGENERATE]
+    return [level for level in levels if level.least <= best + DEGENERATE * level.space.unit]
 
 
 def _unpaired(level: Level) -> int:
@@ -230,7 +234,7 @@ def _spaces(molecule: Molecule, hamiltonian: Couplings) -> Iterator[SelectedCi]:
     """One for each symmetry that the target allows, in the order of their lowest determinants."""
     determinants, is_whole = _low_determinants(molecule)
     determinants = determinants[is_of_target(molecule, determinants)]
-    energies = determinant_energies(molecule, determinants)
+    energies = determinant_energies(molecule, determinants) / molecule.energy_unit
     determinants = determinants[np.argsort(energies.round(7), kind="stable")]
     labels = symmetry_labels(molecule)
     found = label_of(determinants, labels)
@@ -260,6 +264,6 @@ def _low_strings(molecule: Molecule, start: int, offset: int, other_spin: int) -
     for _ in range(4):
         strings = np.unique(strings[:, None, None] ^ bits[:, None] ^ bits)
         strings = strings[np.bitwise_count(strings) == start.bit_count()]
-        energies = determinant_energies(molecule, strings | other_spin)
+        energies = determinant_energies(molecule, strings | other_spin) / molecule.energy_unit
         strings = strings[np.argsort(energies.round(7), kind="stable")[:_MOST_STRINGS]]
     return strings
