@@ -170,7 +170,6 @@ def test_a_first_determinant_in_another_spelling_is_no_title(first):
         parse_determinants(f"{first} the double excitation\n0.96 20", "start.txt")
 
 
-@pytest.mark.xfail(strict=True, reason="a line counts as wrapped only if it is nearly the longest")
 def test_a_product_that_goes_on_in_the_next_line_is_refused(tmp_path):
     (path := tmp_path / "h.txt").write_text("0.25 Z0 Z1 Z2 Z3 Z4 +\n0.5 (X0)\n(Y1)\n")
     with pytest.raises(InputError):

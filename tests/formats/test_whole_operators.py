@@ -159,3 +159,44 @@ def test_a_long_literal_is_read_without_a_syntax_tree_of_the_whole(as_pairs):
     assert peak < 50 * len(text)
     with pytest.raises(InputError, match=f"line {len(entries)}:"):
         parse_operator(text[:-1] + " ?" + text[-1])
+
+
+@pytest.mark.parametrize("longer", ["", " + 0.125 Z10 Z11 Z12 Z13 Z14 Z15 Z16 Z17 Z18 Z19"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "0.5 (X0)\n(Y1)",
+        "0.5 (X0 X1)\n\n  (Z0 Z1)",
+        "Z2 - X0\n(Y1)",
+        "0.5 * X(0)\n((Y(1)) @ Z(2))",
+        "Z2 + 0.5 X0\n(0.25 Y1)",
+        "0.5 (X0\nY1)",
+        "X0\nY1 +\nZ2",
+        "(X0 + X1)\n(Y2)",
+        "(X0)\n(Y1) + Z2",
+        "Z1 + 2 (X0\nY1)",
+        " ".join(f"X{k}" for k in range(20)) + "\nY20\n0.5 Z0",
+        "(X0)\n(Y1)\n+ Z2",
+        "X0 Y1 Z2 X3 Y4 Z5 X6\nY7",
+    ],
+)
+def test_a_product_that_was_broken_by_hand_is_not_split(text, longer):
+    with pytest.raises(InputError, match="a factor or a new term"):
+        parse_operator(text + longer)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "Z0 Z1\nZ2 Z3\nZ0 Z2\nZ2 + Z3",
+        "Z0 Z1 Z2 Z3\nX4 + X5\n0.5 Y0",
+        "Z(0) @ Z(1) @ Z(2) @ Z(3)\nX(4) + X(5)",
+        "X0 X1 X2 X3 X4 X5 X6 X7\nZ8 Z9\nZ9 Z10",
+        "(X0 X1) * 0.5\n(Z2 Z3) * 0.25",
+        "0.5 * (X(0) + X(1))\n(0.25 * X(0)) @ Y(1)",
+        "0.5 Z0\n(0.25 X1)",
+        "0.5 * (Z0 Z1\nZ1 Z2)",
+    ],
+)
+def test_lines_are_added_where_the_file_shows_that_they_are_terms(text):
+    assert terms(text) == terms(text.replace("\n", " + "))

@@ -10,6 +10,7 @@ from typing import TypeAlias
 import numpy as np
 
 from qshard.errors import InputError
+from qshard.formats.line_breaks import LineBreaks
 from qshard.formats.text import NUMPY_TYPE, located, log, parse_complex
 from qshard.model.expression import MAX_DEPTH
 from qshard.model.pauli import PauliSum, string_masks
@@ -23,7 +24,6 @@ _NUMBER = rf"{_REAL}(?:j| *[+-] *{_REAL}j)?"
 _BARE_NUMBER = rf"{_REAL}(?:j|[+-]{_REAL}j| *[+-] *{_REAL}j(?! *\*))?"
 """With spaces and a `*` after it, `a + bj` is a sum as in Python."""
 _REAL_OR_CONSTANT = re.compile(rf" *[+-] *({_REAL})j *\*")
-_WITH_COEFFICIENT = re.compile(r"\(+\s*-?\.?\d")
 _MORE_PAULIS = rf"{_QUBIT}(?: *+[*@]?+ *+(?:[XYZ]|Pauli[XYZ]){_QUBIT})*+"
 _TOKEN = re.compile(
     rf"(\s*+)(?:(?P<number>{_BARE_NUMBER})|(?P<enclosed_number>\(-?{_NUMBER}\))"
@@ -63,16 +63,6 @@ def parse_formula(text: str, source: str) -> PauliSum:
         raise InputError(f"{source}: {error}") from None
 
 
-def _may_be_wrapped(text: str, place: int, width: int) -> bool:
-    """Whether the line before `place` was too full for its word, which may be one more factor."""
-    end = text.rfind("\n", 0, place)
-    before = text[text.rfind("\n", 0, end) + 1 : end].rstrip()
-    word = text[place : place + width].split()[0]
-    qubits = {*re.findall(r"[IXYZ]\D{0,9}(\d+)", re.split("[+-]", before)[-1])}
-    is_factor = qubits.isdisjoint(re.findall(r"\d+", word)[:1])
-    return is_factor and " " in before.strip() and len(before) + 1 + len(word) > width
-
-
 class _FormulaReader:
     """A recursive-descent parser that multiplies out parentheses as it goes."""
 
@@ -80,21 +70,17 @@ class _FormulaReader:
         self._text, self._matches = text, _TOKEN.finditer(text)
         self._word, self._kind, self._starts_line, self._place = "", "", False, 0
         self._expanded = 0
-        self._has_identity = self._has_signs = False
+        self._has_identity = False
         self._last_kind = ""
-        self._bare_lines: list[tuple[int, str]] = []
-        """The place and first word of each line that starts with neither a sign nor a number."""
+        self._breaks = LineBreaks(text)
         self._advance()
 
     def read(self) -> _Terms:
         terms = self._sum(0)
         if self._word:
             raise InputError("a ')' has no '('")
-        if self._bare_lines and self._has_signs:
-            width = max(len(line.rstrip()) for line in self._text.split("\n"))
-            for place, word in self._bare_lines:
-                if _may_be_wrapped(self._text, place, width):
-                    raise self._factor_or_term(place, word)
+        if place := self._breaks.first_in_doubt():
+            raise self._factor_or_term(place)
         if self._has_identity and re.search(rf"[+-] *\(?-?{_REAL} *\Z", self._text[-80:]):
             raise InputError(
                 "the file ends in a bare number, though it writes constants with I, so it seems to "
@@ -117,28 +103,28 @@ class _FormulaReader:
     def _sum(self, depth: int) -> _Terms:
         if depth > MAX_DEPTH:
             raise InputError(f"parentheses are nested more than {MAX_DEPTH} deep")
+        start = self._place
         terms = self._product(depth)
+        count = len(terms)
         while self._word not in ("", ")"):
-            start = self._place, self._word
+            place, word, kind = self._place, self._word, self._kind
             is_after_term = any(terms[-1][1:]) or self._last_kind == "identity"
-            is_bracket = self._word == "(" or self._kind == "enclosed_paulis"
-            self._has_signs |= depth > 0 or self._word == "+" or not self._starts_line
-            if self._kind in _OPERATORS:
-                self._bare_lines.append(start)
+            self._breaks.has_signs |= depth > 0 or word == "+" or not self._starts_line
+            self._breaks.adds_lines |= not depth and is_after_term and kind == "number"
             more = self._product(depth)
-            # PennyLane prints one term as (0.5 * X(0)) @ Y(1).
+            is_bracket = word == "(" or kind == "enclosed_paulis"
             if is_bracket and not (len(more) == 1 and is_after_term):
-                raise self._factor_or_term(*start)
-            if is_bracket and not _WITH_COEFFICIENT.match(self._text, start[0]):
-                self._bare_lines.append(start)
+                raise self._factor_or_term(place)
+            if is_bracket or kind in _OPERATORS:
+                self._breaks.note(place, start if count == 1 else None, depth > 0)
+            start, count = place, len(more)
             terms += more
         return terms
 
-    def _factor_or_term(self, place: int, word: str) -> InputError:
-        self._place = place
+    def _factor_or_term(self, place: int) -> InputError:
+        self._place, word = place, self._text[place : place + 40].split()[0]
         return InputError(
-            f"nothing stands before {word[:40]!r}, so it may be a factor or a new term; "
-            "write '*' or '+'"
+            f"nothing stands before {word!r}, so it may be a factor or a new term; write '*' or '+'"
         )
 
     def _product(self, depth: int) -> _Terms:
@@ -149,7 +135,7 @@ class _FormulaReader:
                 self._advance()
             elif self._starts_line:
                 if self._kind in _OPERATORS and not starts_with_pauli:
-                    raise self._factor_or_term(self._place, self._word)
+                    raise self._factor_or_term(self._place)
                 break
             elif self._kind == "number":
                 raise InputError(f"'+' or '*' is missing before {self._word[:40]!r}")
