@@ -330,10 +330,7 @@ def test_an_angle_that_is_a_long_recurrence(steps):
     close(ours.data.evs, theirs.data.evs)
 
 
-TOO_WIDE = pytest.mark.xfail(strict=True, reason="only gates of up to 12 qubits are tried")
-
-
-@pytest.mark.parametrize("width", [2, pytest.param(11, marks=TOO_WIDE)])
+@pytest.mark.parametrize("width", [2, 11])
 @pytest.mark.parametrize("state", [0, 1])
 def test_a_reversed_gate_that_is_controlled_again(width, state):
     inner, circuit = QuantumCircuit(width), QuantumCircuit(width + 2)
@@ -344,6 +341,44 @@ def test_a_reversed_gate_that_is_controlled_again(width, state):
     once = inner.to_gate().control(1, annotated=False).reverse_ops()
     circuit.append(once.control(1, ctrl_state=state, annotated=False), circuit.qubits)
     pub = circuit, SparsePauliOp.from_sparse_list([("Z", [2], 1), ("XX", [2, 3], 1)], width + 2)
+    ours, theirs = (each.run([pub]).result()[0] for each in (Estimator(), StatevectorEstimator()))
+    close(ours.data.evs, theirs.data.evs)
+
+
+def controlled(gate, count=1):
+    return gate.control(count, annotated=False)
+
+
+def layers(width, depth):
+    circuit = QuantumCircuit(width)
+    for k in range(depth):
+        circuit.ry(0.4 + k, 0)
+        circuit.cx(0, 1)
+        circuit.rx(0.1 * k, 0)
+    return circuit.to_gate()
+
+
+CONTROLLED = {
+    "wide": lambda: controlled(layers(12, 2)),
+    "twice": lambda: controlled(controlled(layers(11, 2))),
+    "long": lambda: controlled(layers(2, 330), 2),
+    "unbound": lambda: controlled(library.UGate(Parameter("a"), 0.5, 0.9), 2),
+}
+
+
+@pytest.mark.parametrize("name", CONTROLLED)
+def test_a_reversed_gate_that_is_renamed(name):
+    gate = CONTROLLED[name]()
+    width = gate.num_qubits
+    plain, circuit = QuantumCircuit(width), QuantumCircuit(width)
+    plain.append(gate, plain.qubits)
+    assert all(each.controls for each in to_circuit(plain).gates)  # Its base is still taken.
+    gate = gate.reverse_ops()
+    gate.name = "mine"
+    circuit.ry(1.2, circuit.qubits)
+    circuit.append(gate, circuit.qubits)
+    operator = SparsePauliOp.from_sparse_list([(p, [2], 1) for p in "XYZ"], width)
+    pub = circuit, operator, [0.7] * circuit.num_parameters
     ours, theirs = (each.run([pub]).result()[0] for each in (Estimator(), StatevectorEstimator()))
     close(ours.data.evs, theirs.data.evs)
 

@@ -2,16 +2,16 @@
 
 import warnings
 from collections.abc import Sequence
-from contextlib import suppress
 from typing import Any
 
 import numpy as np
 from qiskit import circuit as qk
 from qiskit.exceptions import QiskitError
-from qiskit.quantum_info import Operator, Statevector, random_statevector
+from qiskit.quantum_info import Operator
 from qiskit.synthesis import synth_permutation_basic
 
 from qshard.adapters.qiskit.angles import AngleConversion, UnboundParameterError
+from qshard.adapters.qiskit.controls import is_base_under_controls
 from qshard.adapters.qiskit.evolution import exact_evolution, terms_commute
 from qshard.adapters.synthesis import evolution_gates, state_gates, unitary_gates
 from qshard.errors import InputError
@@ -20,7 +20,6 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.gates import GATES, modified
 
 _RENAMED = {"c3sx": "c3sqrtx", "rcccx": "rc3x", "global_phase": "gphase"}
-_MOST_TRIED_QUBITS, _MOST_TRIED_GATES = 12, 5000
 _STANDARD: Any = qk.library.get_standard_gate_name_mapping()
 
 
@@ -49,6 +48,7 @@ class CircuitConversion:
         self._width = source.num_qubits
         self._measured_qubits: set[int] = set()
         self._modifier_depth = 0
+        self._checked: dict[int, tuple[Any, bool]] = {}
         self._disturbed_qubits: set[int] = set()  # Those used since they were last reset.
         self.used_qubits: set[int] = set()
         self.measured: dict[Any, int] = {}
@@ -102,9 +102,7 @@ class CircuitConversion:
             return self._modified(op.base_op, op.modifiers, qubits)
         if _is_reversed(op) and hasattr(op, "__array__"):
             return self._matrix(op, qubits)
-        if _is_plainly_controlled(op, qubits) and not (
-            self._as_statevector and _holds_product_formula(op.base_gate)
-        ):
+        if _is_plainly_controlled(op, qubits) and self._follows_its_base(op):
             control = qk.ControlModifier(op.num_ctrl_qubits, op.ctrl_state)
             return self._modified(op.base_gate, [control], qubits)
         if hasattr(op, "to_instruction") and not isinstance(op, qk.Instruction):
@@ -117,6 +115,15 @@ class CircuitConversion:
         if definition is None:
             return self._matrix(op, qubits)
         return self._body(definition, qubits, clbits)
+
+    def _follows_its_base(self, op: Any) -> bool:
+        if id(op) not in self._checked:
+            is_formula = _holds_product_formula(op.base_gate)
+            follows = not (is_formula and self._as_statevector) and is_base_under_controls(
+                op, may_simulate=not (is_formula or _free_parameters(op))
+            )
+            self._checked[id(op)] = op, follows  # Holding the gate keeps its id from reuse.
+        return self._checked[id(op)][1]
 
     def _matrix(self, op: Any, qubits: tuple[int, ...]) -> list[Gate]:
         if not hasattr(op, "__array__") and not isinstance(op, qk.AnnotatedOperation):
@@ -241,29 +248,8 @@ def _is_reversed(op: Any) -> bool:
     return bool(op.name.count("_reverse") > base.count("_reverse"))
 
 
-def _has_another_definition(op: Any) -> bool:
-    """A further `control`, or a new name, hides a reversal. Small gates are tried on a state."""
-    if type(op) is not qk.ControlledGate or op.num_qubits > _MOST_TRIED_QUBITS:
-        return False
-    if _free_parameters(op) or _holds_product_formula(op.base_gate):
-        return False
-    closed = op.copy()
-    closed.ctrl_state = None
-    if closed.definition is None or len(closed.definition) > _MOST_TRIED_GATES:
-        return False
-    base, controls = op.base_gate, op.num_ctrl_qubits
-    state, ones = (
-        random_statevector(1 << base.num_qubits, 0),
-        Statevector.from_label("1" * controls),
-    )
-    with suppress(TypeError, QiskitError):  # A base may keep parameters that were bound since.
-        defined = state.tensor(ones).evolve(closed.definition)
-        return not np.allclose(defined.data, state.evolve(base).tensor(ones).data, 0, 1e-6)
-    return False
-
-
 def _is_plainly_controlled(op: Any, qubits: tuple[int, ...]) -> bool:
-    """Whether the gate is exactly its `base_gate` under controls.
+    """Whether the gate claims to be exactly its `base_gate` under controls.
 
     Some controlled gates have ancillas, or like `cu` an angle that their base lacks. And
     `assign_parameters` does not reach the definition of a base, which so keeps its old angles.
@@ -274,5 +260,4 @@ def _is_plainly_controlled(op: Any, qubits: tuple[int, ...]) -> bool:
     if op.num_ctrl_qubits + base.num_qubits != len(qubits):
         return False
     has_same_angles = _is_standard(base) and len(op.params) == len(_STANDARD[base.name].params)
-    is_plain = not op.params or isinstance(base, qk.library.UnitaryGate) or has_same_angles
-    return is_plain and not _has_another_definition(op)
+    return not op.params or isinstance(base, qk.library.UnitaryGate) or has_same_angles
