@@ -1,6 +1,6 @@
 # With shots, an open control inside `exp` or an overlapping sum is measured as closed
 
-State: open
+State: fixed
 
 **Found by** independent testing of the changes to the adapters, by a model.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** For those the device still takes PennyLane's eigenvalues, which ignore control values.
 
-**Fix.** None was tried yet.
+**Fix.** `spectrum_of` goes into an exponential, and into each group of a sum or product. Parts that overlap are diagonalised from their matrix, with orthogonal eigenvectors. PennyLane's are not, where it cannot tell that the matrix is Hermitian.
 
-**Test.** `tests/adapters/test_pennylane_parity.py::test_samples_of_an_open_control_inside_an_exponential`, an expected failure.
+**Test.** `tests/adapters/test_pennylane_parity.py::test_samples_of_an_open_control_inside_an_exponential`, `::test_samples_of_an_open_control_among_overlapping_parts`

@@ -327,7 +327,6 @@ def test_samples_of_an_observable_with_an_open_control(wrap, value):
     assert found == (1 if value else -1)
 
 
-@pytest.mark.xfail(strict=True, reason="PennyLane lists an exponential's eigenvalues")
 def test_samples_of_an_open_control_inside_an_exponential():
     def circuit():
         qml.X(1)
@@ -335,3 +334,25 @@ def test_samples_of_an_open_control_inside_an_exponential():
 
     found = qml.QNode(circuit, qml.device("qshard.qubit", wires=2), shots=20)()
     assert found == pytest.approx(np.exp(-0.5))
+
+
+@pytest.mark.parametrize(
+    "around",
+    [
+        lambda op: op + qml.X(2) + qml.Z(2),
+        lambda op: op @ (qml.X(2) @ qml.Z(2) @ qml.X(2)),
+        lambda op: qml.exp(0.3 * op + qml.X(2) + qml.Z(2), -0.5) @ qml.Z(3),
+        lambda op: op + qml.ctrl(qml.X(1), [0]) + qml.X(2) @ qml.X(1),
+        lambda op: qml.prod(qml.H(1), op, qml.H(1)),
+    ],
+)
+def test_samples_of_an_open_control_among_overlapping_parts(around):
+    observable = around(qml.ctrl(qml.Z(1), [0], control_values=[0]))
+    values, vectors = np.linalg.eigh(qml.matrix(observable, wire_order=range(4)))
+
+    def circuit(state):
+        qml.StatePrep(state, range(4))
+        return qml.sample(observable)
+
+    node = qml.QNode(circuit, QshardDevice(4, seed=0, ranks=1), shots=5)
+    close([node(state) for state in vectors.T], np.outer(values, np.ones(5)))

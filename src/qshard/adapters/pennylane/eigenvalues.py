@@ -11,6 +11,7 @@ from typing import Any, NamedTuple, TypeAlias
 import numpy as np
 import pennylane as qml
 from pennylane.exceptions import DeviceError
+from scipy.linalg import schur
 
 from qshard.adapters.pennylane.autodiff import as_array
 from qshard.adapters.pennylane.observables import Moment, pauli_terms
@@ -20,6 +21,7 @@ WireBits: TypeAlias = Mapping[Hashable, Ints]
 """For each wire, its bit in each state."""
 
 _MOST_DIAGONALISED_WIRES = 14
+_ROUNDING = 1e-12
 _PAULIS = {"X": qml.X, "Y": qml.Y, "Z": qml.Z}
 
 
@@ -42,23 +44,44 @@ def spectrum_of(observable: Any) -> Spectrum:
         return Spectrum(inner.gates, lambda bits: scalar * inner.values(bits))
     if isinstance(observable, qml.ops.Adjoint | qml.ops.Pow | qml.ops.Controlled):
         return _through_modifier(observable, spectrum_of(observable.base))
-    wires = observable.wires
+    if isinstance(observable, qml.ops.Exp):
+        inner, factor = spectrum_of(observable.base), as_array(observable.coeff)
+        return Spectrum(inner.gates, lambda bits: np.exp(factor * inner.values(bits)))
     if isinstance(observable, qml.ops.Sum | qml.ops.Prod):
-        if not observable.has_overlapping_wires:
-            parts = list(map(spectrum_of, observable.operands))
-            join: Any = sum if isinstance(observable, qml.ops.Sum) else math.prod
-            gates = [gate for part in parts for gate in part.gates]
-            return Spectrum(gates, lambda bits: join(part.values(bits) for part in parts))
-        groups = [{w for op in group for w in op.wires} for group in observable.overlapping_ops]
-        if (width := max(map(len, groups))) > _MOST_DIAGONALISED_WIRES:
-            raise DeviceError(
-                f"sampling this observable needs the eigenvectors of a matrix on {width} wires, "
-                f"and the limit is {_MOST_DIAGONALISED_WIRES}; take its expval, or use no shots"
-            )
+        is_sum = isinstance(observable, qml.ops.Sum)
+        parts = [_of_overlapping(group, is_sum) for group in observable.overlapping_ops]
+        join: Any = sum if is_sum else math.prod
+        gates = [gate for part in parts for gate in part.gates]
+        return Spectrum(gates, lambda bits: join(part.values(bits) for part in parts))
+    wires = observable.wires
     if isinstance(observable, qml.Projector) and len(observable.data[0]) == len(wires):
         state = dict(zip(wires, as_array(observable.data[0]), strict=True))
         return Spectrum([], lambda bits: 1.0 * math.prod(bits[w] == b for w, b in state.items()))
     gates, listed = observable.diagonalizing_gates(), as_array(observable.eigvals())
+    return Spectrum(gates, lambda bits: listed[index_of(bits, wires)])
+
+
+def _of_overlapping(operands: list[Any], is_sum: bool) -> Spectrum:
+    """Of their sum or product. PennyLane's eigenvectors are orthogonal only for some of those."""
+    if len(operands) == 1:
+        return spectrum_of(operands[0])
+    with qml.QueuingManager.stop_recording():
+        whole = (qml.ops.Sum if is_sum else qml.ops.Prod)(*operands)
+    if (width := len(wires := whole.wires)) > _MOST_DIAGONALISED_WIRES:
+        raise DeviceError(
+            f"sampling this observable needs the eigenvectors of a matrix on {width} wires, "
+            f"and the limit is {_MOST_DIAGONALISED_WIRES}; take its expval, or use no shots"
+        )
+    matrix = as_array(whole.matrix())
+    rounding = _ROUNDING * abs(matrix).max()
+    if whole.is_verified_hermitian or abs(matrix - matrix.conj().T).max() <= rounding:
+        listed, vectors = np.linalg.eigh(matrix)
+    else:
+        triangle, vectors = schur(matrix, output="complex")
+        listed = triangle.diagonal()
+        if abs(np.triu(triangle, 1)).max() > rounding:
+            raise DeviceError(f"{whole} cannot be sampled, since it has no orthogonal eigenbasis")
+    gates = [qml.QubitUnitary(vectors.conj().T, wires)]
     return Spectrum(gates, lambda bits: listed[index_of(bits, wires)])
 
 
