@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The angles of PennyLane's decomposition have left the trace.
 
-**Fix.** It is refused, like any decomposition of a trained operation none of whose numbers is trained. JAX gives the gradient.
+**Fix.** At first it was refused, like any decomposition of a trained operation none of whose numbers is trained. Now the device [makes its own gates](inputs-basis-rotation-wrong-gradient-at-hidden-pivots.md), which have the gradient.
 
 **Test.** `tests/adapters/test_pennylane_derivatives.py::test_a_trained_basis_rotation`

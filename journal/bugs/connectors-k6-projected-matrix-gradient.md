@@ -9,11 +9,14 @@ State: partly fixed
 **Cause.** The gate's angles follow only the unitary part of a change, and only the matrix's value was checked.
 
 **Fix.** The derivative of U†U is taken in the forward pass (`slopes.py`), and the gate is refused unless it vanishes. Diagonals and
-exponents are checked alike. This costs a further pass through the classical code that made the matrix. It works under autograd, PyTorch,
-`jax.grad` and `jax.jvp`. Under `jit`, `vmap` and `jacfwd` the numbers have no values yet, so the gradient there is still the projected one.
-The true gradient would need a non-unitary gate.
+exponents are checked alike. This costs a further pass through the classical code that made the matrix. Under JAX, each order of derivative is
+checked, and batches are looked into. Under `jit` the check is compiled too, and a callback raises the error when the function runs.
 
-A custom backward function of JAX or PyTorch before the matrix also prevents the check.
+What remains is a derivative that is taken from outside `jit`, `scan`, `cond` or `checkpoint`, or through a custom backward function.
+No check can work there. JAX traces such a function once, with no derivative in sight, and the same trace serves a caller who passes
+(cos x, sin x), for whom the gradient is right, and one who passes (1 + x, 0). The true gradient needs the mean of an anticommutator, and
+so a further qubit and a second circuit for every compiled matrix. That was not built.
 
 **Test.** `tests/adapters/test_pennylane_derivatives.py::test_a_gate_that_is_unitary_only_at_the_point_is_refused`,
-`tests/adapters/test_pennylane_derivatives.py::test_a_compiled_gradient_of_a_gate_that_is_unitary_only_at_the_point`
+`::test_a_compiled_gradient_of_a_gate_that_is_unitary_only_at_the_point`, `::test_a_gate_that_is_unitary_only_to_first_order`.
+`::test_the_gradient_of_a_compiled_gate_that_is_unitary_only_at_the_point` is an expected failure.

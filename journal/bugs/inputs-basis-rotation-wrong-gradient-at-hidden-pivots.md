@@ -1,6 +1,6 @@
 # `jax.grad` of a `BasisRotation` is wrong at a zero pivot that is no entry
 
-State: open
+State: fixed
 
 **Found by** independent testing of the changes to the adapters, by a model.
 
@@ -8,6 +8,10 @@ State: open
 
 **Cause.** Our refusal looks at the matrix's entries, but the pivots are those of the partly eliminated matrix.
 
-**Fix.** None was tried yet.
+**Fix.** No pivot of the user's matrix sets an angle any more. As for other trained matrices, it is multiplied by a fixed generic unitary, which further gates undo. Derivatives are then right at every matrix, under autograd and PyTorch too. On n orbitals that takes 2n² gates, where PennyLane has n²/2 for a real matrix and n² for a complex one.
 
-**Test.** `tests/adapters/test_pennylane_derivatives.py::test_a_complex_basis_rotation_near_the_identity`, an expected failure.
+The gradient by single entries also depends on what is made of a matrix that is not unitary. That follows PennyLane's scheme, so it equals `default.qubit`'s as before. It is refused where a pivot is below 0.01.
+
+PennyLane's value for a fixed complex matrix within 1e-6 of the identity was also off by up to 2e-3, and NaN for a complex permutation. Its gates are now checked on one particle, and replaced where they are inexact. The others stay, since stored runs hold them.
+
+**Test.** `tests/adapters/test_basis_rotation.py::test_small_and_hidden_pivots`, `::test_the_gradient_by_single_entries`

@@ -1,7 +1,5 @@
 """A traced number keeps its derivatives of every order, or the call is refused."""
 
-from contextlib import suppress
-
 import numpy as np
 import pennylane as qml
 import pytest
@@ -150,12 +148,7 @@ def test_a_trained_basis_rotation(interface):
         qml.BasisRotation([0, 1], qml.math.real(qml.RY.compute_matrix(x)))
         return qml.expval(qml.Z(0))
 
-    node, _ = on_both(circuit)
-    if interface == "jax":
-        close(derivative(node, 0.4, interface), np.sin(0.4))
-    else:
-        with pytest.raises(DeviceError, match="BasisRotation"):
-            derivative(node, 0.4, interface)
+    close(derivative(on_both(circuit)[0], 0.4, interface), np.sin(0.4))
 
 
 LEAVING = {
@@ -177,13 +170,50 @@ def test_a_gate_that_is_unitary_only_at_the_point_is_refused(name, interface):
         derivative(on_both(circuit)[0], 0.0, interface)
 
 
-@pytest.mark.xfail(strict=True, reason="under jit a matrix and its tangent have no values to check")
-def test_a_compiled_gradient_of_a_gate_that_is_unitary_only_at_the_point(jax):
+UNDER_JAX = {
+    "jit": lambda jax, f: jax.jit(jax.grad(f))(0.0),
+    "jacfwd": lambda jax, f: jax.jacfwd(f)(0.0),
+    "jit of jacfwd": lambda jax, f: jax.jit(jax.jacfwd(f))(0.0),
+    "vmap": lambda jax, f: jax.vmap(jax.grad(f))(np.zeros(2)),
+    "inner vmap": lambda jax, f: jax.grad(lambda x: jax.vmap(f)(x).sum())(np.zeros(2)),
+}
+
+
+def with_gate(gate):
     def circuit(x):
-        LEAVING["scaled"](x)
+        qml.Rot(0.2, 0.4, 0.6, 0)
+        gate(x)
         return qml.expval(qml.Z(0))
 
-    close(*(jax.jit(jax.grad(node))(0.0) for node in on_both(circuit)))
+    return on_both(circuit)
+
+
+@pytest.mark.parametrize(
+    ("name", "mode"),
+    [*(("scaled", mode) for mode in UNDER_JAX), ("diagonal", "jit"), ("exponent", "jit")],
+)
+def test_a_compiled_gradient_of_a_gate_that_is_unitary_only_at_the_point(jax, name, mode):
+    node, _ = with_gate(LEAVING[name])
+    with pytest.raises((DeviceError, jax.errors.JaxRuntimeError), match="does not stay unitary"):
+        UNDER_JAX[mode](jax, node).block_until_ready()
+
+
+@pytest.mark.parametrize("mode", UNDER_JAX)
+def test_a_compiled_gradient_of_a_gate_that_stays_unitary(jax, mode):
+    nodes = with_gate(lambda x: qml.QubitUnitary(qml.RY.compute_matrix(x + 1), 0))
+    close(*(UNDER_JAX[mode](jax, node) for node in nodes))
+
+
+def test_a_gate_that_is_unitary_only_to_first_order(jax):
+    ours, theirs = with_gate(lambda x: qml.QubitUnitary(np.eye(2) + 1j * x * qml.X(0).matrix(), 0))
+    close(jax.grad(ours)(0.0), jax.grad(theirs)(0.0))
+    with pytest.raises(DeviceError, match="does not stay unitary"):
+        jax.hessian(ours)(0.0)
+
+
+@pytest.mark.xfail(strict=True, reason="a function that is compiled first sees no derivative")
+def test_the_gradient_of_a_compiled_gate_that_is_unitary_only_at_the_point(jax):
+    close(*(jax.grad(jax.jit(node))(0.0) for node in with_gate(LEAVING["scaled"])))
 
 
 def test_small_tangents_under_jax(jax):
@@ -340,40 +370,6 @@ def test_a_second_derivative_where_the_first_tangent_is_zero(jax):
     close(jax.jvp(slope, (0.0,), (1.0,))[1], -2 * np.sin(0.4))
 
 
-TURN = np.array([[0, 1.0, 0.3], [-1, 0, 0.2], [-0.3, -0.2, 0]])
-
-
-def rotated_basis(jax, generator):
-    def circuit(x):
-        qml.X(0)
-        qml.RY(0.3, 2)
-        qml.BasisRotation([0, 1, 2], jax.scipy.linalg.expm(x * generator))
-        return qml.expval(qml.X(0) @ qml.X(1) + qml.Y(1) @ qml.X(2) + qml.Z(0) + qml.X(2))
-
-    return on_both(circuit)[0]
-
-
-@pytest.mark.parametrize("mode", ["grad", "jvp"])
-@pytest.mark.parametrize("generator", [TURN, TURN + 1j * abs(TURN)])
-def test_a_basis_rotation_that_is_trained_from_the_identity(jax, generator, mode):
-    node = rotated_basis(jax, generator)
-    with pytest.raises(DeviceError, match="away from the identity"):
-        jax.grad(node)(0.0) if mode == "grad" else jax.jvp(node, (0.0,), (1.0,))
-
-
-@pytest.mark.xfail(strict=True, reason="under jit a matrix and its tangent have no values to check")
-def test_a_compiled_gradient_of_a_basis_rotation_at_the_identity(jax):
-    node = rotated_basis(jax, TURN)
-    with suppress(DeviceError):
-        close(jax.jit(jax.grad(node))(0.0), (node(1e-4) - node(-1e-4)) / 2e-4, 1e-6)
-
-
-@pytest.mark.parametrize("generator", [TURN, TURN + 1j * abs(TURN), TURN * (abs(TURN) == 1)])
-def test_a_basis_rotation_whose_zeros_stay(jax, generator):
-    node = rotated_basis(jax, generator)
-    close(jax.grad(node)(0.7), (node(0.7001) - node(0.6999)) / 2e-4, 1e-6)
-
-
 @pytest.mark.parametrize("interface", INTERFACES)
 def test_a_fable_of_equal_entries(interface):
     def circuit(x):
@@ -404,17 +400,3 @@ def test_a_trained_power_that_is_only_a_matrix(interface, power):
 
     with pytest.raises(DeviceError, match="has no derivative; use"):
         derivative(on_both(circuit)[0], 0.4, interface)
-
-
-@pytest.mark.xfail(strict=True, reason="under jit PennyLane decomposes a real matrix wrongly")
-def test_the_value_of_a_compiled_basis_rotation(jax):
-    node = rotated_basis(jax, TURN)
-    with suppress(DeviceError):
-        close(jax.jit(node)(0.7), node(0.7))
-
-
-@pytest.mark.xfail(strict=True, reason="only the matrix's own entries are taken for pivots")
-def test_a_complex_basis_rotation_near_the_identity(jax):
-    node = rotated_basis(jax, TURN + 1j * abs(TURN))
-    with suppress(DeviceError):
-        close(jax.grad(node)(1e-6), (node(1e-2) - node(-1e-2)) / 2e-2, 1e-2)

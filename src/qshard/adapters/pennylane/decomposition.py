@@ -22,15 +22,15 @@ from qshard.adapters.pennylane.autodiff import (
     is_trained,
     numbers_of,
 )
+from qshard.adapters.pennylane.basis_rotation import basis_rotation
 from qshard.adapters.pennylane.gates import FixedState, is_native
 from qshard.adapters.pennylane.observables import pauli_terms
-from qshard.adapters.pennylane.slopes import steepest_slope
 from qshard.adapters.pennylane.trained_matrices import (
     MAX_TRAINED_WIRES,
-    check_stays_unitary,
     check_trainable_width,
     controlled,
     exponential,
+    if_stays_unitary,
     matrix_of,
     phase_gates,
     trained_state,
@@ -39,7 +39,6 @@ from qshard.adapters.pennylane.trained_matrices import (
 from qshard.adapters.synthesis import check_diagonalisable, check_unitary, commuting_blocks
 
 _MOST_MATRIX_WIRES = 10
-_ZERO_PIVOT = 1e-8
 _STATE_PREPARATIONS = (qml.StatePrep, qml.MottonenStatePreparation)
 _SUPERPOSITIONS = (qml.Superposition, qml.SumOfSlatersPrep)
 _DEFINED_BY_MATRIX = (qml.QubitUnitary, qml.SpecialUnitary, qml.BlockEncode)
@@ -99,13 +98,16 @@ def _parts(op: Any, used_wires: set[Any] | None, in_matrix: bool) -> list[Any]:
         return _power(op, in_matrix)
     if isinstance(op, qml.ops.Exp) and op.base.pauli_rep is not None:
         return _pauli_exponential(op)
+    if isinstance(op, qml.BasisRotation):
+        return basis_rotation(op)
     if isinstance(op, qml.DiagonalQubitUnitary):
         [diagonal] = op.data
         if is_known(diagonal):
             check_unitary(as_array(diagonal)[..., None, None], op.name)
         if not is_trained(op):
             return phase_gates(np.angle(as_array(diagonal)), op.wires.labels)
-        check_stays_unitary(diagonal, qml.math.abs(diagonal), op.name)
+        diagonal = if_stays_unitary(diagonal, diagonal, qml.math.abs(diagonal), op.name)
+        return list(op.compute_decomposition(diagonal, op.wires))
     if (
         isinstance(op, qml.BlockEncode)
         and is_trained(op)
@@ -123,34 +125,16 @@ def _decomposition(op: Any) -> list[Any]:
     """PennyLane's, unless its numbers have left the trace."""
     if isinstance(op, qml.BasisState) or not is_trained(op):
         return list(op.decomposition())
-    is_rotation = isinstance(op, qml.BasisRotation)
-    if is_rotation and qml.math.get_interface(*op.data) == "jax":
-        _check_pivots(op.data[0])
-        return list(op.decomposition())
     if type(op) is qml.FABLE and op.hyperparameters["tol"] == 0:
         # Or it leaves out the rotations whose angle is 0 at this point.
         return list(op.compute_decomposition(op.data[0], op.wires, tol=-1))
     parts = list(op.decomposition())
-    if is_rotation or (any(map(numbers_of, parts)) and not any(map(is_trained, parts))):
+    if any(map(numbers_of, parts)) and not any(map(is_trained, parts)):
         raise DeviceError(
             f"PennyLane's decomposition of {op.name} has no derivative in this interface; "
             "build it from gates, or try JAX"
         )
     return parts
-
-
-def _check_pivots(matrix: Any) -> None:
-    """PennyLane's Givens rotations take constants for their angles where an entry is zero."""
-    if is_known(matrix):
-        values = as_array(matrix)
-        is_zero, is_real = abs(values) < _ZERO_PIVOT, abs(values.imag).max() < _ZERO_PIVOT
-        fixed = matrix * is_zero + is_real * qml.math.imag(matrix)
-        if steepest_slope(fixed) > _ZERO_PIVOT * steepest_slope(matrix):
-            raise DeviceError(
-                "PennyLane's BasisRotation has no derivative where an entry of its matrix is zero "
-                "or all are real, and that changes; start away from the identity, or use "
-                "qml.SingleExcitation"
-            )
 
 
 def _power(op: Any, in_matrix: bool) -> list[Any]:
@@ -294,7 +278,7 @@ def _pauli_exponential(op: Any) -> list[Any]:
     parts = []
     if type(op) is qml.ops.Exp and is_trained(op):
         exponents = sum(time * weight * (1 + np.sin(k) ** 2) for k, (_, weight) in enumerate(terms))
-        check_stays_unitary(exponents, qml.math.imag(exponents), op.name)
+        time = if_stays_unitary(time, exponents, qml.math.imag(exponents), op.name)
     for block in commuting_blocks(x, z) if terms else ():
         own = dict(terms[k] for k in block)
         if len(own) == 1:

@@ -1,5 +1,6 @@
 """Derivatives of the classical code before a gate, taken during the forward pass."""
 
+from collections.abc import Iterator
 from graphlib import TopologicalSorter
 from typing import Any
 
@@ -9,14 +10,18 @@ from autograd.core import VJPNode, backward_pass
 from autograd.misc import flatten
 from autograd.tracer import isbox
 
-from qshard.adapters.pennylane.autodiff import as_array, is_known
+from qshard.adapters.pennylane.autodiff import as_array
 
 
-def steepest_slope(numbers: Any, seed: int = 0) -> float:
+def steepest_slope(numbers: Any, seed: int = 0) -> Any:
     """The largest derivative of a generic sum of the numbers, by whatever is differentiated.
 
-    It is 0 where that cannot be known yet, as while JAX compiles or batches.
+    While JAX compiles it has no value yet. It is 0 where no derivative can be seen, as in a
+    function that is compiled first and differentiated afterwards.
     """
+    if qml.math.get_interface(numbers) == "jax":
+        sizes = [abs(each).max() for each in _jax_slopes(numbers)]
+        return qml.math.max(qml.math.stack(sizes)) if sizes else 0.0
     weights = np.random.default_rng(seed).normal(size=(2, *qml.math.shape(numbers)))
     weights = qml.math.convert_like(weights[0] + 1j * weights[1], numbers)
     total = qml.math.real(qml.math.sum(numbers * weights))
@@ -31,12 +36,6 @@ def steepest_slope(numbers: Any, seed: int = 0) -> float:
             return _torch_slope(total)
         except RuntimeError:  # A backward pass has freed the graph, so no other can follow.
             return 0.0
-    if (
-        hasattr(total, "tangent")
-        and is_known(total)
-        and is_known(slope := _replayed(total.tangent))
-    ):
-        return max(abs(float(as_array(slope))), steepest_slope(total.primal))
     return 0.0
 
 
@@ -70,14 +69,28 @@ def _torch_slope(total: Any) -> float:
     return steepest
 
 
-def _replayed(tangent: Any) -> Any:
+def _jax_slopes(numbers: Any, is_slope: bool = False) -> Iterator[Any]:
+    """Their derivatives of each order that is being taken, along some direction, out of batches."""
+    import jax
+
+    if hasattr(numbers, "batch_dim"):
+        yield from _jax_slopes(numbers.val, is_slope)
+    elif hasattr(numbers, "tangent"):
+        yield from _jax_slopes(numbers.primal, is_slope)
+        tangent, recording = numbers.tangent, getattr(numbers._trace, "tangent_trace", None)
+        yield from _jax_slopes(_replayed(tangent, recording) if recording else tangent, True)
+    elif is_slope and isinstance(numbers, jax.Array | np.ndarray):
+        yield numbers
+
+
+def _replayed(tangent: Any, recording: Any) -> Any:
     """JAX's backward mode only records how it follows from the inputs', which get values here."""
     rng, values, waiting = np.random.default_rng(0), dict[int, Any](), [tangent]
     while waiting:
         step = getattr(tracer := waiting[-1], "parent", None)
         if id(tracer) in values:
             waiting.pop()
-        elif not hasattr(tracer, "parent"):
+        elif getattr(tracer, "_trace", None) is not recording:
             values[id(tracer)] = tracer
         elif step is None:
             known = tracer.get_const()
@@ -88,7 +101,7 @@ def _replayed(tangent: Any) -> Any:
         elif missing := [each for each in step.in_tracers if id(each) not in values]:
             waiting += missing
         elif step.primitive.name == "custom_lin":  # A `custom_vjp` has no forward rule.
-            return tangent
+            return None
         else:
             found = step.primitive.bind(
                 *(values[id(each)] for each in step.in_tracers), **step.params

@@ -6,7 +6,7 @@ fixed unitary in general position, which a constant gate undoes. The product has
 angles are smooth, and autodiff carries derivatives of any order through them.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from functools import cache
 from typing import Any
 
@@ -43,54 +43,81 @@ def trained_state(state: Any, wires: Sequence[Any]) -> list[Any]:
 
 
 def trained_unitary(matrix: Any, wires: Sequence[Any], name: str) -> list[Any]:
-    """Eliminates each column in turn, mixing rows that are neighbours in the Gray code."""
-    count, size = len(wires), 1 << len(wires)
+    """Mixes only rows that are neighbours in the Gray code."""
+    count, gates = len(wires), []
+    mixed, undoing = in_general_position(matrix, name)
+    for rows, angle in eliminated(mixed, [index ^ (index >> 1) for index in range(1 << count)]):
+        if len(rows) == 1:
+            gates.append(_where(qml.GlobalPhase(-angle), wires, rows[0]))
+            continue
+        upper, lower = rows
+        target = count - (upper ^ lower).bit_length()
+        others = [place for place in range(count) if place != target]
+        rotation = qml.RY((2 if upper < lower else -2) * angle, wires[target])
+        values = [(upper >> (count - 1 - place)) & 1 for place in others]
+        gates.append(controlled(rotation, [wires[place] for place in others], values))
+    return [*gates, qml.QubitUnitary(undoing, wires)]
+
+
+def in_general_position(matrix: Any, name: str) -> tuple[Any, Any]:
+    """A unitary without zeros, and the fixed one that must follow it to give `matrix`."""
+    size = qml.math.shape(matrix)[-1]
     mixer = _general_unitary(size, 0)
     mixed = _times(mixer, qml.math.cast(matrix, complex))
+    squares = qml.math.conj(qml.math.swapaxes(mixed, -1, -2)) @ mixed
     if is_known(matrix):
         check_unitary(as_array(matrix), name)
-        check_stays_unitary(matrix, qml.math.conj(qml.math.swapaxes(mixed, -1, -2)) @ mixed, name)
-    else:  # No error can be raised from compiled code, but the device refuses NaN.
-        squares = qml.math.conj(qml.math.swapaxes(mixed, -1, -2)) @ mixed
+    else:  # The device refuses NaN.
         error = qml.math.max(qml.math.abs(squares - np.eye(size)))
         mixed = mixed * qml.math.where(error > ROUNDING_TOLERANCE, np.nan, 1.0)
-    order = [index ^ (index >> 1) for index in range(size)]
-    rows = {index: mixed[..., index, :] for index in order}
-    gates = [qml.QubitUnitary(mixer.conj().T, wires)]  # Last to first.
+    return if_stays_unitary(mixed, matrix, squares, name), mixer.conj().T
+
+
+def eliminated(unitary: Any, order: Sequence[int]) -> list[tuple[tuple[int, ...], Any]]:
+    """Its factors, first to last: a row and its phase, or neighbours in `order` and their angle."""
+    rows = {index: unitary[..., index, :] for index in order}
+    factors: list[tuple[tuple[int, ...], Any]] = []
     for done, column in enumerate(order):
         for index in order[done:]:
             phase = _phase(rows[index][..., column])
             rows[index] = rows[index] * qml.math.exp(-1j * phase)[..., None]
-            gates.append(_where(qml.GlobalPhase(-phase), wires, index))
-        for step in range(size - 1, done, -1):
+            factors.append(((index,), phase))
+        for step in range(len(order) - 1, done, -1):
             upper, lower = order[step - 1], order[step]
             kept, removed = (qml.math.real(rows[k][..., column]) for k in (upper, lower))
-            half = qml.math.arctan2(removed, kept)
-            cos, sin = qml.math.cos(half)[..., None], qml.math.sin(half)[..., None]
+            angle = qml.math.arctan2(removed, kept)
+            cos, sin = qml.math.cos(angle)[..., None], qml.math.sin(angle)[..., None]
             first, second = rows[upper], rows[lower]
             rows[upper], rows[lower] = cos * first + sin * second, cos * second - sin * first
-            target = count - (upper ^ lower).bit_length()
-            others = [place for place in range(count) if place != target]
-            rotation = qml.RY((2 if upper < lower else -2) * half, wires[target])
-            values = [(upper >> (count - 1 - place)) & 1 for place in others]
-            gates.append(controlled(rotation, [wires[place] for place in others], values))
-    return gates[::-1]
+            factors.append(((upper, lower), angle))
+    return factors[::-1]
 
 
-def check_stays_unitary(entries: Any, constant: Any, name: str) -> None:
-    """`constant` is computed from a gate's `entries`, and is the same for every unitary gate.
+def if_stays_unitary(result: Any, entries: Any, constant: Any, name: str) -> Any:
+    """`result`, if `constant`, which is the same for all unitary `entries`, has no slope.
 
-    Angles follow only the unitary part of a change, so the gradient would lack the rest.
+    Angles follow only the unitary part of a change, so the gradient would lack the rest. Compiled
+    code makes the check when it computes `result`.
     """
     is_single = qml.math.get_dtype_name(entries) in ("float32", "complex64")
     least, share = _SINGLE_DRIFT if is_single else _DOUBLE_DRIFT
-    drift = steepest_slope(constant)
-    # One generic sum of the entries may happen to be stationary, but not several.
-    if drift > least and all(drift > share * steepest_slope(entries, seed) for seed in range(4)):
-        raise DeviceError(
-            f"{name} does not stay unitary as the numbers that are differentiated change; "
-            "build it from trained angles, or use qml.SpecialUnitary"
-        )
+
+    def check(drift: Any, slopes: Iterable[Any]) -> Any:
+        if drift > least and all(drift > share * slope for slope in slopes):
+            raise DeviceError(
+                f"{name} does not stay unitary as the numbers that are differentiated change; "
+                "build it from trained angles, or use qml.SpecialUnitary"
+            )
+        return np.True_
+
+    if is_known(drift := steepest_slope(constant)):
+        # One generic sum of the entries may happen to be stationary, but not several.
+        check(drift, (steepest_slope(entries, seed) for seed in range(4)))
+        return result
+    import jax
+
+    slopes = [steepest_slope(entries)]
+    return result * jax.pure_callback(check, np.True_, drift, slopes, vmap_method="sequential")
 
 
 def check_trainable_width(name: str, wires: Sequence[Any]) -> None:
