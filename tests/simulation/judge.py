@@ -30,8 +30,8 @@ class _Run:
     """Whether anybody has stopped it, or given it another goal."""
     may_be_deleted: bool = False
     is_gone: bool = False
-    earlier_goals: tuple = ()
-    """Those that it has had since its last step. A change that is refused brings one back."""
+    job_before: bytes | None = None
+    """The goal that a new plan or new options have just replaced. Their refusal brings it back."""
 
 
 class Judge:
@@ -201,11 +201,14 @@ class Judge:
             self._require(is_right, f"{name} has {step.energy} at step {step.step}")
             age_s = self._world.now - run.created_at + _MOST_OVERLAP_S
             self._require(0 <= step.seconds <= age_s, f"a step of {name} is older than the run")
-            run.earlier_goals = ()
-        is_taken_back = now.state == "refused" and _parts_of_goal(entry) in run.earlier_goals
-        if _parts_of_goal(entry) != _parts_of_goal(before):
-            run.earlier_goals += (_parts_of_goal(before),)
+            run.job_before = None
+        is_taken_back = now.state == "refused" and now.job == run.job_before
         is_restarted = was.state in _AT_REST and now.state not in _AT_REST
+        is_replanned = entry.change == "replan"
+        if now.job != was.job or is_restarted or is_replanned:
+            is_resized = was.job and goal_of(before).options != goal_of(entry).options
+            is_on_trial = (is_replanned or is_resized) and not is_taken_back
+            run.job_before = was.job if is_on_trial else None
         if is_restarted or (now.total_steps != was.total_steps and not is_taken_back):
             self._goals_left[run.problem] -= 1
             what = "was restarted" if was.state == "stopped" else "was submitted again"
