@@ -270,6 +270,31 @@ def test_a_leader_that_is_cut_off_does_not_refuse_a_run_for_lack_of_machines(pla
     play(story, work)
 
 
+@pytest.mark.parametrize("state", ["done", "failed"])
+def test_a_run_that_its_last_leader_ended_meanwhile_gets_no_ranks(play, monkeypatch, state):
+    """It has no stored state, so a job would want ranks for that."""
+    launches = []
+
+    async def launch(_, job):
+        launches.append(job)
+        raise RefusedError("no machines")
+
+    async def story(leader):
+        old, goal = Run(leader.log), codec.encode(calls.Goal(1, "final", DEFAULTS))
+        old.begin_epoch(queued := Activity(state="queued", total_steps=1, job=goal))
+        leader.election.lease = replace(leader.election.lease, queue=("a",))
+        await leader.handler.inherit_queue()
+        commit_step(old)
+        old.note(replace(queued, state=state, message=(message := "why" * (state == "failed"))))
+        while leader.job and not launches:
+            await asyncio.sleep(0.01)
+        assert not launches
+        assert (leader.entry.activity.state, leader.entry.activity.message) == (state, message)
+
+    monkeypatch.setattr("qshard.cluster.coordinator.job_runner.JobRunner._launch", launch)
+    play(story, work=None)
+
+
 def test_only_a_request_starts_a_run_that_its_last_leader_finished_meanwhile(play, monkeypatch):
     async def story(leader):
         old, goal = Run(leader.log), codec.encode(calls.Goal(1, "never", DEFAULTS))

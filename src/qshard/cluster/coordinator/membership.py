@@ -254,6 +254,13 @@ class Membership:
             del self.machines[machine.name]
             self.note_change(may_return_soon)
 
+    def evict_overdue(self, machines: Iterable[Machine]) -> None:
+        """The neighbours of a silent machine may notice it first."""
+        silent = [each for each in machines if self.is_overdue(each) and not each.lost]
+        self.excused.update(each.name for each in silent if self._may_be_cut_off(each))
+        for machine in silent:
+            self.evict(machine, "silent, and its neighbours have lost it too")
+
     def silence_at_peers_s(self, job: str, index: int) -> float:
         """Since any rank got data from the machine that has this place in the job's roster."""
         heard_at = -math.inf

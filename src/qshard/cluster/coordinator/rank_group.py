@@ -4,7 +4,7 @@ import asyncio
 import math
 from bisect import bisect_right
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import dataclass
 from itertools import accumulate
 from typing import Any
@@ -261,18 +261,27 @@ class RankGroup:
             return list(round_.answers.values())
         if round_.awaited:
             await asyncio.sleep(_LATE_REPORTS_S)
-        self._evict_overdue(round_)
-        raise diagnose([(each.name, report) for each, report in round_.failures], self.name_of)
+        if (failure := self._diagnosis(round_)).cause == "link":
+            await self._await_word(round_, failure.culprits)
+        self._membership.evict_overdue(round_.answers)
+        raise self._diagnosis(round_)
 
-    def _evict_overdue(self, round_: Round) -> None:
-        """The neighbours of a silent machine may notice it first."""
-        for machine in list(filter(self._membership.is_overdue, round_.answers)):
-            self._membership.evict(machine, "silent, and its neighbours have lost it too")
+    def _diagnosis(self, round_: Round) -> Failure:
+        return diagnose([(each.name, report) for each, report in round_.failures], self.name_of)
+
+    async def _await_word(self, round_: Round, ends: Container[str]) -> None:
+        """A link is to blame only if both of its ends have outlived it."""
+        since, reporters = clock.now(), {machine for machine, _ in round_.failures}
+        for end in [each for each in self._machines if each.name in ends and each not in reporters]:
+            while not (end.lost or end.heard_at > since or self._membership.is_overdue(end)):
+                await asyncio.sleep(_LATE_REPORTS_S)
+            if end.lost:  # Perhaps after it had answered.
+                round_.lose(end)
 
     def _stall(self, round_: Round, waited_s: float) -> Failure:
-        self._evict_overdue(round_)
+        self._membership.evict_overdue(round_.answers)
         if round_.failures:
-            return diagnose([(each.name, report) for each, report in round_.failures], self.name_of)
+            return self._diagnosis(round_)
         activities = filter(None, (each.heartbeat.jobs.get(self.job) for each in round_.awaited))
         waits = {rank: peers for each in activities for rank, peers in each.waits}
         ranks = sorted(holding_up(waits))

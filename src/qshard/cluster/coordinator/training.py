@@ -23,7 +23,7 @@ from qshard.cluster.protocol.calls import Goal
 from qshard.cluster.protocol.events import Notice, NoticeKind, RunState
 from qshard.cluster.protocol.goals import is_complete
 from qshard.compiler.miscompiled import is_miscompiled, may_be_miscompiled
-from qshard.errors import InputError
+from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
 from qshard.optimizers.state import OptimizerState, join_blocks
 from qshard.rank.requests import Grow, Prepare, Step
@@ -173,7 +173,10 @@ class TrainingJob(RunJob):
     async def prepare(self) -> bool:
         """Check the stored files once, and say whether there is work that needs ranks."""
         await super().prepare()
-        if self.entry.activity.state == "stopped":  # A stop has landed, though its call failed.
+        # A stop has landed though its call failed, or the last leader has ended the run meanwhile.
+        if self.entry.activity.state == "failed":
+            raise QshardError(self.entry.activity.message)
+        if self.entry.activity.state in ("stopped", "done"):
             return False
         if self._replanned_at is None:
             await self._refuse_a_wrong_plan()

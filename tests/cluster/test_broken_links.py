@@ -1,0 +1,66 @@
+"""A broken link counts against its two ends only if both have outlived it."""
+
+import asyncio
+from types import SimpleNamespace
+
+import pytest
+
+from qshard.cluster.coordinator.failure import Failure
+from qshard.cluster.coordinator.membership import Machine, Membership, Round
+from qshard.cluster.coordinator.rank_group import RankGroup
+from qshard.cluster.protocol import orders
+from qshard.wire import clock
+from qshard.wire.cluster_file import Timeouts
+
+PATIENT = Timeouts(silence_s=1000)
+
+
+def failure_after(news, has_answered=False):
+    """n0 loses its link to n1. `news(membership, n1)` comes after the time for late reports."""
+
+    async def play():
+        membership, channel = Membership(PATIENT), SimpleNamespace(post=id, abort=int)
+        for name in "n0", "n1", "n2":
+            hello = orders.Hello(name, "", 0, 1, 1, {}, orders.Heartbeat())
+            membership.machines[name] = Machine(hello, channel)
+        reporter, peer, _ = machines = list(membership.machines.values())
+        group = RankGroup("", dict.fromkeys(machines, 1), None, membership, PATIENT)
+        round_ = Round(machines)
+        if has_answered:
+            round_.hear(peer, orders.Worked(round_.ticket, ()))
+        round_.hear(reporter, orders.Failed(round_.ticket, "link", "reset", (1,)))
+        finishing = asyncio.create_task(group.finish(round_))
+        await asyncio.wait([finishing], timeout=0.2)
+        while not finishing.done():
+            news(membership, peer)
+            await asyncio.wait([finishing], timeout=0.01)
+        with pytest.raises(Failure) as raised:
+            await finishing
+        return raised.value.cause, raised.value.culprits, membership.excused
+
+    return asyncio.run(play())
+
+
+@pytest.mark.parametrize("has_answered", [False, True])
+def test_a_death_that_the_leader_hears_of_late_is_not_the_neighbours_fault(has_answered):
+    found = failure_after(lambda membership, peer: membership.evict(peer, "closed"), has_answered)
+    assert found == ("crash", ("n1",), set())
+
+
+def test_both_ends_are_suspected_once_the_other_is_heard():
+    found = failure_after(lambda _, peer: setattr(peer, "heard_at", clock.now()))
+    assert found == ("link", ("n0", "n1"), set())
+
+
+def test_an_end_that_stays_silent_is_lost():
+    found = failure_after(lambda _, peer: setattr(peer, "heard_at", clock.now() - 1000))
+    assert found == ("crash", ("n1",), set())
+
+
+def test_a_leader_that_hears_nobody_else_blames_nobody():
+    def cut_off(membership, _):
+        for name in membership.machines.keys() - {"n0"}:
+            membership.machines[name].heard_at -= 1000
+        membership.lease_renewed_at = clock.now() - 1000
+
+    assert failure_after(cut_off) == ("crash", ("n1", "n2"), {"n1", "n2"})
