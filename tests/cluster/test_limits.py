@@ -15,14 +15,15 @@ import qshard
 from qshard.cluster.client import submission
 from qshard.cluster.node import supervisor
 from qshard.cluster.node.limits import ForkError, lasting_cause
+from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import AttemptError
-from qshard.storage.directory import DirectoryLog
+from qshard.storage.directory import DirectoryLog, RunFolder
 from qshard.storage.run import Run
 from qshard.storage.view import RunView
 from tests.support import commands
 from tests.support.clusters import assert_matches_reference_run, role, said, steps_in, train
 from tests.support.commands import SmallProblem
-from tests.support.runs import flip_a_bit
+from tests.support.runs import create_run, flip_a_bit
 
 
 def limited(kind, size):
@@ -53,6 +54,28 @@ def test_a_limit_is_named_without_a_retry(tmp_path, arm, kind, size, qubits, opt
         "\n"
     )[:-1]
     assert remedy in refusal
+
+
+def test_a_run_that_cannot_be_read_for_lack_of_descriptors_is_a_refusal(tmp_path):
+    create_run(RunFolder(tmp_path))
+    refused = commands.qshard("status", tmp_path, expect=3, **limited(resource.RLIMIT_NOFILE, 4))
+    assert "ulimit -n" in refused.stderr
+
+
+def test_an_agent_without_descriptors_names_the_limit(standing, tmp_path, monkeypatch, capfd):
+    python = tmp_path / "python"
+    python.write_text(f'#!/bin/sh\nulimit -n 10\nexec "{sys.executable}" "$@"\n')
+    python.chmod(0o700)
+    settings = NodeSettings(
+        cluster=standing().file, name="n", instance="", slots=1, coordinator=None
+    )
+    with monkeypatch.context() as patch:
+        patch.setattr(sys, "executable", str(python))
+        agent, line = supervisor.spawn("node.agent", settings)
+    with line:
+        assert agent.wait() == 1
+    errors = capfd.readouterr().err
+    assert "ulimit -n" in errors and "Traceback" not in errors
 
 
 def test_a_private_cluster_that_cannot_start_is_not_waited_for(client, run, monkeypatch):

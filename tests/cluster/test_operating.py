@@ -123,6 +123,10 @@ def test_metrics_are_served_on_loopback_also_when_the_cluster_is_gone(standing):
             text = scrape()
             assert samples_in(text, "r")["energy"] == cluster.client.status("r").energy
             assert samples_in(text, "none") == {"up": 0}
+            away = cluster.path.rename(cluster.path.with_name("away"))
+            assert samples_in(scrape(), "r") == {"up": 0}
+            away.rename(cluster.path)
+            assert samples_in(scrape(), "r")["up"] == 1
             cluster.kill(0)
             assert samples_in(scrape(), "r") == {"up": 0}
         finally:

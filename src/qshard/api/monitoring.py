@@ -1,7 +1,7 @@
 """The figures of `status`, for Prometheus."""
 
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from functools import partial
 from typing import get_args
 
@@ -65,7 +65,12 @@ def serving_metrics(
 def _readable(names: Sequence[str], cluster: Cluster) -> dict[str, RunStatus | None]:
     """A new connection, unlike one that has been answered, does not wait out a missing leader."""
     found: dict[str, RunStatus | None] = dict.fromkeys(names)
-    with connected(cluster) as connection:
+    with ExitStack() as stack:
+        try:
+            connection = stack.enter_context(connected(cluster))
+        except QshardError as error:
+            log.warning("warning: no run can be read: %s", error)
+            return found
         for name in names:
             try:
                 found[name] = connection.client.status(name)

@@ -1,5 +1,6 @@
 """The list of commands, and how failures and signals become one line and an exit code."""
 
+import errno
 import gc
 import logging
 import os
@@ -69,6 +70,10 @@ def main() -> NoReturn:
     except typer.TyperException as error:
         _fail(f"error: {error.format_message()} See --help.", InputError.exit_code)
     except QshardError as error:
+        cause = error.__context__
+        is_out_of_files = isinstance(cause, OSError) and cause.errno == errno.EMFILE
+        if cause and is_out_of_files and not isinstance(error, RefusedError):
+            _fail(f"error: {error}. {exceeded_limit(cause)}", RefusedError.exit_code)
         _fail(f"error: {error}", error.exit_code)
     except BrokenPipeError:  # The reader has had enough.
         sys.exit(1)

@@ -21,7 +21,13 @@ def main() -> None:
     parent = socket.socket(fileno=os.dup(0))
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
     settings = import_module("qshard.cluster.node.children").receive_settings(parent)
-    import_module(f"qshard.cluster.{sys.argv[1]}").main(settings, parent)
+    exceeded_limit = import_module("qshard.cluster.node.limits").exceeded_limit
+    try:
+        import_module(f"qshard.cluster.{sys.argv[1]}").main(settings, parent)
+    except OSError as error:
+        if limit := exceeded_limit(error):
+            sys.exit(f"{sys.argv[1]} ends: {error}. {limit}")
+        raise
 
 
 if __name__ == "__main__":
