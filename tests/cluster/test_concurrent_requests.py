@@ -1,7 +1,9 @@
 """Requests that meet in the leader, in a forced order. It has no machines, so jobs only wait."""
 
 import asyncio
+import errno
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from msgspec.structs import replace
@@ -12,11 +14,13 @@ from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.failure import Failure, NotYetError
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.run_job import RunJob
+from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.options import DEFAULTS, Options
 from qshard.errors import InputError, QshardError, RefusedError
-from qshard.storage.directory import DirectoryLedger
+from qshard.storage.directory import DirectoryLedger, DirectoryLog
+from qshard.storage.disk import disk_access
 from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.manifest import Activity
 from qshard.storage.run import Run
@@ -362,3 +366,48 @@ def test_a_run_that_became_readable_is_stopped_by_its_name(play):
         assert not leader.job and leader.entry.activity.state == "stopped"
 
     play(story)
+
+
+def test_checks_that_wait_for_a_disk_hold_up_no_other_call_and_end_with_theirs(play, monkeypatch):
+    waiting = []
+
+    async def hang(*_, **__):
+        waiting.append(asyncio.current_task())
+        await asyncio.Event().wait()
+
+    async def story(leader):
+        asyncio.get_running_loop().set_default_executor(ThreadPoolExecutor(1))
+        verifying = asyncio.create_task(leader.ask(calls.Verify(leader.ref)))
+        while not waiting:
+            await asyncio.sleep(0.01)
+        assert (await leader.ask(calls.Describe(leader.ref))).entry
+        verifying.cancel()
+        await asyncio.wait(waiting)
+
+    monkeypatch.setattr(ShardStore, "check", hang)
+    monkeypatch.setattr(records, "verdict_of", lambda log, run, check_files: check_files(None))
+    play(story)
+
+
+def test_a_run_whose_end_cannot_be_written_stays_queued_under_this_leader(play, monkeypatch):
+    def append(*_):
+        with disk_access("write", "a"):
+            raise OSError(errno.EROFS, "read-only", "a")
+
+    async def work(job):
+        job.has_started = True
+        monkeypatch.setattr(DirectoryLog, "append", append)
+        raise QshardError("gave up")
+
+    async def story(leader):
+        leading = asyncio.create_task(leader.scheduler.run())
+        await leader.submit(10)
+        while leader.job and not leading.done():
+            await asyncio.sleep(0.01)
+        assert not leading.done()
+        assert (await leader.ask(calls.Describe(leader.ref))).state == "queued"
+        with pytest.raises(NotYetError, match="waits until"):
+            await leader.ask(calls.Watch(leader.ref, 0, 0))
+        assert leader.scheduler.unreadable == {"a"}
+
+    play(story, work)

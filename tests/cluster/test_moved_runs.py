@@ -184,6 +184,20 @@ def clear_beside_a_forbidden_run(folder):
         assert not cluster.client.cluster_status().queue
 
 
+def stop_a_run_on_a_read_only_disk(folder):
+    timeouts = replace(QUICK, patience_s=8e4, ledger_s=5)
+    with closing(StandingCluster(Path(folder), timeouts=timeouts)) as cluster:
+        cluster.start(0, slots=2)
+        until_step(train(cluster.client, "a", ENDLESS, ranks=1))
+        cluster.kill(0)
+        own = Path(folder, "ledger/runs/a")
+        subprocess.run(["mount", "--bind", "--read-only", own, own], check=True)
+        cluster.start(0, slots=2)
+        assert cluster.client.status("a").state == "queued"
+        with pytest.raises(QshardError, match="Read-only file system"):
+            cluster.client.stop("a")
+
+
 def work_beside_read_only_runs(folder):
     work_beside_forbidden_runs(folder, 0o500)
 
@@ -193,6 +207,7 @@ def work_beside_read_only_runs(folder):
     [
         (fill_the_disk_after_a_save, ["--map-root-user", "--mount"]),
         (delete_on_a_full_disk, ["--map-root-user", "--mount"]),
+        (stop_a_run_on_a_read_only_disk, ["--map-root-user", "--mount"]),
         (work_beside_forbidden_runs, ["--map-user=1000", "--map-group=1000"]),
         (clear_beside_a_forbidden_run, ["--map-user=1000", "--map-group=1000"]),
         (work_beside_read_only_runs, ["--map-user=1000", "--map-group=1000"]),

@@ -41,6 +41,7 @@ class InheritedQueue:
                             job := await self._inherited(name)
                         ):
                             self._scheduler.unreadable.discard(name)
+                            job.is_inherited = False  # Its ranks have been ended.
                             self._scheduler.start(job)
 
     async def _inherited(self, name: str) -> TrainingJob | None:

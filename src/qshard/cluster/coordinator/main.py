@@ -26,7 +26,7 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError
 from qshard.progress import Progress
 from qshard.storage.backends import open_ledger
-from qshard.storage.ledger import NOWHERE, FencedError, Ledger, UnavailableError
+from qshard.storage.ledger import NOWHERE, FencedError, Ledger, UnavailableError, is_of_one_file
 from qshard.wire import clock
 from qshard.wire.channel import Channel, listen
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
@@ -264,7 +264,9 @@ class CoordinatorProcess:
             if isinstance(error.__cause__, PermissionError) and not self._trouble:
                 elsewhere = isinstance(call, calls.Watch)  # Only one run's folder is forbidden.
             if isinstance(error, NotYetError) or (elsewhere and not self._settings.private):
-                channel.post(calls.Standby(str(error), self._trouble))
+                # The lease may be renewed all the while, so only this call meets the trouble.
+                is_of_run = isinstance(error, UnavailableError) and is_of_one_file(error)
+                channel.post(calls.Standby(str(error), self._trouble or str(error) * is_of_run))
             else:
                 channel.post(calls.Error(str(error), error.exit_code))
         except Exception as error:

@@ -1,6 +1,7 @@
 """The calls that ask about a run, and leave it as it is."""
 
 import asyncio
+from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
@@ -12,7 +13,7 @@ from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Process, Verdict
 from qshard.errors import QshardError, RefusedError
 from qshard.progress import Progress
-from qshard.storage.manifest import identity_of
+from qshard.storage.manifest import RunEntry, identity_of
 from qshard.storage.state import StoredState
 from qshard.storage.view import RunView
 
@@ -43,6 +44,8 @@ class RunQuestions:
         found = await asyncio.to_thread(records.read, self._runs.log_of(call.run.name), call)
         assert isinstance(found, calls.Description)
         found = replace(found, coordinator=self._process)
+        if job is None and found.entry and self._awaits_disk(call.run, found.entry):
+            return replace(found, state="queued")
         if job is None or (found.entry and job.identity != identity_of(found.entry.spec)):
             return found
         spares = self._surveyor.spares_for(group) if group and call.with_figures else None
@@ -50,6 +53,9 @@ class RunQuestions:
         return replace(
             found, state=state, ranks=ranks, progress=progress, spares=spares, is_kept=is_kept
         )
+
+    def _awaits_disk(self, run: RunRef, entry: RunEntry) -> bool:
+        return run.name in self._scheduler.unreadable and records.is_unfinished(entry)
 
     async def list_queue(self) -> calls.QueuedRuns:
         await self._scheduler.store_queue()  # A later leader may have other runs.
@@ -74,6 +80,8 @@ class RunQuestions:
                 )
             finally:
                 listeners.remove(live.append)
+            if job is None and self._awaits_disk(call.run, view.entry):
+                raise NotYetError(f"{call.run.name} waits until its files can be written")
             for event in records.in_order([*past, *(e for e in live if isinstance(e, Event))]):
                 tell(event)
             if job is None:
@@ -98,16 +106,22 @@ class RunQuestions:
             return not records.is_unfinished(view.entry)
 
     async def verify(self, run: RunRef) -> Verdict:
-        loop = asyncio.get_running_loop()
+        """In a thread of its own, since it waits for the nodes' disks. It ends with the call."""
+        loop, thread = asyncio.get_running_loop(), ThreadPoolExecutor(1)
+
+        async def check(state: StoredState) -> list[str]:
+            checking = loop.create_task(self._context.store.check(run.name, state, digests=True))
+            verdict.add_done_callback(lambda _: checking.cancel())
+            return await checking
 
         def check_files(state: StoredState) -> list[str]:
-            checking = self._context.store.check(run.name, state, digests=True)
-            return asyncio.run_coroutine_threadsafe(checking, loop).result()
+            return asyncio.run_coroutine_threadsafe(check(state), loop).result()
 
+        log = self._runs.log_of(run.name)
+        verdict = loop.run_in_executor(thread, records.verdict_of, log, run, check_files)
+        thread.shutdown(wait=False)
         try:
-            return await asyncio.to_thread(
-                records.verdict_of, self._runs.log_of(run.name), run, check_files
-            )
+            return await verdict
         except Failure as failure:
             if failure.cause != "crash":
                 raise

@@ -12,7 +12,7 @@ from qshard import codec
 from qshard.cluster.coordinator.allocation import in_order
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.election import Election
-from qshard.cluster.coordinator.failure import Failure
+from qshard.cluster.coordinator.failure import Failure, NotYetError
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.job_runner import JobRunner, SharedByJobs
 from qshard.cluster.coordinator.membership import Membership
@@ -27,7 +27,7 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.cluster.protocol.orders import Load
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.progress import Progress
-from qshard.storage.ledger import FencedError, UnavailableError
+from qshard.storage.ledger import FencedError, UnavailableError, is_of_one_file
 from qshard.wire import clock
 
 _CONCLUDE_TRIES = 3
@@ -258,6 +258,21 @@ class Scheduler:
             self._fatal.set_exception(error)
 
     async def _run(self, job: Job, runner: JobRunner) -> None:
+        """A run whose own files take no write stays queued, and the leader stays too."""
+        try:
+            await self._run_to_rest(job, runner)
+        except UnavailableError as error:
+            if not (
+                job.outlives_refusal and is_of_one_file(error) and await self._reaches_ledger()
+            ):
+                raise
+            log.error("run %s waits in the queue: %s", job.run, error)
+            self.unreadable.add(job.run)
+            self.remove(job)
+            job.error = NotYetError(str(error))
+            job.ended.set()
+
+    async def _run_to_rest(self, job: Job, runner: JobRunner) -> None:
         while isinstance(error := await self._attempt(job, runner), RefusedError):
             runner.halt()
             runner.reservation.leave_queue()
