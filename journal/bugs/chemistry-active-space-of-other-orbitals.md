@@ -1,6 +1,6 @@
 # The active space of an FCIDUMP in Kohn-Sham or natural orbitals was not its writer's
 
-State: fixed
+State: partly fixed
 
 **Found by** review of the chemistry inputs, by a model.
 
@@ -8,8 +8,13 @@ State: fixed
 
 **Cause.** Orbitals were always ranked by the diagonal of Hartree-Fock's Fock matrix, which ranks only its own orbitals.
 
-**Fix.** Where that matrix is not diagonal, the given order holds. A file that is sorted by irrep has lost it, so there the Fock energies
-stay, with a warning that lists the orbitals, or a refusal where they contradict the order within an irrep. Of 520 active spaces of PySCF's files, 516 are CASCI's own, one is another with that warning, and three of an unconverged field are refused. A first version took Molpro's ROHF orbitals for such others, since they diagonalise one spin's matrix. Orbital energies in the file are
-still not used.
+**Fix.** Where that matrix is not diagonal, the given order holds. A first version still missed 9 of 535 spaces of PySCF's files, for three
+reasons. A few orbitals are often grouped by irrep by chance, so that now counts only if it is unlikely. The first orbitals need not be the
+lowest determinant, so it is enough that the space holds a low one. And a CASSCF's Fock matrix can be nearly diagonal for another
+determinant. Now all 535 are CASCI's own. A file that is sorted by irrep is ranked by the orbital energies that it states.
 
-**Test.** `tests/chemistry/test_orbital_order.py`
+**What no fix can reach.** If such a file states none, it has lost the order between its irreps. Every way to interleave them gives the same
+file, and the energies or occupations that ranked them do not follow from the integrals. The Fock energies are often right, as in earlier
+releases, so they stay, with a warning that lists the orbitals, or a refusal where they contradict the order within an irrep.
+
+**Test.** `tests/chemistry/test_orbital_order.py`, with an expected failure for the sorted file without energies.

@@ -1,15 +1,19 @@
-# PySCF's ISYM=1 was ignored without a word, also where it was meant
+# PySCF's ISYM=1 was ignored, also where it was meant
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the chemistry inputs, by a model.
 
 **How it showed.** The FCIDUMP of NH2's excited ²A1 gave the ground state, 104 mHa lower. No release had this bug.
 
-**Cause.** The fix for [the constant ISYM](chemist-k10-pyscf-isym.md) said nothing. The file does not show which state its writer had.
+**Cause.** The fix for [the constant ISYM](chemist-k10-pyscf-isym.md) ignored it in every open shell. A first repair only added a warning.
 
-**Fix.** Where the lowest state is not totally symmetric, the two readings differ. `solve` trains the lowest, warns at the start, and has a
-`doubt` that names both values of `--irrep`. `exact_energy` gives the lowest too, and warns in the same case.
+**Fix.** PySCF puts the filled orbitals first. If their determinant is totally symmetric, the orbitals confirm the header, which is then
+obeyed. That gave the writer's energy for 108 of 108 files of such states, from CASCI and CASSCF on ROHF and Kohn-Sham orbitals. Taking the
+determinant whose Fock matrix is diagonal failed, since with three or four orbitals a wrong one often has that mark.
 
-**Test.** `tests/chemistry/test_wanted_state.py::test_an_ignored_isym_is_told_where_it_would_choose_another_state`,
-`tests/chemistry/test_unproved_states.py::test_the_exact_energy_says_when_it_passes_over_isym`
+**What no fix can reach.** A CASCI with `wfnsym="A1"` on the orbitals of the ²B1 ground state writes the same file as one without, so no
+reading is right for both. qshard gives the lowest state, warns, and calls it converged only with `--irrep`.
+
+**Test.** `tests/chemistry/test_constant_isym.py`, which shows that the two files are the same, and has the expected failure.
+`tests/chemistry/test_wanted_state.py::test_an_ignored_isym_is_told_where_it_would_choose_another_state`

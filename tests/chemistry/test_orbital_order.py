@@ -92,3 +92,50 @@ def test_rohf_orbitals_that_diagonalise_one_spin_s_matrix_are_canonical(tmp_path
     found = chemistry.exact_energy(qshard.load_molecule(tmp_path / "FCIDUMP", active_space=(3, 4)))
     assert found == pytest.approx(casci_energy(field, orbitals, (3, 4)), abs=1e-7)
     assert "--orbitals" not in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("atoms", "spin", "size"),
+    [
+        ("C 0 0 0; H 0 0.99 0.6; H 0 -0.99 0.6", 2, (4, 4)),
+        ("O 0 0 0; O 0 0 1.2", 2, (4, 4)),
+    ],
+)
+def test_few_orbitals_whose_irreps_follow_each_other_by_chance_keep_their_order(
+    atoms, spin, size, tmp_path
+):
+    field = gto.M(atom=atoms, spin=spin, symmetry=True, verbose=0).UHF().run()
+    orbitals = np.array(mcscf.make_natural_orbitals(field)[1])
+    fcidump.from_mo(field.mol, str(tmp_path / "FCIDUMP"), orbitals, ms=spin)
+    found = chemistry.exact_energy(qshard.load_molecule(tmp_path / "FCIDUMP", active_space=size))
+    assert found == pytest.approx(casci_energy(field, orbitals, size), abs=1e-7)
+
+
+def test_the_orbitals_of_a_casscf_keep_their_space_in_any_order_within_it(tmp_path, caplog):
+    field, orbitals = orbitals_of("casscf", WATER)
+    orbitals[:, 3:7] = orbitals[:, 6:2:-1]
+    fcidump.from_mo(field.mol, str(tmp_path / "FCIDUMP"), orbitals)
+    found = chemistry.exact_energy(qshard.load_molecule(tmp_path / "FCIDUMP", active_space=(4, 4)))
+    assert found == pytest.approx(casci_energy(field, orbitals, (4, 4)), abs=1e-7)
+    assert "--orbitals" not in caplog.text
+
+
+@pytest.mark.parametrize(
+    "has_energies",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="the file has lost their order")
+        ),
+    ],
+)
+def test_kohn_sham_orbitals_that_are_sorted_by_irrep_have_the_order_of_their_energies(
+    has_energies, tmp_path
+):
+    field, orbitals = orbitals_of("kohn-sham", NITROGEN, symmetry="D2h")
+    order, path = np.argsort(field.get_orbsym(), kind="stable"), tmp_path / "FCIDUMP"
+    fcidump.from_mo(field.mol, str(path), orbitals[:, order])
+    levels = [f"{level} {k} 0 0 0\n" for k, level in enumerate(field.mo_energy[order], 1)]
+    path.write_text(path.read_text() + "".join(levels) * has_energies)
+    found = chemistry.exact_energy(qshard.load_molecule(path, active_space=(2, 3)))
+    assert found == pytest.approx(casci_energy(field, orbitals, (2, 3)), abs=1e-7)

@@ -117,7 +117,11 @@ def active_part(molecule: Molecule, selection: OrbitalChoice) -> Molecule:
     """
     if molecule.spinors:
         raise InputError("choose the active spinors from their mean field, not from integrals")
-    order, same_irrep = orbital_order(molecule)
+    window = None
+    if not isinstance(selection, OrbitalList | Avas):
+        start, size = frozen_and_active_counts(molecule.electrons, molecule.orbitals, selection)
+        window = range(start, start + size)
+    order, same_irrep = orbital_order(molecule, window)
     core, active, occupied = partition(order, molecule.electrons, selection)
     if molecule.restricted and any({*up} != {*down} for up, down in (core, active)):
         raise InputError("the active orbitals must include all that are singly occupied")

@@ -9,7 +9,7 @@ import numpy as np
 from msgspec import Struct, structs
 from numpy.typing import ArrayLike
 
-from qshard.arrays import Ints, Numbers
+from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.energy_unit import energy_unit
 from qshard.chemistry.point_groups import PointGroup, Target, high_spin_electrons, turned_irrep
 from qshard.errors import InputError
@@ -59,6 +59,8 @@ class Molecule(Struct, frozen=True, eq=False):
     """If the source gives the orbitals' irreps."""
     target: Target = Target()
     """The state that is wanted. See `with_target`."""
+    orbital_energies: Floats | None = None
+    """If an FCIDUMP states them. They only rank orbitals that are not Hartree-Fock's."""
 
     @classmethod
     def from_integrals(

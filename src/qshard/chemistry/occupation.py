@@ -10,7 +10,7 @@ from qshard.chemistry.molecule import Molecule, Occupation, SpinOrder, qubit_map
 from qshard.errors import InputError
 
 _SMALLEST_GAIN = 1e-9
-_UNCONVERGED = 1e-4
+UNCONVERGED = 1e-4
 """What a converged SCF may leave off the diagonal of its Fock matrix, in hartree."""
 
 
@@ -26,8 +26,7 @@ def reference_occupation(molecule: Molecule) -> Occupation:
     if molecule.occupied is not None:
         return molecule.occupied
     single, pair = _scaled_energies(molecule)
-    first = (np.arange(molecule.orbitals) < np.array(molecule.electrons)[:, None]).ravel()
-    starts = first.astype(float), _filled_greedily(single, pair, molecule.electrons)
+    starts = first_filling(molecule).ravel(), _filled_greedily(single, pair, molecule.electrons)
     group, wanted = molecule.point_group, molecule.target.irrep
     irreps = (
         np.zeros(len(single), int)
@@ -57,14 +56,18 @@ def filling(molecule: Molecule) -> Floats:
     return np.array([np.isin(orbitals, filled) for filled in reference_occupation(molecule)], float)
 
 
+def first_filling(molecule: Molecule) -> Floats:
+    """As `filling`, for the determinant of the first orbitals."""
+    return (np.arange(molecule.orbitals) < np.array(molecule.electrons)[:, None]).astype(float)
+
+
 def restricted_filling(molecule: Molecule) -> Floats:
     """As `filling`, for the RHF or ROHF determinant that restricted orbitals were made for.
 
     It is known by its diagonal Fock matrix. The lowest determinant may be another, and may even
     give the two spins different orbitals. If none has that mark, the lowest restricted one counts.
     """
-    electrons = np.array(molecule.electrons)[:, None]
-    first = (np.arange(molecule.orbitals) < electrons).astype(float)
+    first = first_filling(molecule)
     if _is_canonical(molecule, first, in_order=True):
         return first
 
@@ -98,7 +101,7 @@ def _is_canonical(molecule: Molecule, filled: Floats, in_order: bool = False) ->
     fock = fock_operators(molecule, filled).mean(axis=0)[np.ix_(kept, kept)]
     levels = fock.diagonal().real
     errors = np.append(abs(fock - np.diag(levels)), -np.diff(levels) * in_order)
-    return bool(errors.max(initial=0) < _UNCONVERGED * molecule.energy_unit)
+    return bool(errors.max(initial=0) < UNCONVERGED * molecule.energy_unit)
 
 
 def _diagonalising_occupations(molecule: Molecule, among: NDArray[np.bool_]) -> Floats:
@@ -108,7 +111,7 @@ def _diagonalising_occupations(molecule: Molecule, among: NDArray[np.bool_]) -> 
     unit = molecule.energy_unit
     equations = np.vstack([fields[pairs].real, np.full(molecule.orbitals, unit)])
     values = np.append(-molecule.one_body[0][pairs].real, sum(molecule.electrons) * unit)
-    return np.asarray(np.linalg.lstsq(equations, values, rcond=_UNCONVERGED**2)[0])
+    return np.asarray(np.linalg.lstsq(equations, values, rcond=UNCONVERGED**2)[0])
 
 
 def _descend_restricted(single: Floats, pair: Floats, filled: Floats) -> Floats:

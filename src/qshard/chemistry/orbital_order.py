@@ -1,5 +1,6 @@
 """In which order an active space takes orbitals that come with nothing but their integrals."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -7,10 +8,20 @@ from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.molecule import LARGEST_ROUNDING, Molecule
-from qshard.chemistry.occupation import filling, fock_operators, restricted_filling
+from qshard.chemistry.occupation import (
+    UNCONVERGED,
+    filling,
+    first_filling,
+    fock_operators,
+    reference_energy,
+    restricted_filling,
+)
 
 _NEARLY_CANONICAL = 5e-3
 """Off the Fock matrix's diagonal, in hartree. Density fitting leaves less, a functional more."""
+_LOW = 0.5
+"""Above the lowest determinant, in hartree. Those of a stretched bond lie closer."""
+_NO_CHANCE = 0.05
 
 
 class OrbitalOrder(NamedTuple):
@@ -20,30 +31,80 @@ class OrbitalOrder(NamedTuple):
     """[p, q], if the order is only an estimate. Within an irrep, the given order is true."""
 
 
-def orbital_order(molecule: Molecule) -> OrbitalOrder:
+def orbital_order(molecule: Molecule, window: range | None = None) -> OrbitalOrder:
     """Hartree-Fock's orbitals have that of their energies, however they were sorted since.
 
     The Fock matrix does not rank Kohn-Sham or natural orbitals. They keep their given order, unless
-    that is one by irrep, or does not begin with the filled ones.
+    that is one by irrep, or leaves no low determinant to the active space at the places `window`.
     """
     is_searched = molecule.restricted and molecule.occupied is None
     filled = restricted_filling(molecule) if is_searched else filling(molecule)
     fock = fock_operators(molecule, filled) / molecule.energy_unit
-    levels = np.einsum("spp->sp", fock).real.round(9)
-    if molecule.restricted:
-        order = np.array(
-            [np.lexsort((levels.sum(axis=0), -filled.sum(axis=0), -own)) for own in filled]
-        )
-    else:
-        order = np.lexsort((levels, -filled))
-    if molecule.on_sites or _mixing(fock, filled, molecule.restricted) < _NEARLY_CANONICAL:
+    order = _ranked(molecule, np.einsum("spp->sp", fock).real, filled)
+    mixing = _mixing(fock, filled, molecule.restricted)
+    if molecule.on_sites or mixing < UNCONVERGED:
         return OrbitalOrder(order)
-    same_irrep = _coupled(molecule)
-    first = (np.arange(molecule.orbitals) < np.array(molecule.electrons)[:, None]).astype(float)
-    may_be_first = molecule.occupied is None or (filled == first).all()
-    if may_be_first and _is_aufbau(molecule, first) and not _is_sorted(same_irrep, first):
+    same_irrep, first = _coupled(molecule), first_filling(molecule)
+    is_as_given = not _is_sorted(same_irrep, first)
+    is_as_given &= molecule.occupied is None or bool((filled == first).all())
+    if is_as_given and _is_aufbau(molecule, first):
         return OrbitalOrder(np.tile(np.arange(molecule.orbitals), (2, 1)))
+    if mixing < _NEARLY_CANONICAL:
+        return OrbitalOrder(order)
+    if is_as_given and window:
+        parts = np.digitize(order, [window.start, window.stop])
+        kept = np.take_along_axis(order, np.argsort(parts, kind="stable"), axis=1)
+        if _is_as_low(molecule, kept, order):
+            return OrbitalOrder(kept)
+    if (levels := _stated_levels(molecule, same_irrep)) is not None:
+        return OrbitalOrder(_ranked(molecule, levels, filled * (molecule.occupied is not None)))
     return OrbitalOrder(order, same_irrep)
+
+
+def suits_symmetric_state(molecule: Molecule) -> bool:
+    """Whether orbitals whose writer puts the filled ones first are for a totally symmetric state.
+
+    If they seem to have been sorted since, the determinant that a search finds must agree.
+    """
+    group = molecule.point_group
+    if group is None or not molecule.restricted or group.irrep_of(*map(range, molecule.electrons)):
+        return False
+    found = np.argsort(-restricted_filling(molecule), kind="stable")
+    if not group.irrep_of(*_filled(molecule, found)):
+        return True
+    given = np.tile(np.arange(molecule.orbitals), (2, 1))
+    return not _is_in_pieces(np.array(group.orbitals)) and _is_as_low(molecule, given, found)
+
+
+def _ranked(molecule: Molecule, levels: Floats, filled: Floats) -> Ints:
+    levels = levels.round(9)
+    if not molecule.restricted:
+        return np.asarray(np.lexsort((levels, -filled)))
+    return np.array([np.lexsort((levels.sum(axis=0), -filled.sum(axis=0), -own)) for own in filled])
+
+
+def _filled(molecule: Molecule, order: Ints) -> list[list[int]]:
+    return [row[:count].tolist() for row, count in zip(order, molecule.electrons, strict=True)]
+
+
+def _is_as_low(molecule: Molecule, order: Ints, other: Ints) -> bool:
+    """Whether the determinant of the first orbitals in one order is not far above the other's."""
+    own, lowest = (molecule.with_occupation(*_filled(molecule, each)) for each in (order, other))
+    return reference_energy(own) < reference_energy(lowest) + _LOW * molecule.energy_unit
+
+
+def _is_in_pieces(irreps: Ints) -> bool:
+    """Whether each irrep has one."""
+    return bool(np.count_nonzero(np.diff(irreps)) < len({*irreps}))
+
+
+def _stated_levels(molecule: Molecule, same_irrep: NDArray[np.bool_]) -> Floats | None:
+    """The source's orbital energies, if they rise within each irrep as the given order does."""
+    if molecule.orbital_energies is None or not molecule.restricted:
+        return None
+    levels = molecule.orbital_energies / molecule.energy_unit
+    falls = np.triu(same_irrep) & (levels[:, None] > levels + UNCONVERGED)
+    return None if falls.any() or not np.ptp(levels) else np.array([levels, levels])
 
 
 def _mixing(fock: Numbers, filled: Floats, is_restricted: bool) -> float:
@@ -77,7 +138,17 @@ def _is_aufbau(molecule: Molecule, filled: Floats) -> bool:
 
 
 def _is_sorted(same_irrep: NDArray[np.bool_], filled: Floats) -> bool:
-    """Whether there are several irreps, each in one piece among the orbitals of equal filling."""
+    """Whether there are several irreps, each in one piece, or so among orbitals of equal filling.
+
+    The second often holds by chance for a few orbitals, and then does not count.
+    """
     irreps, shells = same_irrep.argmax(axis=0), filled.sum(axis=0)
-    pieces = 1 + np.count_nonzero((np.diff(irreps) != 0) | (np.diff(shells) != 0))
-    return bool(irreps.any()) and pieces == len({*zip(irreps, shells, strict=True)})
+    if _is_in_pieces(irreps):
+        return bool(irreps.any())
+    chance = 1.0
+    for shell in {*shells}:
+        sizes = np.unique(own := irreps[shells == shell], return_counts=True)[1].tolist()
+        if not _is_in_pieces(own):
+            return False
+        chance *= math.prod(map(math.factorial, [len(sizes), *sizes])) / math.factorial(len(own))
+    return chance < _NO_CHANCE

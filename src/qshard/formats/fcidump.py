@@ -6,6 +6,7 @@ from itertools import chain, pairwise, product
 from typing import TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.arrays import Numbers
 from qshard.chemistry.energy_unit import unit_of
@@ -77,7 +78,7 @@ def fcidump_molecule(text: str, source: str, for_active_space: bool) -> Molecule
         log.warning(
             "warning: in the header of %s, qshard does not know or use %s.", source, unknown
         )
-    records = _records(chain([first], lines), source, header)
+    records, levels = _records(chain([first], lines), source, header)
     constant, one, two, has_spinors = _integrals(records, header, source)
     try:
         if has_spinors:
@@ -85,6 +86,9 @@ def fcidump_molecule(text: str, source: str, for_active_space: bool) -> Molecule
         real_orbitals = not (header.lz or header.fourfold)
         (check_electrons if for_active_space else check_size)(one.shape[-1], header.electrons)
         molecule = Molecule(*integrals_by_spin(constant, one, two, real_orbitals), header.electrons)
+        if sorted(levels) == [*range(1, molecule.orbitals + 1)]:
+            stated = np.array([level for _, level in sorted(levels.items())])
+            molecule = replace(molecule, orbital_energies=stated)
         return header.with_stated_occupation(molecule, source)
     except InputError as error:
         raise InputError(f"{source}: {error}") from None
@@ -139,9 +143,11 @@ def _unwrapped(body: str, first_line: int) -> Iterator[_Line]:
     yield start, record
 
 
-def _records(lines: Iterable[_Line], source: str, header: FcidumpHeader) -> list[_Record]:
-    """Without orbital energies. Beta orbitals may be numbered from NORB + 1."""
-    records, count = [], header.orbitals
+def _records(
+    lines: Iterable[_Line], source: str, header: FcidumpHeader
+) -> tuple[list[_Record], dict[int, float]]:
+    """The integrals, and the orbital energies. Beta orbitals may be numbered from NORB + 1."""
+    records, levels, count = [], {}, header.orbitals
     may_follow = 2 * count <= _MOST_INDICES and not header.spinors
     index_of = {str(index): index for index in range(count * (1 + may_follow) + 1)}
     lz = [0, *header.lz * 2]
@@ -159,6 +165,7 @@ def _records(lines: Iterable[_Line], source: str, header: FcidumpHeader) -> list
                 )
             value = complex(*map(parse_float, words[:2])) if is_pair else parse_float(words[0])
             if p and not (q or r or s):
+                levels[p] = value.real
                 continue
             if bool(p) != bool(q) or bool(r) != bool(s) or (r and not p):
                 raise InputError(f"the indices {p} {q} {r} {s} name no kind of integral")
@@ -168,7 +175,7 @@ def _records(lines: Iterable[_Line], source: str, header: FcidumpHeader) -> list
                 raise InputError(f"the integral {p} {q} {r} {s} does not conserve Lz (SYMLZ)")
         except InputError as error:
             raise located(source, number, error) from None
-    return records
+    return records, levels
 
 
 def _integrals(

@@ -5,6 +5,7 @@ import re
 from msgspec.structs import replace
 
 from qshard.chemistry.molecule import Molecule, log
+from qshard.chemistry.orbital_order import suits_symmetric_state
 from qshard.chemistry.point_groups import PointGroup, Target
 from qshard.chemistry.symmetry import with_point_group
 from qshard.errors import InputError
@@ -91,8 +92,8 @@ class FcidumpHeader:
             molecule = replace(molecule.with_occupation(alpha, beta), target=target)
         if max(irreps) > 1 or state > 1:
             molecule = with_point_group(molecule, PointGroup.of("ORBSYM", (k - 1 for k in irreps)))
-        if self._is_from_pyscf and self.electrons[0] != self.electrons[1]:
-            # Only a closed shell is totally symmetric by default.
+        is_open = self.electrons[0] != self.electrons[1]
+        if self._is_from_pyscf and is_open and not suits_symmetric_state(molecule):
             return replace(molecule, target=replace(molecule.target, ignores_isym=True))
         if molecule.point_group and (state > 1 or (state == 1 and molecule.occupied is None)):
             return molecule.with_target(irrep=state)
