@@ -20,6 +20,7 @@ from qshard.cluster.etcd import launch, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.audit import AuditResult, _judge, audit
 from qshard.cluster.etcd.auditor import Auditor
+from qshard.cluster.etcd.disk_status import status_of
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.offline_copy import serve_copies
@@ -328,6 +329,53 @@ def test_a_copy_of_a_damaged_database_misleads_neither_offline_reading_nor_the_r
         (cluster.folders[1] / SOLE_SURVIVOR_FILE).touch()
         eventually(lambda: are_alike(cluster))
         assert saved_steps(cluster) == 62
+
+
+def test_a_sound_database_is_not_given_up_for_a_damaged_one_and_its_copy(tmp_path, monkeypatch):
+    """While 1 is away, 2 copies the damage of 0, and both drop the entries that 1 lacks."""
+
+    def write_past_a_snapshot(*indices):
+        def have_one():
+            cluster.client.call("kv/put", {"key": b"/filler"})
+            found = (status_of(MemberDisk(cluster.folders[i]), "", False) for i in indices)
+            return all(each.snapshot > before for each in found)
+
+        _, before = MemberDisk(cluster.folders[0]).position()
+        eventually(have_one)
+
+    def restart_etcd(*indices):
+        for index in indices:
+            os.kill(pid := cluster.members[index].pid, signal.SIGKILL)
+            eventually(lambda index=index, pid=pid: cluster.members[index].pid not in (None, pid))
+
+    monkeypatch.setitem(launch._SETTINGS, "snapshot-count", 20)
+    with EtcdCluster(tmp_path, regroup_s=600, ledger_s=600) as cluster:
+        os.kill(paused := cluster.members[2].pid, signal.SIGSTOP)
+        restart_etcd(0, 1)  # Or it would catch up from its sockets' buffers.
+        commit_steps(cluster, 4)
+        write_past_a_snapshot(0)
+        await_applied(cluster, 0, 1)
+        cluster.stop(1)
+        flip_counter(cluster.folders[0])
+        restart_etcd(0)
+        os.kill(paused, signal.SIGCONT)
+        eventually(MemberDisk(cluster.folders[2]).unchecked_copy)
+        write_past_a_snapshot(0, 2)
+        restart_etcd(0, 2)
+        cluster.await_serving(0, 2)
+        since, sound = len(cluster.news), MemberDisk(cluster.folders[1])
+        cluster.start(1)
+        await_news(cluster, "1 (restarts|waits to join: it would have to give up)", since)
+        assert not any("1 restarts" in line for line in cluster.news[since:])
+        assert not sound.unchecked_copy()
+
+        cluster.stop(0, 2)
+        for index in 0, 2:
+            shutil.rmtree(cluster.folders[index])
+        cluster.start(0, 2)
+        (cluster.folders[1] / SOLE_SURVIVOR_FILE).touch()
+        eventually(lambda: are_alike(cluster))
+        assert saved_steps(cluster) == 4
 
 
 def test_a_log_counts_only_as_far_as_its_checksums_hold(tmp_path):

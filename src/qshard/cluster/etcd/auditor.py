@@ -5,12 +5,14 @@ import random
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 
 from qshard.cluster.etcd.audit import AuditResult, audit, is_in_step
 from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.member_status import ask_member_statuses
 from qshard.cluster.etcd.rejoin import majority
+from qshard.cluster.etcd.reports import Statuses
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.ledger import UnavailableError
 from qshard.wire.cluster_file import ClusterFile
@@ -44,6 +46,27 @@ class Auditor:
                         return f"is stopped, since {flaw}"
         finally:
             self.dispute = ""
+
+    async def doubt_about(self, sources: Statuses, voters: int, at_stake: Path | None) -> str:
+        """Why this member must not copy one of their databases, and then vouch for its damage.
+
+        `at_stake` is its folder, if the copy would overwrite a database that may be the sound one.
+        """
+        first, *others = sources
+        needed = max(len(sources), majority(voters))
+        if await audit(self._client, first, others, needed) is not AuditResult.SOUND:
+            await ask_member_statuses(self._cluster, self._others, wants_audit=True)
+            return (
+                f"the databases of members {sorted(sources)} differ. If none is outvoted, see the "
+                "manual's page on etcd, under damaged databases"
+            )
+        if at_stake and sum(one.is_trusted for one in sources.values()) < min(2, len(sources)):
+            return (
+                f"it would have to give up its database for that of members {sorted(sources)}, "
+                f"who only copied it from each other. To trust theirs, move {at_stake} away. To "
+                "choose, see the manual's page on etcd, under damaged databases"
+            )
+        return ""
 
     async def _look(self, disk: MemberDisk, seat: Seat, on_passing: Callable[[], None]) -> str:
         needed = majority(len(seat.voters))

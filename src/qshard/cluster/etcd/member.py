@@ -16,7 +16,6 @@ from msgspec.structs import replace
 
 from qshard.cluster.etcd import advice, launch, maintenance, rejoin, reports, seats, wal, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
-from qshard.cluster.etcd.audit import AuditResult, audit
 from qshard.cluster.etcd.auditor import Auditor
 from qshard.cluster.etcd.disk_status import status_of
 from qshard.cluster.etcd.generation import Generation
@@ -207,7 +206,7 @@ class EtcdMember:
             if quorum:
                 self._spend_word()
             may_copy = rejoin.copies_a_database(self._index, statuses, quorum, action)
-            if may_copy and quorum and not await self._others_agree(via, statuses, quorum):
+            if may_copy and quorum and not await self._may_copy(via, statuses, quorum, action):
                 continue
             is_chosen = not quorum and any(one.sole_survivor for one in statuses.values())
             self._vote.trust_next_copy(may_copy or is_chosen or action is MemberAction.REVIVE)
@@ -264,20 +263,16 @@ class EtcdMember:
         entered = self._disk.generation
         self._disk.enter_generation(entered if entered.name == generation.name else generation)
 
-    async def _others_agree(self, via: int, statuses: Statuses, quorum: Quorum) -> bool:
-        """This member will copy one of their databases, and would then vouch for its damage."""
+    async def _may_copy(
+        self, via: int, statuses: Statuses, quorum: Quorum, action: MemberAction
+    ) -> bool:
         others = [member for member, one in statuses.items() if one.running and member != via]
-        serving = list((await self._member_lists(others)).keys())
-        needed = max(1 + len(serving), rejoin.majority(len(quorum.voters)))
-        verdict = await audit(self._client, via, serving, needed)
-        if verdict is not AuditResult.SOUND:
-            self._waiting = self._say(
-                f"waits to join: the databases of members {sorted([via, *serving])} differ. If "
-                "none is outvoted, see the manual's page on etcd, under damaged databases"
-            )
-            await ask_member_statuses(self._cluster, self._others, wants_audit=True)
+        sources = {member: statuses[member] for member in (via, *await self._member_lists(others))}
+        at_stake = self._disk.folder if action is MemberAction.RESTART else None
+        if doubt := await self._auditor.doubt_about(sources, len(quorum.voters), at_stake):
+            self._waiting = self._say(f"waits to join: {doubt}")
             await asyncio.sleep(_LONGEST_RETRY_S)
-        return verdict is AuditResult.SOUND
+        return not doubt
 
     def _join(
         self, action: MemberAction, via: int, statuses: Statuses, generation: Generation
@@ -444,6 +439,7 @@ class EtcdMember:
         flaw = found.failure and self._for_clients(found.failure)
         notice = self._notice[0] if now < self._notice[1] else ""
         troubles = [self._failure, flaw, self._auditor.dispute, notice]
+        is_trusted = await asyncio.to_thread(self._vote.trusts, self._disk)
         if self._process:
             state = (await self._voting_right()).obstacle or "catches up" * self._vote.awaits_copy
             troubles.append(state and self._for_clients(state))
@@ -454,6 +450,7 @@ class EtcdMember:
             addresses=self._addresses,
             testimonies=(*found.testimonies, *self._testimonies.values()),
             has_listened=self._has_listened,
+            is_trusted=is_trusted,
             proposal=proposal if now < lapses_at else None,
             can_start=self._can_start,
             failure=". ".join(filter(None, troubles)),

@@ -30,6 +30,8 @@ class MemberStatus(Struct, frozen=True):
     """The index of its last snapshot. A member that is further behind is sent the database."""
     is_echo: bool = False
     """Its database came from another member, and has not yet been found like everybody's."""
+    is_trusted: bool = True
+    """False for such a copy, unless its source was found sound or an operator has chosen it."""
     has_remains: bool = False
     """The files hold something, even if the log cannot be read."""
     voters: tuple[str, ...] = ()

@@ -44,12 +44,17 @@ class MemberVote:
         is_due = have_all_joined or time.monotonic() > self._started_at + self._joining_s
         self.is_settled = is_due and {*seat.voters} <= self._addresses
 
+    def trusts(self, disk: MemberDisk) -> bool:
+        """Whether its database says more than that of the member from which it came."""
+        copy = disk.unchecked_copy()
+        return not copy or self._trusted_copy in (None, copy)
+
     def right(self, disk: MemberDisk) -> VotingRight:
         """etcd writes to its log that it was sent a database before it answers from that."""
-        obstacle, copy = "", disk.unchecked_copy()
+        obstacle, is_trusted = "", self.trusts(disk)
         if disk.log.read_error:
             obstacle = "abstains while it cannot read its log"
-        elif copy and self._trusted_copy not in (None, copy):
+        elif not is_trusted:
             obstacle = (
                 "abstains until the database that it was sent has been compared with the others'. "
                 "If a coordinator is missing, start it, empty if the disk is lost. To trust the "
