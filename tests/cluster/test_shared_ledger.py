@@ -140,6 +140,46 @@ def test_new_machines_do_not_lead_a_ledger_that_an_old_one_rejects(standing, rep
     assert len(steps_in(train(cluster.client, "a", 2))) == 2
 
 
+def test_two_new_machines_do_not_lead_another_ledger_than_the_old_one_has(standing):
+    cluster = standing(3, timeouts=IMPATIENT)
+    cluster.start(0, 1, slots=4)
+    list(train(cluster.client, "a", 3))
+    eventually((cluster.folder / "nodes/n0/ledger-mark/name").exists)
+    cluster.kill(1)
+    start_with_own_folder(cluster, 2)
+    astray = read_cluster_file(cluster.folder / "own2.toml")
+    proof = SharingProof(astray, 1, open_ledger(astray), cluster.folder / "new")
+
+    def has_heard_both():
+        asyncio.run(proof.challenge_others())
+        return {*proof._objections, *proof._answers} == {0, 2}
+
+    eventually(has_heard_both)
+    with pytest.raises(QshardError, match=r"coordinator 0 on \S+ which has the cluster's"):
+        proof.require()
+    cluster.kill(2)
+    cluster.start(1, slots=4)
+    assert [each.step for each in steps_in(train(cluster.client, "a", 4))] == [4]
+
+
+def test_a_dead_coordinator_s_objection_ends_with_the_ledger_that_it_rejected(standing):
+    cluster = standing(3, timeouts=IMPATIENT)
+    cluster.start(0, 1, 2, slots=2)
+    list(train(cluster.client, "a", 3))
+    eventually(lambda: len(list(cluster.folder.glob("nodes/*/ledger-mark/name"))) == 3)
+    cluster.kill(0, 1, 2)
+    (folder := cluster.folder / "ledger").rename(cluster.folder / "unmounted")
+    cluster.start(0, slots=0)
+    proof = SharingProof(cluster.file, 1, open_ledger(cluster.file), cluster.folder / "new")
+    eventually(lambda: asyncio.run(proof.challenge_others()) or proof._objections)
+    cluster.kill(0)
+    with pytest.raises(QshardError, match="does not find the ledger that it knew"):
+        proof.require()
+    shutil.rmtree(folder)
+    (cluster.folder / "unmounted").rename(folder)
+    proof.require()
+
+
 def test_a_coordinator_that_rejects_a_ledger_leaves_no_note_in_it(standing):
     """The note would let a replacement lead that has never heard the objection."""
     cluster = standing(2)

@@ -7,7 +7,8 @@ while a shared one can later be led by any coordinator alone.
 
 That shows nothing if there is one coordinator, or if all lose their mount at once. So each also
 leaves a mark in the ledger and keeps its name, and leads nothing at that place that lacks it. Nor
-does it help another to, and a coordinator that has no mark yet heeds its objection.
+does it help another to. A coordinator that has no mark yet heeds that objection, and also that of
+one which still finds its mark, in another ledger.
 """
 
 import asyncio
@@ -40,6 +41,8 @@ class Challenge(Struct, frozen=True, tag=True):
     """
 
     name: str
+    newcomer: int | None = None
+    """The challenger, if it has no mark. Then only the others can tell it which ledger is right."""
 
 
 class _Mark(Struct, frozen=True):
@@ -64,8 +67,8 @@ class SharingProof:
         self._others = [i for i in range(len(cluster.coordinators)) if i != index]
         self._answers: dict[int, bool] = {}
         """For each coordinator that has answered, whether it saw this ledger."""
-        self._objections: dict[int, str] = {}
-        """Of those that saw it, and knew another in its place."""
+        self._objections: dict[int, tuple[str, str]] = {}
+        """Of those that knew another ledger: the fingerprint of the one rejected, and why."""
         self._is_folder = isinstance(cluster.ledger, SharedDirectory)
         self._etcd = ""
         """The cluster ID of a site's etcd, once it has answered."""
@@ -76,7 +79,12 @@ class SharingProof:
     async def answer(self, challenge: Challenge, channel: Channel[Challenge]) -> None:
         with suppress(QshardError):
             is_shared = await asyncio.to_thread(self._objects.get, challenge.name) is not None
-            channel.post(is_shared and (await asyncio.to_thread(self._objection) or True))
+            if is_shared:
+                channel.post(await asyncio.to_thread(self._objection) or True)
+            elif challenge.newcomer is None:
+                channel.post(False)
+            else:
+                channel.post(await asyncio.to_thread(self._claim, challenge.newcomer) or False)
 
     async def challenge_others(self) -> None:
         """Once each, leaving out those that have passed."""
@@ -102,14 +110,35 @@ class SharingProof:
         """Reads afresh, since a mount may have gone."""
         if objection := self._objection():
             raise UnsharedLedgerError(objection)
-        is_new = (self._is_folder or self._etcd) and not self._mark()
-        if is_new and (objections := list(self._objections.values())):
-            raise UnsharedLedgerError(objections[0])
+        if is_new := self._is_new():
+            self._heed_objections()
         if self._others:
             self._require_notes()
         if is_new:
             self._leave_mark()
         self._is_marked = True
+
+    def _is_new(self) -> bool:
+        return bool(self._is_folder or self._etcd) and not self._mark()
+
+    def _heed_objections(self) -> None:
+        """They outlast their coordinators, but not the ledger that they were made to."""
+        for rejected, objection in list(self._objections.values()):
+            if rejected == self._ledger.fingerprint():
+                raise UnsharedLedgerError(
+                    f"{objection}. If the one that objects is gone for good, or a site's endpoints "
+                    f"have been mended, restart the node of {self._describe([self._index])}"
+                )
+
+    def _claim(self, newcomer: int) -> str:
+        """Empty unless this node still finds the ledger that it knew."""
+        if not self._mark() or self._objection():
+            return ""
+        return (
+            f"{self._describe([newcomer])} does not share its ledger with "
+            f"{self._describe([self._index])}, which has the cluster's in {self._place()}. Check "
+            "the way to the shared ledger"
+        )
 
     def _identify(self) -> None:
         if not self._is_folder:
@@ -182,17 +211,23 @@ class SharingProof:
             with closing(channel):
                 if await asyncio.to_thread(self._objection):
                     return
-                await asyncio.to_thread(self._objects.put, name, b"")
+                challenge, fingerprint = await asyncio.to_thread(self._store_challenge, name)
                 try:
-                    channel.post(Challenge(name))
+                    channel.post(challenge)
                     answer = await channel.receive(timeouts.silence_s)
                 finally:
                     await asyncio.to_thread(self._objects.discard, name)
             if isinstance(answer, str):
-                self._objections[other] = answer
+                self._objections[other] = fingerprint, answer
             else:
                 self._objections.pop(other, None)
                 await asyncio.to_thread(self._note, other, answer)
+
+    def _store_challenge(self, name: str) -> tuple[Challenge, str]:
+        """Also returns the fingerprint of the ledger that it is in."""
+        fingerprint = self._ledger.fingerprint()
+        self._objects.put(name, b"")
+        return Challenge(name, self._index if self._is_new() else None), fingerprint
 
     def _note(self, other: int, is_shared: bool) -> None:
         if is_shared:
