@@ -119,6 +119,30 @@ def test_a_run_is_deleted_from_a_sites_etcd_that_is_full(tmp_path, monkeypatch):
         delete_run(log)
 
 
+def test_only_its_administrator_can_make_a_full_etcd_take_a_deletion(tmp_path, monkeypatch):
+    """So no way of deleting would help. The steps that the message names do."""
+    monkeypatch.setitem(launch._SETTINGS, "quota-backend-bytes", 1 << 20)
+    monkeypatch.setattr(Maintenance, "tidy", lambda _: None)
+    with EtcdCluster(tmp_path, size=1, ledger_s=90) as cluster:
+        commit_step(begun_run(log := cluster.ledger.run_log("run")))
+        with pytest.raises(UnavailableError, match="is full"):
+            for number in range(100):
+                cluster.ledger.run_log("other").put(f"filler{number}", os.urandom(400_000))
+        cluster.ledger.run_log("other").discard_objects()
+        header = cluster.client.call("maintenance/status", {})["header"]
+        alarm = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": header["member_id"]}
+        for method, request in (
+            ("kv/compaction", {"revision": header["revision"], "physical": True}),
+            ("maintenance/defragment", {}),
+            ("maintenance/alarm", alarm),
+        ):
+            with pytest.raises(RejectedError, match="is full"):
+                cluster.ledger.cluster_log("leader").append(0, b"")
+            cluster.client.call_member(0, method, request, 90)
+        delete_run(log)
+        assert not log.nested_identities()
+
+
 def test_the_secret_can_be_changed(tmp_path):
     with EtcdCluster(tmp_path, size=1) as cluster:
         cluster.ledger.run_log("run").append(0, b"kept")
