@@ -8,6 +8,6 @@ State: no promise broken
 
 **Cause.** Each node holds a lock there, by which a restored copy knows that its original runs.
 
-**Fix.** None: that is the price of the lock, and the changelog has the upgrade step. A file that is touched now and then would hold nothing open, but a ledger that was moved a moment ago would then leave its old state behind.
+**Fix.** None: that is the price of the lock, and the changelog has the upgrade step. Without it, a clone of the ledger's disk would remove the files of its running original.
 
 **Test.** None.

@@ -8,8 +8,19 @@ State: partly fixed
 
 **Cause.** Attempts are told apart by the run's identity, which a copy shares.
 
-**Fix.** In a shared shard folder an attempt's name carries its cluster's mark, and each node holds a lock on that mark's file. Attempts of another cluster stay while its lock is held. We first thought that no fix was possible, since a mark alone would leave a whole state behind after every real move; the lock tells a running original from one that has gone.
+**Fix.** In a shared shard folder an attempt's name carries its cluster's mark, and each cluster leaves a file under that mark.
+Another cluster's attempts stay until an operator removes its file, which the log names. Attempts of earlier releases have no mark,
+and stay while any other cluster has such a file. A mark changes with the coordinators, as in every SLURM job, so the file says
+where the ledger is, and a cluster still tidies what it wrote under an earlier mark.
 
-An original that is down cannot be told from a move by anything that the copy can see, and the attempts of earlier releases have no mark. Those are still removed. The original, for its part, removes the files that the copy inherited once it no longer needs them, as it does those of any backup. It costs one open file a node, and nothing on a step's path.
+At first only a lock on that file counted, so that a real move would leave nothing behind. That removed the files of an original
+that was down. No copy can tell that from a move, so one of the two must pay, and it is now the move: its old states stay until the
+operator's word. Nothing changes on a step's path.
 
-**Test.** `tests/cluster/test_lost_files.py::test_a_restored_copy_spares_the_files_of_its_running_original` and `::test_a_ledger_that_was_moved_removes_its_old_files`. `tests/storage/test_shard_files.py::test_a_copy_of_a_ledger_spares_the_files_of_an_original_that_is_down` is an expected failure.
+Two cases are left, and in both the copy sees just what the original itself would see. One is an original that has only ever run
+an earlier release, and so has left no file. Sparing those attempts would make `delete` leave the states of every upgraded cluster.
+The other is a clone of the disk, with the ledger at the same path and inode, while the original is down. That is the next SLURM
+job. The original, for its part, removes the files that the copy inherited once it no longer needs them, as it does those of any backup.
+
+**Test.** In `tests/cluster/test_lost_files.py`, the tests `test_a_restored_copy_spares_*`, `test_a_ledger_that_was_moved_removes_its_old_files_once_it_is_told` and
+`test_a_ledger_with_other_coordinators_removes_its_old_files`. That of an original which was never upgraded is an expected failure.

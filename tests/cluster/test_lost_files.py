@@ -2,7 +2,11 @@
 
 import asyncio
 import csv
+import fcntl
+import io
 import shutil
+import socket
+import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from functools import partial
@@ -17,6 +21,7 @@ import qshard
 from qshard.cluster.client import Client
 from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.etcd.witness import POSITION_FILE, recall
+from qshard.cluster.node.agent import Agent
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.options import Options
@@ -200,17 +205,106 @@ def test_a_restored_copy_spares_the_files_of_its_running_original(standing, tmp_
         assert len([*shards.glob("a/*")]) == 1 and not original.client.verify("a").problems
 
 
-def test_a_ledger_that_was_moved_removes_its_old_files(standing, tmp_path):
-    shards = tmp_path / "shards"
+def ended_original(standing, shards, is_old=False):
+    """With the run "a", and the file of its mark. An old run was stored by an earlier release."""
     original = standing(shard_folder=str(shards))
-    original.start(0)
-    list(train(original.client, "a", 2, ranks=1))
+    if is_old:
+        run = shutil.copytree(stored_runs()["start-sector"], original.folder / "ledger/runs/a")
+        shards.mkdir()
+        (run / "shards").rename(shards / "a")
+    original.start(0, slots=2)
+    if not is_old:
+        list(train(original.client, "a", 2, ranks=1))
+    (mark,) = eventually(lambda: [f for f in shards.glob(".cluster-*") if f.read_bytes()])
     original.kill(0)
-    shutil.copytree(tmp_path / "ledger/runs", tmp_path / "moved/ledger/runs")
-    with closing(StandingCluster(tmp_path / "moved", shard_folder=str(shards))) as moved:
+    return original, mark
+
+
+def copy_of(original):
+    shutil.copytree(original.folder / "ledger/runs", original.folder / "copy/ledger/runs")
+    return closing(
+        StandingCluster(original.folder / "copy", shard_folder=original.file.shard_folder)
+    )
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_restored_copy_spares_the_files_of_an_original_that_is_down(standing, tmp_path, is_old):
+    original, _ = ended_original(standing, shards := tmp_path / "shards", is_old)
+    files = {*shards.glob("a/*")}
+    with copy_of(original) as copy:
+        copy.start(0, slots=2)
+        list(copy.client.resume("a", 4))
+        copy.client.delete("a")
+    original.start(0)
+    assert {*shards.glob("a/*")} == files and not original.client.verify("a").problems
+
+
+@pytest.mark.xfail(strict=True, reason="it looks like the original after an upgrade")
+def test_a_restored_copy_spares_the_files_of_an_original_that_was_never_upgraded(
+    standing, tmp_path
+):
+    original, mark = ended_original(standing, shards := tmp_path / "shards", is_old=True)
+    mark.unlink()
+    files = {*shards.glob("a/*")}
+    with copy_of(original) as copy:
+        copy.start(0)
+        copy.client.delete("a")
+    assert {*shards.glob("a/*")} == files
+
+
+def test_a_ledger_that_was_moved_removes_its_old_files_once_it_is_told(standing, tmp_path, capfd):
+    original, mark = ended_original(standing, shards := tmp_path / "shards")
+    with copy_of(original) as moved:
         moved.start(0)
         list(moved.client.resume("a", 4))
+        assert len([*shards.glob("a/*")]) == 2 and f"remove {mark}" in capfd.readouterr().err
+        mark.unlink()
+        list(moved.client.resume("a", 6))
         assert len([*shards.glob("a/*")]) == 1 and not moved.client.verify("a").problems
+
+
+@pytest.mark.parametrize("is_old", [False, True])
+def test_a_ledger_with_other_coordinators_removes_its_old_files(standing, tmp_path, is_old):
+    """As in the next SLURM job."""
+    ended_original(standing, shards := tmp_path / "shards", is_old)
+    (tmp_path / "cluster.toml").unlink()
+    with closing(StandingCluster(tmp_path, shard_folder=str(shards))) as successor:
+        successor.start(0, slots=2)
+        list(successor.client.resume("a", 4))
+        assert len([*shards.glob("a/*")]) == 1 and not successor.client.verify("a").problems
+
+
+def test_an_agent_ends_though_the_mount_of_its_lock_file_hangs(standing, tmp_path, monkeypatch):
+    """The file closes only once the agent has ended."""
+    cluster = standing(shard_folder=str(tmp_path / "shards")).file
+    settings = NodeSettings(cluster=cluster, name="n", instance="", slots=0, coordinator=None)
+    agent, has_ended, waits, open_file = Agent(settings), threading.Event(), [], Path.open
+
+    class Hung(io.FileIO):
+        def close(self):
+            waits.append(has_ended.wait(30))
+            super().close()
+
+    def open_lock(path, mode="r", *arguments, **options):
+        if not (path.name.startswith(".cluster-") and "a" in mode):
+            return open_file(path, mode, *arguments, **options)
+        file = io.BufferedRandom(Hung(path, "a+"))
+        return file if "b" in mode else io.TextIOWrapper(file)
+
+    def end_once_locked(*arguments):
+        lock(*arguments)
+        supervisor.close()
+
+    async def run():
+        await agent.run(line)
+        has_ended.set()
+
+    (line, supervisor), lock = socket.socketpair(), fcntl.flock
+    monkeypatch.setattr(Path, "open", open_lock)
+    monkeypatch.setattr(fcntl, "flock", end_once_locked)
+    with line:
+        asyncio.run(run())
+    assert waits == [True]
 
 
 def test_the_manifest_names_the_files_of_a_repair_after_a_new_plan(run):

@@ -104,6 +104,18 @@ def test_a_repair_of_a_cluster_s_run_as_a_folder_leaves_its_amplitudes_alone(clu
     assert not cluster.client.verify("run").problems and not (folder / "shards").exists()
 
 
+def test_what_a_cluster_s_run_saved_as_a_folder_goes_when_it_is_deleted(cluster):
+    cluster.start(0, slots=4)
+    list(train(cluster.client, "run", 2))
+    cluster.kill(0)
+    with Client() as client:
+        list(client.resume(str(folder := cluster.folder / "ledger/runs/run"), 4))
+    assert any(folder.glob("shards/*/*.shard"))
+    cluster.start(0, slots=4)
+    cluster.client.delete("run")
+    assert not [*cluster.folder.rglob("*.shard")] and not (folder / "shards").exists()
+
+
 def fill_the_disk_after_a_save(folder):
     """The disk has room for one state, and then none for the entry that would name it."""
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=8m", "tmpfs", folder], check=True)

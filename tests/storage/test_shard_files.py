@@ -1,4 +1,3 @@
-import shutil
 import tracemalloc
 
 import numpy as np
@@ -8,14 +7,11 @@ from msgspec.structs import replace
 from qshard.errors import CorruptionError
 from qshard.state.layout import Shape
 from qshard.storage import shard_files
-from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.retention import Retention, attempt_name, collect_garbage
 from qshard.storage.shard_files import ShardsDamagedError, read_range, verify_shards
 from qshard.storage.state import StoredState
 from tests.support.runs import (
-    begun_run,
-    commit_step,
     even_ownership,
     fill_disk,
     make_state,
@@ -121,21 +117,6 @@ def test_a_shard_is_streamed_without_a_copy(tmp_path, qubits):
     (tmp_path / state.record(0).file).unlink()
     assert peak_bytes < 6 << 20
     assert vector[:: len(vector) // 1024][256:].tolist() == marks[256:].tolist()
-
-
-@pytest.mark.xfail(strict=True, reason="a copy of a ledger looks like the ledger after a move")
-def test_a_copy_of_a_ledger_spares_the_files_of_an_original_that_is_down(tmp_path):
-    def save_a_step(run):
-        commit_step(run, state=make_state(folder=shards, attempt=run.new_attempt()))
-        collect_garbage(shards, run.retention())
-
-    shards = tmp_path / "shards"
-    save_a_step(original := begun_run(DirectoryLedger(tmp_path / "a").run_log("run")))
-    shutil.copytree(tmp_path / "a", tmp_path / "b")
-    copy = begun_run(DirectoryLedger(tmp_path / "b").run_log("run"))
-    for _ in range(3):
-        save_a_step(copy)
-    assert not verify_shards(shards, original.saved.state)
 
 
 def test_tidying_a_folder_that_cannot_be_listed_is_left_for_later(tmp_path, monkeypatch):

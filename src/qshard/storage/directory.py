@@ -33,6 +33,7 @@ from qshard.storage.ledger import (
     UnreadableError,
     checked_name,
 )
+from qshard.storage.retention import Retention, collect_garbage
 
 _ENTRY_OR_DRAFT = re.compile(r"([0-9]{12})(?:\.copy|(\.[0-9a-f]+\.draft))?")
 _READ_TRIES = 1000
@@ -174,6 +175,12 @@ class DirectoryLog:
 
     def remove_nested(self, identity: str) -> None:
         _remove_folder(self._folder / checked_name(NESTED + identity))
+
+    def discard_shards(self, identities: tuple[str, ...]) -> None:
+        # A link came with a copy of a run, and leads to the files of its original.
+        with disk_access("remove", shards := self._folder / "shards"):
+            if not shards.is_symlink():
+                collect_garbage(shards, Retention(identities))
 
     def locate(self, item: int | str) -> str:
         within = f"log/{item:012d}" if isinstance(item, int) else f"objects/{item}"

@@ -103,6 +103,9 @@ class Log(Protocol):
     def remove_nested(self, identity: str) -> None:
         """With its objects. A crash may leave a part of it."""
 
+    def discard_shards(self, identities: tuple[str, ...]) -> None:
+        """What these runs have saved beside a name's log, when it was used as a run's folder."""
+
     def locate(self, item: int | str) -> str:
         """The path or key of an entry or object, for messages."""
 

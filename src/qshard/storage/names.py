@@ -103,6 +103,8 @@ class RunName:
         """Remove what deleted runs have left in the ledger. The name stays listed until then."""
         listed = self._log.nested_identities()
         name = self.read()
+        if name.deleted:
+            self._log.discard_shards(name.deleted)
         if UNMARKED in name.deleted:
             self._log.discard_objects()
         for identity in set(listed) & set(name.deleted):

@@ -42,12 +42,12 @@ def collect_garbage(
     folder: Path,
     retention: Retention,
     owns_unmarked: Callable[[], bool] = lambda: True,
-    is_other_user: Callable[[str], bool] = lambda _: False,
+    is_others: Callable[[str], bool] = lambda _: False,
 ) -> None:
     """Tidy one name's shard folder. What cannot be removed now is left for the next call.
 
     `owns_unmarked` is asked after the listing. No attempt's name comes twice, so what was listed
-    is that run's however late it is removed. `is_other_user` is asked about a cluster's mark.
+    is that run's however late it is removed. `is_others` is asked about a cluster's mark, or none.
     """
     paths = []
     with suppress(OSError):  # Another machine may be removing the folder.
@@ -60,7 +60,7 @@ def collect_garbage(
             and (int(match[1]), int(match[2])) < retention.first_live
             and path.name not in retention.named
             and (match[3] or owns_unmarked())
-            and not (match[4] and is_other_user(match[4]))
+            and not is_others(match[4] or "")
         ):
             shutil.rmtree(path, ignore_errors=True)
     if retention == Retention(retention.runs):

@@ -5,6 +5,7 @@ import ipaddress
 import logging
 import os
 import socket
+import threading
 from collections import deque
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
@@ -24,7 +25,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
 from qshard.storage.directory import RunFolder
-from qshard.storage.folder_users import is_in_place, is_user, use_folder
+from qshard.storage.folder_users import FolderUser
 from qshard.storage.ledger import NOWHERE, UnavailableError, is_name
 from qshard.storage.names import RunName
 from qshard.storage.retention import collect_garbage
@@ -78,6 +79,7 @@ class Agent:
         self._folder_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._folder_threads = ThreadPoolExecutor(_FOLDER_THREADS)
         """A hung mount may take them all, but none that the ledger's witness needs."""
+        self._user = FolderUser(settings.cluster, settings.shard_folder(""), settings.shard_mark)
 
     async def run(self, supervisor: socket.socket) -> int:
         """The exit code. 0 asks the supervisor to end the node."""
@@ -230,13 +232,11 @@ class Agent:
         task.add_done_callback(self._background.remove)
 
     async def _use_shard_folder(self) -> None:
-        """The node works without the lock, too: the folder may be out of reach, or have none."""
-        folder, mark = self._settings.shard_folder(""), self._settings.shard_mark
-        while True:
-            with suppress(OSError), await asyncio.to_thread(use_folder, folder, mark) as lock:
-                while await asyncio.to_thread(is_in_place, lock):
-                    await asyncio.sleep(self._timeouts.silence_s)
-            await asyncio.sleep(self._timeouts.silence_s)
+        ended = threading.Event()
+        try:
+            await asyncio.to_thread(self._user.keep_using, ended)
+        finally:
+            ended.set()
 
     async def _check_or_collect(self, order: orders.Check | orders.CollectGarbage) -> None:
         if isinstance(order, orders.Check):
@@ -271,10 +271,10 @@ class Agent:
         held = self._settings.held_shard_folder(order.run, order.inode)
         with suppress(UnavailableError), held as folder:
             owns_unmarked = partial(self._owns_unmarked, order)
-            collect_garbage(folder, order.retention, owns_unmarked, self._is_other_user)
+            collect_garbage(folder, order.retention, owns_unmarked, self._is_others)
 
-    def _is_other_user(self, mark: str) -> bool:
-        return mark != self._settings.shard_mark and is_user(self._settings.shard_folder(""), mark)
+    def _is_others(self, mark: str) -> bool:
+        return bool(self._settings.shard_mark) and self._user.is_others(mark)
 
     def _owns_unmarked(self, order: orders.CollectGarbage) -> bool:
         """A user may empty a private run's folder, and put another old run's files in it."""

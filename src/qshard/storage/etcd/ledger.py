@@ -129,6 +129,9 @@ class EtcdLog:
         log = self.nested(identity)
         self._remove([{"key": log._next_key}, _under(log._root)])
 
+    def discard_shards(self, identities: tuple[str, ...]) -> None:
+        """Only a folder can have any."""
+
     def locate(self, item: int | str) -> str:
         if isinstance(item, int):
             return f"{self._root}/log/{item:012d}"
