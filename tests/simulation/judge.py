@@ -204,7 +204,7 @@ class Judge:
             run.job_before = None
         is_taken_back = now.state == "refused" and now.job == run.job_before
         is_restarted = was.state in _AT_REST and now.state not in _AT_REST
-        is_replanned = entry.change == "replan"
+        is_replanned = entry.change == "replan" and entry.events.length > before.events.length
         if now.job != was.job or is_restarted or is_replanned:
             is_resized = was.job and goal_of(before).options != goal_of(entry).options
             is_on_trial = (is_replanned or is_resized) and not is_taken_back
