@@ -1,8 +1,11 @@
 """`convert` gives the QNode's own function of the parameters, or refuses."""
 
+import sys
+
 import numpy as np
 import pennylane as qml
 import pytest
+from autograd.tracer import getval
 from pennylane import numpy as pnp
 
 from qshard import InputError
@@ -97,7 +100,34 @@ def test_torchs_tensors_say_whether_they_are_trained():
     close(reference.energy_and_gradient(*converted)[0], np.cos(0.25))
 
 
-@pytest.mark.xfail(strict=True, reason="a detached number reports nothing to the trace")
-def test_a_far_branch_on_a_detached_number_is_refused():
-    with pytest.raises(InputError, match="branch"):
-        convert(node(lambda x, y: x if qml.math.detach(y) < 1e6 else -x), 0.3, 0.8)
+@pytest.mark.parametrize(
+    "is_near",
+    [
+        lambda y: qml.math.detach(y) < 1e6,
+        lambda y: float(qml.math.toarray(pnp.exp(y))) < 1e60,
+        lambda y: qml.math.unwrap([y])[0] < 1e6,
+        lambda y: getval(y) < 1e6,
+        lambda y: y - 1e6,
+    ],
+)
+def test_a_far_branch_on_a_detached_number_is_refused(is_near):
+    with pytest.raises(InputError, match=r"test_converted_qnodes.py:\d+, and a branch"):
+        convert(node(lambda x, y: x if is_near(y) else -x), 0.3, 0.8)
+    assert sys.getprofile() is None
+
+
+def test_asking_for_a_type_or_a_fixed_value_is_no_branch():
+    def angle(x, y):
+        return qml.math.cast_like(qml.math.detach(pnp.array(2)), y) * x
+
+    assert_same_function(node(angle))
+
+
+def test_a_trained_basis_rotation_is_refused():
+    @qml.qnode(qml.device("default.qubit"))
+    def energy(x):
+        qml.BasisRotation([0, 1], qml.math.real(qml.RY.compute_matrix(x)))
+        return qml.expval(qml.Z(0))
+
+    with pytest.raises(InputError, match="an angle of the QNode uses"):
+        convert(energy, 0.3)

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from qshard.adapters.pennylane.autodiff import as_array, is_trained
 from qshard.adapters.pennylane.decomposition import native_operations
-from qshard.adapters.pennylane.formulas import FormulaNode
+from qshard.adapters.pennylane.formulas import FormulaNode, refusing_plain_values
 from qshard.adapters.pennylane.gates import TapeTranslation
 from qshard.adapters.pennylane.observables import sorted_if_numbers, to_pauli_sum
 from qshard.adapters.pennylane.wires import allocate_wires
@@ -76,7 +76,8 @@ def convert(qnode: Any, *args: Any, **kwargs: Any) -> Converted:
             return _translated(qnode, own, kwargs, traced, len(point))
 
     try:
-        circuit, hamiltonian = translated(start, is_traced=True)
+        with refusing_plain_values():
+            circuit, hamiltonian = translated(start, is_traced=True)
     except (TypeError, AttributeError) as error:
         translated(start)  # If this fails too, the fault is the QNode's own.
         raise InputError(

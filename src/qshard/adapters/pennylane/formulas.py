@@ -2,13 +2,16 @@
 
 import inspect
 import math
+import sys
 import traceback
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
+from types import FrameType
 from typing import Any
 
 import numpy as np
-from autograd.tracer import notrace_primitives
+from autograd.tracer import getval, isbox, notrace_primitives
 
 from qshard.errors import InputError
 from qshard.model.expression import FUNCTIONS, Angle, call, divide, parameter, power
@@ -175,3 +178,48 @@ def _is_called_by_the_user() -> bool:
 
 
 notrace_primitives[FormulaNode] = _Questions()
+
+_EXITS = {"__bool__", getval.__name__, "_to_numpy_autograd"}
+"""The functions of autograd and PennyLane that take a traced number's plain value."""
+_ON_THE_WAY_OUT = {*_EXITS, "detach", "unwrap", "convert", "wrapper", "<genexpr>"}
+
+
+@contextmanager
+def refusing_plain_values() -> Iterator[None]:
+    """Refuses if the user's code takes a parameter out of the trace, after which nothing shows.
+
+    Autograd reports that to no node, so calls are watched, unless a profiler already does.
+    """
+    places: list[str] = []
+
+    def watch(frame: FrameType, event: str, _: Any) -> None:
+        if event == "call" and frame.f_code.co_name in _EXITS:
+            places.extend(_users_exit(frame))
+
+    if is_free := sys.getprofile() is None:
+        sys.setprofile(watch)
+    try:
+        yield
+    finally:
+        if is_free:
+            sys.setprofile(None)
+    if places:
+        raise InputError(
+            f"the QNode takes the plain value of a parameter at {places[0]}, and a branch or a "
+            "number that follows from it cannot be traced. Give that argument as a keyword, which "
+            "fixes it"
+        )
+
+
+def _users_exit(first: FrameType) -> Iterator[str]:
+    """The file and line of the user's call, if that asked for nothing but the value."""
+    if not any(isbox(each) and type(each._node) is FormulaNode for each in first.f_locals.values()):
+        return
+    for frame, line in traceback.walk_stack(first):
+        module = f"{frame.f_globals.get('__name__')}."
+        if not module.startswith((*_ARRAY_LIBRARIES, "pennylane.", "qshard.")):
+            if frame is not first:
+                yield f"{frame.f_code.co_filename}:{line}"
+            return
+        if not (module.startswith("autoray.") or frame.f_code.co_name in _ON_THE_WAY_OUT):
+            return
