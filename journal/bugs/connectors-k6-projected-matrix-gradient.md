@@ -8,7 +8,7 @@ State: partly fixed
 
 **Cause.** The gate's angles follow only the unitary part of a change, and only the matrix's value was checked.
 
-**Fix.** The derivative of U†U is taken in the forward pass (`slopes.py`), and the gate is refused unless it vanishes. Diagonals and
+**Fix.** The derivative of U†U is taken in the forward pass (`slopes.py`), and the gate is refused unless it vanishes. Diagonals, multiples of a gate and
 exponents are checked alike. This costs a further pass through the classical code that made the matrix. Under JAX, each order of derivative is
 checked, and batches are looked into. Under `jit` the check is compiled too, and a callback raises the error when the function runs.
 

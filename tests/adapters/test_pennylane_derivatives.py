@@ -156,6 +156,7 @@ LEAVING = {
     "sheared": lambda x: qml.QubitUnitary(qml.RY.compute_matrix(x) + x * qml.math.ones_like(x), 0),
     "diagonal": lambda x: qml.DiagonalQubitUnitary(qml.math.stack([1 + x, 1 + 0 * x]), 0),
     "exponent": lambda x: qml.exp(qml.Z(0), x + 0.3j),
+    "multiple": lambda x: qml.s_prod(1 + x, qml.X(0)),
 }
 
 
@@ -400,3 +401,63 @@ def test_a_trained_power_that_is_only_a_matrix(interface, power):
 
     with pytest.raises(DeviceError, match="has no derivative; use"):
         derivative(on_both(circuit)[0], 0.4, interface)
+
+
+def normalised(x, start, slope):
+    state = qml.math.stack([a + b * x for a, b in zip(start, slope, strict=True)])
+    return state / qml.math.sqrt(qml.math.sum(qml.math.real(state * qml.math.conj(state))))
+
+
+WITH_ZEROS = {
+    "padded": lambda x: qml.StatePrep(normalised(x, [3, 4, 0, 0], [1, -2, 0, 0]), [0, 1]),
+    "signed": lambda x: qml.StatePrep(-normalised(x, [3, 0, 4, 0], [1, 0, -2, 0]), [0, 1]),
+    "three terms": lambda x: qml.PrepSelPrep(
+        qml.dot([0.3 + x, 2 * x - 0.5, 0.2 - x], [qml.X(2), qml.Y(2), qml.Z(2)]), [0, 1]
+    ),
+    "no phases": lambda x: qml.MultiplexerStatePreparation(
+        normalised(x, [1, 5, 7, 4], [4j, 3j, 2j, 1j]), [0, 1]
+    ),
+    "multiplexed": lambda x: qml.MultiplexerStatePreparation(
+        normalised(x, [3, 0, 4, 0], [1, 2, 3, 4]), [3, 4]
+    ),
+    "equal singular values": lambda x: qml.BlockEncode(0.3 * np.eye(2) + x * np.tri(2), [0, 1]),
+    "row": lambda x: qml.BlockEncode(np.array([[0.1j, 0.2, 0]]) + x, [0, 1]),
+}
+
+
+@pytest.mark.parametrize(
+    ("name", "interface"),
+    [
+        *((name, "autograd") for name in WITH_ZEROS),
+        *((name, "torch") for name in ("padded", "signed")),
+        *((name, "jit") for name in ("signed", "row")),
+    ],
+)
+def test_gradients_at_zero_amplitudes_and_equal_singular_values(name, interface, request):
+    def circuit(x):
+        for wire in range(3):
+            qml.Rot(0.4 + wire, 0.5 + wire, 0.2, wire)
+        WITH_ZEROS[name](x)
+        return qml.expval(qml.X(0) + qml.Y(1) + qml.X(1) @ qml.Z(2) + qml.X(4))
+
+    ours, theirs = on_both(circuit)
+    near, far = ((theirs(step) - theirs(-step)) / (2 * step) for step in (1e-3, 2e-3))
+    if interface == "jit":
+        jax = request.getfixturevalue("jax")
+        close(jax.jit(ours)(0.0), theirs(0.0))
+        found = jax.jit(jax.grad(ours))(0.0)
+    else:
+        found = derivative(ours, 0.0, interface)
+    close(found, (4 * near - far) / 3, 1e-8)
+
+
+@pytest.mark.parametrize("wrap", ["checkpoint", "cond"])
+def test_second_derivatives_from_outside_a_traced_function(jax, wrap):
+    def wrapped(node):
+        if wrap == "checkpoint":
+            return jax.checkpoint(node)
+        return lambda x: jax.lax.cond(x > 0, node, lambda y: y, x)
+
+    close(jax.hessian(wrapped(on_both(cosine, max_diff=2)[0]))(0.4), -np.cos(0.4))
+    with pytest.raises(ValueError, match="do not support JVP"):
+        jax.hessian(wrapped(on_both(cosine)[0]))(0.4)

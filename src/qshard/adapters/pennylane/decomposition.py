@@ -33,6 +33,7 @@ from qshard.adapters.pennylane.trained_matrices import (
     if_stays_unitary,
     matrix_of,
     phase_gates,
+    trained_preparation,
     trained_state,
     trained_unitary,
 )
@@ -85,7 +86,9 @@ def native_operations(
 
 
 def _parts(op: Any, used_wires: set[Any] | None, in_matrix: bool) -> list[Any]:
-    if isinstance(op, _STATE_PREPARATIONS):
+    if isinstance(op, _STATE_PREPARATIONS) or (
+        isinstance(op, qml.MultiplexerStatePreparation) and is_trained(op)
+    ):
         return _state_preparation(op, used_wires is not None and used_wires.isdisjoint(op.wires))
     if isinstance(op, _SUPERPOSITIONS) and _is_fixed_start(op, used_wires):
         return [_superposed(op)]
@@ -108,6 +111,9 @@ def _parts(op: Any, used_wires: set[Any] | None, in_matrix: bool) -> list[Any]:
             return phase_gates(np.angle(as_array(diagonal)), op.wires.labels)
         diagonal = if_stays_unitary(diagonal, diagonal, qml.math.abs(diagonal), op.name)
         return list(op.compute_decomposition(diagonal, op.wires))
+    if isinstance(op, qml.ops.SProd) and is_differentiated(op.scalar) and op.has_decomposition:
+        scalar = if_stays_unitary(op.scalar, op.scalar, qml.math.abs(op.scalar), op.name)
+        return [qml.GlobalPhase(-qml.math.angle(scalar)), op.base]
     if (
         isinstance(op, qml.BlockEncode)
         and is_trained(op)
@@ -239,6 +245,8 @@ def _state_preparation(op: Any, is_first: bool) -> list[Any]:
     [state], wires = op.data, op.wires.labels
     if op.batch_size is not None and (is_trained(op) or not is_first):
         raise DeviceError(f"{op.name} of a batch lies inside another operation; apply it directly")
+    if not issparse(state) and is_differentiated(state):
+        return (trained_state if is_first else trained_preparation)(state, wires)
     if not is_first:
         dense = state.toarray().ravel() if issparse(state) else state
         parts: list[Any] = qml.MottonenStatePreparation.compute_decomposition(dense, op.wires)
@@ -247,8 +255,6 @@ def _state_preparation(op: Any, is_first: bool) -> list[Any]:
         entries = state.tocoo(copy=True)
         entries.sum_duplicates()
         return [FixedState(entries.data, wires, indices=entries.coords[-1].astype(np.int64))]
-    if is_differentiated(state):
-        return trained_state(state, wires)
     return [FixedState(as_array(state), wires)]
 
 

@@ -17,7 +17,7 @@ from pennylane.ops.qubit.special_unitary import pauli_basis_matrices
 from pennylane.wires import Wires
 from scipy.stats import unitary_group
 
-from qshard.adapters.pennylane.autodiff import as_array, is_known
+from qshard.adapters.pennylane.autodiff import as_array, is_differentiated, is_known
 from qshard.adapters.pennylane.slopes import steepest_slope
 from qshard.adapters.synthesis import ROUNDING_TOLERANCE, check_unitary
 
@@ -25,6 +25,9 @@ MAX_TRAINED_WIRES = 5
 
 _DOUBLE_DRIFT, _SINGLE_DRIFT = (1e-10, ROUNDING_TOLERANCE), (1e-6, 1e-3)
 """What rounding may explain: a slope, and a share of the entries' slope."""
+_FLAT = 1e-13
+_LEAST_SQUARE, _ROOT_STEPS = 1e-6, 25
+"""So many steps give the root of an eigenvalue down to that size."""
 _SQUARINGS, _TAYLOR_TERMS = 20, 7
 """Exact to rounding for exponents of norm up to 10,000."""
 
@@ -40,6 +43,30 @@ def trained_state(state: Any, wires: Sequence[Any]) -> list[Any]:
         undone.append(qml.QubitUnitary(mixer.conj().T, wire))
     vector = qml.math.reshape(vector, (-1,))
     return [*qml.MottonenStatePreparation.compute_decomposition(vector, Wires(wires)), *undone]
+
+
+def trained_preparation(state: Any, wires: Sequence[Any]) -> list[Any]:
+    """Mottonen's unitary: rotations that share out the sizes, and then the phases.
+
+    It has no derivative where an amplitude leaves zero, and there the gradient is NaN. Zeros that
+    are seen to stay are kept out of the roots and angles.
+    """
+    vector = qml.math.cast(state + 0j, complex)
+    is_zero = is_fixed = vector == 0
+    if not is_known(is_zero) or qml.math.any(is_zero):
+        is_fixed = is_zero & (steepest_slope(vector * is_zero) < _FLAT * steepest_slope(vector))
+    signed = qml.math.angle(qml.math.detach(state))  # That of -0.0 is half a turn.
+    phases = _phase(vector + is_fixed) * ~is_zero + signed * is_zero
+    squares, rotations = qml.math.real(vector * qml.math.conj(vector)), []
+    for place in reversed(range(len(wires))):
+        sizes = qml.math.sqrt(squares + is_fixed) * ~is_fixed
+        squares, is_fixed = squares[::2] + squares[1::2], is_fixed[::2] & is_fixed[1::2]
+        angles = 2 * qml.math.arctan2(sizes[1::2], sizes[::2] + is_fixed)
+        rotations += [
+            _where(qml.RY(angles[index], wires[place]), wires[:place], index)
+            for index in range(1 << place)
+        ]
+    return [*rotations[::-1], *phase_gates(phases, wires)]
 
 
 def trained_unitary(matrix: Any, wires: Sequence[Any], name: str) -> list[Any]:
@@ -134,9 +161,36 @@ def matrix_of(op: Any) -> Any:
         angles = qml.math.cast(op.data[0], complex)
         paulis = qml.math.convert_like(pauli_basis_matrices(len(op.wires)), angles)
         return exponential(1j, qml.math.tensordot(angles, paulis, axes=[[-1], [0]]))
+    if isinstance(op, qml.BlockEncode) and is_differentiated(op.data[0]):
+        return _block_encoding(op)
     if not isinstance(op, qml.ops.Exp):
         return qml.matrix(op)
     return exponential(op.coeff, matrix_of(op.base))
+
+
+def _block_encoding(op: Any) -> Any:
+    """PennyLane's roots have no derivative at equal singular values. Those near 1 keep them."""
+    [block] = op.data
+    largest = qml.math.linalg.norm(qml.math.detach(block), 2)
+    is_inside = 1 - largest**2 > _LEAST_SQUARE
+    if is_known(is_inside):
+        return _dilated(block, len(op.wires)) if is_inside else qml.matrix(op)
+    inner, outer = (qml.math.where(each, block, 0) for each in (is_inside, ~is_inside))
+    theirs = op.compute_matrix(outer, **op.hyperparameters)
+    return qml.math.where(is_inside, _dilated(inner, len(op.wires)), theirs)
+
+
+def _dilated(block: Any, count: int) -> Any:
+    """[[A, sqrt(1 - A A†)], [sqrt(1 - A† A), -A†]], and then ones, by Newton-Schulz iteration."""
+    (rows, columns), identity = qml.math.shape(block), np.eye(1 << count, dtype=complex)
+    upper = identity[:, :rows] @ block @ identity[rows : rows + columns]
+    lower = qml.math.conj(upper).T
+    root, inverse = identity - upper @ lower - lower @ upper, identity
+    for _ in range(_ROOT_STEPS):
+        step = (3 * identity - inverse @ root) / 2
+        root, inverse = root @ step, step @ inverse
+    order = [*range(rows, rows + columns), *range(rows), *range(rows + columns, 1 << count)]
+    return (root + upper - lower) @ identity[:, order]
 
 
 def exponential(factor: Any, matrix: Any) -> Any:
