@@ -4,7 +4,7 @@ State: fixed
 
 **Found by** independent testing of the operator's tools, by a model.
 
-**How it showed.** One run's folder in a folder ledger was remounted read-only. `stop` waited without a word, the leader ended, and `status --watch` said "stopped" although no stop was recorded.
+**How it showed.** One run's folder in a folder ledger was remounted read-only. `stop` waited without a word, the leader ended, and `status --watch` said "stopped" although no stop was recorded. After any change of leader, `train` and `status` also called such a run stopped, and it went on by itself once its folder was mended.
 
 **Cause.** A client gives up after twice `ledger_s` only if it hears of trouble with the ledger, and the leader reported only trouble with its lease. The run used up its attempts, and a leader that cannot record a run's end made way for the next. That one kept the run queued without a job, which `status` and watchers took for a run at rest.
 

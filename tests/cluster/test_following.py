@@ -294,6 +294,22 @@ def test_a_caller_with_a_timeout_of_its_own_does_not_wait_patience_s():
     assert cluster.now == pytest.approx(12, abs=1, rel=0)
 
 
+@pytest.mark.parametrize("silent_at", [calls.CountDrains, calls.Drain])
+def test_a_drain_keeps_to_its_timeout_while_no_coordinator_leads(monkeypatch, silent_at):
+    def exchange(_, call):
+        if isinstance(call, silent_at):
+            raise ConnectionError("it stands by")
+        yield None
+        return calls.DrainCount(0)
+
+    cluster = ScriptedCluster(0, [])
+    monkeypatch.setattr(Leader, "exchange", exchange)
+    with qshard.Connection() as connection, pytest.raises(UnreachableError):
+        monkeypatch.setattr(connection.client._backend, "leader", lambda: cluster.leader)
+        qshard.cluster_drain("n0", connection, timeout=5)
+    assert cluster.now == pytest.approx(10, abs=1, rel=0)
+
+
 def test_a_question_ends_with_what_is_wrong_with_the_ledger_once_that_has_lasted():
     cluster = ScriptedCluster(100, [calls.Standby("starting", trouble="n1 is needed")])
     with pytest.raises(UnreachableError, match="n1 is needed"):

@@ -66,7 +66,7 @@ def cluster_status(
     with connected(cluster) as connection:
         while True:
             try:
-                left_s = max(_LEAST_WAIT_S, deadline - time.monotonic()) if wait_for else math.inf
+                left_s = _time_until(deadline) if wait_for else math.inf
                 found = connection.client.cluster_status(with_runs=True, silence_s=left_s)
                 if len(found.nodes) >= wait_for or time.monotonic() > deadline:
                     return found
@@ -89,13 +89,14 @@ def cluster_drain(
 
     Each job first finishes its step. The node stays drained if that takes over `timeout` seconds.
     """
-    began = time.monotonic()
+    deadline = time.monotonic() + (math.inf if timeout is None else timeout)
     with connected(cluster) as connection:
-        connection.client.drain(node)
-        silence_s = math.inf if timeout is None else max(_LEAST_WAIT_S, timeout)
-        survey = partial(connection.client.cluster_status, settled=True, silence_s=silence_s)
-        while jobs := [job for job in survey().jobs if node in job.machines]:
-            if timeout is not None and time.monotonic() - began >= timeout:
+        connection.client.drain(node, _time_until(deadline))
+        survey = partial(connection.client.cluster_status, settled=True)
+        while jobs := [
+            job for job in survey(silence_s=_time_until(deadline)).jobs if node in job.machines
+        ]:
+            if time.monotonic() >= deadline:
                 raise RefusedError(
                     f"{node} takes no more jobs, but after {timeout:g} s "
                     f"{jobs[0].run or 'a request'} is still finishing a step on it"
@@ -107,3 +108,7 @@ def cluster_lift(node: str, cluster: Connection | FilePath = _DEFAULT_FILE) -> N
     """Let jobs use a node again that is drained or in quarantine, and forget its failures."""
     with connected(cluster) as connection:
         connection.client.lift(node)
+
+
+def _time_until(deadline: float) -> float:
+    return max(_LEAST_WAIT_S, deadline - time.monotonic())

@@ -295,15 +295,18 @@ class Client:
             raise kind(f"not every run was stopped: {'; '.join(problems)}. Stopped: {done}")
         return stopped
 
-    def drain(self, node: str) -> None:
-        self._set_drained(calls.Drain, node)
+    def drain(self, node: str, silence_s: float = math.inf) -> None:
+        self._set_drained(calls.Drain, node, silence_s)
 
     def lift(self, node: str) -> None:
-        self._set_drained(calls.Lift, node)
+        self._set_drained(calls.Lift, node, math.inf)
 
-    def _set_drained(self, kind: type[calls.Drain | calls.Lift], node: str) -> None:
+    def _set_drained(
+        self, kind: type[calls.Drain | calls.Lift], node: str, silence_s: float
+    ) -> None:
         leader = self._backend.leader()
-        leader.ask(kind(node, leader.ask(calls.CountDrains(), calls.DrainCount).count), calls.Done)
+        before = leader.ask(calls.CountDrains(), calls.DrainCount, silence_s=silence_s)
+        leader.ask(kind(node, before.count), calls.Done, silence_s=silence_s)
 
     def _ref(self, run: str | RunRef) -> RunRef:
         if isinstance(run, RunRef):
