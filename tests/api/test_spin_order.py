@@ -2,9 +2,12 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 import qshard
 from qshard import chemistry
+from qshard.chemistry.point_groups import Target
+from qshard.formats import parse_qasm, write_qasm
 
 LIH = qshard.load_molecule("lih", active_space=(2, 3))
 OPERATOR = chemistry.jordan_wigner(LIH, "blocked")
@@ -71,3 +74,19 @@ def test_a_warm_start_of_a_circuit_in_the_other_order_does_not(train, cluster, t
     )
     qshard.train(circuit, LIH, run=tmp_path / "run", warm_start=first, steps=1, cluster=cluster)
     assert qshard.analyze(run=tmp_path / "run", cluster=cluster).sector.spin_order == "interleaved"
+
+
+@pytest.mark.parametrize("order", ["blocked", "interleaved"])
+@pytest.mark.parametrize("start", [None, {"200": 0.8, "020": -0.6}])
+def test_equal_filled_qubits_do_not_hide_the_order_of_the_gates(order, start, cluster, tmp_path):
+    molecule = LIH if start else replace(LIH, electrons=(1, 0), occupied=None, target=Target())
+    first, second = tmp_path / "first", tmp_path / "second"
+    asked = {"steps": 1, "cluster": cluster, "determinants": start}
+    old = qshard.build_ansatz("uccsd", molecule, "blocked").circuit
+    qshard.train(
+        old, molecule, [0.1] * len(old.parameters), run=first, spin_order="blocked", **asked
+    )
+    new = parse_qasm(write_qasm(qshard.build_ansatz("uccsd", molecule, order).circuit))
+    qshard.train(new, molecule, run=second, warm_start=first, **asked)
+    sector = qshard.analyze(run=second, cluster=cluster).sector
+    assert sector.spin_order == order and sector.leak < 1e-10

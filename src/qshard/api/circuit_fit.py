@@ -59,6 +59,28 @@ def check_circuit_fits(circuit: Circuit, molecule: Molecule, spin_order: SpinOrd
         )
 
 
+def may_have_other_order(circuit: Circuit, order: SpinOrder, filled: set[int]) -> bool:
+    """Whether it conserves the spins in the other order, and its start does not rule that out.
+
+    `filled` are the qubits of a determinant with the wanted electrons, in `order`.
+    """
+    [other_order] = set(get_args(SpinOrder)) - {order}
+    own, other = (
+        [sum(1 << qubit for qubit in row) for row in qubit_map(circuit.qubits // 2, each).tolist()]
+        for each in (order, other_order)
+    )
+    lowered, wanted = lower(circuit), sum(1 << qubit for qubit in filled)
+
+    def keeps(spins: list[int]) -> bool:
+        return all(sum(mask for mask in lowered.conserved if mask & each) == each for each in spins)
+
+    has_electrons = all(
+        (lowered.initial & theirs).bit_count() == (wanted & ours).bit_count()
+        for ours, theirs in zip(own, other, strict=True)
+    )
+    return keeps(other) and (has_electrons or not keeps(own))
+
+
 def _first_determinant(circuit: Circuit) -> int | None:
     """The qubits that X gates flip at the start, unless later ones flip more."""
     flips = reference_flips(circuit)

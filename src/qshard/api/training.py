@@ -90,7 +90,7 @@ def train(
         if not (stated or entry) and warm_start is not None:
             circuit = load_circuit(circuit)
             starting = partial(start_for, content, determinants, circuit)
-            stated = inherited_order(connection, warm_start, starting)
+            stated = inherited_order(connection, warm_start, circuit, starting)
         order, is_molecular = stated or "interleaved", isinstance(content, Molecule)
         notes = ChemistryNotes.of(earlier) if earlier and is_molecular else ChemistryNotes()
         weights = completed(Penalties, penalties, asdict(notes.penalties))

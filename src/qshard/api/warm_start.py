@@ -62,20 +62,31 @@ def require_same_source(
 
 
 def inherited_order(
-    connection: Connection, run: FilePath, circuit_in: Callable[[SpinOrder], Circuit]
+    connection: Connection,
+    run: FilePath,
+    circuit: Circuit,
+    circuit_in: Callable[[SpinOrder], Circuit],
 ) -> SpinOrder | None:
-    """That of `run`, if the new circuit starts by filling the same qubits, or has its gates."""
+    """That of `run`, if the new circuit starts by filling the same qubits, or has its gates.
+
+    `circuit_in` gives it with its start. A start of determinants fills the same qubits whatever the
+    gates' order is, and so may a reference, so other gates must not keep the other order's spins.
+    """
+    from qshard.api.circuit_fit import may_have_other_order  # It needs Numba.
+
     earlier = connection.client.result(connection.client.find(run_name(run)))[0]
     if (order := ChemistryNotes.order_of(earlier)) is None:
         return None
     old, new = earlier.circuit, circuit_in(order)
-    before, now = ({gate.qubits for gate in reference_flips(each)} for each in (old, new))
+    before, now = ({gate.qubits[0] for gate in reference_flips(each)} for each in (old, new))
     before_gates, gates = (
         [(gate.name, gate.qubits) for gate in dropwhile(_is_constant, each.gates)]
         for each in (old, new)
     )
-    is_alike = before == now if before and now else before_gates == gates[: len(before_gates)]
-    if old.qubits != new.qubits or not is_alike:
+    has_its_gates = before_gates == gates[: len(before_gates)]
+    if old.qubits != new.qubits or not (before == now if before and now else has_its_gates):
+        return None
+    if not has_its_gates and may_have_other_order(circuit, order, before):
         return None
     if order != "interleaved":
         log.info("The spins are %s, as in %s.", order, run)
