@@ -261,6 +261,22 @@ def test_members_without_seats_start_though_etcd_has_one_more_than_the_file(tmp_
         await_voters(cluster, 3)
 
 
+def test_a_lone_member_without_a_seat_grows_to_three(tmp_path):
+    """As when a cluster of an earlier release is upgraded and grown in one go."""
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
+        commit_steps(cluster, 3)
+        eventually(MemberDisk(cluster.folders[0]).applied_index)
+        cluster.stop(0)
+        for seat in tmp_path.glob("*/data/seat*"):
+            seat.unlink()
+        hosts = *cluster.file.coordinators, new_host(), new_host()
+        cluster.use(replace(cluster.file, coordinators=hosts))
+        cluster.folders += [tmp_path / "new1", tmp_path / "new2"]
+        cluster.start(0, 1, 2)
+        assert saved_steps(cluster) == 3
+        await_voters(cluster, 3)
+
+
 def test_a_survivor_whose_seat_still_has_a_removed_member_is_revived(tmp_path, monkeypatch):
     """The power fails between a removal and an addition, and takes a second disk."""
     monkeypatch.setattr(WriteAheadLog, "voters", lambda _, recorded: {*recorded})  # As if trimmed.

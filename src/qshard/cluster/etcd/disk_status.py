@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from qshard.cluster.etcd import reports, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
+from qshard.cluster.etcd.database import lone_member
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.reports import MemberStatus
 from qshard.storage.ledger import NOWHERE
@@ -31,6 +32,8 @@ def status_of(disk: MemberDisk, address: str, is_rejected: bool) -> MemberStatus
     if position == NOWHERE or is_rejected:
         kind = "useless"
     recorded = witness.recall(disk.folder.with_name(witness.POSITION_FILE))
+    # Earlier releases recorded no seat. Without voters, those of the cluster file are assumed.
+    voters = seat.voters if seat else lone_member(disk.database)
     return MemberStatus(
         disk=kind,
         position=position,
@@ -40,7 +43,7 @@ def status_of(disk: MemberDisk, address: str, is_rejected: bool) -> MemberStatus
         snapshot=disk.log.snapshot[1],
         is_echo=disk.unchecked_copy() > 0,
         has_remains=position[0] > reports.FOUNDING_TERM or not disk.is_blank(),
-        voters=tuple(sorted(disk.log.voters(seat.voters))) if seat else (),
+        voters=tuple(sorted(disk.log.voters(voters))) if voters else (),
         sole_survivor=has_word,
         testimonies=(replace(recorded, witness=f"node {disk.folder.parent.name}"),),
         failure=failure,
