@@ -11,6 +11,7 @@ State: partly fixed
 **Fix.** The derivative of U†U is taken in the forward pass (`slopes.py`), and the gate is refused unless it vanishes. Diagonals, multiples of a gate and
 exponents are checked alike. This costs a further pass through the classical code that made the matrix. Under JAX, each order of derivative is
 checked, and batches are looked into. Under `jit` the check is compiled too, and a callback raises the error when the function runs.
+PyTorch's forward pass cannot know of a second derivative, so it takes that of U†U too, and the refusal waits for a backward pass with `create_graph`. A third derivative is not checked.
 
 What remains is a derivative that is taken from outside `jit`, `scan`, `cond` or `checkpoint`, or through a custom backward function.
 No check can work there. JAX traces such a function once, with no derivative in sight, and the same trace serves a caller who passes
@@ -18,5 +19,5 @@ No check can work there. JAX traces such a function once, with no derivative in 
 so a further qubit and a second circuit for every compiled matrix. That was not built.
 
 **Test.** `tests/adapters/test_pennylane_derivatives.py::test_a_gate_that_is_unitary_only_at_the_point_is_refused`,
-`::test_a_compiled_gradient_of_a_gate_that_is_unitary_only_at_the_point`, `::test_a_gate_that_is_unitary_only_to_first_order`.
+`::test_a_compiled_gradient_of_a_gate_that_is_unitary_only_at_the_point`, `::test_a_gate_that_is_unitary_only_to_first_order`, `::test_a_gate_that_is_unitary_only_to_first_order_under_torch`.
 `::test_the_gradient_of_a_compiled_gate_that_is_unitary_only_at_the_point` is an expected failure.

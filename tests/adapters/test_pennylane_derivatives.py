@@ -212,6 +212,28 @@ def test_a_gate_that_is_unitary_only_to_first_order(jax):
         jax.hessian(ours)(0.0)
 
 
+def test_a_gate_that_is_unitary_only_to_first_order_under_torch():
+    def gate(x):
+        qml.QubitUnitary(qml.math.eye(2, like=x) + 1j * x * (1 - qml.math.eye(2, like=x)), 0)
+
+    ours, theirs = with_gate(gate)
+    close(derivative(ours, 0.0, "torch"), derivative(theirs, 0.0, "torch"))
+    with pytest.raises(DeviceError, match="does not stay unitary"):
+        derivative(ours, 0.0, "torch", order=2)
+
+
+@pytest.mark.parametrize(
+    "gate",
+    [
+        lambda x: qml.QubitUnitary(qml.Rot.compute_matrix(x, x**2, 2 * x), 0),
+        lambda x: qml.SpecialUnitary(qml.math.stack([x, x**2, 2 * x]), 0),
+        lambda x: qml.s_prod(qml.math.exp(1j * x), qml.RY(x, 0)),
+    ],
+)
+def test_second_derivatives_of_a_matrix_under_torch(gate):
+    close(*(derivative(node, 0.3, "torch", order=2) for node in with_gate(gate)), 1e-9)
+
+
 @pytest.mark.xfail(strict=True, reason="a function that is compiled first sees no derivative")
 def test_the_gradient_of_a_compiled_gate_that_is_unitary_only_at_the_point(jax):
     close(*(jax.grad(jax.jit(node))(0.0) for node in with_gate(LEAVING["scaled"])))
@@ -449,6 +471,15 @@ def test_gradients_at_zero_amplitudes_and_equal_singular_values(name, interface,
     else:
         found = derivative(ours, 0.0, interface)
     close(found, (4 * near - far) / 3, 1e-8)
+
+
+def test_an_amplitude_that_leaves_zero_in_second_order_under_torch():
+    def gate(x):
+        qml.StatePrep(qml.math.exp(1j * x) * normalised(x**2, [1, 0], [0, 1]), 0)
+
+    node, _ = with_gate(gate)
+    close(derivative(node, 0.0, "torch"), 0)
+    assert np.isnan(derivative(node, 0.0, "torch", order=2))
 
 
 @pytest.mark.parametrize("wrap", ["checkpoint", "cond"])

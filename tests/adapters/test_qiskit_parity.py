@@ -361,7 +361,7 @@ def layers(width, depth):
 CONTROLLED = {
     "wide": lambda: controlled(layers(12, 2)),
     "twice": lambda: controlled(controlled(layers(11, 2))),
-    "long": lambda: controlled(layers(2, 330), 2),
+    "long": lambda: controlled(layers(2, 250), 4),
     "unbound": lambda: controlled(library.UGate(Parameter("a"), 0.5, 0.9), 2),
 }
 
@@ -377,7 +377,9 @@ def test_a_reversed_gate_that_is_renamed(name):
     gate.name = "mine"
     circuit.ry(1.2, circuit.qubits)
     circuit.append(gate, circuit.qubits)
-    operator = SparsePauliOp.from_sparse_list([(p, [2], 1) for p in "XYZ"], width)
+    operator = SparsePauliOp.from_sparse_list(
+        [(p, [gate.num_ctrl_qubits], 1) for p in "XYZ"], width
+    )
     pub = circuit, operator, [0.7] * circuit.num_parameters
     ours, theirs = (each.run([pub]).result()[0] for each in (Estimator(), StatevectorEstimator()))
     close(ours.data.evs, theirs.data.evs)

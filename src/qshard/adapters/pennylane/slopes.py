@@ -13,11 +13,12 @@ from autograd.tracer import isbox
 from qshard.adapters.pennylane.autodiff import as_array
 
 
-def steepest_slope(numbers: Any, seed: int = 0) -> Any:
+def steepest_slope(numbers: Any, seed: int = 0, twice: bool = False) -> Any:
     """The largest derivative of a generic sum of the numbers, by whatever is differentiated.
 
     While JAX compiles it has no value yet. It is 0 where no derivative can be seen, as in a
-    function that is compiled first and differentiated afterwards.
+    function that is compiled first and differentiated afterwards. PyTorch does not show whether a
+    second derivative will be taken, so `twice` says that.
     """
     if qml.math.get_interface(numbers) == "jax":
         sizes = [abs(each).max() for each in _jax_slopes(numbers)]
@@ -33,13 +34,13 @@ def steepest_slope(numbers: Any, seed: int = 0) -> Any:
         return max(inner, float(np.abs(as_array(slopes)).max(initial=0)))
     if getattr(total, "grad_fn", None) is not None:
         try:
-            return _torch_slope(total)
+            return _torch_slope(total, twice)
         except RuntimeError:  # A backward pass has freed the graph, so no other can follow.
             return 0.0
     return 0.0
 
 
-def _torch_slope(total: Any) -> float:
+def _torch_slope(total: Any, twice: bool) -> float:
     """Calls the graph's nodes one by one. PyTorch's engine would also fire the user's hooks."""
     import torch
 
@@ -51,13 +52,14 @@ def _torch_slope(total: Any) -> float:
     if any(isinstance(node, torch.autograd.function.BackwardCFunction) for node in sources):
         return 0.0  # A user's own backward function may have effects.
     slopes, steepest = {(total.grad_fn, 0): torch.ones_like(total)}, 0.0
-    with torch.no_grad():
+    with torch.set_grad_enabled(twice):
         for node in reversed([*TopologicalSorter(sources).static_order()]):
             given = [slopes.pop((node, k), None) for k in range(len(node._input_metadata))]
             if all(each is None for each in given):
                 continue
             if hasattr(node, "variable"):
-                steepest = max(steepest, float(given[0].abs().sum()))
+                steepest = max(steepest, float(given[0].detach().abs().sum()))
+                steepest = max(steepest, steepest_slope(given[0], 1)) if twice else steepest
                 continue
             found = node(*given)
             parts = found if isinstance(found, tuple) else (found,)

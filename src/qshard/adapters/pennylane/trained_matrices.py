@@ -57,6 +57,9 @@ def trained_preparation(state: Any, wires: Sequence[Any]) -> list[Any]:
         is_fixed = is_zero & (steepest_slope(vector * is_zero) < _FLAT * steepest_slope(vector))
     signed = qml.math.angle(qml.math.detach(state))  # That of -0.0 is half a turn.
     phases = _phase(vector + is_fixed) * ~is_zero + signed * is_zero
+    if qml.math.get_interface(vector) == "torch":
+        # Only first slopes are seen. This is 0, as is its slope, and NaN in higher derivatives.
+        phases = phases + vector[is_fixed].abs().pow(1.5).sum()
     squares, rotations = qml.math.real(vector * qml.math.conj(vector)), []
     for place in reversed(range(len(wires))):
         sizes = qml.math.sqrt(squares + is_fixed) * ~is_fixed
@@ -129,22 +132,39 @@ def if_stays_unitary(result: Any, entries: Any, constant: Any, name: str) -> Any
     is_single = qml.math.get_dtype_name(entries) in ("float32", "complex64")
     least, share = _SINGLE_DRIFT if is_single else _DOUBLE_DRIFT
 
-    def check(drift: Any, slopes: Iterable[Any]) -> Any:
-        if drift > least and all(drift > share * slope for slope in slopes):
+    def leaves(drift: Any, slopes: Iterable[Any]) -> bool:
+        return bool(drift > least and all(drift > share * slope for slope in slopes))
+
+    def slopes(twice: bool = False) -> Iterable[Any]:
+        # One generic sum of the entries may happen to be stationary, but not several.
+        return (steepest_slope(entries, seed, twice) for seed in range(4))
+
+    def refuse_if(is_leaving: bool) -> Any:
+        if is_leaving:
             raise DeviceError(
                 f"{name} does not stay unitary as the numbers that are differentiated change; "
                 "build it from trained angles, or use qml.SpecialUnitary"
             )
         return np.True_
 
-    if is_known(drift := steepest_slope(constant)):
-        # One generic sum of the entries may happen to be stationary, but not several.
-        check(drift, (steepest_slope(entries, seed) for seed in range(4)))
-        return result
-    import jax
+    if not is_known(drift := steepest_slope(constant)):
+        import jax
 
-    slopes = [steepest_slope(entries)]
-    return result * jax.pure_callback(check, np.True_, drift, slopes, vmap_method="sequential")
+        return result * jax.pure_callback(
+            lambda *found: refuse_if(leaves(*found)),
+            np.True_,
+            drift,
+            [steepest_slope(entries)],
+            vmap_method="sequential",
+        )
+    refuse_if(leaves(drift, slopes()))
+    is_torch = getattr(result, "grad_fn", None) is not None
+    if is_torch and leaves(steepest_slope(constant, twice=True), slopes(twice=True)):
+        import torch
+
+        result = result.clone()  # Only a backward pass with `create_graph` can be differentiated.
+        result.register_hook(lambda slope: slope * bool(refuse_if(torch.is_grad_enabled())))
+    return result
 
 
 def check_trainable_width(name: str, wires: Sequence[Any]) -> None:
