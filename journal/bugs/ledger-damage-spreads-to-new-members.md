@@ -19,7 +19,9 @@ Two gaps showed afterwards. A member that is far behind is sent the leader's dat
 sound one. It now waits like a newcomer. If it was running, it leaves again, and has no vote in a comparison meanwhile.
 And damage to a running member would have waited for the hour, so revisions are compared every second.
 
-[A short window is left](ledger-fresh-copy-votes-in-reads.md).
+Two more were closed later: [a fresh copy's vote](ledger-fresh-copy-votes-in-reads.md), and
+[a returning member's copy](etcd-returning-member-copies-damage.md). The finder's script destroys a second disk within a second of
+the damaged member's replacement. In one of eight runs it then found no quorum and gave up, as it must if that member has not joined yet.
 
 **Test.**
 `tests/storage/etcd/test_damaged_members.py::test_a_member_whose_database_is_outvoted_joins_afresh_but_not_beside_a_tie`,
