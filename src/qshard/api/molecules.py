@@ -29,7 +29,7 @@ from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.solution import Solution, solution_from
 from qshard.api.sources import load_system
 from qshard.api.starts import start_of_system
-from qshard.api.targets import aim_at, aim_of_run, is_same_state
+from qshard.api.targets import aim_at, aim_of_run, has_spins_of, is_same_state
 from qshard.api.warm_start import (
     continued_circuit,
     lowest_start,
@@ -207,7 +207,8 @@ def solve(
         notes = replace(notes, recipe=recipes[0], state=aim.state)
         default_steps = UNLIMITED_STEPS if grows else DEFAULT_STEPS
         if earlier:
-            _require_alike(run, earlier, problem, recipes * is_same_state(system, stored.state))
+            is_same = is_same_state(system, stored.state) and has_spins_of(system, earlier.circuit)
+            _require_alike(run, earlier, problem, recipes * is_same)
             notes = stored.with_remarks(client.surviving_history(ref).events)
             total = steps or (None if entry and entry.activity.total_steps else default_steps)
             events = client.resume(ref, total, save_state, options)

@@ -285,7 +285,7 @@ class _Sweeping:
                 assert entry and problem.hamiltonian
                 notes = ChemistryNotes.of(problem)
                 system = tasks[point].operator
-                if isinstance(system, Molecule | SpinLattice) and not is_run_of(system, notes):
+                if isinstance(system, Molecule | SpinLattice) and not is_run_of(system, problem):
                     return False
                 stored = notes.without_penalties(problem.hamiltonian)
                 is_start = (

@@ -69,10 +69,9 @@ def solution_from(
     if not doubt and notes.state and notes.exact_energy is None and isinstance(asked, Molecule):
         doubt = lower_state(asked, asked, energy, tolerance)
         doubt = doubt and f"{doubt}; --irrep chooses a symmetry, and --exact decides"
-    if doubt and status.converged and notes.state:
-        log.warning(
-            "warning: the run has not converged to the lowest %s: %s.", notes.state.name, doubt
-        )
+    if doubt and status.converged:
+        name = notes.state.name if notes.state else "state"
+        log.warning("warning: the run has not converged to the lowest %s: %s.", name, doubt)
     return Solution(
         energy,
         notes.reference_energy,

@@ -1,12 +1,21 @@
 """Starts a circuit from several determinants."""
 
+from itertools import dropwhile
+from typing import cast
+
+import numpy as np
+
 from qshard.api.inputs import CircuitLike, load_circuit
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
 from qshard.chemistry.determinants import Determinants, reference_flips
 from qshard.errors import InputError
+from qshard.formats import parse_qasm, write_qasm
 from qshard.formats.determinants import DeterminantsLike, load_determinants
 from qshard.model.circuit import Circuit
+from qshard.model.gates import GATES
 from qshard.model.pauli import PauliSum
+
+_ROUNDED_ANGLE = 1e-4
 
 
 def start_from(
@@ -36,7 +45,48 @@ def start_for(
     start = load_determinants(determinants, loaded.qubits, spin_order, orbitals)
     if not reference_flips(loaded):
         _refuse_a_hidden_reference(loaded, start.states[0].bit_count())
+    elif _begins_with_superposition(loaded):
+        alone = start.before(Circuit(loaded.qubits))
+        for gates in alone.gates, parse_qasm(write_qasm(alone)).gates:
+            if loaded.gates[: len(gates)] == gates and len(start.states) > 1:
+                return loaded
+        if loaded.parameters:
+            raise InputError(
+                "the circuit goes on from its X gates to a start of other determinants, so the "
+                "given ones cannot take their place. Give the circuit without that start"
+            )
     return start.before(loaded)
+
+
+def _begins_with_superposition(circuit: Circuit) -> bool:
+    """As `superposition_gates` does: X gates, CX gates, and a controlled RY by a fixed angle."""
+    rest = dropwhile(lambda x: x.name in ("x", "gphase") and not x.controls, circuit.gates)
+    for place, gate in enumerate(rest):
+        if gate.name not in ("x", "cx"):
+            is_turn = gate.name == "cry" or (gate.name == "ry" and bool(gate.controls))
+            return place > 0 and is_turn and isinstance(gate.angles[0], float)
+    return False
+
+
+def _flipped_qubits(circuit: Circuit) -> int:
+    """How many are turned to 1 by the fixed one-qubit gates with which they begin."""
+    states = dict.fromkeys(range(circuit.qubits), np.array([1, 0], complex))
+    flipped = 0
+    for gate in circuit.gates:
+        if not states:
+            break
+        is_fixed = all(isinstance(angle, float) for angle in gate.angles)
+        if len(gate.qubits) == 1 and gate.qubits[0] in states and is_fixed and not gate.controls:
+            matrix = GATES[gate.name].matrix(gate, cast(tuple[float, ...], gate.angles))
+            state = (matrix.conj().T if gate.inverse else matrix) @ states.pop(gate.qubits[0])
+            if abs(state[0]) < _ROUNDED_ANGLE:
+                flipped += 1
+            else:
+                states[gate.qubits[0]] = state
+        else:
+            for qubit in *gate.qubits, *dict(gate.controls):
+                states.pop(qubit, None)
+    return flipped
 
 
 def _refuse_a_hidden_reference(circuit: Circuit, electrons: int) -> None:
@@ -45,7 +95,9 @@ def _refuse_a_hidden_reference(circuit: Circuit, electrons: int) -> None:
 
     lowered = lower(circuit)
     made = (lowered.initial & sum(lowered.conserved)).bit_count()
-    if made and (made == electrons or lowered.counted_qubits == circuit.qubits):
+    if lowered.counted_qubits < circuit.qubits and made != electrons:
+        made = electrons if _flipped_qubits(circuit) == electrons else 0
+    if made:
         raise InputError(
             f"the circuit fills {made} of its qubits itself, but not by X gates at its very "
             "start, so the determinants cannot take their place. Begin it with one X gate for "
@@ -66,6 +118,8 @@ def start_of_system(
         raise InputError("hva prepares its own start; with determinants, choose another --ansatz")
     start = load_determinants(determinants, system.qubits, spin_order)
     if isinstance(system, SpinLattice):
+        if (count := start.states[0].bit_count()) != system.down:
+            raise InputError(f"the start has {count} spins down, and the lattice {system.down}")
         return start, system
     up, down = start.occupation(system.orbitals, spin_order)
     counts = len(up), len(down)

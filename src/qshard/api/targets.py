@@ -9,6 +9,7 @@ from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.chemistry import Ansatz, Molecule, SpinLattice, SpinOrder, reference_energy
 from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.determinants import reference_flips
 from qshard.chemistry.operators import spin_weight
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.states.evidence import Expectation
@@ -27,6 +28,7 @@ from qshard.chemistry.symmetry import (
     symmetry_labels,
 )
 from qshard.model.circuit import Circuit
+from qshard.model.problem import Problem
 from qshard.model.symmetry import label_of
 from qshard.units import CHEMICAL_ACCURACY
 
@@ -66,7 +68,13 @@ class Aim(NamedTuple):
         At another geometry an orbital may have another irrep. The first way leaves out the gates
         that would then lose the point group.
         """
-        if self.state is None or isinstance(self.system, SpinLattice):
+        if isinstance(self.system, SpinLattice):
+            from qshard.compiler.lowering.lower import lower  # It needs Numba.
+
+            lowered = lower(circuit)
+            counts = lowered.counted_qubits, lowered.initial.bit_count()
+            return [circuit] * (counts == (self.system.qubits, self.system.down))
+        if self.state is None:
             return [circuit]
         kept = without_forbidden_gates(circuit, self.system, spin_order)
         has_irrep = self.system.target.irrep is not None
@@ -150,10 +158,16 @@ def is_same_state(system: Molecule | SpinLattice, state: ChosenState | None) -> 
     return state.name.split()[-1] in (each.irrep_name(system.target.irrep) for each in groups)
 
 
-def is_run_of(system: Molecule | SpinLattice, notes: ChemistryNotes) -> bool:
+def has_spins_of(system: Molecule | SpinLattice, circuit: Circuit) -> bool:
+    """A lattice's recipe lacks its spins down, but each circuit of `solve` flips them first."""
+    return not isinstance(system, SpinLattice) or len(reference_flips(circuit)) == system.down
+
+
+def is_run_of(system: Molecule | SpinLattice, problem: Problem) -> bool:
     """Whether a run with this Hamiltonian is also for its electrons or spins, and its target."""
+    notes = ChemistryNotes.of(problem)
     if isinstance(system, SpinLattice):
-        return notes.reference_energy in (None, system.reference_energy)
+        return not notes.recipe or has_spins_of(system, problem.circuit)
     if notes.electrons != system.electrons:
         return False
     if (state := notes.state) is None:

@@ -1,0 +1,16 @@
+# Determinants were put in front of a start that the circuit prepares itself
+
+State: fixed
+
+**Found by** independent testing of the clients, by a model.
+
+**How it showed.** A circuit that `ansatz --determinants` had written was 46 mHa too high when it got the same determinants again. A
+reference written as `U(pi,0,pi)` before gates that conserve nothing was applied on top of the determinants.
+
+**Cause.** Only leading X gates were replaced, and a hidden reference was looked for only among conserved qubits.
+
+**Fix.** A circuit that already begins with these determinants' gates stays as it is. One with parameters that begins with such gates for
+others is refused. Without parameters, those gates cannot be told from bound excitations, which rightly follow a start, so they stay. A
+hidden reference is also found from the fixed one-qubit gates with which each qubit begins.
+
+**Test.** `tests/api/test_two_starts.py`
