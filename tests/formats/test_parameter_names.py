@@ -184,3 +184,26 @@ def test_values_from_python_without_one_order_are_refused(circuit, values):
 def test_compose_takes_no_order_from_a_set_or_from_keys(circuit, wrong):
     with pytest.raises(InputError, match=next(iter(wrong))):
         circuit.compose(circuit, **wrong)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# gamma(rad) beta(rad)\n2.0 0.5\n",
+        "# gamma [rad], beta [rad]\n2.0, 0.5\n",
+        "# gamma/rad,beta/rad\n2.0,0.5\n",
+        "# Gamma Beta\n2.0\n0.5\n",
+        "2.0  # gamma(rad)\n\n0.5  # Beta\n",
+        "# Gamma point\n0.5 2.0\n",
+        "0.5  # Beta, after gamma\n2.0  # Gamma(rad)\n",
+    ],
+)
+def test_names_in_comments_count_with_a_unit_or_a_capital(text, tmp_path):
+    (path := tmp_path / "angles.txt").write_text(text)
+    assert read_params(path, ["beta", "gamma"]).tolist() == [0.5, 2.0]
+
+
+def test_remarks_that_begin_with_names_in_another_order_are_refused(tmp_path):
+    (path := tmp_path / "angles.txt").write_text("2.0 # gamma: the cost\n0.5 # beta: the mixer\n")
+    with pytest.raises(InputError, match="another order"):
+        read_params(path, ["beta", "gamma"])

@@ -128,6 +128,7 @@ def test_a_geometry_that_only_seems_to_contradict_itself_is_read(text):
         "0.74 angstrom H2 ground state",
         "0.05 threshold for printing",
         "top 10 determinants at R 1.6",
+        "top 10 determinants, threshold 0.01",
         "ab initio wave function at 1.6 A",
     ],
 )
@@ -174,3 +175,33 @@ def test_a_product_that_goes_on_in_the_next_line_is_refused(tmp_path):
     (path := tmp_path / "h.txt").write_text("0.25 Z0 Z1 Z2 Z3 Z4 +\n0.5 (X0)\n(Y1)\n")
     with pytest.raises(InputError):
         read_hamiltonian(path)
+
+
+@pytest.mark.parametrize(
+    ("comment", "is_bohr"),
+    [
+        *((f"LiH{unit}", True) for unit in (" in atomic units", " in a.u.", " (a.u.)", " bohr")),
+        *((comment, True) for comment in ("LiH+, units=au", "unit=B", "LiH R = 2.0 a.u.")),
+        *((comment, False) for comment in ("LiH, r=3.78 au", "E (a.u.)", "energy in a.u.")),
+        *((comment, False) for comment in ("LiH Au", "LiH in Au", "LiH -7.88 (a.u.)")),
+        *((comment, False) for comment in ("ENERGY (a.u.)", "LiH AU", "converted from bohr")),
+        *((comment, False) for comment in ("E = -7.88 (a.u.)", "-7.88 [au]", "time 20 (a.u.)")),
+    ],
+)
+def test_atomic_units_are_bohr_if_nothing_else_can_have_them(comment, is_bohr):
+    assert bond(comment) == pytest.approx(1.058354 if is_bohr else 2, abs=1e-6)
+
+
+@pytest.mark.parametrize("comment", ["lithium hydride in atomic units", "stretched LiH (au)"])
+def test_atomic_units_among_unknown_words_are_refused(comment):
+    with pytest.raises(InputError, match="leaves open"):
+        bond(comment)
+
+
+@pytest.mark.parametrize(
+    "comment",
+    ["charge, multiplicity = -1, 2", "LiH charge/mult: -1 2", "charge=-1, 2S+1 = 2"],
+)
+def test_a_charge_and_a_multiplicity_are_read_under_a_joint_name(comment):
+    geometry = parse_geometry(f"2\n{comment}\nLi 0 0 0\nH 0 0 2")
+    assert (geometry.charge, geometry.spin) == (-1, 1)

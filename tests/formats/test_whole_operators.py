@@ -195,6 +195,9 @@ def test_a_product_that_was_broken_by_hand_is_not_split(text, longer):
         "(X0 X1) * 0.5\n(Z2 Z3) * 0.25",
         "0.5 * (X(0) + X(1))\n(0.25 * X(0)) @ Y(1)",
         "0.5 Z0\n(0.25 X1)",
+        "(-0.5 * I)\n(0.25 * X0)",
+        "Z0 Z1\nZ2 Z3\nX0 + X1",
+        "X(0) Z(1) Z(3) X(5)\nZ(4) X(5)",
         "0.5 * (Z0 Z1\nZ1 Z2)",
     ],
 )

@@ -46,6 +46,25 @@ _MAY_BE_BOHR = re.compile(
 _A0 = r"(?-i:a_?[0\N{SUBSCRIPT ZERO}])"
 _BOHR_SYMBOL = re.compile(rf"(?i)((?:\bin |[(\[]|\d |(?:\bunits?|{_LENGTHS})\W+)){_A0}\b(?!\s*=)")
 _LENGTH_IN_BOHR = re.compile(r"(?i)(?<![\w.-])(\d{1,3}(?:\.\d*)?)\s*[(\[]?bohr")
+_AU = r"(?:(?-i:au|(?<=in )AU)\b|a\.u\b\.?|atomic units)"
+_FORMULA_AND_UNIT = re.compile(
+    rf"(?i)(?:(?-i:(?:[A-Z][a-z]?\d*+)++)[+-]?[\s,;:(\[-]+)?"
+    rf"(?:(?:in |units?\W+)?(?:bohrs?|{_AU})|units?\W+b)[\"')\].\s]*"
+)
+_BOND_IN_ATOMIC_UNITS = re.compile(
+    rf"(?i)(\b(?:r|r_?[a-z]{{1,4}}(?= *=)|d|bond|length|distance)\W+\d[\d.]*\s*[(\[]?){_AU}"
+)
+_LOOSE_ATOMIC_UNITS = re.compile(
+    rf"(?i)(?:\bin |[(\[]|\bunits?\W+){_AU}|(?<!from )atomic units|\bbohr\W*$"
+)
+_QUANTITY = re.compile(
+    r"(?i)\d\.\d|-\d|/|\b(?:e|t|gap|niels)\b"
+    r"|\b(?:energ|grad|forc|dipol|charg|field|time|veloc|mass|moment|hess|freq|polari|eigen)"
+)
+"""What a unit may belong to, other than the positions."""
+_STATE_BY_NAMES = re.compile(
+    rf"(?i)\bcharge(?:\W+|\W+and\W+)(?:spin.)?mult\w*[^\w+-]+{_STATE}(?![\w.])"
+)
 _OTHER_UNIT = re.compile(
     rf"(?i)(?:\bunits?|{_LENGTHS}|^\s*(?=in ))\W*(?:in )?(nm|pm|(?:nano|pico)met\w+)\b"
 )
@@ -73,7 +92,9 @@ def parse_geometry(text: str) -> Geometry:
     if lines and (
         start := re.fullmatch(rf"(?i)(\d{{1,9}})[\s,]*(?:({_BOHR})|(ang\w*))?\s*", lines[0])
     ):
-        comment = _with_a0_as_bohr("".join(lines[1:2]))
+        comment = _with_a0_as_bohr(
+            _with_atomic_units_as_bohr(" ".join("".join(lines[1:2]).split()))
+        )
         geometry = _parse_xyz(int(start[1]), comment, _entries(lines[2:]))
         after_count = bool(start[2]) if start[2] or start[3] else None
         if _is_xyz_in_bohr(comment, after_count, geometry.atoms):
@@ -187,6 +208,13 @@ def _parse_xyz(count: int, comment: str, entries: list[str]) -> Geometry:
     return Geometry(atoms, charge, spin)
 
 
+def _with_atomic_units_as_bohr(comment: str) -> str:
+    """They are bohr behind a bond length, or if the comment has only the molecule's formula."""
+    if _FORMULA_AND_UNIT.fullmatch(comment.strip()) and not _QUANTITY.search(comment):
+        return "units=bohr"
+    return _BOND_IN_ATOMIC_UNITS.sub(r"\1bohr", comment)
+
+
 def _with_a0_as_bohr(comment: str) -> str:
     """Beside a number, `(a0)` and `in a0` may be said of that, so they stay as they are."""
     has_number = re.search(r"(?<![\w.])\d", comment)
@@ -198,7 +226,7 @@ def _with_a0_as_bohr(comment: str) -> str:
 
 def _is_xyz_in_bohr(comment: str, after_count: bool | None, atoms: list[Atom]) -> bool:
     """`after_count` says whether a unit in the first line is bohr. None is no unit."""
-    plain = _UNIT_OF_SOMETHING_ELSE.sub(" ", _NO_LENGTH.sub(";", comment))
+    plain = _UNIT_OF_SOMETHING_ELSE.sub(" ", _NO_LENGTH.sub("n", comment))
     stated = {True} if _in_bohr(plain) else set()
     if re.search(rf"(?i){_ANGSTROM}", plain):
         stated |= {False, *[True] * bool(_MAY_BE_BOHR.search(plain))}
@@ -206,6 +234,7 @@ def _is_xyz_in_bohr(comment: str, after_count: bool | None, atoms: list[Atom]) -
         stated = {after_count} if len(stated) > 1 else {after_count, *stated}
     elif not stated:
         is_symbol = bool(re.fullmatch(_A0, comment.strip()) or _BOHR_SYMBOL.search(comment))
+        is_symbol |= bool(_LOOSE_ATOMIC_UNITS.search(plain)) and not _QUANTITY.search(comment)
         shown = _units_of_distances(comment, atoms)
         if shown == {True} and len(atoms) > 2:  # It may be chance, as in a chain with a box.
             stated = {False, not re.search(rf"(?i){_ANGSTROM}", comment)}
@@ -268,6 +297,9 @@ def _parse_atom(columns: str) -> Atom | None:
 
 def _charge_and_spin(comment: str) -> tuple[int | None, int | None]:
     """From the `key=value` pairs of extended XYZ, or the two numbers that Psi4 puts first."""
+    comment = _STATE_BY_NAMES.sub(
+        r"charge=\1 mult=\2", re.sub(r"(?i)\b2S ?\+ ?1\b", "mult", comment)
+    )
     keys = {key.lower(): quoted or bare for key, quoted, bare in _COMMENT_KEY.findall(comment)}
     if "t" in keys.get("pbc", "T" * ("lattice" in keys)).lower():
         raise InputError("the XYZ file is periodic; give load_molecule a PySCF Cell instead")
@@ -292,7 +324,7 @@ def _charge_and_spin(comment: str) -> tuple[int | None, int | None]:
         (multiplicity is None and (keys.keys() & {"spin", "s", "2s", *_MULTIPLICITY_KEYS}))
         or (charge is None and keys.keys() & {"q", *_CHARGE_KEYS})
         or any((charge if "ion" in x else multiplicity) is None for x in _STATE_WORD.findall(text))
-        or (charge is None and re.search(r"(?:^|\s)(?!0\s+1$)[+-]?\d\s+[1-9]$", text))
+        or (charge is None and re.search(r"(?:^|\s)(?!0,?\s+1$)[+-]?\d,?\s+[1-9]$", text))
         or (re.search(rf"(?<!/)\bbohr|\bunits?\W+{_ATOMIC_UNITS}", text) and not _in_bohr(text))
     ):
         log.warning(

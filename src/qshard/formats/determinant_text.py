@@ -128,6 +128,8 @@ def _may_be_determinant(line: str, usual: Spelling) -> bool:
         return len(_ORBITALS.findall(line)) > (not start)
     width = None if usual[0].startswith("0b") else len(usual[0])
     alike = [x for x in words if _STRING.fullmatch(x) and (len(x) == width or x.startswith("0b"))]
+    if re.search("[2uda]", usual[0]):  # Beside letters for orbitals, 10 is a count.
+        alike = [x for x in alike if "1" not in x or x.startswith("0b") or x in words[:1]]
     return bool(alike) and any(_AT_MOST_ONE.match(x) for x in words if x not in alike)
 
 

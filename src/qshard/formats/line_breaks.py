@@ -23,11 +23,13 @@ class LineBreaks:
         self.adds_lines = False
         """Whether any line break can only stand for a plus."""
         self._factors, self._brackets = list[int](), list[int]()
+        self._qubits = set[str]()
+        """Of the lines that may so far be one product."""
         self._lengths: dict[int, int] = {}
         """By each line's place, how long the one above would be with its first word."""
 
-    def note(self, place: int, above: int | None, is_enclosed: bool) -> None:
-        """A line starts with an operator or a bracket, below a single term that starts `above`."""
+    def note(self, place: int, end: int, above: int | None, is_enclosed: bool) -> None:
+        """A line's first term has no sign, and is below a single term that starts at `above`."""
         text = self._text
         if _WITH_COEFFICIENT.match(text, place):
             self._brackets += [place] * (not _PENNYLANE_PRODUCT.match(text, place))
@@ -36,7 +38,10 @@ class LineBreaks:
             self._factors.append(place)
             return
         term, word = text[above:place].rstrip(), text[place : place + _LONG_LINE].split()[0]
-        if {*_QUBITS.findall(term)} & {*_QUBITS.findall(word)[:1]}:
+        if above not in self._lengths:
+            self._qubits.clear()
+        self._qubits.update(_QUBITS.findall(term))
+        if not self._qubits.isdisjoint(_QUBITS.findall(text, place, end)):
             self.adds_lines = True
         elif _JOINED_FACTOR.search(term):
             pass

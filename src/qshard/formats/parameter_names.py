@@ -12,6 +12,7 @@ from qshard.errors import InputError
 _NAME = re.compile(r"[^\W\d][\w\[\].-]*")
 _NOT_NAMES = ("nan", "inf", "infinity", "none", "null", "na", "pi", "π", "tau", "true", "false")
 _ELEMENT = re.compile(r"(?:_?\d++)++$")
+_UNIT = re.compile(r"(?:\([^\W\d]+\)|\[[^\W\d]+\]|/[^\W\d]+|_rad)\W*$")
 _GREEK = {code: unicodedata.name(chr(code)).split()[-1].lower() for code in range(0x3B1, 0x3CA)} | {
     0x3BB: "lambda"
 }
@@ -57,6 +58,18 @@ class ParameterNames:
         """Whether the words name each parameter once, in any order."""
         places = set(map(self.place, words))
         return None not in places and len(places) == len(words) == len(self)
+
+    def meant_by(self, words: Sequence[str]) -> list[str] | None:
+        """Each parameter's name, if the words give all once but for their case or a unit."""
+        if len(words) != len(self):
+            return None
+        declared, meant = self.declared or [], []
+        folded = ParameterNames([name.casefold() for name in declared])
+        for word in words:
+            spellings = word, _UNIT.sub("", word)
+            places = [*map(self.place, spellings), *(folded.place(x.casefold()) for x in spellings)]
+            meant.append(next((declared[place] for place in places if place is not None), ""))
+        return meant if self.are_all(meant) else None
 
     def contradict(self, words: Sequence[str]) -> bool:
         """Whether values under these words, if taken by position, could go to other parameters."""

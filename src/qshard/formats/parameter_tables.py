@@ -16,6 +16,7 @@ _OTHER_ORDER = (
     "each of them once. Correct or remove them"
 )
 _NAMED_VALUE = re.compile(r"""["']?([^\W\d][\w\[\].-]*)["']?(?:\s*[=:,;]\s*|\s+)([^\s,;]+)[,;]?""")
+_UNIT = re.compile(r"\(\w+\)|\[\w+\]")
 _SEPARATOR = re.compile(r"\s*[,;]\s*|\s+")
 _DECIMAL_COMMA = re.compile(r"[-+\N{MINUS SIGN}]?\d+,\d+(?:[eEdD][-+]?\d+)?")
 
@@ -28,13 +29,18 @@ def with_names_uncommented(text: str, path: FilePath, names: ParameterNames) -> 
     first = _words(re.sub("[=:{(]", " ", filled[0][0])) if filled else []
     if not filled or (any(map(names.is_name, first)) and (len(first) > 1 or len(filled) == 1)):
         return without_comments(text)  # It has names of its own.
-    is_named = names.are_all(beside := [comment for _, comment in filled])
-    if is_named and names.contradict(beside):
-        return "\n".join(f"{name} {value}" if value.strip() else "" for value, _, name in parts)
+    beside = [comment for _, comment in filled]
+    has_remarks = any(len(each.split()) > 1 for each in beside)
+    beside = names.meant_by(["".join(each.split()[:1]) for each in beside]) or beside
+    is_named = names.are_all(beside)
+    if is_named and names.contradict(beside) and not has_remarks:
+        named = iter(beside)
+        return "\n".join(f"{next(named)} {value}" if value.strip() else "" for value, _, _ in parts)
     said, is_above = list[str](), True
     for place, (value, _, comment) in enumerate(parts):
         is_above &= not value.strip()
         words = _words(comment.strip("#,; \t\r"))
+        words = names.meant_by([x for x in words if not _UNIT.fullmatch(x)]) or words
         mentioned = [word for word in words if names.first_place(word) is not None]
         if 2 * len(mentioned) < len(words) or (is_named and not names.are_all(words)):
             continue

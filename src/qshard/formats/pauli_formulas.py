@@ -70,8 +70,8 @@ class _FormulaReader:
         self._text, self._matches = text, _TOKEN.finditer(text)
         self._word, self._kind, self._starts_line, self._place = "", "", False, 0
         self._expanded = 0
-        self._has_identity = False
-        self._last_kind = ""
+        self._last_identity = -1
+        """Its place."""
         self._breaks = LineBreaks(text)
         self._advance()
 
@@ -81,7 +81,7 @@ class _FormulaReader:
             raise InputError("a ')' has no '('")
         if place := self._breaks.first_in_doubt():
             raise self._factor_or_term(place)
-        if self._has_identity and re.search(rf"[+-] *\(?-?{_REAL} *\Z", self._text[-80:]):
+        if self._last_identity >= 0 and re.search(rf"[+-] *\(?-?{_REAL} *\Z", self._text[-80:]):
             raise InputError(
                 "the file ends in a bare number, though it writes constants with I, so it seems to "
                 "be cut short; if it is whole, end it with a line break"
@@ -94,7 +94,6 @@ class _FormulaReader:
     def _advance(self) -> None:
         """The word is empty at the end of the text."""
         token = next(self._matches)
-        self._last_kind = self._kind
         self._kind = kind = token.lastgroup or ""
         self._word, self._starts_line = token[kind], "\n" in token[1]
         if self._word:
@@ -108,7 +107,7 @@ class _FormulaReader:
         count = len(terms)
         while self._word not in ("", ")"):
             place, word, kind = self._place, self._word, self._kind
-            is_after_term = any(terms[-1][1:]) or self._last_kind == "identity"
+            is_after_term = any(terms[-1][1:]) or self._last_identity >= start
             self._breaks.has_signs |= depth > 0 or word == "+" or not self._starts_line
             self._breaks.adds_lines |= not depth and is_after_term and kind == "number"
             more = self._product(depth)
@@ -116,7 +115,12 @@ class _FormulaReader:
             if is_bracket and not (len(more) == 1 and is_after_term):
                 raise self._factor_or_term(place)
             if is_bracket or kind in _OPERATORS:
-                self._breaks.note(place, start if count == 1 else None, depth > 0)
+                self._breaks.note(
+                    place,
+                    self._place if self._word else len(self._text),
+                    start if count == 1 else None,
+                    depth > 0,
+                )
             start, count = place, len(more)
             terms += more
         return terms
@@ -163,7 +167,7 @@ class _FormulaReader:
         elif kind == "enclosed_number":
             terms = [(parse_complex(word), 0, 0)]
         elif kind == "identity":
-            terms, self._has_identity = [(1.0, 0, 0)], True
+            terms, self._last_identity = [(1.0, 0, 0)], self._place
         elif word.endswith("("):
             self._advance()
             terms = self._sum(depth + 1)
