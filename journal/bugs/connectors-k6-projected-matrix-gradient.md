@@ -18,6 +18,9 @@ No check can work there. JAX traces such a function once, with no derivative in 
 (cos x, sin x), for whom the gradient is right, and one who passes (1 + x, 0). The true gradient needs the mean of an anticommutator, and
 so a further qubit and a second circuit for every compiled matrix. That was not built.
 
+**Cost.** A gradient of three `SpecialUnitary` gates on two wires each, old and new in turn, on a busy machine. Under PyTorch it took 55, 67 and 53 ms,
+and now 114, 125 and 107. Under `jit` it took 28, 27 and 24 ms, and now 30, 28 and 26. The first call there took 2.2, 2.9 and 2.0 s, and now 2.9, 2.7 and 3.4.
+
 **Test.** `tests/adapters/test_pennylane_derivatives.py::test_a_gate_that_is_unitary_only_at_the_point_is_refused`,
 `::test_a_compiled_gradient_of_a_gate_that_is_unitary_only_at_the_point`, `::test_a_gate_that_is_unitary_only_to_first_order`, `::test_a_gate_that_is_unitary_only_to_first_order_under_torch`.
 `::test_the_gradient_of_a_compiled_gate_that_is_unitary_only_at_the_point` is an expected failure.

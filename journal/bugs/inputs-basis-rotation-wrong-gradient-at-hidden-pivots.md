@@ -14,4 +14,6 @@ The gradient by single entries also depends on what is made of a matrix that is 
 
 PennyLane's value for a fixed complex matrix within 1e-6 of the identity was also off by up to 2e-3, and NaN for a complex permutation. Its gates are now checked on one particle, and replaced where they are inexact. The others stay, since stored runs hold them.
 
+**Cost.** A gradient on six complex orbitals, old and new in turn, on a busy machine. Under `jit` it took 15, 17 and 15 ms, and now 27, 28 and 14. Without `jit` it took 7.6, 7.6 and 7.4 s, and now 0.8, 0.7 and 0.4.
+
 **Test.** `tests/adapters/test_basis_rotation.py::test_small_and_hidden_pivots`, `::test_the_gradient_by_single_entries`
