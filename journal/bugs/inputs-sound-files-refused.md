@@ -16,7 +16,7 @@ without a line break, comments that list inputs in another order, and names that
 editors save them give the released values. `X0 + X1` above `Z0 + Z1` was refused by the release too, and still is.
 
 A second comparison, of 2,103 files that the release reads, found more: lists with each term in brackets, lists of Pauli strings whose
-qubits repeat only later, and a count such as `top 10` in a title. These are read again. 47 are still refused, all of the kinds above, or
+qubits repeat only later, and a count such as `top 10` in a title. These are read again. 49 are still refused, all of the kinds above, or
 with a function, a bare operator below another within brackets, a first bare number above a bracket, or a unit that may be the positions'. Five
 have another value, since their comments state bohr or a charge, which the release passed over.
 
