@@ -9,6 +9,7 @@ import signal
 import socket
 import subprocess
 import sys
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from threading import Event, Thread
@@ -171,6 +172,26 @@ def test_a_member_that_aborts_while_it_serves_comes_back_though_another_is_away(
     os.kill(cluster.members[0].pid, signal.SIGQUIT)  # It exits as after a panic.
     await_news(cluster, "0 exited with code 2")
     assert saved_steps(cluster) == 5
+
+
+def test_a_member_that_keeps_aborting_joins_anew_but_only_beside_a_quorum(cluster):
+    def abort():
+        began = time.monotonic()
+        eventually(lambda: (member._served_at or 0) > began and member._auditor.due_at)
+        since = len(cluster.news)
+        os.kill(member.pid, signal.SIGQUIT)
+        await_news(cluster, "0 (restarts|drops its old identity)", since)
+        return any("0 drops" in line for line in cluster.news[since:])
+
+    member = cluster.members[0]
+    commit_steps(cluster, 5)
+    cluster.stop(2)
+    assert not any(abort() for _ in range(3))
+    cluster.start(2)
+    cluster.await_serving(0, 1, 2)
+    assert any(abort() for _ in range(8))
+    cluster.await_serving(0)
+    assert saved_steps(cluster) == 5 and (cluster.folders[0] / "superseded").exists()
 
 
 def test_a_killed_member_whose_files_go_back_meanwhile_waits(cluster):

@@ -79,6 +79,8 @@ class EtcdMember:
         self._process: EtcdProcess | None = None
         self._exits = 0
         """How often in a row etcd has given up without serving, though its disk had room."""
+        self._aborts, self._most_aborts = 0, _USELESS_AFTER_EXITS
+        """After serving. The limit doubles, since new files may not be the cure."""
         self._failures = 0
         """How often in a row it has failed for any reason."""
         self._join_s = 2.0 + index
@@ -179,7 +181,9 @@ class EtcdMember:
         is_whole = await asyncio.to_thread(self._reread_disk)
         # A voter that is seen to have forgotten nothing is as safe as one that never stopped.
         is_whole = is_whole and self._disk.highest != NOWHERE and self._disk.is_original()
-        if self._was_interrupted and is_whole:
+        if self._aborts >= self._most_aborts and (await self._quorum(await self._statuses()))[1]:
+            self._exits, self._most_aborts = _USELESS_AFTER_EXITS, 2 * (self._aborts + 1)
+        elif self._was_interrupted and is_whole:
             self._say(MemberAction.RESTART.value)
             return {}
         self._was_interrupted = False
@@ -325,6 +329,7 @@ class EtcdMember:
         else:
             self._exits += 1
             self._was_interrupted = self._served_at is not None
+            self._aborts += self._was_interrupted
         self._fail(f"exited with code {process.returncode}", error)
 
     async def _keep_tidy(self) -> NoReturn:
