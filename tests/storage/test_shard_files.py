@@ -1,4 +1,6 @@
 import tracemalloc
+from io import FileIO
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -6,11 +8,14 @@ from msgspec.structs import replace
 
 from qshard.errors import CorruptionError
 from qshard.state.layout import Shape
+from qshard.state.shard_format import Grid
 from qshard.storage import shard_files
+from qshard.storage.file_digests import digest_of_file
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.retention import Retention, attempt_name, collect_garbage
 from qshard.storage.shard_files import ShardsDamagedError, read_range, verify_shards
 from qshard.storage.state import StoredState
+from tests.compat import specification
 from tests.support.runs import (
     even_ownership,
     fill_disk,
@@ -117,6 +122,21 @@ def test_a_shard_is_streamed_without_a_copy(tmp_path, qubits):
     (tmp_path / state.record(0).file).unlink()
     assert peak_bytes < 6 << 20
     assert vector[:: len(vector) // 1024][256:].tolist() == marks[256:].tolist()
+
+
+@pytest.mark.parametrize("is_tall", [True, False])
+def test_a_digest_copies_no_whole_row_or_column(tmp_path, is_tall):
+    """A sector with one spin is a single one."""
+    state = make_state(20, 0, 1, folder=tmp_path, attempt="a")
+    every, one = np.arange(1 << 20), np.zeros(1, np.int64)
+    grid = Grid(every, every, one) if is_tall else Grid(one, one, every)
+    reshaped = Mock(layout=state.layout, **{"ownership.format.grids.return_value": [grid]})
+    with FileIO(tmp_path / state.record(0).file) as file:
+        tracemalloc.start()
+        digest = digest_of_file(file, reshaped, 0, lambda: None)
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+        tracemalloc.stop()
+    assert digest == specification.digest(every.astype(float)) and peak_bytes < every.nbytes / 2
 
 
 def test_tidying_a_folder_that_cannot_be_listed_is_left_for_later(tmp_path, monkeypatch):

@@ -1,11 +1,14 @@
 """A shard's digest from its file, as formats.md defines it. Clients and agents load no kernels."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from io import FileIO
+from itertools import pairwise, product
 
 import numpy as np
 
+from qshard.arrays import Floats, Ints
+from qshard.state.shard_format import Grid
 from qshard.storage.state import StoredState
 
 _KEY_MULTIPLIER = 0x1E3779B97F4A7C15
@@ -17,18 +20,38 @@ def digest_of_file(
 ) -> int:
     digest = 0
     for grid in state.ownership.format.grids(shard, state.layout):
-        starts, rows, columns = grid.relabelled(state.layout)
-        row_keys, column_keys = rows * _KEY_MULTIPLIER, (columns + 1) * _KEY_MULTIPLIER
-        height = -(-_BATCH_DOUBLES // len(columns))
-        for first in range(0, len(starts), height):
-            own = slice(first, first + height)
-            values = np.zeros((len(starts[own]), len(columns)))
-            for line, start in zip(values, starts[own].tolist(), strict=True):
-                os.preadv(file.fileno(), [line.data], values.itemsize * start)
-            words = (values.view(np.int64) ^ (row_keys[own, None] + column_keys)).view(np.uint64)
-            for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1):
-                words ^= words >> shift
-                words *= factor
-            digest += int(words.sum(where=values != 0))
-            on_progress()
+        for part in _parts_of(grid):
+            starts, rows, columns = part.relabelled(state.layout)
+            row_keys, column_keys = rows * _KEY_MULTIPLIER, (columns + 1) * _KEY_MULTIPLIER
+            height = -(-_BATCH_DOUBLES // len(columns))
+            for first in range(0, len(starts), height):
+                own = slice(first, first + height)
+                values = _read_rows(file, starts[own], len(columns))
+                digest += _digest_of(values, row_keys[own, None] + column_keys)
+                on_progress()
     return digest % 2**64
+
+
+def _parts_of(grid: Grid) -> Iterator[Grid]:
+    """A sector with one spin has a row or a column for each amplitude."""
+    tops, lefts = (range(0, len(side), _BATCH_DOUBLES) for side in (grid.rows, grid.columns))
+    for top, left in product(tops, lefts):
+        rows, columns = slice(top, top + _BATCH_DOUBLES), slice(left, left + _BATCH_DOUBLES)
+        yield Grid(grid.starts[rows] + left, grid.rows[rows], grid.columns[columns])
+
+
+def _read_rows(file: FileIO, starts: Ints, width: int) -> Floats:
+    """Rows that follow each other in the file are read together."""
+    values = np.zeros((len(starts), width))
+    bounds = [0, *(np.flatnonzero(np.diff(starts) != width) + 1).tolist(), len(starts)]
+    for first, stop in pairwise(bounds):
+        os.preadv(file.fileno(), [values[first:stop].data], values.itemsize * int(starts[first]))
+    return values
+
+
+def _digest_of(values: Floats, keys: Ints) -> int:
+    words = (values.view(np.int64) ^ keys).view(np.uint64)
+    for shift, factor in (30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1):
+        words ^= words >> shift
+        words *= factor
+    return int(words.sum(where=values != 0))
