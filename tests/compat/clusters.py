@@ -3,12 +3,13 @@
 etcd's members know each other by port, so each cluster runs in a network namespace of its own.
 """
 
+import json
 import subprocess
 import sys
 import tarfile
 from pathlib import Path
 
-from tests.compat import runs
+from tests.compat import runs, specification
 from tests.support.commands import qshard, qshard_json
 from tests.support.programs import require_programs
 
@@ -17,6 +18,7 @@ RUNS = {
     1: ("real-adam", "complex-sgd"),
     2: ("sector-adam", "adapt-sector-sweep"),
     3: ("adapt-start", "irrep-real"),
+    4: ("adapt-settling", "drift-sector"),
 }
 """By format. The first was at its `stored_steps`, on the way to its `steps`."""
 FOLDER_MARK = "@FOLDER@"
@@ -41,7 +43,9 @@ def call_in_namespaces(function, *arguments):
 
 
 def unpack(number, ledger, folder):
-    """As the release left it. A member takes its files for a copy unless the stamp fits."""
+    """As the release left it. A member takes its files for a copy unless the stamp fits,
+    and a coordinator heeds its mark only if that names the ledger's place.
+    """
     with tarfile.open(archive_of(number, ledger)) as archive:
         archive.extractall(folder, filter="data")
     file = folder / "cluster.toml"
@@ -49,6 +53,9 @@ def unpack(number, ledger, folder):
     for stamp in folder.rglob("anchor.stamp"):
         anchor = stamp.with_suffix("").stat()
         stamp.write_text(f"{anchor.st_ino} {anchor.st_ctime_ns}\n")
+    for mark in folder.rglob("ledger-mark/name*"):
+        place = {"place": str(folder / "cluster-data/ledger")}
+        mark.write_text(specification.label(json.loads(mark.read_text()) | place))
     return file
 
 

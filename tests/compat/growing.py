@@ -1,4 +1,4 @@
-"""ADAPT-VQE runs of format 3, stored inside a round. Each round lowers their starts again.
+"""ADAPT-VQE runs of formats 3 and 4, stored inside a round. Each round lowers their starts again.
 
 The starts have what a change of the compiler is likeliest to round otherwise: brackets in angles,
 constant matrices that are fused, and gates that add to the global phase.
@@ -49,7 +49,10 @@ PROBLEMS = {
     "grown-8": (8, False, "full"),
     "grown-12": (12, True, "full"),
     "grown-20": (20, True, "sector"),
+    "grown-10": (10, True, "sector"),
 }
+NAMES = {3: ("grown-8", "grown-12", "grown-20"), 4: ("grown-10",)}
+"""By format."""
 
 
 def train(name, run, steps):

@@ -1,6 +1,7 @@
 """The runs that releases stored, and how to read a run without qshard's own readers.
 
 Release 0.1.0 (efa06bf) wrote format 1, release 0.2.0 (d89085f) format 2, and 4f6ec22 format 3.
+Format 4 was stored by the commit that added its folder.
 """
 
 import hashlib
@@ -14,7 +15,7 @@ import msgspec
 import qshard
 from tests.support.commands import qshard_json
 
-FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2, 3)}
+FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2, 3, 4)}
 ENVELOPE_BYTES = 40
 
 
@@ -140,6 +141,34 @@ TRAININGS |= {
         ("adapt-start", f"solve lih --ansatz adapt {_SECTOR} {_START} lih.txt", 2, 6, 18),
     ]
 }
+
+
+def _third(name):
+    return f"../../format-3/inputs/{name}"
+
+
+TRAININGS |= {
+    name: Training(command, *numbers, format=4)
+    for name, command, *numbers in [
+        ("drift-sector", _train("near", "chain.txt", "--optimizer lbfgs --save-state 1"), 2),
+        ("strict-full", _train("far", "chain.txt", "--optimizer sgd"), 2),
+        (
+            "tapered-spsa",
+            _train(_third("ising-12"), _third("ising-12.txt"), f"{_IRREP} --optimizer spsa"),
+            3,
+            4,
+            7,
+        ),
+        ("adapt-settling", "solve lih --ansatz adapt", 2, 14, 18),
+        (
+            "adapt-irrep-start",
+            f"solve lih --ansatz adapt {_IRREP} {_START} paired.txt",
+            2,
+            6,
+            12,
+        ),
+    ]
+}
 ADAPTIVE = [name for name in TRAININGS if name.startswith("adapt")]
 
 RETIRED = "sector-electrons", "solve-lih"
@@ -151,6 +180,8 @@ SIMULATE = {
     "--shots 40 --seed 3",
     3: f"simulate flipped-12.qasm --params ../../format-2/inputs/long-12.params {_SECTOR} "
     "--amplitudes 0,1365,4095 --shots 40 --seed 3",
+    4: f"simulate {_first('deep.qasm')} --params {_first('deep.params')} --amplitudes 0,77,511 "
+    "--shots 40 --seed 3",
 }
 SIMULATIONS = {
     "simulation-finished": 1,
@@ -159,6 +190,8 @@ SIMULATIONS = {
     "sector-simulation-interrupted": 2,
     "flipped-simulation-finished": 3,
     "flipped-simulation-interrupted": 3,
+    "deep-simulation-finished": 4,
+    "deep-simulation-interrupted": 4,
 }
 """With their formats."""
 
@@ -232,7 +265,7 @@ def assert_as_expected(name, moment, *run):
 
 
 def simulation_key(number):
-    return {1: "simulation", 2: "sector-simulation", 3: "flipped-simulation"}[number]
+    return ["simulation", "sector-simulation", "flipped-simulation", "deep-simulation"][number - 1]
 
 
 def simulation_outcome(number, run, ranks):
@@ -284,6 +317,7 @@ def plan_features(plan):
     if plan["phases"].get("basis", {}).get("passes"):
         found.add("basis change")
     found |= {"start"} if plan.get("start") else set()
+    found |= {field for field in ("drift", "strict") if plan.get(field)}
     found |= {"flipped"} if plan["shape"].get("flipped") else set()
     if plan.get("combinations"):
         found.add("angle combinations")

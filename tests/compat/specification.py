@@ -1,11 +1,13 @@
 """Computes with a stored plan by docs/reference/formats.md alone, in NumPy, without qshard."""
 
+import json
 import math
 import operator
-from functools import reduce
+from functools import partial, reduce
 from itertools import product
 
 import numpy as np
+import xxhash
 
 OPERATORS = {
     "add": lambda *terms: sum(terms),
@@ -18,6 +20,13 @@ OPERATORS = {
 def array(stored):
     dtype, shape, data = stored
     return np.frombuffer(data, dtype).reshape(shape)
+
+
+def label(fields):
+    """The text of a node's label. A checksum among the fields is computed anew."""
+    fields = {key: value for key, value in fields.items() if key != "checksum"}
+    compact = partial(json.dumps, separators=(",", ":"))
+    return compact(fields | {"checksum": xxhash.xxh3_64_hexdigest(compact(fields).encode())})
 
 
 def angle_value(angle, params):
@@ -91,6 +100,8 @@ class Interpreter:
                 own = self._steps(each["steps"], own, undo)
                 psi = np.empty_like(own)
                 psi[_mapped(self.index, each["target"])] = each["sign"] * own
+            elif each["type"] == "DropPass":
+                psi = psi * self._holds(each["kept"])
             else:
                 turns = each["turns"] if each["type"] == "SectorPass" else [each["turn"]]
                 psi = self._steps(turns, psi, undo)

@@ -17,9 +17,18 @@ import sys
 import tempfile
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
-from tests.compat import growing, inputs, irrep_inputs, runs, sector_inputs, start_inputs
+from tests.compat import (
+    drift_inputs,
+    growing,
+    inputs,
+    irrep_inputs,
+    runs,
+    sector_inputs,
+    start_inputs,
+)
 from tests.support.commands import QSHARD, qshard
 
 
@@ -41,8 +50,8 @@ def store_python_run():
         return {"stored": runs.outcome(run), "resumed": runs.outcome(copy)}
 
 
-def store_growing_run(name):
-    growing.train(name, run := runs.FOLDERS[3] / "runs" / name, growing.STORED_STEPS)
+def store_growing_run(number, name):
+    growing.train(name, run := runs.FOLDERS[number] / "runs" / name, growing.STORED_STEPS)
     with tempfile.TemporaryDirectory() as scratch:
         growing.train(name, copy := shutil.copytree(run, Path(scratch, "run")), growing.STEPS)
         return {"stored": runs.outcome(run), "resumed": runs.outcome(copy)}
@@ -65,14 +74,14 @@ def main(number):
     socket.sethostname("example")
     (folder := runs.FOLDERS[number] / "runs").mkdir(parents=True, exist_ok=True)
     if not runs.inputs(number).exists():
-        {1: inputs, 2: sector_inputs, 3: irrep_inputs}[number].write_inputs(runs.inputs(number))
+        writers = {1: inputs, 2: sector_inputs, 3: irrep_inputs, 4: drift_inputs}
+        writers[number].write_inputs(runs.inputs(number))
     if number == 3:
         start_inputs.write_inputs(runs.inputs(number))
     file = folder.with_name("expected.json")
     expected = json.loads(file.read_text()) if file.exists() else {}
     stores = {n: store_training for n, each in runs.TRAININGS.items() if each.format == number}
-    if number == 3:
-        stores |= dict.fromkeys(growing.PROBLEMS, store_growing_run)
+    stores |= dict.fromkeys(growing.NAMES.get(number, ()), partial(store_growing_run, number))
     with ThreadPoolExecutor(6) as pool:
         results = {n: pool.submit(store, n) for n, store in stores.items() if n not in expected}
     expected |= {name: result.result() for name, result in results.items()}

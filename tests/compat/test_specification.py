@@ -1,7 +1,10 @@
 """docs/reference/formats.md is enough to read a run, and to compute with its plan."""
 
 import hashlib
+import json
 import re
+import struct
+import zlib
 from pathlib import Path
 
 import numpy as np
@@ -10,20 +13,21 @@ import xxhash
 
 import qshard
 from qshard.model import reference
-from tests.compat import runs, specification
+from tests.compat import clusters, runs, specification
 from tests.compat.specification import Interpreter, array
 from tests.compiler.sector.test_subgroups import excitations
 from tests.support.sectors import conserving_circuit, spin_qubits
 
 SMALL_TRAININGS = [
-    name for name in runs.stored_runs(1) if name not in ("fixed-lanes", *runs.SIMULATIONS)
+    *(name for name in runs.stored_runs(1) if name not in ("fixed-lanes", *runs.SIMULATIONS)),
+    "strict-full",
 ]
 
 
-@pytest.fixture(params=["stored", "written today"])
+@pytest.fixture(params=["python", "strict-full", "written today"])
 def run_with_amplitudes(request, tmp_path):
-    if request.param == "stored":
-        return runs.stored_runs()["python"]
+    if request.param != "written today":
+        return runs.stored_runs()[request.param]
     runs.train_in_python(tmp_path, steps=2)
     return tmp_path
 
@@ -104,8 +108,27 @@ def test_numpy_alone_reads_the_shard_files_of_one_irrep(tmp_path, ranks):
     assert set(keys_and_tags(saved)) | {"segments"} <= set(re.findall(r"[`.](\w+)`", page))
 
 
-def test_an_interrupted_simulation_holds_the_state_between_two_passes():
-    run = runs.stored_runs()["simulation-interrupted"]
+@pytest.mark.parametrize("name", ["drift-sector", "adapt-irrep-start", "tapered-spsa"])
+def test_numpy_alone_reads_the_other_states_of_format_4(name):
+    assert np.linalg.norm(stored_doubles(runs.stored_runs()[name])) == pytest.approx(1, abs=1e-12)
+
+
+def test_a_plan_s_drift_tells_its_own_point_from_one_that_got_a_strict_plan():
+    drift = runs.stored_object(runs.stored_runs()["drift-sector"], "plan")["drift"]
+
+    def moved(name):
+        params = array(runs.newest_entry(runs.stored_runs()[name])["manifest"]["params"])
+        return sum(
+            rate * max(abs(specification.angle_value(angle, params)) - size, 0)
+            for angle, size, rate in drift["terms"]
+        )
+
+    assert moved("drift-sector") <= drift["allowance"] < moved("strict-full")
+
+
+@pytest.mark.parametrize("name", ["simulation-interrupted", "deep-simulation-interrupted"])
+def test_an_interrupted_simulation_holds_the_state_between_two_passes(name):
+    run = runs.stored_runs()[name]
     saved = runs.newest_entry(run)["saved"]
     plan = Interpreter(runs.stored_object(run, "plan"), array(saved["params"]))
     psi = plan.sweep("forward", plan.basis_state("forward"), saved["passes_done"])
@@ -132,3 +155,28 @@ def test_every_stored_field_and_tag_is_specified():
         objects = [runs.stored_object(run, name) for name in ("problem", "plan")]
         stored |= {*keys_and_tags([*objects, runs.newest_entry(run) | {"steps": None}])}
     assert stored - set(re.findall(r"[`.](\w+)`", page)) == set()
+
+
+def test_a_stored_cluster_s_own_files_are_as_specified(tmp_path):
+    page = (Path(__file__).parents[2] / "docs/reference/formats.md").read_text()
+    for ledger in clusters.LEDGERS:
+        clusters.unpack(4, ledger, tmp_path / ledger)
+    lease = max(tmp_path.glob("directory/*/ledger/cluster/leader/log/" + "?" * 12))
+    stored = {*runs.read_body(lease)["value"]}
+    for name in "etcd/data/generation", "etcd/data/seat", "ledger-mark/name":
+        texts = [path.read_text() for path in tmp_path.glob(f"*/*/nodes/node0/{name}*")]
+        fields = json.loads(texts[0])
+        assert texts == [specification.label(fields)] * 2
+        stored |= {*fields}
+    assert stored <= set(re.findall(r"`(\w+)`", page))
+
+    nodes = tmp_path / "etcd/cluster-data/nodes"
+    record = (nodes / "node3/ledger.position").read_bytes()
+    term, index, has_identity, identity = struct.unpack("<QQ?16s", record[:-4])
+    assert (
+        0 < term < index and has_identity and int.from_bytes(record[-4:]) == zlib.crc32(record[:-4])
+    )
+    assert (
+        identity.decode()
+        == json.loads((nodes / "node0/etcd/data/generation").read_text())["ledger"]
+    )

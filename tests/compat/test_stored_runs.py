@@ -234,6 +234,20 @@ def test_the_runs_of_format_3_hold_loaded_starts_and_flipped_qubits():
         assert feature in runs.plan_features(runs.stored_object(runs.stored_runs()[name], "plan"))
 
 
+def test_the_runs_of_format_4_hold_what_it_added():
+    stored = runs.stored_runs(4)
+    plans = {name: runs.stored_object(run, "plan") for name, run in stored.items()}
+    assert features_of_format(4) >= {"drift", "strict", "start"}
+    assert all(plans["drift-sector"]["drift"].values())
+    assert {plan["planner_version"] for plan in plans.values()} == {3}
+    assert plans["tapered-spsa"]["shape"]["tapering"]
+    assert plans["adapt-irrep-start"]["shape"]["sector"]["labels"]
+    growth = runs.newest_entry(stored["adapt-settling"])["growth"]
+    assert growth["settling"]["steps"] and growth["always_settles"] and not growth["has_converged"]
+    assert runs.expected()["adapt-settling"]["resumed"]["converged"]
+    assert runs.newest_entry(stored["deep-simulation-interrupted"])["saved"]["passes_done"] > 0
+
+
 def test_the_runs_of_format_1_hold_every_kind_of_pass_and_step():
     in_sweeps = "TilePass", "StreamPass", "SectorPass", "Turn", "Mix", "Group", "Recast"
     assert features_of_format(1) >= {
