@@ -1,11 +1,13 @@
 import tracemalloc
 from io import FileIO
+from itertools import product
 from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+import qshard
 from qshard.errors import CorruptionError
 from qshard.state.layout import Shape
 from qshard.state.shard_format import Grid
@@ -137,6 +139,23 @@ def test_a_digest_copies_no_whole_row_or_column(tmp_path, is_tall):
         peak_bytes = tracemalloc.get_traced_memory()[1]
         tracemalloc.stop()
     assert digest == specification.digest(every.astype(float)) and peak_bytes < every.nbytes / 2
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a grid lists all rows of its matrix at once"
+)
+def test_verifying_a_sector_with_one_spin_takes_less_than_three_times_its_size(tmp_path):
+    builder = qshard.CircuitBuilder(44)
+    for orbital in range(11):
+        builder.x(2 * orbital)
+    for orbital, leap in product(range(11), (10, 11)):
+        builder.single_excitation(0.4, 2 * orbital, 2 * (orbital + leap))
+    qshard.simulate(builder.build(), run=tmp_path, ranks=1, threads=1)
+    tracemalloc.start()
+    qshard.verify(tmp_path)
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert peak_bytes < 3 * sum(path.stat().st_size for path in tmp_path.glob("shards/*/*"))
 
 
 def test_tidying_a_folder_that_cannot_be_listed_is_left_for_later(tmp_path, monkeypatch):
