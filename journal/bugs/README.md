@@ -5,24 +5,20 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Open
 
-- [`jax.grad` of a `BasisRotation` is wrong at a zero pivot that is no entry](inputs-basis-rotation-wrong-gradient-at-hidden-pivots.md)
-- [Under `jax.jit`, a real `BasisRotation` has a wrong value](inputs-basis-rotation-wrong-value-under-jit.md)
-- [A product that goes on with a bracket in the next line is split into two terms](inputs-formula-wrapped-before-bracket-split.md)
-- [With shots, an open control inside `exp` or an overlapping sum is measured as closed](inputs-sampled-open-control-inside-sum-or-exp.md)
-- [A model in small units is called converged far above its ground state](inputs-small-units-fcisolver-and-fcidump-converged.md)
-- [Two seeds of the leader's simulation still break a promise](simulation-seeds-18479-and-19353.md)
+- [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
+- [A folder ledger's leader that loses only the network hands over late, and records a false loss](ledger-cut-off-folder-leader-hands-over-late.md)
 
 ## Partly fixed
 
-- [`BasisRotation` at the identity, and `FABLE` of equal entries, had wrong gradients](clients-templates-lose-gradient-at-zero-angles.md)
-- [A large factor on a parameter multiplied removed rounding in the gradient](compiler-large-factor-multiplies-removed-rounding.md)
+- [The active space of an FCIDUMP in Kohn-Sham or natural orbitals was not its writer's](chemistry-active-space-of-other-orbitals.md)
+- [PySCF's ISYM=1 was ignored, also where it was meant](chemistry-pyscf-isym-1-dropped-in-silence.md)
+- [Determinants were put in front of a start that the circuit prepares itself](clients-determinants-put-before-another-start.md)
 - [Tiny differences that rebuilding removes count against no budget](compiler-rebuilding-noise-uncounted.md)
-- [`convert` froze a branch on a parameter](connectors-k5-convert-freezes-if.md)
 - [A matrix that is unitary only at the point got a projected gradient](connectors-k6-projected-matrix-gradient.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
-- [A reversed controlled gate that was controlled again, or renamed, still ran in its old order](inputs-qiskit-control-of-reversed-controlled-gate.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
 - [A restored copy of a cluster removes the original's amplitudes from a common shard folder](operator-restored-copy-removes-originals-shards.md)
+- [`verify` of a sector with one spin took ten times a shard's size in memory](operator-verify-of-high-spin-sector-takes-memory.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
 - [With two faulty machines, or one that failed at random, a sound one was set aside (K20)](two-faulty-machines-frame-a-sound-one.md)
 
@@ -52,6 +48,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 ## Fixed
 
 - [A unitary matrix in single precision was refused at some angles](adapters-float32-unitary-refused-at-some-angles.md)
+- [`MultiplexerStatePreparation` of a positive state lost the gradient of its phases](adapters-multiplexer-loses-phase-gradient.md)
+- [Gradients were NaN at zero amplitudes and equal singular values](adapters-nan-gradient-at-zero-amplitudes.md)
 - [Brackets in Qiskit's angles were multiplied out](adapters-qiskit-bracket-multiplied-out.md)
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
@@ -74,17 +72,16 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`sweep` called converged what `solve` did not](chemist-sweep-says-converged.md)
 - [An XYZ file in ångström was read in bohr](chemist-xyz-angstrom-read-as-bohr.md)
 - [`--spin 0` and `--charge 0` were dropped](chemist-zero-spin-option-ignored.md)
-- [The active space of an FCIDUMP in Kohn-Sham or natural orbitals was not its writer's](chemistry-active-space-of-other-orbitals.md)
 - [k-points that were no mesh, or in another order, gave a wrong Hamiltonian](chemistry-irregular-k-points.md)
 - [A minus before a bracketed pair reached only the real part](chemistry-negated-pair-coefficient.md)
 - [The two components of a Π state had different energies](chemistry-pi-components-differ.md)
-- [PySCF's ISYM=1 was ignored without a word, also where it was meant](chemistry-pyscf-isym-1-dropped-in-silence.md)
 - [`solve` refused an earlier release's run of PySCF's open-shell FCIDUMP](chemistry-released-open-shell-fcidump-run-refused.md)
 - [A run from determinants was judged by the ground state when they were not given again](chemistry-resumed-determinants-judged-by-ground-state.md)
 - [`solve` could not store a run's damaged problem again](chemistry-solve-cannot-mend-its-problem.md)
 - [The survey of states passed over all symmetries but 32](chemistry-survey-stops-at-32-symmetries.md)
 - [A sweep gave a singlet's run to the triplet of the same integrals](chemistry-sweep-gives-run-to-other-spin-state.md)
 - [`train --warm-start` did not take the run's spin order](chemistry-warm-start-forgets-spin-order.md)
+- [A warm start gave its spin order to a circuit of the other order](chemistry-warm-start-inherits-other-order.md)
 - [Connections without the secret took memory and descriptors without bound](client-K25-idle-connections.md)
 - [The cache of compiled kernels ran code that another user had put there](client-K26-cache-runs-planted-code.md)
 - [No computation started beside an old backport of a standard module](client-backport-shadows-stdlib.md)
@@ -108,6 +105,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A limit on threads gave a traceback and exit code 1](client-thread-limit-traceback.md)
 - [An energy and a gradient asked at once broke that problem's gradients for good](client-threads-poison-plan.md)
 - [Of two starts of one run at one moment, one hung and the other could not be stopped](client-two-starts-second-hangs.md)
+- [ADAPT-VQE on a spin lattice kept its warm start's filling](clients-adapt-warm-start-keeps-old-filling.md)
 - [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
 - [`convert` trained PyTorch's fixed tensors, and failed on its trained ones](clients-convert-trains-fixed-torch-tensor.md)
 - [A file of determinants lost the function around a coefficient](clients-determinants-drop-numpy-function.md)
@@ -115,6 +113,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`export` wrote the Hamiltonian with the penalties of training](clients-export-includes-automatic-penalty.md)
 - [An FCIDUMP of over 31 orbitals could not be given an active space](clients-fcidump-over-31-orbitals-no-active-space.md)
 - [Under JAX, the product of a Hessian with a small vector was zero](clients-jax-hvp-small-tangent-is-zero.md)
+- [Names in a parameter file's comments were ignored if they had a unit, a capital or a remark](clients-params-comment-with-units-ignored.md)
 - [A PennyLane `Molecule` with its own exponents got the standard basis](clients-pennylane-molecule-own-basis-ignored.md)
 - [Two Qiskit angles that print alike got one value](clients-qiskit-angles-that-print-alike.md)
 - [After Qiskit's `reverse_ops()`, a controlled circuit ran in its old order](clients-qiskit-reverse-ops-of-controlled-gate.md)
@@ -122,13 +121,17 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [With shots, an observable that is controlled on 0 was measured as if on 1](clients-sampled-open-controlled-observable.md)
 - [A lattice in small units had a wrong exact energy, and went on with another's run](clients-small-unit-lattice-wrong-exact-and-old-run.md)
 - [Without device wires, a snapshot lacked the wires that are used later](clients-snapshot-lacks-later-wires.md)
+- [`solve` of a spin lattice with another `down` returned the run of the old one](clients-solve-other-filling-gets-old-run.md)
 - [`FciSolver.make_rdm2(reorder=False)` returned the reordered matrix](clients-solver-rdm2-ignores-reorder.md)
 - [In OpenQASM, a `default` before the matching `case` won](clients-switch-default-before-case.md)
+- [`BasisRotation` at the identity, and `FABLE` of equal entries, had wrong gradients](clients-templates-lose-gradient-at-zero-angles.md)
 - [`train` did not store the spin order of a qubit operator](clients-train-forgets-spin-order.md)
 - [Density matrices in unrestricted orbitals were summed over two different bases](clients-uhf-density-matrices-mix-two-bases.md)
+- [An XYZ file "in atomic units" was read in ångström](clients-xyz-in-atomic-units-read-as-angstrom.md)
 - [A repeated drain or lift took effect twice after 256 others (K30)](cluster-K30-late-drain-applied-twice.md)
 - [A run without `--ranks` stayed on one rank after its machines had returned](cluster-auto-ranks-never-grow-back.md)
 - [`cluster down` left a cluster running whose coordinator was just being restarted](cluster-down-misses-a-restarting-coordinator.md)
+- [`cluster down` exited 0 though it had told no node on another machine](cluster-down-succeeds-with-nobody-told.md)
 - [`setup_s` could end a run whose set-up was only slow](cluster-setup-s-ends-work-that-gets-on.md)
 - [A command could ignore its first SIGTERM or Ctrl-C](command-ignores-first-signal.md)
 - [A small angle written as w (f - f0) lost digits](compiler-bracket-multiplied-out.md)
@@ -136,6 +139,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Determinants did not replace X gates that follow a global phase](compiler-determinants-after-global-phase.md)
 - [A long run of constant gates was called damaged](compiler-fused-run-called-damaged.md)
 - [Amplitudes missed 1e-10 at 1,200 ordinary angles](compiler-global-phase-drifts.md)
+- [A large factor on a parameter multiplied removed rounding in the gradient](compiler-large-factor-multiplies-removed-rounding.md)
 - [A circuit that nearly conserves was made to conserve, with an error that grew without limit](compiler-leak-dropped-at-large-angle.md)
 - [A molecule's plan for 256 ranks could not be cut finer, and its test had been loosened](compiler-plan-for-256-ranks-cannot-be-cut-finer.md)
 - [A weighted sum with one very small weight was refused as not finite](compiler-tiny-weight-refused.md)
@@ -159,6 +163,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A Hessian came back as autograd's `ArrayBox`](connectors-hessian-returns-a-tracer.md)
 - [The Hessian of a least-squares loss was zero at a good fit](connectors-hessian-zero-at-a-fit.md)
 - [Qiskit's `initialize` on used qubits was inexact, or crashed](connectors-initialize-on-used-qubits-inexact.md)
+- [`convert` froze a branch on a parameter](connectors-k5-convert-freezes-if.md)
 - [The PennyLane device refused a `layout` if a wire was idle](connectors-layout-refused-with-idle-wires.md)
 - [A second derivative by a weight outside the QNode was zero](connectors-mixed-second-derivative-is-zero.md)
 - [An observable that was built once kept its first coefficients](connectors-observable-keeps-old-coefficient.md)
@@ -173,9 +178,11 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Sampling a wide observable listed all its eigenvalues](connectors-wide-sampled-variance-takes-memory.md)
 - [A device without `wires` dropped and reordered wires](connectors-wireless-device-loses-wires.md)
 - [The test of 20,000 steps failed on its limit for the disk](endurance-test-counted-one-copy.md)
+- [An etcd member that aborted on its damaged database was restarted for ever](etcd-damaged-member-restarts-for-ever.md)
 - [`cluster down` on a restarting coordinator's own machine left the workers running](etcd-down-on-coordinators-machine-leaves-workers.md)
 - [`cluster down` did not wait for a coordinator that died while it was called](etcd-down-skips-wait-after-reset.md)
 - [`--offline` counted a copy of a damaged database as a second vote](etcd-offline-believes-rejected-copy.md)
+- [A sound member gave up its database for a damaged one and its copy](etcd-returning-member-copies-damage.md)
 - [The manual's way out of a dispute failed beside a rejected copy](etcd-way-out-of-dispute-fails-beside-rejected-copy.md)
 - [Damage to the state while `analyze` measured it went unnoticed](exchange-analyze-measures-unchecked.md)
 - [Damage during a Hamiltonian's change of basis was taken for the state](exchange-change-of-basis-unchecked.md)
@@ -184,13 +191,18 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A step was committed although one rank's parameters, moments or weights were damaged](exchange-damaged-parameter-committed.md)
 - [A full disk was kept full by qshard's own uncommitted shard files](exchange-full-disk-keeps-attempt.md)
 - [A node's hung disk held up the retry for `setup_s`](exchange-hung-disk-holds-the-retry.md)
+- [With very few descriptors, commands showed tracebacks and the wrong exit code](few-descriptors-gave-tracebacks.md)
+- [`jax.grad` of a `BasisRotation` is wrong at a zero pivot that is no entry](inputs-basis-rotation-wrong-gradient-at-hidden-pivots.md)
+- [Under `jax.jit`, a real `BasisRotation` has a wrong value](inputs-basis-rotation-wrong-value-under-jit.md)
 - [One flipped bit in OpenFermion's binary file crashed Python](inputs-binary-operator-segfault.md)
 - [A bracket that had wrapped to the next line was added instead of multiplied](inputs-bracket-on-next-line-becomes-a-term.md)
 - [Some inputs were changed or passed over in silence](inputs-changed-in-silence.md)
 - [An operator that was cut short was computed, though its title counted its terms](inputs-cut-operator-with-count-accepted.md)
 - [A damaged `.npy` or `.npz` ended in a traceback](inputs-damaged-numpy-file-traceback.md)
+- [The XYZ comment `E = -7.88 (a.u.)` put the positions in bohr](inputs-energy-in-atomic-units-put-xyz-in-bohr.md)
 - [A first determinant with a remark was still dropped as a title](inputs-first-determinant-with-remark-dropped.md)
-- [`angle(n)`, `uint(n)` and `bit(n)` lost their width in `/` and `<<`](inputs-fixed-width-arithmetic.md)
+- [`angle[n]`, `uint[n]` and `bit[n]` lost their width in `/` and `<<`](inputs-fixed-width-arithmetic.md)
+- [A product that went on with a bracket in the next line was split into two terms](inputs-formula-wrapped-before-bracket-split.md)
 - [The limit on gates was not kept when a repeat count was an argument](inputs-gate-limit-passed-by-pow.md)
 - [A table's header of names was dropped, and its values went to other inputs](inputs-header-names-ignored.md)
 - [An included file's `OPENQASM 2.0;` changed the version of the whole program](inputs-include-changes-version.md)
@@ -200,9 +212,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Qiskit Nature's constant term, and PennyLane's tensors, were refused](inputs-nature-constant-refused.md)
 - [A compressed `.npz` was unpacked whole, whatever its size](inputs-npz-ignores-size-limit.md)
 - [`np.cos(0.3)` was read as 0.3](inputs-numpy-function-dropped.md)
+- [A reversed controlled gate that was controlled again, or renamed, still ran in its old order](inputs-qiskit-control-of-reversed-controlled-gate.md)
 - [A deep Qiskit angle with large offsets was multiplied out, and lost digits](inputs-qiskit-deep-angle-multiplied-out.md)
+- [With shots, an open control inside `exp` or an overlapping sum is measured as closed](inputs-sampled-open-control-inside-sum-or-exp.md)
 - [`NELEC=3,1` was read as 3, and positions in `a0` as ångström](inputs-second-count-and-a0-ignored.md)
 - [A pandas Series of named values was bound by position](inputs-series-names-ignored.md)
+- [A model in small units was called converged far above its ground state](inputs-small-units-fcisolver-and-fcidump-converged.md)
 - [Files that the last release read rightly were refused](inputs-sound-files-refused.md)
 - [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
 - [An XYZ file in ångström was read in bohr if its comment gave another length in bohr](inputs-xyz-angstrom-file-now-read-as-bohr.md)
@@ -223,11 +238,13 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A coordinator led a restored copy of a site's etcd](ledger-copy-of-site-etcd-is-led.md)
 - [A power cut while etcd grew from one member stopped it for good](ledger-crash-while-growing-wedges-etcd.md)
 - [A damaged etcd database was copied to the members that replaced the others](ledger-damage-spreads-to-new-members.md)
+- [A dead coordinator's objection kept a new one from leading the right ledger](ledger-dead-coordinators-objection-stays.md)
 - [A bad sector under an old entry, a page or the plan stopped a run, or a whole cluster](ledger-eio-is-not-damage.md)
 - [Growing etcd stopped it for good if the first newcomer failed to start](ledger-failed-growth-wedges-etcd-for-good.md)
 - [One flipped bit in a position kept an intact cluster from starting](ledger-flipped-term-blocks-start.md)
 - [A waiting member of another ledger made the sound ones stop](ledger-foreign-member-stops-sound-quorum.md)
 - [A member that had just been sent a damaged database voted with it](ledger-fresh-copy-votes-in-reads.md)
+- [A lock file on a hung mount kept an agent from ending](ledger-hung-lock-file-blocks-agent.md)
 - [A lone coordinator confirmed steps on an empty mount point](ledger-lone-coordinator-leads-empty-folder.md)
 - [A waiting member went on reporting a folder that had been moved away](ledger-moved-away-folder-still-reported.md)
 - [A new member never joined a large ledger while runs trained](ledger-new-member-never-joins-while-runs-train.md)
@@ -239,6 +256,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
 - [A replacement coordinator led a ledger that the other two rejected](ledger-replaced-coordinator-leads-wrong-site-etcd.md)
 - [A replaced host stayed a member of etcd, so one more loss stopped the ledger](ledger-replaced-host-stays-a-member.md)
+- [`delete` left what a cluster's run had saved as a folder](ledger-run-resumed-as-folder-leaves-shards.md)
 - [Restarted coordinators led a snapshot of a site's etcd](ledger-site-etcd-identity-forgotten-at-restart.md)
 - [A lone member with a damaged log asked for a file that did nothing](ledger-sole-survivor-ignored-after-damaged-log.md)
 - [`sole-survivor` gave no quorum if a start took over 30 s](ledger-sole-survivor-lapses-before-revival.md)
@@ -246,10 +264,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`cluster status` called the ledger healthy while a member held nothing](ledger-status-healthy-with-empty-member.md)
 - [A moment without threads ended a node's etcd supervisor for good](ledger-supervisor-dies-node-lives.md)
 - [One member that its peers could not reach kept the other two from a quorum](ledger-third-member-never-tries.md)
+- [Two replacement coordinators led another ledger than the third had](ledger-two-new-coordinators-lead-another-ledger.md)
 - [A member whose log gave a read error never joined anew](ledger-unreadable-log-member-never-rejoins.md)
 - [An upgraded cluster in which a host had been replaced could fail to start](ledger-upgraded-cluster-with-old-member-never-starts.md)
 - [A waiting member with a damaged log filled its disk with copies](ledger-waiting-member-fills-disk-with-copies.md)
 - [One zeroed block in a member's log lost confirmed steps](ledger-zeroed-block-loses-steps.md)
+- [`metrics --port` answered 500 while the cluster file was missing](metrics-failed-without-the-cluster-file.md)
 - [`rz(3 f - g)` lost digits at large parameters](numbers-plain-sum-divided-by-first-weight.md)
 - [`cluster clear` left out a queued run whose disk reported errors](operator-clear-misses-run-with-passing-eio.md)
 - [`cluster down` ended another cluster's node](operator-cluster-down-kills-other-cluster.md)
@@ -290,6 +310,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A sweep of a circuit cut its stored runs to 200 steps](operator-sweep-resets-steps-to-200.md)
 - [A shard folder that was not really shared filled disks, and was called intact](operator-unshared-shard-folder-fills-disks.md)
 - [A queued run that the nodes may not write held up the others, and restarted the leader](operator-unwritable-run-restarts-leader.md)
+- [A lone etcd member that was upgraded and grown to three at once never started](operator-upgraded-lone-member-cannot-grow.md)
 - [`verify` called a cluster's sound run damaged when it was given as a folder](operator-verify-as-directory-calls-shards-missing.md)
 - [`verify` could call the discarded plan of a growing run damaged](operator-verify-calls-live-adapt-plan-lost.md)
 - [`verify` called a state intact that an earlier release had damaged while saving it](operator-verify-misses-damage-before-saving.md)
@@ -340,6 +361,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`cluster clear` called a new run unreadable, and could miss runs](simulation-clear-reads-the-queue-in-parts.md)
 - [A leader that was cut off dropped a queued run, and recorded nothing](simulation-cut-off-leader-drops-run.md)
 - [A replaced leader restarted a run whose stop it had just recorded](simulation-recorded-stop-undone.md)
+- [A sound machine was set aside, and a finished run was started again](simulation-seeds-18479-and-19353.md)
+- [`stop` of a run on a read-only disk hung, and ended the leader](stop-of-a-read-only-run-hung-and-ended-the-leader.md)
 - [A rank that was stopped again and again was never named as slow](stopped-rank-not-named-slow.md)
 - [Any list of inputs in a JSON record reordered its `params`](storage-any-json-list-reorders-params.md)
 - [A run that had lost both folders called `log` started again at step 1](storage-lost-log-folders-restart-run.md)
@@ -350,6 +373,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
 - [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
+- [The mutant that ignores a chunk's tag was sometimes not caught](tests-mutant-without-tags-still-guarded.md)
 - [A test of rolled-back disks accepted either of two reasons for waiting](tests-rollback-accepts-two-reasons.md)
 - [ADAPT-VQE said converged while its circuit was untrained](training-adapt-converged-untrained.md)
 - [An ADAPT-VQE run failed at its next round after `--replan`](training-adapt-replan-breaks-run.md)
@@ -358,3 +382,4 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Water in joules converged 38 hartree below full CI](training-small-unit-drops-terms.md)
 - [SPSA failed for good once its learning rate had underflowed](training-spsa-rate-underflow.md)
 - [A gradient below 2e-22 counted as zero](training-tiny-gradient-read-as-zero.md)
+- [Checks that waited for a shard folder used up the leader's threads](waiting-verifies-used-up-the-leaders-threads.md)

@@ -1,6 +1,6 @@
 # Determinants were put in front of a start that the circuit prepares itself
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the clients, by a model.
 
@@ -13,4 +13,4 @@ reference written as `U(pi,0,pi)` before gates that conserve nothing was applied
 others is refused. Without parameters, those gates cannot be told from bound excitations, which rightly follow a start, so they stay. A
 hidden reference is also found from the fixed one-qubit gates with which each qubit begins.
 
-**Test.** `tests/api/test_two_starts.py`
+**Test.** `tests/api/test_two_starts.py`, whose last test is expected to fail

@@ -31,3 +31,10 @@ def test_a_reference_of_other_gates_is_refused_though_nothing_is_conserved(flip)
 def test_other_fixed_gates_stay_behind_the_start(opening):
     circuit = parse_qasm(HEADER + opening + "ry(t) q; cz q[0], q[2];")
     assert qshard.start_from({"20": 0.8, "02": 0.6}, circuit).gates[-9:] == circuit.gates[-9:]
+
+
+@pytest.mark.xfail(strict=True, reason="its gates look like excitations whose angles are bound")
+def test_a_start_without_parameters_is_not_given_another():
+    once = qshard.start_from(START, qshard.CircuitBuilder(6).x(0).x(1).build())
+    with pytest.raises(qshard.InputError, match="other determinants"):
+        qshard.start_from({"200": 0.8, "020": 0.6}, once)

@@ -8,6 +8,10 @@ from faultlab.catalogue import LONG, SHORT, run_trial, soak_setup
 from faultlab.checker import check
 from faultlab.mutants import MUTANTS
 from faultlab.record import Concluded, Fired, Observed, only
+from faultlab.rig.cluster import Cluster
+from faultlab.rig.jobs import Job, compile_kernels
+from faultlab.rig.lab import Lab
+from faultlab.trials.long_steps import RANKS, setup_with, strike_late
 from faultlab.trials.soak import soak
 
 pytestmark = pytest.mark.timeout(7200)  # The harness has deadlines of its own, and says more.
@@ -59,6 +63,29 @@ def test_a_broken_product_is_caught(name, storage, tmp_path):
 @pytest.mark.parametrize("name", LONG)
 def test_long_trials(name, storage, tmp_path):
     kept_promises(LONG[name], tmp_path, storage)
+
+
+def cost_of(blow, ledger, storage, folder):
+    with Lab(folder, storage) as lab:
+        compile_kernels(lab)
+        cluster = Cluster(lab, setup_with(ledger))
+        job = Job("run", "wide", ranks=RANKS, min_ranks=RANKS, cluster=cluster.file)
+        (cost,) = strike_late(cluster, job, [blow], mbit_s=3)
+    return cost
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it records a loss before it yields")
+def test_a_cut_off_leader_of_a_folder_ledger_hands_over_in_time(tmp_path):
+    cost = cost_of("silent-leader", "directory", "irrep", tmp_path)
+    assert cost.is_within_limits, cost
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the machine is given up within 8 s")
+def test_a_run_with_short_steps_outlasts_an_outage(tmp_path):
+    cost = cost_of("outage", "etcd", "sector", tmp_path)
+    assert cost.is_within_limits, cost
 
 
 @pytest.mark.slow
