@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** A child process that ends for a limit says so in one line. Any error of a command that a lack of descriptors caused names the limit, with exit code 3.
 
-**Test.** `tests/cluster/test_limits.py`, the two tests on descriptors.
+**Test.** `tests/cluster/test_limits.py`, the two tests on descriptors. One of them first set its limit of 4 before Python started, which failed where a `.pth` file imports a module.

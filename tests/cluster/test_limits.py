@@ -4,6 +4,7 @@ import errno
 import resource
 import shutil
 import signal
+import subprocess
 import sys
 from pathlib import Path
 
@@ -57,8 +58,15 @@ def test_a_limit_is_named_without_a_retry(tmp_path, arm, kind, size, qubits, opt
 
 
 def test_a_run_that_cannot_be_read_for_lack_of_descriptors_is_a_refusal(tmp_path):
+    """The limit is set once Python has started, which may itself take more."""
     create_run(RunFolder(tmp_path))
-    refused = commands.qshard("status", tmp_path, expect=3, **limited(resource.RLIMIT_NOFILE, 4))
+    program = (
+        "import resource, runpy; resource.setrlimit(resource.RLIMIT_NOFILE, (4, 4)); "
+        "runpy.run_module('qshard', run_name='__main__')"
+    )
+    command = [sys.executable, "-c", program, "status", tmp_path]
+    refused = subprocess.run(command, capture_output=True, text=True)
+    assert refused.returncode == 3, refused.stderr
     assert "ulimit -n" in refused.stderr
 
 
