@@ -14,6 +14,7 @@ from qshard.placement.dealing import candidate_splits, deal, most_shards, sector
 from qshard.placement.sector_walk import sector_layout
 from qshard.state.layout import Shape, mask_of
 from qshard.state.sector import Sector
+from qshard.state.shard_format import FullFormat
 from qshard.state.strings import strings
 from qshard.storage.shard_files import ShardsDamagedError, read_grids, write_shards
 from qshard.storage.state import ShardRecord, StoredState
@@ -83,6 +84,34 @@ def test_each_amplitude_is_stored_once_and_is_found_there(seed, order):
         expected[indices[indices >= 0]] = np.flatnonzero(indices >= 0)
         assert ownership.offsets_in(rank, physical, layout).tolist() == expected.tolist()
         assert len(indices) > 0
+
+
+def places(grids):
+    return sorted(
+        (start + offset, row | column)
+        for grid in grids
+        for start, row in zip(grid.starts.tolist(), grid.rows.tolist(), strict=True)
+        for offset, column in enumerate(grid.columns.tolist())
+    )
+
+
+@pytest.mark.parametrize("order", [1, 2, 8])
+@pytest.mark.parametrize("seed", range(5))
+def test_grids_of_few_rows_hold_the_same_places(seed, order):
+    rng = np.random.default_rng(seed)
+    ownership, layout = random_placement(rng, random_shape(rng, order))
+    stored = ownership.format
+    for shard in range(len(stored.prefixes)):
+        parts = list(stored.grids(shard, layout, most_rows=2))
+        assert all(len(each.rows) <= 2 * stored.planes for each in parts)
+        assert places(parts) == places(stored.grids(shard, layout))
+
+
+def test_so_do_those_of_the_full_vector():
+    stored = FullFormat(18)
+    (whole,), parts = stored.grids(1, ()), list(stored.grids(1, (), most_rows=3))
+    assert len(parts) == -(-len(whole.rows) // 3) > 1
+    assert places(parts) == places([whole])
 
 
 @pytest.mark.parametrize("order", [1, 2, 8])

@@ -141,9 +141,6 @@ def test_a_digest_copies_no_whole_row_or_column(tmp_path, is_tall):
     assert digest == specification.digest(every.astype(float)) and peak_bytes < every.nbytes / 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a grid lists all rows of its matrix at once"
-)
 def test_verifying_a_sector_with_one_spin_takes_less_than_three_times_its_size(tmp_path):
     builder = qshard.CircuitBuilder(44)
     for orbital in range(11):

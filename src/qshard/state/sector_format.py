@@ -75,9 +75,9 @@ class Labelling(NamedTuple):
         """What the labels of a row and of its columns XOR to, in the shard with this prefix."""
         return self.irrep ^ label_of(prefix, self.prefix)
 
-    def column_labels(self, matrix: Matrix) -> Ints:
+    def column_labels(self, matrix: Matrix, rows: slice = slice(None)) -> Ints:
         """For each row, the label of the columns that it holds."""
-        own = labels_of(strings(len(self.rows), matrix.row_ones), self.rows)
+        own = labels_of(strings(len(self.rows), matrix.row_ones)[rows], self.rows)
         return own ^ self.local_label(matrix.prefix)
 
     def column_strings(self, ones: int) -> list[Ints]:
@@ -248,22 +248,25 @@ class SectorFormat(Struct, frozen=True, dict=True, cache_hash=True, omit_default
     def padded(self, doubles: int) -> int:
         return doubles + (-doubles) % 8 + PADDING_DOUBLES
 
-    def grids(self, shard: int, layout: Layout) -> Iterator[Grid]:
-        """One for each matrix and label. The imaginary parts count as further rows."""
+    def grids(self, shard: int, layout: Layout, most_rows: int | None = None) -> Iterator[Grid]:
+        """One for each matrix, label and run of rows. The imaginary parts count as further rows."""
         prefix, labelling = self.prefixes[shard], self.labelling(layout)
         column_prefix = prefix & ((1 << self.global_column_bits) - 1)
         planes = np.arange(self.planes)[:, None]
         for each in self.matrices(prefix):
-            rows = (
-                planes << self.row_bits | strings(self.row_bits, each.row_ones)
-            ) << self.column_bits
-            rows |= (prefix - column_prefix) << self.shard_bits
-            starts = each.offset + (planes * each.height + np.arange(each.height)) * each.width
-            held = labelling.column_labels(each)
-            for label, columns in enumerate(labelling.column_strings(each.column_ones)):
-                if len(columns) and (own := held == label).any():
-                    columns = columns | (column_prefix << self.shard_bits)
-                    yield Grid(starts[:, own].ravel(), rows[:, own].ravel(), columns)
+            height = most_rows or each.height
+            for top in range(0, each.height, height):
+                part = slice(top, top + height)
+                row_strings = strings(self.row_bits, each.row_ones)[part]
+                rows = (planes << self.row_bits | row_strings) << self.column_bits
+                rows |= (prefix - column_prefix) << self.shard_bits
+                numbers = planes * each.height + np.arange(top, top + len(row_strings))
+                starts = each.offset + numbers * each.width
+                held = labelling.column_labels(each, part)
+                for label, columns in enumerate(labelling.column_strings(each.column_ones)):
+                    if len(columns) and (own := held == label).any():
+                        columns = columns | (column_prefix << self.shard_bits)
+                        yield Grid(starts[:, own].ravel(), rows[:, own].ravel(), columns)
 
     def find(self, indices: Ints, layout: Layout, starts: Ints) -> Ints:
         from qshard.kernels.state.lookup import find_in_sector  # Clients load no Numba.

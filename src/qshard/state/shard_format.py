@@ -65,8 +65,11 @@ class ShardFormat(Protocol):
     def padded(self, doubles: int) -> int:
         """The length of a vector in memory that holds so many stored doubles."""
 
-    def grids(self, shard: int, layout: Layout) -> Iterator[Grid]:
-        """Together they hold each double of the shard once, but for padding."""
+    def grids(self, shard: int, layout: Layout, most_rows: int | None = None) -> Iterator[Grid]:
+        """Together they hold each double of the shard once, but for padding.
+
+        `most_rows` bounds each one's rows of amplitudes, and so the memory that listing them takes.
+        """
 
     def find(self, indices: Ints, layout: Layout, starts: Ints) -> Ints:
         """Each physical index's offset in a vector, or -1. Each shard `starts` there, or at -1."""
@@ -98,10 +101,12 @@ class FullFormat(NamedTuple):
     def padded(self, doubles: int) -> int:
         return doubles
 
-    def grids(self, shard: int, layout: Layout) -> Iterator[Grid]:
-        width = 1 << min(self.shard_bits, _GRID_COLUMN_BITS)
-        starts = np.arange(0, 1 << self.shard_bits, width)
-        yield Grid(starts, starts + self.start(shard), np.arange(width))
+    def grids(self, shard: int, layout: Layout, most_rows: int | None = None) -> Iterator[Grid]:
+        width, doubles = 1 << min(self.shard_bits, _GRID_COLUMN_BITS), 1 << self.shard_bits
+        length = most_rows * width if most_rows else doubles
+        for first in range(0, doubles, length):
+            starts = np.arange(first, min(first + length, doubles), width)
+            yield Grid(starts, starts + self.start(shard), np.arange(width))
 
     def find(self, indices: Ints, layout: Layout, starts: Ints) -> Ints:
         first = starts[indices >> self.shard_bits]

@@ -19,7 +19,7 @@ def digest_of_file(
     file: FileIO, state: StoredState, shard: int, on_progress: Callable[[], object]
 ) -> int:
     digest = 0
-    for grid in state.ownership.format.grids(shard, state.layout):
+    for grid in state.ownership.format.grids(shard, state.layout, _BATCH_DOUBLES):
         for part in _parts_of(grid):
             starts, rows, columns = part.relabelled(state.layout)
             row_keys, column_keys = rows * _KEY_MULTIPLIER, (columns + 1) * _KEY_MULTIPLIER
