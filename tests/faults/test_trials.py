@@ -75,7 +75,6 @@ def cost_of(blow, ledger, storage, folder):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it records a loss before it yields")
 def test_a_cut_off_leader_of_a_folder_ledger_hands_over_in_time(tmp_path):
     cost = cost_of("silent-leader", "directory", "irrep", tmp_path)
     assert cost.is_within_limits, cost

@@ -20,7 +20,7 @@ from qshard.storage.ledger import FencedError, Log, UnavailableError
 from qshard.storage.register import Register
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
-from qshard.wire.timeouts import scaled_timeout_s
+from qshard.wire.timeouts import LONGEST_TIMEOUT_S, scaled_timeout_s
 
 T = TypeVar("T")
 
@@ -48,6 +48,25 @@ class Lease(Struct, frozen=True):
     measured_at: float = field(name="measured_at", default=0.0)
     """In seconds since 1970."""
     machines: tuple[StoredSpeed, ...] = field(name="machines", default=())
+
+
+class _CutOffWatch:
+    """A leader that has lost the network may still renew its lease in a shared folder."""
+
+    def __init__(self) -> None:
+        self._reached_at: dict[int, float] = {}
+        self._looks = 0
+
+    def is_cut_off(self, lease: Lease, keep_alives: Collection[KeepAlive]) -> bool:
+        """Whether most of its nodes have missed it at two heartbeats in a row. Call at each look.
+
+        Those that it has lately given up still count, or a minority could pass for most.
+        """
+        now = self._reached_at[lease.reach] = clock.now()
+        nodes = max(n for n, at in self._reached_at.items() if now - at <= LONGEST_TIMEOUT_S)
+        missing = sum(each.silent_term == lease.term for each in keep_alives)
+        self._looks = self._looks + 1 if 2 * missing > nodes else 0
+        return self._looks > _LOOKS_PER_HEARTBEAT
 
 
 class Election:
@@ -102,6 +121,7 @@ class LedgerElection(Election):
     ) -> None:
         tick_s = self._timeouts.heartbeat_s / _LOOKS_PER_HEARTBEAT
         number, unchanged_s, outreached_s, in_flight_s = None, 0.0, 0.0, 0.0
+        watch = _CutOffWatch()
         while True:
             try:
                 seen = await self._in_thread(self._register.load) or Lease()
@@ -126,6 +146,7 @@ class LedgerElection(Election):
                 if (
                     vacant
                     or 2 * dead_leader_votes >= max(1, seen.reach)
+                    or watch.is_cut_off(seen, keep_alives)
                     or unchanged_s >= scaled_timeout_s(lease_s, 0.0 if is_missed else in_flight_s)
                     or outreached_s >= scaled_timeout_s(lease_s / 2, in_flight_s)
                 ):

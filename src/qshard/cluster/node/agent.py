@@ -344,6 +344,7 @@ class Agent:
             name=self._settings.name,
             misses_leader=self._misses_leader,
             ledger=self._seen.ledger,
+            silent_term=self._term if self._leader and self._misses_leader else 0,
         )
 
     @property

@@ -66,6 +66,8 @@ class KeepAlive(_NodeMessage, frozen=True):
     """From a standby to its own machine's agent: the seconds since it heard each machine."""
     ledger: str | None = None
     """From an agent: the identity of the ledger that `position` is of, if it was told it."""
+    silent_term: int = 0
+    """From an agent to a standby: it still follows this term's leader, and misses it."""
 
 
 class StillAlive(_NodeMessage, frozen=True):

@@ -1,0 +1,72 @@
+"""A ledger that outlasts a coordinator's network, as a shared folder on another one does."""
+
+from contextlib import contextmanager
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from qshard.cluster.protocol.options import Options
+from qshard.optimizers.settings import OptimizerSettings
+from qshard.wire.cluster_file import Timeouts
+from tests.simulation import nodes
+from tests.simulation.etcd import Line
+from tests.simulation.scenario import _isolated
+from tests.simulation.users import User, _problem
+from tests.simulation.world import World
+
+NO_FAULTS = SimpleNamespace(meddle_with_reply=lambda call: None)
+
+
+class UncutLine(Line):
+    def __init__(self, process, store, write):
+        host = SimpleNamespace(is_cut_off=False)
+        super().__init__(SimpleNamespace(world=process.world, host=host), store, write)
+
+
+@contextmanager
+def training(folder, monkeypatch, step_s):
+    """Three coordinators with no ranks, and five workers, well into a run."""
+    monkeypatch.setattr(nodes, "Line", UncutLine)
+    world = World(0)
+    with _isolated(world):
+        cluster = nodes.Cluster(world, str(folder), 3, [0] * 3 + [1] * 5, step_s)
+        for node in cluster.nodes:
+            node.boot()
+        user = User(cluster, NO_FAULTS, None, [], 0)
+        settings = OptimizerSettings(), 10**6, "never", Options(ranks=2, min_ranks=2)
+        user._process.spawn(lambda: user.client.train("a", _problem(1), np.zeros(1), *settings))
+        let_pass(world, 30 + 0.4 * step_s)
+        assert said(world, "2 ranks started on n3, n4")
+        world.lines.clear()
+        yield world, cluster
+    assert not world.problems
+
+
+def let_pass(world, seconds):
+    world.run_until(lambda: False, world.now + seconds)
+
+
+def said(world, words):
+    return [line for line in world.lines if words in line]
+
+
+@pytest.mark.parametrize("step_s", [0.3, 100])
+def test_a_standby_takes_over_before_the_leader_gives_a_machine_up(tmp_path, monkeypatch, step_s):
+    with training(tmp_path, monkeypatch, step_s) as (world, cluster):
+        cluster.leader.host.is_cut_off = True
+        let_pass(world, Timeouts().silence_s - 1)
+        assert len(said(world, "leads in term")) == 1
+        let_pass(world, 200)
+        assert len(said(world, "leads in term")) == 1
+        assert said(world, "No work is lost") and not said(world, "is lost:")
+
+
+def test_a_leader_outlasts_a_cut_that_is_shorter_than_its_lease(tmp_path, monkeypatch):
+    with training(tmp_path, monkeypatch, 100) as (world, cluster):
+        for _ in range(10):
+            cluster.leader.host.is_cut_off = True
+            let_pass(world, Timeouts().lease_s - 1.1 * Timeouts().heartbeat_s)
+            cluster.leader.host.reconnect()
+            let_pass(world, 4.03)
+        assert not said(world, "leads in term")
