@@ -14,7 +14,7 @@ from qshard.storage.backends import open_ledger
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.view import RunView
 from tests.storage.etcd.test_damaged_members import BLOCK, await_applied, overwrite
-from tests.support.etcd import EtcdCluster, commit_steps
+from tests.support.etcd import EtcdCluster, commit_steps, eventually
 
 
 def cluster_in_nodes(folder, size):
@@ -104,3 +104,22 @@ def test_a_database_outranks_the_logs_that_end_before_it(tmp_path):
         DAMAGES["block"](folder)
     steps, doubt = read_offline(cluster.file)
     assert steps == [1, 2, 3, 4, 5] and "logs are damaged" in doubt
+
+
+def test_the_folders_of_removed_members_do_not_stand_in_for_missing_ones(tmp_path):
+    with cluster_in_nodes(tmp_path, 5) as cluster:
+        commit_steps(cluster, 2)
+        cluster.await_serving(*cluster.everyone)
+        disks = list(map(MemberDisk, cluster.folders))
+        eventually(lambda: all(disk.seat for disk in disks))
+        cluster.stop(*cluster.everyone)
+        cluster.use(replace(cluster.file, coordinators=cluster.file.coordinators[:3]))
+        cluster.start(0, 1, 2)
+        eventually(lambda: all(len(disk.seat.voters) == 3 for disk in disks[:3]))
+        cluster.stop(0)
+        commit_steps(cluster, 3)
+    assert read_offline(cluster.file) == ([1, 2, 3, 4, 5], "")
+    for folder in cluster.folders[1:3]:
+        shutil.rmtree(folder)
+    steps, doubt = read_offline(cluster.file)
+    assert steps == [1, 2] and "only 1 of etcd's 3 members" in doubt

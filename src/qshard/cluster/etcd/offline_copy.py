@@ -198,6 +198,8 @@ def _voters(cluster: ClusterFile, disk: MemberDisk) -> int:
 def _cause_for_doubt(cluster: ClusterFile, newest: MemberDisk, disks: list[MemberDisk]) -> str:
     """One member cannot know what the others did after it had stopped."""
     voters = _voters(cluster, newest)
+    if seat := newest.seat:  # The folders of removed members may still be here.
+        disks = [disk for disk in disks if not disk.seat or disk.seat.address in seat.voters]
     here = {disk.seat.address if disk.seat else disk.folder for disk in disks}
     seen = [
         path.parent.name
