@@ -25,6 +25,9 @@ from qshard.cluster.node.agent import Agent
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.options import Options
+from qshard.storage.directory import DirectoryLog
+from qshard.storage.history import PAGE_ROWS, StoredEvent
+from qshard.storage.run import Run
 from tests.compat.runs import stored_runs
 from tests.support import commands
 from tests.support.clusters import (
@@ -44,7 +47,7 @@ from tests.support.clusters import (
     until_step,
 )
 from tests.support.etcd import eventually
-from tests.support.runs import make_state
+from tests.support.runs import flip_a_bit, make_state
 
 STEPS = 150
 
@@ -418,3 +421,23 @@ def test_a_shard_folder_that_was_purged_is_locked_again(standing, tmp_path):
     standing(shard_folder=str(tmp_path / "shards")).start(0)
     eventually(lambda: [*tmp_path.glob("shards/.cluster-*")])[0].unlink()
     eventually(lambda: [*tmp_path.glob("shards/.cluster-*")], 30)
+
+
+@pytest.mark.parametrize("trains_on", [False, True])
+def test_a_lost_page_of_notices_does_not_undo_a_new_plan(run, trains_on):
+    """The digests before a new plan cannot be computed again, and those after it must be."""
+    with Client() as client:
+        list(train(client, run, 2, save_state="never"))
+        list(client.resume(run, 2 + trains_on, options=Options(ranks=1), replan=True))
+        (noisy := Run(DirectoryLog(Path(run)))).begin_epoch()
+        for _ in range(2):
+            noisy.note(None, [StoredEvent("failed", "a rank died")] * PAGE_ROWS)
+        flip_a_bit(noisy.log, "events-00000000")
+        if trains_on:
+            state = replace(noisy.manifest.state, digests=bytes(len(noisy.manifest.state.digests)))
+            noisy._write("note", None, (), manifest=replace(noisy.manifest, state=state))
+            with pytest.raises(qshard.QshardError, match="CPU is faulty"):
+                list(client.resume(run, 4))
+        else:
+            list(client.resume(run, 4))
+            assert client.status(run).step == 4

@@ -151,6 +151,21 @@ class RunView:
         """All but the first `after` events."""
         return self._rows("events", self.entry.events, StoredEvent, after)
 
+    def replanned_at(self) -> int:
+        """The step of the last `Run.replan`, or 0. With notices lost, the latest that it can be.
+
+        A step that the present plan has computed is taken to be after it.
+        """
+        known_gaps = len(self.gaps)
+        events = self.events()
+        latest = max((each.step for each in events if each.kind == "replan"), default=0)
+        if gaps := self.gaps[known_gaps:]:
+            later = self.events(gaps[-1].last)
+            is_plan_used = self.manifest is not None and self.manifest.plan == self.spec.plan
+            bound = min(later[0].step if later else self.step, self.step - is_plan_used)
+            latest = max(latest, bound)
+        return latest
+
     def receipts(self) -> list[Receipt]:
         return self._rows("receipts", self.entry.receipts, Receipt, 0)
 

@@ -180,8 +180,7 @@ class TrainingJob(RunJob):
             return False
         if self._replanned_at is None:
             await self._refuse_a_wrong_plan()
-            events = await self.read(Run.events)
-            self._replanned_at = max((e.step for e in events if e.kind == "replan"), default=0)
+            self._replanned_at = await self.read(Run.replanned_at)
         if self._files_are_damaged is None:
             self._files_are_damaged = await self._check_files()
         if self._detour:
