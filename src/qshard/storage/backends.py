@@ -24,6 +24,5 @@ def open_ledger(
     from qshard.storage.etcd.voters import Voters
 
     if isinstance(choice, SiteEtcd):
-        site = site_client(choice, cluster.timeouts.ledger_s)
-        return EtcdLedger(site, choice.prefix, identify=site.identity)
+        return EtcdLedger(site_client(choice, cluster.timeouts.ledger_s), choice.prefix)
     return EtcdLedger(own_client(cluster), "/qshard", before_reporting, Voters(cluster))

@@ -312,6 +312,9 @@ class DirectoryLedger:
                 sync_folder(self._folder)
             return file_stamp(anchor)
 
+    def prefer(self, fingerprint: str) -> None:
+        """It has one address."""
+
     def close(self) -> None:
         """Nothing is held open."""
 

@@ -128,6 +128,9 @@ class Ledger(Protocol):
     def fingerprint(self) -> str:
         """Differs in a copy of the ledger, as far as the back end can tell."""
 
+    def prefer(self, fingerprint: str) -> None:
+        """Before its first use: which to take, if its addresses lead to several ledgers."""
+
     def close(self) -> None: ...
 
 

@@ -4,7 +4,7 @@ import asyncio
 import shutil
 import socket
 from base64 import b64decode
-from contextlib import closing
+from contextlib import ExitStack, closing
 
 import pytest
 from msgspec.structs import replace
@@ -19,7 +19,7 @@ from qshard.cluster.etcd.wal import WriteAheadLog
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.access import url
 from qshard.storage.ledger import UnavailableError
-from qshard.wire.cluster_file import Coordinator, SiteEtcd
+from qshard.wire.cluster_file import Coordinator, SiteEtcd, Timeouts
 from tests.support.etcd import (
     EtcdCluster,
     await_news,
@@ -328,3 +328,29 @@ def test_a_sites_etcd_is_told_from_another(shared_etcd, tmp_path):
         with pytest.raises(UnsharedLedgerError, match="does not find the ledger that it knew"):
             SharingProof(file, 0, second, tmp_path).require()
         SharingProof(file, 0, again, tmp_path).require()
+
+
+def test_a_sites_first_endpoint_is_not_believed_against_the_others(shared_etcd, tmp_path):
+    """It leads to another etcd, as after a snapshot was restored on that machine alone."""
+
+    def opened(*endpoints):
+        names = "authority.pem", "holder.pem", "holder.pem"
+        site = SiteEtcd(endpoints, *(str(shared_etcd.folders[0] / name) for name in names))
+        file = replace(copy.file, ledger=site, timeouts=Timeouts(ledger_s=60))
+        return file, stack.enter_context(closing(open_ledger(file)))
+
+    copy = EtcdCluster(tmp_path, size=1)
+    copy.use(replace(copy.file, secret=shared_etcd.file.secret))
+    with copy, ExitStack() as stack:
+        (stray,), (real, other, _) = copy.client.endpoints, shared_etcd.client.endpoints
+        file, ledger = opened(real)
+        assert ledger.run_log("later").append(0, b"")
+        SharingProof(file, 0, ledger, tmp_path).require()
+        assert "later" in opened(stray, real, other)[1].run_logs()
+        assert "later" in opened(url("127.0.0.1", *free_ports(1)), real)[1].run_logs()
+        with pytest.raises(UnavailableError, match="different etcd clusters"):
+            opened(stray, real)[1].run_logs()
+        for endpoints in (real, stray), (stray, real), (stray, stray, real):
+            file, ledger = opened(*endpoints)
+            SharingProof(file, 0, ledger, tmp_path).require()
+            assert "later" in ledger.run_logs()

@@ -75,6 +75,8 @@ class SharingProof:
         self._is_misled = False
         """That is another etcd than this node knew. The client stays with it until it ends."""
         self._mark_file, self._is_marked = folder / _MARK_FILE, False
+        if mark := self._mark():
+            ledger.prefer(mark.etcd)
 
     async def answer(self, challenge: Challenge, channel: Channel[Challenge]) -> None:
         with suppress(QshardError):

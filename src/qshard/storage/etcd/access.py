@@ -1,10 +1,12 @@
 """The addresses and credentials by which an etcd is reached."""
 
 import ssl
+from collections import Counter
+from contextlib import suppress
 from typing import Any
 
 from qshard.errors import InputError
-from qshard.storage.etcd.client import EtcdClient
+from qshard.storage.etcd.client import EtcdClient, RejectedError
 from qshard.storage.ledger import UnavailableError
 from qshard.wire.certificates import authority_pem, holder_pem
 from qshard.wire.cluster_file import ClusterFile, SiteEtcd
@@ -12,9 +14,9 @@ from qshard.wire.tls import load_credentials
 
 
 class SiteClient(EtcdClient):
-    """Stays with the etcd that it first reached. Another endpoint may lead to a restored copy."""
+    """Stays with one etcd. An endpoint may lead to a restored copy."""
 
-    _identity = ""
+    _identity = _preferred = ""
 
     def identity(self) -> str:
         """etcd gives a snapshot another when it is restored under other names or addresses."""
@@ -22,18 +24,50 @@ class SiteClient(EtcdClient):
             self.call("kv/range", {"key": b"health"})
         return self._identity
 
+    def prefer(self, identity: str) -> None:
+        """Before the first call: the etcd to stay with, if any endpoint leads to it."""
+        self._preferred = identity
+
     def call_member(
         self, member: int, method: str, request: dict[str, Any], timeout_s: float
     ) -> Any:
+        if not self._identity:
+            chosen = self._choose(member, timeout_s)
+            self._identity = self._identity or chosen  # Another thread may have been first.
         answer = super().call_member(member, method, request, timeout_s)
-        identity = answer.get("header", {}).get("cluster_id", "")
-        self._identity = self._identity or identity
-        if identity != self._identity:
+        if _identity_in(answer) != self._identity:
             raise UnavailableError(
                 f"{self.endpoints[member]} is another etcd cluster than the one first reached. "
                 "Check the cluster file's endpoints"
             )
         return answer
+
+    def _choose(self, member: int, timeout_s: float) -> str:
+        """The preferred etcd, the only one that answers, or that of most endpoints."""
+        found = {member: self._identity_of(member, timeout_s)}
+        for other in range(len(self.endpoints)):
+            if other != member and self._preferred not in found.values():
+                with suppress(UnavailableError):
+                    found[other] = self._identity_of(other, timeout_s)
+        if self._preferred in found.values():
+            return self._preferred
+        ((commonest, count),) = Counter(found.values()).most_common(1)
+        if count == len(found) or 2 * count > len(self.endpoints):
+            return commonest
+        other = next(other for other in found if found[other] != found[member])
+        raise RejectedError(
+            f"{self.endpoints[member]} and {self.endpoints[other]} are different etcd clusters, "
+            "and one may be a restored copy. Check the cluster file's endpoints"
+        )
+
+    def _identity_of(self, member: int, timeout_s: float) -> str:
+        """A member needs no quorum for this."""
+        probe = {"key": b"health", "serializable": True}
+        return _identity_in(super().call_member(member, "kv/range", probe, timeout_s))
+
+
+def _identity_in(answer: Any) -> str:
+    return str(answer.get("header", {}).get("cluster_id", ""))
 
 
 def url(host: str, port: int | None) -> str:

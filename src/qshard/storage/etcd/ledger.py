@@ -11,6 +11,7 @@ import xxhash
 from qshard.errors import RefusedError
 from qshard.faults import fault_point
 from qshard.storage.disk import disk_access
+from qshard.storage.etcd.access import SiteClient
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.etcd.majority import Majority
 from qshard.storage.etcd.voters import Voters
@@ -232,10 +233,9 @@ class EtcdLedger:
         prefix: str,
         before_reporting: Callable[[], None] = lambda: None,
         voters: Voters | None = None,
-        identify: Callable[[], str] = lambda: "",
     ) -> None:
         self._client, self._before_reporting = client, before_reporting
-        self._voters, self._identify = voters, identify
+        self._voters = voters
         self._keys = Majority(client, voters) if voters and len(client.endpoints) > 1 else client
         self._prefix = prefix.rstrip("/")
 
@@ -268,7 +268,11 @@ class EtcdLedger:
         raise UnavailableError("etcd keeps changing its leader")
 
     def fingerprint(self) -> str:
-        return self._identify()
+        return self._client.identity() if isinstance(self._client, SiteClient) else ""
+
+    def prefer(self, fingerprint: str) -> None:
+        if isinstance(self._client, SiteClient):
+            self._client.prefer(fingerprint)
 
     def close(self) -> None:
         self._client.close()
