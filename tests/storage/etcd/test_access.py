@@ -4,6 +4,7 @@ import os
 import ssl
 from contextlib import closing, suppress
 from http.client import HTTPException, HTTPSConnection
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -92,6 +93,24 @@ def test_old_entries_leave_no_keys_and_their_space_comes_back(tmp_path):
         assert status("dbSize") > 10 << 20
         Maintenance(cluster.client, 0, limit_bytes=1 << 20).tidy()
         assert status("dbSize") < 1 << 20
+
+
+@pytest.mark.parametrize(("errors", "starts"), [([], [0, 60, 120]), (["alarm:NOSPACE"], [0, 0, 0])])
+def test_members_defragment_in_turn_unless_the_ledger_is_full(monkeypatch, errors, starts):
+    def call_member(member, method, *_):
+        if method == "maintenance/defragment":
+            begun.setdefault(member, second)
+        header = {"revision": "1", "member_id": str(member)}
+        return {"header": header, "dbSize": 8 << 30, "dbSizeInUse": 1 << 30, "errors": errors}
+
+    begun, client = {}, SimpleNamespace(call_member=call_member)
+    members = [Maintenance(client, member) for member in range(3)]
+    clock = SimpleNamespace(monotonic=lambda: 1000 + second)
+    monkeypatch.setattr("qshard.cluster.etcd.maintenance.time", clock, raising=False)
+    for second in range(200):  # noqa: B007
+        for member in members:
+            member.tidy()
+    assert [begun[member] for member in range(3)] == starts
 
 
 def test_a_database_over_its_quota_is_named_without_a_wait(tmp_path, monkeypatch):

@@ -1,5 +1,7 @@
 """What a supervisor asks of etcd: health, changes of membership, and room on the disk."""
 
+import math
+import time
 from collections.abc import Sequence
 from typing import Any
 
@@ -61,6 +63,7 @@ class Maintenance:
     ) -> None:
         self._client, self._member, self._limit_bytes = client, member, limit_bytes
         self._compacted = 0
+        self._sparse_since: float | None = None
 
     def tidy(self) -> None:
         """Call every second or so. The ledger never reads an old revision."""
@@ -73,11 +76,18 @@ class Maintenance:
         size, in_use = int(status["dbSize"]), int(status["dbSizeInUse"])
         is_alarmed = any("NOSPACE" in error for error in status.get("errors", ()))
         # Freed pages are used again, so this is rare. It stops the member while it runs.
-        if size > max(self._limit_bytes, 2 * in_use) or (is_alarmed and in_use < _ROOMY <= size):
+        is_due = self._has_turn(is_sparse=size > max(self._limit_bytes, 2 * in_use))
+        if is_due or (is_alarmed and in_use < _ROOMY <= size):
             self._call("maintenance/defragment", {}, _DEFRAGMENT_S)
         elif is_alarmed and size < _ROOMY:
             alarm = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": header["member_id"]}
             self._call("maintenance/alarm", alarm, _CHANGE_S)
+
+    def _has_turn(self, is_sparse: bool) -> bool:
+        """All databases become sparse at once, and a majority must go on serving."""
+        now = time.monotonic()
+        self._sparse_since = (self._sparse_since or now) if is_sparse else None
+        return now - (self._sparse_since or math.inf) >= self._member * _DEFRAGMENT_S
 
     def _call(self, method: str, request: dict[str, Any], timeout_s: float) -> Any:
         return self._client.call_member(self._member, method, request, timeout_s)
