@@ -203,6 +203,21 @@ def test_names_in_comments_count_with_a_unit_or_a_capital(text, tmp_path):
     assert read_params(path, ["beta", "gamma"]).tolist() == [0.5, 2.0]
 
 
+@pytest.mark.parametrize(
+    "title", ["# gamma fixed", "# gamma point", "# best beta", "gamma values", "p1;p2", "x_0,x_1"]
+)
+def test_a_title_that_gives_no_other_order_is_skipped(read, title):
+    assert read(f"{title}\n0.5\n2.0\n", ["beta", "gamma"]) == [0.5, 2.0]
+
+
+@pytest.mark.parametrize(
+    "title", ["# gamma bta", "# gamma first", "# gamma fixed\n# best beta", "p2;p1", "g,b"]
+)
+def test_a_title_that_may_give_another_order_is_refused(read, title):
+    with pytest.raises(InputError, match=r"another order|no such input"):
+        read(f"{title}\n0.5\n2.0\n", ["beta", "gamma"])
+
+
 def test_remarks_that_begin_with_names_in_another_order_are_refused(tmp_path):
     (path := tmp_path / "angles.txt").write_text("2.0 # gamma: the cost\n0.5 # beta: the mixer\n")
     with pytest.raises(InputError, match="another order"):

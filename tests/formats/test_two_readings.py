@@ -102,6 +102,7 @@ def test_a_sign_before_a_bracket_is_not_given_to_the_real_part_alone(value):
         ("step 12 [Bohr]", True),
         ("positions and gradients in bohr", True),
         ("in bohr, not angstrom", True),
+        ("bohr, not angstrom", True),
         ("units=bohr ang=104.5", True),
         ("R = 2.00 (bohr)", True),
         ("R=2 bohr", True),

@@ -94,6 +94,55 @@ def test_the_stump_of_a_coefficient_is_no_constant():
     assert terms("0.5 * Z(0) + 0.25") == terms("0 * I(0) + 0.5 * Z(0) + 0.25\n")
 
 
+@pytest.mark.parametrize(
+    "printed",
+    [
+        "-0.25 * I([0, 1]) + 0.5 * (Z(0) @ Z(1)) + -0.375 * X(1)",
+        "-0.25 * I\n+ 0.5 * Z(0) @ Z(1)\n+ -0.375 * X(1)",
+        "-0.250*I+0.500*Z(q(0))*Z(q(1))-0.375*X(q(1))",
+    ],
+)
+def test_no_stump_in_a_print_of_pennylane_or_cirq_is_a_constant(printed):
+    for stump in "-0", "-0.", "-0.37", "-0.375":
+        with pytest.raises(InputError, match="cut short"):
+            parse_operator(printed.partition("-0.375")[0] + stump)
+
+
+@pytest.mark.parametrize(
+    "text", ["1.25 * I + 0.5 Z0 - 0.25", "0.75 I + 0.5 Z(0) + 0.25", "0.5 * Z(0) + 1.25 * I - 0.25"]
+)
+def test_a_formula_that_no_library_printed_may_end_in_a_constant(text):
+    assert terms(text) == {"": 1, "Z0": 0.5}
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "0.5 Z0 Z1\n0.5 Z1 Z2\n(X0 + X1 + X2)",
+        "Z0 Z1\n(X0 + X1) * 0.5",
+        "(Z0 + Z1)\n(X0 + X1)",
+        "(X0 X1 + Y0 Y1)\n(X1 X2 + Y1 Y2)\n(X2 X3 + Y2 Y3)",
+    ],
+)
+def test_a_bracket_whose_product_would_not_be_hermitian_is_a_term(text):
+    assert terms(text) == terms(text.replace("\n", " + "))
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "(X0 + Z1)\n(Z0 + Z1) + (Z0 + Z1)\n(X0 + Z1)",
+        "(X0 + Z1)\n(Z0 + Z1)\n(X0 + Z1)",
+        "1j * (Z0\n(X0 + Y0))",
+        "(X0 + 1j Y0)\n(X1 - 1j Y1) + (X0 - 1j Y0)\n(X1 + 1j Y1)",
+        "Z0 Z1\n(X0 + X1) + 0.5 Z2\n(Z3 + Z4)",
+    ],
+)
+def test_a_bracket_that_may_be_a_factor_of_a_hermitian_whole_is_refused(text):
+    with pytest.raises(InputError, match="a factor or a new term"):
+        parse_operator(text)
+
+
 EVERY_FLIP = """
 import sys
 from contextlib import suppress

@@ -262,7 +262,7 @@ def _units_of_distances(comment: str, atoms: list[Atom]) -> set[bool]:
 def _in_bohr(comment: str) -> bool:
     """Not where the unit may be that of an energy or a gradient."""
     spellings = (
-        r"\bunits?[\s=:\"']+bohr|^\s*bohrs?\s*$|(?:\bin |[(\[])bohrs?\b(?![*^/])",
+        r"\bunits?[\s=:\"']+bohr|^\s*bohrs?[\s,;]*(?:$|not\b)|(?:\bin |[(\[])bohrs?\b(?![*^/])",
         rf"{_LENGTHS}\W+(?:are )?(?:in )?(?:bohrs?\b|{_ATOMIC_UNITS})",
         rf"^\W*(?:units?\W+|in )?{_ATOMIC_UNITS}\W*$",
     )

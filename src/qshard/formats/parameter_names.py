@@ -13,6 +13,11 @@ _NAME = re.compile(r"[^\W\d][\w\[\].-]*")
 _NOT_NAMES = ("nan", "inf", "infinity", "none", "null", "na", "pi", "π", "tau", "true", "false")
 _ELEMENT = re.compile(r"(?:_?\d++)++$")
 _UNIT = re.compile(r"(?:\([^\W\d]+\)|\[[^\W\d]+\]|/[^\W\d]+|_rad)\W*$")
+_REMARK = re.compile(
+    r"(?i)fixed|frozen|constant|unchanged|held|best|optim(?:al|i[sz]ed)|trained|tuned|fitted"
+    r"|converged|initial|final|random|small|large|scan(?:ned)?|sweep|swept|varied|point|values"
+)
+"""Beside a name, it is neither another name nor a word on their order."""
 _GREEK = {code: unicodedata.name(chr(code)).split()[-1].lower() for code in range(0x3B1, 0x3CA)} | {
     0x3BB: "lambda"
 }
@@ -78,6 +83,11 @@ class ParameterNames:
             return True
         places = [place for word in words if (place := self.first_place(word)) is not None]
         return places != sorted(places)
+
+    def contradict_as_header(self, words: Sequence[str]) -> bool:
+        """The same for a line above the values, which may be a remark such as `gamma fixed`."""
+        kept = [x for x in words if self.first_place(x) is not None or not _REMARK.fullmatch(x)]
+        return self.contradict(words) and self.contradict(kept)
 
     def in_order(self, values: Mapping[Any, Any]) -> list[Any]:
         if self.declared is None:

@@ -48,7 +48,7 @@ def with_names_uncommented(text: str, path: FilePath, names: ParameterNames) -> 
             lines[place] = " ".join(words)
             return without_comments("\n".join(lines))
         said += [word for word in mentioned if word not in said]
-        if names.contradict(said) or (is_above and names.contradict(words)):
+        if names.contradict(said) or (is_above and names.contradict_as_header(words)):
             raise located(path, place + 1, f"the comments {_OTHER_ORDER}")
     if names.contradict(beside):
         raise InputError(f"{path}: the comments {_OTHER_ORDER}")
@@ -132,11 +132,12 @@ def _column_or_row(lines: _Lines, path: FilePath, names: ParameterNames) -> Any:
     rows = [_row(line, number, path) for number, line in lines]
     values = [value for row in rows for value in row]
     is_list = names.are_all(header) or "," in title.rstrip(",") or ";" in title.rstrip(";")
+    is_list &= not _only_counts(header, names)
     if len(header) == len(values) > 1 and (
         len(rows) == 1 or (len(rows) == len(values) and is_list)
     ):
         return _by_name(list(zip(header, values, strict=True)), path)
-    if names.contradict(header):
+    if names.contradict_as_header(header):
         raise located(path, first, f"the words of this header {_OTHER_ORDER}")
     if header and len(rows) > 1 and all(row[:-1] == [place] for place, row in enumerate(rows)):
         return [value for _, value in rows]
@@ -145,6 +146,13 @@ def _column_or_row(lines: _Lines, path: FilePath, names: ParameterNames) -> Any:
             cause = f"this row has {len(row)} values, and a table has no one order"
             raise located(path, number, f"{cause}; give one column or one row")
     return values
+
+
+def _only_counts(header: list[str], names: ParameterNames) -> bool:
+    """Whether it is like `p1, p2`, and none of its words is a parameter."""
+    stem = "".join(header[:1])[:-1]
+    is_foreign = all(word.startswith(stem) and names.place(word) is None for word in header)
+    return is_foreign and _counts([word.removeprefix(stem) for word in header])
 
 
 def _words(line: str) -> list[str]:

@@ -4,7 +4,9 @@
 """
 
 import re
+from collections import defaultdict
 from functools import reduce
+from itertools import pairwise
 from typing import TypeAlias
 
 import numpy as np
@@ -35,6 +37,8 @@ _TOKEN = re.compile(
 _PUNCTUATION = str.maketrans("", "", " _*@()[]q" + "Pauli" + "wires=")
 _OPERATORS = "paulis", "identity"
 _OBSERVABLE = re.compile(r"\s*<SparseObservable with (\d{1,18})[^:]*:(.*)>\s*", re.DOTALL)
+_NOT_AS_PRINTED = re.compile(r"[IXYZ][_ ]?\d|[\d)] +[IXYZ]| - ")
+"""PennyLane and Cirq put qubits in brackets, join factors with a sign, and space no minus."""
 _ROUNDING = 1e-10
 _MAX_EXPANDED_TERMS = 2_000_000
 
@@ -63,6 +67,13 @@ def parse_formula(text: str, source: str) -> PauliSum:
         raise InputError(f"{source}: {error}") from None
 
 
+def _is_hermitian(terms: _Terms) -> bool:
+    parts = defaultdict[tuple[int, int], float](float)
+    for value, x, z in terms:
+        parts[x, z] += value.imag
+    return all(abs(part) <= _ROUNDING for part in parts.values())
+
+
 class _FormulaReader:
     """A recursive-descent parser that multiplies out parentheses as it goes."""
 
@@ -72,6 +83,8 @@ class _FormulaReader:
         self._expanded = 0
         self._last_identity = -1
         """Its place."""
+        self._added_brackets = list[int]()
+        """Where sums start a line, whose product with the term above is not Hermitian."""
         self._breaks = LineBreaks(text)
         self._advance()
 
@@ -81,7 +94,10 @@ class _FormulaReader:
             raise InputError("a ')' has no '('")
         if place := self._breaks.first_in_doubt():
             raise self._factor_or_term(place)
-        if self._last_identity >= 0 and re.search(rf"[+-] *\(?-?{_REAL} *\Z", self._text[-80:]):
+        if self._added_brackets and self._may_multiply(self._added_brackets):
+            raise self._factor_or_term(self._added_brackets[0])
+        is_printed = self._last_identity >= 0 and not _NOT_AS_PRINTED.search(self._text)
+        if is_printed and re.search(rf"[+-] *\(?-?{_REAL} *\Z", self._text[-80:]):
             raise InputError(
                 "the file ends in a bare number, though it writes constants with I, so it seems to "
                 "be cut short; if it is whole, end it with a line break"
@@ -90,6 +106,15 @@ class _FormulaReader:
 
     def line(self) -> int:
         return 1 + self._text.count("\n", 0, self._place)
+
+    def _may_multiply(self, places: list[int]) -> bool:
+        """Whether the whole is Hermitian with a `*` at each place, as an anticommutator is."""
+        parts = (self._text[start:end] for start, end in pairwise([0, *places, len(self._text)]))
+        other = _FormulaReader("*".join(parts))
+        try:
+            return _is_hermitian(other._sum(0))
+        except InputError:
+            return other._expanded <= _MAX_EXPANDED_TERMS
 
     def _advance(self) -> None:
         """The word is empty at the end of the text."""
@@ -113,8 +138,12 @@ class _FormulaReader:
             more = self._product(depth)
             is_bracket = word == "(" or kind == "enclosed_paulis"
             if is_bracket and not (len(more) == 1 and is_after_term):
-                raise self._factor_or_term(place)
-            if is_bracket or kind in _OPERATORS:
+                above = terms[-count:]
+                are_sound = _is_hermitian(above) and _is_hermitian(more)
+                if not are_sound or _is_hermitian(self._multiplied(above, more)):
+                    raise self._factor_or_term(place)
+                self._added_brackets.append(place)
+            elif is_bracket or kind in _OPERATORS:
                 self._breaks.note(
                     place,
                     self._place if self._word else len(self._text),
