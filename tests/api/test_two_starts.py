@@ -7,6 +7,8 @@ from qshard.formats import parse_qasm, write_qasm
 
 START = {"200": 0.9, "020": -0.3j, "002": 0.2, "ab0": 0.1}
 PLAIN = qshard.build_ansatz("uccsd", qshard.load_molecule("lih", active_space=(2, 3))).circuit
+ONE_MOVE = {"200": 0.8, "ab0": 0.6}
+REFERENCE = qshard.CircuitBuilder(6).x(0).x(1).build()
 HEADER = 'OPENQASM 3.0; include "stdgates.inc"; input float t; qubit[4] q;'
 
 
@@ -33,8 +35,51 @@ def test_other_fixed_gates_stay_behind_the_start(opening):
     assert qshard.start_from({"20": 0.8, "02": 0.6}, circuit).gates[-9:] == circuit.gates[-9:]
 
 
-@pytest.mark.xfail(strict=True, reason="its gates look like excitations whose angles are bound")
-def test_a_start_without_parameters_is_not_given_another():
-    once = qshard.start_from(START, qshard.CircuitBuilder(6).x(0).x(1).build())
+def exported(circuit):
+    return parse_qasm(write_qasm(circuit))
+
+
+def bound(circuit):
+    return circuit.bind([0.3] * len(circuit.parameters))
+
+
+@pytest.mark.parametrize("form", [lambda circuit: circuit, exported])
+@pytest.mark.parametrize("rest", [REFERENCE, bound(PLAIN)])
+@pytest.mark.parametrize(
+    "start",
+    [
+        START,
+        {"200": 0.8, "002": -0.6},
+        {"ab0": 0.8, "ba0": 0.6},
+        {"200": 0.8, "ab0": 0.6j},
+        {"200": 0.8, "ab0": 0.4, "ba0": 0.3, "020": 0.2},
+    ],
+)
+def test_a_start_without_parameters_is_not_given_another(start, rest, form):
+    once = form(qshard.start_from(start, rest))
+    assert qshard.start_from(start, once).gates == once.gates
+    with pytest.raises(qshard.InputError, match="other determinants"):
+        qshard.start_from({"200": 0.8, "020": 0.6}, once)
+
+
+@pytest.mark.parametrize("order", ["interleaved", "blocked"])
+@pytest.mark.parametrize("name", ["uccsd", "kupccgsd", "givens", "lucj"])
+def test_bound_excitations_stay_behind_the_start(name, order):
+    molecule = qshard.load_molecule("lih", active_space=(2, 3))
+    circuit = exported(bound(qshard.build_ansatz(name, molecule, spin_order=order).circuit))
+    rest = circuit.gates[2:]
+    assert qshard.start_from(START, circuit, order).gates[-len(rest) :] == rest
+
+
+def test_a_start_that_moves_one_electron_is_written_as_a_bound_excitation():
+    once = exported(qshard.start_from(ONE_MOVE, REFERENCE))
+    angle = once.gates[3].angles[0]
+    bound_move = qshard.CircuitBuilder(6).x(0).x(1).single_excitation(angle, 1, 3).build()
+    assert once.gates == exported(bound_move).gates
+
+
+@pytest.mark.xfail(strict=True, reason="a bound excitation has the same file")
+def test_a_start_that_moves_one_electron_is_not_given_another():
+    once = exported(qshard.start_from(ONE_MOVE, REFERENCE))
     with pytest.raises(qshard.InputError, match="other determinants"):
         qshard.start_from({"200": 0.8, "020": 0.6}, once)

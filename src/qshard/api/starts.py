@@ -1,6 +1,6 @@
 """Starts a circuit from several determinants."""
 
-from itertools import dropwhile
+from itertools import dropwhile, takewhile
 from typing import cast
 
 import numpy as np
@@ -16,6 +16,9 @@ from qshard.model.gates import GATES
 from qshard.model.pauli import PauliSum
 
 _ROUNDED_ANGLE = 1e-4
+_PHASES = "gphase", "p", "cp"
+_GATES_OF_STARTS = *_PHASES, "x", "cx", "ry", "cry"
+"""As they are made, or read back from OpenQASM."""
 
 
 def start_from(
@@ -50,7 +53,7 @@ def start_for(
         for gates in alone.gates, parse_qasm(write_qasm(alone)).gates:
             if loaded.gates[: len(gates)] == gates and len(start.states) > 1:
                 return loaded
-        if loaded.parameters:
+        if loaded.parameters or _has_gates_of_a_start(loaded):
             raise InputError(
                 "the circuit goes on from its X gates to a start of other determinants, so the "
                 "given ones cannot take their place. Give the circuit without that start"
@@ -65,6 +68,26 @@ def _begins_with_superposition(circuit: Circuit) -> bool:
         if gate.name not in ("x", "cx"):
             is_turn = gate.name == "cry" or (gate.name == "ry" and bool(gate.controls))
             return place > 0 and is_turn and isinstance(gate.angles[0], float)
+    return False
+
+
+def _has_gates_of_a_start(circuit: Circuit) -> bool:
+    """Whether it begins with a move of `superposition_gates` that is unlike a bound excitation.
+
+    The two are the same only for a real move of one electron that needs no further control.
+    """
+    gates = list(takewhile(lambda gate: gate.name in _GATES_OF_STARTS, circuit.gates))
+    wires = [(*dict(gate.controls), *gate.qubits) for gate in gates]
+    flips = [each if g.name in ("x", "cx") else () for g, each in zip(gates, wires, strict=True)]
+    for place, gate in enumerate(gates):
+        if gate.name in ("ry", "cry"):
+            *controls, target = wires[place]
+            frame = [(target, control) for control in controls]
+            is_move = any(flips[place - k : place] == frame[:k] for k in range(1, len(frame) + 1))
+            after = zip(gates[place + 1 : place + 3], wires[place + 1 : place + 3], strict=True)
+            has_phase = any(x.name in _PHASES and {*on} == {*wires[place]} for x, on in after)
+            if is_move and (len(frame) > 1 or has_phase):
+                return True
     return False
 
 
