@@ -6,12 +6,16 @@ from os import PathLike
 from pathlib import Path
 from typing import Any
 
+from msgspec.structs import replace
+
 from qshard import chemistry, formats
 from qshard.chemistry import Avas, Molecule, OrbitalList, SpinLattice
 from qshard.chemistry.active_space import OrbitalChoice, active_part
 from qshard.chemistry.axial import BrokenAxisError, axial_momentum
 from qshard.chemistry.foreign import foreign_geometry, is_foreign_molecule, molecule_from_foreign
 from qshard.chemistry.lattices import is_lattice, parse_lattice
+from qshard.chemistry.molecule import log
+from qshard.chemistry.states.pyscf_labels import has_chosen_wfnsym
 from qshard.chemistry.states.survey import lowest_levels
 from qshard.errors import InputError
 from qshard.formats.fcidump import fcidump_molecule, is_fcidump
@@ -51,7 +55,8 @@ def load_molecule(
     `occupied` gives the active orbitals that the reference fills, with up and with down spins.
     `spin` counts unpaired electrons. It and `charge` are 0 unless an XYZ file states them.
     Any other source has its own, which these must not contradict.
-    `multiplicity` and `irrep` choose the state, as in `Molecule.with_target`.
+    `multiplicity` and `irrep` choose the state, as in `Molecule.with_target`, but a source's own
+    `wfnsym`, or `ISYM` above 1, holds for any multiplicity.
     """
     selection = _selection(active_space, orbitals, avas)
     found = _read(source, bool(selection)) if isinstance(source, str | PathLike) else source
@@ -80,7 +85,9 @@ def load_molecule(
             molecule = chemistry.molecule_from_pyscf(found, selection, cylindrical)
         if spin not in (None, molecule.electrons[0] - molecule.electrons[1]):
             raise InputError(f"{_ALREADY_CHOSEN}, or a multiplicity for a state of another spin")
-        return molecule.with_target(multiplicity, irrep)
+        if multiplicity is None or irrep is not None:
+            return molecule.with_target(multiplicity, irrep)
+        return _with_multiplicity(molecule, multiplicity, found)
 
     molecule = loaded(cylindrical=False)
     has_orbitals = isinstance(found, Molecule) or hasattr(found, "mo_coeff")
@@ -91,6 +98,22 @@ def load_molecule(
         if irrep is not None and molecule.target.irrep is None:
             raise InputError(f"the occupied orbitals do not have the symmetry {irrep}")
     return molecule
+
+
+def _with_multiplicity(molecule: Molecule, multiplicity: int, source: Any) -> Molecule:
+    """The irrep that the source asks for holds for another spin too, unless it is a default."""
+    asked, group, changed = (
+        molecule.target,
+        molecule.point_group,
+        molecule.with_target(multiplicity),
+    )
+    if group and asked.irrep is not None and changed.target.irrep is None:
+        name = group.irrep_name(asked.irrep)
+        if has_chosen_wfnsym(source) if hasattr(source, "fcisolver") else asked.irrep:
+            is_numbered = group.name.startswith("ORBSYM")
+            return molecule.with_target(multiplicity, name if is_numbered else asked.irrep)
+        log.info("With this spin the state may have any symmetry; --irrep %s keeps it.", name)
+    return replace(changed, target=replace(changed.target, unmet=asked.unmet))
 
 
 def _charge_of(source: Any) -> int | None:

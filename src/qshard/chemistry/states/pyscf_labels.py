@@ -71,6 +71,14 @@ def with_target_of_cas(molecule: Molecule, cas: Any) -> Molecule:
     return molecule.with_target(fixed_multiplicity(solver, molecule), irrep)
 
 
+def has_chosen_wfnsym(cas: Any) -> bool:
+    """If none was set, PySCF's `kernel` puts the number of its mean field's irrep there."""
+    wfnsym, field = cas.fcisolver.wfnsym, cas._scf
+    if isinstance(wfnsym, str) or cas.ci is None or not hasattr(field, "get_wfnsym"):
+        return True
+    return bool(wfnsym != field.get_wfnsym())
+
+
 def point_group_of(
     molecule: Molecule, system: Any, cas: Any, orbsym: Any, wfnsym: Any
 ) -> PointGroup:

@@ -1,0 +1,16 @@
+# `multiplicity=` dropped the source's `ISYM` or `wfnsym`
+
+State: fixed
+
+**Found by** review of the chemistry inputs, by a model.
+
+**How it showed.** Water's FCIDUMP with `ISYM=4`, or a CASCI with `wfnsym="A2"`, gave the lowest triplet of any symmetry with
+`multiplicity=3`, in silence. An `ISYM` that could not be applied no longer kept the result from being called converged.
+
+**Cause.** `load_molecule` called `with_target`, which begins a new target when the spin changes.
+
+**Fix.** It keeps the source's irrep, and what could not be applied. Keeping every irrep would be wrong: nearly all files have `ISYM=1`,
+and PySCF's `kernel` fills in the mean field's irrep, so the triplet of water would have become ³A1 in place of ³B1. Those defaults are
+still dropped, and a message names the option that keeps them.
+
+**Test.** `tests/chemistry/test_irrep_of_another_spin.py`
