@@ -16,4 +16,7 @@ is local, and the manual says so.
 to the same minimum, and it does not: of 8 pushes, PySCF's solver converged in 4 and `FciSolver` in 2, all to the lowest point. The others
 had `converged` false. The case is a test again, of what can be demanded.
 
+Water's six electrons in four orbitals end 7 mHa higher for the same reason. `FciSolver` stays at the symmetric point, where PySCF's solver
+ends with `symmetry=True` and stays when it is given those orbitals. PySCF's CASCI confirms the energy there to 3e-10.
+
 **Test.** `tests/adapters/test_pyscf_minima.py`

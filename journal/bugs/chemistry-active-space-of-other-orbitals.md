@@ -17,4 +17,14 @@ determinant. Now all 535 are CASCI's own. A file that is sorted by irrep is rank
 file, and the energies or occupations that ranked them do not follow from the integrals. The Fock energies are often right, as in earlier
 releases, so they stay, with a warning that lists the orbitals, or a refusal where they contradict the order within an irrep.
 
+Other estimates were tried on closed shells whose true order is known, ranking the filled and the empty orbitals apart. None is reliable, and
+the file does not say which kind of orbitals it has. Wrong spaces:
+
+| Ranked by | Of 154 in Kohn-Sham orbitals | Of 157 in natural orbitals |
+| --- | --- | --- |
+| Fock energies | 11 | 83 |
+| The same with half of the exchange | 8 | 93 |
+| The same without exchange | 18 | 95 |
+| MP2 occupations | 87 | 6 |
+
 **Test.** `tests/chemistry/test_orbital_order.py`, with an expected failure for the sorted file without energies.
