@@ -71,6 +71,25 @@ def test_bound_excitations_stay_behind_the_start(name, order):
     assert qshard.start_from(START, circuit, order).gates[-len(rest) :] == rest
 
 
+@pytest.mark.parametrize(
+    "move",
+    [
+        "cx q[2], q[0]; cry(0.3) q[0], q[2]; cx q[2], q[0];",
+        "cx q[0], q[2]; cry(0.0) q[2], q[0]; cx q[0], q[2];",
+        "cx q[0], q[1]; cry(0.3) q[1], q[2];",
+    ],
+)
+def test_a_fixed_rotation_that_no_start_has_stays(move):
+    circuit = parse_qasm(HEADER + f"x q[0:1]; {move} cx q[1], q[3]; cry(t) q[3], q[1];")
+    rest = circuit.gates[2:]
+    assert qshard.start_from({"20": 0.8, "02": 0.6}, circuit).gates[-len(rest) :] == rest
+
+
+def test_a_start_that_moves_one_electron_is_refused_before_parameters():
+    with pytest.raises(qshard.InputError, match="other determinants"):
+        qshard.start_from(START, exported(qshard.start_from(ONE_MOVE, PLAIN)))
+
+
 def test_a_start_that_moves_one_electron_is_written_as_a_bound_excitation():
     once = exported(qshard.start_from(ONE_MOVE, REFERENCE))
     angle = once.gates[3].angles[0]

@@ -1,5 +1,6 @@
 """Starts a circuit from several determinants."""
 
+from collections.abc import Iterator
 from itertools import dropwhile, takewhile
 from typing import cast
 
@@ -11,7 +12,7 @@ from qshard.chemistry.determinants import Determinants, reference_flips
 from qshard.errors import InputError
 from qshard.formats import parse_qasm, write_qasm
 from qshard.formats.determinants import DeterminantsLike, load_determinants
-from qshard.model.circuit import Circuit
+from qshard.model.circuit import Circuit, Gate
 from qshard.model.gates import GATES
 from qshard.model.pauli import PauliSum
 
@@ -53,7 +54,7 @@ def start_for(
         for gates in alone.gates, parse_qasm(write_qasm(alone)).gates:
             if loaded.gates[: len(gates)] == gates and len(start.states) > 1:
                 return loaded
-        if loaded.parameters or _has_gates_of_a_start(loaded):
+        if any(is_sure or loaded.parameters for is_sure in _moves_of_a_start(loaded)):
             raise InputError(
                 "the circuit goes on from its X gates to a start of other determinants, so the "
                 "given ones cannot take their place. Give the circuit without that start"
@@ -71,24 +72,26 @@ def _begins_with_superposition(circuit: Circuit) -> bool:
     return False
 
 
-def _has_gates_of_a_start(circuit: Circuit) -> bool:
-    """Whether it begins with a move of `superposition_gates` that is unlike a bound excitation.
+def _moves_of_a_start(circuit: Circuit) -> Iterator[bool]:
+    """For each leading move like those of `superposition_gates`, whether no excitation is so.
 
     The two are the same only for a real move of one electron that needs no further control.
     """
-    gates = list(takewhile(lambda gate: gate.name in _GATES_OF_STARTS, circuit.gates))
+    gates = list(takewhile(lambda x: x.name in _GATES_OF_STARTS and _is_fixed(x), circuit.gates))
     wires = [(*dict(gate.controls), *gate.qubits) for gate in gates]
     flips = [each if g.name in ("x", "cx") else () for g, each in zip(gates, wires, strict=True)]
     for place, gate in enumerate(gates):
-        if gate.name in ("ry", "cry"):
+        if gate.name in ("ry", "cry") and gate.angles[0]:
             *controls, target = wires[place]
-            frame = [(target, control) for control in controls]
-            is_move = any(flips[place - k : place] == frame[:k] for k in range(1, len(frame) + 1))
-            after = zip(gates[place + 1 : place + 3], wires[place + 1 : place + 3], strict=True)
-            has_phase = any(x.name in _PHASES and {*on} == {*wires[place]} for x, on in after)
-            if is_move and (len(frame) > 1 or has_phase):
-                return True
-    return False
+            frame = [(target, control) for control in takewhile(target.__lt__, controls)]
+            if any(flips[place - k : place] == frame[:k] for k in range(1, len(frame) + 1)):
+                after = zip(gates[place + 1 : place + 3], wires[place + 1 : place + 3], strict=True)
+                has_phase = any(x.name in _PHASES and {*on} == {*wires[place]} for x, on in after)
+                yield len(controls) > 1 or has_phase
+
+
+def _is_fixed(gate: Gate) -> bool:
+    return all(isinstance(angle, float) for angle in gate.angles)
 
 
 def _flipped_qubits(circuit: Circuit) -> int:
@@ -98,8 +101,8 @@ def _flipped_qubits(circuit: Circuit) -> int:
     for gate in circuit.gates:
         if not states:
             break
-        is_fixed = all(isinstance(angle, float) for angle in gate.angles)
-        if len(gate.qubits) == 1 and gate.qubits[0] in states and is_fixed and not gate.controls:
+        is_single = len(gate.qubits) == 1 and not gate.controls
+        if is_single and gate.qubits[0] in states and _is_fixed(gate):
             matrix = GATES[gate.name].matrix(gate, cast(tuple[float, ...], gate.angles))
             state = (matrix.conj().T if gate.inverse else matrix) @ states.pop(gate.qubits[0])
             if abs(state[0]) < _ROUNDED_ANGLE:
