@@ -193,7 +193,33 @@ def test_atomic_units_are_bohr_if_nothing_else_can_have_them(comment, is_bohr):
     assert bond(comment) == pytest.approx(1.058354 if is_bohr else 2, abs=1e-6)
 
 
-@pytest.mark.parametrize("comment", ["lithium hydride in atomic units", "stretched LiH (au)"])
+@pytest.mark.parametrize(
+    "comment",
+    [
+        *("LiH STO-3G in atomic units", "LiH 6-31G* (a.u.)", "LiH, cc-pVDZ, au", "R = 2 in a.u."),
+        *("charge=0 mult=1 in a.u.", "mult=1, charge=0 in a.u.", "0 1 bohr", "0 1 LiH (a.u.)"),
+    ],
+)
+def test_a_basis_or_a_state_does_not_take_the_unit(comment):
+    assert bond(comment) == pytest.approx(1.058354, abs=1e-6)
+    for other in "charge = 0 a.u.", "STO-3G -7.88 (a.u.)", "LiH 6-31G, energy in a.u.":
+        assert bond(other) == 2
+
+
+@pytest.mark.parametrize("comment", ["-1 2 bohr", "charge=-1 mult=2 in a.u."])
+def test_a_state_beside_a_unit_is_kept(comment):
+    geometry = parse_geometry(f"2\n{comment}\nLi 0 0 0\nH 0 0 2")
+    assert (geometry.charge, geometry.spin) == (-1, 1)
+    assert bond(comment) == pytest.approx(1.058354, abs=1e-6)
+
+
+@pytest.mark.parametrize(
+    "comment",
+    [
+        *("lithium hydride in atomic units", "stretched LiH (au)"),
+        *("LiH RHF/STO-3G in a.u.", "LiH conformer-2 (a.u.)"),
+    ],
+)
 def test_atomic_units_among_unknown_words_are_refused(comment):
     with pytest.raises(InputError, match="leaves open"):
         bond(comment)

@@ -52,16 +52,22 @@ _FORMULA_AND_UNIT = re.compile(
     rf"(?:(?:in |units?\W+)?(?:bohrs?|{_AU})|units?\W+b)[\"')\].\s]*"
 )
 _BOND_IN_ATOMIC_UNITS = re.compile(
-    rf"(?i)(\b(?:r|r_?[a-z]{{1,4}}(?= *=)|d|bond|length|distance)\W+\d[\d.]*\s*[(\[]?){_AU}"
+    rf"(?i)(\b(?:r|r_?[a-z]{{1,4}}(?= *=)|d|bond|length|distance)\W+\d[\d.]*\s*[(\[]?)(?:in )?{_AU}"
 )
 _LOOSE_ATOMIC_UNITS = re.compile(
     rf"(?i)(?:\bin |[(\[]|\bunits?\W+){_AU}|(?<!from )atomic units|\bbohr\W*$"
 )
 _QUANTITY = re.compile(
-    r"(?i)\d\.\d|-\d|/|\b(?:e|t|gap|niels)\b"
+    r"(?i)\d\.\d|(?<![^\W\d_])-\d|/\s*(?:a[.u0]|bohr|atomic)|(?:\bau|\.u\.?|bohr)\s*/|\b(?:e|t|gap|niels)\b"
     r"|\b(?:energ|grad|forc|dipol|charg|field|time|veloc|mass|moment|hess|freq|polari|eigen)"
 )
 """What a unit may belong to, other than the positions."""
+_WITHOUT_UNIT = re.compile(
+    rf"(?i)^{_STATE}(?=\s)|\b(?:mult\w*|spin)\s*[=:]\s*\d\b(?!\.)"
+    rf"|\b(?:charge|chrg)\s*[=:]\s*[+-]?\d\b(?!\.|\s*[(\[]?{_AU})"
+    r"|\b(?:sto-\dg|[36]-[23]11?\+*g|(?:aug-)?cc-p\w+|def2-\w+)\**(?:\([dpf\d,]+\))?"
+)
+"""A charge, a multiplicity or a basis set."""
 _STATE_BY_NAMES = re.compile(
     rf"(?i)\bcharge(?:\W+|\W+and\W+)(?:spin.)?mult\w*[^\w+-]+{_STATE}(?![\w.])"
 )
@@ -209,9 +215,10 @@ def _parse_xyz(count: int, comment: str, entries: list[str]) -> Geometry:
 
 
 def _with_atomic_units_as_bohr(comment: str) -> str:
-    """They are bohr behind a bond length, or if the comment has only the molecule's formula."""
-    if _FORMULA_AND_UNIT.fullmatch(comment.strip()) and not _QUANTITY.search(comment):
-        return "units=bohr"
+    """They are bohr behind a bond length, or if the comment has nothing else that needs them."""
+    rest = _WITHOUT_UNIT.sub("", comment).strip(" ,;")
+    if _FORMULA_AND_UNIT.fullmatch(rest) and not _QUANTITY.search(rest):
+        return f"{comment} units=bohr"
     return _BOND_IN_ATOMIC_UNITS.sub(r"\1bohr", comment)
 
 
@@ -234,7 +241,8 @@ def _is_xyz_in_bohr(comment: str, after_count: bool | None, atoms: list[Atom]) -
         stated = {after_count} if len(stated) > 1 else {after_count, *stated}
     elif not stated:
         is_symbol = bool(re.fullmatch(_A0, comment.strip()) or _BOHR_SYMBOL.search(comment))
-        is_symbol |= bool(_LOOSE_ATOMIC_UNITS.search(plain)) and not _QUANTITY.search(comment)
+        has_quantity = _QUANTITY.search(_WITHOUT_UNIT.sub("", comment))
+        is_symbol |= bool(_LOOSE_ATOMIC_UNITS.search(plain)) and not has_quantity
         shown = _units_of_distances(comment, atoms)
         if shown == {True} and len(atoms) > 2:  # It may be chance, as in a chain with a box.
             stated = {False, not re.search(rf"(?i){_ANGSTROM}", comment)}

@@ -1,0 +1,15 @@
+# An XYZ file in atomic units was read in ångström if it named a basis or a charge
+
+State: fixed
+
+**Found by** independent testing of the chemistry inputs, by a model.
+
+**How it showed.** `H2 STO-3G in atomic units`, `charge=0 mult=1 in a.u.` and `0 1 bohr` gave a bond that was 1.89 times too long, in
+silence.
+
+**Cause.** The `-3` of the basis, any slash, and the word charge each counted as a quantity to which the unit might belong.
+
+**Fix.** Basis sets and the state are set aside before the unit is judged. A minus within a word, or a slash away from the unit, is no
+quantity.
+
+**Test.** `tests/formats/test_two_readings.py::test_a_basis_or_a_state_does_not_take_the_unit`
