@@ -218,6 +218,70 @@ def test_a_title_that_may_give_another_order_is_refused(read, title):
         read(f"{title}\n0.5\n2.0\n", ["beta", "gamma"])
 
 
+@pytest.mark.parametrize(
+    "form",
+    [
+        "# {0}\n1\n# {1}\n2\n",
+        "# {0}(rad)\n1\n\n# {1}(rad)\n2\n",
+        "# optimum of QAOA, columns are {0} and {1}\n1 2\n",
+        "# {0} in rad, {1} in rad\n1 2\n",
+        "# {0} / rad, {1} / rad\n1 2\n",
+        "# {0}_opt {1}_opt\n1 2\n",
+        "1 # first angle {0}\n2 # second angle {1}\n",
+    ],
+)
+@pytest.mark.parametrize("words", [("beta", "gamma"), ("Beta", "Gamma")])
+def test_no_name_in_a_comment_gets_the_other_one_s_value(read, form, words):
+    assert read(form.format(*words), ["beta", "gamma"]) == [1, 2]
+    try:
+        assert read(form.format(*words), ["gamma", "beta"]) == [2, 1]
+    except InputError as error:
+        assert "another order" in str(error)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# Gamma\n1\n2\n# Beta\n3\n4\n",
+        "# order: Gamma(rad), Beta(rad)\n1\n2\n3\n4\n",
+        "# these values are in the order gamma, beta\n1\n2\n3\n4\n",
+    ],
+)
+def test_another_order_is_seen_in_any_spelling(read, text):
+    with pytest.raises(InputError, match="another order"):
+        read(text, ["beta[0]", "beta[1]", "gamma[0]", "gamma[1]"])
+    assert read(text, ["gamma[0]", "gamma[1]", "beta[0]", "beta[1]"]) == [1, 2, 3, 4]
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        *("# beta(deg) gamma(deg)", "# Gamma [°], Beta [°]", "# beta/pi gamma/pi", "# degrees"),
+        *("# beta(rad) gamma(deg)", "# all angles are in degrees", "# in units of pi"),
+        *("angle_deg", "# theta (deg)", "# units: degrees"),
+    ],
+)
+def test_values_in_another_unit_are_refused(read, title):
+    with pytest.raises(InputError, match="states a unit"):
+        read(f"{title}\n30.0\n60.0\n", ["beta", "gamma"])
+
+
+@pytest.mark.parametrize(
+    "title",
+    [
+        *("# water at 104.5 deg", "# bond angle in degrees: 104.5", "# graph of degree 3"),
+        *("# angles in [0, pi]", "# beta/pi = 0.16", "# converted from degrees", "# pi/6"),
+        *("# angles in degrees, converted to radians", "# beta(ns) gamma(MHz)", "# 30 (deg)"),
+    ],
+)
+def test_a_unit_of_something_else_is_skipped(read, title):
+    assert read(f"{title}\n0.5\n2.0\n", ["beta", "gamma"]) == [0.5, 2.0]
+
+
+def test_a_circuit_may_take_degrees(read):
+    assert read("a_deg,b_deg\n30.0,60.0\n", ["b_deg", "a_deg"]) == [60, 30]
+
+
 def test_remarks_that_begin_with_names_in_another_order_are_refused(tmp_path):
     (path := tmp_path / "angles.txt").write_text("2.0 # gamma: the cost\n0.5 # beta: the mixer\n")
     with pytest.raises(InputError, match="another order"):

@@ -3,9 +3,9 @@
 import re
 import unicodedata
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
-from typing import Any
+from typing import Any, Self
 
 from qshard.errors import InputError
 
@@ -13,6 +13,8 @@ _NAME = re.compile(r"[^\W\d][\w\[\].-]*")
 _NOT_NAMES = ("nan", "inf", "infinity", "none", "null", "na", "pi", "π", "tau", "true", "false")
 _ELEMENT = re.compile(r"(?:_?\d++)++$")
 _UNIT = re.compile(r"(?:\([^\W\d]+\)|\[[^\W\d]+\]|/[^\W\d]+|_rad)\W*$")
+_TAGGED = re.compile(r"^(.+)_[a-z]{3,}$")
+_AFTER_TAG = re.compile(r"^[a-z]{3,}_(.+)$")
 _REMARK = re.compile(
     r"(?i)fixed|frozen|constant|unchanged|held|best|optim(?:al|i[sz]ed)|trained|tuned|fitted"
     r"|converged|initial|final|random|small|large|scan(?:ned)?|sweep|swept|varied|point|values"
@@ -39,6 +41,10 @@ class ParameterNames:
     def _arrays(self) -> dict[str, int]:
         places = reversed(self._places.items())
         return {_ELEMENT.sub("", _key(name)): place for name, place in places}
+
+    @cached_property
+    def _folded(self) -> Self:
+        return type(self)([name.casefold() for name in self.declared or ()])
 
     def __len__(self) -> int:
         return len(self.declared or ())
@@ -68,13 +74,23 @@ class ParameterNames:
         """Each parameter's name, if the words give all once but for their case or a unit."""
         if len(words) != len(self):
             return None
-        declared, meant = self.declared or [], []
-        folded = ParameterNames([name.casefold() for name in declared])
-        for word in words:
-            spellings = word, _UNIT.sub("", word)
-            places = [*map(self.place, spellings), *(folded.place(x.casefold()) for x in spellings)]
-            meant.append(next((declared[place] for place in places if place is not None), ""))
+        meant = [self._loosely(word, ParameterNames.place) for word in words]
         return meant if self.are_all(meant) else None
+
+    def mentioned_by(self, word: str) -> str:
+        """The parameter that it names but for case, a unit or a tag as in `beta_opt`, or "".
+
+        An array is told by its first element.
+        """
+        spellings = word, *_TAGGED.findall(word)[:1], *_AFTER_TAG.findall(word)[:1]
+        found = (self._loosely(each, ParameterNames.first_place) for each in spellings)
+        return next(filter(None, found), "")
+
+    def _loosely(self, word: str, find: Callable[[Self, str], int | None]) -> str:
+        spellings = word, _UNIT.sub("", word)
+        places = [find(self, x) for x in spellings]
+        places += [find(self._folded, x.casefold()) for x in spellings]
+        return next(((self.declared or [])[place] for place in places if place is not None), "")
 
     def contradict(self, words: Sequence[str]) -> bool:
         """Whether values under these words, if taken by position, could go to other parameters."""

@@ -17,6 +17,8 @@ _OTHER_ORDER = (
 )
 _NAMED_VALUE = re.compile(r"""["']?([^\W\d][\w\[\].-]*)["']?(?:\s*[=:,;]\s*|\s+)([^\s,;]+)[,;]?""")
 _UNIT = re.compile(r"\(\w+\)|\[\w+\]")
+_ORDER = re.compile(r"(?i)\bthe order\b|\bin order\b(?! to)|\border(?:ed as|:)|\bcolumns\b")
+_RADIANS = re.compile(r"(?i)(?:\bin |/ )rad(?:ians?)?\b")
 _SEPARATOR = re.compile(r"\s*[,;]\s*|\s+")
 _DECIMAL_COMMA = re.compile(r"[-+\N{MINUS SIGN}]?\d+,\d+(?:[eEdD][-+]?\d+)?")
 
@@ -39,10 +41,12 @@ def with_names_uncommented(text: str, path: FilePath, names: ParameterNames) -> 
     said, is_above = list[str](), True
     for place, (value, _, comment) in enumerate(parts):
         is_above &= not value.strip()
-        words = _words(comment.strip("#,; \t\r"))
+        words = _words(_RADIANS.sub(" ", comment).strip("#,; \t\r"))
         words = names.meant_by([x for x in words if not _UNIT.fullmatch(x)]) or words
-        mentioned = [word for word in words if names.first_place(word) is not None]
-        if 2 * len(mentioned) < len(words) or (is_named and not names.are_all(words)):
+        mentioned = list(filter(None, map(names.mentioned_by, words)))
+        is_prose = 2 * len(mentioned) < len(words) and not _ORDER.search(comment)
+        is_prose &= not (value.strip() and len({*mentioned}) == 1)  # It tells what this value is.
+        if is_prose or (is_named and not names.are_all(words)):
             continue
         if is_above and not is_named and names.are_all(words) and names.contradict(words):
             lines[place] = " ".join(words)

@@ -14,6 +14,7 @@ from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.formats.parameter_names import ParameterNames, elements, without_repeats
 from qshard.formats.parameter_tables import counted, numbers, table_values, with_names_uncommented
+from qshard.formats.parameter_units import refuse_other_units
 from qshard.formats.signatures import JSON, NUMPY_ARRAY, ZIP_ARCHIVE, describe_bytes, describe_text
 from qshard.formats.text import MAX_TEXT_BYTES, NUMPY_TYPE, decode_text, read_bytes
 from qshard.model.numbers import named_or_ordered, number_array
@@ -144,6 +145,7 @@ def _text_values(text: str, path: FilePath, names: ParameterNames) -> Any:
         return _json_values(text, path, names)
     if content is not None:
         raise InputError(f"{path} holds {content}, but parameter values are needed")
+    refuse_other_units(text, path, names)
     text = _NUMPY_SCALAR.sub(r"\1", with_names_uncommented(text, path, names))
     if printed := _PRINTED_LIST.fullmatch(text):
         return _listed_values(printed["list"], 1 + text.count("\n", 0, printed.start("list")), path)

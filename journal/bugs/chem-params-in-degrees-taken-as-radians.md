@@ -1,0 +1,14 @@
+# Parameters in degrees were taken as radians
+
+State: fixed
+
+**Found by** independent testing of the chemistry inputs, by a model.
+
+**How it showed.** Under `# beta(deg) gamma(deg)` or `# beta/pi gamma/pi` the numbers were used as they stood, in silence.
+
+**Cause.** A unit behind a name was removed unread.
+
+**Fix.** Degrees or multiples of π are refused where they are said of an input or of all values. They are not converted, since a circuit may
+multiply its inputs by π/180 itself.
+
+**Test.** `tests/formats/test_parameter_names.py::test_values_in_another_unit_are_refused`
