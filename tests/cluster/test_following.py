@@ -17,7 +17,7 @@ import qshard
 from qshard import progress
 from qshard.cluster.client import Client, live, submission
 from qshard.cluster.client.leader import Leader, UnreachableError
-from qshard.cluster.protocol import calls, records
+from qshard.cluster.protocol import calls, orders, records
 from qshard.cluster.protocol.events import Notice
 from qshard.cluster.protocol.options import DEFAULTS, Options
 from qshard.rank.requests import Evaluate, Prepare
@@ -315,6 +315,34 @@ def test_a_question_ends_with_what_is_wrong_with_the_ledger_once_that_has_lasted
     with pytest.raises(UnreachableError, match="n1 is needed"):
         cluster.leader.ask(calls.Describe(RUN), calls.Description)
     assert cluster.now == pytest.approx(100 + 2 * Timeouts().ledger_s, abs=1, rel=0)
+
+
+def test_keep_alives_within_failing_tries_do_not_prolong_the_wait(monkeypatch):
+    cluster, refusal = ScriptedCluster(0, []), calls.Standby("no", trouble="read-only")
+
+    def receive(_):
+        is_due = cluster.now >= cluster.beat_at
+        cluster.beat_at += 8 * is_due
+        return orders.KeepAlive() if is_due else refusal
+
+    cluster.beat_at = 0
+    monkeypatch.setattr(cluster, "receive", receive)
+    with pytest.raises(UnreachableError, match="out of use for 60 s"):
+        cluster.leader.ask(calls.Stop(RUN), calls.Done)
+    assert cluster.now == pytest.approx(2 * Timeouts().ledger_s, abs=1, rel=0)
+
+
+def test_a_call_that_worked_for_long_between_two_troubles_is_tried_again(monkeypatch):
+    refusal = calls.Standby("no", trouble="n1 is needed")
+    script = iter([refusal, *[orders.KeepAlive()] * 100, refusal, calls.Done()])
+    cluster = ScriptedCluster(0, [])
+
+    def receive(_):
+        cluster.now += 1
+        return next(script)
+
+    monkeypatch.setattr(cluster, "receive", receive)
+    assert cluster.leader.ask(calls.Stop(RUN), calls.Done)
 
 
 def test_a_log_that_cannot_be_written_does_not_start_a_request_again(caplog, monkeypatch):

@@ -29,6 +29,7 @@ from tests.support.clusters import (
     descendant,
     small_problem,
     train,
+    until,
     until_step,
 )
 from tests.support.commands import qshard
@@ -210,6 +211,20 @@ def stop_a_run_on_a_read_only_disk(folder):
             cluster.client.stop("a")
 
 
+def clear_beside_a_run_on_a_read_only_disk(folder):
+    timeouts = replace(QUICK, patience_s=8e4, ledger_s=5)
+    with closing(StandingCluster(Path(folder), timeouts=timeouts)) as cluster:
+        cluster.start(0, slots=1)
+        until_step(train(cluster.client, "a", ENDLESS, ranks=1))
+        waiting = train(cluster.client, "b", ENDLESS, ranks=1)
+        until(waiting, lambda event: getattr(event, "kind", "") == "queued")
+        own = Path(folder, "ledger/runs/b")
+        subprocess.run(["mount", "--bind", "--read-only", own, own], check=True)
+        with pytest.raises(QshardError, match=r"b: the run's folder .*Read-only.*Stopped: a$"):
+            cluster.client.clear()
+        assert cluster.client.status("a").state == "stopped"
+
+
 def work_beside_read_only_runs(folder):
     work_beside_forbidden_runs(folder, 0o500)
 
@@ -220,6 +235,7 @@ def work_beside_read_only_runs(folder):
         (fill_the_disk_after_a_save, ["--map-root-user", "--mount"]),
         (delete_on_a_full_disk, ["--map-root-user", "--mount"]),
         (stop_a_run_on_a_read_only_disk, ["--map-root-user", "--mount"]),
+        (clear_beside_a_run_on_a_read_only_disk, ["--map-root-user", "--mount"]),
         (work_beside_forbidden_runs, ["--map-user=1000", "--map-group=1000"]),
         (clear_beside_a_forbidden_run, ["--map-user=1000", "--map-group=1000"]),
         (work_beside_read_only_runs, ["--map-user=1000", "--map-group=1000"]),

@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import Callable, Generator
 from contextlib import suppress
+from functools import partial
 from itertools import count
 from typing import Protocol, TypeVar
 from weakref import WeakSet
@@ -132,13 +133,16 @@ class Leader:
         """
         trouble_since, told_at, redial_s, losses = None, math.inf, _FIRST_REDIAL_S, 0
         while True:
-            heard, events = False, attempt()
+            heard, events, began_at = False, attempt(), self.clock.monotonic()
             try:
                 while True:
                     raise_if_cancelled()
                     event = next(events)
                     heard = True
                     losses = 0 if isinstance(event, Committed) else losses
+                    # A keep-alive may also fall into a try that is about to meet the same trouble.
+                    if event or self.clock.monotonic() - began_at > self.timeouts.silence_s:
+                        told_at = math.inf
                     yield event
             except StopIteration as end:
                 reply: R = end.value
@@ -154,14 +158,14 @@ class Leader:
                     raise RefusedError(f"refused: {error}. {lasting_cause(error)}") from error
                 now, losses = self.clock.monotonic(), losses + heard
                 if heard or trouble_since is None:
-                    trouble_since, told_at = now, math.inf
+                    trouble_since = now
                 limit_s = self.patience_s if self._exists else self.timeouts.connect_s
                 is_over = now - trouble_since > min(limit_s, silence_s)
                 if self._trouble.current and not is_patient:
                     told_at = min(told_at, now)
                     is_over |= now - told_at > 2 * self.timeouts.ledger_s
                 if is_over or losses > _MAX_LOSSES or self._closed:
-                    raise self._unreachable(error, now - trouble_since) from error
+                    raise self._unreachable(error, now - min(trouble_since, told_at)) from error
             finally:
                 events.close()
             self.clock.sleep(redial_s)
@@ -189,9 +193,10 @@ class Leader:
             while True:
                 work_s = self.clock.monotonic() - sent_at if ends_with_client else 0.0
                 message = channel.receive(scaled_timeout_s(self.timeouts.silence_s, work_s))
-                if isinstance(message, calls.Standby | orders.KeepAlive):
+                if isinstance(message, orders.KeepAlive):
                     _log(self._trouble.hear, message.trouble)
                 if isinstance(message, calls.Standby):
+                    _log(partial(self._trouble.hear, is_of_run=message.is_of_run), message.trouble)
                     raise ConnectionError(message.reason)
                 if isinstance(message, progress.Progress):
                     _log(progress.report, message)
@@ -221,10 +226,14 @@ class Leader:
             while True:
                 self._idle.pop()[1].close()
 
-    def _unreachable(self, error: OSError, waited_s: float) -> UnreachableError:
+    def _unreachable(self, error: OSError, waited_s: float) -> QshardError:
         if trouble := self._trouble.current:
-            return UnreachableError(
-                f"the cluster's ledger has been out of use for {waited_s:.0f} s: {trouble}. "
+            kind: type[QshardError] = UnreachableError
+            what = "the cluster's ledger"
+            if self._trouble.is_of_run:  # Calls about other runs may succeed.
+                kind, what = QshardError, "the run's folder"
+            return kind(
+                f"{what} has been out of use for {waited_s:.0f} s: {trouble}. "
                 "The same command goes on once that is mended"
             )
         places = ", ".join(f"{each.host}:{each.port}" for each in self._cluster.coordinators)

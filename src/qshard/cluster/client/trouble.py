@@ -16,20 +16,22 @@ class LedgerTrouble:
         self._first_heard: dict[str, float] = {}
         self._reported: set[str] = set()
         self._last, self._last_heard_at = "", 0.0
+        self.is_of_run = False
+        """Whether the last one heard is only with one run's files."""
 
     @property
     def current(self) -> str:
         is_recent = self._now() - self._last_heard_at < self._timeouts.silence_s
         return self._last if is_recent else ""
 
-    def hear(self, trouble: str) -> None:
+    def hear(self, trouble: str, is_of_run: bool = False) -> None:
         """An empty one ends nothing, since coordinators may differ in what they know."""
         if not trouble:
             return
         if not self.current:
             self._first_heard, self._reported = {}, set()
         now = self._now()
-        self._last, self._last_heard_at = trouble, now
+        self._last, self._last_heard_at, self.is_of_run = trouble, now, is_of_run
         has_lasted = now - self._first_heard.setdefault(trouble, now) >= self._timeouts.heartbeat_s
         if has_lasted and trouble not in self._reported:
             self._reported.add(trouble)

@@ -266,7 +266,8 @@ class CoordinatorProcess:
             if isinstance(error, NotYetError) or (elsewhere and not self._settings.private):
                 # The lease may be renewed all the while, so only this call meets the trouble.
                 is_of_run = isinstance(error, UnavailableError) and is_of_one_file(error)
-                channel.post(calls.Standby(str(error), self._trouble or str(error) * is_of_run))
+                trouble = self._trouble or str(error) * is_of_run
+                channel.post(calls.Standby(str(error), trouble, is_of_run and not self._trouble))
             else:
                 channel.post(calls.Error(str(error), error.exit_code))
         except Exception as error:

@@ -279,6 +279,8 @@ class Standby(_ClientMessage, frozen=True):
     reason: str = "no coordinator leads"
     trouble: str = ""
     """What is wrong with the ledger, if this coordinator knows."""
+    is_of_run: bool = False
+    """Whether that is only with the files of the run that was asked about."""
 
 
 class Error(_ClientMessage, frozen=True):
