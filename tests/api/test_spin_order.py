@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 import qshard
 from qshard import chemistry
+from qshard.api.circuit_fit import check_circuit_fits
 from qshard.chemistry.point_groups import Target
 from qshard.formats import parse_qasm, write_qasm
 
@@ -90,3 +91,27 @@ def test_equal_filled_qubits_do_not_hide_the_order_of_the_gates(order, start, cl
     qshard.train(new, molecule, run=second, warm_start=first, **asked)
     sector = qshard.analyze(run=second, cluster=cluster).sector
     assert sector.spin_order == order and sector.leak < 1e-10
+
+
+def pairs_of(order):
+    """With three orbitals, they keep the spins in both orders."""
+    circuit = qshard.build_ansatz("uccsd", LIH, order).circuit
+    flips, (first, second) = circuit.gates[:2], circuit.gates[2:4]
+    return [replace(circuit, gates=[*flips, *each]) for each in ([first], [second, first])]
+
+
+@pytest.mark.parametrize("order", ["blocked", "interleaved"])
+@pytest.mark.parametrize("start", [None, {"200": 0.6, "020": -0.8}])
+def test_the_reference_tells_the_order_of_pair_excitations(order, start, cluster, tmp_path):
+    first, second = tmp_path / "first", tmp_path / "second"
+    asked = {"steps": 1, "cluster": cluster, "determinants": start}
+    old, new = pairs_of("blocked")[0], pairs_of(order)[1]
+    qshard.train(old, LIH, [0.1] * len(old.parameters), run=first, spin_order="blocked", **asked)
+    qshard.train(new, LIH, run=second, warm_start=first, **asked)
+    assert qshard.analyze(run=second, cluster=cluster).sector.spin_order == order
+
+
+@pytest.mark.parametrize("order", ["blocked", "interleaved"])
+def test_pair_excitations_in_the_other_order_get_a_warning(order, caplog):
+    check_circuit_fits(pairs_of(order)[1], LIH, "interleaved")
+    assert ("--spin-order blocked" in caplog.text) == (order == "blocked")

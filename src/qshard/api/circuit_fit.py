@@ -2,9 +2,13 @@
 
 from typing import get_args
 
+import numpy as np
+
 from qshard.api.connection import log
+from qshard.arithmetic.operations import LoweredCircuit
 from qshard.chemistry import Molecule, SpinOrder, qubit_map, reference_qubits
 from qshard.chemistry.determinants import reference_flips
+from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
@@ -33,10 +37,7 @@ def check_circuit_fits(circuit: Circuit, molecule: Molecule, spin_order: SpinOrd
         return  # The usual case, which needs no compiling.
     lowered = lower(circuit)
     counts = {mask: (lowered.initial & mask).bit_count() for mask in lowered.conserved}
-    ranges, other_ranges = (
-        [_count_range(counts, sum(1 << qubit for qubit in row)) for row in rows.tolist()]
-        for rows in (qubit_map(molecule.orbitals, order) for order in (spin_order, other_order))
-    )
+    ranges, other_ranges = (_spin_ranges(lowered, order) for order in (spin_order, other_order))
     wanted = [range(count, count + 1) for count in molecule.electrons]
     if ranges == wanted != other_ranges:
         return
@@ -65,20 +66,38 @@ def may_have_other_order(circuit: Circuit, order: SpinOrder, filled: set[int]) -
     `filled` are the qubits of a determinant with the wanted electrons, in `order`.
     """
     [other_order] = set(get_args(SpinOrder)) - {order}
-    own, other = (
-        [sum(1 << qubit for qubit in row) for row in qubit_map(circuit.qubits // 2, each).tolist()]
-        for each in (order, other_order)
+    lowered = lower(circuit)
+    own, other = (qubit_map(circuit.qubits // 2, each) for each in (order, other_order))
+    given = np.isin(own, list(filled))
+    lowest = np.sort(given)[:, ::-1]
+    start = [qubit for qubit in range(circuit.qubits) if lowered.initial >> qubit & 1]
+    is_reference, is_other_reference = (
+        any(sorted(qubits[each].tolist()) == start for each in (given, lowest))
+        for qubits in (own, other)
     )
-    lowered, wanted = lower(circuit), sum(1 << qubit for qubit in filled)
+    if not _keeps_spins(lowered, other_order):
+        return False
+    has_electrons = (np.isin(other, start).sum(axis=1) == given.sum(axis=1)).all()
+    is_ruled_out = not has_electrons or (is_reference and not is_other_reference)
+    return not (is_ruled_out and _keeps_spins(lowered, order))
 
-    def keeps(spins: list[int]) -> bool:
-        return all(sum(mask for mask in lowered.conserved if mask & each) == each for each in spins)
 
-    has_electrons = all(
-        (lowered.initial & theirs).bit_count() == (wanted & ours).bit_count()
-        for ours, theirs in zip(own, other, strict=True)
-    )
-    return keeps(other) and (has_electrons or not keeps(own))
+def _spin_masks(qubits: int, order: SpinOrder) -> list[int]:
+    return [sum(1 << qubit for qubit in row) for row in qubit_map(qubits // 2, order).tolist()]
+
+
+def _keeps_spins(lowered: LoweredCircuit, order: SpinOrder) -> bool:
+    """Pair excitations may keep them in both orders, of which `conserved` shows only one."""
+    spins = _spin_masks(lowered.qubits, order)
+    return all(conserves(each, spins) for each in lowered.operations)
+
+
+def _spin_ranges(lowered: LoweredCircuit, order: SpinOrder) -> list[range]:
+    """How many electrons of each spin the state can have."""
+    spins = _spin_masks(lowered.qubits, order)
+    masks = spins if _keeps_spins(lowered, order) else lowered.conserved
+    counts = {mask: (lowered.initial & mask).bit_count() for mask in masks}
+    return [_count_range(counts, each) for each in spins]
 
 
 def _first_determinant(circuit: Circuit) -> int | None:
