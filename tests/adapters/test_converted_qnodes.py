@@ -123,6 +123,41 @@ def test_asking_for_a_type_or_a_fixed_value_is_no_branch():
     assert_same_function(node(angle))
 
 
+@pytest.mark.parametrize(
+    "one",
+    [
+        lambda x: x.size,
+        lambda x: x.ndim + 1,
+        lambda x: len(x.shape) + 1,
+        lambda x: x.dtype.itemsize // 8,
+        lambda x: x.T.size,
+        lambda x: qml.math.size(x) + len(qml.math.shape(x)) + qml.math.ndim(x),
+    ],
+)
+def test_asking_for_a_shape_is_no_branch(one):
+    assert_same_function(node(lambda x, y: one(pnp.array(1.0) * x) * x * y))
+
+
+@pytest.mark.parametrize(
+    "choose",
+    [
+        lambda y: qml.cond(y, qml.X)(0),
+        lambda y: qml.cond(False, qml.Z, elifs=(y, qml.X))(0),
+        lambda y: qml.ctrl(qml.H(0), [1], control_values=[y]),
+        lambda y: qml.while_loop(lambda left: left)(lambda left: (qml.X(0), 0)[1])(y),
+    ],
+)
+def test_a_branch_that_pennylane_takes_on_a_parameter_is_refused(choose):
+    @qml.qnode(qml.device("default.qubit"))
+    def energy(x, y):
+        qml.RY(x, 0)
+        choose(y)
+        return qml.expval(qml.Z(0))
+
+    with pytest.raises(InputError, match=r"test_converted_qnodes.py:\d+, and a branch"):
+        convert(energy, 0.3, 0.8)
+
+
 def test_a_trained_basis_rotation_is_refused():
     @qml.qnode(qml.device("default.qubit"))
     def energy(x):

@@ -345,6 +345,21 @@ def test_a_reversed_gate_that_is_controlled_again(width, state):
     close(ours.data.evs, theirs.data.evs)
 
 
+@pytest.mark.parametrize("angle", [1e-3, 1e-4, 1e-5])
+def test_so_is_one_whose_gates_nearly_commute(angle):
+    inner, circuit = QuantumCircuit(1), QuantumCircuit(3)
+    inner.rx(angle, 0)
+    inner.ry(angle, 0)
+    circuit.x([0, 1])
+    circuit.h(2)
+    gate = controlled(controlled(inner.to_gate()).reverse_ops())
+    for _ in range(20):
+        circuit.append(gate, circuit.qubits)
+    pub = circuit, SparsePauliOp("YII")
+    ours, theirs = (each.run([pub]).result()[0] for each in (Estimator(), StatevectorEstimator()))
+    close(ours.data.evs, theirs.data.evs)
+
+
 def controlled(gate, count=1):
     return gate.control(count, annotated=False)
 

@@ -23,6 +23,7 @@ from qshard.adapters.pennylane.autodiff import (
     numbers_of,
 )
 from qshard.adapters.pennylane.basis_rotation import basis_rotation
+from qshard.adapters.pennylane.constants import with_constants_on_wires
 from qshard.adapters.pennylane.gates import FixedState, is_native
 from qshard.adapters.pennylane.observables import pauli_terms
 from qshard.adapters.pennylane.trained_matrices import (
@@ -210,6 +211,7 @@ def _borrows_its_decomposition(kind: Any) -> bool:
 
 
 def _from_matrix(op: Any) -> list[Any]:
+    op = with_constants_on_wires(op)
     if not (op.has_matrix or op.has_sparse_matrix):
         raise DeviceError(
             f"Operator {op} not supported with qshard.qubit and does not provide a decomposition."

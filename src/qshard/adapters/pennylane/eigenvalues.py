@@ -14,6 +14,7 @@ from pennylane.exceptions import DeviceError
 from scipy.linalg import schur
 
 from qshard.adapters.pennylane.autodiff import as_array
+from qshard.adapters.pennylane.constants import with_constants_on_wires
 from qshard.adapters.pennylane.observables import Moment, pauli_terms
 from qshard.arrays import Ints
 
@@ -72,7 +73,7 @@ def _of_overlapping(operands: list[Any], is_sum: bool) -> Spectrum:
             f"sampling this observable needs the eigenvectors of a matrix on {width} wires, "
             f"and the limit is {_MOST_DIAGONALISED_WIRES}; take its expval, or use no shots"
         )
-    matrix = as_array(whole.matrix())
+    matrix = as_array(with_constants_on_wires(whole).matrix())
     rounding = _ROUNDING * abs(matrix).max()
     if whole.is_verified_hermitian or abs(matrix - matrix.conj().T).max() <= rounding:
         listed, vectors = np.linalg.eigh(matrix)

@@ -179,9 +179,15 @@ def _is_called_by_the_user() -> bool:
 
 notrace_primitives[FormulaNode] = _Questions()
 
-_EXITS = {"__bool__", getval.__name__, "_to_numpy_autograd"}
-"""The functions of autograd and PennyLane that take a traced number's plain value."""
-_ON_THE_WAY_OUT = {*_EXITS, "detach", "unwrap", "convert", "wrapper", "<genexpr>"}
+_EXITS = {"__bool__", "_to_numpy_autograd"}
+"""Beside `getval`, the functions of autograd and PennyLane that take a number's plain value."""
+_ON_THE_WAY_OUT = {*_EXITS, "detach", "unwrap", "convert", "wrapper", "<genexpr>", "<lambda>"}
+_BRANCHING = (
+    "pennylane.ops.op_math.condition.",
+    "pennylane.ops.op_math.controlled.",
+    "pennylane.control_flow.",
+)
+"""These ask for a truth value only to choose gates."""
 
 
 @contextmanager
@@ -193,7 +199,7 @@ def refusing_plain_values() -> Iterator[None]:
     places: list[str] = []
 
     def watch(frame: FrameType, event: str, _: Any) -> None:
-        if event == "call" and frame.f_code.co_name in _EXITS:
+        if event == "call" and (frame.f_code.co_name in _EXITS or frame.f_code is getval.__code__):
             places.extend(_users_exit(frame))
 
     if is_free := sys.getprofile() is None:
@@ -215,11 +221,15 @@ def _users_exit(first: FrameType) -> Iterator[str]:
     """The file and line of the user's call, if that asked for nothing but the value."""
     if not any(isbox(each) and type(each._node) is FormulaNode for each in first.f_locals.values()):
         return
+    caller = f"{first.f_back.f_globals.get('__name__')}." if first.f_back else ""
+    is_branch = first.f_code.co_name == "__bool__" and caller.startswith(_BRANCHING)
     for frame, line in traceback.walk_stack(first):
         module = f"{frame.f_globals.get('__name__')}."
         if not module.startswith((*_ARRAY_LIBRARIES, "pennylane.", "qshard.")):
             if frame is not first:
                 yield f"{frame.f_code.co_filename}:{line}"
             return
-        if not (module.startswith("autoray.") or frame.f_code.co_name in _ON_THE_WAY_OUT):
+        if not (
+            is_branch or module.startswith("autoray.") or frame.f_code.co_name in _ON_THE_WAY_OUT
+        ):
             return

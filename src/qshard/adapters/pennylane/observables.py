@@ -11,6 +11,7 @@ from scipy.sparse import coo_array
 
 from qshard.adapters.operators import as_numbers, from_entries, hermitian_sum, tensor_product
 from qshard.adapters.pennylane.autodiff import as_array, is_differentiated, is_trained
+from qshard.adapters.pennylane.constants import with_constants_on_wires
 from qshard.arrays import Ints
 from qshard.codec import encode
 from qshard.errors import InputError
@@ -153,7 +154,7 @@ def shared_pauli_sum(observable: Any, qubit_of: Mapping[Hashable, int]) -> Pauli
     if isinstance(observable, qml.Projector) and len(observable.data[0]) == len(qubits):
         index = np.array([int("".join(str(int(bit)) for bit in observable.data[0]), 2)])
         return from_entries(index, index, np.ones(1, complex), qubits)
-    dense = not isinstance(observable, qml.SparseHamiltonian)
+    dense = not isinstance(observable := with_constants_on_wires(observable), qml.SparseHamiltonian)
     matrix = coo_array(qml.matrix(observable) if dense else observable.sparse_matrix())
     return from_entries(matrix.row, matrix.col, matrix.data, qubits)
 

@@ -18,6 +18,7 @@ from pennylane.wires import Wires
 from scipy.stats import unitary_group
 
 from qshard.adapters.pennylane.autodiff import as_array, is_differentiated, is_known
+from qshard.adapters.pennylane.constants import with_constants_on_wires
 from qshard.adapters.pennylane.slopes import steepest_slope
 from qshard.adapters.synthesis import ROUNDING_TOLERANCE, check_unitary
 
@@ -184,7 +185,7 @@ def matrix_of(op: Any) -> Any:
     if isinstance(op, qml.BlockEncode) and is_differentiated(op.data[0]):
         return _block_encoding(op)
     if not isinstance(op, qml.ops.Exp):
-        return qml.matrix(op)
+        return qml.matrix(with_constants_on_wires(op))
     return exponential(op.coeff, matrix_of(op.base))
 
 

@@ -15,6 +15,8 @@ from qiskit.exceptions import QiskitError
 from qiskit.quantum_info import Statevector, random_statevector
 
 _MOST_TRIED_QUBITS, _MOST_TRIED_GATES = 12, 5000
+_ROUNDING, _SYNTHESIS_ERROR = 1e-13, 1e-4
+"""Between these, a difference may be Qiskit's own error, or come from reversing small angles."""
 
 
 def is_base_under_controls(op: Any, may_simulate: bool) -> bool:
@@ -33,7 +35,9 @@ def is_base_under_controls(op: Any, may_simulate: bool) -> bool:
             state = random_statevector(1 << base.num_qubits, 0)
             ones = Statevector.from_label("1" * controls)
             defined = state.tensor(ones).evolve(definition)
-            return np.allclose(defined.data, state.evolve(base).tensor(ones).data, 0, 1e-6)
+            apart = np.linalg.norm(defined.data - state.evolve(base).tensor(ones).data)
+            if not _ROUNDING < apart < _SYNTHESIS_ERROR:
+                return bool(apart <= _ROUNDING)
     if base.params and not isinstance(base, qk.library.UnitaryGate):
         base = base.base_class(*base.params)  # The old one may have cached old angles.
     with suppress(TypeError, QiskitError):
