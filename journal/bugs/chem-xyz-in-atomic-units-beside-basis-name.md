@@ -12,4 +12,8 @@ silence.
 **Fix.** Basis sets and the state are set aside before the unit is judged. A minus within a word, or a slash away from the unit, is no
 quantity.
 
-**Test.** `tests/formats/test_two_readings.py::test_a_basis_or_a_state_does_not_take_the_unit`
+The opposite mistake was found with it: `SCF (a.u.)` passed for a formula with a unit, and was read in bohr. No release did that. A formula
+must now have the file's elements, and a method or a basis alone beside `a.u.` is refused.
+
+**Test.** `tests/formats/test_two_readings.py::test_atomic_units_among_unknown_words_are_refused`,
+`tests/formats/test_two_readings.py::test_a_basis_or_a_state_does_not_take_the_unit`

@@ -107,10 +107,12 @@ def test_isym_chooses_the_state_of_an_fcidump(isym, irrep, tmp_path):
     fcidump.from_mcscf(cas.run(), str(path), molpro_orbsym=True)
     chosen = qshard.load_molecule(path, irrep=isym)
     as_molpro_writes = path.read_text().replace("\n  ISYM=1", f",\n  ISYM={isym}")
+    assert qshard.load_molecule(path, active_space=(5, 4), irrep=isym).target.irrep == isym - 1
     if isym > 1:  # Only PySCF's constant 1 says nothing.
         path.write_text(path.read_text().replace("ISYM=1", f"ISYM={isym}"))
         energy = chemistry.exact_energy(qshard.load_molecule(path))
         assert energy == pytest.approx(cas.e_tot, abs=1e-7)
+        assert qshard.load_molecule(path, active_space=(5, 4)).target.irrep == isym - 1
     path.write_text(as_molpro_writes)
     for molecule in chosen, qshard.load_molecule(path):
         assert chemistry.exact_energy(molecule) == pytest.approx(cas.e_tot, abs=1e-7)

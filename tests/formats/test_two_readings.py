@@ -26,6 +26,8 @@ def bond(comment, count="2"):
         ("R = 1.06 angstrom, units=bohr, forces in eV/Ang", "2", True),
         ("water 1 in bohr", "2", True),
         ("LiH (bohr)", "2 au", True),
+        ("SCF (a.u.)", "2 angstrom", False),
+        ("SCF bohr", "2", True),
     ],
 )
 def test_a_unit_counts_only_if_it_is_that_of_the_positions(comment, count, is_bohr):
@@ -218,6 +220,7 @@ def test_a_state_beside_a_unit_is_kept(comment):
     [
         *("lithium hydride in atomic units", "stretched LiH (au)"),
         *("LiH RHF/STO-3G in a.u.", "LiH conformer-2 (a.u.)"),
+        *("SCF (a.u.)", "MP2 (a.u.)", "RHF au", "HF STO-3G a.u.", "cc-pVDZ (a.u.)"),
     ],
 )
 def test_atomic_units_among_unknown_words_are_refused(comment):

@@ -48,7 +48,7 @@ _BOHR_SYMBOL = re.compile(rf"(?i)((?:\bin |[(\[]|\d |(?:\bunits?|{_LENGTHS})\W+)
 _LENGTH_IN_BOHR = re.compile(r"(?i)(?<![\w.-])(\d{1,3}(?:\.\d*)?)\s*[(\[]?bohr")
 _AU = r"(?:(?-i:au|(?<=in )AU)\b|a\.u\b\.?|atomic units)"
 _FORMULA_AND_UNIT = re.compile(
-    rf"(?i)(?:(?-i:(?:[A-Z][a-z]?\d*+)++)[+-]?[\s,;:(\[-]+)?"
+    rf"(?i)(?:(?P<formula>(?-i:(?:[A-Z][a-z]?\d*+)++))[+-]?[\s,;:(\[-]+)?"
     rf"(?:(?:in |units?\W+)?(?:bohrs?|{_AU})|units?\W+b)[\"')\].\s]*"
 )
 _BOND_IN_ATOMIC_UNITS = re.compile(
@@ -65,7 +65,7 @@ _QUANTITY = re.compile(
 _WITHOUT_UNIT = re.compile(
     rf"(?i)^{_STATE}(?=\s)|\b(?:mult\w*|spin)\s*[=:]\s*\d\b(?!\.)"
     rf"|\b(?:charge|chrg)\s*[=:]\s*[+-]?\d\b(?!\.|\s*[(\[]?{_AU})"
-    r"|\b(?:sto-\dg|[36]-[23]11?\+*g|(?:aug-)?cc-p\w+|def2-\w+)\**(?:\([dpf\d,]+\))?"
+    r"|\b(?P<basis>sto-\dg|[36]-[23]11?\+*g|(?:aug-)?cc-p\w+|def2-\w+)\**(?:\([dpf\d,]+\))?"
 )
 """A charge, a multiplicity or a basis set."""
 _STATE_BY_NAMES = re.compile(
@@ -98,11 +98,11 @@ def parse_geometry(text: str) -> Geometry:
     if lines and (
         start := re.fullmatch(rf"(?i)(\d{{1,9}})[\s,]*(?:({_BOHR})|(ang\w*))?\s*", lines[0])
     ):
-        comment = _with_a0_as_bohr(
-            _with_atomic_units_as_bohr(" ".join("".join(lines[1:2]).split()))
-        )
-        geometry = _parse_xyz(int(start[1]), comment, _entries(lines[2:]))
         after_count = bool(start[2]) if start[2] or start[3] else None
+        comment = " ".join("".join(lines[1:2]).split())
+        comment = _with_atomic_units_as_bohr(comment, lines[2:], after_count is not None)
+        comment = _with_a0_as_bohr(comment)
+        geometry = _parse_xyz(int(start[1]), comment, _entries(lines[2:]))
         if _is_xyz_in_bohr(comment, after_count, geometry.atoms):
             geometry = _from_bohr(geometry)
     else:
@@ -214,12 +214,31 @@ def _parse_xyz(count: int, comment: str, entries: list[str]) -> Geometry:
     return Geometry(atoms, charge, spin)
 
 
-def _with_atomic_units_as_bohr(comment: str) -> str:
-    """They are bohr behind a bond length, or if the comment has nothing else that needs them."""
+def _with_atomic_units_as_bohr(comment: str, atom_lines: list[str], is_stated: bool) -> str:
+    """They are bohr behind a bond length, or if the comment has nothing else that needs them.
+
+    `is_stated` says whether the first line has a unit.
+    """
     rest = _WITHOUT_UNIT.sub("", comment).strip(" ,;")
-    if _FORMULA_AND_UNIT.fullmatch(rest) and not _QUANTITY.search(rest):
+    if not (match := _FORMULA_AND_UNIT.fullmatch(rest)) or _QUANTITY.search(rest):
+        return _BOND_IN_ATOMIC_UNITS.sub(r"\1bohr", comment)
+    if formula := match["formula"]:
+        symbols = re.findall(r"(?m)^\s*([A-Za-z]{1,2})\d*[\s,]", "\n".join(atom_lines))
+        is_of_atoms = {*re.findall("[A-Z][a-z]?", formula)} == {*map(str.capitalize, symbols)}
+    else:
+        is_of_atoms = not any(each["basis"] for each in _WITHOUT_UNIT.finditer(comment))
+    if is_of_atoms or "bohr" in rest.lower():
         return f"{comment} units=bohr"
-    return _BOND_IN_ATOMIC_UNITS.sub(r"\1bohr", comment)
+    if is_stated:
+        return comment
+    raise _unit_in_doubt(comment)  # As in "SCF (a.u.)", which may speak of energies.
+
+
+def _unit_in_doubt(comment: str) -> InputError:
+    return InputError(
+        f"the XYZ file's comment {comment.strip()[:80]!r} leaves open whether the positions "
+        "are in bohr or in ångström; let it say only units=bohr or units=angstrom"
+    )
 
 
 def _with_a0_as_bohr(comment: str) -> str:
@@ -249,10 +268,7 @@ def _is_xyz_in_bohr(comment: str, after_count: bool | None, atoms: list[Atom]) -
         else:
             stated = shown if len(shown) == 1 else {False, _in_bohr(comment) or is_symbol}
     if len(stated) > 1:
-        raise InputError(
-            f"the XYZ file's comment {comment.strip()[:80]!r} leaves open whether the positions "
-            "are in bohr or in ångström; let it say only units=bohr or units=angstrom"
-        )
+        raise _unit_in_doubt(comment)
     return True in stated
 
 
