@@ -1,6 +1,8 @@
 """What `cluster status` says of the runs that are not in the queue."""
 
 import asyncio
+import errno
+import os
 import shutil
 import threading
 
@@ -109,3 +111,22 @@ def test_a_long_list_is_cut_short_but_names_every_job_that_has_ranks(capsys):
         "Not listed: 1,490 done, 20 queued, 2 failed. --all lists every run.",
     )
     assert listed(every_run=True)[0] == [*names]
+
+
+def test_a_folder_that_cannot_be_listed_fails_only_its_own_run(tmp_path, monkeypatch):
+    def failing(real):
+        def call(path):
+            if os.fspath(path).endswith("runs/bad/log"):
+                raise OSError(errno.EIO, os.strerror(errno.EIO), path)
+            return real(path)
+
+        return call
+
+    ledger = DirectoryLedger(tmp_path)
+    for name in "bad", "good":
+        commit_step(begun_run(ledger.run_log(name)))
+    with monkeypatch.context() as patch:
+        for name in "listdir", "scandir":
+            patch.setattr(os, name, failing(getattr(os, name)))
+        bad, good = asyncio.run(RunList(ledger).current())
+    assert (bad.run, bad.state, good.run, good.step) == ("bad", "failed", "good", 1)

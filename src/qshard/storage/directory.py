@@ -294,11 +294,11 @@ class DirectoryLedger:
         return DirectoryLog(self._folder / "cluster" / checked_name(name))
 
     def run_logs(self) -> dict[str, int]:
-        with disk_access("list", self._folder):
-            files = sorted(self._folder.glob("runs/*/log/[0-9]*"))
-            without_log = {path.parent.name: -1 for path in self._folder.glob(f"runs/*/{NESTED}*")}
-        matches = ((path.parts[-3], _ENTRY_OR_DRAFT.fullmatch(path.name)) for path in files)
-        return without_log | {name: int(m[1]) for name, m in matches if m and not m[2]}
+        folders: list[Path] = []
+        with disk_access("list", runs := self._folder / "runs"), suppress(FileNotFoundError):
+            folders = sorted(runs.iterdir())
+        found = {folder.name: _newest_entry(folder) for folder in folders}
+        return {name: number for name, number in found.items() if number is not None}
 
     def position(self) -> Position:
         return NOWHERE
@@ -317,6 +317,20 @@ class DirectoryLedger:
 
     def close(self) -> None:
         """Nothing is held open."""
+
+
+def _newest_entry(folder: Path) -> int | None:
+    """Of a name's log. None if there is no run, and -1 if that log is lost or cannot be listed."""
+    try:
+        with suppress(FileNotFoundError, NotADirectoryError):
+            matches = (_ENTRY_OR_DRAFT.fullmatch(each.name) for each in (folder / "log").iterdir())
+            if numbers := [int(match[1]) for match in matches if match and not match[2]]:
+                return max(numbers)
+        return -1 if any(each.name.startswith(NESTED) for each in folder.iterdir()) else None
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+    except OSError:  # Whoever reads the run is told why, and the others are listed all the same.
+        return -1
 
 
 def require_same_run(folder: Path, inode: int | None) -> None:
