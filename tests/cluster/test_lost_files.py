@@ -242,6 +242,28 @@ def test_a_restored_copy_spares_the_files_of_an_original_that_is_down(standing, 
     assert {*shards.glob("a/*")} == files and not original.client.verify("a").problems
 
 
+SAME_FILE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the same mark")
+
+
+@pytest.mark.parametrize("has_own_file", [True, pytest.param(False, marks=SAME_FILE)])
+def test_a_restored_copy_spares_the_files_of_an_etcd_at_the_same_addresses(
+    standing, tmp_path, has_own_file
+):
+    original = standing(1, "etcd", shard_folder=str(shards := tmp_path / "shards"))
+    original.start(0)
+    list(train(original.client, "a", 2, ranks=1))
+    eventually(lambda: [each for each in shards.glob(".cluster-*") if each.read_bytes()])
+    original.kill(0)
+    files, text = {*shards.glob("a/*")}, original.path.read_text()
+    copy = shutil.copytree(original.file.data_folder, tmp_path / "copy")
+    if has_own_file:
+        original.path.write_text(text.replace(original.file.data_folder, str(copy)))
+    original.start(0, data_folder=str(copy))
+    list(original.client.resume("a", 4))
+    original.client.delete("a")
+    assert {*shards.glob("a/*")} == files
+
+
 @pytest.mark.xfail(strict=True, reason="it looks like the original after an upgrade")
 def test_a_restored_copy_spares_the_files_of_an_original_that_was_never_upgraded(
     standing, tmp_path

@@ -90,7 +90,9 @@ def _places_of(cluster: ClusterFile) -> set[str]:
     if isinstance(ledger, SiteEtcd):
         return {endpoint + ledger.prefix for endpoint in ledger.endpoints}
     if not isinstance(ledger, SharedDirectory):
-        return {f"{each.host}:{each.etcd_peer_port}" for each in cluster.coordinators}
+        # A copy of several members must have the original's addresses.
+        folder = cluster.data_folder
+        return {f"{each.host}:{each.etcd_peer_port} {folder!a}" for each in cluster.coordinators}
     with suppress(OSError):
         return {f"{ledger.path!a} {Path(ledger.path).stat().st_ino}"}
     return set()

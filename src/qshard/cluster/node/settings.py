@@ -10,7 +10,7 @@ from qshard import codec
 from qshard.cluster.etcd.labels import MEMBER_FOLDER
 from qshard.storage.directory import require_same_run
 from qshard.storage.disk import held_open
-from qshard.wire.cluster_file import ClusterFile
+from qshard.wire.cluster_file import ClusterFile, OwnEtcd
 
 _PORTS_PER_SLOT = 4
 
@@ -50,7 +50,8 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
         cluster = self.cluster
         if self.private or cluster.shard_folder is None:
             return ""
-        return codec.content_hash(codec.encode((cluster.coordinators, cluster.ledger)))[:8]
+        ledger = cluster.data_folder if isinstance(cluster.ledger, OwnEtcd) else cluster.ledger
+        return codec.content_hash(codec.encode((cluster.coordinators, ledger)))[:8]
 
     def shard_folder(self, run: str) -> Path:
         if self.private:
