@@ -73,6 +73,33 @@ def test_a_copy_and_its_source_wait_for_the_third_and_say_so(tmp_path, monkeypat
         commit_steps(cluster, 1)
 
 
+@pytest.mark.parametrize("voucher", ["word", "earlier release"])
+def test_a_copy_that_the_ledger_went_on_with_is_a_source_after_a_restart(
+    tmp_path, monkeypatch, voucher
+):
+    """The third member is by then too far behind to be compared with it."""
+
+    def has_passed_the_third():
+        cluster.client.call("kv/put", {"key": b"/filler"})
+        return all(disk.position() and disk.log.snapshot > third.position() for disk in others)
+
+    with sent_a_copy(tmp_path, monkeypatch, 3) as cluster:
+        *others, third = map(MemberDisk, cluster.folders)
+        if voucher == "word":
+            (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
+            assert saved_steps(cluster) == 62
+        eventually(has_passed_the_third)
+        cluster.stop(0, 1)
+        if voucher == "earlier release":
+            (cluster.folders[0] / "data/generation.copy").unlink()
+        since = len(cluster.news)
+        cluster.start(0, 1, 2)
+        await_news(cluster, "2 (restarts|waits to join: it would have to give up)", since)
+        assert not any("to give up" in line for line in cluster.news[since:])
+        assert saved_steps(cluster) == 62
+        assert list(cluster.folders[2].glob("superseded/member/snap/db"))
+
+
 def test_three_of_five_vouch_for_a_copy(tmp_path, monkeypatch):
     with sent_a_copy(tmp_path, monkeypatch, 5) as cluster:
         eventually(lambda: not MemberDisk(cluster.folders[0]).unchecked_copy())

@@ -63,8 +63,8 @@ class Auditor:
         if at_stake and sum(one.is_trusted for one in sources.values()) < min(2, len(sources)):
             return (
                 f"it would have to give up its database for that of members {sorted(sources)}, "
-                f"who only copied it from each other. To trust theirs, move {at_stake} away. To "
-                "choose, see the manual's page on etcd, under damaged databases"
+                f"who agree only because one has copied another. To trust theirs, move {at_stake} "
+                "away. To choose, see the manual's page on etcd, under damaged databases"
             )
         return ""
 

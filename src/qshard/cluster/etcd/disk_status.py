@@ -42,6 +42,7 @@ def status_of(disk: MemberDisk, address: str, is_rejected: bool) -> MemberStatus
         applied=applied,
         snapshot=disk.log.snapshot[1],
         is_echo=disk.unchecked_copy() > 0,
+        is_trusted=not disk.unchecked_copy() or disk.has_vouched_copy(),
         has_remains=position[0] > reports.FOUNDING_TERM or not disk.is_blank(),
         voters=tuple(sorted(disk.log.voters(voters))) if voters else (),
         sole_survivor=has_word,

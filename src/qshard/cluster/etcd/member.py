@@ -276,6 +276,9 @@ class EtcdMember:
         if doubt := await self._auditor.doubt_about(sources, len(quorum.voters), at_stake):
             self._waiting = self._say(f"waits to join: {doubt}")
             await asyncio.sleep(_LONGEST_RETRY_S)
+        elif at_stake and sum(not one.is_echo for one in sources.values()) < min(2, len(sources)):
+            kept = await asyncio.to_thread(self._disk.keep_copy)
+            self._say(f"is about to get another's database. A copy of its files is in {kept}")
         return not doubt
 
     def _join(
@@ -444,7 +447,7 @@ class EtcdMember:
         flaw = found.failure and self._for_clients(found.failure)
         notice = self._notice[0] if now < self._notice[1] else ""
         troubles = [self._failure, flaw, self._auditor.dispute, notice]
-        is_trusted = await asyncio.to_thread(self._vote.trusts, self._disk)
+        is_trusted = found.is_trusted or await asyncio.to_thread(self._vote.trusts, self._disk)
         if self._process:
             state = (await self._voting_right()).obstacle or "catches up" * self._vote.awaits_copy
             troubles.append(state and self._for_clients(state))

@@ -55,7 +55,7 @@ class MemberDisk:
     def generation(self) -> Generation:
         if found := read_label(self._generation_file, Generation):
             return found
-        if self._generation_file.with_suffix(".copy").exists():
+        if self._is_labelled():
             return _UNLABELLED
         # Earlier releases kept one copy without a checksum, and none in the first generation.
         try:
@@ -70,6 +70,8 @@ class MemberDisk:
         return read_seat(self.folder)
 
     def enter_generation(self, generation: Generation) -> None:
+        if not self._is_labelled():  # Earlier releases counted a copy like any other database.
+            self.vouch_for_copy()
         write_label(self._generation_file, generation)
 
     def take_seat(self, seat: Seat) -> None:
@@ -84,12 +86,19 @@ class MemberDisk:
     def note_checked(self, index: int) -> None:
         write_label(self.data / "checked", _CheckedCopy(index))
 
+    def vouch_for_copy(self) -> None:
+        """The ledger goes on with it, though it could not be compared with every member."""
+        if index := self.unchecked_copy():
+            write_label(self.data / "vouched", _CheckedCopy(index))
+
+    def has_vouched_copy(self) -> bool:
+        return self._has_copy_with("vouched")
+
     def reject_copy(self) -> None:
         write_label(self.data / "rejected", _CheckedCopy(self.unchecked_copy()))
 
     def has_rejected_copy(self) -> bool:
-        rejected = read_label(self.data / "rejected", _CheckedCopy)
-        return rejected is not None and 0 < rejected.index == self.unchecked_copy()
+        return self._has_copy_with("rejected")
 
     def is_original(self) -> bool:
         """False for files put back from a copy."""
@@ -133,7 +142,7 @@ class MemberDisk:
         return kept
 
     def keep_copy(self) -> Path:
-        """etcd is about to cut a broken log short. If it fails instead, one copy is enough."""
+        """etcd is about to overwrite something. If it fails instead, one copy is enough."""
         stamps = tuple(map(file_stamp, self._segments()))
         last = read_label(label := self.data / "kept", _KeptCopy)
         if last and last.stamps == stamps and (kept := self.folder / last.name).exists():
@@ -170,6 +179,13 @@ class MemberDisk:
 
     def applied_index(self) -> int:
         return applied_index(self.database)
+
+    def _is_labelled(self) -> bool:
+        return self._generation_file.with_suffix(".copy").exists()
+
+    def _has_copy_with(self, label: str) -> bool:
+        found = read_label(self.data / label, _CheckedCopy)
+        return found is not None and 0 < found.index == self.unchecked_copy()
 
     def _forget(self) -> None:
         self.log, self.highest = WriteAheadLog(self._log_folder), NOWHERE

@@ -31,7 +31,7 @@ class MemberStatus(Struct, frozen=True):
     is_echo: bool = False
     """Its database came from another member, and has not yet been found like everybody's."""
     is_trusted: bool = True
-    """False for such a copy, unless its source was found sound or an operator has chosen it."""
+    """False for such a copy, unless its source was found sound or the ledger went on with it."""
     has_remains: bool = False
     """The files hold something, even if the log cannot be read."""
     voters: tuple[str, ...] = ()

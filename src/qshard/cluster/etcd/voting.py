@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.labels import Seat
@@ -39,6 +40,8 @@ class MemberVote:
         """It has caught up, so a later copy is not the one that was expected."""
         if self.awaits_copy:
             self._trusted_copy = disk.unchecked_copy()
+            with suppress(OSError):
+                disk.vouch_for_copy()
 
     def settle(self, seat: Seat, have_all_joined: bool) -> None:
         is_due = have_all_joined or time.monotonic() > self._started_at + self._joining_s
