@@ -411,3 +411,48 @@ def test_a_run_whose_end_cannot_be_written_stays_queued_under_this_leader(play, 
         assert leader.scheduler.unreadable == {"a"}
 
     play(story, work)
+
+
+def test_a_stop_that_waits_for_a_disk_holds_up_no_other_run(play, monkeypatch):
+    async def story(leader):
+        concluded, go = hold_after(monkeypatch, "conclude")
+        await leader.submit(10)
+        stopping = asyncio.create_task(leader.ask(stop := calls.Stop(leader.ref)))
+        await concluded.wait()
+        assert not leader.scheduler.changing.locked()
+        await leader.ask(calls.Delete(calls.RunRef("b")))
+        for call in stop, leader.submission(), calls.Delete(leader.ref):
+            with pytest.raises(NotYetError, match="still ending"):
+                await leader.ask(call)
+        go.set()
+        await stopping
+        assert not leader.job and leader.entry.activity.state == "stopped"
+
+    play(story)
+
+
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_a_run_that_is_being_deleted_is_not_listed_as_failed(play, monkeypatch, is_interrupted):
+    """One whose deletion broke off is, so that somebody repeats that."""
+    pruning, go = asyncio.Event(), asyncio.Event()
+
+    async def wait(round_, _):
+        pruning.set()
+        await go.wait()
+        round_.failures = ["lost"] * is_interrupted
+
+    async def listed(leader):
+        status = await leader.ask(calls.Survey(with_runs=True))
+        return [(each.run, each.state) for each in status.jobs]
+
+    async def story(leader):
+        assert await listed(leader) == [("a", "stopped")]
+        deleting = asyncio.create_task(leader.ask(calls.Delete(leader.ref)))
+        await pruning.wait()
+        assert await listed(leader) == []
+        go.set()
+        await asyncio.gather(deleting, return_exceptions=True)
+        assert await listed(leader) == [("a", "failed")] * is_interrupted
+
+    monkeypatch.setattr("qshard.cluster.coordinator.membership.Round.wait", wait)
+    play(story)

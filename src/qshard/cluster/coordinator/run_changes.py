@@ -137,19 +137,22 @@ class RunChanges:
                 receipts = await asyncio.to_thread(run.receipts)
             job = self._runs.job_of(name, call.run.identity)
             is_overtaken = has_receipt(receipts[:-1], call.request)
-            if job and not is_overtaken:
-                _require_not_ending(job)
-                await self._stop_job(job, call.request)
+            if job is None or is_overtaken:
+                await self._scheduler.store_queue()  # A later leader may have the run.
+                if run and not (is_overtaken or self._context.is_private):
+                    term = self._context.term
+                    await asyncio.to_thread(records.stop_at_rest, run, call.request, term)
+                    self._surveyor.mark_changed(name)
                 return calls.Done()
-            await self._scheduler.store_queue()  # A later leader may have the run.
-            if run and not (is_overtaken or self._context.is_private):
-                await asyncio.to_thread(records.stop_at_rest, run, call.request, self._context.term)
-                self._surveyor.mark_changed(name)
-            return calls.Done()
+            _require_not_ending(job)
+            await self._scheduler.suspend(job)
+            await job.acknowledge(call.request)
+            job.is_ending = True
+        # Commands on other runs need not wait for a node's disk.
+        await self._end_stopped(job, call.request)
+        return calls.Done()
 
-    async def _stop_job(self, job: RunJob, request: str) -> None:
-        await self._scheduler.suspend(job)
-        await job.acknowledge(request)
+    async def _end_stopped(self, job: RunJob, request: str) -> None:
         try:
             await self._scheduler.end(job, "stopped")
         except (UnavailableError, FencedError):
@@ -179,8 +182,12 @@ class RunChanges:
         The queue's write shows that no other leader had the run when its log was read. If one
         has written to it since, the deletion fails.
         """
-        if self._runs.ledger is None:
+        if self._surveyor.runs is None:
             raise InputError("a private cluster has no ledger to delete from")
+        with self._surveyor.runs.deleting(run.name):
+            return await self._delete(run)
+
+    async def _delete(self, run: RunRef) -> calls.Done:
         name, store, saved = RunName(self._runs.log_of(run.name)), self._context.store, None
         async with self._scheduler.changing:
             if store.is_shared:
@@ -209,10 +216,7 @@ class RunChanges:
         if pruning.failures:
             raise NotYetError("a node was lost while it removed the run's files")
         async with self._scheduler.changing:
-            try:
-                await asyncio.to_thread(name.tidy)
-            finally:
-                self._surveyor.mark_changed(run.name)
+            await asyncio.to_thread(name.tidy)
         return calls.Done()
 
     async def _remove_amplitudes(self, ref: RunRef) -> None:

@@ -1,14 +1,15 @@
 """The runs of a cluster's ledger, as the leader remembers them for `cluster status`."""
 
 import asyncio
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 from qshard.cluster.protocol import records
 from qshard.cluster.protocol.status import JobStatus
 from qshard.errors import InputError
 from qshard.storage.ledger import DamagedError, Ledger, UnavailableError, is_of_one_file
 from qshard.storage.names import is_taken
-from qshard.storage.view import RunView
+from qshard.storage.view import NoSuchRunError, RunView
 from qshard.wire import clock
 
 _QUICK_LISTING_S = 0.05
@@ -30,6 +31,7 @@ class RunList:
         self._newest_entries: dict[str, int] = {}
         """Of each name's log, when it was read."""
         self._changed: set[str] = set()
+        self._deleting: list[str] = []
         self._has_changed, self._reading = asyncio.Event(), asyncio.Lock()
         self._listing: asyncio.Task[Exception | None] | None = None
         self._list_again_at = 0.0
@@ -37,6 +39,16 @@ class RunList:
     def mark_changed(self, name: str) -> None:
         self._changed.add(name)
         self._has_changed.set()
+
+    @contextmanager
+    def deleting(self, name: str) -> Iterator[None]:
+        """Only a deletion that has broken off is listed as failed, so that it is repeated."""
+        self._deleting.append(name)
+        try:
+            yield
+        finally:
+            self._deleting.remove(name)
+            self.mark_changed(name)
 
     async def keep_reading(self) -> None:
         """What cannot be read now is read, or reported, by `current`."""
@@ -97,7 +109,9 @@ class RunList:
             if not is_of_one_file(error):
                 raise
             return None, JobStatus(name, "failed")  # Without a number it is read again.
-        except (InputError, DamagedError):
+        except (InputError, DamagedError) as error:
+            if isinstance(error, NoSuchRunError) and name in self._deleting:
+                return newest, None
             return newest, JobStatus(name, "failed")
         goal, state = records.goal_of(entry), records.resting_state(entry)
         return newest, JobStatus(
