@@ -1,5 +1,6 @@
 """An error that will recur is refused at once, and the message says what to change."""
 
+import asyncio
 import errno
 import resource
 import shutil
@@ -7,6 +8,7 @@ import signal
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -14,9 +16,10 @@ from msgspec.structs import replace
 
 import qshard
 from qshard.cluster.client import submission
-from qshard.cluster.node import supervisor
+from qshard.cluster.node import agent, supervisor
 from qshard.cluster.node.limits import ForkError, lasting_cause
 from qshard.cluster.node.settings import NodeSettings
+from qshard.cluster.protocol import orders
 from qshard.errors import AttemptError
 from qshard.storage.directory import DirectoryLog, RunFolder
 from qshard.storage.run import Run
@@ -209,3 +212,23 @@ def test_train_stores_a_damaged_problem_again(client, run):
     events = list(train(client, run, 2))
     assert not client.verify(run).problems
     assert_matches_reference_run(client, run, events)
+
+
+@pytest.mark.parametrize(
+    ("error", "cause"),
+    [
+        (MemoryError(), "resource"),
+        (RuntimeError("can't start new thread"), "limit"),
+        (IndexError(), "defect"),
+    ],
+)
+def test_an_agent_answers_a_check_of_files_that_breaks_off(standing, monkeypatch, error, cause):
+    settings = NodeSettings(
+        cluster=standing().file, name="n", instance="", slots=0, coordinator=None
+    )
+    node = agent.Agent(settings)
+    node._leader = leader = Mock()
+    monkeypatch.setattr(agent, "verify_shards", Mock(side_effect=error))
+    asyncio.run(node._check_or_collect(orders.Check(7, "a", Mock(), (0,), True)))
+    (answer,) = leader.post.call_args.args
+    assert (answer.ticket, answer.cause) == (7, cause)

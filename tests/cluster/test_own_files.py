@@ -29,7 +29,7 @@ from qshard.storage.etcd.access import peer_urls
 from qshard.wire import clock
 from qshard.wire.cluster_file import Coordinator, write_cluster_file
 from tests.support import commands
-from tests.support.clusters import QUICK, are_gone, steps_in, train
+from tests.support.clusters import QUICK, are_gone, role, steps_in, train
 from tests.support.etcd import EtcdCluster, eventually, free_ports
 
 IMPATIENT = replace(QUICK, ledger_s=4)
@@ -101,6 +101,52 @@ def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
     with pytest.raises(QshardError, match="no coordinator answers"):
         cluster_down(tmp_path / "again.toml")
     cluster.nodes.clear()
+
+
+@pytest.mark.parametrize(("index", "dies_first"), [(0, True), (0, False), (1, True), (1, False)])
+def test_cluster_down_ends_a_node_whose_agent_is_being_restarted(
+    standing, tmp_path, monkeypatch, index, dies_first
+):
+    """Its supervisor is held until the order is out. n0 is the coordinator."""
+    cluster = standing(timeouts=replace(QUICK, silence_s=600, connect_s=600, lease_s=600))
+    cluster.start(0, 1, slots=0)
+    eventually(lambda: len(cluster.client.cluster_status().nodes) == 2)
+    node, dial = cluster.nodes[index], admin.dial
+    victim = role(node, "node.agent")
+    node.suspend()
+    eventually(lambda: node.status() == psutil.STATUS_STOPPED)
+    victim.kill() if dies_first else victim.suspend()
+
+    def dial_and_restart(*arguments):
+        channel = dial(*arguments)
+        receive = channel.receive
+
+        def receive_and_restart(timeout_s):
+            message = receive(timeout_s)
+            if node.status() == psutil.STATUS_STOPPED:
+                victim.kill()
+                node.resume()
+            return message
+
+        channel.receive = receive_and_restart
+        return channel
+
+    monkeypatch.setattr(admin, "dial", dial_and_restart)
+    write_cluster_file(tmp_path / "login.toml", replace(cluster.file, data_folder="/absent"))
+    cluster_down(tmp_path / "login.toml")
+    assert [each.wait(60) for each in cluster.nodes.values()] == [0, 0]
+    cluster.nodes.clear()
+
+
+@pytest.mark.parametrize(("number", "connect_s"), [(signal.SIGTERM, 86400), (signal.SIGKILL, 4)])
+def test_cluster_down_does_not_wait_for_a_node_that_stays_away(standing, number, connect_s):
+    cluster = standing(timeouts=replace(QUICK, silence_s=86400, connect_s=connect_s))
+    cluster.start(0, 1, slots=0)
+    eventually(lambda: len(cluster.client.cluster_status().nodes) == 2)
+    cluster.nodes[1].send_signal(number)
+    cluster.nodes.pop(1).wait(60)
+    cluster_down(cluster.path)
+    assert cluster.nodes.pop(0).wait(60) == 0
 
 
 def test_cluster_down_fails_if_it_leaves_a_worker_that_no_coordinator_can_tell(standing, tmp_path):

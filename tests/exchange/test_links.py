@@ -9,7 +9,7 @@ from qshard.exchange import links
 from qshard.exchange.monitor import WaitMonitor
 
 
-def wait_through(monkeypatch, work_s, silence, machines=2):
+def wait_through(monkeypatch, work_s, silence, machines=2, silence_s=8):
     """Wait 200 s for a slow peer whose machine answers nothing during `silence`."""
     clock = SimpleNamespace(now=1000)
 
@@ -22,7 +22,7 @@ def wait_through(monkeypatch, work_s, silence, machines=2):
 
     monkeypatch.setattr(links, "time", SimpleNamespace(monotonic=lambda: clock.now))
     monitor = WaitMonitor(0, float("inf"))
-    monitor.machines = machines
+    monitor.machines, monitor.silence_s = machines, silence_s
     monitor.step_began = None if work_s is None else clock.now - work_s
     with socket.socket() as connection:
         link = links.Link(connection, 1, monitor)
@@ -46,3 +46,10 @@ def test_among_many_machines_a_link_gets_longer_at_the_start_of_a_step(monkeypat
     assert wait_through(monkeypatch, 1, range(1, 40), machines=512)
     with pytest.raises(TimeoutError, match="for 43 s"):
         wait_through(monkeypatch, 1, range(1, 45), machines=512)
+
+
+@pytest.mark.parametrize(("silence_s", "limit_s"), [(3, 7), (30, 29), (600, 120)])
+def test_a_link_gets_as_long_as_a_silent_machine(monkeypatch, silence_s, limit_s):
+    assert wait_through(monkeypatch, 1, range(1, limit_s), silence_s=silence_s)
+    with pytest.raises(TimeoutError, match=f"for {limit_s} s"):
+        wait_through(monkeypatch, 1, range(1, limit_s + 2), silence_s=silence_s)

@@ -27,7 +27,9 @@ _MOST_UNKNOWN_CALLERS = 256
 
 
 def _silence_timeout_s(monitor: WaitMonitor, since: float) -> float:
-    least_s = timeout_among_s(_SILENCE_S, monitor.machines)
+    # A silence begins up to a second before it shows here.
+    allowed_s = min(monitor.silence_s - 1, LONGEST_TIMEOUT_S)
+    least_s = timeout_among_s(max(_SILENCE_S, allowed_s), monitor.machines)
     return scaled_timeout_s(least_s, since - (monitor.step_began or since))
 
 

@@ -34,7 +34,8 @@ class Mesh:
     All ranks must make the same calls in the same order.
     A failed call raises `AttemptError`, and leaves the vectors and the mesh of no further use.
     A zero may change its sign on the way. `timeout_s` bounds the wait for a peer that is merely
-    slow. `encrypt`, which applies to TCP, and `chunk_rows` must be the same on all ranks.
+    slow, and a long `silence_s` lengthens that for a silent one. `encrypt`, which applies to TCP,
+    and `chunk_rows` must be the same on all ranks.
     """
 
     def __init__(
@@ -49,10 +50,12 @@ class Mesh:
         *,
         encrypt: bool = True,
         timeout_s: float = 6 * 3600,
+        silence_s: float = 0.0,
         chunk_rows: int = CHUNK_ROWS,
     ) -> None:
         self.rank, self.ranks = rank, len(addresses)
         self._monitor = monitor = WaitMonitor(rank, timeout_s)
+        monitor.silence_s = silence_s
         hook = FaultHook(monitor)
         own = addresses[rank]
         pin_rank(own.slot, fabric.count)

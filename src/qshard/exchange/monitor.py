@@ -26,6 +26,8 @@ class WaitMonitor:
         self.step_began: float | None = None
         self.machines = 1
         """Of all ranks together."""
+        self.silence_s = 0.0
+        """For so long the leader waits for a silent machine."""
         self._timeout_s = timeout_s
 
     def still_waiting(self, waiter: object, peers: Iterable[int], since: float) -> None:

@@ -170,13 +170,14 @@ def _is_loopback(host: str) -> bool:
 
 
 def _tell_to_end(cluster: ClusterFile, coordinators: Sequence[Coordinator]) -> _Outcomes:
-    """Each passes it on to the nodes that it hears."""
+    """Each passes it on to the nodes that it hears, and waits for those that it has just lost."""
     outcomes: _Outcomes = dict.fromkeys(coordinators)
     for coordinator in coordinators:
         try:
             with closing(dial(cluster, coordinator)) as channel:
                 channel.send(orders.Shutdown(), cluster.timeouts.connect_s)
-                channel.receive(cluster.timeouts.connect_s)
+                while isinstance(channel.receive(cluster.timeouts.connect_s), orders.KeepAlive):
+                    pass
         except OSError as error:
             outcomes[coordinator] = error
     return outcomes

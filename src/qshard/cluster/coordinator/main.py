@@ -16,6 +16,7 @@ from qshard.cluster.coordinator.call_handler import CallHandler
 from qshard.cluster.coordinator.election import Election, LedgerElection
 from qshard.cluster.coordinator.failure import NotYetError
 from qshard.cluster.coordinator.membership import Membership
+from qshard.cluster.coordinator.roll_call import RollCall
 from qshard.cluster.coordinator.sharing import Challenge, SharingProof
 from qshard.cluster.coordinator.witnesses import PositionRecorder, SupervisorLinks
 from qshard.cluster.node.children import keep_alive_until_hangup
@@ -39,6 +40,7 @@ _FROM_AGENTS = (
     | orders.Welcome
     | orders.Hello
     | orders.Heartbeat
+    | orders.Leaving
     | orders.NodeAnswer
 )
 _INCOMING = calls.Call | calls.PositionReport | Challenge | _FROM_AGENTS
@@ -71,6 +73,7 @@ class CoordinatorProcess:
         """For each, what it last said of another coordinator's lead."""
         self._heard_at: dict[str, float] = {}
         """When each machine was last heard, other than as a follower of this coordinator."""
+        self._roll_call = RollCall(settings.name, self._agents, self._timeouts)
         self._callers: set[Channel[Any]] = set()
         self._term, self._started_at = 0, 0.0
         self._election = Election()
@@ -127,6 +130,7 @@ class CoordinatorProcess:
     async def _hold(self, ledger: Ledger | None) -> NoReturn:
         election, membership = self._election, Membership(self._timeouts, self._heard_at)
         membership.listening_since, membership.expected = self._started_at, election.last_reach
+        membership.on_leaving = self._roll_call.note_end
         handler = CallHandler(
             self._settings,
             ledger,
@@ -185,6 +189,7 @@ class CoordinatorProcess:
             self._supervisors.hear_client(first.position)
             first = await channel.receive(self._timeouts.silence_s)
         if isinstance(first, orders.KeepAlive):
+            self._roll_call.note_arrival(first.name, channel)
             await self._serve_agent(channel, first)
         elif isinstance(first, orders.StillAlive):
             self._heard_at[first.name] = clock.now()
@@ -206,10 +211,13 @@ class CoordinatorProcess:
                 message = await channel.receive_scaled(self._timeouts.silence_s, self._work_s)
             if self._leading and isinstance(message, orders.Hello):
                 await self._leading[0].serve_agent(message, channel)
+            elif isinstance(message, orders.Leaving):
+                self._roll_call.note_end(self._agents[channel].name)
         finally:
             name = self._agents.pop(channel).name
             if all(each.name != name for each in self._agents.values()):
                 self._heard_at.pop(name, None)
+                self._roll_call.note_loss(name)
 
     def _work_s(self) -> float:
         """A machine that has done its part of a step is worth as long a wait as the others."""
@@ -217,9 +225,10 @@ class CoordinatorProcess:
 
     async def _serve_client(self, channel: Channel[Any], call: calls.Call) -> None:
         if isinstance(call, orders.Shutdown):
+            self._callers.add(channel)
             await asyncio.sleep(self._started_at + _GATHERING_S - clock.now())
-            for agent in self._agents:
-                agent.post(call)
+            await self._roll_call.end_nodes(call)
+            self._callers.discard(channel)
             channel.post(calls.Done())
             return
         if self._leading is None:

@@ -120,6 +120,8 @@ class Membership:
         """The names of machines that an operator keeps free of jobs."""
         self.is_known_job: Callable[[str], bool] = lambda _: False
         """A machine that joins is told to release the others."""
+        self.on_leaving: Callable[[str], None] = lambda _: None
+        """Is given the name of each node that says that it ends."""
         self.lease_renewed_at = math.inf
         """Infinite where there is no lease."""
         self.excused: set[str] = set()
@@ -323,6 +325,8 @@ class Membership:
                     round_.hear(machine, orders.Failed(round_.ticket, "stall", orders.STUCK))
             if message.readiness != before.readiness:
                 self.note_change(message.readiness != "ready")
+        elif isinstance(message, orders.Leaving):
+            self.on_leaving(machine.name)
         elif isinstance(message, orders.NodeAnswer) and (
             asked := machine.rounds.get(message.ticket)
         ):

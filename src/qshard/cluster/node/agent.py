@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from qshard.cluster.etcd import witness
 from qshard.cluster.node.children import keep_alive_until_hangup
+from qshard.cluster.node.failure_report import failure_of
 from qshard.cluster.node.fork_server_monitor import ForkServerMonitor
 from qshard.cluster.node.relay import Relay
 from qshard.cluster.node.settings import NodeSettings
@@ -96,6 +97,9 @@ class Agent:
         ]
         tasks: list[asyncio.Task[Any]] = [asyncio.create_task(job) for job in jobs]
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        if not any(task.exception() for task in done):
+            for channel in self._channels:
+                channel.post(orders.Leaving())
         for task in tasks:
             task.cancel()
         await asyncio.wait(tasks)
@@ -249,8 +253,12 @@ class Agent:
                 on_progress=note,
                 digests=order.digests,
             )
-            faults = await self._in_folder(order.run, read)
-            self._tell_leader(orders.Checked(order.ticket, tuple(map(str, faults))))
+            try:
+                faults = await self._in_folder(order.run, read)
+            except Exception as error:  # Such as a lack of memory. The leader waits for an answer.
+                self._tell_leader(failure_of(error, order.ticket, "the check of stored files"))
+            else:
+                self._tell_leader(orders.Checked(order.ticket, tuple(map(str, faults))))
         else:
             fault_point("shard.collecting")
             await self._in_folder(order.run, lambda _: self._collect(order))

@@ -14,11 +14,11 @@ import time
 from functools import cache, partial
 from typing import NoReturn
 
+from qshard.cluster.node.failure_report import failure_of
 from qshard.cluster.node.job_server import JobServer
 from qshard.cluster.node.large_kernels import LARGE_KERNELS
 from qshard.cluster.node.limits import ForkError, KilledForkerError
 from qshard.cluster.node.pipe import Pipe
-from qshard.cluster.node.rank_loop import failure_of
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point

@@ -21,9 +21,10 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.arithmetic.plan import ARITHMETIC_VERSION, Plan
 from qshard.arithmetic.retired import has_retired_passes
+from qshard.cluster.node.failure_report import failure_of
 from qshard.cluster.node.large_kernels import unused_kernels
 from qshard.cluster.node.pipe import Pipe
-from qshard.cluster.node.rank_loop import RankSetup, failure_of
+from qshard.cluster.node.rank_loop import RankSetup
 from qshard.cluster.node.ranks import SIGNAL_POLL_S, LocalRanks
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.shared_progress import SharedProgress

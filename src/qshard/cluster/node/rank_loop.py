@@ -16,13 +16,12 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.arithmetic.plan import Plan
 from qshard.arrays import Floats, Ints
+from qshard.cluster.node.failure_report import failure_of
 from qshard.cluster.node.gauges import Gauges, GaugeWriter
-from qshard.cluster.node.limits import KilledForkerError, lasting_cause
 from qshard.cluster.node.pipe import Pipe
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.shared_progress import SharedProgress
 from qshard.cluster.protocol import orders
-from qshard.errors import AttemptError, CorruptionError, InputError, RefusedError
 from qshard.exchange.fabric import Address, Fabric
 from qshard.exchange.mesh import Mesh
 from qshard.exchange.metered_links import MeteredLinks
@@ -36,7 +35,6 @@ from qshard.rank.progress import ProgressEstimator
 from qshard.rank.requests import Step
 from qshard.rank.worker import Worker
 from qshard.storage.directory import require_same_run
-from qshard.storage.ledger import DamagedError
 
 PROGRESS_WORDS = 8
 """Shared with the job server: a progress count, then the awaited ranks plus one, then zeros."""
@@ -114,6 +112,7 @@ class Rank:
             f"{launch.run} {launch.ticket}",
             launch.transport,
             encrypt=cluster.encrypt_chunks,
+            silence_s=cluster.timeouts.silence_s,
         )
         self._team = Team(setup.threads)
         self._team.limit = setup.thread_limit
@@ -166,26 +165,6 @@ class Rank:
             awaited = [peer + 1 for peer in self._mesh.waiting_on[: PROGRESS_WORDS - 1]]
             progress[1:] = awaited + [0] * (PROGRESS_WORDS - 1 - len(awaited))
             progress[0] = self._worker.progress & (1 << 63) - 1
-
-
-def failure_of(error: Exception, ticket: int, who: str) -> orders.Failed:
-    if isinstance(error, InputError):
-        return orders.Failed(ticket, "input", str(error))
-    if isinstance(error, DamagedError):
-        return orders.Failed(ticket, "stored", str(error))
-    if isinstance(error, KilledForkerError):
-        return orders.Failed(ticket, "crash", f"{who}: {error}")
-    if cause_and_remedy := lasting_cause(error):
-        message = f"{who}: {str(error) or 'out of memory'}. {cause_and_remedy}"
-        return orders.Failed(ticket, "limit", message)
-    if isinstance(error, AttemptError):
-        cause: orders.Cause = "link" if error.suspects else "resource"
-        cause = "corruption" if isinstance(error, CorruptionError) else cause
-        return orders.Failed(ticket, cause, f"{who}: {error}", error.suspects)
-    if isinstance(error, OSError | MemoryError | RefusedError):
-        return orders.Failed(ticket, "resource", f"{who}: {str(error) or 'out of memory'}")
-    log.error("%s failed", who, exc_info=error)
-    return orders.Failed(ticket, "defect", f"{who}: {error!r}")
 
 
 def _in_background(function: Callable[..., None], *arguments: object) -> None:

@@ -248,6 +248,10 @@ class Shutdown(_NodeMessage, frozen=True):
     """End the node."""
 
 
+class Leaving(_NodeMessage, frozen=True):
+    """From an agent: its node ends, so nobody need wait for it to come back."""
+
+
 class JobActivity(_NodeMessage, frozen=True):
     """What one job's ranks on one machine did since the last heartbeat."""
 

@@ -1,0 +1,30 @@
+"""What a node tells the leader of an error in one of its processes."""
+
+import logging
+
+from qshard.cluster.node.limits import KilledForkerError, lasting_cause
+from qshard.cluster.protocol import orders
+from qshard.errors import AttemptError, CorruptionError, InputError, RefusedError
+from qshard.storage.ledger import DamagedError
+
+log = logging.getLogger(__name__)
+
+
+def failure_of(error: Exception, ticket: int, who: str) -> orders.Failed:
+    if isinstance(error, InputError):
+        return orders.Failed(ticket, "input", str(error))
+    if isinstance(error, DamagedError):
+        return orders.Failed(ticket, "stored", str(error))
+    if isinstance(error, KilledForkerError):
+        return orders.Failed(ticket, "crash", f"{who}: {error}")
+    if cause_and_remedy := lasting_cause(error):
+        message = f"{who}: {str(error) or 'out of memory'}. {cause_and_remedy}"
+        return orders.Failed(ticket, "limit", message)
+    if isinstance(error, AttemptError):
+        cause: orders.Cause = "link" if error.suspects else "resource"
+        cause = "corruption" if isinstance(error, CorruptionError) else cause
+        return orders.Failed(ticket, cause, f"{who}: {error}", error.suspects)
+    if isinstance(error, OSError | MemoryError | RefusedError):
+        return orders.Failed(ticket, "resource", f"{who}: {str(error) or 'out of memory'}")
+    log.error("%s failed", who, exc_info=error)
+    return orders.Failed(ticket, "defect", f"{who}: {error!r}")
