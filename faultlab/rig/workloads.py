@@ -20,7 +20,7 @@ Storage: TypeAlias = Literal["full", "sector", "irrep"]
 
 ELECTRON_WORKLOADS = "sector-electrons", "dense-electrons"
 
-_CHAINS = {"wide": 20, "excitations": 20, "lucj": 16, "crowd": 26}
+_CHAINS = {"wide": 20, "wider": 24, "excitations": 20, "lucj": 16, "crowd": 26}
 _BONDS = {"full": [1], "sector": [2, 4, 6], "irrep": [2, 4, 6, 8]}
 
 
@@ -65,7 +65,7 @@ def workload(name: str, storage: Storage = "full") -> Workload:
 
     `wide` has shards of 2 MiB on 4 ranks, which they swap in place. `crowd` keeps 256 ranks busy.
     `excitations` is `wide` with a circuit for which a sector takes direct exchanges, and
-    `lucj` a shorter chain with one for which it swaps spins.
+    `lucj` a shorter chain with one for which it swaps spins. `wider` is `wide` on 24 qubits.
 
     Water is too small for electron passes, so `sector-electrons` and `dense-electrons` are on a
     larger molecule. The first keeps its electron counts. `frames` is on the smallest molecule for

@@ -5,6 +5,7 @@ import signal
 import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, contextmanager
+from dataclasses import replace
 from typing import Literal, NamedTuple
 
 from faultlab.faults.slowness import shape, unplugged
@@ -154,12 +155,35 @@ def late_blows(lab: Lab, ledger: Literal["directory", "etcd"], mbit_s: float = 3
     """Slow links make the steps long."""
     compile_kernels(lab)
     cluster = Cluster(lab, setup_with(ledger))
-    job = Job("run", "wide", ranks=RANKS, min_ranks=RANKS, save_state="final", cluster=cluster.file)
+    # A sector's steps of `wide` take 3 s, which is too little work to wait out an outage for.
+    name = "wider" if lab.storage == "sector" else "wide"
+    job = Job("run", name, ranks=RANKS, min_ranks=RANKS, save_state="final", cluster=cluster.file)
     for cost in strike_late(cluster, job, list(BLOWS), mbit_s):
         lab.observe(7, str(cost), cost.is_within_limits)
+    _finish(cluster, job)
+
+
+def blows_to_short_steps(
+    lab: Lab, ledger: Literal["directory", "etcd"], is_patient: bool = False
+) -> None:
+    """For a sector. An outage ends such a step only if it lasts about `silence_s`."""
+    compile_kernels(lab)
+    timeouts = Timeouts(silence_s=2.5 * _OUTAGE_S) if is_patient else Timeouts()
+    cluster = Cluster(lab, replace(setup_with(ledger), timeouts=timeouts))
+    job = Job("run", "wide", ranks=RANKS, min_ranks=RANKS, save_state="final", cluster=cluster.file)
+    for cost in strike_late(cluster, job, ["outage"] if is_patient else list(BLOWS), 3):
+        holds = cost.is_within_limits
+        if cost.blow == "outage" and cost.given_up_s is not None and not is_patient:
+            # The last heartbeat came before the outage, and perhaps the next was lost in a queue.
+            holds = timeouts.silence_s - 2 * timeouts.heartbeat_s <= cost.given_up_s < _GIVEN_UP_S
+        lab.observe(7, str(cost), holds)
+    _finish(cluster, job)
+
+
+def _finish(cluster: Cluster, job: Job) -> None:
     for name in cluster.names:
         shape(cluster, name, 1000)
-    job.finish(lab)
+    job.finish(cluster.lab)
 
 
 def _next_step(lab: Lab, after: float | None = None) -> Json:

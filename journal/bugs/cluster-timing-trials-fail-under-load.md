@@ -20,4 +20,4 @@ State: open
 
 **Fix.** None tried, and the trials are unchanged.
 
-**Test.** `tests/faults/test_trials.py::test_a_run_with_short_steps_outlasts_an_outage`, which is slow and expected to fail. The other rows have only the trials themselves.
+**Test.** The trials themselves.

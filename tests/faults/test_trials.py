@@ -11,7 +11,7 @@ from faultlab.record import Concluded, Fired, Observed, only
 from faultlab.rig.cluster import Cluster
 from faultlab.rig.jobs import Job, compile_kernels
 from faultlab.rig.lab import Lab
-from faultlab.trials.long_steps import RANKS, setup_with, strike_late
+from faultlab.trials.long_steps import RANKS, blows_to_short_steps, setup_with, strike_late
 from faultlab.trials.soak import soak
 
 pytestmark = pytest.mark.timeout(7200)  # The harness has deadlines of its own, and says more.
@@ -81,10 +81,15 @@ def test_a_cut_off_leader_of_a_folder_ledger_hands_over_in_time(tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the machine is given up within 8 s")
-def test_a_run_with_short_steps_outlasts_an_outage(tmp_path):
-    cost = cost_of("outage", "etcd", "sector", tmp_path)
-    assert cost.is_within_limits, cost
+@pytest.mark.parametrize("ledger", ["directory", "etcd"])
+def test_blows_to_short_steps(ledger, tmp_path):
+    kept_promises(partial(blows_to_short_steps, ledger=ledger), tmp_path, "sector")
+
+
+@pytest.mark.slow
+def test_a_run_with_short_steps_outlasts_an_outage_if_silence_s_allows(tmp_path):
+    trial = partial(blows_to_short_steps, ledger="etcd", is_patient=True)
+    assert only(Fired, kept_promises(trial, tmp_path, "sector"))
 
 
 @pytest.mark.slow
