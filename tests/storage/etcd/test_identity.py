@@ -17,7 +17,7 @@ from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.member_status import ask_member_statuses
 from qshard.cluster.etcd.wal import WriteAheadLog
 from qshard.storage.backends import open_ledger
-from qshard.storage.etcd.access import url
+from qshard.storage.etcd.access import site_client, url
 from qshard.storage.ledger import UnavailableError
 from qshard.wire.cluster_file import Coordinator, SiteEtcd, Timeouts
 from tests.support.etcd import (
@@ -297,6 +297,34 @@ def test_a_survivor_whose_seat_still_has_a_removed_member_is_revived(tmp_path, m
         assert saved_steps(cluster) == 5
 
 
+@pytest.mark.parametrize("others", ["run", "restart", "have lost one"])
+def test_a_member_that_is_rolled_back_to_when_it_was_alone_never_starts_from_that(tmp_path, others):
+    """It would elect itself, and the next member that starts would take it for the quorum."""
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
+        commit_steps(cluster, 2)
+        eventually(lambda: MemberDisk(cluster.folders[0]).seat)
+        cluster.stop(0)
+        shutil.copytree(data := cluster.folders[0] / "data", snapshot := tmp_path / "snapshot")
+        cluster.start(0)
+        change_hosts(cluster, 1, new_host(), new_host())
+        commit_steps(cluster, 3)
+        eventually(lambda: not any(MemberDisk(f).unchecked_copy() for f in cluster.folders))
+        cluster.await_serving(0, 1, 2)
+        stopped = (0,) if others == "run" else (0, 1, 2)
+        cluster.stop(*stopped)
+        shutil.rmtree(data)
+        snapshot.rename(data)
+        if others == "have lost one":
+            stopped = 0, 1
+            (cluster.folders[1] / SOLE_SURVIVOR_FILE).touch()
+        since = len(cluster.news)
+        cluster.start(*stopped)
+        await_news(cluster, "member 0 (restarts|has moved its old files)", since)
+        assert not any("member 0 restarts" in line for line in cluster.news[since:])
+        cluster.await_serving(*stopped)
+        assert saved_steps(cluster) == 5
+
+
 def test_a_lone_member_may_move(tmp_path):
     with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
         commit_steps(cluster, 3)
@@ -328,6 +356,22 @@ def test_a_sites_etcd_is_told_from_another(shared_etcd, tmp_path):
         with pytest.raises(UnsharedLedgerError, match="does not find the ledger that it knew"):
             SharingProof(file, 0, second, tmp_path).require()
         SharingProof(file, 0, again, tmp_path).require()
+
+
+def test_a_site_member_without_a_quorum_is_not_preferred_to_a_restored_etcd(shared_etcd, tmp_path):
+    def as_site(*endpoints):
+        names = "authority.pem", "holder.pem", "holder.pem"
+        site = SiteEtcd(endpoints, *(str(shared_etcd.folders[0] / name) for name in names))
+        return closing(site_client(site, 60))
+
+    lost = EtcdCluster(tmp_path, **PATIENT)
+    lost.use(replace(lost.file, secret=shared_etcd.file.secret))
+    with lost, as_site(lost.client.endpoints[0]) as before:
+        known = before.identity()
+        lost.stop(1, 2)
+        with as_site(lost.client.endpoints[0], shared_etcd.client.endpoints[0]) as after:
+            after.prefer(known)
+            assert after.identity() != known
 
 
 def test_a_sites_first_endpoint_is_not_believed_against_the_others(shared_etcd, tmp_path):

@@ -18,7 +18,7 @@ VOTER = 200, {"header": {}}
 
 @pytest.fixture
 def client_of(tmp_path):
-    """Each member is a status and the answer that it always gives."""
+    """Each member is an endpoint, or a status and the answer that it always gives."""
     authority, holder = tmp_path / "authority.pem", tmp_path / "holder.pem"
     authority.write_bytes(authority_pem(b"site"))
     holder.write_bytes(holder_pem(b"site", ["127.0.0.1"]))
@@ -40,7 +40,7 @@ def client_of(tmp_path):
         return f"https://127.0.0.1:{server.server_port}"
 
     def client(*members):
-        endpoints = tuple(start(*member) for member in members)
+        endpoints = tuple(each if isinstance(each, str) else start(*each) for each in members)
         return site_client(SiteEtcd(endpoints, str(authority), str(holder), str(holder)), 30)
 
     with ExitStack() as servers:
@@ -74,3 +74,9 @@ def test_certificates_are_checked_no_more_strictly_than_etcd_checks_them(client_
 def test_an_answer_without_a_header_is_passed_on(client_of):
     """The gateway leaves out whatever is empty."""
     assert client_of((200, {"count": "1"})).call("kv/range", {}) == {"count": "1"}
+
+
+@pytest.mark.parametrize("typo", ["https:// 127.0.0.1:1", "https://[::1:1", "https://127..0.1:1"])
+def test_a_mistyped_endpoint_is_passed_over(client_of, typo):
+    for members in (typo, VOTER), (VOTER, typo):
+        assert client_of(*members).call("kv/range", {}) == VOTER[1]

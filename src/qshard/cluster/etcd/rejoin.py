@@ -184,7 +184,8 @@ def _beside_quorum(me: int, statuses: Statuses, quorum: Quorum) -> MemberAction:
     if mine.has_history and mine.generation.ledger != generation.ledger:
         return MemberAction.AWAIT_ONE_LEDGER
     is_past = generation.continues(mine.generation, mine.position)
-    if mine.disk != "own" or not is_past or me not in quorum.voters:
+    is_voter = me in quorum.voters and not reports.is_outgrown(mine, len(quorum.voters))
+    if mine.disk != "own" or not is_past or not is_voter:
         return MemberAction.REPLACE
     is_spare = quorum.up_to_date >= majority(len(quorum.voters))
     return MemberAction.RESTART if is_spare else MemberAction.AWAIT_QUORUM

@@ -113,11 +113,17 @@ def newest_generation(statuses: Statuses) -> Generation | None:
     return newest.author if newest else None
 
 
+def is_outgrown(one: MemberStatus, voters: int) -> bool:
+    """Whether its files list so few members that they could elect beside a quorum of `voters`."""
+    return bool(one.voters) and len(one.voters) // 2 + voters // 2 + 2 <= voters
+
+
 def counted(statuses: Statuses, generation: Generation) -> dict[int, MemberStatus]:
     """As they count in `generation`.
 
     A disk that the cluster went on without counts as empty, and so does what its node saw. A
-    database that is ahead of every log would skip the entries that are written next.
+    database that is ahead of every log would skip the entries that are written next. Files from
+    before etcd grew could begin a ledger of their own.
     """
     found = {
         member: one
@@ -126,9 +132,13 @@ def counted(statuses: Statuses, generation: Generation) -> dict[int, MemberStatu
         for member, one in statuses.items()
     }
     sound = [one for one in found.values() if one.is_usable and one.applied <= one.position[1]]
-    _, last_index = max((one.position for one in sound), default=NOWHERE)
+    (_, last_index), voters = max(
+        ((one.position, len(one.voters)) for one in sound), default=(NOWHERE, 0)
+    )
     return {
-        member: one if one.applied <= last_index else replace(one, disk="useless")
+        member: one
+        if one.applied <= last_index and not is_outgrown(one, voters)
+        else replace(one, disk="useless")
         for member, one in found.items()
     }
 

@@ -61,9 +61,8 @@ class SiteClient(EtcdClient):
         )
 
     def _identity_of(self, member: int, timeout_s: float) -> str:
-        """A member needs no quorum for this."""
-        probe = {"key": b"health", "serializable": True}
-        return _identity_in(super().call_member(member, "kv/range", probe, timeout_s))
+        """This needs a quorum, so what is left of a lost etcd is never chosen."""
+        return _identity_in(super().call_member(member, "kv/range", {"key": b"health"}, timeout_s))
 
 
 def _identity_in(answer: Any) -> str:

@@ -74,13 +74,16 @@ class EtcdClient:
     ) -> Any:
         """One try at one member."""
         endpoint = self.endpoints[member]
-        connection = self._connection(member, timeout_s)
+        try:
+            connection = self._connection(member, timeout_s)
+        except (HTTPException, ValueError) as error:
+            raise UnavailableError(f"{endpoint!r} is no address: {error}") from error
         try:
             connection.request("POST", f"/v3/{method}", msgspec.json.encode(request))
             response = connection.getresponse()
             body = response.read()
             answer = msgspec.json.decode(body) if response.status == 200 else None
-        except (OSError, HTTPException, msgspec.DecodeError) as error:
+        except (OSError, HTTPException, UnicodeError, msgspec.DecodeError) as error:
             connection.close()
             self._drop_idle(member)
             raise UnavailableError(f"{endpoint}: {error}") from error
