@@ -13,4 +13,8 @@ State: fixed
 and PySCF's `kernel` fills in the mean field's irrep, so the triplet of water would have become ³A1 in place of ³B1. Those defaults are
 still dropped, and a message names the option that keeps them.
 
+The first fix kept too much, as independent testing by a model showed: PySCF's default counted as chosen in a loaded `Molecule`, and after
+`cas.ci = None`, so singlet CH2 was 55 mHa high. A molecule now keeps only an FCIDUMP's irrep, and the solver's `orbsym` tells whether it
+has run. No release had that bug.
+
 **Test.** `tests/chemistry/test_irrep_of_another_spin.py`

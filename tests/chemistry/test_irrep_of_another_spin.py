@@ -60,3 +60,13 @@ def test_a_default_does_not_narrow_another_spin(water, tmp_path):
     path = written(water, "A1", tmp_path / "FCIDUMP", molpro_orbsym=True)
     assert energy_of_triplet(path, active_space=(4, 4)) == triplet(water, "B1")
     assert energy_of_triplet(casci(water).run()) == triplet(water, "B1")
+
+
+def test_pyscf_s_default_stays_one_without_the_ci_vector_and_in_a_molecule(water):
+    cas = casci(water).run()
+    cas.ci = None
+    assert energy_of_triplet(cas) == triplet(water, "B1")
+    methylene = gto.M(atom="C 0 0 0; H 0 0.94 0.53; H 0 -0.94 0.53", spin=2, symmetry=True)
+    loaded = qshard.load_molecule(mcscf.CASCI(methylene.RHF().run(), 4, 4).run())
+    assert loaded.target.irrep
+    assert qshard.load_molecule(loaded, multiplicity=1).target.irrep is None

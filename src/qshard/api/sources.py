@@ -109,8 +109,9 @@ def _with_multiplicity(molecule: Molecule, multiplicity: int, source: Any) -> Mo
     )
     if group and asked.irrep is not None and changed.target.irrep is None:
         name = group.irrep_name(asked.irrep)
-        if has_chosen_wfnsym(source) if hasattr(source, "fcisolver") else asked.irrep:
-            is_numbered = group.name.startswith("ORBSYM")
+        is_numbered = group.name.startswith("ORBSYM")
+        is_isym = is_numbered and asked.irrep  # Another molecule's may be PySCF's default.
+        if has_chosen_wfnsym(source) if hasattr(source, "fcisolver") else is_isym:
             return molecule.with_target(multiplicity, name if is_numbered else asked.irrep)
         log.info("With this spin the state may have any symmetry; --irrep %s keeps it.", name)
     return replace(changed, target=replace(changed.target, unmet=asked.unmet))

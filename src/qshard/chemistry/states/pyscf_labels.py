@@ -74,7 +74,8 @@ def with_target_of_cas(molecule: Molecule, cas: Any) -> Molecule:
 def has_chosen_wfnsym(cas: Any) -> bool:
     """If none was set, PySCF's `kernel` puts the number of its mean field's irrep there."""
     wfnsym, field = cas.fcisolver.wfnsym, cas._scf
-    if isinstance(wfnsym, str) or cas.ci is None or not hasattr(field, "get_wfnsym"):
+    is_unused = getattr(cas.fcisolver, "orbsym", None) is None  # `kernel` sets that too.
+    if isinstance(wfnsym, str) or is_unused or not hasattr(field, "get_wfnsym"):
         return True
     return bool(wfnsym != field.get_wfnsym())
 
