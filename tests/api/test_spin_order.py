@@ -7,6 +7,7 @@ from msgspec.structs import replace
 import qshard
 from qshard import chemistry
 from qshard.api.circuit_fit import check_circuit_fits
+from qshard.api.starts import start_for
 from qshard.chemistry.point_groups import Target
 from qshard.formats import parse_qasm, write_qasm
 
@@ -115,3 +116,13 @@ def test_the_reference_tells_the_order_of_pair_excitations(order, start, cluster
 def test_pair_excitations_in_the_other_order_get_a_warning(order, caplog):
     check_circuit_fits(pairs_of(order)[1], LIH, "interleaved")
     assert ("--spin-order blocked" in caplog.text) == (order == "blocked")
+
+
+@pytest.mark.parametrize("read", ["blocked", "interleaved"])
+@pytest.mark.parametrize("order", ["blocked", "interleaved"])
+def test_determinants_do_not_hide_the_order_of_a_circuit(order, read, caplog):
+    whole = qshard.build_ansatz("uccsd", LIH, order).circuit
+    for circuit in whole, pairs_of(order)[1], replace(whole, gates=whole.gates[2:]):
+        caplog.clear()
+        start_for(LIH, {"200": 0.8, "020": -0.6}, circuit, read)
+        assert (f"--spin-order {order}" in caplog.text) == (order != read)

@@ -29,10 +29,7 @@ def check_circuit_fits(circuit: Circuit, molecule: Molecule, spin_order: SpinOrd
         log.warning("warning: %s. Only the first %d are measured.", sizes, molecule.qubits)
         return
     [other_order] = set(get_args(SpinOrder)) - {spin_order}
-    reference, other_reference = (
-        sum(1 << qubit for qubit in reference_qubits(molecule, order))
-        for order in (spin_order, other_order)
-    )
+    reference, other_reference = (_reference(molecule, x) for x in (spin_order, other_order))
     if molecule.spinors or _first_determinant(circuit) == reference != other_reference:
         return  # The usual case, which needs no compiling.
     lowered = lower(circuit)
@@ -43,13 +40,7 @@ def check_circuit_fits(circuit: Circuit, molecule: Molecule, spin_order: SpinOrd
         return
     starts = lowered.initial, _first_determinant(circuit)
     if (other_ranges == wanted != ranges) or (reference != other_reference in starts):
-        log.warning(
-            "warning: the circuit seems to be in %s spin order, but the molecule is read as %s, so "
-            "the energy is not that of the intended state. Give --spin-order %s (spin_order=).",
-            other_order,
-            spin_order,
-            other_order,
-        )
+        _warn_of(other_order, spin_order)
     elif sum(molecule.electrons) not in _count_range(counts, (1 << circuit.qubits) - 1) or any(
         count not in possible for count, possible in zip(molecule.electrons, ranges, strict=True)
     ):
@@ -58,6 +49,34 @@ def check_circuit_fits(circuit: Circuit, molecule: Molecule, spin_order: SpinOrd
             "so its energy is not the molecule's. Check the electrons and the spin order.",
             *molecule.electrons,
         )
+
+
+def check_order_without_start(circuit: Circuit, molecule: Molecule, spin_order: SpinOrder) -> None:
+    """Determinants are placed in `spin_order`, so they would hide that the circuit has another."""
+    if molecule.spinors or circuit.qubits != molecule.qubits:
+        return
+    [other_order] = set(get_args(SpinOrder)) - {spin_order}
+    own, other = (_reference(molecule, order) for order in (spin_order, other_order))
+    if (first := _first_determinant(circuit)) == own != other:
+        return
+    lowered = lower(circuit)
+    keeps_own, keeps_other = (_keeps_spins(lowered, order) for order in (spin_order, other_order))
+    if keeps_other > keeps_own or (keeps_other == keeps_own and first == other != own):
+        _warn_of(other_order, spin_order)
+
+
+def _reference(molecule: Molecule, order: SpinOrder) -> int:
+    return sum(1 << qubit for qubit in reference_qubits(molecule, order))
+
+
+def _warn_of(other_order: str, spin_order: SpinOrder) -> None:
+    log.warning(
+        "warning: the circuit seems to be in %s spin order, but the molecule is read as %s, so "
+        "the energy is not that of the intended state. Give --spin-order %s (spin_order=).",
+        other_order,
+        spin_order,
+        other_order,
+    )
 
 
 def may_have_other_order(circuit: Circuit, order: SpinOrder, filled: set[int]) -> bool:

@@ -40,8 +40,13 @@ def start_for(
     determinants: DeterminantsLike | None,
     circuit: CircuitLike,
     spin_order: SpinOrder,
+    *,
+    is_trial: bool = False,
 ) -> Circuit:
-    """As `start_from`, but qubits beyond those of a molecule are no orbitals."""
+    """As `start_from`, but qubits beyond those of a molecule are no orbitals.
+
+    Unless the order `is_trial`, a circuit that has the other one gets a warning.
+    """
     loaded = load_circuit(circuit)
     if determinants is None:
         return loaded
@@ -59,6 +64,10 @@ def start_for(
                 "the circuit goes on from its X gates to a start of other determinants, so the "
                 "given ones cannot take their place. Give the circuit without that start"
             )
+    if isinstance(hamiltonian, Molecule) and not is_trial:
+        from qshard.api.circuit_fit import check_order_without_start  # It needs Numba.
+
+        check_order_without_start(loaded, hamiltonian, spin_order)
     return start.before(loaded)
 
 

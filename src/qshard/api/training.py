@@ -89,7 +89,7 @@ def train(
         stated = spin_order or stored_order
         if not (stated or entry) and warm_start is not None:
             circuit = load_circuit(circuit)
-            starting = partial(start_for, content, determinants, circuit)
+            starting = partial(start_for, content, determinants, circuit, is_trial=True)
             stated = inherited_order(connection, warm_start, circuit, starting)
         order, is_molecular = stated or "interleaved", isinstance(content, Molecule)
         notes = ChemistryNotes.of(earlier) if earlier and is_molecular else ChemistryNotes()
