@@ -14,5 +14,7 @@ of its comment.
 length, as does one beside a value that names one input. Another order is then obeyed or refused, as for exact names. Other prose that
 happens to mention the inputs is still skipped, since files that are right have it too.
 
+Further testing added plurals, elements that are counted from 1, a header without `#` in another case, and arrays that alternate.
+
 **Test.** `tests/formats/test_parameter_names.py::test_no_name_in_a_comment_gets_the_other_one_s_value`,
 `tests/formats/test_parameter_names.py::test_another_order_is_seen_in_any_spelling`

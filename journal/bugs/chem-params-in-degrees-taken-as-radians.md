@@ -11,4 +11,7 @@ State: fixed
 **Fix.** Degrees or multiples of π are refused where they are said of an input or of all values. They are not converted, since a circuit may
 multiply its inputs by π/180 itself.
 
+Further testing found that the first fix refused sound files (`# benzene_pi`, an input `t_pi`, a remark on a geometry's angles) and missed
+titles such as `# rotation angle (deg)`. Both are mended. A unit that is stated in other words is still not seen.
+
 **Test.** `tests/formats/test_parameter_names.py::test_values_in_another_unit_are_refused`

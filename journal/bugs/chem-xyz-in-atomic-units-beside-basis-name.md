@@ -15,5 +15,7 @@ quantity.
 The opposite mistake was found with it: `SCF (a.u.)` passed for a formula with a unit, and was read in bohr. No release did that. A formula
 must now have the file's elements, and a method or a basis alone beside `a.u.` is refused.
 
+Further testing added `R(H-H) = 1.4 a.u.`, `at 1.4 a.u.`, `R=1.4, atomic units`, a state without equals signs, and `M06-2X`.
+
 **Test.** `tests/formats/test_two_readings.py::test_atomic_units_among_unknown_words_are_refused`,
 `tests/formats/test_two_readings.py::test_a_basis_or_a_state_does_not_take_the_unit`

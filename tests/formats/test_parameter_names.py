@@ -227,6 +227,8 @@ def test_a_title_that_may_give_another_order_is_refused(read, title):
         "# {0} in rad, {1} in rad\n1 2\n",
         "# {0} / rad, {1} / rad\n1 2\n",
         "# {0}_opt {1}_opt\n1 2\n",
+        "{0} {1}\n1\n2\n",
+        "# parameter order is {0}, {1}\n1 2\n",
         "1 # first angle {0}\n2 # second angle {1}\n",
     ],
 )
@@ -243,6 +245,7 @@ def test_no_name_in_a_comment_gets_the_other_one_s_value(read, form, words):
     "text",
     [
         "# Gamma\n1\n2\n# Beta\n3\n4\n",
+        "# gammas\n1\n2\n# betas\n3\n4\n",
         "# order: Gamma(rad), Beta(rad)\n1\n2\n3\n4\n",
         "# these values are in the order gamma, beta\n1\n2\n3\n4\n",
     ],
@@ -259,6 +262,7 @@ def test_another_order_is_seen_in_any_spelling(read, text):
         *("# beta(deg) gamma(deg)", "# Gamma [°], Beta [°]", "# beta/pi gamma/pi", "# degrees"),
         *("# beta(rad) gamma(deg)", "# all angles are in degrees", "# in units of pi"),
         *("angle_deg", "# theta (deg)", "# units: degrees"),
+        *("# rotation angle (deg)", "name,degrees", ",angle_deg", "# optimum in units of pi"),
     ],
 )
 def test_values_in_another_unit_are_refused(read, title):
@@ -272,10 +276,28 @@ def test_values_in_another_unit_are_refused(read, title):
         *("# water at 104.5 deg", "# bond angle in degrees: 104.5", "# graph of degree 3"),
         *("# angles in [0, pi]", "# beta/pi = 0.16", "# converted from degrees", "# pi/6"),
         *("# angles in degrees, converted to radians", "# beta(ns) gamma(MHz)", "# 30 (deg)"),
+        *("# benzene_pi", "# r = 0.96, a = 104.5 (lengths in Angstrom, angles in degrees)"),
     ],
 )
 def test_a_unit_of_something_else_is_skipped(read, title):
     assert read(f"{title}\n0.5\n2.0\n", ["beta", "gamma"]) == [0.5, 2.0]
+
+
+def test_pi_may_be_a_value_or_part_of_a_name(read):
+    assert read("3.14159 # beta (pi)\n0.5 # gamma\n", ["beta", "gamma"]) == [3.14159, 0.5]
+    assert read("t,t_pi\n0.5,2.0\n", ["t_pi", "t"]) == [2, 0.5]
+
+
+@pytest.mark.parametrize("header", ["# b_1 b_2 a_1 a_2", "# b1 b2 a1 a2", "# b0 b1 a0 a1"])
+def test_a_comment_may_count_from_one(read, header):
+    assert read(f"{header}\n1 2 3 4\n", ["b[0]", "b[1]", "a[0]", "a[1]"]) == [1, 2, 3, 4]
+    assert read(f"{header}\n1 2 3 4\n", ["a[0]", "a[1]", "b[0]", "b[1]"]) == [3, 4, 1, 2]
+
+
+def test_arrays_that_alternate_by_their_remarks_are_refused(read):
+    text = "".join(f"0.5 # layer {k} {name}\n" for k in (1, 2) for name in ("beta", "gamma"))
+    with pytest.raises(InputError, match="another order"):
+        read(text, ["beta[0]", "beta[1]", "gamma[0]", "gamma[1]"])
 
 
 def test_a_circuit_may_take_degrees(read):

@@ -200,6 +200,7 @@ def test_atomic_units_are_bohr_if_nothing_else_can_have_them(comment, is_bohr):
     [
         *("LiH STO-3G in atomic units", "LiH 6-31G* (a.u.)", "LiH, cc-pVDZ, au", "R = 2 in a.u."),
         *("charge=0 mult=1 in a.u.", "mult=1, charge=0 in a.u.", "0 1 bohr", "0 1 LiH (a.u.)"),
+        *("R(Li-H) = 2.0 a.u.", "LiH at 2.0 a.u.", "R=2.0, atomic units", "charge 0 mult 1 in au"),
     ],
 )
 def test_a_basis_or_a_state_does_not_take_the_unit(comment):
@@ -221,6 +222,7 @@ def test_a_state_beside_a_unit_is_kept(comment):
         *("lithium hydride in atomic units", "stretched LiH (au)"),
         *("LiH RHF/STO-3G in a.u.", "LiH conformer-2 (a.u.)"),
         *("SCF (a.u.)", "MP2 (a.u.)", "RHF au", "HF STO-3G a.u.", "cc-pVDZ (a.u.)"),
+        "LiH M06-2X/def2-TZVP (a.u.)",
     ],
 )
 def test_atomic_units_among_unknown_words_are_refused(comment):

@@ -52,19 +52,20 @@ _FORMULA_AND_UNIT = re.compile(
     rf"(?:(?:in |units?\W+)?(?:bohrs?|{_AU})|units?\W+b)[\"')\].\s]*"
 )
 _BOND_IN_ATOMIC_UNITS = re.compile(
-    rf"(?i)(\b(?:r|r_?[a-z]{{1,4}}(?= *=)|d|bond|length|distance)\W+\d[\d.]*\s*[(\[]?)(?:in )?{_AU}"
+    r"(?i)(\b(?:[rd](?:\([a-z-]{2,5}\))?|r_?[a-z]{1,4}(?= *=)|at|bond|length|distance)"
+    rf"\W+\d[\d.]*\s*[(\[]?)(?:(?:in )?{_AU}|, (?:in )?{_AU}$)"
 )
 _LOOSE_ATOMIC_UNITS = re.compile(
     rf"(?i)(?:\bin |[(\[]|\bunits?\W+){_AU}|(?<!from )atomic units|\bbohr\W*$"
 )
 _QUANTITY = re.compile(
-    r"(?i)\d\.\d|(?<![^\W\d_])-\d|/\s*(?:a[.u0]|bohr|atomic)|(?:\bau|\.u\.?|bohr)\s*/|\b(?:e|t|gap|niels)\b"
+    r"(?i)\d\.\d|(?<!\w)-\d|/\s*(?:a[.u0]|bohr|atomic)|(?:\bau|\.u\.?|bohr)\s*/|\b(?:e|t|gap|niels)\b"
     r"|\b(?:energ|grad|forc|dipol|charg|field|time|veloc|mass|moment|hess|freq|polari|eigen)"
 )
 """What a unit may belong to, other than the positions."""
 _WITHOUT_UNIT = re.compile(
-    rf"(?i)^{_STATE}(?=\s)|\b(?:mult\w*|spin)\s*[=:]\s*\d\b(?!\.)"
-    rf"|\b(?:charge|chrg)\s*[=:]\s*[+-]?\d\b(?!\.|\s*[(\[]?{_AU})"
+    rf"(?i)^{_STATE}(?=\s)|\b(?:mult\w*|spin)[\s=:]+\d\b(?!\.)"
+    rf"|\b(?:charge|chrg)[\s=:]+[+-]?\d\b(?!\.|\s*[(\[]?{_AU})"
     r"|\b(?P<basis>sto-\dg|[36]-[23]11?\+*g|(?:aug-)?cc-p\w+|def2-\w+)\**(?:\([dpf\d,]+\))?"
 )
 """A charge, a multiplicity or a basis set."""

@@ -5,6 +5,7 @@ import unicodedata
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from functools import cached_property
+from itertools import chain
 from typing import Any, Self
 
 from qshard.errors import InputError
@@ -13,7 +14,8 @@ _NAME = re.compile(r"[^\W\d][\w\[\].-]*")
 _NOT_NAMES = ("nan", "inf", "infinity", "none", "null", "na", "pi", "π", "tau", "true", "false")
 _ELEMENT = re.compile(r"(?:_?\d++)++$")
 _UNIT = re.compile(r"(?:\([^\W\d]+\)|\[[^\W\d]+\]|/[^\W\d]+|_rad)\W*$")
-_TAGGED = re.compile(r"^(.+)_[a-z]{3,}$")
+_INDEX = re.compile(r"(?<=[^\W\d_])[_\[]?(\d{1,9})\]?$")
+_TAGGED = re.compile(r"^(.+(?=_[a-z]{3,}$)|.{3,}(?=s:?$))")
 _AFTER_TAG = re.compile(r"^[a-z]{3,}_(.+)$")
 _REMARK = re.compile(
     r"(?i)fixed|frozen|constant|unchanged|held|best|optim(?:al|i[sz]ed)|trained|tuned|fitted"
@@ -71,14 +73,20 @@ class ParameterNames:
         return None not in places and len(places) == len(words) == len(self)
 
     def meant_by(self, words: Sequence[str]) -> list[str] | None:
-        """Each parameter's name, if the words give all once but for their case or a unit."""
+        """Each parameter's name, if the words give all once but for their case or a unit.
+
+        They may count an array's elements from 1.
+        """
         if len(words) != len(self):
             return None
-        meant = [self._loosely(word, ParameterNames.place) for word in words]
-        return meant if self.are_all(meant) else None
+        respelled = ([_recounted(word, first) for word in words] for first in (0, 1))
+        for each in chain([words], respelled):
+            if self.are_all(meant := [self._loosely(word, ParameterNames.place) for word in each]):
+                return meant
+        return None
 
     def mentioned_by(self, word: str) -> str:
-        """The parameter that it names but for case, a unit or a tag as in `beta_opt`, or "".
+        """The parameter that it names but for case, a unit, a plural or a tag like `_opt`, or "".
 
         An array is told by its first element.
         """
@@ -95,8 +103,10 @@ class ParameterNames:
     def contradict(self, words: Sequence[str]) -> bool:
         """Whether values under these words, if taken by position, could go to other parameters."""
         is_moved = (self.place(word) not in (None, at) for at, word in enumerate(words))
-        if len(words) == len(self) and any(is_moved):
-            return True
+        return (len(words) == len(self) and any(is_moved)) or self.are_unsorted(words)
+
+    def are_unsorted(self, words: Sequence[str]) -> bool:
+        """Whether those that name parameters or arrays do so in another order than the circuit."""
         places = [place for word in words if (place := self.first_place(word)) is not None]
         return places != sorted(places)
 
@@ -133,6 +143,10 @@ def without_repeats(pairs: Iterable[tuple[str, Any]]) -> dict[str, Any]:
             raise InputError(f"the parameter {name!r} is given twice")
         values[name] = value
     return values
+
+
+def _recounted(word: str, first: int) -> str:
+    return _INDEX.sub(lambda index: f"[{int(index[1]) - first}]", word)
 
 
 def _key(name: str) -> str:

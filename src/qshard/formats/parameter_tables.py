@@ -17,7 +17,7 @@ _OTHER_ORDER = (
 )
 _NAMED_VALUE = re.compile(r"""["']?([^\W\d][\w\[\].-]*)["']?(?:\s*[=:,;]\s*|\s+)([^\s,;]+)[,;]?""")
 _UNIT = re.compile(r"\(\w+\)|\[\w+\]")
-_ORDER = re.compile(r"(?i)\bthe order\b|\bin order\b(?! to)|\border(?:ed as|:)|\bcolumns\b")
+_ORDER = re.compile(r"(?i)\bthe order\b|\bin order\b(?! to)|\border(?:ed as|:| is\b)|\bcolumns\b")
 _RADIANS = re.compile(r"(?i)(?:\bin |/ )rad(?:ians?)?\b")
 _SEPARATOR = re.compile(r"\s*[,;]\s*|\s+")
 _DECIMAL_COMMA = re.compile(r"[-+\N{MINUS SIGN}]?\d+,\d+(?:[eEdD][-+]?\d+)?")
@@ -54,7 +54,10 @@ def with_names_uncommented(text: str, path: FilePath, names: ParameterNames) -> 
         said += [word for word in mentioned if word not in said]
         if names.contradict(said) or (is_above and names.contradict_as_header(words)):
             raise located(path, place + 1, f"the comments {_OTHER_ORDER}")
-    if names.contradict(beside):
+    told = [{*map(names.mentioned_by, _words(each))} - {""} for each in beside]
+    if names.contradict(beside) or (
+        all(len(each) == 1 for each in told) and names.are_unsorted([min(each) for each in told])
+    ):
         raise InputError(f"{path}: the comments {_OTHER_ORDER}")
     return without_comments(text)
 
@@ -130,6 +133,8 @@ def _column_or_row(lines: _Lines, path: FilePath, names: ParameterNames) -> Any:
     header = _words(lines[0][1]) if len(lines) > 1 else []
     if not all(map(names.is_name, header)):
         header = []
+    elif names.contradict(meant := names.meant_by(header) or []):
+        header = meant
     (first, title), lines = lines[0] if header else (0, ""), lines[bool(header) :]
     if header and all(line.startswith(f'"{k}" ') for k, (_, line) in enumerate(lines, 1)):
         lines = [(number, line.partition(" ")[2]) for number, line in lines]  # R's write.table
