@@ -6,7 +6,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 ## Open
 
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
-- [A folder ledger's leader that loses only the network hands over late, and records a false loss](ledger-cut-off-folder-leader-hands-over-late.md)
 
 ## Partly fixed
 
@@ -18,7 +17,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
 - [A restored copy of a cluster removes the original's amplitudes from a common shard folder](operator-restored-copy-removes-originals-shards.md)
-- [`verify` of a sector with one spin took ten times a shard's size in memory](operator-verify-of-high-spin-sector-takes-memory.md)
+- [A restored copy of an etcd cluster removed its original's stored amplitudes](operator-restored-etcd-copy-removes-originals-shards.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
 - [With two faulty machines, or one that failed at random, a sound one was set aside (K20)](two-faulty-machines-frame-a-sound-one.md)
 
@@ -43,16 +42,27 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Sound machines can be set aside as slow, and some slow ones are never found (K31)](cluster-K31-slow-machines-misjudged.md)
 - [Some conserving circuits lose their sector (K28)](compiler-K28-conserving-circuit-loses-sector.md)
 - [A running node keeps its shard folder's file system from being unmounted](leader-idle-node-keeps-shard-mount-busy.md)
+- [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [A site's etcd is open to its clients, rank links lack forward secrecy, and a killed `--offline` leaves a copy (K27)](security-K27-stated-limits.md)
 
 ## Fixed
 
+- [A power or exponential of a matrix plus `qml.I()` had a wrong value](adapters-constant-on-no-wires-in-a-matrix.md)
+- [`convert` froze `qml.cond` on a trained parameter](adapters-convert-freezes-cond-on-a-parameter.md)
+- [`convert` refused a QNode that read `weights.shape`](adapters-convert-refuses-shape-of-weights.md)
 - [A unitary matrix in single precision was refused at some angles](adapters-float32-unitary-refused-at-some-angles.md)
 - [`MultiplexerStatePreparation` of a positive state lost the gradient of its phases](adapters-multiplexer-loses-phase-gradient.md)
 - [Gradients were NaN at zero amplitudes and equal singular values](adapters-nan-gradient-at-zero-amplitudes.md)
 - [Brackets in Qiskit's angles were multiplied out](adapters-qiskit-bracket-multiplied-out.md)
+- [A reversed controlled gate whose parts nearly commute ran in its old order](adapters-reversed-gate-with-small-angles.md)
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
+- [Determinants hid that a circuit has the other spin order](chem-determinants-hide-other-spin-order.md)
+- [Determinants were refused for an ansatz whose first rotation is fixed](chem-determinants-refused-if-first-rotation-is-fixed.md)
+- [Names in comments were missed if they had a capital, a unit or a tag](chem-params-capital-names-above-each-value.md)
+- [Parameters in degrees were taken as radians](chem-params-in-degrees-taken-as-radians.md)
+- [A blocked circuit of pair excitations met an interleaved Hamiltonian](chem-warm-start-of-paired-circuit-drops-spin-order.md)
+- [An XYZ file in atomic units was read in ångström if it named a basis or a charge](chem-xyz-in-atomic-units-beside-basis-name.md)
 - [A CAS object's `fcisolver.spin` was dropped](chemist-cas-spin-dropped.md)
 - [A crash in CCSD(T) cost the trained result](chemist-ccsd-traceback.md)
 - [CCSD(T) of Δ was the yardstick for Σ⁺](chemist-ccsdt-of-another-state.md)
@@ -73,6 +83,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An XYZ file in ångström was read in bohr](chemist-xyz-angstrom-read-as-bohr.md)
 - [`--spin 0` and `--charge 0` were dropped](chemist-zero-spin-option-ignored.md)
 - [k-points that were no mesh, or in another order, gave a wrong Hamiltonian](chemistry-irregular-k-points.md)
+- [`multiplicity=` dropped the source's `ISYM` or `wfnsym`](chemistry-multiplicity-drops-irrep.md)
 - [A minus before a bracketed pair reached only the real part](chemistry-negated-pair-coefficient.md)
 - [The two components of a Π state had different energies](chemistry-pi-components-differ.md)
 - [`solve` refused an earlier release's run of PySCF's open-shell FCIDUMP](chemistry-released-open-shell-fcidump-run-refused.md)
@@ -130,6 +141,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An XYZ file "in atomic units" was read in ångström](clients-xyz-in-atomic-units-read-as-angstrom.md)
 - [A repeated drain or lift took effect twice after 256 others (K30)](cluster-K30-late-drain-applied-twice.md)
 - [A run without `--ranks` stayed on one rank after its machines had returned](cluster-auto-ranks-never-grow-back.md)
+- [`cluster down` left a node running whose agent was just being restarted](cluster-down-misses-a-restarting-agent.md)
 - [`cluster down` left a cluster running whose coordinator was just being restarted](cluster-down-misses-a-restarting-coordinator.md)
 - [`cluster down` exited 0 though it had told no node on another machine](cluster-down-succeeds-with-nobody-told.md)
 - [`setup_s` could end a run whose set-up was only slow](cluster-setup-s-ends-work-that-gets-on.md)
@@ -181,6 +193,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An etcd member that aborted on its damaged database was restarted for ever](etcd-damaged-member-restarts-for-ever.md)
 - [`cluster down` on a restarting coordinator's own machine left the workers running](etcd-down-on-coordinators-machine-leaves-workers.md)
 - [`cluster down` did not wait for a coordinator that died while it was called](etcd-down-skips-wait-after-reset.md)
+- [All etcd members defragmented at once, and the ledger stood still](etcd-members-defragment-together.md)
 - [`--offline` counted a copy of a damaged database as a second vote](etcd-offline-believes-rejected-copy.md)
 - [A sound member gave up its database for a damaged one and its copy](etcd-returning-member-copies-damage.md)
 - [The manual's way out of a dispute failed beside a rejected copy](etcd-way-out-of-dispute-fails-beside-rejected-copy.md)
@@ -237,26 +250,32 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An etcd that aborted while another member was away stopped the ledger](ledger-aborted-member-waits-for-the-missing.md)
 - [A coordinator led a restored copy of a site's etcd](ledger-copy-of-site-etcd-is-led.md)
 - [A power cut while etcd grew from one member stopped it for good](ledger-crash-while-growing-wedges-etcd.md)
+- [A folder ledger's leader that lost only the network handed over late, and recorded a false loss](ledger-cut-off-folder-leader-hands-over-late.md)
 - [A damaged etcd database was copied to the members that replaced the others](ledger-damage-spreads-to-new-members.md)
 - [A dead coordinator's objection kept a new one from leading the right ledger](ledger-dead-coordinators-objection-stays.md)
 - [A bad sector under an old entry, a page or the plan stopped a run, or a whole cluster](ledger-eio-is-not-damage.md)
 - [Growing etcd stopped it for good if the first newcomer failed to start](ledger-failed-growth-wedges-etcd-for-good.md)
+- [A site's etcd was read through its first endpoint, though that led to a restored copy](ledger-first-endpoint-of-site-etcd-is-believed.md)
 - [One flipped bit in a position kept an intact cluster from starting](ledger-flipped-term-blocks-start.md)
 - [A waiting member of another ledger made the sound ones stop](ledger-foreign-member-stops-sound-quorum.md)
 - [A member that had just been sent a damaged database voted with it](ledger-fresh-copy-votes-in-reads.md)
 - [A lock file on a hung mount kept an agent from ending](ledger-hung-lock-file-blocks-agent.md)
 - [A lone coordinator confirmed steps on an empty mount point](ledger-lone-coordinator-leads-empty-folder.md)
+- [A lost page of notices hid a `--replan`, and the run then blamed a CPU](ledger-lost-page-hides-replan.md)
 - [A waiting member went on reporting a folder that had been moved away](ledger-moved-away-folder-still-reported.md)
 - [A new member never joined a large ledger while runs trained](ledger-new-member-never-joins-while-runs-train.md)
 - [The folders above a member's log were not synced](ledger-node-folders-not-synced.md)
 - [`--offline` believed one damaged member, and called it complete](ledger-offline-believes-one-damaged-member.md)
+- [`--offline` took the folders of removed members for those of missing ones](ledger-offline-counts-removed-members.md)
 - [`--offline` could not read an intact database beside a damaged old log](ledger-offline-fails-on-damaged-old-log.md)
 - [One flipped bit on one member made every read fail with a KeyError](ledger-one-bit-keyerror-stops-cluster.md)
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
 - [A replacement coordinator led a ledger that the other two rejected](ledger-replaced-coordinator-leads-wrong-site-etcd.md)
 - [A replaced host stayed a member of etcd, so one more loss stopped the ledger](ledger-replaced-host-stays-a-member.md)
+- [A member that was rolled back to when it was alone passed for the quorum](ledger-rolled-back-lone-member-takes-over.md)
 - [`delete` left what a cluster's run had saved as a folder](ledger-run-resumed-as-folder-leaves-shards.md)
+- [Asking every endpoint of a site's etcd chose a dead one, and met typing mistakes](ledger-site-endpoint-probe-regressions.md)
 - [Restarted coordinators led a snapshot of a site's etcd](ledger-site-etcd-identity-forgotten-at-restart.md)
 - [A lone member with a damaged log asked for a file that did nothing](ledger-sole-survivor-ignored-after-damaged-log.md)
 - [`sole-survivor` gave no quorum if a start took over 30 s](ledger-sole-survivor-lapses-before-revival.md)
@@ -266,6 +285,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One member that its peers could not reach kept the other two from a quorum](ledger-third-member-never-tries.md)
 - [Two replacement coordinators led another ledger than the third had](ledger-two-new-coordinators-lead-another-ledger.md)
 - [A member whose log gave a read error never joined anew](ledger-unreadable-log-member-never-rejoins.md)
+- [After an upgrade, three sound etcd members waited for an operator](ledger-upgrade-waits-for-old-copy.md)
 - [An upgraded cluster in which a host had been replaced could fail to start](ledger-upgraded-cluster-with-old-member-never-starts.md)
 - [A waiting member with a damaged log filled its disk with copies](ledger-waiting-member-fills-disk-with-copies.md)
 - [One zeroed block in a member's log lost confirmed steps](ledger-zeroed-block-loses-steps.md)
@@ -284,11 +304,13 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One node's hung shard mount kept every run with stored amplitudes from being resumed](operator-hung-drained-node-blocks-resume.md)
 - [`cluster init` with no hosts ended in a traceback](operator-init-without-hosts-traceback.md)
 - [`--offline` showed an old copy as if it were the ledger](operator-k4-offline-stale-in-silence.md)
+- [`stop` of a run on a read-only disk waited seven minutes, and said "for 0 s"](operator-keep-alives-prolong-a-failing-stop.md)
 - [A backup of a running etcd cluster restored members that differed](operator-live-etcd-backup-restores-differing-members.md)
 - [A run whose name's log was gone started again at step 1](operator-lost-name-log-restarts-run.md)
 - [After a new plan and a repair, `status` named files that had been removed](operator-manifest-names-removed-shards.md)
 - [Lost amplitudes on a small disk stopped a run, even with `--save-state never`](operator-never-still-writes-lost-amplitudes.md)
 - [An older run whose problem was damaged could no longer be resumed](operator-old-run-with-damaged-problem-refused.md)
+- [`cluster clear` and `metrics` gave up at one run whose folder was out of use](operator-one-runs-trouble-taken-for-the-clusters.md)
 - [One run that the nodes may not read made commands on all other runs fail](operator-one-unreadable-run-blocks-cluster.md)
 - [Ranks wrote a whole state into a backup that was put in a run's place](operator-ranks-write-into-backup.md)
 - [Ranks wrote a state into a backup whose contents had been put in a live run's folder](operator-ranks-write-into-restored-contents.md)
@@ -308,12 +330,14 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A sweep labelled u=0.5 as u_0, and an added point restarted all others](operator-sweep-labels-cut-and-changed.md)
 - [One unreadable run stopped a whole sweep](operator-sweep-one-damaged-point-stops-all.md)
 - [A sweep of a circuit cut its stored runs to 200 steps](operator-sweep-resets-steps-to-200.md)
+- [An I/O error in one run's `log` folder blocked new runs, `delete` and `drain`](operator-unlistable-run-blocks-cluster.md)
 - [A shard folder that was not really shared filled disks, and was called intact](operator-unshared-shard-folder-fills-disks.md)
 - [A queued run that the nodes may not write held up the others, and restarted the leader](operator-unwritable-run-restarts-leader.md)
 - [A lone etcd member that was upgraded and grown to three at once never started](operator-upgraded-lone-member-cannot-grow.md)
 - [`verify` called a cluster's sound run damaged when it was given as a folder](operator-verify-as-directory-calls-shards-missing.md)
 - [`verify` could call the discarded plan of a growing run damaged](operator-verify-calls-live-adapt-plan-lost.md)
 - [`verify` called a state intact that an earlier release had damaged while saving it](operator-verify-misses-damage-before-saving.md)
+- [`verify` of a sector with one spin took ten times a shard's size in memory](operator-verify-of-high-spin-sector-takes-memory.md)
 - [The test of a new machine between two rounds was refused by `--min-ranks`](ranks-adapt-detour-refused-by-min-ranks.md)
 - [A damaged plan of the round before ended a run that did not need it](ranks-adapt-last-plan-damaged-verify-intact.md)
 - [Planning ADAPT-VQE's next round took memory that admission did not count](ranks-adapt-round-exceeds-reservation.md)
@@ -356,12 +380,15 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A refused call on a shared Connection stopped another thread's training](requests-refused-call-stops-other-thread.md)
 - [A `simulate --run` that had been taken over took the run back](requests-replaced-simulation-takes-run-back.md)
 - [`resume --replan` failed every time if one node met a process limit](requests-replan-fails-on-one-limited-node.md)
+- [`cluster status` listed a run as failed while it was being deleted](run-being-deleted-was-listed-as-failed.md)
 - [`stop` and `delete` returned before the writers had tidied a shard folder](shards-removed-after-the-command-returns.md)
+- [Raising `silence_s` did not carry short steps through an outage](silence-s-did-not-apply-to-links.md)
 - [Each new range of seeds finds new faults in the leader (K19)](simulation-K19-new-faults-in-new-seeds.md)
 - [`cluster clear` called a new run unreadable, and could miss runs](simulation-clear-reads-the-queue-in-parts.md)
 - [A leader that was cut off dropped a queued run, and recorded nothing](simulation-cut-off-leader-drops-run.md)
 - [A replaced leader restarted a run whose stop it had just recorded](simulation-recorded-stop-undone.md)
 - [A sound machine was set aside, and a finished run was started again](simulation-seeds-18479-and-19353.md)
+- [A `stop` that waited for a hung disk held up commands on other runs](stop-held-up-other-runs-while-a-disk-hung.md)
 - [`stop` of a run on a read-only disk hung, and ended the leader](stop-of-a-read-only-run-hung-and-ended-the-leader.md)
 - [A rank that was stopped again and again was never named as slow](stopped-rank-not-named-slow.md)
 - [Any list of inputs in a JSON record reordered its `params`](storage-any-json-list-reorders-params.md)
@@ -382,4 +409,5 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Water in joules converged 38 hartree below full CI](training-small-unit-drops-terms.md)
 - [SPSA failed for good once its learning rate had underflowed](training-spsa-rate-underflow.md)
 - [A gradient below 2e-22 counted as zero](training-tiny-gradient-read-as-zero.md)
+- [`verify` hung when an agent ran out of memory](verify-hung-when-an-agent-ran-out-of-memory.md)
 - [Checks that waited for a shard folder used up the leader's threads](waiting-verifies-used-up-the-leaders-threads.md)
