@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from qshard.cluster.coordinator.stragglers import Replacement
+from qshard.cluster.coordinator.pace import Sample
+from qshard.cluster.coordinator.stragglers import Replacement, StragglerDetector
 from tests.support.gauges import USUAL_BYTES_PER_S, Watch
 
 
@@ -149,6 +150,20 @@ def test_nobody_is_named_for_noise_or_congestion(machines):
         sent = rng.uniform(1e6, 2e7) * (1 - np.eye(machines))
         watch.second(passes_s, 0.1, sent, link_s * (sent > 0))
     assert not watch.blamed and not watch.meter.slow_pairs
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two slow samples are enough")
+@pytest.mark.parametrize("times", [1, 4])
+def test_among_links_that_lose_packets_only_a_slow_one_is_named(times):
+    """Real ones of 10 Mbit/s changed by a factor of about two from one second to the next."""
+    rng, detector, named = np.random.default_rng(0), StragglerDetector("abcd"), {}
+    for second in range(1000):
+        links = rng.lognormal(0, 0.65, 4) * [1, times, 1, 1]
+        sample = Sample(np.ones(4), np.array([np.ones(4), links]), np.array([[0.0] * 4, [1.0] * 4]))
+        for each in detector.observe(sample):
+            if each.is_proven(2, caution=1):
+                named.setdefault(each.name, second)
+    assert [*named] == ["b"] * (times > 1) and all(second < 30 for second in named.values())
 
 
 def ordinary_links(seed, machines=512):
