@@ -18,7 +18,7 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from qshard.cluster.etcd import launch, program
+from qshard.cluster.etcd import launch, program, seats
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.ledger import FencedError, UnavailableError
@@ -418,6 +418,31 @@ def test_a_member_is_revived_at_the_first_try_beside_one_that_hangs(tmp_path):
             cluster.start(0, 1)
             assert saved_steps(cluster) == 3
         assert sum("takes its old identity" in line for line in cluster.news[since:]) == 1
+
+
+def test_a_member_is_revived_only_once_the_survivor_has_loaded_its_log(tmp_path, monkeypatch):
+    def versions(*arguments):
+        asked.append(found := ask(*arguments) if len(asked) > 2 else {"etcdcluster": "not_decided"})
+        return found
+
+    def launch_noting(program, file, index, *rest):
+        answers_before.setdefault(index, asked.copy())
+        return real_launch(program, file, index, *rest)
+
+    asked, answers_before, ask, real_launch = [], {}, seats._ask_as_peer, launch.launch
+    with EtcdCluster(tmp_path, ledger_s=90) as cluster:
+        commit_steps(cluster, 3)
+        cluster.await_serving(0)
+        cluster.stop(0, 1, 2)
+        shutil.rmtree(cluster.folders[1])
+        monkeypatch.setattr(seats, "_LOADING_S", 600)
+        monkeypatch.setattr(seats, "record_seat_as_peer", lambda *_: None)
+        monkeypatch.setattr(seats, "_ask_as_peer", versions)
+        monkeypatch.setattr(launch, "launch", launch_noting)
+        (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
+        cluster.start(0, 1)
+        assert saved_steps(cluster) == 3
+    assert answers_before[1][-1]["etcdcluster"].startswith("3.")
 
 
 def test_a_first_start_without_a_member_needs_an_operators_word(tmp_path):

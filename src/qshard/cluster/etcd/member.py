@@ -227,6 +227,9 @@ class EtcdMember:
                 self._propose(statuses)
             if action in (MemberAction.FOUND, MemberAction.REVIVE, MemberAction.REPLACE):
                 assert generation
+                if action is MemberAction.REVIVE:
+                    head = rejoin.survivor(statuses, generation)
+                    await seats.await_loaded(self._cluster, head, generation)
                 return await asyncio.to_thread(self._join, action, via, statuses, generation)
             if now > began + regroup_s:
                 # What stopped etcd may have passed.
@@ -350,6 +353,7 @@ class EtcdMember:
         """Returns when this member serves nothing, and a restart may change that."""
         hung_s, pause_s = 0.0, 2 * _POLL_S
         started_at = time.monotonic()
+        joined_at = started_at + self._silent_peers_s
         while hung_s < self._hang_s:
             await asyncio.sleep(pause_s)
             began = time.monotonic()
@@ -371,7 +375,8 @@ class EtcdMember:
             self._waiting = ""
             if is_stuck and began > (self._served_at or started_at) + _NO_QUORUM_S:
                 self._waiting = self._say(advice.describe_no_quorum(self._cluster, running))
-            is_at_fault = await self._is_at_fault(statuses, quorum)
+            may_be_joining = not (quorum or self._served_at) and began < joined_at
+            is_at_fault = await self._is_at_fault(statuses, quorum) and not may_be_joining
             hung_s = hung_s + pause_s + min(time.monotonic() - began, ASK_S) if is_at_fault else 0.0
         hung_s, self._hang_s, self._was_interrupted = self._hang_s, 2 * self._hang_s, True
         return f"has served nothing for {hung_s:g} s, and is started again"

@@ -159,11 +159,17 @@ def overruled(statuses: Statuses) -> list[Testimony]:
     return reports.objections(counted, generation.ledger, max(usable, default=NOWHERE))
 
 
-def voters_to_revive(statuses: Statuses, generation: Generation) -> tuple[str, ...]:
-    """The members with which `MemberAction.REVIVE` must start, since etcd compares the lists."""
+def survivor(statuses: Statuses, generation: Generation) -> int:
+    """The member beside which `MemberAction.REVIVE` starts."""
     newest = reports.newest_usable(reports.counted(statuses, generation))
     assert newest is not None
-    return statuses[newest].voters or statuses[newest].addresses
+    return newest
+
+
+def voters_to_revive(statuses: Statuses, generation: Generation) -> tuple[str, ...]:
+    """The members with which `MemberAction.REVIVE` must start, since etcd compares the lists."""
+    newest = statuses[survivor(statuses, generation)]
+    return newest.voters or newest.addresses
 
 
 def copies_a_database(
