@@ -8,6 +8,7 @@ import pytest
 
 from qshard.cluster.protocol.options import Options
 from qshard.optimizers.settings import OptimizerSettings
+from qshard.rank.requests import Evaluate
 from qshard.wire.cluster_file import Timeouts
 from tests.simulation import nodes
 from tests.simulation.etcd import Line
@@ -25,8 +26,8 @@ class UncutLine(Line):
 
 
 @contextmanager
-def training(folder, monkeypatch, step_s):
-    """Three coordinators with no ranks, and five workers, well into a run."""
+def training(folder, monkeypatch, step_s, is_request=False):
+    """Three coordinators with no ranks, and five workers, well into a run or a request."""
     monkeypatch.setattr(nodes, "Line", UncutLine)
     world = World(0)
     with _isolated(world):
@@ -35,7 +36,14 @@ def training(folder, monkeypatch, step_s):
             node.boot()
         user = User(cluster, NO_FAULTS, None, [], 0)
         settings = OptimizerSettings(), 10**6, "never", Options(ranks=2, min_ranks=2)
-        user._process.spawn(lambda: user.client.train("a", _problem(1), np.zeros(1), *settings))
+
+        def submit():
+            if is_request:
+                user.client.session(_problem(1), settings[-1]).request(Evaluate(np.zeros(1)))
+            else:
+                user.client.train("a", _problem(1), np.zeros(1), *settings)
+
+        user._process.spawn(submit)
         let_pass(world, 30 + 0.4 * step_s)
         assert said(world, "2 ranks started on n3, n4")
         world.lines.clear()
@@ -69,4 +77,13 @@ def test_a_leader_outlasts_a_cut_that_is_shorter_than_its_lease(tmp_path, monkey
             let_pass(world, Timeouts().lease_s - 1.1 * Timeouts().heartbeat_s)
             cluster.leader.host.reconnect()
             let_pass(world, 4.03)
+        assert not said(world, "leads in term")
+
+
+def test_idle_nodes_do_not_depose_the_leader_of_a_long_request(tmp_path, monkeypatch):
+    with training(tmp_path, monkeypatch, 1000, is_request=True) as (world, cluster):
+        (host := cluster.leader.host).is_cut_off = True
+        let_pass(world, Timeouts().silence_s - 1.1 * Timeouts().heartbeat_s)
+        host.reconnect()
+        let_pass(world, 10)
         assert not said(world, "leads in term")

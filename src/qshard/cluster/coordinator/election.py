@@ -53,20 +53,24 @@ class Lease(Struct, frozen=True):
 class _CutOffWatch:
     """A leader that has lost the network may still renew its lease in a shared folder."""
 
-    def __init__(self) -> None:
+    def __init__(self, tick_s: float) -> None:
+        self._tick_s = tick_s
         self._reached_at: dict[int, float] = {}
         self._looks = 0
 
     def is_cut_off(self, lease: Lease, keep_alives: Collection[KeepAlive]) -> bool:
         """Whether most of its nodes have missed it at two heartbeats in a row. Call at each look.
 
-        Those that it has lately given up still count, or a minority could pass for most.
+        Those that it has lately given up still count, or a minority could pass for most. Idle
+        nodes do not outvote one that would sooner wait, as one does with a long request.
         """
         now = self._reached_at[lease.reach] = clock.now()
         nodes = max(n for n, at in self._reached_at.items() if now - at <= LONGEST_TIMEOUT_S)
         missing = sum(each.silent_term == lease.term for each in keep_alives)
         self._looks = self._looks + 1 if 2 * missing > nodes else 0
-        return self._looks > _LOOKS_PER_HEARTBEAT
+        work_s = max((each.work_s for each in keep_alives if not each.misses_leader), default=0.0)
+        is_worth_it = self._looks * self._tick_s >= scaled_timeout_s(0.0, work_s)
+        return self._looks > _LOOKS_PER_HEARTBEAT and is_worth_it
 
 
 class Election:
@@ -121,7 +125,7 @@ class LedgerElection(Election):
     ) -> None:
         tick_s = self._timeouts.heartbeat_s / _LOOKS_PER_HEARTBEAT
         number, unchanged_s, outreached_s, in_flight_s = None, 0.0, 0.0, 0.0
-        watch = _CutOffWatch()
+        watch = _CutOffWatch(tick_s)
         while True:
             try:
                 seen = await self._in_thread(self._register.load) or Lease()
