@@ -73,7 +73,9 @@ end_cluster() {
     # The client, if it still runs, only watches.
     kill "${client:-}" 2>/dev/null || true
     scancel --signal=TERM "$SLURM_JOB_ID" || true
-    wait "$nodes" || true
+    # A dead or hung node never reports its end. SLURM kills what is left when the job ends.
+    local deadline=$((SECONDS + 30))
+    while ((SECONDS < deadline)) && kill -0 "$nodes" 2>/dev/null; do sleep 0.2; done
 }
 requeue() {
     echo "The time limit is near. Saved steps are kept, and the job is queued again."
@@ -85,10 +87,27 @@ requeue() {
 trap end_cluster EXIT
 trap requeue USR1
 
+cleared=$home/job-$SLURM_JOB_ID.cleared
+((${SLURM_RESTART_COUNT:-0})) || rm -f "$cleared"
 qshard cluster status "$cluster" --wait-for "$workers" --timeout 600
-if ((${SLURM_RESTART_COUNT:-0} == 0)); then
+command=("$@")
+if [[ ! -e $cleared ]]; then
     qshard cluster clear "$cluster" # The run of a cancelled job would go on, ahead of this one.
+    touch "$cleared"
+elif [[ $(qshard cluster status "$cluster" --json) == *'"queue":["'* ]]; then
+    # The run has stored these options, and `resume` may have changed them since.
+    command=()
+    while (($#)); do
+        case ${1%%=*} in
+        --steps | --save-state | --min-ranks | --priority | --threads | --transport)
+            [[ $1 == *=* ]] || shift
+            ;;
+        --replan) ;;
+        *) command+=("$1") ;;
+        esac
+        shift
+    done
 fi
-qshard "$@" --cluster "$cluster" --ranks $((workers * slots)) --spares $((spares * slots)) &
+qshard "${command[@]}" --cluster "$cluster" --ranks $((workers * slots)) --spares $((spares * slots)) &
 client=$!
 wait "$client"

@@ -1,0 +1,84 @@
+"""The batch script's own logic, with stand-ins for SLURM's commands and for qshard."""
+
+import os
+import signal
+import subprocess
+from contextlib import suppress
+
+import pytest
+
+from tests.examples.test_slurm import SCRIPT
+from tests.support.slurm import wait_until
+
+STAND_INS = {
+    "scontrol": 'echo "scontrol $*" >>calls; echo NodeAddr=127.0.0.1',
+    "scancel": "[ -e hung ] || kill $(cat srun.pid)",
+    "srun": "echo $$ >srun.pid; exec sleep 600 >/dev/null 2>&1",
+    "qshard": """
+echo "qshard $*" >>calls
+case "$*" in
+*--wait-for*) until [ -s srun.pid ]; do sleep 0.05; done; [ ! -e early ] ;;
+*status*--json*) cat status ;;
+train*) if [ -e long ]; then touch training; exec sleep 600; fi; exit 7 ;;
+esac""",
+}
+COMMAND = "train c.qasm h.txt --steps 1500 --run a --priority=3 --replan --json"
+
+
+@pytest.fixture
+def start(tmp_path):
+    for name, text in STAND_INS.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{text}\n")
+        (tmp_path / name).chmod(0o755)
+    (tmp_path / "qshard-runs").mkdir()
+    started = []
+
+    def start(restarts, queue=""):
+        (tmp_path / "status").write_text(f'{{"queue":[{queue}]}}')
+        for name in "calls", "srun.pid":
+            (tmp_path / name).write_text("")
+        job = {"JOB_ID": 5, "JOB_NUM_NODES": 3, "JOB_NODELIST": "n", "RESTART_COUNT": restarts}
+        environment = {f"SLURM_{name}": str(value) for name, value in job.items()}
+        environment |= {"SLURMD_NODENAME": "n", "PATH": f"{tmp_path}:{os.environ['PATH']}"}
+        command = "bash", SCRIPT, *COMMAND.split()
+        started.append(subprocess.Popen(command, cwd=tmp_path, env=environment, process_group=0))
+        return started[-1]
+
+    yield start
+    for each in started:
+        with suppress(ProcessLookupError):
+            os.killpg(each.pid, signal.SIGKILL)
+        each.wait()
+
+
+def calls_in(folder):
+    return (folder / "calls").read_text()
+
+
+def test_a_restart_leaves_a_queued_runs_length_and_options_as_they_are(start, tmp_path):
+    for restarts, queue, sent in [
+        (0, "", COMMAND),
+        (1, "", COMMAND),
+        (2, '"a"', "train c.qasm h.txt --run a --json"),
+    ]:
+        assert start(restarts, queue).wait() == 7
+        assert f"qshard {sent} --cluster" in calls_in(tmp_path)
+        assert ("cluster clear" in calls_in(tmp_path)) == (restarts == 0)
+
+
+def test_a_job_that_was_requeued_while_it_started_still_stops_older_runs(start, tmp_path):
+    (tmp_path / "early").touch()
+    assert start(0).wait() == 1
+    (tmp_path / "early").unlink()
+    assert start(1, '"cancelled"').wait() == 7
+    assert "cluster clear" in calls_in(tmp_path) and COMMAND in calls_in(tmp_path)
+
+
+def test_a_hung_node_does_not_prevent_the_requeue(start, tmp_path):
+    for name in "hung", "long":
+        (tmp_path / name).touch()
+    job = start(0)
+    wait_until((tmp_path / "training").exists)
+    job.send_signal(signal.SIGUSR1)
+    job.wait(100)
+    assert "scontrol requeue 5" in calls_in(tmp_path)
