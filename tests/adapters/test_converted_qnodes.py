@@ -158,6 +158,51 @@ def test_a_branch_that_pennylane_takes_on_a_parameter_is_refused(choose):
         convert(energy, 0.3, 0.8)
 
 
+def layered(angles_of):
+    @qml.qnode(qml.device("default.qubit", 4))
+    def energy(*arguments):
+        for wire, angle in enumerate(angles_of(*arguments)):
+            qml.RY(angle, wire)
+        return qml.expval(qml.dot([1, 2, 3, 4], [*map(qml.Z, range(4))]))
+
+    return energy
+
+
+def test_a_float_that_is_updated_in_place():
+    def ramp(angle, step):
+        for _ in range(4):
+            yield angle
+            angle += step
+            step /= 2
+
+    assert_same_function(layered(ramp))
+
+
+@pytest.mark.parametrize("is_float", [np.isscalar, lambda x: isinstance(x, float)])
+def test_a_branch_on_the_type_of_a_float_is_refused(is_float):
+    with pytest.raises(InputError, match="cannot be traced"):
+        convert(layered(lambda x: [x] * (4 if is_float(x) else 1)), 0.4)
+
+
+@pytest.mark.parametrize(
+    "angles_of",
+    [
+        lambda a, b: a + b["x"],
+        lambda a, _: 2 * a,
+        lambda a, _: a if isinstance(a, list) else a[:1],
+    ],
+)
+def test_a_list_that_means_something_else_as_an_array_is_refused(angles_of):
+    with pytest.raises(InputError, match="of a list than of an array"):
+        convert(layered(angles_of), [0.3, 0.5], {"x": [0.7, 0.2]})
+
+
+@pytest.mark.parametrize("angles_of", [lambda a: [*a[0], *a[1]], lambda a: 0.5 * a[:, 1]])
+def test_lists_with_one_meaning_convert(angles_of):
+    qnode, rows = layered(angles_of), [[0.3, 0.5], [0.7, 0.2]]
+    close(reference.energy_and_gradient(*convert(qnode, rows))[0], qnode(np.array(rows)))
+
+
 def test_a_trained_basis_rotation_is_refused():
     @qml.qnode(qml.device("default.qubit"))
     def energy(x):

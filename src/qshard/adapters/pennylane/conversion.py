@@ -62,7 +62,9 @@ def convert(qnode: Any, *args: Any, **kwargs: Any) -> Converted:
     start = _flat(trained)
     ends = np.cumsum([each.size for each in trained.values()], dtype=int)
 
-    def translated(point: Floats, is_traced: bool = False) -> tuple[Circuit, PauliSum | None]:
+    def translated(
+        point: Floats, is_traced: bool = False, keeps_lists: bool = False
+    ) -> tuple[Circuit, PauliSum | None]:
         with trace_stack.new_trace() as trace:
 
             def traced(values: Any, first: int) -> Any:
@@ -71,8 +73,11 @@ def convert(qnode: Any, *args: Any, **kwargs: Any) -> Converted:
             arrays = {}
             for (name, like), end in zip(trained.items(), ends.tolist(), strict=True):
                 values = point[end - like.size : end].reshape(like.shape).copy()
-                arrays[name] = traced(values, end - like.size) if is_traced else values
-            own = _replaced(args, lambda name, _: arrays[name])
+                arrays[name] = traced(values, end - like.size) if is_traced else values[()]
+            own = _replaced(
+                args,
+                lambda name, like: _nested_as(like, arrays[name]) if keeps_lists else arrays[name],
+            )
             return _translated(qnode, own, kwargs, traced, len(point))
 
     try:
@@ -100,7 +105,23 @@ def convert(qnode: Any, *args: Any, **kwargs: Any) -> Converted:
             "the QNode's gates or observable depend on its arguments in a way that cannot be "
             "traced, such as a branch on a value. Give them as keywords, which fixes them"
         ) from cause
+
+    try:
+        found, operator = translated(start, keeps_lists=True)
+    except (TypeError, AttributeError, LookupError, ValueError):
+        return Converted(circuit, hamiltonian, start)  # Its lists make sense only as arrays.
+    if not (_are_alike(circuit.bind(start), found) and _are_equal(hamiltonian, operator)):
+        raise InputError(
+            "the QNode makes other gates of a list than of an array with its numbers, as + and * "
+            "do. Join lists as in [*first, *second], or pass arrays if you mean their arithmetic"
+        )
     return Converted(circuit, hamiltonian, start)
+
+
+def _nested_as(like: Any, values: Any) -> Any:
+    if type(like) in (list, tuple):
+        return type(like)(map(_nested_as, like, values))
+    return values
 
 
 def _other_points(circuit: Circuit, start: Floats) -> Iterator[Floats]:
