@@ -9,7 +9,8 @@ And a space in a spare endpoint, which had never been used, ended every coordina
 
 **Cause.** The probe needed no quorum. An address that `http.client` rejects raised an error that nothing caught.
 
-**Fix.** Only an etcd with a quorum can be chosen. An endpoint that is no address counts as one that does not answer.
+**Fix.** Only an etcd with a quorum can be chosen. One without still counts against the others: our first try passed over it, and took a copy while the real etcd lacked a quorum.
+An endpoint that is no address counts as one that does not answer.
 A standby that ran before the restore stays with the lost etcd, as it did before, so the manual now says to restart the nodes.
 
 **Test.** `tests/storage/etcd/test_identity.py::test_a_site_member_without_a_quorum_is_not_preferred_to_a_restored_etcd` and `tests/storage/etcd/test_site.py::test_a_mistyped_endpoint_is_passed_over`.

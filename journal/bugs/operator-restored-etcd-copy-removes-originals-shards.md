@@ -11,4 +11,6 @@ State: partly fixed
 **Fix.** The cluster file's `data_folder` stands for that path, in the mark and in the places that its file lists. A copy that runs with the original's very cluster file is
 still taken for the original, like a clone of a disk. A node's own `--data-folder` cannot enter the mark, since all nodes must agree on it.
 
+**Cost.** Cluster files that spell `data_folder` differently count as other clusters. A run's files then stay after `delete` while no node has the spelling under which they were saved.
+
 **Test.** `tests/cluster/test_lost_files.py::test_a_restored_copy_spares_the_files_of_an_etcd_at_the_same_addresses`. With the same cluster file it is an expected failure.

@@ -325,6 +325,26 @@ def test_a_member_that_is_rolled_back_to_when_it_was_alone_never_starts_from_tha
         assert saved_steps(cluster) == 5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="by its own file it asks nobody")
+def test_a_lone_member_does_not_start_from_a_snapshot_that_has_its_cluster_file_too(tmp_path):
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
+        commit_steps(cluster, 2)
+        eventually(lambda: MemberDisk(cluster.folders[0]).seat)
+        cluster.stop(0)
+        shutil.copytree(data := cluster.folders[0] / "data", snapshot := tmp_path / "snapshot")
+        cluster.start(0)
+        alone = cluster.file
+        change_hosts(cluster, 1, new_host(), new_host())
+        commit_steps(cluster, 3)
+        cluster.stop(0)
+        shutil.rmtree(data)
+        snapshot.rename(data)
+        since, cluster.file = len(cluster.news), alone
+        cluster.start(0)
+        await_news(cluster, "member 0 (restarts|waits:|has moved)", since)
+        assert not any("member 0 restarts" in line for line in cluster.news[since:])
+
+
 def test_a_lone_member_may_move(tmp_path):
     with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
         commit_steps(cluster, 3)
@@ -369,9 +389,14 @@ def test_a_site_member_without_a_quorum_is_not_preferred_to_a_restored_etcd(shar
     with lost, as_site(lost.client.endpoints[0]) as before:
         known = before.identity()
         lost.stop(1, 2)
-        with as_site(lost.client.endpoints[0], shared_etcd.client.endpoints[0]) as after:
+        with as_site(lost.client.endpoints[0], *shared_etcd.client.endpoints[:2]) as after:
             after.prefer(known)
             assert after.identity() != known
+        with (
+            as_site(shared_etcd.client.endpoints[0], *lost.client.endpoints[:2]) as tied,
+            pytest.raises(UnavailableError, match="different etcd clusters"),
+        ):
+            tied.identity()
 
 
 def test_a_sites_first_endpoint_is_not_believed_against_the_others(shared_etcd, tmp_path):

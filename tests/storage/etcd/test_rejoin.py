@@ -16,7 +16,7 @@ from qshard.cluster.etcd.rejoin import (
     next_generation,
     overruled,
 )
-from qshard.cluster.etcd.reports import MemberStatus
+from qshard.cluster.etcd.reports import MemberStatus, counted
 
 EMPTY = MemberStatus("useless", (0, 0), False)
 OWN = MemberStatus("own", (5, 100), False)
@@ -260,3 +260,14 @@ def test_the_first_quorum_always_holds_the_newest_log(size):
         voters = [one for one, action in decided if one.running or action is MemberAction.RESTART]
         assert len(voters) == majority and EMPTY not in voters
         assert max(one.position for one in voters) == max(one.position for one in statuses)
+
+
+@pytest.mark.parametrize(("size", "disk"), [(3, "own"), (5, "useless")])
+def test_a_list_of_three_is_outgrown_only_while_the_cluster_file_has_five(size, disk):
+    """After a power cut in a shrink, or when a growth is undone, the lists differ too."""
+    five = tuple("abcde")
+    statuses = {
+        member: MemberStatus("own", (2, 9), False, voters=five[:listed], addresses=five[:size])
+        for member, listed in enumerate([5, 5, 3])
+    }
+    assert counted(statuses, Generation())[2].disk == disk

@@ -114,7 +114,11 @@ def newest_generation(statuses: Statuses) -> Generation | None:
 
 
 def is_outgrown(one: MemberStatus, voters: int) -> bool:
-    """Whether its files list so few members that they could elect beside a quorum of `voters`."""
+    """Whether its files list so few members that they could elect beside a quorum of `voters`.
+
+    Members that the cluster file no longer has cannot take part, and may have been removed already.
+    """
+    voters = min(voters, len(one.addresses) or voters)
     return bool(one.voters) and len(one.voters) // 2 + voters // 2 + 2 <= voters
 
 

@@ -2,7 +2,7 @@
 
 import ssl
 from collections import Counter
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Any
 
 from qshard.errors import InputError
@@ -43,26 +43,34 @@ class SiteClient(EtcdClient):
         return answer
 
     def _choose(self, member: int, timeout_s: float) -> str:
-        """The preferred etcd, the only one that answers, or that of most endpoints."""
-        found = {member: self._identity_of(member, timeout_s)}
-        for other in range(len(self.endpoints)):
-            if other != member and self._preferred not in found.values():
-                with suppress(UnavailableError):
-                    found[other] = self._identity_of(other, timeout_s)
-        if self._preferred in found.values():
-            return self._preferred
-        ((commonest, count),) = Counter(found.values()).most_common(1)
-        if count == len(found) or 2 * count > len(self.endpoints):
-            return commonest
-        other = next(other for other in found if found[other] != found[member])
-        raise RejectedError(
-            f"{self.endpoints[member]} and {self.endpoints[other]} are different etcd clusters, "
-            "and one may be a restored copy. Check the cluster file's endpoints"
-        )
+        """The preferred etcd, the only one that answers, or that of most endpoints.
 
-    def _identity_of(self, member: int, timeout_s: float) -> str:
-        """This needs a quorum, so what is left of a lost etcd is never chosen."""
-        return _identity_in(super().call_member(member, "kv/range", {"key": b"health"}, timeout_s))
+        One without a quorum may be lost for good. It is never chosen, but it counts against others.
+        """
+        found: dict[int, str] = {}
+        serving: set[str] = set()
+        for each in dict.fromkeys([member, *range(len(self.endpoints))]):
+            with suppress(UnavailableError) if found else nullcontext():
+                found[each] = self._identity_of(each, timeout_s, needs_quorum=False)
+            if each in found and found[each] not in serving:
+                with suppress(UnavailableError):
+                    serving.add(self._identity_of(each, timeout_s, needs_quorum=True))
+            if self._preferred in serving:
+                return self._preferred
+        ((commonest, count),) = Counter(found.values()).most_common(1)
+        if count < len(found) and 2 * count <= len(self.endpoints):
+            other = next(other for other in found if found[other] != found[member])
+            raise RejectedError(
+                f"{self.endpoints[member]} and {self.endpoints[other]} are different etcd "
+                "clusters, and one may be a restored copy. Check the cluster file's endpoints"
+            )
+        if commonest not in serving:  # As a timeout, so that a slow etcd gets longer next time.
+            raise UnavailableError("the site's etcd has no quorum") from TimeoutError()
+        return commonest
+
+    def _identity_of(self, member: int, timeout_s: float, needs_quorum: bool) -> str:
+        probe = {"key": b"health", "serializable": not needs_quorum}
+        return _identity_in(super().call_member(member, "kv/range", probe, timeout_s))
 
 
 def _identity_in(answer: Any) -> str:

@@ -1,0 +1,14 @@
+# A machine that returns from a snapshot of its lone time, with its cluster file, leads beside the real cluster
+
+State: open
+
+**Found by** an independent attempt to break [our fix](ledger-rolled-back-lone-member-takes-over.md), by a model.
+
+**How it showed.** etcd had grown from one member to three, and the cluster had no worker. The first machine went back to a snapshot from before that, and led its old ledger.
+A client with the present file took it for the leader, found a run missing, and had 30 steps of another confirmed. Those went to `etcd/superseded` when the machine rejoined.
+
+**Cause.** With one coordinator in its file, the member asks nobody. Only a worker's record holds it back. Clients do not compare the leader's list of coordinators with their own.
+
+**Fix.** None tried, since it was found minutes before the release. A client could refuse a leader that has other coordinators, and the other members could pass on their positions.
+
+**Test.** `tests/storage/etcd/test_identity.py::test_a_lone_member_does_not_start_from_a_snapshot_that_has_its_cluster_file_too`, which is expected to fail.
