@@ -164,16 +164,16 @@ def late_blows(lab: Lab, ledger: Literal["directory", "etcd"], mbit_s: float = 3
 
 
 def blows_to_short_steps(
-    lab: Lab, ledger: Literal["directory", "etcd"], is_patient: bool = False
+    lab: Lab, ledger: Literal["directory", "etcd"], raised: Sequence[str] = ()
 ) -> None:
     """For a sector. An outage ends such a step only if it lasts about `silence_s`."""
     compile_kernels(lab)
-    timeouts = Timeouts(silence_s=2.5 * _OUTAGE_S) if is_patient else Timeouts()
+    timeouts = Timeouts(**dict.fromkeys(raised, 2.5 * _OUTAGE_S))
     cluster = Cluster(lab, replace(setup_with(ledger), timeouts=timeouts))
     job = Job("run", "wide", ranks=RANKS, min_ranks=RANKS, save_state="final", cluster=cluster.file)
-    for cost in strike_late(cluster, job, ["outage"] if is_patient else list(BLOWS), 3):
+    for cost in strike_late(cluster, job, ["outage"] if raised else list(BLOWS), 3):
         holds = cost.is_within_limits
-        if cost.blow == "outage" and cost.given_up_s is not None and not is_patient:
+        if cost.blow == "outage" and cost.given_up_s is not None and not raised:
             # The last heartbeat came before the outage, and perhaps the next was lost in a queue.
             holds = timeouts.silence_s - 2 * timeouts.heartbeat_s <= cost.given_up_s < _GIVEN_UP_S
         lab.observe(7, str(cost), holds)

@@ -18,6 +18,6 @@ State: partly fixed
 **The outage.** The manual gives a silent machine up after `silence_s`, which is 8 s, unless the step has run for longer. The rule is that of
 4f6ec22. The trial is meant for long steps, but a sector's took 3 s. It now has 24 qubits, with the same limits. The short steps get the same six
 blows in a test of their own, where the outage may end the attempt, but not before `silence_s` less two heartbeats. The manual's remedy for short steps, a higher `silence_s`,
-[did not work](silence-s-did-not-apply-to-links.md), and does now.
+[did not work](silence-s-did-not-apply-to-links.md), and does now if `stall_s` is raised too.
 
 **Test.** `tests/faults/test_trials.py::test_long_trials` and `::test_blows_to_short_steps`, which are slow.

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from qshard.cluster.admin import standing as admin
 from qshard.cluster.admin.standing import cluster_down, init_cluster
 from qshard.cluster.coordinator.main import CoordinatorProcess
+from qshard.cluster.coordinator.roll_call import RollCall
 from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.node import agent
@@ -147,6 +148,25 @@ def test_cluster_down_does_not_wait_for_a_node_that_stays_away(standing, number,
     cluster.nodes.pop(1).wait(60)
     cluster_down(cluster.path)
     assert cluster.nodes.pop(0).wait(60) == 0
+
+
+def test_no_node_is_told_to_end_while_a_silent_one_is_waited_for():
+    agents = {Mock(silent_s=each): orders.KeepAlive(name=str(each)) for each in (0, 1, 1000)}
+    roll_call = RollCall("0", agents, replace(QUICK, connect_s=86400))
+    for channel, said in agents.items():
+        roll_call.note_arrival(said.name, channel)
+    _, sound, silent = agents
+    sound.silent_s = -1
+
+    async def end():
+        ending = asyncio.create_task(roll_call.end_nodes(orders.Shutdown()))
+        await asyncio.sleep(0.05)
+        assert not any(channel.post.called for channel in agents)
+        silent.silent_s = -1
+        await ending
+        assert [channel.post.call_count for channel in agents] == [1, 1, 1]
+
+    asyncio.run(end())
 
 
 def test_cluster_down_fails_if_it_leaves_a_worker_that_no_coordinator_can_tell(standing, tmp_path):

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from contextlib import suppress
 from typing import Any
 
@@ -24,12 +24,12 @@ class RollCall:
         self._awaited_until: dict[str, float] = {}
         """For each other node that may be running. Infinite while it is connected."""
         self._order: orders.Shutdown | None = None
-        self._is_told: Callable[[str], bool] = lambda _: False
+        """Once it is out, it also holds for those that come later."""
 
     def note_arrival(self, name: str, channel: Channel[Any]) -> None:
         if name != self._own_name:
             self._awaited_until[name] = math.inf
-        if self._is_told(name):
+        if self._order:
             channel.post(self._order)
 
     def note_loss(self, name: str) -> None:
@@ -40,23 +40,22 @@ class RollCall:
         self._awaited_until.pop(name, None)
 
     async def end_nodes(self, order: orders.Shutdown) -> None:
-        """This node goes last, since its end is this coordinator's."""
-        timeouts = self._timeouts
-        # Until the absent are back, all stay, so that no job meets a cluster that is half down.
-        await self._wait_while(lambda until: until < math.inf, timeouts.connect_s)
-        self._tell(order, lambda name: name != self._own_name)
-        await self._wait_while(lambda _: True, timeouts.silence_s + timeouts.connect_s)
-        self._tell(order, lambda _: True)
-
-    def _tell(self, order: orders.Shutdown, is_told: Callable[[str], bool]) -> None:
-        """It also holds for those that come later."""
-        for channel, said in self._agents.items():
-            if is_told(said.name) and not self._is_told(said.name):
-                channel.post(order)
-        self._order, self._is_told = order, is_told
-
-    async def _wait_while(self, is_due: Callable[[float], bool], most_s: float) -> None:
+        """All are told at once, so that no job meets a cluster that is half down."""
+        began = clock.now()
         with suppress(TimeoutError):
-            async with asyncio.timeout(most_s):
-                while any(clock.now() < at and is_due(at) for at in self._awaited_until.values()):
+            async with asyncio.timeout(self._timeouts.connect_s):
+                while self._is_any_missing(began):
                     await asyncio.sleep(_POLL_S)
+        self._order = order
+        for channel in self._agents:
+            channel.post(order)
+
+    def _is_any_missing(self, since: float) -> bool:
+        """An agent may have died so lately that its connection still looks open."""
+        now = clock.now()
+        awaited = {name for name, until in self._awaited_until.items() if now < until}
+        return awaited != {
+            said.name
+            for channel, said in self._agents.items()
+            if said.name in awaited and channel.silent_s < now - since
+        }

@@ -112,7 +112,8 @@ class Rank:
             f"{launch.run} {launch.ticket}",
             launch.transport,
             encrypt=cluster.encrypt_chunks,
-            silence_s=cluster.timeouts.silence_s,
+            # A cut link must show as one before the leader takes it for a stall.
+            silence_s=min(cluster.timeouts.silence_s, cluster.timeouts.stall_s),
         )
         self._team = Team(setup.threads)
         self._team.limit = setup.thread_limit
