@@ -1,6 +1,6 @@
 # Determinants were refused for an ansatz whose first rotation is fixed
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the chemistry inputs, by a model.
 
@@ -8,8 +8,12 @@ State: fixed
 
 **Cause.** Any CX before a fixed controlled RY was taken for a start.
 
-**Fix.** Only the gates that a start really has count: a rotation by an angle other than 0, of the lowest of the qubits that its CX gates
-join. A fixed excitation that is written in just that way is still refused before gates with parameters, since it is the same file as a
-start.
+**Fix.** Only the gates that a start really has count: a rotation by an angle other than 0, in a frame of CX gates from its own qubit. We
+first also required that qubit to be the lowest. That let determinants be applied on top of PennyLane's `StatePrep`, whose wires are
+reversed, and was undone.
 
-**Test.** `tests/api/test_two_starts.py::test_a_fixed_rotation_that_no_start_has_stays`
+**What stays.** Before gates with parameters, a Givens rotation by a fixed angle other than 0 is refused, since a start has the same gates.
+Make the angle an input.
+
+**Test.** `tests/api/test_two_starts.py::test_a_fixed_rotation_that_no_start_has_stays`,
+`tests/api/test_two_starts.py::test_a_start_on_wires_in_any_order_is_refused`, and an expected failure in that file

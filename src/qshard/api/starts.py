@@ -92,7 +92,7 @@ def _moves_of_a_start(circuit: Circuit) -> Iterator[bool]:
     for place, gate in enumerate(gates):
         if gate.name in ("ry", "cry") and gate.angles[0]:
             *controls, target = wires[place]
-            frame = [(target, control) for control in takewhile(target.__lt__, controls)]
+            frame = [(target, control) for control in controls]
             if any(flips[place - k : place] == frame[:k] for k in range(1, len(frame) + 1)):
                 after = zip(gates[place + 1 : place + 3], wires[place + 1 : place + 3], strict=True)
                 has_phase = any(x.name in _PHASES and {*on} == {*wires[place]} for x, on in after)
