@@ -17,4 +17,7 @@ The first fix kept too much, as independent testing by a model showed: PySCF's d
 `cas.ci = None`, so singlet CH2 was 55 mHa high. A molecule now keeps only an FCIDUMP's irrep, and the solver's `orbsym` tells whether it
 has run. No release had that bug.
 
+`solve` also refused an earlier release's run of such a command. It now goes on if the run's state has the irrep that is asked for. A run of
+another irrep is not the answer to that command, and goes on with `resume`, or with its own `--irrep`.
+
 **Test.** `tests/chemistry/test_irrep_of_another_spin.py`

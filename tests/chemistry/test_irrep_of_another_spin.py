@@ -1,11 +1,13 @@
 """A multiplicity does not undo the symmetry that a source asks for."""
 
 import pytest
+from msgspec.structs import replace
 from pyscf import gto, mcscf
 from pyscf.tools import fcidump
 
 import qshard
 from qshard import chemistry
+from qshard.api.notes import ChemistryNotes
 
 MOLPRO_IRREPS = {"A1": 1, "B1": 2, "B2": 3, "A2": 4}
 
@@ -70,3 +72,20 @@ def test_pyscf_s_default_stays_one_without_the_ci_vector_and_in_a_molecule(water
     loaded = qshard.load_molecule(mcscf.CASCI(methylene.RHF().run(), 4, 4).run())
     assert loaded.target.irrep
     assert qshard.load_molecule(loaded, multiplicity=1).target.irrep is None
+
+
+def test_an_earlier_run_that_dropped_isym_goes_on_as_the_state_it_is(water, tmp_path, monkeypatch):
+    def solved(irrep, steps):
+        path = written(water, irrep, tmp_path / "FCIDUMP", molpro_orbsym=True)
+        molecule = qshard.load_molecule(path, active_space=(4, 4), multiplicity=3)
+        return qshard.solve(molecule, run=tmp_path / "run", steps=steps, ranks=1)
+
+    with monkeypatch.context() as patch:  # Earlier releases stored no such mark.
+        as_stored = ChemistryNotes.stored
+        patch.setattr(
+            ChemistryNotes, "stored", lambda x: as_stored(replace(x, is_judged_as_asked=False))
+        )
+        solved("A1", 1)
+    with pytest.raises(qshard.InputError, match="another molecule, state"):
+        solved("A2", 2)
+    assert solved("B1", 2).status.step == 2

@@ -298,7 +298,8 @@ def _asked_of(
     """What a run's recipe has of the state that was asked for, and what older recipes may have.
 
     The oldest have the reference. Later ones have it for a lattice, k-points or a `Mole`,
-    unasked, and they have the irrep of PySCF's constant ISYM.
+    unasked, and they have the irrep of PySCF's constant ISYM, but not one that a multiplicity
+    dropped.
     """
     if isinstance(system, SpinLattice):
         return [None]
@@ -310,6 +311,8 @@ def _asked_of(
     older: list[object] = [(system.occupied, irrep)]
     if irrep is None and group and group.name == "ORBSYM":
         older.append((None, 0))
+    elif irrep is not None and system.target.multiplicity:
+        older.append((None, None))  # `is_same_state` checks that the run found this irrep.
     return [(None, irrep), *older * (not stored.is_judged_as_asked)]
 
 
