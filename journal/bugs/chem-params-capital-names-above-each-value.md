@@ -16,5 +16,7 @@ happens to mention the inputs is still skipped, since files that are right have 
 
 Further testing added plurals, elements that are counted from 1, a header without `#` in another case, and arrays that alternate.
 
+That at first refused remarks which alternate as the circuit's inputs do. They are read if each fits the input at its place.
+
 **Test.** `tests/formats/test_parameter_names.py::test_no_name_in_a_comment_gets_the_other_one_s_value`,
 `tests/formats/test_parameter_names.py::test_another_order_is_seen_in_any_spelling`

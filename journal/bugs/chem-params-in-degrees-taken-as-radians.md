@@ -14,4 +14,7 @@ multiply its inputs by π/180 itself.
 Further testing found that the first fix refused sound files (`# benzene_pi`, an input `t_pi`, a remark on a geometry's angles) and missed
 titles such as `# rotation angle (deg)`. Both are mended. A unit that is stated in other words is still not seen.
 
+The second fix took any title that ends in a unit, even `# radians, not in degrees`. Such a title must now be one word, or speak of an angle or
+of units of π.
+
 **Test.** `tests/formats/test_parameter_names.py::test_values_in_another_unit_are_refused`

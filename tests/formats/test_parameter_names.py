@@ -276,6 +276,8 @@ def test_values_in_another_unit_are_refused(read, title):
         *("# water at 104.5 deg", "# bond angle in degrees: 104.5", "# graph of degree 3"),
         *("# angles in [0, pi]", "# beta/pi = 0.16", "# converted from degrees", "# pi/6"),
         *("# angles in degrees, converted to radians", "# beta(ns) gamma(MHz)", "# 30 (deg)"),
+        *("# in radians, not in units of pi", "# radians, not in degrees", "# butadiene CAS (pi)"),
+        *("# active orbitals: sigma/pi", "# ethylene torsion scan (deg)", "# periodic in 2pi"),
         *("# benzene_pi", "# r = 0.96, a = 104.5 (lengths in Angstrom, angles in degrees)"),
     ],
 )
@@ -298,6 +300,13 @@ def test_arrays_that_alternate_by_their_remarks_are_refused(read):
     text = "".join(f"0.5 # layer {k} {name}\n" for k in (1, 2) for name in ("beta", "gamma"))
     with pytest.raises(InputError, match="another order"):
         read(text, ["beta[0]", "beta[1]", "gamma[0]", "gamma[1]"])
+
+
+@pytest.mark.parametrize("remark", ["layer {k} {name}", "{name}"])
+def test_remarks_may_alternate_as_the_inputs_do(read, remark):
+    pairs = [(k, name) for k in (0, 1) for name in ("gamma", "beta")]
+    text = "".join(f"{k}.5 # {remark.format(k=k, name=name)}\n" for k, name in pairs)
+    assert read(text, [f"{name}_{k}" for k, name in pairs]) == [0.5, 0.5, 1.5, 1.5]
 
 
 def test_a_circuit_may_take_degrees(read):

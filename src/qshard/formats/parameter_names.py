@@ -110,6 +110,13 @@ class ParameterNames:
         places = [place for word in words if (place := self.first_place(word)) is not None]
         return places != sorted(places)
 
+    def fit_their_places(self, mentioned: Sequence[str]) -> bool:
+        """Whether each of `mentioned_by` is the parameter at its place, or stands for its array."""
+        return len(mentioned) == len(self) and all(
+            self._places[word] in (place, self._arrays[_ELEMENT.sub("", _key(name))])
+            for place, (word, name) in enumerate(zip(mentioned, self.declared or (), strict=True))
+        )
+
     def contradict_as_header(self, words: Sequence[str]) -> bool:
         """The same for a line above the values, which may be a remark such as `gamma fixed`."""
         kept = [x for x in words if self.first_place(x) is not None or not _REMARK.fullmatch(x)]

@@ -55,9 +55,8 @@ def with_names_uncommented(text: str, path: FilePath, names: ParameterNames) -> 
         if names.contradict(said) or (is_above and names.contradict_as_header(words)):
             raise located(path, place + 1, f"the comments {_OTHER_ORDER}")
     told = [{*map(names.mentioned_by, _words(each))} - {""} for each in beside]
-    if names.contradict(beside) or (
-        all(len(each) == 1 for each in told) and names.are_unsorted([min(each) for each in told])
-    ):
+    own = [min(each) for each in told] if all(len(each) == 1 for each in told) else []
+    if (names.contradict(beside) or names.are_unsorted(own)) and not names.fit_their_places(own):
         raise InputError(f"{path}: the comments {_OTHER_ORDER}")
     return without_comments(text)
 

@@ -39,12 +39,13 @@ def refuse_other_units(text: str, path: FilePath, names: ParameterNames) -> None
 
 
 def _is_of_values(before: str, unit: str, after: str, names: ParameterNames) -> bool:
-    """Whether it follows an input or a word for all values, or ends a title without numbers."""
+    """Whether it follows an input or a word for all values, or ends a title of the values."""
     subject = _SUBJECT.findall(before)[0]
     if unit[0] == "_" and names.place(subject + unit) is not None:
         return False
     if names.mentioned_by(subject):
         return not (unit.lower() in ("(pi)", "(π)") and _REMARK.search(before))
     is_title = not after.strip() and not re.search(r"(?<![^\W_])\d", before)
-    is_title &= unit.lower() not in ("_pi", "in pi")
+    is_title &= unit.lower() not in ("_pi", "in pi", "in 2pi") and subject.lower() != "not"
+    is_title &= before.strip("#,; \t") == subject or subject.lower() == "angle" or " of " in unit
     return bool(is_title or _ALL_VALUES.fullmatch(subject)) and not _REMARK.search(before + after)
