@@ -98,6 +98,10 @@ elif [[ $(qshard cluster status "$cluster" --json) == *'"queue":["'* ]]; then
     # The run has stored these options, and `resume` may have changed them since.
     command=()
     while (($#)); do
+        case $1 in
+        --run) run=$2 ;;
+        --run=*) run=${1#*=} ;;
+        esac
         case ${1%%=*} in
         --steps | --save-state | --min-ranks | --priority | --threads | --transport)
             [[ $1 == *=* ]] || shift
@@ -107,6 +111,11 @@ elif [[ $(qshard cluster status "$cluster" --json) == *'"queue":["'* ]]; then
         esac
         shift
     done
+    if [[ ${command[0]} == train ]]; then # It must be given a length.
+        stored=$(qshard status "$run" --cluster "$cluster" --json)
+        [[ $stored =~ \"steps\":([0-9]+) ]]
+        command+=(--steps "${BASH_REMATCH[1]}")
+    fi
 fi
 qshard "${command[@]}" --cluster "$cluster" --ranks $((workers * slots)) --spares $((spares * slots)) &
 client=$!

@@ -90,6 +90,18 @@ def test_the_job_is_requeued_when_the_scripts_own_node_dies(slurm, tmp_path):
     assert_like_undisturbed_run(slurm, job, problem, tmp_path)
 
 
+def test_a_requeue_keeps_a_length_that_was_changed_meanwhile(slurm, tmp_path):
+    log, cluster = tmp_path / "out", tmp_path / "qshard-runs" / "cluster.toml"
+    job = submit(slurm, SmallProblem(tmp_path), tmp_path, 10**8)
+    wait_until(lambda: printed_steps(log))
+    qshard.resume("run", steps=10**9, detach=True, cluster=cluster)
+    slurm.run("scancel", "--batch", "--signal=USR1", job)
+    wait_until(lambda: slurm.job(job)["Restarts"] == "1")
+    before = printed_steps(log)[-1]["step"]
+    wait_until(lambda: printed_steps(log)[-1]["step"] > before + 100)
+    assert qshard.status("run", cluster=cluster).steps == 10**9
+
+
 def test_a_job_after_a_cancelled_one_ends_with_its_commands_exit_code(slurm, tmp_path):
     problem = SmallProblem(tmp_path)
     job = submit(slurm, problem, tmp_path, 10**9, run="cancelled")

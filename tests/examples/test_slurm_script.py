@@ -18,6 +18,7 @@ STAND_INS = {
 echo "qshard $*" >>calls
 case "$*" in
 *--wait-for*) until [ -s srun.pid ]; do sleep 0.05; done; [ ! -e early ] ;;
+status*) echo '{"step":9,"steps":4000}' ;;
 *status*--json*) cat status ;;
 train*) if [ -e long ]; then touch training; exec sleep 600; fi; exit 7 ;;
 esac""",
@@ -59,7 +60,7 @@ def test_a_restart_leaves_a_queued_runs_length_and_options_as_they_are(start, tm
     for restarts, queue, sent in [
         (0, "", COMMAND),
         (1, "", COMMAND),
-        (2, '"a"', "train c.qasm h.txt --run a --json"),
+        (2, '"a"', "train c.qasm h.txt --run a --json --steps 4000"),
     ]:
         assert start(restarts, queue).wait() == 7
         assert f"qshard {sent} --cluster" in calls_in(tmp_path)
