@@ -1,6 +1,6 @@
 # A machine that returns from a snapshot of its lone time, with its cluster file, leads beside the real cluster
 
-State: open
+State: partly fixed
 
 **Found by** an independent attempt to break [our fix](ledger-rolled-back-lone-member-takes-over.md), by a model.
 
@@ -9,6 +9,7 @@ A client with the present file took it for the leader, found a run missing, and 
 
 **Cause.** With one coordinator in its file, the member asks nobody. Only a worker's record holds it back. Clients do not compare the leader's list of coordinators with their own.
 
-**Fix.** None tried, since it was found minutes before the release. A client could refuse a leader that has other coordinators, and the other members could pass on their positions.
+**Fix.** Coordinators pass on the positions of the members that serve, and a member that is alone in its file heeds them like a worker's record. It then waits.
+It still starts if no other coordinator reaches it then, or if the others have no quorum. Two of five that go back to a file of three are not covered either.
 
-**Test.** `tests/storage/etcd/test_identity.py::test_a_lone_member_does_not_start_from_a_snapshot_that_has_its_cluster_file_too`, which is expected to fail.
+**Test.** `tests/storage/etcd/test_identity.py::test_a_lone_member_does_not_start_from_a_snapshot_that_has_its_cluster_file_too`. Its case with no coordinator in reach is expected to fail.

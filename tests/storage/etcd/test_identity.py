@@ -10,9 +10,11 @@ import pytest
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.sharing import SharingProof, UnsharedLedgerError
+from qshard.cluster.coordinator.witnesses import SupervisorLinks
 from qshard.cluster.etcd import maintenance, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.maintenance import replace_member, up_to_date_members
+from qshard.cluster.etcd.member import EtcdMember
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.member_status import ask_member_statuses
 from qshard.cluster.etcd.wal import WriteAheadLog
@@ -325,8 +327,26 @@ def test_a_member_that_is_rolled_back_to_when_it_was_alone_never_starts_from_tha
         assert saved_steps(cluster) == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="by its own file it asks nobody")
-def test_a_lone_member_does_not_start_from_a_snapshot_that_has_its_cluster_file_too(tmp_path):
+UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it asks nobody itself")
+
+
+@pytest.mark.parametrize("is_reached", [True, pytest.param(False, marks=UNHEARD)])
+def test_a_lone_member_does_not_start_from_a_snapshot_that_has_its_cluster_file_too(
+    tmp_path, is_reached
+):
+    async def start_beside_a_coordinator():
+        links = SupervisorLinks(cluster.file, [])
+        linking = asyncio.create_task(links.run())
+        while [*links.members.values()].count("running") < 2:
+            await asyncio.sleep(0.05)
+        if not is_reached:
+            linking.cancel()
+        cluster.members[0] = EtcdMember(alone, 0, cluster.folders[0], news.append, is_reached)
+        cluster.members[0].start()
+        while not any("restarts" in line or "waits:" in line for line in news):
+            await asyncio.sleep(0.05)
+        linking.cancel()
+
     with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
         commit_steps(cluster, 2)
         eventually(lambda: MemberDisk(cluster.folders[0]).seat)
@@ -339,10 +359,9 @@ def test_a_lone_member_does_not_start_from_a_snapshot_that_has_its_cluster_file_
         cluster.stop(0)
         shutil.rmtree(data)
         snapshot.rename(data)
-        since, cluster.file = len(cluster.news), alone
-        cluster.start(0)
-        await_news(cluster, "member 0 (restarts|waits:|has moved)", since)
-        assert not any("member 0 restarts" in line for line in cluster.news[since:])
+        news = []
+        asyncio.run(start_beside_a_coordinator())
+        assert "have seen later entries" in news[-1]
 
 
 def test_a_lone_member_may_move(tmp_path):

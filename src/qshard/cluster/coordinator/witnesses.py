@@ -146,7 +146,12 @@ class SupervisorLinks:
         highest = {each.ledger: each for each in sorted(heard, key=lambda each: each.position)}
         needed_s = _LISTENING_HEARTBEATS * self._cluster.timeouts.heartbeat_s
         has_listened = clock.now() - self._listening_since > max(needed_s, _LEAST_LISTENING_S)
-        return Testimonies(tuple(highest.values()), has_listened)
+        of_members = tuple(
+            Testimony(one.position, one.generation.ledger, f"coordinator {member}")
+            for member, one in self._statuses.items()
+            if one.is_serving and len(one.addresses) > 1
+        )
+        return Testimonies(tuple(highest.values()), has_listened, of_members=of_members)
 
     async def _keep_linked(self, member: int) -> None:
         timeouts = self._cluster.timeouts

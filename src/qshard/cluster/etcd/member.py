@@ -425,7 +425,7 @@ class EtcdMember:
             if isinstance(message, VoteQuery):
                 await channel.send(await self._voting_right(), ASK_S)
                 continue
-            for each in message.heard:
+            for each in message.heard + (() if self._others else message.of_members):
                 if each.position > self._testimonies.get(each.ledger, witness.Testimony()).position:
                     self._testimonies[each.ledger] = each
             self._has_listened |= message.has_listened

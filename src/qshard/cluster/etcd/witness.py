@@ -43,6 +43,8 @@ class Testimonies(Struct, frozen=True, tag=True):
     """It has run for long enough that every living node has reached it."""
     wants_audit: bool = False
     """From another supervisor: the members' databases differ."""
+    of_members: tuple[Testimony, ...] = ()
+    """The logs of those that serve. Only a member that takes itself for the only one needs them."""
 
 
 def recall(path: Path) -> Testimony:
