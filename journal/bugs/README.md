@@ -5,20 +5,24 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Open
 
-- [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
+- [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
 
 ## Partly fixed
 
+- [Determinants were refused for an ansatz whose first rotation is fixed](chem-determinants-refused-if-first-rotation-is-fixed.md)
 - [The active space of an FCIDUMP in Kohn-Sham or natural orbitals was not its writer's](chemistry-active-space-of-other-orbitals.md)
 - [PySCF's ISYM=1 was ignored, also where it was meant](chemistry-pyscf-isym-1-dropped-in-silence.md)
 - [Determinants were put in front of a start that the circuit prepares itself](clients-determinants-put-before-another-start.md)
+- [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
 - [Tiny differences that rebuilding removes count against no budget](compiler-rebuilding-noise-uncounted.md)
 - [A matrix that is unitary only at the point got a projected gradient](connectors-k6-projected-matrix-gradient.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
+- [A machine that returns from a snapshot of its lone time, with its cluster file, leads beside the real cluster](ledger-lone-snapshot-with-its-cluster-file-leads.md)
 - [A restored copy of a cluster removes the original's amplitudes from a common shard folder](operator-restored-copy-removes-originals-shards.md)
 - [A restored copy of an etcd cluster removed its original's stored amplitudes](operator-restored-etcd-copy-removes-originals-shards.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
+- [Raising `silence_s` did not carry short steps through an outage](silence-s-did-not-apply-to-links.md)
 - [With two faulty machines, or one that failed at random, a sound one was set aside (K20)](two-faulty-machines-frame-a-sound-one.md)
 
 ## Cannot be fixed here
@@ -43,13 +47,17 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Some conserving circuits lose their sector (K28)](compiler-K28-conserving-circuit-loses-sector.md)
 - [A running node keeps its shard folder's file system from being unmounted](leader-idle-node-keeps-shard-mount-busy.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
+- [Nodes and clients of different releases are not refused](operator-mixed-releases-are-not-refused.md)
 - [A site's etcd is open to its clients, rank links lack forward secrecy, and a killed `--offline` leaves a copy (K27)](security-K27-stated-limits.md)
 
 ## Fixed
 
 - [A power or exponential of a matrix plus `qml.I()` had a wrong value](adapters-constant-on-no-wires-in-a-matrix.md)
+- [`convert` added lists of angles where the QNode joins them](adapters-convert-adds-lists.md)
 - [`convert` froze `qml.cond` on a trained parameter](adapters-convert-freezes-cond-on-a-parameter.md)
+- [`convert` refused `theta /= 2` in a loop](adapters-convert-refuses-float-updated-in-place.md)
 - [`convert` refused a QNode that read `weights.shape`](adapters-convert-refuses-shape-of-weights.md)
+- [`convert` took the other branch of `isinstance(x, float)`](adapters-convert-takes-branch-on-type-of-float.md)
 - [A unitary matrix in single precision was refused at some angles](adapters-float32-unitary-refused-at-some-angles.md)
 - [`MultiplexerStatePreparation` of a positive state lost the gradient of its phases](adapters-multiplexer-loses-phase-gradient.md)
 - [Gradients were NaN at zero amplitudes and equal singular values](adapters-nan-gradient-at-zero-amplitudes.md)
@@ -58,7 +66,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
 - [Determinants hid that a circuit has the other spin order](chem-determinants-hide-other-spin-order.md)
-- [Determinants were refused for an ansatz whose first rotation is fixed](chem-determinants-refused-if-first-rotation-is-fixed.md)
 - [Names in comments were missed if they had a capital, a unit or a tag](chem-params-capital-names-above-each-value.md)
 - [Parameters in degrees were taken as radians](chem-params-in-degrees-taken-as-radians.md)
 - [A blocked circuit of pair excitations met an interleaved Hamiltonian](chem-warm-start-of-paired-circuit-drops-spin-order.md)
@@ -196,6 +203,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [All etcd members defragmented at once, and the ledger stood still](etcd-members-defragment-together.md)
 - [`--offline` counted a copy of a damaged database as a second vote](etcd-offline-believes-rejected-copy.md)
 - [A sound member gave up its database for a damaged one and its copy](etcd-returning-member-copies-damage.md)
+- [Beside a member that hung, an empty one needed up to four tries to join the survivor](etcd-revived-member-needs-several-tries.md)
 - [The manual's way out of a dispute failed beside a rejected copy](etcd-way-out-of-dispute-fails-beside-rejected-copy.md)
 - [Damage to the state while `analyze` measured it went unnoticed](exchange-analyze-measures-unchecked.md)
 - [Damage during a Hamiltonian's change of basis was taken for the state](exchange-change-of-basis-unchecked.md)
@@ -260,6 +268,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A waiting member of another ledger made the sound ones stop](ledger-foreign-member-stops-sound-quorum.md)
 - [A member that had just been sent a damaged database voted with it](ledger-fresh-copy-votes-in-reads.md)
 - [A lock file on a hung mount kept an agent from ending](ledger-hung-lock-file-blocks-agent.md)
+- [Idle nodes deposed a leader after a brief cut, and a long request began again](ledger-idle-nodes-depose-leader-of-long-request.md)
 - [A lone coordinator confirmed steps on an empty mount point](ledger-lone-coordinator-leads-empty-folder.md)
 - [A lost page of notices hid a `--replan`, and the run then blamed a CPU](ledger-lost-page-hides-replan.md)
 - [A waiting member went on reporting a folder that had been moved away](ledger-moved-away-folder-still-reported.md)
@@ -382,12 +391,14 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`resume --replan` failed every time if one node met a process limit](requests-replan-fails-on-one-limited-node.md)
 - [`cluster status` listed a run as failed while it was being deleted](run-being-deleted-was-listed-as-failed.md)
 - [`stop` and `delete` returned before the writers had tidied a shard folder](shards-removed-after-the-command-returns.md)
-- [Raising `silence_s` did not carry short steps through an outage](silence-s-did-not-apply-to-links.md)
 - [Each new range of seeds finds new faults in the leader (K19)](simulation-K19-new-faults-in-new-seeds.md)
 - [`cluster clear` called a new run unreadable, and could miss runs](simulation-clear-reads-the-queue-in-parts.md)
 - [A leader that was cut off dropped a queued run, and recorded nothing](simulation-cut-off-leader-drops-run.md)
 - [A replaced leader restarted a run whose stop it had just recorded](simulation-recorded-stop-undone.md)
 - [A sound machine was set aside, and a finished run was started again](simulation-seeds-18479-and-19353.md)
+- [A job that was requeued while it started trained an earlier, cancelled run](slurm-early-requeue-revives-cancelled-run.md)
+- [A requeue put back the `--steps` of `sbatch`](slurm-requeue-undoes-new-length.md)
+- [One dead or hung node kept a SLURM job from being requeued](slurm-silent-node-prevents-requeue.md)
 - [A `stop` that waited for a hung disk held up commands on other runs](stop-held-up-other-runs-while-a-disk-hung.md)
 - [`stop` of a run on a read-only disk hung, and ended the leader](stop-of-a-read-only-run-hung-and-ended-the-leader.md)
 - [A rank that was stopped again and again was never named as slow](stopped-rank-not-named-slow.md)
