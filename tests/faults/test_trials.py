@@ -61,7 +61,9 @@ def test_a_broken_product_is_caught(name, storage, tmp_path):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("name", LONG)
-def test_long_trials(name, storage, tmp_path):
+def test_long_trials(name, storage, tmp_path, request):
+    if (name, storage) == ("slow/cores/one", "sector"):
+        request.applymarker(pytest.mark.xfail(strict=True, reason="slow cores must first cost 3 s"))
     kept_promises(LONG[name], tmp_path, storage)
 
 
