@@ -1,14 +1,14 @@
 # `resume --replan` leaves the plan that it replaces in the ledger
 
-State: no promise broken
+State: open
 
-**Found by** reading the code, by a model.
+**Found by** reading the code, and independent testing of `--replan`, by a model.
 
 **How it showed.** `Run.replan` stores the new plan and removes none. A run keeps one for each set of options that it was planned with, until it is deleted.
 
-**Cause.** Only ADAPT-VQE's rounds remove plans, and the manual's limit of two is about those.
+**Cause.** Only ADAPT-VQE's rounds remove plans, though the manual says that a run keeps two.
 
 **Fix.** None. A refused replan goes back to the plan before, and so does a run whose newest entry is lost. Plans are named by their content, so the late removal
 of a replaced leader could also take one that has come back into use. A few files are not worth that.
 
-**Test.** None.
+**Test.** `tests/cluster/test_lost_files.py::test_a_run_keeps_two_plans_however_often_it_is_planned_anew`, which is expected to fail.

@@ -264,6 +264,31 @@ def test_a_restored_copy_spares_the_files_of_an_etcd_at_the_same_addresses(
     assert {*shards.glob("a/*")} == files
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mark has it as it is spelled")
+def test_delete_removes_files_that_were_saved_under_another_data_folder(standing, tmp_path):
+    cluster = standing(1, "etcd", shard_folder=str(shards := tmp_path / "shards"))
+    cluster.start(0)
+    list(train(cluster.client, "a", 2, ranks=1))
+    eventually(lambda: [each for each in shards.glob(".cluster-*") if each.read_bytes()])
+    cluster.kill(0)
+    own = cluster.file.data_folder
+    cluster.path.write_text(cluster.path.read_text().replace(own, str(tmp_path / "elsewhere")))
+    cluster.start(0, data_folder=own)
+    cluster.client.delete("a")
+    assert not [*shards.glob("a/*")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced plan is never removed")
+def test_a_run_keeps_two_plans_however_often_it_is_planned_anew(standing):
+    cluster = standing()
+    cluster.start(0, slots=8)
+    list(train(cluster.client, "a", 1, ranks=1))
+    for ranks in 2, 4, 8:
+        list(cluster.client.resume("a", ranks, options=Options(ranks=ranks), replan=True))
+    problem_and_plans = [*cluster.folder.glob("ledger/runs/a/run-*/objects/" + "[0-9a-f]" * 64)]
+    assert len(problem_and_plans) <= 3
+
+
 @pytest.mark.xfail(strict=True, reason="it looks like the original after an upgrade")
 def test_a_restored_copy_spares_the_files_of_an_original_that_was_never_upgraded(
     standing, tmp_path

@@ -418,6 +418,27 @@ def test_a_site_member_without_a_quorum_is_not_preferred_to_a_restored_etcd(shar
             tied.identity()
 
 
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="it stays with the lost etcd")
+def test_a_running_coordinator_takes_a_restored_etcd_once_its_mark_is_removed(
+    shared_etcd, tmp_path
+):
+    def proof_through(*endpoints):
+        names = "authority.pem", "holder.pem", "holder.pem"
+        site = SiteEtcd(endpoints, *(str(shared_etcd.folders[0] / name) for name in names))
+        file = replace(lost.file, ledger=site, timeouts=Timeouts(ledger_s=5))
+        return SharingProof(file, 0, stack.enter_context(closing(open_ledger(file))), tmp_path)
+
+    lost = EtcdCluster(tmp_path, size=1)
+    lost.use(replace(lost.file, secret=shared_etcd.file.secret))
+    with lost, ExitStack() as stack:
+        proof_through(*lost.client.endpoints).require()
+        proof = proof_through(*lost.client.endpoints, *shared_etcd.client.endpoints[:2])
+        proof.require()
+        lost.stop(0)
+        shutil.rmtree(tmp_path / "ledger-mark")
+        proof.require()
+
+
 def test_a_sites_first_endpoint_is_not_believed_against_the_others(shared_etcd, tmp_path):
     """It leads to another etcd, as after a snapshot was restored on that machine alone."""
 

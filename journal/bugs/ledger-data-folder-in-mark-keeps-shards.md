@@ -1,0 +1,13 @@
+# `delete` leaves amplitudes if the cluster files differ in `data_folder`
+
+State: open
+
+**Found by** an independent attempt to break our fixes, by a model.
+
+**How it showed.** Hosts with their disks at different paths took each other for other clusters, and spared their files.
+
+**Cause.** [The fix for restored copies](operator-restored-etcd-copy-removes-originals-shards.md) put that path into a cluster's mark.
+
+**Fix.** None. That fix stays, since the bug before it removed files that were needed, and this one only leaves some.
+
+**Test.** `tests/cluster/test_lost_files.py::test_delete_removes_files_that_were_saved_under_another_data_folder`, which is expected to fail.
