@@ -103,7 +103,7 @@ elif [[ $(qshard cluster status "$cluster" --json) == *'"queue":["'* ]]; then
         --run=*) run=${1#*=} ;;
         esac
         case ${1%%=*} in
-        --steps | --save-state | --min-ranks | --priority | --threads | --transport)
+        --steps | --save-state | --min-ranks | --priority | --threads | --transport | --storage | --layout)
             [[ $1 == *=* ]] || shift
             ;;
         --replan) ;;

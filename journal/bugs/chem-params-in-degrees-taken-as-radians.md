@@ -18,3 +18,5 @@ The second fix took any title that ends in a unit, even `# radians, not in degre
 of units of π.
 
 **Test.** `tests/formats/test_parameter_names.py::test_values_in_another_unit_are_refused`
+
+Letting other titles through again let `# initial guess (deg)` pass too. A title now counts if it has a word for the values anywhere.

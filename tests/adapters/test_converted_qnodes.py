@@ -1,6 +1,7 @@
 """`convert` gives the QNode's own function of the parameters, or refuses."""
 
 import sys
+from operator import add
 
 import numpy as np
 import pennylane as qml
@@ -195,6 +196,11 @@ def test_a_branch_on_the_type_of_a_float_is_refused(is_float):
 def test_a_list_that_means_something_else_as_an_array_is_refused(angles_of):
     with pytest.raises(InputError, match="of a list than of an array"):
         convert(layered(angles_of), [0.3, 0.5], {"x": [0.7, 0.2]})
+
+
+def test_so_is_one_whose_two_meanings_agree_at_the_start():
+    with pytest.raises(InputError, match="of a list than of an array"):
+        convert(layered(lambda a: add([0.0], a)[:3]), [0.0] * 3)
 
 
 @pytest.mark.parametrize("angles_of", [lambda a: [*a[0], *a[1]], lambda a: 0.5 * a[:, 1]])

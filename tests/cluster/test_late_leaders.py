@@ -2,7 +2,7 @@
 
 import shutil
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
@@ -46,14 +46,15 @@ def train_until_as_long(client, run, log, number):
 
 
 def reuse_and_wake(cluster, fault):
-    eventually(lambda: fault.firings)
-    with closing(open_ledger(cluster.file)) as ledger:
+    old = descendant(eventually(lambda: fault.firings)[0].pid)
+    with closing(open_ledger(cluster.file)) as ledger, ExitStack() as stack:
+        old.parent().suspend()  # Or the node ends its paused coordinator, if this takes long.
+        stack.callback(old.parent().resume)
         number = newest_number(ledger.run_log("a"))
         cluster.client.stop("a")
         cluster.client.delete("a")
         finished = train_until_as_long(cluster.client, "a", ledger.run_log("a"), number)
-    old = descendant(fault.firings[0].pid)
-    old.resume()
+        old.resume()
     eventually(lambda: are_gone([old]))
     assert fingerprint(cluster.client, "a") == finished
     assert not cluster.client.verify("a").problems

@@ -4,6 +4,8 @@ import os
 import shutil
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing, suppress
 from pathlib import Path
 
@@ -11,7 +13,9 @@ import pytest
 from msgspec.structs import replace
 
 from qshard.cluster.client import Client
+from qshard.cluster.client.leader import Leader
 from qshard.cluster.coordinator.election import Lease
+from qshard.cluster.protocol import calls
 from qshard.errors import InputError, QshardError
 from qshard.storage.backends import open_ledger
 from qshard.storage.register import Register
@@ -269,17 +273,34 @@ def test_a_queued_run_goes_on_when_its_disk_can_be_read_again(cluster):
 
 @pytest.mark.parametrize("point", ["rank.start", "rank.request", "shard.collecting"])
 @pytest.mark.parametrize("moved", ["folder", "contents"])
-def test_a_backup_that_takes_a_run_s_place_is_left_as_it_is(tmp_path, arm, point, moved):
-    run, backup = tmp_path / "run", tmp_path / "backup"
+def test_a_backup_that_takes_a_run_s_place_is_left_as_it_is(
+    tmp_path, arm, monkeypatch, point, moved
+):
+    """The command is following the run by then. A later watcher would be told of the backup."""
+    run, backup, is_following = tmp_path / "run", tmp_path / "backup", threading.Event()
+    exchange = Leader.exchange
+
+    def noting_answers(leader, call):
+        answers = exchange(leader, call)
+        if isinstance(call, calls.Watch):
+            first = next(answers)
+            is_following.set()
+            yield first
+        return (yield from answers)
+
     with Client() as client:
         list(train(client, run, 2, ranks=1))
     before = files_in(shutil.copytree(run, backup))
-    with Client(timeouts=Timeouts(pause_s=600, silence_s=600, stall_s=600)) as client:
+    patient = Timeouts(pause_s=600, silence_s=600, stall_s=600)
+    with ThreadPoolExecutor() as pool, Client(timeouts=patient) as client:
         list(client.resume(str(run), 6, 1))  # The backup's state is now garbage.
         pause = arm(point, "pause")
         events = client.resume(str(run), 8)
         paused = descendant(eventually(lambda: pause.firings)[0].pid)
         eventually(lambda: paused.status() == "stopped")
+        monkeypatch.setattr(Leader, "exchange", noting_answers)
+        following = pool.submit(list, events)
+        eventually(is_following.is_set)
         if moved == "folder":
             run.rename(tmp_path / "moved")
             backup.rename(run)
@@ -290,7 +311,7 @@ def test_a_backup_that_takes_a_run_s_place_is_left_as_it_is(tmp_path, arm, point
                 each.rename(run / each.name)
         paused.resume()
         with pytest.raises(QshardError):
-            list(events)
+            following.result()
     assert files_in(run) == before
 
 

@@ -23,7 +23,7 @@ status*) echo '{"step":9,"steps":4000}' ;;
 train*) if [ -e long ]; then touch training; exec sleep 600; fi; exit 7 ;;
 esac""",
 }
-COMMAND = "train c.qasm h.txt --steps 1500 --run a --priority=3 --replan --json"
+COMMAND = "train c.qasm h.txt --steps 1500 --run a --priority=3 --storage full --replan --json"
 
 
 @pytest.fixture

@@ -261,6 +261,7 @@ def test_another_order_is_seen_in_any_spelling(read, text):
     [
         *("# beta(deg) gamma(deg)", "# Gamma [°], Beta [°]", "# beta/pi gamma/pi", "# degrees"),
         *("# beta(rad) gamma(deg)", "# all angles are in degrees", "# in units of pi"),
+        *("# angles measured in degrees", "# initial guess (deg)", "# starting point in degrees"),
         *("angle_deg", "# theta (deg)", "# units: degrees"),
         *("# rotation angle (deg)", "name,degrees", ",angle_deg", "# optimum in units of pi"),
     ],

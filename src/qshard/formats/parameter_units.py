@@ -17,6 +17,7 @@ _STATED = re.compile(
 """With a number behind it, it is a remark on that number."""
 _SUBJECT = re.compile(r"(?i)([^\s#,;]*?)[ \t,]*(?:(?:is|are|given) )*\Z")
 _ALL_VALUES = re.compile(r"(?i)|all|angles|param(?:eter)?s?|values?")
+_WORD_FOR_VALUES = re.compile(r"(?i)\b(?:angle|value|param|weight|theta|guess|initial|start)")
 _REMARK = re.compile(r"(?i)geometr|[aå]ngstr|bohr|\bbond|dihedral|^\s*-?3\.14.*#")
 """The line speaks of a molecule's angles, or says that its own value is pi."""
 _REACH = 100
@@ -47,5 +48,6 @@ def _is_of_values(before: str, unit: str, after: str, names: ParameterNames) -> 
         return not (unit.lower() in ("(pi)", "(π)") and _REMARK.search(before))
     is_title = not after.strip() and not re.search(r"(?<![^\W_])\d", before)
     is_title &= unit.lower() not in ("_pi", "in pi", "in 2pi") and subject.lower() != "not"
-    is_title &= before.strip("#,; \t") == subject or subject.lower() == "angle" or " of " in unit
+    is_alone = before.strip("#,; \t") == subject
+    is_title &= is_alone or bool(_WORD_FOR_VALUES.search(before)) or " of " in unit
     return bool(is_title or _ALL_VALUES.fullmatch(subject)) and not _REMARK.search(before + after)

@@ -106,15 +106,19 @@ def convert(qnode: Any, *args: Any, **kwargs: Any) -> Converted:
             "traced, such as a branch on a value. Give them as keywords, which fixes them"
         ) from cause
 
-    try:
-        found, operator = translated(start, keeps_lists=True)
-    except (TypeError, AttributeError, LookupError, ValueError):
-        return Converted(circuit, hamiltonian, start)  # Its lists make sense only as arrays.
-    if not (_are_alike(circuit.bind(start), found) and _are_equal(hamiltonian, operator)):
-        raise InputError(
-            "the QNode makes other gates of a list than of an array with its numbers, as + and * "
-            "do. Join lists as in [*first, *second], or pass arrays if you mean their arithmetic"
-        )
+    kinds: set[type] = set()
+    _replaced(args, lambda _, like: kinds.add(type(like)))
+    for point in (start, *_other_points(circuit, start)) if kinds & {list, tuple} else ():
+        try:
+            with np.errstate(all="ignore"):
+                found, operator = translated(point, keeps_lists=True)
+        except (TypeError, AttributeError, LookupError, ValueError, ArithmeticError):
+            continue  # Its lists make sense only as arrays.
+        if not (_are_alike(circuit.bind(point), found) and _are_equal(hamiltonian, operator)):
+            raise InputError(
+                "the QNode makes other gates of a list than of an array with its numbers, as + and "
+                "* do. Join lists as in [*first, *second], or pass arrays for their arithmetic"
+            )
     return Converted(circuit, hamiltonian, start)
 
 
