@@ -415,6 +415,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
 - [The mutant that ignores a chunk's tag was sometimes not caught](tests-mutant-without-tags-still-guarded.md)
 - [A test of rolled-back disks accepted either of two reasons for waiting](tests-rollback-accepts-two-reasons.md)
+- [A test of damaged etcd members failed when a snapshot fell due at its restart](tests-snapshot-due-after-a-restart.md)
 - [Two tests of late processes depended on the machine's speed](tests-two-races-under-load.md)
 - [ADAPT-VQE said converged while its circuit was untrained](training-adapt-converged-untrained.md)
 - [An ADAPT-VQE run failed at its next round after `--replan`](training-adapt-replan-breaks-run.md)

@@ -268,6 +268,8 @@ def damaged_leader_and_laggard(folder, monkeypatch, laggard):
         commit_steps(cluster, 60)
         await_applied(cluster, 0, 1)
         cluster.stop(0, 1)
+        # A snapshot that fell due after the restart would leave 1 far behind too.
+        monkeypatch.setitem(launch._SETTINGS, "snapshot-count", 10**5)
         flip_counter(cluster.folders[0])
         if laggard == "stopped":
             cluster.start(2)
