@@ -13,6 +13,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 ## Partly fixed
 
 - [Determinants were refused for an ansatz whose first rotation is fixed](chem-determinants-refused-if-first-rotation-is-fixed.md)
+- [Parameters in degrees were taken as radians](chem-params-in-degrees-taken-as-radians.md)
 - [The active space of an FCIDUMP in Kohn-Sham or natural orbitals was not its writer's](chemistry-active-space-of-other-orbitals.md)
 - [PySCF's ISYM=1 was ignored, also where it was meant](chemistry-pyscf-isym-1-dropped-in-silence.md)
 - [Determinants were put in front of a start that the circuit prepares itself](clients-determinants-put-before-another-start.md)
@@ -69,7 +70,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
 - [Determinants hid that a circuit has the other spin order](chem-determinants-hide-other-spin-order.md)
 - [Names in comments were missed if they had a capital, a unit or a tag](chem-params-capital-names-above-each-value.md)
-- [Parameters in degrees were taken as radians](chem-params-in-degrees-taken-as-radians.md)
 - [A blocked circuit of pair excitations met an interleaved Hamiltonian](chem-warm-start-of-paired-circuit-drops-spin-order.md)
 - [An XYZ file in atomic units was read in ångström if it named a basis or a charge](chem-xyz-in-atomic-units-beside-basis-name.md)
 - [A CAS object's `fcisolver.spin` was dropped](chemist-cas-spin-dropped.md)

@@ -1,6 +1,6 @@
 # Parameters in degrees were taken as radians
 
-State: fixed
+State: partly fixed
 
 **Found by** independent testing of the chemistry inputs, by a model.
 
@@ -20,3 +20,5 @@ of units of π.
 **Test.** `tests/formats/test_parameter_names.py::test_values_in_another_unit_are_refused`
 
 Letting other titles through again let `# initial guess (deg)` pass too. A title now counts if it has a word for the values anywhere.
+That still misses `# optimal point in degrees`, and refuses `# parameters in radians; torsion angle in degrees`. Each of three changes to the
+patterns traded one error for the other. Both cases are expected failures, in `test_every_title_in_degrees_is_refused` and the test after it.

@@ -286,6 +286,17 @@ def test_a_unit_of_something_else_is_skipped(read, title):
     assert read(f"{title}\n0.5\n2.0\n", ["beta", "gamma"]) == [0.5, 2.0]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no pattern knows this title")
+def test_every_title_in_degrees_is_refused(read):
+    test_values_in_another_unit_are_refused(read, "# optimal point in degrees")
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="any word for the values counts")
+def test_a_title_may_give_radians_beside_another_unit(read):
+    title = "# parameters in radians; torsion angle in degrees"
+    test_a_unit_of_something_else_is_skipped(read, title)
+
+
 def test_pi_may_be_a_value_or_part_of_a_name(read):
     assert read("3.14159 # beta (pi)\n0.5 # gamma\n", ["beta", "gamma"]) == [3.14159, 0.5]
     assert read("t,t_pi\n0.5,2.0\n", ["t_pi", "t"]) == [2, 0.5]
