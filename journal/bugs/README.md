@@ -413,6 +413,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
 - [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
+- [A test of reading a stopped member failed now and then on an empty snapshot](tests-empty-snapshot-fails-offline-copy.md)
 - [The mutant that ignores a chunk's tag was sometimes not caught](tests-mutant-without-tags-still-guarded.md)
 - [A test of rolled-back disks accepted either of two reasons for waiting](tests-rollback-accepts-two-reasons.md)
 - [A test of damaged etcd members failed when a snapshot fell due at its restart](tests-snapshot-due-after-a-restart.md)

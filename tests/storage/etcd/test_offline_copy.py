@@ -34,6 +34,19 @@ def read_offline(file):
         return [record.step for record in RunView(ledger.run_log("run")).history()], served.doubt
 
 
+def snapshots(folder):
+    """A kill between creating a snapshot's file and writing it leaves an empty one."""
+    found = [path for path in sorted(folder.rglob("*.snap")) if path.stat().st_size]
+    assert found
+    return found
+
+
+def cut_off_snapshot(folder):
+    newest = snapshots(folder)[-1]
+    term, index = newest.stem.split("-")
+    newest.with_stem(f"{term}-{int(index, 16) + 1:016x}").touch()
+
+
 @pytest.fixture(scope="module")
 def long_lived(tmp_path_factory):
     """A lone member that has dropped the first segment of its log."""
@@ -66,7 +79,7 @@ DAMAGES = {
     "block": lambda folder: overwrite(segments(folder)[-1], 0, lambda _: bytes(BLOCK)),
     "read error": lambda folder: make_unreadable(segments(folder)[0]),
     "no log": lambda folder: shutil.rmtree(folder / "data/member/wal"),
-    "snapshots": lambda folder: [flip_bit(path, 40) for path in folder.rglob("*.snap")],
+    "snapshots": lambda folder: [flip_bit(path, 40) for path in snapshots(folder)],
 }
 
 
@@ -80,6 +93,16 @@ def lone_member(long_lived, tmp_path):
 @pytest.mark.parametrize("damage", DAMAGES)
 def test_a_long_lived_member_is_read_from_its_database(lone_member, damage):
     file, folder = lone_member
+    DAMAGES[damage](folder)
+    steps, doubt = read_offline(file)
+    assert steps == list(range(1, 31))
+    assert ("may lack the latest steps" in doubt) == (damage != "none")
+
+
+@pytest.mark.parametrize("damage", ["none", "snapshots"])
+def test_a_member_that_was_killed_inside_a_snapshot_is_read_alike(lone_member, damage):
+    file, folder = lone_member
+    cut_off_snapshot(folder)
     DAMAGES[damage](folder)
     steps, doubt = read_offline(file)
     assert steps == list(range(1, 31))
