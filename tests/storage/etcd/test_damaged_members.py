@@ -327,7 +327,8 @@ def test_a_copy_of_a_damaged_database_misleads_neither_offline_reading_nor_the_r
         shutil.rmtree(cluster.folders[0])
         since = len(cluster.news)
         cluster.start(0, 1, 2)
-        await_news(cluster, "0 waits: too few members with data", since)
+        # With all three heard. An earlier word could be spent on a quorum of 1 and the copy.
+        await_news(cluster, r"0 waits: too few members with data answer\. To go on", since)
         (cluster.folders[1] / SOLE_SURVIVOR_FILE).touch()
         eventually(lambda: are_alike(cluster))
         assert saved_steps(cluster) == 62
