@@ -29,8 +29,10 @@ from tests.support.clusters import (
     ENDLESS,
     QUICK,
     StandingCluster,
+    are_gone,
     assert_matches_reference_run,
     descendant,
+    service_of,
     small_problem,
     train,
     until,
@@ -271,12 +273,24 @@ def test_a_queued_run_goes_on_when_its_disk_can_be_read_again(cluster):
     eventually(lambda: cluster.client.status("run").step > run.step)
 
 
+def put_in_its_place(run, backup, moved):
+    away = run.with_name("moved")
+    if moved == "folder":
+        run.rename(away)
+        backup.rename(run)
+    else:
+        away.mkdir()
+        for each in backup.iterdir():
+            (run / each.name).rename(away / each.name)
+            each.rename(run / each.name)
+
+
 @pytest.mark.parametrize("point", ["rank.start", "rank.request", "shard.collecting"])
 @pytest.mark.parametrize("moved", ["folder", "contents"])
 def test_a_backup_that_takes_a_run_s_place_is_left_as_it_is(
     tmp_path, arm, monkeypatch, point, moved
 ):
-    """The command is following the run by then. A later watcher would be told of the backup."""
+    """The command is following the run by then."""
     run, backup, is_following = tmp_path / "run", tmp_path / "backup", threading.Event()
     exchange = Leader.exchange
 
@@ -301,17 +315,46 @@ def test_a_backup_that_takes_a_run_s_place_is_left_as_it_is(
         monkeypatch.setattr(Leader, "exchange", noting_answers)
         following = pool.submit(list, events)
         eventually(is_following.is_set)
-        if moved == "folder":
-            run.rename(tmp_path / "moved")
-            backup.rename(run)
-        else:
-            (tmp_path / "moved").mkdir()
-            for each in backup.iterdir():
-                (run / each.name).rename(tmp_path / "moved" / each.name)
-                each.rename(run / each.name)
+        put_in_its_place(run, backup, moved)
         paused.resume()
         with pytest.raises(QshardError):
             following.result()
+    assert files_in(run) == before
+
+
+@pytest.mark.parametrize("moved", ["folder", "contents"])
+def test_a_command_that_follows_its_run_only_after_a_backup_took_its_place_fails(
+    tmp_path, arm, moved
+):
+    run, backup = tmp_path / "run", tmp_path / "backup"
+    with Client(timeouts=Timeouts(pause_s=600, silence_s=600, stall_s=600)) as client:
+        list(train(client, run, 2, ranks=1))
+        before = files_in(shutil.copytree(run, backup))
+        pause = arm("rank.request", "pause")
+        events = client.resume(str(run), 8)
+        paused = descendant(eventually(lambda: pause.firings)[0].pid)
+        eventually(lambda: paused.status() == "stopped")
+        put_in_its_place(run, backup, moved)
+        paused.resume()
+        eventually(lambda: not client.cluster_status().queue)
+        with pytest.raises(QshardError, match="another run has been put in the place"):
+            list(events)
+    assert files_in(run) == before
+
+
+def test_a_restarted_coordinator_is_not_given_a_backup_to_go_on_with(tmp_path, arm):
+    run, backup = tmp_path / "run", tmp_path / "backup"
+    with Client(timeouts=Timeouts(pause_s=600, silence_s=600, stall_s=600)) as client:
+        list(train(client, run, 2, ranks=1))
+        before = files_in(shutil.copytree(run, backup))
+        hang = arm("rank.request", "hang")
+        events = client.resume(str(run), 8)
+        eventually(lambda: hang.firings)
+        put_in_its_place(run, backup, "contents")
+        (coordinator := service_of(client, "coordinator.main")).kill()
+        eventually(lambda: are_gone([coordinator]))
+        with pytest.raises(QshardError, match="another run has been put in the place"):
+            list(events)
     assert files_in(run) == before
 
 

@@ -63,6 +63,7 @@ def follow(
     after_step: int,
     after_notice: int,
     again: Callable[[], calls.Submit] | None = None,
+    inode: int | None = None,
 ) -> Following:
     """`again` is submitted after each lost connection, for a cluster whose queue does not last."""
     seen: deque[tuple[float, str]] = deque(maxlen=_REMEMBERED_NOTICES)
@@ -74,7 +75,7 @@ def follow(
         attempts += 1
         if again and attempts > 1:
             yield from leader.exchange(again())
-        end = yield from leader.exchange(calls.Watch(run, after_step, after_notice))
+        end = yield from leader.exchange(calls.Watch(run, after_step, after_notice, inode))
         assert isinstance(end, calls.Description)
         last_entry = end.entry
 

@@ -6,7 +6,7 @@ import socket
 import threading
 import weakref
 from collections.abc import Callable
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -27,7 +27,9 @@ from qshard.cluster.protocol.options import MAX_RANKS, JobOptions
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError
 from qshard.forecast.machines import Machines
-from qshard.storage.directory import RunFolder, has_shards_elsewhere
+from qshard.storage.directory import RunFolder, has_shards_elsewhere, require_same_run
+from qshard.storage.disk import held_open
+from qshard.storage.ledger import UnavailableError
 from qshard.storage.names import RunName
 from qshard.storage.shard_files import verify_shards
 from qshard.wire.cluster_file import LOOPBACK, ClusterFile, Coordinator, SharedDirectory, Timeouts
@@ -128,9 +130,17 @@ class PrivateBackend:
             """A private queue is lost with its coordinator. This also keeps the cluster alive."""
             repeat = calls.Submit(run, submitted.goal, creation, request=submitted.request)
             cluster.leader.before_repeating(repeat)
+            require_same_run(Path(run.name), accepted.inode)
             return repeat
 
-        return follow(cluster.leader, run, accepted.step, accepted.notices, again=again)
+        def events() -> Following:
+            with ExitStack() as held:
+                with suppress(UnavailableError):  # Some file systems renumber a closed folder.
+                    held.enter_context(held_open(Path(run.name, "log")))
+                after = accepted.step, accepted.notices
+                return (yield from follow(cluster.leader, run, *after, again, accepted.inode))
+
+        return events()
 
     def watch(self, run: RunRef, after_step: int) -> Following:
         return live.watch(run, after_step)

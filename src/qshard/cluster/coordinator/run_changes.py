@@ -58,7 +58,7 @@ class RunChanges:
                 receipts = [Receipt(call.request, 0, 0)]
             receipt = next(each for each in receipts if each.request == call.request)
             ref, steps = RunRef(name, run.identity), entry.activity.total_steps
-            return calls.Accepted(ref, receipt.step, receipt.events, steps)
+            return calls.Accepted(ref, receipt.step, receipt.events, steps, run.inode)
 
     async def _resized(self, call: calls.Submit) -> bytes | None:
         """The plan of a run at rest that is to train on other ranks than those it has stored."""

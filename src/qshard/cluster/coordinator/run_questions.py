@@ -80,6 +80,8 @@ class RunQuestions:
                 )
             finally:
                 listeners.remove(live.append)
+            if call.inode not in (None, view.inode):
+                raise QshardError(f"another run has been put in the place of {call.run.name}")
             if job is None and self._awaits_disk(call.run, view.entry):
                 raise NotYetError(f"{call.run.name} waits until its files can be written")
             for event in records.in_order([*past, *(e for e in live if isinstance(e, Event))]):

@@ -106,6 +106,8 @@ class Watch(_ClientMessage, frozen=True):
     after_step: int
     after_notice: int
     """So many of the run's recorded notices are left out."""
+    inode: int | None = None
+    """From `Accepted`."""
 
 
 class Identify(_ClientMessage, frozen=True):
@@ -263,6 +265,8 @@ class Accepted(_ClientMessage, frozen=True):
     notices: int
     steps: int
     """The run's length. A repeat gets the present one."""
+    inode: int | None = None
+    """Of the run's `log` folder, in a private cluster."""
 
 
 class Done(_ClientMessage, frozen=True):
