@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tempfile
 from contextlib import suppress
+from operator import itemgetter
 
 import numpy as np
 import psutil
@@ -107,14 +108,18 @@ def descendant(pid):
 
 
 def role(root, module):
-    """The oldest process under `root` that runs this module of the cluster."""
+    """The oldest process under `root` that runs this module of the cluster.
+
+    Job servers have the fork server's command line, and lower ids if those have wrapped round.
+    """
 
     def find():
+        found = []
         for process in root.children(recursive=True):
             with suppress(psutil.Error):
                 if module in process.cmdline():
-                    return process
-        return None
+                    found.append((process.create_time(), process))
+        return min(found, key=itemgetter(0))[1] if found else None
 
     return eventually(find)
 
