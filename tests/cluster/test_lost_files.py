@@ -298,6 +298,7 @@ def test_a_restored_copy_spares_the_files_of_an_original_that_was_never_upgraded
     files = {*shards.glob("a/*")}
     with copy_of(original) as copy:
         copy.start(0)
+        eventually(lambda: copy.client.cluster_status().nodes)  # Or no node is told to remove them.
         copy.client.delete("a")
     assert {*shards.glob("a/*")} == files
 
