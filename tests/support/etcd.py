@@ -22,11 +22,11 @@ _claims = ExitStack()
 
 
 def free_ports(count):
-    """Below the range of outgoing connections. The UDP port of the same number stays bound, so
-    that no other test picks one while its server is down."""
+    """Between those that `cluster init` picks and those of outgoing connections. The UDP port of
+    the same number stays bound, so that no other test picks one while its server is down."""
     ports = []
     while len(ports) < count:
-        port = 10000 + int.from_bytes(os.urandom(2)) % 20000
+        port = (1 << 14) + int.from_bytes(os.urandom(2)) % (1 << 14)
         claim = _claims.enter_context(socket.socket(type=socket.SOCK_DGRAM))
         with suppress(OSError):
             claim.bind(("127.0.0.1", port))
