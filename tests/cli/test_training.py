@@ -10,6 +10,7 @@ import psutil
 import pytest
 
 from qshard.model import reference
+from tests.support.clusters import are_gone
 from tests.support.commands import QSHARD, qshard, qshard_json
 
 
@@ -69,7 +70,7 @@ def test_a_signal_ends_every_process_and_keeps_the_steps(problem, tmp_path, numb
     assert process.returncode == 1
     assert errors.splitlines()[-1].startswith("Interrupted.") and "Traceback" not in errors
     assert len(children) > 2
-    assert not [each for each in children if each.is_running() and each.status() != "zombie"]
+    assert are_gone(children)
     [status] = qshard_json("status", tmp_path / "r")
     assert status["state"] == "stopped"
     assert status["step"] >= first["step"] + len(rest.splitlines())

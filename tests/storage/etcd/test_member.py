@@ -24,6 +24,7 @@ from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.view import RunView
 from qshard.wire.cluster_file import Timeouts, write_cluster_file
+from tests.support.clusters import are_gone
 from tests.support.etcd import (
     EtcdCluster,
     await_news,
@@ -274,8 +275,13 @@ def test_a_member_that_the_others_went_on_without_never_serves_its_old_log(tmp_p
         cluster.stop(2)
         commit_steps(cluster, 30)
         away = [supervisor, *supervisor.children()]
-        for process in away:
-            process.suspend() if comeback == "wakes" else process.kill()
+        if comeback == "wakes":
+            for process in away:
+                process.suspend()
+        else:
+            for process in away:
+                with suppress(psutil.NoSuchProcess):  # etcd dies with its supervisor.
+                    process.kill()
         cluster.stop(1)
         restore(unnoticeably=True)
         cluster.start(1, 2)
@@ -543,7 +549,7 @@ def test_etcd_dies_with_its_supervisor(tmp_path):
     with supervisor_process(cluster, 0) as supervisor:
         cluster.await_serving(0)
         (etcd,) = supervisor.children()
-    eventually(lambda: not etcd.is_running() or etcd.status() == psutil.STATUS_ZOMBIE)
+    eventually(lambda: are_gone([etcd]))
     cluster.client.close()
 
 
