@@ -87,14 +87,24 @@ requeue() {
 trap end_cluster EXIT
 trap requeue USR1
 
-cleared=$home/job-$SLURM_JOB_ID.cleared
-((${SLURM_RESTART_COUNT:-0})) || rm -f "$cleared"
+# What is in the queue came from the job that cleared it last. SLURM gives out old IDs again.
+job=$SLURM_JOB_ID
+owner=$(cat "$home/last-job" 2>/dev/null || true)
+if ((${SLURM_RESTART_COUNT:-0} == 0)); then
+    rm -f "$home/job-$job.submitted"
+    [[ $owner != "$job" ]] || { rm "$home/last-job" && owner=; }
+fi
+found=$(qshard cluster status "$cluster" --json --wait-for 1 --timeout 600)
+if [[ $owner && $found == *'"queue":["'* ]]; then
+    touch "$home/job-$owner.submitted"
+fi
+if [[ $owner != "$job" ]]; then
+    qshard cluster clear "$cluster" # The run of another job would go on, ahead of this one.
+    echo "$job" >"$home/last-job"
+fi
 qshard cluster status "$cluster" --wait-for "$workers" --timeout 600
 command=("$@")
-if [[ ! -e $cleared ]]; then
-    qshard cluster clear "$cluster" # The run of a cancelled job would go on, ahead of this one.
-    touch "$cleared"
-elif [[ $(qshard cluster status "$cluster" --json) == *'"queue":["'* ]]; then
+if [[ -e $home/job-$job.submitted ]]; then
     # The run has stored these options, and `resume` may have changed them since.
     command=()
     while (($#)); do

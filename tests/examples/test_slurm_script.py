@@ -17,13 +17,13 @@ STAND_INS = {
     "qshard": """
 echo "qshard $*" >>calls
 case "$*" in
-*--wait-for*) until [ -s srun.pid ]; do sleep 0.05; done; [ ! -e early ] ;;
+*--wait-for*) until [ -s srun.pid ]; do sleep 0.05; done; [ ! -e early ] && cat status ;;
 status*) echo '{"step":9,"steps":4000}' ;;
-*status*--json*) cat status ;;
 train*) if [ -e long ]; then touch training; exec sleep 600; fi; exit 7 ;;
 esac""",
 }
 COMMAND = "train c.qasm h.txt --steps 1500 --run a --priority=3 --storage full --replan --json"
+AS_STORED = "train c.qasm h.txt --run a --json --steps 4000"
 
 
 @pytest.fixture
@@ -34,11 +34,11 @@ def start(tmp_path):
     (tmp_path / "qshard-runs").mkdir()
     started = []
 
-    def start(restarts, queue=""):
+    def start(restarts, queue="", job_id=5):
         (tmp_path / "status").write_text(f'{{"queue":[{queue}]}}')
         for name in "calls", "srun.pid":
             (tmp_path / name).write_text("")
-        job = {"JOB_ID": 5, "JOB_NUM_NODES": 3, "JOB_NODELIST": "n", "RESTART_COUNT": restarts}
+        job = {"JOB_ID": job_id, "JOB_NUM_NODES": 3, "JOB_NODELIST": "n", "RESTART_COUNT": restarts}
         environment = {f"SLURM_{name}": str(value) for name, value in job.items()}
         environment |= {"SLURMD_NODENAME": "n", "PATH": f"{tmp_path}:{os.environ['PATH']}"}
         command = "bash", SCRIPT, *COMMAND.split()
@@ -60,7 +60,7 @@ def test_a_restart_leaves_a_queued_runs_length_and_options_as_they_are(start, tm
     for restarts, queue, sent in [
         (0, "", COMMAND),
         (1, "", COMMAND),
-        (2, '"a"', "train c.qasm h.txt --run a --json --steps 4000"),
+        (2, '"a"', AS_STORED),
     ]:
         assert start(restarts, queue).wait() == 7
         assert f"qshard {sent} --cluster" in calls_in(tmp_path)
@@ -72,6 +72,21 @@ def test_a_job_that_was_requeued_while_it_started_still_stops_older_runs(start, 
     assert start(0).wait() == 1
     (tmp_path / "early").unlink()
     assert start(1, '"cancelled"').wait() == 7
+    assert "cluster clear" in calls_in(tmp_path) and COMMAND in calls_in(tmp_path)
+
+
+@pytest.mark.parametrize("left_by_other", ['"b"', ""])
+@pytest.mark.parametrize(("own", "sent"), [('"a"', AS_STORED), ("", COMMAND)])
+def test_another_job_may_run_between_two_starts(start, tmp_path, own, sent, left_by_other):
+    for restarts, queue, job_id in (0, "", 5), (0, own, 6), (1, left_by_other, 5):
+        assert start(restarts, queue, job_id).wait() == 7
+        assert "cluster clear" in calls_in(tmp_path)
+    assert f"qshard {sent} --cluster" in calls_in(tmp_path)
+
+
+def test_a_new_job_with_an_old_id_inherits_nothing(start, tmp_path):
+    for restarts in 0, 1, 0:
+        assert start(restarts, '"a"').wait() == 7
     assert "cluster clear" in calls_in(tmp_path) and COMMAND in calls_in(tmp_path)
 
 
