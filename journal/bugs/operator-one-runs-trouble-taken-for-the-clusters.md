@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The leader reported one run's trouble as it reports the ledger's. The client took that for a dead cluster, at which `clear`, `metrics` and `sweep` ask no further.
 
-**Fix.** The answer says whether the trouble is only that run's, and the client then raises an ordinary error. Each such run still costs twice `ledger_s`, since the trouble may pass.
+**Fix.** The answer says whether the trouble is only that run's, and the client then raises an ordinary error. [What each such run costs](each-unusable-folder-cost-a-minute.md) was cut later.
 
-**Test.** `clear_beside_a_run_on_a_read_only_disk` in `tests/cluster/test_moved_runs.py`.
+**Test.** `clear_beside_a_run_on_a_read_only_disk` in `tests/cluster/test_moved_runs.py`. For `metrics` and `sweep`, `tests/cluster/test_unusable_folders.py`.

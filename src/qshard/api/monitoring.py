@@ -11,6 +11,7 @@ from prometheus_client.registry import Collector
 
 from qshard.api.connection import Cluster, connected, log, run_name
 from qshard.cluster.client.leader import UnreachableError
+from qshard.cluster.client.trouble import in_haste
 from qshard.cluster.protocol.events import RunState, RunStatus
 from qshard.errors import InputError, QshardError
 from qshard.paths import FilePath
@@ -65,7 +66,7 @@ def serving_metrics(
 def _readable(names: Sequence[str], cluster: Cluster) -> dict[str, RunStatus | None]:
     """A new connection, unlike one that has been answered, does not wait out a missing leader."""
     found: dict[str, RunStatus | None] = dict.fromkeys(names)
-    with ExitStack() as stack:
+    with in_haste(), ExitStack() as stack:
         try:
             connection = stack.enter_context(connected(cluster))
         except QshardError as error:

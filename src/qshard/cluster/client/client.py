@@ -3,7 +3,7 @@
 import math
 import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, nullcontext, suppress
 from functools import partial
 from pathlib import Path
 from typing import Literal, Self, TypeVar
@@ -20,6 +20,7 @@ from qshard.cluster.client.offline import OfflineBackend
 from qshard.cluster.client.private import AmplitudesElsewhereError, PrivateBackend
 from qshard.cluster.client.session import Session, with_setup_since
 from qshard.cluster.client.standing import StandingBackend
+from qshard.cluster.client.trouble import in_haste
 from qshard.cluster.protocol import calls, goals, records
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import Event, Notice, Result, RunStatus, Verdict
@@ -277,12 +278,14 @@ class Client:
 
     def clear(self) -> list[str]:
         """Stop every run of the queue, the last first. One that fails keeps no other going."""
-        leader, stopped, problems, kind = self._backend.leader(), [], [], QshardError
+        leader, stopped, kind = self._backend.leader(), [], QshardError
+        problems: list[str] = []
         for run in reversed(leader.ask(calls.ListQueue(), calls.QueuedRuns).runs):
             try:
                 asking = calls.Identify(run.name)  # One without an identity cannot be read.
-                found = leader.ask(asking, calls.Identified).run if run.identity else run
-                self._backend.stop(run)
+                with in_haste() if problems else nullcontext():
+                    found = leader.ask(asking, calls.Identified).run if run.identity else run
+                    self._backend.stop(run)
                 if run.identity == found.identity:  # Or somebody has deleted it.
                     stopped.append(run.name)
             except QshardError as error:

@@ -15,7 +15,7 @@ import msgspec
 from qshard import codec, progress
 from qshard.cluster.client.cancellation import raise_if_cancelled
 from qshard.cluster.client.forks import reset_after_fork
-from qshard.cluster.client.trouble import LedgerTrouble
+from qshard.cluster.client.trouble import LedgerTrouble, RunFolderError
 from qshard.cluster.node.limits import lasting_cause
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Committed, Event, Notice
@@ -163,7 +163,7 @@ class Leader:
                 is_over = now - trouble_since > min(limit_s, silence_s)
                 if self._trouble.current and not is_patient:
                     told_at = min(told_at, now)
-                    is_over |= now - told_at > 2 * self.timeouts.ledger_s
+                    is_over |= now - told_at > self._trouble.patience_s(error)
                 if is_over or losses > _MAX_LOSSES or self._closed:
                     raise self._unreachable(error, now - min(trouble_since, told_at)) from error
             finally:
@@ -197,7 +197,7 @@ class Leader:
                     _log(self._trouble.hear, message.trouble)
                 if isinstance(message, calls.Standby):
                     _log(partial(self._trouble.hear, is_of_run=message.is_of_run), message.trouble)
-                    raise ConnectionError(message.reason)
+                    raise (RunFolderError if message.is_of_run else ConnectionError)(message.reason)
                 if isinstance(message, progress.Progress):
                     _log(progress.report, message)
                     has_progress = True

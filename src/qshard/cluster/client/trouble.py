@@ -1,11 +1,29 @@
 """Telling a client's user what the coordinators say is wrong with the ledger."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
 
 from qshard.wire.cluster_file import Timeouts
 
 log = logging.getLogger("qshard.api")
+
+_is_in_haste = ContextVar("is_in_haste", default=False)
+
+
+class RunFolderError(ConnectionError):
+    """The leader cannot use one run's files just now."""
+
+
+@contextmanager
+def in_haste() -> Iterator[None]:
+    """For a thread that goes through many runs: one whose folder is out of use is soon given up."""
+    token = _is_in_haste.set(True)
+    try:
+        yield
+    finally:
+        _is_in_haste.reset(token)
 
 
 class LedgerTrouble:
@@ -23,6 +41,13 @@ class LedgerTrouble:
     def current(self) -> str:
         is_recent = self._now() - self._last_heard_at < self._timeouts.silence_s
         return self._last if is_recent else ""
+
+    def patience_s(self, error: OSError) -> float:
+        """For how long a call that is not patient meets trouble before that is its answer."""
+        usual_s = 2 * self._timeouts.ledger_s
+        if isinstance(error, RunFolderError) and _is_in_haste.get():
+            return min(self._timeouts.heartbeat_s, usual_s)
+        return usual_s
 
     def hear(self, trouble: str, is_of_run: bool = False) -> None:
         """An empty one ends nothing, since coordinators may differ in what they know."""
