@@ -22,7 +22,7 @@ import numpy as np
 import psutil
 
 from benchmarks.coordination.ranks import ANGLES, cpu_s, problem_of
-from qshard import codec
+from qshard import __version__, codec
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.options import Options
 from qshard.optimizers.settings import OptimizerSettings
@@ -102,7 +102,7 @@ async def obey(line, coordinator, index, machine, traffic):
             case orders.Welcome():
                 leads, machine.terms[coordinator] = True, order.term
                 identity = f"m{index}", machine.instance, 0, 1, 1
-                line.post(orders.Hello(*identity, machine.plans, heartbeat))
+                line.post(orders.Hello(*identity, machine.plans, heartbeat, release=__version__))
             case orders.KeepAlive():
                 line.post(heartbeat if leads else orders.KeepAlive(0.0, machine.dead_term))
             case orders.Load():

@@ -12,7 +12,7 @@ from weakref import WeakSet
 
 import msgspec
 
-from qshard import codec, progress
+from qshard import __version__, codec, progress
 from qshard.cluster.client.cancellation import raise_if_cancelled
 from qshard.cluster.client.forks import reset_after_fork
 from qshard.cluster.client.trouble import LedgerTrouble, RunFolderError
@@ -23,7 +23,7 @@ from qshard.errors import InputError, QshardError, RefusedError
 from qshard.storage.ledger import NOWHERE
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.cluster_file import ClusterFile, Coordinator
-from qshard.wire.errors import AuthenticationError, SilenceError
+from qshard.wire.errors import AuthenticationError, SilenceError, WireError
 from qshard.wire.timeouts import scaled_timeout_s
 
 R = TypeVar("R")
@@ -83,6 +83,8 @@ class Leader:
         """Until the cluster has been heard from, its absence is not waited out."""
         self._closed = False
         self._position = NOWHERE
+        self._release = __version__
+        """The leader's, as far as it has said."""
         self._trouble = LedgerTrouble(self.timeouts, clock.monotonic)
         self._channels: WeakSet[BlockingChannel[calls.FromLeader]] = WeakSet()
         reset_after_fork(self)
@@ -154,6 +156,8 @@ class Leader:
                     raise
                 if failure := self.known_failure():
                     raise failure from error
+                if isinstance(error, WireError) and not heard:
+                    self._require_same_release()
                 if error.errno == errno.EMFILE:
                     raise RefusedError(f"refused: {error}. {lasting_cause(error)}") from error
                 now, losses = self.clock.monotonic(), losses + heard
@@ -217,9 +221,20 @@ class Leader:
             self._drop_idle()
             raise
         self._idle.append((coordinator, channel))
+        if isinstance(message, calls.Description) and message.coordinator:
+            self._release = message.release
         if isinstance(message, calls.Error):
             raise _ERRORS.get(message.exit_code, QshardError)(message.message)
         return message
+
+    def _require_same_release(self) -> None:
+        """A leader hangs up on a call that it does not know. It may be upgraded by the next."""
+        theirs, self._release = self._release, __version__
+        if theirs != __version__:
+            raise InputError(
+                f"the cluster hung up on this client. It runs {theirs or 'an earlier release'} of "
+                f"qshard, and the client {__version__}. Use one release on all nodes and clients"
+            )
 
     def _drop_idle(self) -> None:
         with suppress(IndexError):

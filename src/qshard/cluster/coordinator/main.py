@@ -11,7 +11,7 @@ from collections.abc import Callable, Coroutine, Iterable
 from pathlib import Path
 from typing import Any, NoReturn
 
-from qshard import codec
+from qshard import __version__, codec
 from qshard.cluster.coordinator.call_handler import CallHandler
 from qshard.cluster.coordinator.election import Election, LedgerElection
 from qshard.cluster.coordinator.failure import NotYetError
@@ -209,7 +209,9 @@ class CoordinatorProcess:
             while isinstance(message, orders.KeepAlive):
                 self._agents[channel], self._heard_at[message.name] = message, clock.now()
                 message = await channel.receive_scaled(self._timeouts.silence_s, self._work_s)
-            if self._leading and isinstance(message, orders.Hello):
+            if isinstance(message, orders.Hello) and message.release != __version__:
+                await self._leave_out(message, channel)
+            elif self._leading and isinstance(message, orders.Hello):
                 await self._leading[0].serve_agent(message, channel)
             elif isinstance(message, orders.Leaving):
                 self._roll_call.note_end(self._agents[channel].name)
@@ -218,6 +220,19 @@ class CoordinatorProcess:
             if all(each.name != name for each in self._agents.values()):
                 self._heard_at.pop(name, None)
                 self._roll_call.note_loss(name)
+
+    async def _leave_out(self, hello: orders.Hello, channel: Channel[Any]) -> NoReturn:
+        """It stays connected, so that `cluster down` still ends it."""
+        log.error(
+            "%s is left out: it runs %s of qshard, and the leader %s. Use one release on all nodes",
+            hello.name,
+            hello.release or "an earlier release",
+            __version__,
+        )
+        for job in hello.plans:
+            channel.post(orders.Release(job=job))
+        while True:
+            await channel.receive(self._timeouts.silence_s)
 
     def _work_s(self) -> float:
         """A machine that has done its part of a step is worth as long a wait as the others."""

@@ -5,6 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
+from qshard import __version__
 from qshard.cluster.coordinator.failure import Failure, NotYetError
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell
@@ -43,7 +44,7 @@ class RunQuestions:
         progress = self._scheduler.progress_of(job) if job else None
         found = await asyncio.to_thread(records.read, self._runs.log_of(call.run.name), call)
         assert isinstance(found, calls.Description)
-        found = replace(found, coordinator=self._process)
+        found = replace(found, coordinator=self._process, release=__version__)
         if job is None and found.entry and self._awaits_disk(call.run, found.entry):
             return replace(found, state="queued")
         if job is None or (found.entry and job.identity != identity_of(found.entry.spec)):

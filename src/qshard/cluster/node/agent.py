@@ -17,6 +17,7 @@ from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
+from qshard import __version__
 from qshard.cluster.etcd import witness
 from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.failure_report import failure_of
@@ -210,6 +211,7 @@ class Agent:
             is_coordinator=node.coordinator is not None,
             kept_ranks=kept_ranks,
             relay=(address, self._relay.port) if self._relay.port else None,
+            release=__version__,
         )
         channel.post(hello)
         log.info("follows the leader of term %d at %s", term, channel.peer_host)

@@ -241,6 +241,8 @@ class Description(_ClientMessage, frozen=True):
     spares: int | None = None
     is_kept: bool = False
     """Whether it has started or waited in the queue, so that a refusal no longer ends it."""
+    release: str = ""
+    """Of qshard on the `coordinator`. Releases before 0.3.0 do not say."""
 
 
 class Blob(_ClientMessage, frozen=True):

@@ -326,6 +326,8 @@ class Hello(_NodeMessage, frozen=True):
     """By job. The leader adopts them or halts them."""
     relay: Endpoint | None = None
     """Where it passes large orders on. A machine without one is sent its orders whole."""
+    release: str = ""
+    """Of qshard. Releases before 0.3.0 do not say."""
 
 
 class Placed(_NodeMessage, frozen=True):
