@@ -14,5 +14,5 @@ Raising `silence_s` alone still does not.
 A first version heeded only `silence_s`. An independent check by a model found that `stall_s` then ended the attempt anyway, and that a cut link was taken
 for a stall, which set a sound machine aside. To tell the two apart, the leader would have to hear which links are silent.
 
-**Test.** `tests/exchange/test_links.py::test_a_link_gets_as_long_as_a_silent_machine`, and the slow
+**Test.** `tests/exchange/test_links.py::test_a_link_gets_as_long_as_a_silent_machine`, `tests/cluster/test_link_timeouts.py` for the lesser of the two, and the slow
 `tests/faults/test_trials.py::test_a_run_with_short_steps_outlasts_an_outage_if_silence_s_allows`, whose case with `silence_s` alone is expected to fail.
