@@ -32,9 +32,13 @@ class DigestMismatchError(Failure):
     """A state was computed again and came out otherwise. The message has both digests."""
 
 
-def diagnose(reports: Sequence[tuple[str, Failed]], machine_of: Callable[[int], str]) -> Failure:
+def root_cause(reports: Sequence[tuple[str, Failed]]) -> tuple[str, Failed]:
     """One fault makes many reports, since a rank that stops breaks its neighbours' links."""
-    name, first = min(reports, key=lambda report: _ROOT_CAUSES_FIRST.index(report[1].cause))
+    return min(reports, key=lambda report: _ROOT_CAUSES_FIRST.index(report[1].cause))
+
+
+def diagnose(reports: Sequence[tuple[str, Failed]], machine_of: Callable[[int], str]) -> Failure:
+    name, first = root_cause(reports)
     votes: Counter[str] = Counter()
     for reporter, report in reports:
         if report.cause == first.cause:

@@ -92,6 +92,10 @@ class Job:
         return 0
 
     @property
+    def epoch(self) -> int:
+        return 0
+
+    @property
     def steps_left(self) -> int:
         return 0
 

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from qshard.cluster.coordinator.adoption import Orphans, find_orphans
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.assignment import Offer, room_on
-from qshard.cluster.coordinator.failure import DigestMismatchError, Failure
+from qshard.cluster.coordinator.failure import DigestMismatchError, Failure, root_cause
 from qshard.cluster.coordinator.job import Job, Reason
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
@@ -241,8 +241,21 @@ class JobRunner:
                     if machine not in adopted:
                         machine.channel.post(orders.Halt(job=self.key))
         if self.group is None:
-            job.failed("crash", "the leader ended or was lost, and a new one goes on with the run")
+            message = "the leader ended or was lost, and a new one goes on with the run"
+            job.failed("crash", message + self._failure_in(job.epoch))
         return self.group is not None
+
+    def _failure_in(self, epoch: int) -> str:
+        """That of an earlier epoch was recorded when the next began."""
+        reports = [
+            (machine.name, kept[1])
+            for machine in self._membership.machines.values()
+            if (kept := machine.hello.failures.get(self.key)) and kept[0] == epoch
+        ]
+        if not reports:
+            return ""
+        name, report = root_cause(reports)
+        return f". Its ranks had failed too. {name}: {report.message}"
 
     async def _adopt(self, job: Job, orphans: Orphans) -> None:
         """Take over the last leader's ranks, if the ledger agrees with what they are computing."""

@@ -60,6 +60,10 @@ class RunJob(Job):
     def step(self) -> int:
         return self.entry.steps.length
 
+    @property
+    def epoch(self) -> int:
+        return self.entry.epoch
+
     def activity(self, state: RunState, message: str = "") -> Activity:
         return Activity(state=state, message=message)
 

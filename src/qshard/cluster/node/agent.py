@@ -212,6 +212,7 @@ class Agent:
             kept_ranks=kept_ranks,
             relay=(address, self._relay.port) if self._relay.port else None,
             release=__version__,
+            failures=servers.failures,
         )
         channel.post(hello)
         log.info("follows the leader of term %d at %s", term, channel.peer_host)

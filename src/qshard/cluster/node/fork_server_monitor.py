@@ -62,6 +62,10 @@ class ForkServerMonitor:
         """Of the jobs that a new leader could go on with."""
         return {job: kept for job, each in self._jobs.items() if (kept := each.kept_ranks)}
 
+    @property
+    def failures(self) -> dict[str, tuple[int, orders.Failed]]:
+        return {job: each.failure for job, each in self._jobs.items() if each.failure}
+
     def kept_ranks_at(self, heard_leader_at: float) -> dict[str, orders.KeptRanks]:
         return {
             job: replace(kept, awaited_s=self._jobs[job].work_before(heard_leader_at))

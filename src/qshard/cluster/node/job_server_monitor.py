@@ -37,6 +37,8 @@ class JobServerMonitor:
         self.is_compiling = False
         self.awaits_plan = False
         """Whether it has kept its ranks, as far as the agent knows. Any job may then have them."""
+        self.failure: tuple[int, orders.Failed] | None = None
+        """The last epoch whose ranks failed, and why."""
         self._is_reusable = False
         self.memory_is_back = asyncio.Event()
         """Clear while processes that were ordered to end may still hold memory."""
@@ -138,7 +140,7 @@ class JobServerMonitor:
         return self._lingered_s >= timeouts.silence_s
 
     def leave_job(self) -> None:
-        self._load, self.awaits_plan = None, False
+        self._load, self.awaits_plan, self.failure = None, False, None
 
     def release(self) -> None:
         self.memory_is_back.clear()
@@ -153,7 +155,7 @@ class JobServerMonitor:
                 await self._has_orders.wait()
                 if self._unanswered:
                     failure = await self._run_server()
-                    self._launch = None
+                    self._end_launch(failure)
                     while self._unanswered:
                         self._tell(replace(failure, ticket=self._unanswered.pop()))
                 self._orders.clear()
@@ -209,6 +211,10 @@ class JobServerMonitor:
                     self.memory_is_back.clear()
                 channel.post(order)
 
+    def _end_launch(self, failure: orders.Failed) -> None:
+        if self._launch:
+            self.failure, self._launch = (self._launch.epoch, failure), None
+
     def _note_busy(self, has_computed: bool) -> None:
         is_setting_up = has_computed or self._activity.is_setting_up
         self._activity = replace(self._activity, busy=True, is_setting_up=is_setting_up)
@@ -225,7 +231,7 @@ class JobServerMonitor:
             self._activity = replace(message, advanced=advanced, busy=busy)
         elif not isinstance(message, orders.Compiling):
             if isinstance(message, orders.Failed):
-                self._launch = None
+                self._end_launch(message)
             elif self._launch:
                 self._launch.note_answer(message)
             self._unanswered.discard(message.ticket)

@@ -328,6 +328,8 @@ class Hello(_NodeMessage, frozen=True):
     """Where it passes large orders on. A machine without one is sent its orders whole."""
     release: str = ""
     """Of qshard. Releases before 0.3.0 do not say."""
+    failures: dict[str, tuple[int, "Failed"]] = {}
+    """By job, the last epoch whose ranks failed here, and why. No leader may have recorded it."""
 
 
 class Placed(_NodeMessage, frozen=True):

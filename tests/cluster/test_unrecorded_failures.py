@@ -1,0 +1,71 @@
+"""A failure reaches the history, also if the leader dies before its next write."""
+
+import os
+import signal
+
+import pytest
+from msgspec.structs import replace
+
+from tests.support.clusters import (
+    QUICK,
+    assert_matches_reference_run,
+    descendant,
+    said,
+    train,
+)
+from tests.support.etcd import eventually
+
+PATIENT = replace(QUICK, silence_s=600, pause_s=600, stall_s=600, refuse_s=600)
+UNREPORTED = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no machine is left that knows of it"
+)
+
+
+def paused_rank(standing, arm):
+    """A run's only rank is on n1, in its second step."""
+    fault = arm("rank.report", "pause", step=2)
+    cluster = standing(timeouts=PATIENT)
+    cluster.start(0, slots=0)
+    cluster.start(1)
+    events = train(cluster.client, "a", 3, ranks=1)
+    return cluster, events, descendant(eventually(lambda: fault.firings)[0].pid)
+
+
+def recorded_failures(cluster, events):
+    assert_matches_reference_run(cluster.client, "a", list(events), planned_ranks=1)
+    return said(cluster.client.history("a"), "failed")
+
+
+@pytest.mark.parametrize("is_machine", [False, pytest.param(True, marks=UNREPORTED)])
+def test_the_next_leader_records_a_death_that_the_last_had_only_announced(
+    standing, arm, is_machine
+):
+    recovery = arm("recovery", "kill")
+    cluster, events, rank = paused_rank(standing, arm)
+    cluster.kill(1) if is_machine else rank.kill()
+    eventually(lambda: recovery.firings)
+    if is_machine:
+        cluster.start(2)
+    (failure,) = recorded_failures(cluster, events)
+    if "n1: " not in failure:
+        pytest.fail(f"the history has only: {failure}")
+
+
+@pytest.mark.usefixtures("capfd")
+def test_the_next_leader_records_a_death_that_the_last_never_heard_of(standing, arm):
+    cluster, events, rank = paused_rank(standing, arm)
+    leader = descendant(cluster.client.cluster_status().coordinator.pid)
+    leader.send_signal(signal.SIGSTOP)
+    rank.kill()
+    eventually(lambda: b"reports a failure (crash)" in os.pread(2, 1 << 20, 0))
+    leader.kill()
+    (failure,) = recorded_failures(cluster, events)
+    assert "the leader ended" in failure and "n1: rank 0" in failure
+
+
+def test_a_death_that_is_in_the_history_is_not_recorded_again(standing, arm):
+    arm("epoch.after", "kill", epoch=2)
+    cluster, events, rank = paused_rank(standing, arm)
+    rank.kill()
+    first, second = recorded_failures(cluster, events)
+    assert first.startswith("n1: rank 0") and "the leader ended" in second and "n1" not in second
