@@ -376,9 +376,11 @@ def test_a_lone_member_may_move(tmp_path):
 
 
 def test_a_sites_etcd_is_told_from_another(shared_etcd, tmp_path):
+    """Under a prefix of its own, since other tests leave marks in the shared etcd."""
+
     def as_site(cluster):
         files = (str(cluster.folders[0] / f) for f in ("authority.pem", "holder.pem", "holder.pem"))
-        site = SiteEtcd(cluster.client.endpoints[:1], *files)
+        site = SiteEtcd(cluster.client.endpoints[:1], *files, prefix="/told/")
         return closing(open_ledger(replace(cluster.file, ledger=site)))
 
     with (
@@ -390,7 +392,7 @@ def test_a_sites_etcd_is_told_from_another(shared_etcd, tmp_path):
         assert first.fingerprint() == again.fingerprint() != second.fingerprint()
         file = replace(other.file, ledger=SiteEtcd((), "", "", ""))
         SharingProof(file, 0, first, tmp_path).require()
-        (mark,) = stored_values(shared_etcd.client, 0, "/qshard/cluster/sharing/objects")
+        (mark,) = stored_values(shared_etcd.client, 0, "/told/cluster/sharing/objects")
         second.cluster_log("sharing").put(b64decode(mark).decode().rpartition("/")[2], b"")
         with pytest.raises(UnsharedLedgerError, match="does not find the ledger that it knew"):
             SharingProof(file, 0, second, tmp_path).require()
