@@ -152,8 +152,10 @@ def judge(found: Slowdown, observe: Callable[[str, bool], None]) -> None:
     observe(
         f"only {found.victims} is named and set aside {named}", named == (*[found.victims] * 2, [])
     )
-    is_quick = found.slow_steps <= _STEPS_TO_NAME and found.after_s <= _RECOVERED * found.before_s
-    observe(f"{found}, within {_STEPS_TO_NAME} steps and {_RECOVERED} times", is_quick)
+    is_quick = found.slow_steps <= _STEPS_TO_NAME
+    observe(f"{found}, and the machine is replaced within {_STEPS_TO_NAME} steps", is_quick)
+    has_recovered = found.after_s <= _RECOVERED * found.before_s
+    observe(f"{found}, within {_RECOVERED} times", has_recovered)
 
 
 def turn_slower(lab: Lab, part: Part, is_even: bool) -> None:

@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 import qshard
+from qshard.cluster.protocol.options import Options
 from qshard.storage.directory import DirectoryLog
 from qshard.storage.view import RunView
 from tests.support import commands
@@ -75,6 +76,9 @@ def test_other_defaults_do_not_reach_a_stored_run(problem, run, monkeypatch):
     before = stored_goal(run)["options"]
     later = replace(goals.DEFAULTS, threads=3, spares=2, min_ranks=2, transport="tcp")
     monkeypatch.setattr(goals, "DEFAULTS", later)
+    # The leader merges, in a process that this patch does not reach.
+    merged = goals.job_options_for(RunView(DirectoryLog(Path(run))).entry, Options(ranks=1), True)
+    assert msgspec.to_builtins(merged) == before | {"ranks": 1}
     qshard.train(*inputs, run=run, steps=2, ranks=1)
     assert stored_goal(run)["options"] == before | {"ranks": 1}
 

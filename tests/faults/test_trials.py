@@ -61,10 +61,14 @@ def test_a_broken_product_is_caught(name, storage, tmp_path):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("name", LONG)
-def test_long_trials(name, storage, tmp_path, request):
-    if (name, storage) == ("slow/cores/one", "sector"):
-        request.applymarker(pytest.mark.xfail(strict=True, reason="slow cores must first cost 3 s"))
-    kept_promises(LONG[name], tmp_path, storage)
+def test_long_trials(name, storage, tmp_path):
+    violations = check(run_trial(LONG[name], tmp_path, storage))
+    may_be_late = (name, storage) == ("slow/cores/one", "sector")
+    late = [each for each in violations if may_be_late and "is replaced within" in each.message]
+    others = [each for each in violations if each not in late]
+    assert not others, "\n".join([f"in {tmp_path}:", *map(str, others[:10])])
+    if late:
+        pytest.xfail("slow cores must first cost 3 s")
 
 
 def cost_of(blow, ledger, storage, folder):

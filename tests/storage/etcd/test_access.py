@@ -26,10 +26,10 @@ from tests.support.runs import begun_run, commit_step, create_run, delete_run
 
 @pytest.mark.parametrize("port", ["etcd_client_port", "etcd_peer_port"])
 def test_both_ports_want_a_certificate_made_from_the_secret(shared_etcd, tmp_path, port):
-    right = shared_etcd.file.key
+    right, wrong = shared_etcd.file.key, b"another secret"
     if port == "etcd_peer_port":
         generation = MemberDisk(shared_etcd.folders[0]).generation
-        right = generation.peer_key(right, peer_urls(shared_etcd.file))
+        right, wrong = (generation.peer_key(k, peer_urls(shared_etcd.file)) for k in (right, wrong))
 
     def status_with(key):
         tls = ssl.create_default_context(cadata=authority_pem(right).decode())
@@ -45,7 +45,7 @@ def test_both_ports_want_a_certificate_made_from_the_secret(shared_etcd, tmp_pat
             connection.close()
 
     assert status_with(right) == 200
-    for key in (None, b"another secret"):
+    for key in (None, wrong):
         with pytest.raises((ssl.SSLError, ConnectionError, HTTPException)):
             status_with(key)
 
