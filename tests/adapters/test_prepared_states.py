@@ -7,6 +7,7 @@ from qiskit import QuantumCircuit
 from qiskit.circuit import Parameter
 from qiskit.circuit.library import XXPlusYYGate
 from qiskit.quantum_info import Statevector
+from scipy.sparse import csr_matrix
 
 import qshard
 from qshard.adapters.qiskit import to_circuit
@@ -74,3 +75,22 @@ def test_initialize_keeps_the_sector_of_a_vector_with_rounding_in_its_zeros(nois
     assert qshard.plan(to_circuit(circuit), ranks=1, storage="sector").storage == "sector"
     expected = Statevector(circuit.assign_parameters(values)).data
     np.testing.assert_allclose(run_lowered(lowered, values), expected, rtol=0, atol=1e-10)
+
+
+def sparse_state_prep():
+    qml.StatePrep(csr_matrix((AMPLITUDES, ([0] * 3, INDICES)), (1, 256)), range(8))
+
+
+@pytest.mark.parametrize("prepare", [superposition, sum_of_slaters, sparse_state_prep])
+def test_a_start_of_few_amplitudes_works_under_jit(prepare):
+    def circuit(x, start):
+        start()
+        qml.SingleExcitation(x, [2, 4])
+        return qml.expval(qml.Z(2) + qml.X(2) @ qml.Y(3) @ qml.X(4) @ qml.X(5))
+
+    plain = qml.QNode(circuit, qml.device("default.qubit"))
+    own = qml.QNode(circuit, qml.device("qshard.qubit", wires=9, threads=1))
+    jax = pytest.importorskip("jax")
+    jax.config.update("jax_enable_x64", True)
+    found = jax.jit(jax.value_and_grad(lambda x: own(x, prepare)))(0.3)
+    np.testing.assert_allclose(found, jax.value_and_grad(plain)(0.3, state_prep), 0, 1e-10)

@@ -55,12 +55,24 @@ def decompose(tape: Any) -> Any:
     first, *later = tape.operations
     takes_batch = isinstance(first, _STATE_PREPARATIONS) and not is_trained(first)
     if any(map(_is_batch_of_states, later if takes_batch else tape.operations)):
-        tapes, postprocessing = qml.transforms.broadcast_expand(tape)  # Mottonen takes no batch.
+        tapes, postprocessing = _split(tape)  # Mottonen takes no batch.
     with qml.QueuingManager.stop_recording():
         native = [list(native_operations(each.operations, used_wires=set())) for each in tapes]
     pairs = zip(tapes, native, strict=True)
     # `copy` would also copy each term of each observable.
     return [type(each)(own, each.measurements, each.shots) for each, own in pairs], postprocessing
+
+
+def _split(tape: Any) -> Any:
+    """A tape for each member of the batch. PennyLane rebinds only native gates faithfully."""
+    operations: list[Any] = []
+    with qml.QueuingManager.stop_recording():
+        for op in tape.operations:
+            stays = op.batch_size is None or _is_batch_of_states(op)
+            operations += [op] if stays else native_operations([op])
+        return qml.transforms.broadcast_expand(
+            type(tape)(operations, tape.measurements, tape.shots)
+        )
 
 
 def _is_batch_of_states(op: Any) -> bool:
@@ -102,6 +114,8 @@ def _parts(op: Any, used_wires: set[Any] | None, in_matrix: bool) -> list[Any]:
         return _power(op, in_matrix)
     if isinstance(op, qml.ops.Exp) and op.base.pauli_rep is not None:
         return _pauli_exponential(op)
+    if type(op) is qml.MultiRZ:
+        return [qml.PauliRot(op.data[0], "Z" * len(op.wires), op.wires)]
     if isinstance(op, qml.BasisRotation):
         return basis_rotation(op)
     if isinstance(op, qml.DiagonalQubitUnitary):
@@ -151,6 +165,8 @@ def _power(op: Any, in_matrix: bool) -> list[Any]:
     """
     is_traced = is_differentiated(op.z)
     if not is_traced and np.ndim(op.z) == 0 and float(op.z).is_integer():
+        if op.z == 0 and op.batch_size is not None:  # The results keep their batch.
+            return [qml.GlobalPhase(np.zeros(op.batch_size))]
         parts = _scaled_angles(op)
         if parts is None:
             return [op.base if op.z > 0 else qml.ops.Adjoint(op.base)] * abs(int(op.z))

@@ -12,7 +12,6 @@ import pennylane as qml
 from pennylane.allocation import Allocate, Deallocate
 
 from qshard.adapters.synthesis import state_gates, unitary_gates
-from qshard.arrays import Ints
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.composition import substituted
@@ -119,9 +118,9 @@ class FixedState(qml.operation.Operation):  # type: ignore[misc]
     num_params = 1
     ndim_params = (1,)
 
-    def __init__(self, amplitudes: Any, wires: Any, indices: Ints | None = None) -> None:
+    def __init__(self, amplitudes: Any, wires: Any, indices: Iterable[int] | None = None) -> None:
         super().__init__(amplitudes, wires=wires)
-        self.hyperparameters["indices"] = None if indices is None else tuple(indices.tolist())
+        self.hyperparameters["indices"] = None if indices is None else tuple(map(int, indices))
 
 
 def is_native(op: Any) -> bool:
@@ -129,6 +128,8 @@ def is_native(op: Any) -> bool:
     kind = type(op)
     if kind is qml.FermionicDoubleExcitation:
         return set(op.hyperparameters["wires1"]).isdisjoint(op.hyperparameters["wires2"])
+    if kind is qml.MultiRZ:  # It keeps its batch size when it is rebound to a single angle.
+        return op.batch_size is None
     if kind in GATE_TYPES or kind in (Gates, FixedState, Allocate, Deallocate):
         return True
     if kind is qml.ControlledQubitUnitary:  # It loses its control values when it is rebound.
