@@ -32,6 +32,7 @@ from tests.support.clusters import (
     are_gone,
     assert_matches_reference_run,
     descendant,
+    said,
     service_of,
     small_problem,
     train,
@@ -109,6 +110,26 @@ def test_a_repair_of_a_cluster_s_run_as_a_folder_leaves_its_amplitudes_alone(clu
         assert client.verify(str(folder), repair=True).repaired
     cluster.start(0, slots=4)
     assert not cluster.client.verify("run").problems and not (folder / "shards").exists()
+
+
+def test_a_cluster_s_run_that_is_repaired_as_a_folder_goes_on_with_its_ranks(cluster):
+    cluster.start(0, slots=4)
+    until_step(train(cluster.client, "run", ENDLESS, save_state=1, ranks="all"))
+    cluster.kill(0)
+    for copy in (folder := cluster.folder / "ledger/runs/run").glob("run-*/objects/*.copy"):
+        copy.write_bytes(b"")
+    with Client() as client:
+        _, before = client.look_up(str(folder))
+        verdict = client.verify(str(folder), repair=True)
+        assert verdict.repaired and verdict.step == before.saved.step
+        assert client.look_up(str(folder))[1].activity == before.activity
+    cluster.start(0, slots=4)
+    events = cluster.client.watch("run", before.steps.length)
+    seen = until_step(events, step=before.steps.length + 2)
+    assert seen[-1].active_ranks == 4
+    cluster.client.stop("run")
+    assert said(cluster.client.history("run"), "repaired")
+    assert not cluster.client.verify("run").problems
 
 
 def test_what_a_cluster_s_run_saved_as_a_folder_goes_when_it_is_deleted(cluster):

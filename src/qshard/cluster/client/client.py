@@ -222,10 +222,12 @@ class Client:
         run, entry = self._existing(run)
         records.require_training(run.name, entry)
         submission.require_arithmetic(entry)
-        repairing = calls.Submit(run, calls.GivenGoal(repair_only=True), calls.Creation(entry.spec))
-        with closing(self._submit(repairing)) as events:
-            for _ in events:
-                pass
+        backend, goal = self._backend, calls.GivenGoal(repair_only=True)
+        if not (isinstance(backend, PrivateBackend) and backend.repair_for_cluster(run)):
+            repairing = calls.Submit(run, goal, calls.Creation(entry.spec))
+            with closing(self._submit(repairing)) as events:
+                for _ in events:
+                    pass
         with suppress(AmplitudesElsewhereError):  # All that can be checked here is intact.
             return replace(verdict, repaired=not self._backend.check(run).problems)
         return replace(verdict, repaired=True)

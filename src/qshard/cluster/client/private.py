@@ -29,8 +29,10 @@ from qshard.errors import InputError
 from qshard.forecast.machines import Machines
 from qshard.storage.directory import RunFolder, has_shards_elsewhere, require_same_run
 from qshard.storage.disk import held_open
+from qshard.storage.history import StoredEvent
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.names import RunName
+from qshard.storage.run import Run
 from qshard.storage.shard_files import verify_shards
 from qshard.wire.cluster_file import LOOPBACK, ClusterFile, Coordinator, SharedDirectory, Timeouts
 
@@ -108,7 +110,20 @@ class PrivateBackend:
                 "the run's ledger is intact, but its cluster keeps the amplitudes elsewhere. To "
                 "check them, start the cluster and give the run's name and --cluster"
             )
-        return Verdict(None, 0, verdict.problems)
+        return Verdict(verdict.step, 0, verdict.problems)
+
+    def repair_for_cluster(self, run: RunRef) -> bool:
+        """False unless the folder is a standing cluster's run. A job would replace its goal."""
+        if not has_shards_elsewhere(Path(run.name)):
+            return False
+        with ExitStack() as held, limits_as_refusals():
+            held.callback(self.claim(run))
+            stored = records.open_run(Run, RunFolder(Path(run.name)), run)
+            stored.begin_epoch()
+            faults = stored.restore_copies()
+            notices = [StoredEvent("repaired", f"{each}. It was written again") for each in faults]
+            stored.note(None, notices)
+        return True
 
     def claim(self, run: RunRef) -> Callable[[], None]:
         return self._started().claims.take(run)
