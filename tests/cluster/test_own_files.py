@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from qshard.cluster.admin import standing as admin
 from qshard.cluster.admin.standing import cluster_down, init_cluster
+from qshard.cluster.coordinator import main
 from qshard.cluster.coordinator.main import CoordinatorProcess
 from qshard.cluster.coordinator.roll_call import RollCall
 from qshard.cluster.etcd.labels import Seat
@@ -167,6 +168,28 @@ def test_no_node_is_told_to_end_while_a_silent_one_is_waited_for():
         assert [channel.post.call_count for channel in agents] == [1, 1, 1]
 
     asyncio.run(end())
+
+
+def test_a_coordinator_that_another_ends_tells_the_nodes_that_only_it_hears(standing):
+    cluster = standing(coordinators=3, timeouts=replace(QUICK, connect_s=120))
+    cluster.start(0, 1, 3, slots=0)
+    eventually(lambda: len(cluster.client.cluster_status().nodes) == 3)
+
+    async def stand_in_for_the_third(channel):
+        first = await channel.receive(60)
+        if isinstance(first, orders.KeepAlive) and first.name != "n3":
+            channel.post(orders.Shutdown())
+            await asyncio.sleep(600)
+
+    async def end_coordinators():
+        third = cluster.file.coordinators[2]
+        access = {"key": cluster.file.key, "label": orders.LABEL, "kind": main._INCOMING}
+        await main.listen(stand_in_for_the_third, third.host, third.port, timeout_s=60, **access)
+        return [await asyncio.to_thread(cluster.nodes[index].wait, 120) for index in (0, 1)]
+
+    assert asyncio.run(end_coordinators()) == [0, 0]
+    assert cluster.nodes[3].wait(60) == 0
+    cluster.nodes.clear()
 
 
 def test_cluster_down_fails_if_it_leaves_a_worker_that_no_coordinator_can_tell(standing, tmp_path):

@@ -241,7 +241,8 @@ class CoordinatorProcess:
     async def _serve_client(self, channel: Channel[Any], call: calls.Call) -> None:
         if isinstance(call, orders.Shutdown):
             self._callers.add(channel)
-            await asyncio.sleep(self._started_at + _GATHERING_S - clock.now())
+            if not call.is_under_way:
+                await asyncio.sleep(self._started_at + _GATHERING_S - clock.now())
             await self._roll_call.end_nodes(call)
             self._callers.discard(channel)
             channel.post(calls.Done())

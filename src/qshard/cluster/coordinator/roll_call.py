@@ -44,7 +44,7 @@ class RollCall:
         began = clock.now()
         with suppress(TimeoutError):
             async with asyncio.timeout(self._timeouts.connect_s):
-                while self._is_any_missing(began):
+                while not order.is_under_way and self._is_any_missing(began):
                     await asyncio.sleep(_POLL_S)
         self._order = order
         for channel in self._agents:

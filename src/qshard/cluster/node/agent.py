@@ -9,7 +9,7 @@ import threading
 from collections import deque
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -154,7 +154,7 @@ class Agent:
             while True:
                 order = await channel.receive_scaled(self._timeouts.silence_s, work_s)
                 if isinstance(order, orders.Shutdown):
-                    self._shutdown.set()
+                    self._in_background(self._end_node(coordinator))
                 elif isinstance(order, orders.Welcome):
                     self._turn_to(channel, order.term, address)
                     self._leading, self._leaders_machine = coordinator, order.name
@@ -171,6 +171,19 @@ class Agent:
         self._leader = None
         self._halt_unless_adoptable()
         return self._term
+
+    async def _end_node(self, told_by: Coordinator) -> None:
+        """This node's own coordinator may be the only one that hears some other, so it goes first.
+
+        It then gives this agent the order too.
+        """
+        index = self._settings.coordinator
+        if index is not None and (own := self._settings.cluster.coordinators[index]) != told_by:
+            limit_s = self._timeouts.connect_s / 2
+            with suppress(OSError), closing(await self._dial(own, limit_s)) as channel:
+                channel.post(orders.Shutdown(is_under_way=True))
+                await asyncio.sleep(limit_s)
+        self._shutdown.set()
 
     def _halt_unless_adoptable(self) -> None:
         """Ranks that train go on, until a leader adopts them or halts them."""

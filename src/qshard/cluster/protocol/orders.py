@@ -247,6 +247,9 @@ class Record(_NodeMessage, frozen=True):
 class Shutdown(_NodeMessage, frozen=True):
     """End the node."""
 
+    is_under_way: bool = False
+    """Another coordinator has begun to end the nodes, so there is no time for a roll call."""
+
 
 class Leaving(_NodeMessage, frozen=True):
     """From an agent: its node ends, so nobody need wait for it to come back."""
