@@ -25,8 +25,9 @@ from benchmarks.coordination.ranks import ANGLES, cpu_s, problem_of
 from qshard import __version__, codec
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.options import Options
+from qshard.numerics.seals import hash_of
 from qshard.optimizers.settings import OptimizerSettings
-from qshard.optimizers.state import OptimizerState
+from qshard.optimizers.state import OptimizerState, arrays_of
 from qshard.rank.requests import Outcome, Report
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
@@ -55,7 +56,8 @@ def report_of(rank, ranks):
     width = bounds_of(ANGLES, ranks)[rank + 1] - bounds_of(ANGLES, ranks)[rank]
     block = OptimizerState(np.zeros(width), np.zeros((2, width)), (0.0, 0.0))
     outcome = None if rank else Outcome(layout=tuple(range(SHAPE.axes)), energy=-1.0)
-    return Report(rank, 0, PHASES, shards, block, outcome)
+    points = (hash_of([np.zeros(ANGLES)]),)  # The runs start there, and no step moves them.
+    return Report(rank, 0, PHASES, shards, block, outcome, points, hash_of(arrays_of(block)))
 
 
 @dataclass
