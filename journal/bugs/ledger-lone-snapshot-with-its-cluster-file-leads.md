@@ -9,7 +9,7 @@ A client with the present file took it for the leader, found a run missing, and 
 
 **Cause.** With one coordinator in its file, the member asks nobody. Only a worker's record holds it back. Clients do not compare the leader's list of coordinators with their own.
 
-**Fix.** Coordinators pass on the positions of the members that serve, and a member that is alone in its file heeds them like a worker's record. It then waits.
-It still starts if no other coordinator reaches it then, or if the others have no quorum. Two of five that go back to a file of three are not covered either.
+**Fix.** Coordinators pass on the positions of the members, and a member that is alone in its file heeds them like a worker's record. It then waits.
+A first version [passed over members without a quorum](ledger-lone-snapshot-displaced-the-grown-ledger.md). It still starts if no other coordinator reaches it then. Two of five that go back to a file of three are not covered either.
 
 **Test.** `tests/storage/etcd/test_identity.py::test_a_lone_member_does_not_start_from_a_snapshot_that_has_its_cluster_file_too`. Its case with no coordinator in reach is expected to fail.

@@ -8,6 +8,8 @@ from collections.abc import Callable, Collection
 from contextlib import closing, suppress
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.etcd.advice import describe_trouble
 from qshard.cluster.etcd.member_status import connect_to_supervisor
@@ -17,6 +19,7 @@ from qshard.cluster.protocol import orders
 from qshard.storage.ledger import NOWHERE, Ledger, Position, UnavailableError
 from qshard.wire import clock
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
+from qshard.wire.errors import AuthenticationError
 
 _LISTENING_HEARTBEATS = 2.5
 _LEAST_LISTENING_S = 1.0
@@ -149,20 +152,28 @@ class SupervisorLinks:
         of_members = tuple(
             Testimony(one.position, one.generation.ledger, f"coordinator {member}")
             for member, one in self._statuses.items()
-            if one.is_serving and len(one.addresses) > 1
+            if one.has_history and len(one.addresses) > 1
         )
         return Testimonies(tuple(highest.values()), has_listened, of_members=of_members)
 
     async def _keep_linked(self, member: int) -> None:
         timeouts = self._cluster.timeouts
         while True:
-            with (
-                suppress(OSError),
-                closing(await connect_to_supervisor(self._cluster, member)) as channel,
-            ):
-                while True:
-                    channel.post(self._testimonies())
-                    self._statuses[member] = await channel.receive(timeouts.silence_s)
-                    await asyncio.sleep(timeouts.heartbeat_s)
-            self._statuses.pop(member, None)
+            try:
+                with closing(await connect_to_supervisor(self._cluster, member)) as channel:
+                    while True:
+                        channel.post(self._testimonies())
+                        self._statuses[member] = await channel.receive(timeouts.silence_s)
+                        await asyncio.sleep(timeouts.heartbeat_s)
+            except OSError as error:
+                self._statuses.pop(member, None)
+                if member and isinstance(error, AuthenticationError):
+                    await self._testify_to_lone(member)
             await asyncio.sleep(timeouts.heartbeat_s)
+
+    async def _testify_to_lone(self, member: int) -> None:
+        """A supervisor that has the cluster file of its lone time takes itself for member 0."""
+        alone = replace(self._cluster, coordinators=(self._cluster.coordinators[member],))
+        with suppress(OSError), closing(await connect_to_supervisor(alone, 0)) as channel:
+            channel.post(self._testimonies())
+            await channel.receive(self._cluster.timeouts.silence_s)

@@ -28,6 +28,16 @@ def way_out(
             f" ({held}). Start each coordinator with the --name and --data-folder of the ledger "
             f"that you want. If that is not the one in {folder}, move this folder away"
         )
+    if action is MemberAction.AWAIT_ONE_HISTORY:
+        sizes = ", ".join(
+            f"member {member} is one of {len(one.voters)}"
+            for member, one in sorted(statuses.items())
+            if one.voters
+        )
+        return (
+            f" (by their files, {sizes}). Only one side's runs can be kept. End the other side's "
+            f"nodes, move their folders out of {folder.parent.parent}, and start them again"
+        )
     sentences = [""]
     if missing := [
         f"coordinator {index} on {one.host}"

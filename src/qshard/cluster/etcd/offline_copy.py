@@ -1,6 +1,7 @@
 """Reading the ledger from the files of stopped members, which are left as they are."""
 
 import logging
+import os
 import shutil
 import socket
 import tempfile
@@ -111,6 +112,8 @@ def serve_copies(cluster: ClusterFile, stack: ExitStack) -> ServedCopies:
     log.info("Reading a copy of the etcd member in %s.", ", ".join(map(str, copies)))
     if not any(copy.is_newest for copy in copies.values()):
         cause = cause or f"the newest log is of no use ({errors[0]})"
+    if errors and len(copies) < needed:
+        cause = cause or f"too few members' files could be opened ({errors[0]})"
     doubt = cause and (
         f"the copy in {next(iter(copies))} may lack the latest steps and runs: {cause}. To be "
         "sure, start the cluster, or gather all coordinators' node folders in "
@@ -122,12 +125,16 @@ def serve_copies(cluster: ClusterFile, stack: ExitStack) -> ServedCopies:
 def _copy(original: MemberDisk, disk: MemberDisk, with_log: bool) -> None:
     try:
         if with_log:
-            shutil.copytree(original.data, disk.data, ignore=shutil.ignore_patterns("*.tmp"))
+            drafts = shutil.ignore_patterns("*.tmp")
+            shutil.copytree(original.data, disk.data, ignore=drafts, copy_function=shutil.copyfile)
         else:
             disk.database.parent.mkdir(parents=True)
             shutil.copyfile(original.database, disk.database)
     except OSError as error:
         raise UnavailableError(f"cannot copy {original.data}: {error}") from error
+    finally:
+        for folder, _, _ in os.walk(disk.data):  # A backup may be write-protected.
+            Path(folder).chmod(0o700)
 
 
 def _members_of(cluster: ClusterFile) -> list[MemberDisk]:
@@ -155,7 +162,22 @@ def _members_of(cluster: ClusterFile) -> list[MemberDisk]:
             f"{' and '.join(ledgers.values())} hold different ledgers. Move the nodes' folders "
             f"that you do not mean out of {data_folder}"
         )
-    return disks
+    return _one_of_each_member(disks)
+
+
+def _one_of_each_member(disks: list[MemberDisk]) -> list[MemberDisk]:
+    """A backup that lies beside its original is left out. After a restore, either may be meant."""
+    kept: dict[object, MemberDisk] = {}
+    for disk in sorted(disks, key=lambda each: (each.position(), each.is_original()), reverse=True):
+        twin = kept.setdefault(disk.log.member_id or disk.folder, disk)
+        is_alike = (disk.position(), disk.generation) == (twin.position(), twin.generation)
+        if not (is_alike or (twin.is_original() and not disk.is_original())):
+            raise InputError(
+                f"{twin.folder} and {disk.folder} hold different files of one member, as after a "
+                "restore. Move the node's folder that you do not mean out of "
+                f"{disk.folder.parent.parent}"
+            )
+    return [disk for disk in disks if disk in kept.values()]
 
 
 def _has_secret(disk: MemberDisk, cluster: ClusterFile) -> bool:

@@ -45,6 +45,7 @@ class MemberAction(Enum):
     AWAIT_MISSING = "waits: a missing member may hold later steps, and no node can rule that out"
     AWAIT_LONGEST = "waits: the member with the longest log cannot start from it"
     AWAIT_ONE_LEDGER = "waits: the members hold different ledgers"
+    AWAIT_ONE_HISTORY = "waits: files from before etcd grew have gone on beside the others"
 
 
 DEADLOCKS = (
@@ -54,6 +55,7 @@ DEADLOCKS = (
     MemberAction.AWAIT_MISSING,
     MemberAction.AWAIT_LONGEST,
     MemberAction.AWAIT_ONE_LEDGER,
+    MemberAction.AWAIT_ONE_HISTORY,
 )
 """These end only with another machine, or with an operator's word."""
 
@@ -73,6 +75,8 @@ def decide(
     if generation is None:
         return _found(me, kin, size)
     counted = reports.counted(kin, generation)
+    if reports.is_split(counted):
+        return MemberAction.AWAIT_ONE_HISTORY
     first, empty, needed = _first_to_start(counted, size)
     has_word = any(one.sole_survivor for one in kin.values())
     if has_word and first and len(first) + len(empty) >= needed:

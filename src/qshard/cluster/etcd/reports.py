@@ -147,6 +147,18 @@ def counted(statuses: Statuses, generation: Generation) -> dict[int, MemberStatu
     }
 
 
+def is_split(statuses: Statuses) -> bool:
+    """Whether the newest log is from before etcd grew, while others here are from after that.
+
+    Its files were rolled back, and then ran by themselves. Neither side has the other's entries.
+    Fewer others than it lists may just be left over from a shrink.
+    """
+    if (member := newest_usable(statuses)) is None:
+        return False
+    newest, own = statuses[member], (one for one in statuses.values() if one.disk == "own")
+    return sum(is_outgrown(newest, len(one.voters)) for one in own) >= max(len(newest.voters), 1)
+
+
 def newest_usable(statuses: Statuses) -> int | None:
     return max(
         (member for member, one in statuses.items() if one.is_usable),

@@ -44,7 +44,7 @@ class Testimonies(Struct, frozen=True, tag=True):
     wants_audit: bool = False
     """From another supervisor: the members' databases differ."""
     of_members: tuple[Testimony, ...] = ()
-    """The logs of those that serve. Only a member that takes itself for the only one needs them."""
+    """The members' logs. Only a member that takes itself for the only one needs them."""
 
 
 def recall(path: Path) -> Testimony:
