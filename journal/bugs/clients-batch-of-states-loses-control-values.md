@@ -8,6 +8,9 @@ State: fixed
 
 **Cause.** Such a tape was split before it was decomposed, and PennyLane rebinds that gate without its control values.
 
-**Fix.** Batched gates are made native before the split, so that PennyLane rebinds only kinds that are tested for it.
+**Fix.** All other gates are made native before the split, so that PennyLane rebinds only kinds that are tested for it.
+
+The first version did so only for gates that say they have a batch. Independent testing of the fix, by a model, found that templates such as `BasicEntanglerLayers` and
+`TrotterProduct` do not say so. Their batch was crossed with that of the states, in release 4f6ec22 too, and gave results of shape (B, B).
 
 **Test.** `tests/adapters/test_pennylane_batches.py::test_a_loss_over_a_batch`

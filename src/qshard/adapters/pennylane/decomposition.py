@@ -64,12 +64,19 @@ def decompose(tape: Any) -> Any:
 
 
 def _split(tape: Any) -> Any:
-    """A tape for each member of the batch. PennyLane rebinds only native gates faithfully."""
+    """A tape for each member of the batch.
+
+    Only native gates surely show their batch, and keep their meaning when PennyLane rebinds them.
+    """
     operations: list[Any] = []
+    used_wires: set[Any] = set()
     with qml.QueuingManager.stop_recording():
         for op in tape.operations:
-            stays = op.batch_size is None or _is_batch_of_states(op)
-            operations += [op] if stays else native_operations([op])
+            if _is_batch_of_states(op):
+                operations.append(op)
+                used_wires.update(op.wires.labels)
+            else:
+                operations += native_operations([op], used_wires)
         return qml.transforms.broadcast_expand(
             type(tape)(operations, tape.measurements, tape.shots)
         )
