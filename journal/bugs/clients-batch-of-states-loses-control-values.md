@@ -12,5 +12,7 @@ State: fixed
 
 The first version did so only for gates that say they have a batch. Independent testing of the fix, by a model, found that templates such as `BasicEntanglerLayers` and
 `TrotterProduct` do not say so. Their batch was crossed with that of the states, in release 4f6ec22 too, and gave results of shape (B, B).
+That version also refused a power of a batch of states, which is mended. Beside a batch of states, a user's gate must now take a batch itself, as on `default.qubit`,
+and a batch of states inside a product is refused, as it is elsewhere.
 
 **Test.** `tests/adapters/test_pennylane_batches.py::test_a_loss_over_a_batch`

@@ -19,6 +19,7 @@ BATCHED = {
     "matrix on 0": (lambda u: qml.ControlledQubitUnitary(u, [1, 0], control_values=[0]), MATRICES),
     "layers": (lambda w: qml.BasicEntanglerLayers(w, [0, 1]), STATES[:, None]),
     "Trotter": (lambda t: qml.TrotterProduct(qml.X(0) + qml.Y(0) @ qml.Z(1), t, 2), ANGLES),
+    "power of states": (lambda state: qml.pow(qml.StatePrep(state, 1), 2), STATES),
     "power 0": (lambda x: qml.pow(qml.Rot(x, 0.2, 0.3, 0), 0), ANGLES),
 }
 

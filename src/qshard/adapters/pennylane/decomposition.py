@@ -83,7 +83,7 @@ def _split(tape: Any) -> Any:
 
 
 def _is_batch_of_states(op: Any) -> bool:
-    if isinstance(op, qml.ops.Controlled | qml.ops.Adjoint):
+    if isinstance(op, qml.ops.Controlled | qml.ops.Adjoint | qml.ops.Pow):
         return _is_batch_of_states(op.base)
     return isinstance(op, _STATE_PREPARATIONS) and op.batch_size is not None
 
