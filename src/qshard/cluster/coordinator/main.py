@@ -36,6 +36,7 @@ _TERM_IS_OVER = 75
 _FROM_AGENTS = (
     orders.KeepAlive
     | orders.StillAlive
+    | orders.Witnessed
     | orders.Relayed
     | orders.Welcome
     | orders.Hello
@@ -193,6 +194,8 @@ class CoordinatorProcess:
             await self._serve_agent(channel, first)
         elif isinstance(first, orders.StillAlive):
             self._heard_at[first.name] = clock.now()
+        elif isinstance(first, orders.Witnessed):
+            self._supervisors.hear_worker(first)
         elif isinstance(first, orders.Relayed):
             if self._leading:
                 await self._leading[0].large_orders.serve(channel, first)

@@ -4,6 +4,7 @@
 """
 
 import asyncio
+import math
 from collections.abc import Callable, Collection
 from contextlib import closing, suppress
 from typing import NamedTuple
@@ -12,9 +13,9 @@ from msgspec.structs import replace
 
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.etcd.advice import describe_trouble
-from qshard.cluster.etcd.member_status import connect_to_supervisor
+from qshard.cluster.etcd.member_status import ASK_S, connect_to_supervisor
 from qshard.cluster.etcd.reports import MemberStatus
-from qshard.cluster.etcd.witness import Testimonies, Testimony
+from qshard.cluster.etcd.witness import SILENT_HEARTBEATS, Testimonies, Testimony
 from qshard.cluster.protocol import orders
 from qshard.storage.ledger import NOWHERE, Ledger, Position, UnavailableError
 from qshard.wire import clock
@@ -109,6 +110,10 @@ class SupervisorLinks:
         self._cluster, self._keep_alives = cluster, keep_alives
         self._statuses: dict[int, MemberStatus] = {}
         self._from_clients, self._heard_clients_at = NOWHERE, 0.0
+        self._from_workers: dict[str, tuple[orders.Witnessed, float]] = {}
+        """Of those that have called afresh, with the time."""
+        self._asked_at: dict[int, float] = {}
+        """When each linked supervisor was last asked. The next question follows its answer."""
         self._listening_since = 0.0
 
     @property
@@ -134,9 +139,12 @@ class SupervisorLinks:
         if position >= self._told_by_clients():
             self._from_clients, self._heard_clients_at = position, clock.now()
 
+    def hear_worker(self, said: orders.Witnessed) -> None:
+        self._from_workers[said.name] = said, clock.now()
+
     async def run(self) -> None:
-        self._listening_since = clock.now()
-        await asyncio.gather(*map(self._keep_linked, range(len(self._cluster.coordinators))))
+        self._listening_since, members = clock.now(), range(len(self._cluster.coordinators))
+        await asyncio.gather(*map(self._keep_linked, members), *map(self._call_if_silent, members))
 
     def _told_by_clients(self) -> Position:
         is_recent = clock.now() - self._heard_clients_at < self._cluster.timeouts.silence_s
@@ -144,7 +152,12 @@ class SupervisorLinks:
 
     def _testimonies(self) -> Testimonies:
         """The highest for each ledger."""
-        heard = [Testimony(a.position, a.ledger, f"node {a.name}") for a in self._keep_alives]
+        since = clock.now() - self._cluster.timeouts.silence_s
+        workers = {name: said for name, (said, at) in self._from_workers.items() if at > since}
+        connected = {each.name for each in self._keep_alives}
+        nodes: list[orders.KeepAlive | orders.Witnessed] = [*self._keep_alives]
+        nodes += (workers[name] for name in workers.keys() - connected)
+        heard = [Testimony(a.position, a.ledger, f"node {a.name}") for a in nodes]
         heard.append(Testimony(self._told_by_clients(), None, "a client"))
         highest = {each.ledger: each for each in sorted(heard, key=lambda each: each.position)}
         needed_s = _LISTENING_HEARTBEATS * self._cluster.timeouts.heartbeat_s
@@ -162,18 +175,35 @@ class SupervisorLinks:
             try:
                 with closing(await connect_to_supervisor(self._cluster, member)) as channel:
                     while True:
+                        self._asked_at[member] = clock.now()
                         channel.post(self._testimonies())
                         self._statuses[member] = await channel.receive(timeouts.silence_s)
                         await asyncio.sleep(timeouts.heartbeat_s)
             except OSError as error:
                 self._statuses.pop(member, None)
-                if member and isinstance(error, AuthenticationError):
-                    await self._testify_to_lone(member)
+                self._asked_at.pop(member, None)
+                await self._try_as_lone(member, error)
             await asyncio.sleep(timeouts.heartbeat_s)
 
-    async def _testify_to_lone(self, member: int) -> None:
+    async def _call_if_silent(self, member: int) -> None:
+        heartbeat_s = self._cluster.timeouts.heartbeat_s
+        while True:
+            await asyncio.sleep(heartbeat_s / 2)
+            silent_s = clock.now() - self._asked_at.get(member, math.inf)
+            if silent_s > SILENT_HEARTBEATS * heartbeat_s:
+                try:
+                    await self._testify(self._cluster, member)
+                except OSError as error:
+                    await self._try_as_lone(member, error)
+
+    async def _try_as_lone(self, member: int, error: OSError) -> None:
         """A supervisor that has the cluster file of its lone time takes itself for member 0."""
-        alone = replace(self._cluster, coordinators=(self._cluster.coordinators[member],))
-        with suppress(OSError), closing(await connect_to_supervisor(alone, 0)) as channel:
+        if member and isinstance(error, AuthenticationError):
+            alone = replace(self._cluster, coordinators=(self._cluster.coordinators[member],))
+            with suppress(OSError):
+                await self._testify(alone, 0)
+
+    async def _testify(self, cluster: ClusterFile, member: int) -> None:
+        with closing(await connect_to_supervisor(cluster, member)) as channel:
             channel.post(self._testimonies())
-            await channel.receive(self._cluster.timeouts.silence_s)
+            await channel.receive(ASK_S)

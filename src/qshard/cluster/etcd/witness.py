@@ -19,6 +19,10 @@ from qshard.storage.ledger import NOWHERE, Position
 POSITION_FILE = "ledger.position"
 """In each node's folder."""
 
+SILENT_HEARTBEATS = 4
+"""After so many, a witness calls afresh. A machine that reboots closes none of its connections,
+and its member starts long before they time out."""
+
 _RECORD = struct.Struct("<QQ?16s")
 """The position, whether the ledger's identity is known, and that identity. A CRC-32 follows."""
 _BARE_POSITION = struct.Struct("<QQ")

@@ -34,7 +34,7 @@ from qshard.storage.retention import collect_garbage
 from qshard.storage.shard_files import verify_shards
 from qshard.wire import clock
 from qshard.wire.channel import Channel, connect
-from qshard.wire.cluster_file import Coordinator
+from qshard.wire.cluster_file import Coordinator, OwnEtcd
 from qshard.wire.errors import AuthenticationError
 from qshard.wire.timeouts import LONG_STEP_FACTOR, LONGEST_TIMEOUT_S, congested_timeout_s
 
@@ -43,6 +43,8 @@ T = TypeVar("T")
 _FOLDER_THREADS = 32
 _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.5
+_MOST_CALLS = 25
+"""That a witness has open to one silent coordinator."""
 
 log = logging.getLogger(__name__)
 
@@ -62,6 +64,8 @@ class Agent:
         self._fork_server = monitor(settings, self._tell_leader)
         self._relay, self._address = Relay(settings, self._pass_to_job), ""
         self._channels: set[Channel[orders.Order]] = set()
+        self._channel_to: dict[Coordinator, Channel[orders.Order]] = {}
+        """The latest, open or not."""
         self._leader: Channel[orders.Order] | None = None
         self._term = self._dead_term = 0
         self._heard_leader_at = 0.0
@@ -93,6 +97,7 @@ class Agent:
             *map(self._follow, self._settings.cluster.coordinators),
             self._send_periodically(),
             self._call_silent_leader(),
+            *([self._keep_testifying()] if self._is_witness else []),
             self._shutdown.wait(),
             keep_alive_until_hangup(supervisor, self._timeouts.heartbeat_s),
         ]
@@ -142,6 +147,7 @@ class Agent:
         address = self._own_address(channel, coordinator)
         channel.post(self._keep_alive_for_standbys())
         self._channels.add(channel)
+        self._channel_to[coordinator] = channel
 
         def work_s() -> float:
             return (
@@ -352,6 +358,29 @@ class Agent:
                     channel = await self._dial(coordinator, self._timeouts.silence_s / 4)
                     channel.post(orders.StillAlive(self._settings.name))
                     channel.close()
+
+    @property
+    def _is_witness(self) -> bool:
+        settings = self._settings
+        return settings.coordinator is None and isinstance(settings.cluster.ledger, OwnEtcd)
+
+    async def _keep_testifying(self) -> None:
+        """The calls overlap, since TCP repeats an unanswered one ever more rarely."""
+        heartbeat_s = self._timeouts.heartbeat_s
+        while True:
+            await asyncio.sleep(heartbeat_s)
+            for each in self._settings.cluster.coordinators:
+                channel = self._channel_to.get(each)
+                is_heard = channel and channel.silent_s < witness.SILENT_HEARTBEATS * heartbeat_s
+                if not is_heard and self._seen.position != NOWHERE:
+                    self._in_background(self._testify(each))
+
+    async def _testify(self, coordinator: Coordinator) -> None:
+        timeout_s = min(self._timeouts.connect_s / 2, _MOST_CALLS * self._timeouts.heartbeat_s)
+        with suppress(OSError):
+            channel, seen = await self._dial(coordinator, timeout_s), self._seen
+            channel.post(orders.Witnessed(self._settings.name, seen.position, seen.ledger))
+            channel.close()
 
     def _tell_standbys(self) -> None:
         keep_alive = self._keep_alive_for_standbys()

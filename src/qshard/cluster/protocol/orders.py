@@ -76,6 +76,14 @@ class StillAlive(_NodeMessage, frozen=True):
     name: str
 
 
+class Witnessed(_NodeMessage, frozen=True):
+    """All that a worker says on a fresh connection to a coordinator that it does not hear."""
+
+    name: str
+    position: Position
+    ledger: str | None
+
+
 class Welcome(_NodeMessage, frozen=True):
     """The sender leads. From an agent: it leaves this leader for the one of that term."""
 

@@ -1,0 +1,20 @@
+# A rebooted etcd member started from an old or empty disk before the workers could testify
+
+State: fixed
+
+**Found by** independent testing of the ledger, by a model.
+
+**How it showed.** With `silence_s = 90`, the only coordinator's machine went off, and came back 28 s later from a snapshot of step 10. It led, and gave 10 of 50
+confirmed steps, although two living workers had recorded them all. With an empty disk it founded a new ledger. Release 4f6ec22 does the same.
+
+**Cause.** A member starts once its coordinator has listened for 2.5 heartbeats. But a reboot closes no connection, so the workers stayed on their dead ones for `silence_s`,
+or as long as their step had run. Coordinators, which tell a lone member of the others' logs, did the same.
+
+**Fix.** After four heartbeats of silence, a worker calls that coordinator afresh at each heartbeat, and says only its position. A coordinator does the like with a silent supervisor.
+The old connections keep their timeouts, so no step is given up sooner.
+
+A worker that is cut off for all the time that the coordinator listens is still not heard. `cluster status` shows a silent supervisor's last answer for up to `silence_s`.
+
+**Cost.** With the cluster's own etcd, each worker makes one connection a heartbeat to a coordinator that is silent or down.
+
+**Test.** `tests/cluster/test_reboots.py`.
