@@ -16,6 +16,6 @@ old cluster file, and led. When it was given the present file, the two sound mem
 **Fix.** Every member's log is passed on, and a supervisor that refuses its number is called as member 0 too. If the newest log lists so few members that it could have
 gone on beside the others here, all wait until the operator has moved one side's folders away. Both sides may hold confirmed steps, so neither is chosen.
 
-A stray member that was not reached can still lead. Its steps are then set aside if the others have a quorum or the later log.
+A stray member that was not reached can still lead. Its steps are then set aside if the others have a quorum or [the later log](ledger-second-growth-onto-old-folders.md).
 
 **Test.** The first three in `tests/storage/etcd/test_old_folders.py`.

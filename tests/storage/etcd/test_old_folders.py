@@ -90,6 +90,29 @@ def test_the_later_log_of_a_member_that_led_alone_does_not_displace_the_others(t
         assert saved_steps(cluster) == 5
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its log looks like their past")
+def test_a_second_growth_onto_the_old_folders_keeps_the_steps_since_the_restore(tmp_path):
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
+        alone = cluster.file
+        grow_and_roll_back(cluster)
+        grown, own = cluster.file, cluster.folders[0]
+        cluster.use(alone)
+        cluster.start(0)
+        commit_steps(cluster, 1)
+        cluster.stop(0)
+        cluster.use(grown)
+        cluster.folders[0] = tmp_path / "stand-in"
+        while MemberDisk(cluster.folders[1]).position() <= MemberDisk(own).position():
+            cluster.start(0, 1, 2)  # Until the abandoned log is the later one.
+            cluster.await_serving(0, 1, 2)
+            commit_steps(cluster, 1)
+            cluster.stop(0, 1, 2)
+        cluster.folders[0], since = own, len(cluster.news)
+        cluster.start(0, 1, 2)
+        await_news(cluster, "member 0 (restarts|drops|waits: files)", since)
+        assert not any("member 0 drops" in line for line in cluster.news[since:])
+
+
 @pytest.mark.parametrize(
     ("lists", "is_split"),
     [
