@@ -113,6 +113,28 @@ def test_a_second_growth_onto_the_old_folders_keeps_the_steps_since_the_restore(
         assert not any("member 0 drops" in line for line in cluster.news[since:])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like two rolled back")
+def test_an_undone_shrink_with_a_third_old_member_is_not_taken_for_a_split(tmp_path):
+    with EtcdCluster(tmp_path, size=5, **PATIENT) as cluster:
+        five, disks = cluster.file, [*map(MemberDisk, cluster.folders)]
+        commit_steps(cluster, 2)
+        eventually(lambda: all(disk.seat for disk in disks))
+        cluster.stop(*cluster.everyone)
+        snapshot = shutil.copytree(disks[2].data, tmp_path / "snapshot")
+        cluster.use(replace(five, coordinators=five.coordinators[:3]))
+        cluster.start(0, 1, 2)
+        eventually(lambda: all(len(disk.seat.voters) == 3 for disk in disks[:3]))
+        commit_steps(cluster, 3)
+        cluster.stop(0, 1, 2)
+        shutil.rmtree(disks[2].data)
+        snapshot.rename(disks[2].data)
+        cluster.use(five)
+        since = len(cluster.news)
+        cluster.start(*cluster.everyone)
+        await_news(cluster, "restarts|waits: files", since)
+        assert not any("waits: files" in line for line in cluster.news[since:])
+
+
 @pytest.mark.parametrize(
     ("lists", "is_split"),
     [

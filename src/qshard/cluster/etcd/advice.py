@@ -36,7 +36,8 @@ def way_out(
         )
         return (
             f" (by their files, {sizes}). Only one side's runs can be kept. End the other side's "
-            f"nodes, move their folders out of {folder.parent.parent}, and start them again"
+            f"nodes, move their folders out of {folder.parent.parent}, and start them again. If "
+            "you have only undone a shrink, the side that lists fewer holds every step"
         )
     sentences = [""]
     if missing := [

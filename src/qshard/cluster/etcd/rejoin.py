@@ -45,7 +45,7 @@ class MemberAction(Enum):
     AWAIT_MISSING = "waits: a missing member may hold later steps, and no node can rule that out"
     AWAIT_LONGEST = "waits: the member with the longest log cannot start from it"
     AWAIT_ONE_LEDGER = "waits: the members hold different ledgers"
-    AWAIT_ONE_HISTORY = "waits: files from before etcd grew have gone on beside the others"
+    AWAIT_ONE_HISTORY = "waits: files that list fewer members may have gone on beside the others"
 
 
 DEADLOCKS = (

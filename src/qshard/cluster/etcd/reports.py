@@ -151,7 +151,7 @@ def is_split(statuses: Statuses) -> bool:
     """Whether the newest log is from before etcd grew, while others here are from after that.
 
     Its files were rolled back, and then ran by themselves. Neither side has the other's entries.
-    Fewer others than it lists may just be left over from a shrink.
+    Fewer others than it lists are left over from a shrink. More may be too, but that does not show.
     """
     if (member := newest_usable(statuses)) is None:
         return False
