@@ -6,6 +6,7 @@ import shutil
 import socket
 import tempfile
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
@@ -65,6 +66,7 @@ def serve_copies(cluster: ClusterFile, stack: ExitStack) -> ServedCopies:
     """
     program, disks = find_etcd(), _members_of(cluster)
     ranked = _newest_first(disks)
+    _require_listed(cluster, ranked[0], disks)
     cause, newest = _cause_for_doubt(cluster, ranked[0], disks), ranked[0].position()
     voters = _voters(cluster, ranked[0])
     needed = 1 if cause else majority(voters)
@@ -162,14 +164,18 @@ def _members_of(cluster: ClusterFile) -> list[MemberDisk]:
             f"{' and '.join(ledgers.values())} hold different ledgers. Move the nodes' folders "
             f"that you do not mean out of {data_folder}"
         )
-    return _one_of_each_member(disks)
+    # A lone member keeps its identity if it moves. One that joins anew keeps only its address.
+    disks = _one_of_each_member(disks, lambda disk: disk.log.member_id)
+    return _one_of_each_member(disks, lambda disk: disk.seat and disk.seat.address)
 
 
-def _one_of_each_member(disks: list[MemberDisk]) -> list[MemberDisk]:
+def _one_of_each_member(
+    disks: list[MemberDisk], member_of: Callable[[MemberDisk], object]
+) -> list[MemberDisk]:
     """A backup that lies beside its original is left out. After a restore, either may be meant."""
     kept: dict[object, MemberDisk] = {}
     for disk in sorted(disks, key=lambda each: (each.position(), each.is_original()), reverse=True):
-        twin = kept.setdefault(disk.log.member_id or disk.folder, disk)
+        twin = kept.setdefault(member_of(disk) or disk.folder, disk)
         is_alike = (disk.position(), disk.generation) == (twin.position(), twin.generation)
         if not (is_alike or (twin.is_original() and not disk.is_original())):
             raise InputError(
@@ -178,6 +184,20 @@ def _one_of_each_member(disks: list[MemberDisk]) -> list[MemberDisk]:
                 f"{disk.folder.parent.parent}"
             )
     return [disk for disk in disks if disk in kept.values()]
+
+
+def _require_listed(cluster: ClusterFile, newest: MemberDisk, disks: list[MemberDisk]) -> None:
+    """A restore that undoes a growth leaves members behind. Or the cluster file is old."""
+    addresses, seat = peer_urls(cluster), newest.seat
+    ours = {disk: disk.seat for disk in disks if disk.seat and disk.seat.address in addresses}
+    if not (seat and ours) or any(disk.position() == newest.position() for disk in ours):
+        return
+    if all(seat.address not in each.voters for each in ours.values()):
+        raise InputError(
+            f"{newest.folder} goes furthest, but is of a member that neither the cluster file nor "
+            f"{next(iter(ours)).folder} lists, as after a restore. Move the nodes' folders that "
+            f"you do not mean out of {cluster.data_folder}"
+        )
 
 
 def _has_secret(disk: MemberDisk, cluster: ClusterFile) -> bool:

@@ -1,0 +1,79 @@
+"""Offline reading beside folders that a restore has left behind."""
+
+import shutil
+import subprocess
+
+import pytest
+from msgspec.structs import replace
+
+from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.errors import InputError
+from tests.storage.etcd.test_identity import await_voters, change_hosts, new_host
+from tests.storage.etcd.test_offline_copy import cluster_in_nodes, read_offline
+from tests.support.etcd import commit_steps, eventually
+
+
+def await_seats(cluster):
+    cluster.await_serving(*cluster.everyone)
+    disks = [*map(MemberDisk, cluster.folders)]
+    eventually(lambda: all(disk.seat and len(disk.seat.voters) == len(disks) for disk in disks))
+
+
+def linked(file, folder, *members):
+    """The cluster file for a data folder that has only these members."""
+    for number, member in enumerate(members):
+        (node := folder / f"node{number}").mkdir(parents=True)
+        (node / "etcd").symlink_to(member)
+    return replace(file, data_folder=str(folder))
+
+
+def test_members_whose_growth_was_undone_are_not_read_in_place_of_the_restored_one(tmp_path):
+    with cluster_in_nodes(tmp_path, 1) as cluster:
+        commit_steps(cluster, 2)
+        await_seats(cluster)
+        cluster.stop(0)
+        alone, backup = cluster.file, shutil.copytree(cluster.folders[0], tmp_path / "backup")
+        cluster.start(0)
+        change_hosts(cluster, 1, new_host(), new_host())
+        await_voters(cluster, 3)
+        commit_steps(cluster, 3)
+        await_seats(cluster)
+    with pytest.raises(InputError, match="neither the cluster file"):
+        read_offline(linked(alone, tmp_path / "restored", backup, *cluster.folders[1:]))
+    assert read_offline(linked(alone, tmp_path / "tidied", backup)) == ([1, 2], "")
+    # An old cluster file alone is no reason to refuse.
+    assert read_offline(linked(alone, tmp_path / "grown", *cluster.folders)) == (
+        [1, 2, 3, 4, 5],
+        "",
+    )
+
+
+def test_a_member_that_joined_anew_is_paired_with_its_old_folder(tmp_path):
+    with cluster_in_nodes(tmp_path, 3) as cluster:
+        commit_steps(cluster, 2)
+        await_seats(cluster)
+        cluster.stop(2)
+        (tmp_path / "node2").rename(old := tmp_path / "node2.old")
+        cluster.start(2)
+        await_seats(cluster)
+        commit_steps(cluster, 1)
+        await_seats(cluster)
+    before, after = MemberDisk(old / "etcd"), MemberDisk(cluster.folders[2])
+    assert before.position() < after.position() and before.log.member_id != after.log.member_id
+    with pytest.raises(InputError, match=r"node2\.old.* different files of one member"):
+        read_offline(cluster.file)
+    shutil.copytree(old, tmp_path / "node2.bak")
+    shutil.rmtree(old)
+    assert read_offline(cluster.file) == ([1, 2, 3], "")
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="chmod makes both look like copies")
+def test_a_write_protected_folder_is_read_beside_its_older_backup(tmp_path):
+    with cluster_in_nodes(tmp_path, 1) as cluster:
+        commit_steps(cluster, 2)
+        cluster.stop(0)
+        shutil.copytree(tmp_path / "node0", tmp_path / "node0.bak")
+        cluster.start(0)
+        commit_steps(cluster, 1)
+    subprocess.run(["find", tmp_path, "-type", "f", "-exec", "chmod", "a-w", "{}", "+"], check=True)
+    assert read_offline(cluster.file) == ([1, 2, 3], "")
