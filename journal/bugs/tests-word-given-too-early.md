@@ -10,6 +10,6 @@ State: fixed
 the copy then made a quorum, which spends the word, and the copy was rejected a moment later. The members waited for another word, and said so. The test passed only if the rejection
 came before the sound member had noticed the quorum. A late third member and a late first audit made it fail.
 
-**Fix.** The test waits until the member says so with all three heard. It passes with both delays.
+**Fix.** The test waits until the member says so with all three heard. It passes with both delays. A third case forces the early word: it is spent, does no harm, and a second one repairs the ledger.
 
 **Test.** That one, in `tests/storage/etcd/test_damaged_members.py`.

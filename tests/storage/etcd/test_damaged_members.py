@@ -308,9 +308,25 @@ def test_a_database_that_was_just_copied_makes_no_majority_with_its_source(tmp_p
             Majority(cluster.client, voters).call("kv/range", counters)
 
 
-@pytest.mark.parametrize("was_compared", [True, False])
+def spend_a_word_on_the_copy(cluster, monkeypatch):
+    """Members 1 and 2 make a quorum on it, and only then compare their databases."""
+
+    async def look_once_it_is_spent(*arguments):
+        return "" if word.exists() else await look(*arguments)
+
+    word, look, since = cluster.folders[1] / SOLE_SURVIVOR_FILE, Auditor._look, len(cluster.news)
+    word.touch()
+    with monkeypatch.context() as patch:
+        patch.setattr(Auditor, "_look", look_once_it_is_spent)
+        cluster.start(1, 2)
+        await_news(cluster, "2 is stopped, since it has copied", since)
+
+
+@pytest.mark.parametrize(
+    ("was_compared", "has_early_word"), [(True, False), (False, False), (False, True)]
+)
 def test_a_copy_of_a_damaged_database_misleads_neither_offline_reading_nor_the_repair(
-    tmp_path, monkeypatch, was_compared
+    tmp_path, monkeypatch, was_compared, has_early_word
 ):
     with damaged_leader_and_laggard(tmp_path, monkeypatch, "paused") as cluster:
         await_news(cluster, "2 is stopped, since it has copied")
@@ -325,8 +341,10 @@ def test_a_copy_of_a_damaged_database_misleads_neither_offline_reading_nor_the_r
             offline._agreed(SimpleNamespace(run=SimpleNamespace(name="run")))
             assert "too few agree" in offline.doubt
         shutil.rmtree(cluster.folders[0])
+        if has_early_word:
+            spend_a_word_on_the_copy(cluster, monkeypatch)
         since = len(cluster.news)
-        cluster.start(0, 1, 2)
+        cluster.start(*(index for index in cluster.everyone if index not in cluster.members))
         # With all three heard. An earlier word could be spent on a quorum of 1 and the copy.
         await_news(cluster, r"0 waits: too few members with data answer\. To go on", since)
         (cluster.folders[1] / SOLE_SURVIVOR_FILE).touch()
