@@ -54,8 +54,8 @@ def test_the_running_step_outlives_the_leaders_machine(standing, arm, ledger, bl
     slow = descendant(eventually(lambda: fault.firings)[0].pid)
     eventually(lambda: cluster.client.status("a").step)
     coordinator = descendant(cluster.client.cluster_status().coordinator.pid)
-    processes = cluster.signal(leader := cluster.leader(), signal.SIGSTOP)
-    cluster.signal(leader, blow)
+    cluster.signal(leader := cluster.leader(), signal.SIGSTOP)
+    processes = cluster.signal(leader, blow)
     slow.resume()
     if blow == signal.SIGSTOP:  # The client would wait for it, so it wakes once it is replaced.
         eventually(lambda: RunView(open_ledger(cluster.file).run_log("a")).step == 3)

@@ -289,7 +289,9 @@ def test_a_run_keeps_two_plans_however_often_it_is_planned_anew(standing):
     assert len(problem_and_plans) <= 3
 
 
-@pytest.mark.xfail(strict=True, reason="it looks like the original after an upgrade")
+@pytest.mark.xfail(
+    strict=True, raises=FileNotFoundError, reason="it looks like the original after an upgrade"
+)
 def test_a_restored_copy_spares_the_files_of_an_original_that_was_never_upgraded(
     standing, tmp_path
 ):
@@ -300,6 +302,8 @@ def test_a_restored_copy_spares_the_files_of_an_original_that_was_never_upgraded
         copy.start(0)
         eventually(lambda: copy.client.cluster_status().nodes)  # Or no node is told to remove them.
         copy.client.delete("a")
+    if lost := files - {*shards.glob("a/*")}:
+        raise FileNotFoundError(lost)
     assert {*shards.glob("a/*")} == files
 
 

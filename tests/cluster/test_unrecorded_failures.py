@@ -16,8 +16,14 @@ from tests.support.clusters import (
 from tests.support.etcd import eventually
 
 PATIENT = replace(QUICK, silence_s=600, pause_s=600, stall_s=600, refuse_s=600)
+
+
+class CauseMissingError(Exception):
+    """Not `pytest.fail`, which is also how a test that hangs ends."""
+
+
 UNREPORTED = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no machine is left that knows of it"
+    strict=True, raises=CauseMissingError, reason="no machine is left that knows of it"
 )
 
 
@@ -48,7 +54,7 @@ def test_the_next_leader_records_a_death_that_the_last_had_only_announced(
         cluster.start(2)
     (failure,) = recorded_failures(cluster, events)
     if "n1: " not in failure:
-        pytest.fail(f"the history has only: {failure}")
+        raise CauseMissingError(f"the history has only: {failure}")
 
 
 @pytest.mark.usefixtures("capfd")
