@@ -32,6 +32,8 @@ class _Run:
     is_gone: bool = False
     job_before: bytes | None = None
     """The goal that a new plan or new options have just replaced. Their refusal brings it back."""
+    is_under_way: bool = False
+    """It has had ranks since it last rested, so it outlives a refusal and keeps a new goal."""
 
 
 class Judge:
@@ -201,13 +203,16 @@ class Judge:
             self._require(is_right, f"{name} has {step.energy} at step {step.step}")
             age_s = self._world.now - run.created_at + _MOST_OVERLAP_S
             self._require(0 <= step.seconds <= age_s, f"a step of {name} is older than the run")
-            run.job_before = None
+            run.job_before, run.is_under_way = None, True
+        if added := entry.events.length - before.events.length:
+            run.is_under_way |= any(each.kind == "started" for each in entry.events.recent[-added:])
+        run.is_under_way &= now.state not in _AT_REST
         is_taken_back = now.state == "refused" and now.job == run.job_before
         is_restarted = was.state in _AT_REST and now.state not in _AT_REST
         is_replanned = entry.change == "replan" and entry.events.length > before.events.length
         if now.job != was.job or is_restarted or is_replanned:
             is_resized = was.job and goal_of(before).options != goal_of(entry).options
-            is_on_trial = (is_replanned or is_resized) and not is_taken_back
+            is_on_trial = (is_replanned or is_resized) and not (is_taken_back or run.is_under_way)
             run.job_before = was.job if is_on_trial else None
         if is_restarted or (now.total_steps != was.total_steps and not is_taken_back):
             self._goals_left[run.problem] -= 1
