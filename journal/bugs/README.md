@@ -8,6 +8,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`delete` leaves amplitudes if the cluster files differ in `data_folder`](ledger-data-folder-in-mark-keeps-shards.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Coordinators that run while a site's etcd is restored wait for the old one](ledger-running-standby-stays-with-lost-etcd.md)
+- [A growth that is undone by a restore, and made again, discards the steps since the restore](ledger-second-growth-onto-old-folders.md)
+- [Going back to five members after a shrink can be taken for a split, and waits](ledger-undone-shrink-is-taken-for-a-split.md)
+- [`--offline` refuses a write-protected node folder that has an older backup beside it](offline-refuses-a-protected-folder-beside-its-backup.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
 
 ## Partly fixed
@@ -17,12 +20,14 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The active space of an FCIDUMP in Kohn-Sham or natural orbitals was not its writer's](chemistry-active-space-of-other-orbitals.md)
 - [PySCF's ISYM=1 was ignored, also where it was meant](chemistry-pyscf-isym-1-dropped-in-silence.md)
 - [Determinants were put in front of a start that the circuit prepares itself](clients-determinants-put-before-another-start.md)
+- [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
 - [Tiny differences that rebuilding removes count against no budget](compiler-rebuilding-noise-uncounted.md)
 - [A matrix that is unitary only at the point got a projected gradient](connectors-k6-projected-matrix-gradient.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
 - [A machine that returns from a snapshot of its lone time, with its cluster file, leads beside the real cluster](ledger-lone-snapshot-with-its-cluster-file-leads.md)
+- [Nodes and clients of different releases were not refused](operator-mixed-releases-are-not-refused.md)
 - [A restored copy of a cluster removes the original's amplitudes from a common shard folder](operator-restored-copy-removes-originals-shards.md)
 - [A restored copy of an etcd cluster removed its original's stored amplitudes](operator-restored-etcd-copy-removes-originals-shards.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
@@ -50,7 +55,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Sound machines can be set aside as slow, and some slow ones are never found (K31)](cluster-K31-slow-machines-misjudged.md)
 - [Some conserving circuits lose their sector (K28)](compiler-K28-conserving-circuit-loses-sector.md)
 - [A running node keeps its shard folder's file system from being unmounted](leader-idle-node-keeps-shard-mount-busy.md)
-- [Nodes and clients of different releases are not refused](operator-mixed-releases-are-not-refused.md)
 - [A site's etcd is open to its clients, rank links lack forward secrecy, and a killed `--offline` leaves a copy (K27)](security-K27-stated-limits.md)
 
 ## Fixed
@@ -68,6 +72,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A reversed controlled gate whose parts nearly commute ran in its old order](adapters-reversed-gate-with-small-angles.md)
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
+- [The coordination benchmarks committed no step](benchmark-stand-ins-report-no-hashes.md)
 - [Determinants hid that a circuit has the other spin order](chem-determinants-hide-other-spin-order.md)
 - [Names in comments were missed if they had a capital, a unit or a tag](chem-params-capital-names-above-each-value.md)
 - [A blocked circuit of pair excitations met an interleaved Hamiltonian](chem-warm-start-of-paired-circuit-drops-spin-order.md)
@@ -126,6 +131,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An energy and a gradient asked at once broke that problem's gradients for good](client-threads-poison-plan.md)
 - [Of two starts of one run at one moment, one hung and the other could not be stopped](client-two-starts-second-hangs.md)
 - [ADAPT-VQE on a spin lattice kept its warm start's filling](clients-adapt-warm-start-keeps-old-filling.md)
+- [Beside a batch of states, a batch of matrices controlled on 0 was controlled on 1](clients-batch-of-states-loses-control-values.md)
+- [A batch through MultiRZ or IQPEmbedding gave a wrong loss and gradient](clients-batch-through-multirz-expanded-twice.md)
 - [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
 - [`convert` trained PyTorch's fixed tensors, and failed on its trained ones](clients-convert-trains-fixed-torch-tensor.md)
 - [A file of determinants lost the function around a coefficient](clients-determinants-drop-numpy-function.md)
@@ -143,6 +150,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Without device wires, a snapshot lacked the wires that are used later](clients-snapshot-lacks-later-wires.md)
 - [`solve` of a spin lattice with another `down` returned the run of the old one](clients-solve-other-filling-gets-old-run.md)
 - [`FciSolver.make_rdm2(reorder=False)` returned the reordered matrix](clients-solver-rdm2-ignores-reorder.md)
+- [`Superposition` and a sparse `StatePrep` failed under `jax.jit`](clients-superposition-crashes-under-jit.md)
 - [In OpenQASM, a `default` before the matching `case` won](clients-switch-default-before-case.md)
 - [`BasisRotation` at the identity, and `FABLE` of equal entries, had wrong gradients](clients-templates-lose-gradient-at-zero-angles.md)
 - [`train` did not store the spin order of a qubit operator](clients-train-forgets-spin-order.md)
@@ -198,6 +206,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Gradients by a prepared state's amplitudes lacked their part along the norm](connectors-trained-state-gradient.md)
 - [Sampling a wide observable listed all its eigenvalues](connectors-wide-sampled-variance-takes-memory.md)
 - [A device without `wires` dropped and reordered wires](connectors-wireless-device-loses-wires.md)
+- [Each run whose folder was out of use cost `cluster clear` or a scrape a minute](each-unusable-folder-cost-a-minute.md)
 - [The test of 20,000 steps failed on its limit for the disk](endurance-test-counted-one-copy.md)
 - [An etcd member that aborted on its damaged database was restarted for ever](etcd-damaged-member-restarts-for-ever.md)
 - [`cluster down` on a restarting coordinator's own machine left the workers running](etcd-down-on-coordinators-machine-leaves-workers.md)
@@ -244,6 +253,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Files that the last release read rightly were refused](inputs-sound-files-refused.md)
 - [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
 - [An XYZ file in ångström was read in bohr if its comment gave another length in bohr](inputs-xyz-angstrom-file-now-read-as-bohr.md)
+- [A command whose run was swapped for a backup could end without an error, or go on in the backup](late-watcher-was-told-of-a-backup.md)
 - [`delete` held up other runs' commands while it waited for a hung node](leader-delete-waits-for-hung-writer-under-lock.md)
 - [A displaced run kept the search for a faulty machine, so the next run failed](leader-displaced-run-keeps-fault-search.md)
 - [Commands on a run that the nodes may not read waited 10 minutes, and `cluster clear` stopped nothing](leader-forbidden-run-holds-commands.md)
@@ -272,6 +282,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A lock file on a hung mount kept an agent from ending](ledger-hung-lock-file-blocks-agent.md)
 - [Idle nodes deposed a leader after a brief cut, and a long request began again](ledger-idle-nodes-depose-leader-of-long-request.md)
 - [A lone coordinator confirmed steps on an empty mount point](ledger-lone-coordinator-leads-empty-folder.md)
+- [After a power cut, a snapshot from before etcd grew led alone, and then displaced the real ledger](ledger-lone-snapshot-displaced-the-grown-ledger.md)
 - [A lost page of notices hid a `--replan`, and the run then blamed a CPU](ledger-lost-page-hides-replan.md)
 - [A waiting member went on reporting a folder that had been moved away](ledger-moved-away-folder-still-reported.md)
 - [A new member never joined a large ledger while runs trained](ledger-new-member-never-joins-while-runs-train.md)
@@ -282,6 +293,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One flipped bit on one member made every read fail with a KeyError](ledger-one-bit-keyerror-stops-cluster.md)
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
+- [A rebooted etcd member started from an old or empty disk before the workers could testify](ledger-rebooted-member-started-before-workers-testified.md)
 - [A replacement coordinator led a ledger that the other two rejected](ledger-replaced-coordinator-leads-wrong-site-etcd.md)
 - [A replaced host stayed a member of etcd, so one more loss stopped the ledger](ledger-replaced-host-stays-a-member.md)
 - [A member that was rolled back to when it was alone passed for the quorum](ledger-rolled-back-lone-member-takes-over.md)
@@ -302,10 +314,14 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One zeroed block in a member's log lost confirmed steps](ledger-zeroed-block-loses-steps.md)
 - [`metrics --port` answered 500 while the cluster file was missing](metrics-failed-without-the-cluster-file.md)
 - [`rz(3 f - g)` lost digits at large parameters](numbers-plain-sum-divided-by-first-weight.md)
+- [`--offline` could not read a write-protected backup, and left its copy behind](offline-failed-on-a-write-protected-backup.md)
+- [After a restore, `--offline` read the node folder that had been set aside](offline-read-the-folder-set-aside-at-a-restore.md)
+- [After a restore undid a growth, `--offline` read the abandoned members](offline-read-the-members-of-an-undone-growth.md)
 - [`cluster clear` left out a queued run whose disk reported errors](operator-clear-misses-run-with-passing-eio.md)
 - [`cluster down` ended another cluster's node](operator-cluster-down-kills-other-cluster.md)
 - [`cluster down` of a copy ended the original](operator-copy-of-live-cluster-kills-original.md)
 - [An interrupted `delete` of a run of format 1 or 2 could not be repeated](operator-delete-of-old-run-cannot-be-finished.md)
+- [`cluster down` left a worker running that only the first coordinator could not hear](operator-down-misses-worker-cut-from-a-standby.md)
 - [Coordinators that were once started on empty folders wiped the real disks](operator-empty-start-destroys-etcd-ledger.md)
 - [Nodes on one host that started in another order never formed a quorum](operator-etcd-nodes-started-in-other-order-never-lead.md)
 - [A hung mount on the first node by name held up every `stop` for 30 s](operator-first-named-hung-node-holds-commands.md)
@@ -329,6 +345,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A refused `resume` changed a run, so that its own release could no longer open it](operator-refused-resume-locks-out-old-release.md)
 - [A `resume` that was refused for its ranks stored them anyway](operator-refused-resume-stores-its-options.md)
 - [Repairing a cluster's run as a folder gave up its sound amplitudes](operator-repair-as-directory-abandons-shards.md)
+- [Repairing a cluster's run as a folder took it out of the queue, and left it one rank](operator-repair-as-folder-unqueues-run.md)
 - [`verify --repair` left a damaged newest entry in place](operator-repair-leaves-newest-entry-damaged.md)
 - [A replaced host stayed a member of etcd, so one more loss stopped the ledger](operator-replaced-coordinator-leaves-ghost-member.md)
 - [A `--replan` that a process limit refused had replaced the run's plan](operator-replan-refused-by-limit-replaces-plan.md)
@@ -400,6 +417,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A sound machine was set aside, and a finished run was started again](simulation-seeds-18479-and-19353.md)
 - [A job that was requeued while it started trained an earlier, cancelled run](slurm-early-requeue-revives-cancelled-run.md)
 - [A requeue put back the `--steps` of `sbatch`](slurm-requeue-undoes-new-length.md)
+- [A requeued job trained the run of another, cancelled job](slurm-requeued-job-trains-another-jobs-run.md)
 - [One dead or hung node kept a SLURM job from being requeued](slurm-silent-node-prevents-requeue.md)
 - [A `stop` that waited for a hung disk held up commands on other runs](stop-held-up-other-runs-while-a-disk-hung.md)
 - [`stop` of a run on a read-only disk hung, and ended the leader](stop-of-a-read-only-run-hung-and-ended-the-leader.md)
@@ -413,11 +431,18 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A user's runs `run-1` and `run-2` made their parent folder look like a damaged run](storage-user-folders-taken-for-lost-runs.md)
 - [The trial `slow/cores/one` failed two of three runs (T2)](tests-T2-slow-cores-named-late.md)
 - [The mutant that overwrites entries had been weakened twice, and a test had been deleted (T3)](tests-T3-weakened-mutant-and-deleted-test.md)
+- [An expected failure passed if its node joined late](tests-deletion-before-a-node-joined.md)
 - [A test of reading a stopped member failed now and then on an empty snapshot](tests-empty-snapshot-fails-offline-copy.md)
+- [The simulation's judge excused a change that a running run dropped](tests-judge-excused-a-dropped-change.md)
+- [A test of a site's etcd failed if it ran after a later one](tests-mark-of-another-test.md)
 - [The mutant that ignores a chunk's tag was sometimes not caught](tests-mutant-without-tags-still-guarded.md)
+- [Two tests could take a port of another test's cluster](tests-overlapping-ports.md)
+- [Four tests could meet a process that had just ended](tests-processes-that-had-just-ended.md)
 - [A test of rolled-back disks accepted either of two reasons for waiting](tests-rollback-accepts-two-reasons.md)
 - [A test of damaged etcd members failed when a snapshot fell due at its restart](tests-snapshot-due-after-a-restart.md)
 - [Two tests of late processes depended on the machine's speed](tests-two-races-under-load.md)
+- [A test of damaged etcd members sometimes gave the operator's word too early](tests-word-given-too-early.md)
+- [Tests took a job server for the fork server when process ids wrapped round](tests-wrapped-process-ids.md)
 - [ADAPT-VQE said converged while its circuit was untrained](training-adapt-converged-untrained.md)
 - [An ADAPT-VQE run failed at its next round after `--replan`](training-adapt-replan-breaks-run.md)
 - [A warm start of `lucj` lost energy where orbitals had been mixed](training-lucj-warm-start-not-exact.md)
