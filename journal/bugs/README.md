@@ -440,6 +440,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Four tests could meet a process that had just ended](tests-processes-that-had-just-ended.md)
 - [A test of rolled-back disks accepted either of two reasons for waiting](tests-rollback-accepts-two-reasons.md)
 - [A test of damaged etcd members failed when a snapshot fell due at its restart](tests-snapshot-due-after-a-restart.md)
+- [Three tests had become weaker than in release 4f6ec22](tests-three-had-become-weaker.md)
 - [Two tests of late processes depended on the machine's speed](tests-two-races-under-load.md)
 - [A test of damaged etcd members sometimes gave the operator's word too early](tests-word-given-too-early.md)
 - [Tests took a job server for the fork server when process ids wrapped round](tests-wrapped-process-ids.md)
