@@ -5,12 +5,15 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Open
 
+- [Workers' fresh calls pile up at a paused coordinator](ledger-calls-pile-up-at-a-paused-coordinator.md)
 - [`delete` leaves amplitudes if the cluster files differ in `data_folder`](ledger-data-folder-in-mark-keeps-shards.md)
+- [A lone member that reboots from a snapshot starts before a client can testify](ledger-rebooted-member-starts-before-a-client-testifies.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Coordinators that run while a site's etcd is restored wait for the old one](ledger-running-standby-stays-with-lost-etcd.md)
 - [A growth that is undone by a restore, and made again, discards the steps since the restore](ledger-second-growth-onto-old-folders.md)
 - [Going back to five members after a shrink can be taken for a split, and waits](ledger-undone-shrink-is-taken-for-a-split.md)
 - [`--offline` refuses a write-protected node folder that has an older backup beside it](offline-refuses-a-protected-folder-beside-its-backup.md)
+- [`--offline` refuses a data folder that still has a replaced member's folder](offline-refuses-after-a-plain-replacement.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
 
 ## Partly fixed

@@ -13,6 +13,9 @@ or as long as their step had run. Coordinators, which tell a lone member of the 
 **Fix.** After four heartbeats of silence, a worker calls that coordinator afresh at each heartbeat, and says only its position. A coordinator does the like with a silent supervisor.
 The old connections keep their timeouts, so no step is given up sooner.
 
+Independent testing of the fix, by a model, found that each call looked up the coordinator's name. Where lookups time out, they took all of the worker's threads, and a run fell
+from 22 steps a second to 1. The calls now go to the last known address. It also found that they [pile up](ledger-calls-pile-up-at-a-paused-coordinator.md), and that [clients make none](ledger-rebooted-member-starts-before-a-client-testifies.md).
+
 A worker that is cut off for all the time that the coordinator listens is still not heard. `cluster status` shows a silent supervisor's last answer for up to `silence_s`.
 
 **Cost.** With the cluster's own etcd, each worker makes one connection a heartbeat to a coordinator that is silent or down.

@@ -1,16 +1,23 @@
 """A machine that reboots leaves its connections open, and must still hear what others remember."""
 
 import asyncio
+import math
+import time
 from contextlib import closing
+from itertools import chain, repeat
+from unittest.mock import Mock
 
+import pytest
 from msgspec.structs import replace
 
+from qshard.cluster.client.leader import Leader
 from qshard.cluster.coordinator import main
 from qshard.cluster.coordinator.witnesses import SupervisorLinks
 from qshard.cluster.etcd import witness
 from qshard.cluster.etcd.reports import MemberStatus
+from qshard.cluster.node.agent import Agent
 from qshard.cluster.node.settings import NodeSettings
-from qshard.cluster.protocol import orders
+from qshard.cluster.protocol import calls, orders
 from qshard.storage.etcd.voters import supervisor_label
 from qshard.wire.channel import listen
 from tests.support.clusters import QUICK
@@ -69,3 +76,71 @@ def test_a_coordinator_testifies_to_a_supervisor_that_has_rebooted(standing):
         linking.cancel()
 
     asyncio.run(testify())
+
+
+def witness_of(file, folder):
+    """A worker's agent that has a record, and is not running."""
+    folder = folder / "nodes/n1"
+    folder.mkdir(parents=True)
+    witness.remember(folder / witness.POSITION_FILE, SEEN)
+    settings = NodeSettings(
+        cluster=file, name="n1", instance="", slots=0, coordinator=None, folder=str(folder)
+    )
+    return Agent(settings, monitor=Mock())
+
+
+def test_fresh_calls_look_up_no_name(standing, tmp_path):
+    file, called = standing(3, "etcd", PATIENT).file, []
+    hosts = "met.invalid", "never-met.invalid", "127.0.0.3"
+    named = tuple(replace(each, host=at) for each, at in zip(file.coordinators, hosts, strict=True))
+    agent = witness_of(replace(file, coordinators=named), tmp_path)
+    agent._channel_to[named[0]] = Mock(peer_host="127.0.0.2", silent_s=math.inf)
+
+    async def dial(coordinator, _):
+        called.append(coordinator.host)
+        raise ConnectionRefusedError
+
+    async def call_twice():
+        calling = asyncio.create_task(agent._keep_testifying())
+        async with asyncio.timeout(60):
+            while called.count(hosts[2]) < 2:
+                await asyncio.sleep(0.05)
+        calling.cancel()
+
+    agent._dial = dial
+    asyncio.run(call_twice())
+    assert set(called) == {"127.0.0.2", "127.0.0.3"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it calls at each heartbeat")
+def test_calls_do_not_pile_up_at_a_paused_coordinator(standing, tmp_path):
+    file, accepted = standing(1, "etcd", PATIENT).file, []
+    agent = witness_of(file, tmp_path)
+
+    async def call_for_a_while():
+        place = "127.0.0.1", file.coordinators[0].port
+        with closing(await asyncio.start_server(lambda _, writer: accepted.append(writer), *place)):
+            calling = asyncio.create_task(agent._keep_testifying())
+            for _ in range(20):  # The agent's own timers run in between, however late.
+                await asyncio.sleep(PATIENT.heartbeat_s / 2)
+            calling.cancel()
+        for writer in accepted:
+            writer.close()
+
+    asyncio.run(call_for_a_while())
+    assert len(accepted) <= 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stays on the dead connection")
+def test_a_client_testifies_to_a_coordinator_that_has_rebooted(standing):
+    file, fresh = standing(1, "etcd", PATIENT).file, Mock()
+
+    def receive(timeout_s):
+        time.sleep(min(timeout_s, 2 * witness.SILENT_HEARTBEATS * PATIENT.heartbeat_s))
+        return calls.Done()
+
+    channels = chain([Mock(receive=receive)], repeat(fresh))
+    leader = Leader(file, dial=lambda *_: next(channels))
+    leader._position = SEEN.position
+    leader.ask(calls.ListQueue(), calls.Done)
+    assert calls.PositionReport(SEEN.position) in (each.args[0] for each in fresh.send.mock_calls)

@@ -77,3 +77,17 @@ def test_a_write_protected_folder_is_read_beside_its_older_backup(tmp_path):
         commit_steps(cluster, 1)
     subprocess.run(["find", tmp_path, "-type", "f", "-exec", "chmod", "a-w", "{}", "+"], check=True)
     assert read_offline(cluster.file) == ([1, 2, 3], "")
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="a restore leaves such a pair too")
+def test_a_member_that_was_replaced_under_another_name_is_passed_over(tmp_path):
+    with cluster_in_nodes(tmp_path, 3) as cluster:
+        commit_steps(cluster, 2)
+        await_seats(cluster)
+        cluster.stop(2)
+        cluster.folders[2] = tmp_path / "other/etcd"
+        cluster.start(2)
+        await_seats(cluster)
+        commit_steps(cluster, 1)
+        await_seats(cluster)
+    assert read_offline(cluster.file) == ([1, 2, 3], "")

@@ -365,15 +365,19 @@ class Agent:
         return settings.coordinator is None and isinstance(settings.cluster.ledger, OwnEtcd)
 
     async def _keep_testifying(self) -> None:
-        """The calls overlap, since TCP repeats an unanswered one ever more rarely."""
+        """The calls overlap, since TCP repeats an unanswered one ever more rarely.
+
+        They look up no name: a lookup outlasts its call, and holds a thread that the record needs.
+        """
         heartbeat_s = self._timeouts.heartbeat_s
         while True:
             await asyncio.sleep(heartbeat_s)
             for each in self._settings.cluster.coordinators:
                 channel = self._channel_to.get(each)
                 is_heard = channel and channel.silent_s < witness.SILENT_HEARTBEATS * heartbeat_s
-                if not is_heard and self._seen.position != NOWHERE:
-                    self._in_background(self._testify(each))
+                host = channel.peer_host if channel else each.host
+                if not is_heard and self._seen.position != NOWHERE and _is_address(host):
+                    self._in_background(self._testify(replace(each, host=host)))
 
     async def _testify(self, coordinator: Coordinator) -> None:
         timeout_s = min(self._timeouts.connect_s / 2, _MOST_CALLS * self._timeouts.heartbeat_s)
@@ -422,3 +426,10 @@ class Agent:
             log.warning("reports a failure (%s): %s", message.cause, message.message)
         if self._leader:
             self._leader.post(message)
+
+
+def _is_address(host: str) -> bool:
+    with suppress(ValueError):
+        ipaddress.ip_address(host)
+        return True
+    return False
