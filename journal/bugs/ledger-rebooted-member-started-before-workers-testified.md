@@ -14,7 +14,8 @@ or as long as their step had run. Coordinators, which tell a lone member of the 
 The old connections keep their timeouts, so no step is given up sooner.
 
 Independent testing of the fix, by a model, found that each call looked up the coordinator's name. Where lookups time out, they took all of the worker's threads, and a run fell
-from 22 steps a second to 1. The calls now go to the last known address. It also found that they [pile up](ledger-calls-pile-up-at-a-paused-coordinator.md), and that [clients make none](ledger-rebooted-member-starts-before-a-client-testifies.md).
+from 22 steps a second to 1. We first sent the calls only to the last known address. Testing of that, by a model, lost the steps again if the machine came back with another
+address, or the workers had restarted. Each name is now looked up in a thread of its own, and the calls go to both. The earlier testing also found that they [pile up](ledger-calls-pile-up-at-a-paused-coordinator.md), and that [clients make none](ledger-rebooted-member-starts-before-a-client-testifies.md).
 
 A worker that is cut off for all the time that the coordinator listens is still not heard. `cluster status` shows a silent supervisor's last answer for up to `silence_s`.
 

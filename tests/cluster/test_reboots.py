@@ -2,6 +2,8 @@
 
 import asyncio
 import math
+import socket
+import threading
 import time
 from contextlib import closing
 from itertools import chain, repeat
@@ -89,27 +91,40 @@ def witness_of(file, folder):
     return Agent(settings, monitor=Mock())
 
 
-def test_fresh_calls_look_up_no_name(standing, tmp_path):
-    file, called = standing(3, "etcd", PATIENT).file, []
-    hosts = "met.invalid", "never-met.invalid", "127.0.0.3"
-    named = tuple(replace(each, host=at) for each, at in zip(file.coordinators, hosts, strict=True))
-    agent = witness_of(replace(file, coordinators=named), tmp_path)
-    agent._channel_to[named[0]] = Mock(peer_host="127.0.0.2", silent_s=math.inf)
+def test_fresh_calls_follow_a_name_and_outlast_a_lookup_that_hangs(standing, tmp_path, monkeypatch):
+    file, called, looked_up = standing(3, "etcd", PATIENT).file, [], []
+    names = "hangs", "moved", "never-met"
+    named = tuple(replace(each, host=at) for each, at in zip(file.coordinators, names, strict=True))
+    agent, has_ended = witness_of(replace(file, coordinators=named), tmp_path), threading.Event()
+    for coordinator, last in zip(named, ["127.0.0.2", "127.0.0.3"], strict=False):
+        agent._channel_to[coordinator] = Mock(peer_host=last, silent_s=math.inf)
+    wanted = {f"127.0.0.{number}" for number in (2, 3, 4, 5)}
+
+    def getaddrinfo(host, _):
+        looked_up.append(host)
+        if host == "hangs":
+            has_ended.wait()
+            raise socket.gaierror
+        return [(0, 0, 0, "", ("127.0.0.4" if host == "moved" else "127.0.0.5", 0))]
 
     async def dial(coordinator, _):
         called.append(coordinator.host)
         raise ConnectionRefusedError
 
-    async def call_twice():
+    async def call_thrice():
         calling = asyncio.create_task(agent._keep_testifying())
-        async with asyncio.timeout(60):
-            while called.count(hosts[2]) < 2:
+        async with asyncio.timeout(30):
+            while "hangs" not in looked_up or min(map(called.count, wanted)) < 3:
                 await asyncio.sleep(0.05)
         calling.cancel()
 
     agent._dial = dial
-    asyncio.run(call_twice())
-    assert set(called) == {"127.0.0.2", "127.0.0.3"}
+    monkeypatch.setattr("qshard.cluster.node.agent.socket", Mock(getaddrinfo=getaddrinfo))
+    try:
+        asyncio.run(call_thrice())
+        assert set(called) == wanted and looked_up.count("hangs") == 1
+    finally:
+        has_ended.set()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it calls at each heartbeat")

@@ -365,19 +365,27 @@ class Agent:
         return settings.coordinator is None and isinstance(settings.cluster.ledger, OwnEtcd)
 
     async def _keep_testifying(self) -> None:
+        await asyncio.gather(*map(self._keep_calling, self._settings.cluster.coordinators))
+
+    async def _keep_calling(self, coordinator: Coordinator) -> None:
         """The calls overlap, since TCP repeats an unanswered one ever more rarely.
 
-        They look up no name: a lookup outlasts its call, and holds a thread that the record needs.
+        The lookups do not. One may outlast many calls, so it has a thread of its own.
         """
-        heartbeat_s = self._timeouts.heartbeat_s
+        heartbeat_s, loop = self._timeouts.heartbeat_s, asyncio.get_running_loop()
+        thread, lookup, found = ThreadPoolExecutor(1), None, set[str]()
         while True:
             await asyncio.sleep(heartbeat_s)
-            for each in self._settings.cluster.coordinators:
-                channel = self._channel_to.get(each)
-                is_heard = channel and channel.silent_s < witness.SILENT_HEARTBEATS * heartbeat_s
-                host = channel.peer_host if channel else each.host
-                if not is_heard and self._seen.position != NOWHERE and _is_address(host):
-                    self._in_background(self._testify(replace(each, host=host)))
+            channel = self._channel_to.get(coordinator)
+            is_heard = channel and channel.silent_s < witness.SILENT_HEARTBEATS * heartbeat_s
+            if is_heard or self._seen.position == NOWHERE:
+                continue
+            lookup = lookup or loop.run_in_executor(thread, _addresses_of, coordinator.host)
+            await asyncio.wait([lookup], timeout=heartbeat_s / 4)
+            if lookup.done():
+                found, lookup = lookup.result() or found, None
+            for host in found | ({channel.peer_host} if channel else set()):
+                self._in_background(self._testify(replace(coordinator, host=host)))
 
     async def _testify(self, coordinator: Coordinator) -> None:
         timeout_s = min(self._timeouts.connect_s / 2, _MOST_CALLS * self._timeouts.heartbeat_s)
@@ -428,8 +436,8 @@ class Agent:
             self._leader.post(message)
 
 
-def _is_address(host: str) -> bool:
-    with suppress(ValueError):
-        ipaddress.ip_address(host)
-        return True
-    return False
+def _addresses_of(host: str) -> set[str]:
+    try:
+        return {str(each[4][0]) for each in socket.getaddrinfo(host, None)}
+    except OSError:
+        return set()
