@@ -8,6 +8,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Workers' fresh calls pile up at a paused coordinator](ledger-calls-pile-up-at-a-paused-coordinator.md)
 - [`delete` leaves amplitudes if the cluster files differ in `data_folder`](ledger-data-folder-in-mark-keeps-shards.md)
 - [A lone member that reboots from a snapshot starts before a client can testify](ledger-rebooted-member-starts-before-a-client-testifies.md)
+- [Lookups of a dead coordinator's name hold up a small worker's record](ledger-redials-starve-a-small-workers-record.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Coordinators that run while a site's etcd is restored wait for the old one](ledger-running-standby-stays-with-lost-etcd.md)
 - [A growth that is undone by a restore, and made again, discards the steps since the restore](ledger-second-growth-onto-old-folders.md)

@@ -5,6 +5,7 @@ import math
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from itertools import chain, repeat
 from unittest.mock import Mock
@@ -159,3 +160,21 @@ def test_a_client_testifies_to_a_coordinator_that_has_rebooted(standing):
     leader._position = SEEN.position
     leader.ask(calls.ListQueue(), calls.Done)
     assert calls.PositionReport(SEEN.position) in (each.args[0] for each in fresh.send.mock_calls)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it shares the threads of lookups")
+def test_the_record_is_written_while_lookups_hang(standing, tmp_path):
+    agent, has_ended = witness_of(standing(1, "etcd").file, tmp_path), threading.Event()
+    agent._seen = replace(SEEN, position=(3, 501))
+
+    async def record():
+        loop = asyncio.get_running_loop()
+        loop.set_default_executor(ThreadPoolExecutor(1))
+        loop.run_in_executor(None, has_ended.wait)
+        try:
+            await asyncio.wait_for(agent._record_position(1), 3)
+        finally:
+            has_ended.set()
+
+    asyncio.run(record())
+    assert witness.recall(agent._position_file).position == (3, 501)
