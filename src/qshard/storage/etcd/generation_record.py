@@ -1,0 +1,97 @@
+"""The record in which the cluster's own etcd says how far it has imported earlier generations.
+
+A generation is one etcd cluster. Its name has at most 16 ASCII characters, and each has a Raft log
+of its own, so two positions can be compared only within one generation.
+"""
+
+from base64 import b64decode
+from collections.abc import Callable, Mapping
+
+import msgspec
+import xxhash
+from msgspec import Struct, field
+from msgspec.structs import replace
+
+from qshard.storage.etcd.client import EtcdClient
+from qshard.storage.ledger import NOWHERE, Position, UnavailableError
+
+RECORD_KEY = b"/generation"
+"""Written once the first import is complete. Until then the generation serves nobody."""
+FORMER_LEDGER = "ledger "
+"""With a ledger's identity, it names all its generations of release 0.3.0, which shared one log."""
+
+_HEAD_BYTES = 20
+"""As before the ledger's values: a hash, and the number of parts."""
+
+
+class GenerationRecord(Struct, frozen=True):
+    """What a generation holds of other generations, by their names."""
+
+    generation: str = field(name="generation")
+    """The name of the generation that keeps this record."""
+    imported: dict[str, Position] = field(name="imported", default_factory=dict)
+    """The position up to which each other generation has been imported."""
+    owner: str = field(name="owner", default="")
+    """Marks this ledger's shard files. It is drawn anew when the ledger goes on from copied files,
+    and is empty as long as it has gone on from the original files of release 0.3.0."""
+
+    def covers(self, generation: str, position: Position, own_position: Position = NOWHERE) -> bool:
+        """Whether the ledger, at `own_position`, holds all that `generation` had at `position`."""
+        if generation == self.generation:
+            return position <= own_position
+        return position <= self.imported.get(generation, NOWHERE)
+
+    def covers_former(self, ledger: str | None, position: Position) -> bool:
+        """`covers`, for a position that release 0.3.0 recorded. None stands for any ledger."""
+        if ledger is not None:
+            return self.covers(FORMER_LEDGER + ledger, position)
+        former = (end for name, end in self.imported.items() if name.startswith(FORMER_LEDGER))
+        return position <= max(former, default=NOWHERE)
+
+    def extended(self, imported: Mapping[str, Position]) -> "GenerationRecord":
+        """This record, with these positions wherever they are further on."""
+        further = {name: end for name, end in imported.items() if not self.covers(name, end)}
+        further.pop(self.generation, None)
+        return replace(self, imported=self.imported | further)
+
+
+def read_record(client: EtcdClient) -> GenerationRecord | None:
+    """Read the record from any up-to-date member. None until the generation serves."""
+    return _read(client)[0]
+
+
+def update_record(
+    client: EtcdClient, change: Callable[[GenerationRecord | None], GenerationRecord]
+) -> GenerationRecord:
+    """Store what `change` makes of the record. It is called again if another writer was first."""
+    while True:
+        record, revision = _read(client)
+        if (changed := change(record)) == record:
+            return changed
+        is_as_read = {"key": RECORD_KEY, "target": "MOD", "mod_revision": revision}
+        put = {"key": RECORD_KEY, "value": _with_head(msgspec.json.encode(changed))}
+        client.call("kv/txn", {"compare": [is_as_read], "success": [{"request_put": put}]})
+
+
+def decode_record(value: bytes) -> GenerationRecord:
+    """The record in a value of `RECORD_KEY`. Raises `UnavailableError` if that is damaged."""
+    if value != _with_head(value[_HEAD_BYTES:]):
+        raise UnavailableError("the record of etcd's generations is damaged")
+    return msgspec.json.decode(value[_HEAD_BYTES:], type=GenerationRecord)
+
+
+def _read(client: EtcdClient) -> tuple[GenerationRecord | None, int]:
+    """The record, and the revision at which it was written."""
+
+    def ask(member: int, timeout_s: float) -> tuple[GenerationRecord | None, int]:
+        answer = client.call_member(member, "kv/range", {"key": RECORD_KEY}, timeout_s)
+        for pair in answer.get("kvs", ()):
+            return decode_record(b64decode(pair.get("value", ""))), int(pair["mod_revision"])
+        return None, 0
+
+    record, revision = client.in_turn(ask)
+    return record, revision
+
+
+def _with_head(text: bytes) -> bytes:
+    return xxhash.xxh3_128_digest(text) + (1).to_bytes(4, "little") + text
