@@ -19,12 +19,11 @@ from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.axial import require_momentum
 from qshard.chemistry.blas import one_blas_thread
 from qshard.chemistry.energy_unit import common_level
-from qshard.chemistry.molecule import Molecule, log
-from qshard.chemistry.occupation import diagonal_energies
+from qshard.chemistry.molecule import Molecule, diagonal_energies, log
 from qshard.chemistry.point_groups import Target
+from qshard.chemistry.projection import Projector
 from qshard.chemistry.pyscf_import import has_pyscf, single_threaded_pyscf
 from qshard.chemistry.spinors import with_one_spin
-from qshard.chemistry.states.projection import Projector
 from qshard.chemistry.symmetry import is_of_target
 from qshard.errors import InputError, QshardError
 

@@ -10,6 +10,7 @@ from msgspec import Struct, structs
 from numpy.typing import ArrayLike
 
 from qshard.arrays import Floats, Ints, Numbers
+from qshard.chemistry.determinant_search import filling_energy, search_filling
 from qshard.chemistry.energy_unit import energy_unit
 from qshard.chemistry.point_groups import PointGroup, Target, high_spin_electrons, turned_irrep
 from qshard.errors import InputError
@@ -195,9 +196,31 @@ class Molecule(Struct, frozen=True, eq=False):
         return structs.replace(molecule, target=target)
 
 
+def diagonal_energies(molecule: Molecule) -> tuple[Floats, Floats]:
+    """Return the energies of one electron and of each pair, with all alpha orbitals first."""
+    aa, ab, bb = np.einsum("sppqq->spq", molecule.two_body)
+    exchange = np.einsum("spqqp->spq", molecule.two_body)
+    pair = np.block([[aa - exchange[0], ab], [ab.T, bb - exchange[2]]])
+    if molecule.spinors:
+        coulomb = molecule.spinors[1]
+        pair = np.einsum("ppqq->pq", coulomb) - np.einsum("pqqp->pq", coulomb)
+    return np.einsum("spp->sp", molecule.one_body).ravel().real, pair.real
+
+
+def lowest_filling(molecule: Molecule) -> Floats:
+    """Search for the lowest determinant, of the target's irrep if there is one."""
+    (single, pair), unit = diagonal_energies(molecule), molecule.energy_unit
+    group, wanted = molecule.point_group, molecule.target.irrep
+    irreps = np.zeros(len(single), int)
+    if group is not None and wanted is not None:
+        irreps = np.tile(group.orbitals, 2) % 10
+    return search_filling(
+        single / unit, pair / unit, molecule.electrons, irreps, (wanted or 0) % 10
+    )
+
+
 def _best_turned(molecule: Molecule, group: PointGroup, irrep: int) -> PointGroup:
     """Hartree-Fock's orbitals suit one component of a Pi state, which both names then mean."""
-    from qshard.chemistry.occupation import reference_energy  # It imports this module.
 
     def energy(way: PointGroup) -> float:
         if molecule.occupied and way.irrep_of(*molecule.occupied) == irrep % 10:
@@ -206,7 +229,7 @@ def _best_turned(molecule: Molecule, group: PointGroup, irrep: int) -> PointGrou
             molecule, occupied=None, point_group=way, target=Target(None, irrep)
         )
         try:
-            return reference_energy(trial)
+            return filling_energy(*diagonal_energies(trial), lowest_filling(trial))
         except InputError:
             return math.inf
 

@@ -1,15 +1,19 @@
 """The reference determinant: which orbitals are filled, and its energy."""
 
-import math
-
 import numpy as np
 from numpy.typing import NDArray
 
-from qshard.arrays import Floats, Ints, Numbers
-from qshard.chemistry.molecule import Molecule, Occupation, SpinOrder, qubit_map
-from qshard.errors import InputError
+from qshard.arrays import Floats, Numbers
+from qshard.chemistry.determinant_search import SMALLEST_GAIN, filling_energy
+from qshard.chemistry.molecule import (
+    Molecule,
+    Occupation,
+    SpinOrder,
+    diagonal_energies,
+    lowest_filling,
+    qubit_map,
+)
 
-_SMALLEST_GAIN = 1e-9
 UNCONVERGED = 1e-4
 """What a converged SCF may leave off the diagonal of its Fock matrix, in hartree."""
 
@@ -25,24 +29,16 @@ def reference_occupation(molecule: Molecule) -> Occupation:
     """
     if molecule.occupied is not None:
         return molecule.occupied
-    single, pair = _scaled_energies(molecule)
-    starts = first_filling(molecule).ravel(), _filled_greedily(single, pair, molecule.electrons)
-    group, wanted = molecule.point_group, molecule.target.irrep
-    irreps = (
-        np.zeros(len(single), int)
-        if group is None or wanted is None
-        else np.tile(group.orbitals, 2) % 10
-    )
-    best, other = (_descend(single, pair, start, irreps, (wanted or 0) % 10) for start in starts)
-    if _energy(single, pair, other) < _energy(single, pair, best) - _SMALLEST_GAIN:
-        best = other
+    best = lowest_filling(molecule)
     alpha, beta = (tuple(np.flatnonzero(row).tolist()) for row in best.reshape(2, -1))
     return alpha, beta
 
 
 def reference_energy(molecule: Molecule) -> float:
     """The energy of the reference determinant. In Hartree-Fock orbitals, that is Hartree-Fock's."""
-    return molecule.constant + _energy(*diagonal_energies(molecule), filling(molecule).ravel())
+    return molecule.constant + filling_energy(
+        *diagonal_energies(molecule), filling(molecule).ravel()
+    )
 
 
 def reference_qubits(molecule: Molecule, spin_order: SpinOrder = "interleaved") -> list[int]:
@@ -78,7 +74,7 @@ def restricted_filling(molecule: Molecule) -> Floats:
     if (lowest != (start := fullest(lowest.sum(axis=0)))).any():
         single, pair = _scaled_energies(molecule)
         ends = [_descend_restricted(single, pair, each) for each in (first, start)]
-        lowest = min(ends, key=lambda end: round(_energy(single, pair, end.ravel()), 9))
+        lowest = min(ends, key=lambda end: round(filling_energy(single, pair, end.ravel()), 9))
     if _is_canonical(molecule, lowest):
         return lowest
     fitted = fullest(_diagonalising_occupations(molecule, lowest[0] == lowest[1]))
@@ -121,60 +117,12 @@ def _descend_restricted(single: Floats, pair: Floats, filled: Floats) -> Floats:
         for p, q in np.argwhere(filled.sum(axis=0)[:, None] > filled.sum(axis=0)):
             trials.append(trial := filled.copy())
             trial[:, [p, q]] = filled[:, [q, p]]
-        energies = np.array([_energy(single, pair, each.ravel()) for each in trials])
-        if energies.min() > energies[0] - _SMALLEST_GAIN:
+        energies = np.array([filling_energy(single, pair, each.ravel()) for each in trials])
+        if energies.min() > energies[0] - SMALLEST_GAIN:
             return filled
         filled = trials[int(energies.round(9).argmin())]
-
-
-def diagonal_energies(molecule: Molecule) -> tuple[Floats, Floats]:
-    """Of one electron and of each pair, over all alpha orbitals and then all beta ones."""
-    aa, ab, bb = np.einsum("sppqq->spq", molecule.two_body)
-    exchange = np.einsum("spqqp->spq", molecule.two_body)
-    pair = np.block([[aa - exchange[0], ab], [ab.T, bb - exchange[2]]])
-    if molecule.spinors:
-        pair = np.einsum("ppqq->pq", molecule.spinors[1]) - np.einsum(
-            "pqqp->pq", molecule.spinors[1]
-        )
-    return np.einsum("spp->sp", molecule.one_body).ravel().real, pair.real
 
 
 def _scaled_energies(molecule: Molecule) -> tuple[Floats, Floats]:
     (single, pair), unit = diagonal_energies(molecule), molecule.energy_unit
     return single / unit, pair / unit
-
-
-def _energy(single: Floats, pair: Floats, filled: Floats) -> float:
-    return math.fsum([*single * filled, *(pair * filled * filled[:, None] / 2).ravel()])
-
-
-def _filled_greedily(single: Floats, pair: Floats, electrons: tuple[int, int]) -> Floats:
-    filled, spins = np.zeros(len(single)), np.repeat([0, 1], len(single) // 2)
-    for _, spin in sorted((k, each) for each in (0, 1) for k in range(electrons[each])):
-        cost = single + (pair * filled).sum(axis=1)
-        filled[np.argmin(np.where((spins == spin) & (filled == 0), cost, np.inf))] = 1
-    return filled
-
-
-def _descend(single: Floats, pair: Floats, filled: Floats, irreps: Ints, wanted: int) -> Floats:
-    """If the start has another irrep than is `wanted`, its first move is the best that gives it."""
-    spins = np.repeat([0, 1], len(single) // 2)
-    while True:
-        field = single + (pair * filled).sum(axis=1)
-        old, new = np.nonzero((filled[:, None] > filled) & (spins[:, None] == spins))
-        alone = field[new] - field[old] - pair[old, new]
-        shift = pair[new] - pair[old]
-        together = alone[:, None] + alone + shift[:, new] - shift[:, old]
-        together[(old[:, None] == old) | (new[:, None] == new)] = np.inf
-        np.fill_diagonal(together, alone)
-        changes, lacking = (
-            irreps[old] ^ irreps[new],
-            np.bitwise_xor.reduce(irreps[filled > 0]) ^ wanted,
-        )
-        together[(changes[:, None] ^ changes) + np.diag(changes) != lacking] = np.inf
-        if lacking and np.isinf(together).all():
-            raise InputError("no low determinant has that symmetry; give one with --occupied")
-        if not lacking and together.min(initial=0) > -_SMALLEST_GAIN:
-            return filled
-        moves = list(np.unravel_index(np.argmin(together), together.shape))
-        filled[old[moves]], filled[new[moves]] = 0, 1

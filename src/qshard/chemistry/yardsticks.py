@@ -11,7 +11,7 @@ from qshard.chemistry.fci import CHEAP_DETERMINANTS, is_cheap, require_within_li
 from qshard.chemistry.lattices import SpinLattice
 from qshard.chemistry.molecule import Molecule, log
 from qshard.chemistry.occupation import filling, reference_energy, reference_occupation
-from qshard.chemistry.states.selected_ci import Couplings
+from qshard.chemistry.selected_ci import Couplings
 from qshard.chemistry.symmetry import determinant_of
 from qshard.errors import QshardError
 

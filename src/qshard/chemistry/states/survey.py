@@ -19,7 +19,7 @@ from qshard.chemistry.molecule import Molecule, Occupation
 from qshard.chemistry.occupation import reference_occupation
 from qshard.chemistry.operators import state_penalty
 from qshard.chemistry.point_groups import Target, high_spin_electrons, multiplet_name
-from qshard.chemistry.states.selected_ci import Couplings, Root, SelectedCi, determinant_energies
+from qshard.chemistry.selected_ci import Couplings, Root, SelectedCi, determinant_energies
 from qshard.chemistry.symmetry import determinant_of, is_of_target, symmetry_labels
 from qshard.errors import InputError
 from qshard.model.symmetry import label_of

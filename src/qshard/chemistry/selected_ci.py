@@ -12,8 +12,7 @@ import numpy as np
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.blas import one_blas_thread
 from qshard.chemistry.fci import strings_of
-from qshard.chemistry.molecule import Molecule
-from qshard.chemistry.occupation import diagonal_energies
+from qshard.chemistry.molecule import Molecule, diagonal_energies
 from qshard.model.pauli import PauliSum
 from qshard.model.symmetry import label_of
 
