@@ -9,9 +9,9 @@ from qshard.storage.run import Run
 from tests.support.runs import begun_run
 
 
-def test_a_reader_of_format_3_refuses_a_new_run(tmp_path, monkeypatch):
-    """It would drop `always_settles`, and ignore a plan's `drift`."""
+def test_a_reader_of_format_4_refuses_a_new_run(tmp_path, monkeypatch):
+    """It would drop the run's kind, position, data and other vectors."""
     begun_run(DirectoryLog(tmp_path))
-    monkeypatch.setattr(envelope, "FORMAT_VERSION", 3)
-    with pytest.raises(InputError, match="has format 4, and this release reads formats up to 3"):
+    monkeypatch.setattr(envelope, "FORMAT_VERSION", 4)
+    with pytest.raises(InputError, match="has format 5, and this release reads formats up to 4"):
         Run(DirectoryLog(tmp_path))

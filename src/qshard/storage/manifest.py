@@ -4,6 +4,7 @@ import time
 from typing import Literal, NamedTuple, TypeAlias
 
 from msgspec import Struct, field
+from msgspec.structs import force_setattr
 
 from qshard import codec
 from qshard.arrays import Floats
@@ -15,10 +16,17 @@ from qshard.storage.state import StoredState
 
 Change: TypeAlias = Literal["create", "epoch", "commit", "save", "note", "replan", "grow"]
 
+PSI = "psi"
+"""The name of the stored vector that is the run's own state."""
+CIRCUIT_END = 1 << 31
+"""The position of a simulation whose circuit is wholly applied."""
+
 
 class RunSpec(Struct, frozen=True, eq=False, kw_only=True):
     """What a run computes. Only its plan ever changes, by `Run.replan` or `Run.grow`."""
 
+    kind: str = field(name="kind", default="")
+    """Names the procedure that advances the run."""
     problem: str = field(name="problem")
     plan: str = field(name="plan")
     """The hashes of two blobs."""
@@ -26,7 +34,6 @@ class RunSpec(Struct, frozen=True, eq=False, kw_only=True):
     """The version of the arithmetic that the plan was made for."""
     initial_params: Floats = field(name="initial_params")
     optimizer: OptimizerSettings | None = field(name="optimizer")
-    """None for a run that only simulates."""
     curvatures: Floats | None = field(name="curvatures", default=None)
     """Estimates of the energy's second derivatives, which precondition the optimizer."""
     labels: dict[str, str | int | float] = field(name="labels", default_factory=dict)
@@ -36,6 +43,12 @@ class RunSpec(Struct, frozen=True, eq=False, kw_only=True):
     """Whether the problem has a pool."""
     identity: str = field(name="identity", default="")
     """Random, and chosen by the client that creates the run. Read it with `identity_of`."""
+
+    def __post_init__(self) -> None:
+        """Work out the kind of a run of formats 1 to 4, which do not store it."""
+        if not self.kind:
+            kind = "adapt" if self.grows else "train"
+            force_setattr(self, "kind", kind if self.optimizer else "simulate")
 
 
 def identity_of(spec: RunSpec) -> str:
@@ -79,7 +92,7 @@ class Manifest(Struct, frozen=True, eq=False, kw_only=True):
 
 
 class SavedState(Struct, frozen=True, eq=False):
-    """A state that has files."""
+    """A vector that has files, with the step and the parameters that it belongs to."""
 
     step: int = field(name="step")
     params: Floats = field(name="params")
@@ -106,7 +119,11 @@ class Activity(Struct, frozen=True, kw_only=True):
 
 
 class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
-    """One entry of the log: the whole run as it stood after one change."""
+    """One entry of the log: the whole run as it stood after one change.
+
+    A job goes on from its kind, `spec.kind`; its position, which is the number of `steps` and then
+    `position`; its own data; and its `vectors`. A training's data are `manifest` and `growth`.
+    """
 
     change: Change = field(name="change")
     spec: RunSpec = field(name="spec")
@@ -116,11 +133,34 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
     activity: Activity = field(name="activity", default_factory=Activity)
     manifest: Manifest | None = field(name="manifest", default=None)
     saved: SavedState | None = field(name="saved", default=None)
-    """The newest state that has files."""
+    """The vector named `PSI`: the newest state that has files."""
+    other_vectors: dict[str, SavedState] = field(name="other_vectors", default_factory=dict)
+    position: int = field(name="position", default=-1)
+    """How far the job has got since its last step, in a unit that its kind chooses."""
+    data: bytes = field(name="data", default=b"")
+    """MessagePack that only the run's own kind reads."""
     steps: Series[StepRecord] = field(name="steps", default_factory=Series)
     events: Series[StoredEvent] = field(name="events", default_factory=Series)
     growth: Growth | None = field(name="growth", default=None)
     receipts: Series[Receipt] = field(name="receipts", default_factory=Series)
+
+    def __post_init__(self) -> None:
+        """Work out the position of a run of formats 1 to 4, which do not store it."""
+        if self.position < 0:
+            position = int(self.growth is not None and not self.growth.is_due)
+            if self.saved and self.spec.kind == "simulate":
+                position = self.saved.passes_done or CIRCUIT_END
+            force_setattr(self, "position", position)
+
+    @property
+    def vectors(self) -> dict[str, SavedState]:
+        """Every vector that has files, by name."""
+        return ({PSI: self.saved} if self.saved else {}) | self.other_vectors
+
+
+def progress_of(entry: RunEntry) -> tuple[int, int]:
+    """Order the entries of one run, of any kind, by the work that they have committed."""
+    return entry.steps.length, entry.position
 
 
 class Name(NamedTuple):
