@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Set
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import TypeVar
@@ -10,6 +10,7 @@ from typing import TypeVar
 from msgspec import Struct, field
 from msgspec.structs import replace
 
+from qshard.cluster.coordinator.absences import Absences
 from qshard.cluster.coordinator.machine_speeds import StoredSpeed
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth, Quarantine
@@ -48,6 +49,21 @@ class Lease(Struct, frozen=True):
     measured_at: float = field(name="measured_at", default=0.0)
     """In seconds since 1970."""
     machines: tuple[StoredSpeed, ...] = field(name="machines", default=())
+    forgotten_number: int = field(name="forgotten_number", default=0)
+    """The highest number that has left `drain_numbers`."""
+    away_s: dict[str, int] = field(name="away_s", default_factory=dict)
+    """For how long each absent machine with a drain, a lift or a quarantine has been away."""
+
+    def without_drains_of(self, names: Set[str]) -> "Lease":
+        """Return the lease with no trace of these machines' drains and lifts."""
+        numbers = dict(self.drain_numbers)
+        forgotten = [numbers.pop(name, 0) for name in names]
+        return replace(
+            self,
+            drained=tuple(name for name in self.drained if name not in names),
+            drain_numbers=numbers,
+            forgotten_number=max([self.forgotten_number, *forgotten]),
+        )
 
 
 class _CutOffWatch:
@@ -173,14 +189,13 @@ class LedgerElection(Election):
     async def hold(self, membership: Membership, health: NodeHealth) -> None:
         limit_s = least_s = _LEASES_WITHOUT_LEDGER * self._timeouts.lease_s
         renewed_at = membership.lease_renewed_at = clock.now()
-        term = self.lease.term
+        term, absences = self.lease.term, Absences(self.lease.away_s, clock.now())
         while not self._rivals or clock.now() - renewed_at < limit_s:
             await asyncio.sleep(self._timeouts.heartbeat_s)
             if self.lease.term != term:
                 await self.set_queue(self.lease.queue)
                 raise FencedError(f"a run has term {self.lease.term}, so a later one must begin")
-            quarantines, speeds = health.quarantines(clock.now()), health.speeds.stored(clock.now())
-            self.lease = replace(self.lease, quarantines=quarantines, machines=speeds)
+            self._review_machines(membership, health, absences)
             try:
                 async with asyncio.timeout(least_s):
                     await self.set_queue(self.lease.queue)
@@ -200,6 +215,25 @@ class LedgerElection(Election):
     async def set_queue(self, queue: tuple[str, ...]) -> None:
         lease = self.lease = replace(self.lease, reach=self._reach(), queue=queue)
         await self._in_thread(lambda: self._store(lease))
+
+    def _review_machines(
+        self, membership: Membership, health: NodeHealth, absences: Absences
+    ) -> None:
+        """Forget the machines that have gone, and put what is known of the others in the lease."""
+        now = clock.now()
+        known = membership.names | health.names | self.lease.drain_numbers.keys()
+        gone = absences.find_gone(known - membership.machines.keys(), membership.drained, now)
+        for name in sorted(gone):
+            membership.forget_machine(name)
+            health.forget_machine(name)
+        lease, quarantines = self.lease.without_drains_of(gone), health.quarantines(now)
+        named = {*lease.drained, *lease.drain_numbers, *(record.name for record in quarantines)}
+        self.lease = replace(
+            lease,
+            quarantines=quarantines,
+            machines=health.speeds.stored(now),
+            away_s=absences.away_s(named, now),
+        )
 
     def _store(self, lease: Lease) -> None:
         """Only ever follows this coordinator's own entry, so one that has lost stays out.

@@ -1,7 +1,7 @@
 """What the cluster remembers of each machine's cores and link. Pure: the clock is passed in."""
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec import Struct
@@ -55,6 +55,9 @@ class MachineSpeeds:
 
     def __contains__(self, name: str) -> bool:
         return name in self._figures
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._figures)
 
     def of(self, name: str, now: float) -> tuple[float, float]:
         """The slowness of its arithmetic and of its link. 1 for what was never measured."""

@@ -8,7 +8,7 @@ import secrets
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Mapping
 from contextlib import suppress
-from functools import cache
+from functools import lru_cache
 from typing import Any, NoReturn
 from weakref import WeakValueDictionary
 
@@ -136,6 +136,19 @@ class Membership:
     def quiet_s(self) -> float:
         """For how long nothing has happened that more changes are likely to follow."""
         return clock.now() - self._unsettled_at
+
+    @property
+    def names(self) -> set[str]:
+        """The machines of which something is kept even while they are away."""
+        return self.drained | self.excused | self.heard_at.keys()
+
+    def forget_machine(self, name: str) -> None:
+        """Drop all that is kept of a machine that has gone for good."""
+        if name in self.drained:
+            log.info("%s has been away for so long that its drain is forgotten", name)
+        self.drained.discard(name)
+        self.excused.discard(name)
+        self.heard_at.pop(name, None)
 
     def work_before(self, moment: float, machine: Machine | None = None) -> float:
         """The longest work in flight, of all or on one machine."""
@@ -341,7 +354,7 @@ class Membership:
         self._changed = asyncio.Event()
 
 
-@cache
+@lru_cache(maxsize=16384)
 def _natural(name: str) -> list[str]:
     """Puts node9 before node10."""
     return [part.zfill(20) if part.isdigit() else part for part in re.split(r"([0-9]+)", name)]

@@ -62,6 +62,11 @@ class NodeHealth:
         """The machines that hold some job up, with the reason."""
         return {name: reason for each in self._slow.values() for name, reason in each.items()}
 
+    @property
+    def names(self) -> set[str]:
+        """The machines that have a record of any kind."""
+        return {*self._last_failed, *self.speeds}
+
     def held_up(self, job: str, slow: Mapping[str, str]) -> None:
         self._slow[job] = slow
 
@@ -187,12 +192,21 @@ class NodeHealth:
 
     def lift(self, name: str) -> None:
         """On an operator's word that the machine is sound, its whole record is cleared."""
-        for record in self._quarantined, self._times_quarantined, self._strikes, self._corruptions:
-            record.pop(name, None)
-        self.speeds.forget(name)
+        self._clear_record(name)
         self._unexplained = []
         if self._search:
             self._search.forgive(name)
+
+    def forget_machine(self, name: str) -> None:
+        """Drop all that is kept of a machine that has gone for good."""
+        self._clear_record(name)
+        for record in self._last_failed, self._struck_at, self._struck_by:
+            record.pop(name, None)
+
+    def _clear_record(self, name: str) -> None:
+        for record in self._quarantined, self._times_quarantined, self._strikes, self._corruptions:
+            record.pop(name, None)
+        self.speeds.forget(name)
 
     def _strike(self, name: str, failure: Failure, now: float) -> bool:
         self._last_failed[name] = now

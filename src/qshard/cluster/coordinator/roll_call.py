@@ -33,8 +33,10 @@ class RollCall:
             channel.post(self._order)
 
     def note_loss(self, name: str) -> None:
-        if name in self._awaited_until:
-            self._awaited_until[name] = clock.now() + self._timeouts.connect_s
+        now, awaited = clock.now(), self._awaited_until
+        if name in awaited:
+            awaited[name] = now + self._timeouts.connect_s
+        self._awaited_until = {node: until for node, until in awaited.items() if now < until}
 
     def note_end(self, name: str) -> None:
         self._awaited_until.pop(name, None)

@@ -142,7 +142,8 @@ class Scheduler:
 
     @property
     def drain_count(self) -> int:
-        return max(self._election.lease.drain_numbers.values(), default=0)
+        lease = self._election.lease
+        return max([lease.forgotten_number, *lease.drain_numbers.values()])
 
     async def set_drained(self, call: calls.Drain | calls.Lift) -> None:
         """Jobs leave a drained machine after their step. Lifting also ends a quarantine."""
@@ -151,9 +152,15 @@ class Scheduler:
             await self._membership.await_quiet()  # It may not have joined this leader yet.
         lease, number = self._election.lease, self.drain_count + 1
         # A request that may have been forgotten counts as made before the node's last one.
-        is_overtaken = number - _KEPT_REQUESTS > call.after < lease.drain_numbers.get(name, 0)
+        is_old = call.after < number - _KEPT_REQUESTS
+        is_overtaken = is_old and call.after < lease.drain_numbers.get(name, 0)
         if call.request in lease.requests or is_overtaken:
             return await self.store_queue()
+        if is_old and name not in lease.drain_numbers and call.after < lease.forgotten_number:
+            raise QshardError(
+                f"{name} is left as it is: over {_KEPT_REQUESTS} drains and lifts came while this "
+                "one was on its way, and it might undo one. Give the command again"
+            )
         membership, now = self._membership, clock.now()
         if name not in {*membership.machines, *membership.drained, *self.health.quarantined(now)}:
             raise InputError(f"the cluster has no node {name}. See: qshard cluster status")
@@ -174,6 +181,8 @@ class Scheduler:
             quarantines=self.health.quarantines(now),
             requests=(*lease.requests, call.request)[-_KEPT_REQUESTS:],
         )
+        if name not in {*membership.machines, *membership.drained}:
+            self._election.lease = self._election.lease.without_drains_of({name})
         return await self.store_queue()
 
     def forget_limits(self, job: Job) -> None:
