@@ -129,19 +129,32 @@ def test_damage_to_the_sines_and_cosines_of_a_sweep_is_detected(storage, monkeyp
         outcome_of(case(storage, "energy")[0].plan, 1, Evaluate(PARAMS))
 
 
-@pytest.mark.xfail(strict=True, reason="between a tile's read and its write, only the norm counts")
-def test_a_sign_that_flips_in_the_tile_of_a_thread_is_detected(monkeypatch):
+@pytest.mark.parametrize(
+    ("factor", "kind", "work"),
+    [
+        (-1, "gradient", Evaluate(PARAMS, gradient=True)),
+        (1 + 1e-4, "reading", Prepare(PARAMS, queries=(Largest(3),))),
+    ],
+)
+def test_damage_in_the_tile_of_a_thread_is_detected_by_a_gradient_or_the_norm(
+    monkeypatch, factor, kind, work
+):
     """No test can reach into the kernel, so this makes the change that it would write and sum."""
+    factors = [factor]
 
-    def run_then_damage(sweep, work, *arguments, run=GateSweep.run):
-        run(sweep, work, *arguments)
-        largest = work.psi[np.argmax(abs(work.psi)) :][:1]
-        work.checksum[:] += checksum_of(-largest) - checksum_of(largest)
-        largest *= -1
+    def run_then_damage(sweep, vectors, *arguments, run=GateSweep.run):
+        result = run(sweep, vectors, *arguments)
+        if factors:
+            largest = vectors.psi[np.argmax(abs(vectors.psi)) :][:1]
+            damaged = factors.pop() * largest
+            vectors.checksum[:] += checksum_of(damaged) - checksum_of(largest)
+            largest[:] = damaged
+        return result
 
+    plan = case("full", kind)[0].plan
     monkeypatch.setattr(GateSweep, "run", run_then_damage)
     with pytest.raises(CorruptionError):
-        outcome_of(case("full", "reading")[0].plan, 1, Prepare(PARAMS, queries=(Largest(3),)))
+        outcome_of(plan, 1, work)
 
 
 @pytest.mark.parametrize("kernel", [apply_paulis, apply_excitations, apply_opposite_spins])
