@@ -1,6 +1,6 @@
 # Tiny differences that rebuilding removes count against no budget
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the manual's promises, by a model.
 
@@ -12,4 +12,24 @@ State: partly fixed
 
 Counting the constant ones was tried and undone. With products of exact gates left free, the count came to 2e-17 to 3e-17 a gate for transpiled UCCSD. But it came to 5e-16 a gate for [a Trotter circuit](ranks-transpiled-trotter-loses-sector.md), which lost its sector although its energy had been right to 3e-13. Most of the count is the rebuilding's own rounding. Telling the two apart needs wider arithmetic, which was not tried.
 
-**Test.** `tests/compiler/test_awkward_circuits.py::test_an_error_that_is_no_number_is_not_rounded_away`. Expected to fail: `test_constant_differences_below_the_noise_of_doubles_count_against_the_budget` beside it, and `tests/compiler/gates/test_rounding.py::test_many_leaks_that_rebuilding_cannot_tell_from_its_own_rounding`.
+So the errors are now read from the angles before anything is multiplied (`blocks/angle_errors.py`). The rebuilt circuit is used only if their sum and what was charged stay within 2.1e-11.
+The plan's `rounding` does not include that sum, so a circuit that is still rebuilt has the plan that it had.
+
+We guessed that ordinary circuits have next to no such errors. That holds for excitations (under 5e-14 in 24 samples of the transpiled corpus), but not for resynthesised blocks.
+For an XXZ chain on 12 qubits in `u` and `cz` gates from Qiskit's level 2, with ten pairs of couplings, scaled from about 1,000 gates to 54,000:
+
+| What is counted | Sum, in 1e-11 | Why not |
+| --- | --- | --- |
+| Distances from multiples of pi/32, up to 1e-13 | 35 (one pair) | The larger ones are charged anyway |
+| The same up to 1e-15 | 0.5 to 2.1 | Within a two-qubit block, 1.8e-15 is dropped too |
+| The same up to what each block can drop | 2.2 to 3.8 | Many of a block's errors cancel |
+| The norm of each block's first-order change | 1.1 to 2.0 | It misses `rx(0.25)` followed by `rx(9e-16 - 0.25)` |
+| That, with nearly equal angles and sums about one axis | 1.8 to 3.0 | Chosen |
+
+**Cost.** The check adds about 15% to the time of rebuilding. Of 40 such chains in four gate sets, 17 reach the older budget first. For the others, the longest circuit
+that keeps its sector shrinks, by extrapolation: in `u` gates from 31,000-182,000 gates to 26,000-78,000, and in `rz` and `sx` gates to 600,000 or more.
+
+**What is not seen.** An error that shows only in a product of three or more unrelated angles about different axes is still taken for the arithmetic's own.
+
+**Test.** `tests/compiler/gates/test_angle_errors.py`, `tests/compiler/gates/test_rounding.py::test_many_leaks_that_rebuilding_cannot_tell_from_its_own_rounding`,
+`tests/compiler/test_awkward_circuits.py::test_an_error_that_is_no_number_is_not_rounded_away`

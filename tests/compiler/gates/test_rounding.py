@@ -41,7 +41,6 @@ def test_many_angles_just_off_a_quarter_turn(unit):
     check(*repeated(unit, 150_000), atol=2e-11)
 
 
-@pytest.mark.xfail(strict=True, reason="counting them costs ordinary circuits their sector")
 def test_many_leaks_that_rebuilding_cannot_tell_from_its_own_rounding():
     leaks = [Gate("rx", (0,), (9e-16,))] * 80_000
     circuit = Circuit(2, ["a"], [Gate("x", (1,)), Gate("givens", (0, 1), (parameter(0),)), *leaks])

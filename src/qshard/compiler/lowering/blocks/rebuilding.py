@@ -10,8 +10,9 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.arrays import Floats, Ints
-from qshard.compiler.lowering.angles import CONSTANT, QUARTER, AngleTable
+from qshard.compiler.lowering.angles import CONSTANT, MOST_ROUNDING, QUARTER, AngleTable
 from qshard.compiler.lowering.blocks import pauli_sums
+from qshard.compiler.lowering.blocks.angle_errors import angle_errors_fit
 from qshard.compiler.lowering.blocks.axes import AxisFollower
 from qshard.compiler.lowering.blocks.excitations import excitations, parts_of
 from qshard.compiler.lowering.blocks.frame import BASE, CliffordFrame, X, Z
@@ -49,14 +50,17 @@ def rebuild(
     angles: AngleTable,
     on_zeros: bool = True,
 ) -> Rebuilt | None:
-    """From primitive gates. The phase goes to `angles`. None if they seem not to conserve.
+    """Rebuild primitive gates as conserving rotations, and add their phase to `angles`.
 
+    Return None if they seem not to conserve, or only beyond the budget for rounding.
     Unless they act `on_zeros`, the opening also keeps what is a mere phase on a basis state.
     """
     try:
-        return _Rebuilder(qubits, gates, angles).result(on_zeros)
+        rebuilt = _Rebuilder(qubits, gates, angles).result(on_zeros)
     except NotConservingError:
         return None
+    allowance = angles.rules.share * MOST_ROUNDING - angles.removed
+    return rebuilt if angle_errors_fit(gates, allowance) else None
 
 
 class _Rebuilder:

@@ -1,0 +1,67 @@
+"""Errors too small for rebuilding to see never add up beyond the budget, in any spelling."""
+
+import math
+
+import numpy as np
+import pytest
+from qiskit import QuantumCircuit, transpile
+from scipy.linalg import expm
+
+from qshard.adapters.qiskit import to_circuit
+from qshard.compiler.lowering.angles import MOST_ROUNDING
+from qshard.compiler.lowering.lower import lower
+from qshard.model import reference
+from qshard.model.circuit import Circuit, Gate
+from qshard.model.expression import parameter
+from tests.support.lowered import run_lowered
+
+SHARE = 0.02
+"""With this share of the budget, 2,000 errors weigh as much as 100,000."""
+STEEP = 4 / SHARE * parameter(0)
+"""An angle that leaves its circuit that share."""
+TINY, X = 9e-16, np.array([[0, 1], [1, 0]])
+CZ = Gate("cz", (0, 1))
+
+
+def turn(name, angle):
+    return Gate(name, (0,) if len(name) < 3 else (0, 1), (angle,))
+
+
+NEARLY_CONSERVING = {
+    "rx": [turn("rx", TINY)],
+    "ry": [turn("ry", -TINY)],
+    "rxx": [turn("rxx", TINY), turn("rz", parameter(0))],
+    "quarter turn": [turn("rx", math.pi / 2 + TINY), turn("rx", -math.pi / 2)],
+    "step": [turn("rx", math.pi / 32 + 8e-16), turn("rx", -math.pi / 32)],
+    "pair": [turn("rx", 0.25), turn("rx", TINY - 0.25)],
+    "triple": [turn("rx", 0.25), turn("rx", 0.125), turn("rx", TINY - 0.375)],
+    "in a block": [CZ, turn("rx", 2 * TINY), CZ, turn("rz", parameter(0))],
+    "matrix": [Gate("unitary", (0,), matrix=expm(-0.5j * TINY * X))],
+}
+
+
+def with_repeats(unit, count):
+    return Circuit(2, ["a"], [Gate("x", (1,)), Gate("givens", (0, 1), (STEEP,)), *unit * count])
+
+
+@pytest.mark.parametrize("name", NEARLY_CONSERVING)
+def test_many_tiny_errors_stay_within_the_budget(name):
+    circuit = with_repeats(NEARLY_CONSERVING[name], 2000)
+    state = run_lowered(lower(circuit), [0.0])
+    assert np.linalg.norm(state - reference.state(circuit, [0.0])) <= SHARE * MOST_ROUNDING
+
+
+@pytest.mark.parametrize("name", NEARLY_CONSERVING)
+def test_a_few_tiny_errors_cost_no_sector(name):
+    assert lower(with_repeats(NEARLY_CONSERVING[name], 100)).counted_qubits == 2
+
+
+def test_errors_that_cancel_within_a_block_leave_a_trotter_circuit_its_sector():
+    circuit = QuantumCircuit(12)
+    circuit.x(range(6))
+    for qubit in [*range(11)] * 7:
+        for rotate, angle in (circuit.rxx, 0.7), (circuit.ryy, 0.7), (circuit.rzz, 0.3):
+            rotate(angle, qubit, qubit + 1)
+    circuit = transpile(circuit, basis_gates=["u", "cz"], optimization_level=2, seed_transpiler=1)
+    gates = [*to_circuit(circuit).gates, turn("rz", STEEP)]
+    assert lower(Circuit(12, ["a"], gates)).counted_qubits == 12
