@@ -32,7 +32,7 @@ def at_point(monkeypatch):
     def fault_point(name, **_):
         actions.pop(name, lambda: None)()
 
-    for module in ("directory", "etcd.ledger", "names", "run", "shard_files"):
+    for module in ("directory", "etcd.ledger", "names", "run", "run_import", "shard_files"):
         monkeypatch.setattr(f"qshard.storage.{module}.fault_point", fault_point)
     yield actions.__setitem__
     assert not actions, "these points were never reached"

@@ -4,16 +4,19 @@ import math
 import time
 from collections.abc import Sequence
 from functools import partial
-from os import fspath
+from os import PathLike, fspath
 from pathlib import Path
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 from qshard.api.connection import Connection, connected
 from qshard.cluster.admin import standing
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.errors import InputError, QshardError, RefusedError
 from qshard.paths import FilePath
-from qshard.wire.cluster_file import LOOPBACK, ClusterFile
+from qshard.wire.cluster_file import LOOPBACK, ClusterFile, read_cluster_file
+
+if TYPE_CHECKING:
+    from qshard.cluster.etcd.importing import ImportReport
 
 _DEFAULT_FILE = "cluster.toml"
 _LEAST_WAIT_S = 10
@@ -108,6 +111,20 @@ def cluster_lift(node: str, cluster: Connection | FilePath = _DEFAULT_FILE) -> N
     """Let jobs use a node again that is drained or in quarantine, and forget its failures."""
     with connected(cluster) as connection:
         connection.client.lift(node)
+
+
+def cluster_import(
+    folders: FilePath | Sequence[FilePath], cluster: FilePath = _DEFAULT_FILE
+) -> "ImportReport":
+    """Add the runs in stopped etcd members' folders, such as backups, to a running cluster.
+
+    A run replaces the cluster's own only if it has all of that one's steps and orders. The report
+    lists the `runs` with their `outcome`, and under `unread` what could not be read.
+    """
+    from qshard.cluster.etcd.importing import import_folders
+
+    named = [folders] if isinstance(folders, str | PathLike) else folders
+    return import_folders(read_cluster_file(Path(cluster)), [Path(folder) for folder in named])
 
 
 def _time_until(deadline: float) -> float:

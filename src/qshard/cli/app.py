@@ -113,6 +113,7 @@ def build_app() -> typer.Typer:
         clusters.down,
     ):
         standing.command()(subcommand)
+    standing.command("import")(clusters.import_)
     app.add_typer(standing, name="cluster", rich_help_panel="Clusters")
     return app
 

@@ -1,4 +1,4 @@
-"""`cluster init|up|status|probe|drain|lift|clear|down` and `node`."""
+"""`cluster init|up|status|probe|drain|lift|clear|down|import` and `node`."""
 
 import itertools
 import shlex
@@ -12,7 +12,7 @@ import qshard
 from qshard.cli.options import Json
 from qshard.cli.output import print_json, print_table, say
 from qshard.cli.planning import describe_machine
-from qshard.errors import RefusedError
+from qshard.errors import QshardError, RefusedError
 from qshard.units import counted, duration, size
 
 if TYPE_CHECKING:
@@ -152,6 +152,23 @@ def down(file: File = None, cluster: FileOption = _DEFAULT_FILE) -> None:
     """End every node. Unfinished runs go on when the cluster is started again."""
     qshard.cluster_down(file or cluster)
     say("The cluster is down.")
+
+
+def import_(
+    folders: Annotated[
+        list[Path], Argument(metavar="FOLDER...", help="Superseded folders, or backups of nodes.")
+    ],
+    cluster: FileOption = _DEFAULT_FILE,
+) -> None:
+    """Add the runs in old etcd folders to the running cluster. No step of either is lost."""
+    report = qshard.cluster_import(folders, cluster)
+    for run in report.runs:
+        print(f"{run}.")
+    if report.unread:
+        reasons = "; ".join(f"{name}: {why}" for name, why in report.unread.items())
+        raise QshardError(f"not all could be read, so keep these folders. {reasons}")
+    if not report.runs:
+        say("These folders hold no run.")
 
 
 def node(

@@ -3,9 +3,17 @@
 from collections.abc import Callable
 from pathlib import Path
 
+from qshard.errors import InputError
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.ledger import Ledger
 from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
+
+
+def require_reachable(cluster: ClusterFile) -> None:
+    """Refuse a ledger that is a folder which this machine does not have."""
+    place = cluster.ledger
+    if isinstance(place, SharedDirectory) and not Path(place.path).is_dir():
+        raise InputError(f"this machine does not have the cluster's ledger, {place.path}")
 
 
 def open_ledger(
@@ -20,9 +28,9 @@ def open_ledger(
         return DirectoryLedger(Path(choice.path))
     # TLS takes long to import, and most runs never need it.
     from qshard.storage.etcd.access import own_client, site_client
-    from qshard.storage.etcd.ledger import EtcdLedger
+    from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
     from qshard.storage.etcd.voters import Voters
 
     if isinstance(choice, SiteEtcd):
         return EtcdLedger(site_client(choice, cluster.timeouts.ledger_s), choice.prefix)
-    return EtcdLedger(own_client(cluster), "/qshard", before_reporting, Voters(cluster))
+    return EtcdLedger(own_client(cluster), OWN_PREFIX, before_reporting, Voters(cluster))

@@ -63,7 +63,7 @@ class Series(Struct, Generic[Row], frozen=True):
     pages: int = field(name="pages", default=0)
     recent: tuple[Row, ...] = field(name="recent", default=())
     suffix: str = field(name="suffix", default="")
-    """Of its pages' names. Only runs that began in format 2 have one."""
+    """Of its pages' names. Runs that were imported, or began in format 2, have one."""
 
     @property
     def length(self) -> int:

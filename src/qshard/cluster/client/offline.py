@@ -5,7 +5,6 @@ import os
 import weakref
 from collections import defaultdict
 from contextlib import ExitStack
-from pathlib import Path
 from typing import NoReturn, TypeVar
 
 from qshard import codec
@@ -13,8 +12,8 @@ from qshard.cluster.client.forks import reset_after_fork
 from qshard.cluster.client.standing import StandingBackend
 from qshard.cluster.protocol import calls, records
 from qshard.errors import InputError, QshardError
-from qshard.storage.backends import open_ledger
-from qshard.wire.cluster_file import ClusterFile, OwnEtcd, SharedDirectory
+from qshard.storage.backends import open_ledger, require_reachable
+from qshard.wire.cluster_file import ClusterFile, OwnEtcd
 
 R = TypeVar("R")
 
@@ -27,8 +26,7 @@ class OfflineBackend(StandingBackend):
     def __init__(self, cluster: ClusterFile) -> None:
         super().__init__(cluster)
         place = cluster.ledger
-        if isinstance(place, SharedDirectory) and not Path(place.path).is_dir():
-            raise InputError(f"this machine does not have the cluster's ledger, {place.path}")
+        require_reachable(cluster)
         self.doubt = ""
         """Why what was read may lack confirmed steps."""
         self._copies, self._needed, self._voters, doubt = [(cluster, True, False)], 1, 1, ""

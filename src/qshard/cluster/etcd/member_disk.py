@@ -37,9 +37,9 @@ class _KeptCopy(Struct, frozen=True):
 class MemberDisk:
     """The folder of one member. etcd's own files are in `data`."""
 
-    def __init__(self, folder: Path) -> None:
+    def __init__(self, folder: Path, name: str = "data") -> None:
         self.folder = folder.absolute()
-        self.data = self.folder / "data"
+        self.data = self.folder / name
         self.database = self.data / "member/snap/db"
         self._generation_file = self.data / "generation"
         """Among etcd's files, so that it is rolled back and set aside with them."""

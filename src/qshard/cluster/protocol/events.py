@@ -27,6 +27,7 @@ NoticeKind: TypeAlias = Literal[
     "damaged",  # a stored file is missing or wrong
     "repaired",
     "replanned",
+    "imported",  # the run, or its later steps, came from another ledger's files
     "grown",  # ADAPT-VQE has added generators to the circuit, or found none worth adding
     "yardstick",  # a classical energy that `solve` has computed meanwhile
     "ended",

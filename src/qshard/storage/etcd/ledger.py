@@ -1,22 +1,32 @@
 """The ledger in etcd. One transaction checks a log's next number, appends and trims."""
 
+import re
 import struct
 from base64 import b64decode
 from collections.abc import Callable
 from functools import partial
-from typing import Any, TypeAlias
+from typing import Any, Protocol, TypeAlias
 
 import xxhash
 
 from qshard.errors import RefusedError
 from qshard.faults import fault_point
 from qshard.storage.disk import disk_access
+from qshard.storage.envelope import is_intact
 from qshard.storage.etcd.access import SiteClient
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.etcd.majority import Majority
 from qshard.storage.etcd.voters import Voters
-from qshard.storage.ledger import KEPT_ENTRIES, NESTED, Position, UnavailableError, checked_name
+from qshard.storage.ledger import (
+    KEPT_ENTRIES,
+    NESTED,
+    Position,
+    UnavailableError,
+    checked_name,
+    is_name,
+)
 
+OWN_PREFIX = "/qshard"
 QUOTA_BYTES = 8 << 30
 """Of the cluster's own etcd."""
 PART_BYTES = 512 << 10
@@ -27,8 +37,24 @@ _HEAD = struct.Struct("<16sI")
 _FULLEST_SHARE = 0.75
 _READ_TRIES = 10
 _MEMBER_S = 10.0
+_RUN_KEY = re.compile(rf"{OWN_PREFIX}/(?:next/)?runs/([^/]+)")
+_ITEM_KEY = re.compile(
+    rf"{OWN_PREFIX}/(?P<log>\w+/[^/]+(/{NESTED}\w+)?)(/parts)?(?P<item>/(log|objects)/[^/]+)"
+)
 
 EtcdCall: TypeAlias = Callable[[str, dict[str, Any]], Any]
+
+
+class Keys(Protocol):
+    """What a log needs of etcd: a client, the majority of its members, or their stored copies."""
+
+    endpoints: tuple[str, ...]
+
+    def call(self, method: str, request: dict[str, Any]) -> Any: ...
+
+    def call_member(
+        self, member: int, method: str, request: dict[str, Any], timeout_s: float
+    ) -> Any: ...
 
 
 class EtcdLog:
@@ -36,7 +62,7 @@ class EtcdLog:
 
     def __init__(
         self,
-        client: EtcdClient | Majority,
+        client: Keys,
         prefix: str,
         name: str,
         before_reporting: Callable[[], None] = lambda: None,
@@ -108,27 +134,27 @@ class EtcdLog:
 
     def discard(self, name: str) -> None:
         key = self.locate(name)
-        self._remove([{"key": key.encode()}, _under(self._parts_of(key))])
+        self._remove([{"key": key.encode()}, keys_under(self._parts_of(key))])
 
     def has_objects(self) -> bool:
-        first = {**_under(f"{self._root}/objects"), "keys_only": True, "limit": 1}
+        first = {**keys_under(f"{self._root}/objects"), "keys_only": True, "limit": 1}
         return bool(_values(self._client.call("kv/range", first)))
 
     def discard_objects(self) -> None:
         objects = f"{self._root}/objects"
-        self._remove([_under(objects), _under(self._parts_of(objects))])
+        self._remove([keys_under(objects), keys_under(self._parts_of(objects))])
 
     def nested(self, identity: str) -> "EtcdLog":
         name = f"{self._name}/{checked_name(NESTED + identity)}"
         return EtcdLog(self._client, self._prefix, name, self._before_reporting, self.require_room)
 
     def nested_identities(self) -> list[str]:
-        answer = self._client.call("kv/range", _under(self._next_key.decode()))
+        answer = self._client.call("kv/range", keys_under(self._next_key.decode()))
         return [key.rpartition(NESTED)[2] for key in _values(answer)]
 
     def remove_nested(self, identity: str) -> None:
         log = self.nested(identity)
-        self._remove([{"key": log._next_key}, _under(log._root)])
+        self._remove([{"key": log._next_key}, keys_under(log._root)])
 
     def discard_shards(self, identities: tuple[str, ...]) -> None:
         """Only a folder can have any."""
@@ -196,7 +222,7 @@ class EtcdLog:
 
     def _read_entries(self, call: EtcdCall) -> tuple[dict[str, bytes], bool]:
         """With the next number, which shows if the newest entry has gone."""
-        spans = {"key": self._next_key}, _under(f"{self._root}/log")
+        spans = {"key": self._next_key}, keys_under(f"{self._root}/log")
         answer = call("kv/txn", {"success": [{"request_range": span} for span in spans]})
         counter, heads = (_values(each["response_range"]) for each in answer["responses"])
         text = counter.get(self._next_key.decode(), b"0")
@@ -248,7 +274,7 @@ class EtcdLedger:
 
     def run_logs(self) -> dict[str, int]:
         folder = f"{self._prefix}/next/runs"
-        counters = _values(self._keys.call("kv/range", _under(folder))).items()
+        counters = _values(self._keys.call("kv/range", keys_under(folder))).items()
         names = {key.removeprefix(f"{folder}/"): text for key, text in counters}
         return {
             n: int(text) - 1 if text.isdigit() else 0 for n, text in names.items() if "/" not in n
@@ -291,11 +317,30 @@ class EtcdLedger:
             )
 
 
+def run_name_in(key: bytes) -> str:
+    """The name under which a key of the cluster's own etcd lies. Empty if it is no run's."""
+    found = _RUN_KEY.match(key.decode(errors="replace"))
+    return found[1] if found and is_name(found[1]) else ""
+
+
+def is_intact_key(keys: Keys, key: bytes) -> bool:
+    """Whether the value that has this key, or that has a part with it, matches its hash."""
+    text = key.decode(errors="replace")
+    if not (found := _ITEM_KEY.match(text)):
+        value = _values(keys.call("kv/range", {"key": key})).get(text, b"")
+        return value.startswith(xxhash.xxh3_128_digest(value[_HEAD.size :]))
+    log = EtcdLog(keys, OWN_PREFIX, found["log"])
+    heads, is_whole = log._read_object(log._root + found["item"], keys.call)
+    kind, _, name = found["item"].rpartition("/")
+    item = int(name) if kind == "/log" and name.isdecimal() else name
+    return is_whole and any(is_intact(item, data) for data in heads.values())
+
+
 def _span(start: str, stop: str) -> dict[str, bytes]:
     return {"key": start.encode(), "range_end": stop.encode()}
 
 
-def _under(folder: str) -> dict[str, bytes]:
+def keys_under(folder: str) -> dict[str, bytes]:
     """The character after "/" is "0"."""
     return _span(f"{folder}/", f"{folder}0")
 

@@ -1,0 +1,120 @@
+"""Opening the copy of the ledger in a stopped member's files, which are left as they are."""
+
+import os
+import shutil
+import socket
+import tempfile
+import time
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+
+from qshard.cluster.etcd.database import applied_index, stored_values
+from qshard.cluster.etcd.launch import launch
+from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.etcd.program import find_etcd
+from qshard.storage.disk import disk_access
+from qshard.storage.etcd.access import own_client
+from qshard.storage.etcd.bulk_copy import COPIER_KEY
+from qshard.storage.etcd.old_ledger import Fingerprint, LedgerCopy, Listing, fingerprint_of
+from qshard.storage.ledger import UnavailableError
+from qshard.wire.cluster_file import LOOPBACK, ClusterFile, Coordinator, OwnEtcd, Timeouts
+
+_ALONE = {"force-new-cluster": "true", "heartbeat-interval": "20", "election-timeout": "100"}
+"""etcd then drops the other members, and the entries that it does not know to be committed."""
+_POLL_S = 0.05
+_WRITE_S = 1.0
+_PORT_IS_TAKEN = "address already in use"
+
+
+def open_copy(data: Path, stack: ExitStack, timeouts: Timeouts) -> LedgerCopy:
+    """Open the ledger in `data`, as of the end of its log, until `stack` is closed.
+
+    The last entries may never have been confirmed, but one member's files cannot show that.
+    """
+    disk = MemberDisk(data.parent, data.name)
+    with disk_access("read", str(data)):
+        (term, index), applied = disk.position(), disk.applied_index()
+    if index > applied:
+        try:
+            with disk_access("copy", str(data)), tempfile.TemporaryDirectory("-qshard") as folder:
+                database = _replayed(disk, MemberDisk(Path(folder)), timeouts)
+                return _opened(database, disk, (term, index), stack)
+        except _RefusedFilesError:
+            if not applied:  # Otherwise the database can be read without log and snapshots.
+                raise
+    return _opened(disk.database, disk, (term, applied), stack)
+
+
+class _RefusedFilesError(UnavailableError):
+    """etcd has ended instead of loading a log."""
+
+
+def _opened(
+    database: Path, disk: MemberDisk, position: tuple[int, int], stack: ExitStack
+) -> LedgerCopy:
+    """List a database's keys. Its values stay readable if the file is removed."""
+    offsets: dict[bytes, int] = {}
+    keys: dict[bytes, Fingerprint] = {}
+    for key, offset, value in stored_values(database):
+        keys.pop(key, None)
+        if value is not None:
+            offsets[key] = offset
+            keys[key] = fingerprint_of(value)
+    if COPIER_KEY in keys:  # Half a copy of another ledger, which was never served.
+        keys = {}
+    descriptor = stack.enter_context(database.open("rb")).fileno()
+
+    def values(wanted: list[bytes]) -> list[bytes]:
+        with disk_access("read", str(disk.database)):
+            return [os.pread(descriptor, keys[key].size, offsets[key]) for key in wanted]
+
+    is_echo = disk.unchecked_copy() > 0
+    return LedgerCopy(
+        Listing(str(disk.data), position, disk.applied_index(), is_echo, keys), values
+    )
+
+
+def _replayed(original: MemberDisk, disk: MemberDisk, timeouts: Timeouts) -> Path:
+    """Copy a member to `disk`, and have a lone etcd apply all its log. Returns the database."""
+    try:
+        drafts = shutil.ignore_patterns("*.tmp")
+        shutil.copytree(original.data, disk.data, ignore=drafts, copy_function=shutil.copyfile)
+    finally:
+        for folder, _, _ in os.walk(disk.data):  # A backup may be write-protected.
+            Path(folder).chmod(0o700)
+    disk.log.finish(commits_all=True)
+    last_index = disk.position()[1]
+    while (error := _run_alone(disk, last_index, timeouts)) is not None:
+        if _PORT_IS_TAKEN not in error:
+            raise _RefusedFilesError(f"etcd cannot read {original.data}: {error}")
+    return disk.database
+
+
+def _run_alone(disk: MemberDisk, last_index: int, timeouts: Timeouts) -> str | None:
+    """Run etcd until its database holds a later entry. Returns its error if it ends before that.
+
+    It has a secret of its own, so neither it nor the real members would accept the other.
+    """
+    coordinators = (Coordinator(LOOPBACK, *_free_ports(4)),)
+    alone = ClusterFile(data_folder=str(disk.folder), coordinators=coordinators, ledger=OwnEtcd())
+    deadline = time.monotonic() + timeouts.setup_s
+    process = launch(find_etcd(), alone, 0, disk, _ALONE)
+    with ExitStack() as stack:
+        stack.callback(process.wait)
+        stack.callback(process.kill)
+        client = stack.enter_context(closing(own_client(alone)))
+        while applied_index(disk.database) <= last_index:
+            if (code := process.poll()) is not None and code >= 0:
+                return process.last_error()
+            if code is not None or time.monotonic() > deadline:
+                raise UnavailableError("etcd was killed, or too slow, while it read an old folder")
+            with suppress(UnavailableError):
+                client.call_member(0, "kv/put", {"key": b"replayed"}, _WRITE_S)
+            time.sleep(_POLL_S)
+    return None
+
+
+def _free_ports(count: int) -> list[int]:
+    with ExitStack() as held:
+        servers = [held.enter_context(socket.create_server((LOOPBACK, 0))) for _ in range(count)]
+        return [server.getsockname()[1] for server in servers]

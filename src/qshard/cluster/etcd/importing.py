@@ -1,0 +1,148 @@
+"""Importing an old ledger into the one in use: its runs, its queue and its term.
+
+A run is replaced only by one that contains it. Every function here may be killed and repeated.
+"""
+
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from qshard.cluster.coordinator.election import Lease
+from qshard.cluster.etcd.folder_copy import open_copy
+from qshard.cluster.etcd.stored_folders import disks_under, in_histories, seat_of
+from qshard.cluster.protocol.records import is_unfinished
+from qshard.errors import InputError
+from qshard.faults import fault_point
+from qshard.storage.backends import open_ledger, require_reachable
+from qshard.storage.containment import RunCopy
+from qshard.storage.etcd.bulk_copy import copy_into_empty
+from qshard.storage.etcd.client import EtcdClient
+from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
+from qshard.storage.etcd.old_ledger import OldLedger
+from qshard.storage.ledger import DamagedError, FencedError, Ledger, UnavailableError
+from qshard.storage.manifest import identity_of
+from qshard.storage.names import RunName
+from qshard.storage.register import Register
+from qshard.storage.run_import import ImportedRun, RunImport
+from qshard.storage.view import NoSuchRunError, RunView
+from qshard.wire.cluster_file import ClusterFile
+
+_NO_LEADER = Lease().leader
+
+
+class ImportReport(NamedTuple):
+    """What an import did."""
+
+    runs: list[ImportedRun]
+    unread: dict[str, str]
+    """The runs and folders that could not be read, with the reason. Their files must be kept."""
+
+    @property
+    def notices(self) -> list[str]:
+        changes = [str(run) for run in self.runs if run.outcome != "present"]
+        return changes + [f"{name} was not imported: {why}" for name, why in self.unread.items()]
+
+
+def found_ledger(client: EtcdClient, old: OldLedger) -> ImportReport:
+    """Fill an etcd that no coordinator uses yet. If it is empty, the keys are copied in bulk."""
+    ledger, names = EtcdLedger(client, OWN_PREFIX), old.names()
+    if copy_into_empty(client, old.agreed):
+        names = [name for name in names if old.dissenters(name)]
+    return _import_names(ledger, old, names)
+
+
+def import_ledger(ledger: Ledger, old: OldLedger) -> ImportReport:
+    """Add an old ledger's runs to one that may be in use. No deletion of either is applied."""
+    return _import_names(ledger, old, old.names())
+
+
+def import_folders(cluster: ClusterFile, folders: Sequence[Path]) -> ImportReport:
+    """Import all members' files that these folders hold, whatever was imported before."""
+    require_reachable(cluster)
+    disks = {disk.data: disk for folder in folders for disk in disks_under(folder)}
+    whole = ImportReport([], {})
+    with closing(open_ledger(cluster)) as ledger:
+        for group in in_histories(disks.values()):
+            with ExitStack() as stack:
+                copies = []
+                for disk in group:
+                    try:
+                        copies.append(open_copy(disk.data, stack, cluster.timeouts))
+                    except UnavailableError as error:
+                        whole.unread[str(disk.data)] = str(error)
+                if copies:
+                    members = max(len(group), len(seat_of(group[0]).voters))
+                    report = import_ledger(ledger, OldLedger(copies, members))
+                    whole.runs.extend(report.runs)
+                    whole.unread.update(report.unread)
+    return whole
+
+
+def readable_copies(old: OldLedger, name: str) -> Iterator[RunCopy]:
+    """The run that was agreed to have this name, and then each copy's own if that differs.
+
+    An outvoted copy passes its checksums, so its steps are real. It may lag behind a deletion.
+    """
+    deleted: tuple[str, ...] = ()
+    with suppress(DamagedError, InputError):
+        deleted = RunName(old.agreed.run_log(name)).read().deleted
+    for keys in old.agreed, *old.dissenters(name):
+        with suppress(DamagedError, InputError):
+            run = RunCopy(keys.run_log(name))
+            if keys is old.agreed or not {run.spec.identity, identity_of(run.spec)} & {*deleted}:
+                yield run
+
+
+def _import_names(ledger: Ledger, old: OldLedger, names: list[str]) -> ImportReport:
+    report, runs = ImportReport([], {}), RunImport(ledger, old.folder)
+    for name in names:
+        imported = [runs.add(name, run) for run in readable_copies(old, name)]
+        report.runs.extend([run for run in imported if run.outcome != "present"] or imported[:1])
+        if not imported and (damage := _damage_of(old, name)):
+            report.unread[name] = damage
+    fault_point("import.queueing")
+    _merge_lease(ledger, old, report.runs)
+    return report
+
+
+def _damage_of(old: OldLedger, name: str) -> str:
+    try:
+        with suppress(NoSuchRunError):
+            RunView(old.agreed.run_log(name))
+    except (DamagedError, InputError) as error:
+        return str(error)
+    return ""
+
+
+def _merge_lease(ledger: Ledger, old: OldLedger, runs: list[ImportedRun]) -> None:
+    """Queue the imported runs that were waiting, and go on from the later of the two terms.
+
+    A change ends the present leader's term, and so does a run that has advanced behind its back.
+    The next leader inherits the queue, and adopts the ranks of the other runs.
+    """
+    theirs = Lease()
+    with suppress(DamagedError, InputError):
+        theirs = Register(old.agreed.cluster_log("leader"), Lease).load() or theirs
+    places = {name: place for place, name in enumerate(theirs.queue)}
+    waiting, term = [], theirs.term
+    for run in sorted(runs, key=lambda run: places.get(run.name, len(places))):
+        with suppress(DamagedError, InputError):
+            entry = RunView(ledger.run_log(run.kept_as)).entry
+            term = max(term, entry.term)
+            if is_unfinished(entry) or (entry.activity.state == "refused" and run.name in places):
+                waiting.append(run.kept_as)
+    has_advanced = any(run.outcome == "advanced" for run in runs)
+    register = Register(ledger.cluster_log("leader"), Lease)
+    while True:
+        ours = register.load() or Lease()
+        # Drained machines go with the side that has had more requests about them.
+        base = theirs if {*theirs.requests} > {*ours.requests} else ours
+        queue = tuple(dict.fromkeys([*ours.queue, *waiting]))
+        if base is ours and queue == ours.queue and term <= ours.term and not has_advanced:
+            return
+        with suppress(FencedError):
+            register.store(replace(base, queue=queue, term=max(term, ours.term), leader=_NO_LEADER))
+            return

@@ -1,0 +1,210 @@
+"""A ledger that no etcd serves any more, read from its members' copies and compared key by key.
+
+etcd's database has no checksums. Taking one copy as it is would pass its flipped bits on to every
+member of the ledger that imports it.
+"""
+
+from base64 import b64encode
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Callable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import xxhash
+from msgspec import Struct
+
+from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLog, is_intact_key, keys_under, run_name_in
+from qshard.storage.ledger import NOWHERE, Position, UnavailableError
+
+_COUNTERS = f"{OWN_PREFIX}/next/".encode()
+
+
+class Fingerprint(NamedTuple):
+    """The size and hash of a key's value."""
+
+    size: int
+    hash: int
+
+
+def fingerprint_of(value: bytes | memoryview) -> Fingerprint:
+    return Fingerprint(len(value), xxhash.xxh3_64_intdigest(value))
+
+
+class Listing(Struct, frozen=True):
+    """What one member's copy holds, without the values."""
+
+    folder: str
+    position: Position
+    applied_index: int
+    """How far its database had got. All of that was committed."""
+    is_echo: bool
+    """Its database came from another member, and was never found like the others'."""
+    keys: dict[bytes, Fingerprint]
+
+
+class LedgerCopy(NamedTuple):
+    """One member's copy, which may be on another machine."""
+
+    listing: Listing
+    values: Callable[[list[bytes]], list[bytes]]
+
+
+class StoredKeys:
+    """A read-only ledger in which each key's value comes from a chosen copy."""
+
+    endpoints: tuple[str, ...] = ()
+
+    def __init__(self, holders: Mapping[bytes, LedgerCopy]) -> None:
+        self._holders = holders
+        self._keys = sorted(holders)
+
+    def between(self, start: bytes, stop: bytes) -> list[bytes]:
+        return self._keys[bisect_left(self._keys, start) : bisect_left(self._keys, stop)]
+
+    def fingerprint(self, key: bytes) -> Fingerprint | None:
+        holder = self._holders.get(key)
+        return holder.listing.keys[key] if holder else None
+
+    def value(self, key: bytes) -> bytes:
+        return self._holders[key].values([key])[0]
+
+    def run_log(self, name: str) -> EtcdLog:
+        return EtcdLog(self, OWN_PREFIX, f"runs/{name}")
+
+    def cluster_log(self, name: str) -> EtcdLog:
+        return EtcdLog(self, OWN_PREFIX, f"cluster/{name}")
+
+    def call(self, method: str, request: dict[str, Any]) -> Any:
+        """Answer a read as etcd's gateway would."""
+        if method == "kv/range":
+            return self._range(request)
+        ranges = (self._range(operation["request_range"]) for operation in request["success"])
+        return {"responses": [{"response_range": found} for found in ranges]}
+
+    def call_member(
+        self, member: int, method: str, request: dict[str, Any], timeout_s: float
+    ) -> Any:
+        raise UnavailableError("stored keys have no members to ask")
+
+    def _range(self, span: dict[str, Any]) -> Any:
+        keys = self.between(span["key"], span.get("range_end", span["key"] + b"\0"))
+        pairs = ((key, self.value(key)) for key in keys[: span.get("limit")])
+        return {"kvs": [{"key": b64encode(key), "value": b64encode(value)} for key, value in pairs]}
+
+
+class OldLedger:
+    """The copies of one generation, of which some may lag, be damaged or be missing.
+
+    A value is read from the first of `copies` that has it.
+    """
+
+    def __init__(self, copies: Sequence[LedgerCopy], members: int) -> None:
+        self._members = members
+        self._committed = max(copy.listing.applied_index for copy in copies)
+        self._ranked = sorted(copies, key=self._rank, reverse=True)
+        self.folder = self._ranked[0].listing.folder
+        self.position = self._ranked[0].listing.position
+        """The newest copy's folder, and how far that copy goes."""
+        self.disputed: list[bytes] = []
+        """The keys whose values differ, where neither a majority nor a hash shows the right one."""
+        self._alone = [StoredKeys(dict.fromkeys(copy.listing.keys, copy)) for copy in self._ranked]
+        self._keys_of_name: defaultdict[str, list[bytes]] = defaultdict(list)
+        holders, open_counters = {}, []
+        for key in {key for copy in copies for key in copy.listing.keys}:
+            self._keys_of_name[name := run_name_in(key)].append(key)
+            chosen = None
+            if self._is_unanimous(key):
+                chosen = copies[0].listing.keys[key]
+            elif name and not self._knowing(name):
+                continue
+            elif key.startswith(_COUNTERS):
+                open_counters.append(key)
+            else:
+                chosen = self._choose(key)
+            if chosen:
+                holders[key] = next(copy for copy in copies if copy.listing.keys.get(key) == chosen)
+        self.agreed = StoredKeys(holders | _recounted(open_counters, StoredKeys(holders)))
+        """The ledger as it last stood, with each copy's damage mended from the others."""
+
+    def get(self, key: bytes) -> bytes | None:
+        """The agreed value of a key, if it has one."""
+        return self.agreed.value(key) if self.agreed.fingerprint(key) else None
+
+    def names(self) -> list[str]:
+        """Every name that a run has had in any copy."""
+        return sorted(filter(None, self._keys_of_name))
+
+    def dissenters(self, name: str) -> list[StoredKeys]:
+        """The copies that hold something else under this name than was agreed, newest first."""
+        return [copy for copy in self._knowing(name) if not self._agrees(copy, name)]
+
+    def has_majority(self, name: str) -> bool:
+        """Whether a majority of the members hold each of this name's keys as it was agreed."""
+        keys = self._keys_of_name.get(name, ())
+        return all(self._is_majority(key, self.agreed.fingerprint(key)) for key in keys)
+
+    def _knowing(self, name: str) -> list[StoredKeys]:
+        """The copies that have a name's counter and entries. A damaged key gives only one."""
+        counter, log = _COUNTERS + f"runs/{name}".encode(), f"{OWN_PREFIX}/runs/{name}/log"
+        listing = (copy for copy in self._alone if copy.fingerprint(counter))
+        return [copy for copy in listing if copy.between(*keys_under(log).values())]
+
+    def _agrees(self, copy: StoredKeys, name: str) -> bool:
+        keys = self._keys_of_name.get(name, ())
+        return all(copy.fingerprint(key) == self.agreed.fingerprint(key) for key in keys)
+
+    def _rank(self, copy: LedgerCopy) -> tuple[bool, Position]:
+        """A database may have applied more than is left of any log."""
+        return copy.listing.position[1] >= self._committed, copy.listing.position
+
+    def _is_unanimous(self, key: bytes) -> bool:
+        return len({copy.fingerprint(key) for copy in self._alone}) == 1
+
+    def _choose(self, key: bytes) -> Fingerprint | None:
+        """The majority's value if it is intact, and otherwise the newest that is.
+
+        Only the newest copies vote on whether the key exists, since the others may not know it yet.
+        """
+        found = [copy.fingerprint(key) for copy in self._alone]
+        newest = [value for place, value in enumerate(found) if self._is_newest(place)]
+        is_outvoted = 2 * newest.count(None) > self._members and self._is_majority(key, None)
+        if is_outvoted or not any(newest):
+            return None
+        majority = [value for value in found if value and self._is_majority(key, value)]
+        candidates = [value for value in dict.fromkeys([*majority, *found]) if value]
+        for value in candidates:
+            if is_intact_key(self._alone[found.index(value)], key):
+                return value
+        if not majority and None in newest:  # The key itself may be what is damaged.
+            return None
+        if not majority and len(candidates) > 1:
+            self.disputed.append(key)
+        return candidates[0]
+
+    def _is_majority(self, key: bytes, value: Fingerprint | None) -> bool:
+        """Whether most members hold this value, a newest among them.
+
+        An echo repeats any damage of its source, so it counts only if all members agree.
+        """
+        places = [place for place, copy in enumerate(self._alone) if copy.fingerprint(key) == value]
+        own = sum(not self._ranked[place].listing.is_echo for place in places)
+        is_most = 2 * own > self._members or len(places) >= self._members
+        return is_most and any(map(self._is_newest, places))
+
+    def _is_newest(self, place: int) -> bool:
+        return self._rank(self._ranked[place]) == self._rank(self._ranked[0])
+
+
+def _recounted(counters: list[bytes], chosen: StoredKeys) -> dict[bytes, LedgerCopy]:
+    """Counters that fit the entries that were chosen. A counter has no hash to be judged by."""
+    values = {}
+    for counter in counters:
+        entries = counter.replace(b"/next/", b"/", 1) + b"/log"
+        numbers = [key[-12:] for key in chosen.between(entries + b"/", entries + b"0")]
+        if newest := max(filter(bytes.isdigit, numbers), default=None):
+            values[counter] = b"%d" % (int(newest) + 1)
+    keys = {key: fingerprint_of(value) for key, value in values.items()}
+    copy = LedgerCopy(
+        Listing("", NOWHERE, 0, False, keys), lambda keys: [*map(values.__getitem__, keys)]
+    )
+    return dict.fromkeys(keys, copy)

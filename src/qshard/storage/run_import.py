@@ -1,0 +1,190 @@
+"""Adding a run from another ledger to one that is in use, without losing either's history.
+
+Objects are written first, under names that follow from their content. One compare and swap then
+makes the change, so an import may be killed, repeated, or raced by a leader or another import.
+"""
+
+import re
+from collections import defaultdict
+from contextlib import suppress
+from itertools import count
+from typing import Literal, NamedTuple, TypeAlias
+
+from msgspec.structs import replace
+
+from qshard import codec
+from qshard.errors import InputError
+from qshard.faults import fault_point
+from qshard.storage.containment import RunCopy, origin_of
+from qshard.storage.envelope import put_blob, seal, unseal
+from qshard.storage.history import StoredEvent, page_name
+from qshard.storage.ledger import DamagedError, FencedError, Ledger, Log
+from qshard.storage.manifest import Activity, Name, RunEntry, identity_of
+from qshard.storage.names import RunName
+from qshard.storage.view import NoSuchRunError, entries_in
+
+Outcome: TypeAlias = Literal["present", "copied", "advanced", "forked"]
+"""The ledger contained the run; lacked it; had an earlier part of it; or had another history."""
+
+_WAITING_STATES = "queued", "running", "refused"
+_FORK = re.compile(r"(\.fork[0-9]+)+$")
+_LONGEST_STEM = 90
+
+
+class ImportedRun(NamedTuple):
+    """What became of one run."""
+
+    name: str
+    """In the old ledger."""
+    kept_as: str
+    outcome: Outcome
+    step: int
+    """The old copy's last."""
+
+    def __str__(self) -> str:
+        what = {
+            "present": "the ledger has that already",
+            "copied": "it was copied",
+            "advanced": "the ledger had only an earlier part, and now has all of it",
+            "forked": "the ledger has another history under that name, so this one is kept stopped",
+        }[self.outcome]
+        where = f" as {self.kept_as}" if self.kept_as != self.name else ""
+        return f"{self.name} was at step {self.step}: {what}{where}"
+
+
+class RunImport:
+    """Imports runs into `ledger`. `source` says in their notices where they came from."""
+
+    def __init__(self, ledger: Ledger, source: str) -> None:
+        self._ledger, self._source = ledger, source
+        self._names: defaultdict[str, set[str]] = defaultdict(set)
+        for name in ledger.run_logs():
+            self._names[_stem(name)].add(name)
+
+    def add(self, name: str, old: RunCopy) -> ImportedRun:
+        """Change the ledger until one of its runs contains `old`."""
+        outcome: Outcome = "present"
+        while True:
+            # In this order, a rival that adds the run is either seen or takes the same name.
+            free_name, vacant = self._free_name(name)
+            kin = self._kin(name)
+            for kept_as, live in kin.items():
+                if live.contains(old):
+                    _copy_blobs(old, live.entry, live.log)
+                    return ImportedRun(name, kept_as, outcome, old.step)
+            with suppress(FencedError, NoSuchRunError):
+                if behind := [kept_as for kept_as, live in kin.items() if old.contains(live)]:
+                    outcome = self._advance(name, old, behind[0], kin[behind[0]])
+                else:
+                    outcome = self._create(name, old, free_name, vacant)
+
+    def _kin(self, name: str) -> dict[str, RunCopy]:
+        """The readable runs under this name, and under those that its forks get."""
+        runs = {}
+        for candidate in dict.fromkeys([name, *sorted(self._names[_stem(name)])]):
+            with suppress(DamagedError, InputError):
+                runs[candidate] = RunCopy(self._ledger.run_log(candidate))
+        return runs
+
+    def _advance(self, old_name: str, old: RunCopy, kept_as: str, live: RunCopy) -> Outcome:
+        """Replace a run by one that contains it. The new epoch shuts out whoever trains it."""
+        message = f"{self._source} had step {old.step} of this run, and the ledger step {live.step}"
+        entry = self._written_to(live.log, old, message)
+        spec = replace(entry.spec, identity=live.spec.identity, origin=live.spec.origin)
+        # That a fork was stopped is no order, so it does not pass from one name to another.
+        has_new_orders = old.entry.receipts.length > live.entry.receipts.length
+        activity = entry.activity
+        if _FORK.search(old_name) and not has_new_orders:
+            activity = live.activity
+        if _FORK.search(kept_as) and spec.identity != old.spec.identity:
+            activity = activity if live.activity.state in _WAITING_STATES else _stopped(activity)
+        entry = replace(
+            entry,
+            spec=spec,
+            epoch=max(live.next_epoch, old.next_epoch),
+            term=max(live.entry.term, entry.term),
+            activity=activity,
+        )
+        fault_point("import.advancing")
+        live.replace_with(entry)
+        return "advanced"
+
+    def _free_name(self, name: str) -> tuple[str, Name]:
+        """This name if no run has it, and otherwise the first of its forks' names that is free."""
+        forks = (f"{_stem(name)}.fork{number}" for number in count(1))
+        candidate = name
+        while True:
+            self._names[_stem(name)].add(candidate)
+            with suppress(DamagedError, InputError):
+                if not (vacant := RunName(self._ledger.run_log(candidate)).read()).identity:
+                    return candidate, vacant
+            candidate = next(forks)
+
+    def _create(self, name: str, old: RunCopy, kept_as: str, vacant: Name) -> Outcome:
+        """Store a run under a free name. It is stopped unless that is its own.
+
+        A run that this ledger has deleted gets a new identity, since a deletion holds for ever.
+        """
+        outcome: Outcome = "copied" if kept_as == name else "forked"
+        message = f"in {self._source}, {ImportedRun(name, kept_as, outcome, old.step)}"
+        spec, activity = old.spec, old.activity
+        if outcome == "forked" or {spec.identity, identity_of(spec)} & {*vacant.deleted}:
+            spec = replace(
+                spec, identity=_new_identity(old, kept_as, vacant), origin=origin_of(spec)
+            )
+        if outcome == "forked":
+            activity = replace(_stopped(activity), message=message)
+
+        def write_run(log: Log) -> None:
+            log.require_room()
+            entry = self._written_to(log, old, message)
+            entry = replace(entry, spec=spec, activity=activity, epoch=old.next_epoch)
+            with suppress(FencedError):  # An earlier try got this far.
+                entries_in(log).store(entry)
+
+        RunName(self._ledger.run_log(kept_as)).fill(vacant.vacancy, identity_of(spec), write_run)
+        return outcome
+
+    def _written_to(self, log: Log, old: RunCopy, message: str) -> RunEntry:
+        """Copy a run's objects to `log`, and return its entry with the names that they have there.
+
+        The log may have pages of another history, so these get a suffix of their own.
+        """
+        entry = old.entry
+        suffix = f"-{codec.content_hash(codec.encode(entry))[:16]}"
+        _copy_blobs(old, entry, log)
+        copied = {name: replace(series, suffix=suffix) for name, series in old.series.items()}
+        for name, series in old.series.items():
+            for page in range(series.pages):
+                item = page_name(name, series, page)
+                with suppress(DamagedError):  # The gap stays, and `verify` names it.
+                    rows = unseal(old.log, item, old.log.get(item))
+                    new_item = page_name(name, copied[name], page)
+                    log.put(new_item, seal(new_item, rows), twice=True)
+        # Not through `extended`: pages are filled only with rows that were committed.
+        notice = StoredEvent("imported", message, step=old.step, epoch=old.epoch)
+        copied["events"] = replace(copied["events"], recent=(*entry.events.recent, notice))
+        return replace(entry, change="epoch", **copied)
+
+
+def _stopped(activity: Activity) -> Activity:
+    is_waiting = activity.state in _WAITING_STATES
+    return (
+        replace(activity, state="stopped", coordinator=None, ranks=()) if is_waiting else activity
+    )
+
+
+def _copy_blobs(old: RunCopy, entry: RunEntry, log: Log) -> None:
+    """Store the entry's problem and plan, if `log` lacks an intact copy and the old run has one."""
+    for content_hash in entry.spec.problem, entry.spec.plan:
+        with suppress(DamagedError):
+            put_blob(log, old.blob(content_hash))
+
+
+def _new_identity(old: RunCopy, name: str, vacant: Name) -> str:
+    """The same at each try, so that one that is interrupted leaves nothing behind."""
+    return codec.content_hash(codec.encode((old.entry, name, vacant.vacancy)))[:16]
+
+
+def _stem(name: str) -> str:
+    return _FORK.sub("", _FORK.sub("", name)[:_LONGEST_STEM])

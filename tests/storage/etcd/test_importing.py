@@ -1,0 +1,214 @@
+"""Old members' folders are compared, and imported into an empty ledger or one that is in use."""
+
+import os
+import signal
+import sys
+import tarfile
+
+import pytest
+
+from qshard.cluster.coordinator.election import Lease
+from qshard.cluster.etcd.importing import found_ledger, import_folders, import_ledger
+from qshard.errors import InputError
+from qshard.storage.backends import open_ledger
+from qshard.storage.directory import DirectoryLedger
+from qshard.storage.etcd import bulk_copy
+from qshard.storage.etcd.ledger import PART_BYTES
+from qshard.storage.history import PAGE_ROWS
+from qshard.storage.ledger import UnavailableError
+from qshard.storage.manifest import Activity
+from qshard.storage.names import is_taken
+from qshard.storage.register import Register
+from qshard.storage.run import Run
+from qshard.storage.view import RunView
+from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory
+from tests.compat import clusters
+from tests.support.etcd import eventually
+from tests.support.plain_etcd import PlainEtcd
+from tests.support.programs import require_programs
+from tests.support.runs import begun_run, commit_step, delete_run, flip_a_bit
+
+PLAN = b"the plan's head" + os.urandom(2 * PART_BYTES) + b"the plan's tail"
+STEPS = PAGE_ROWS + 3
+
+
+def train(ledger, name, steps, state="stopped", **options):
+    run = begun_run(ledger.run_log(name), **options)
+    for _ in range(steps):
+        commit_step(run, activity=Activity(state=state))
+    return run
+
+
+def steps_by_name(ledger):
+    runs = {name: ledger.run_log(name) for name in ledger.run_logs()}
+    views = {name: RunView(log) for name, log in runs.items() if is_taken(log)}
+    assert not [fault for view in views.values() for fault in view.verify()]
+    return {name: view.step for name, view in views.items()}
+
+
+def lease_of(ledger):
+    register = Register(ledger.cluster_log("leader"), Lease)
+    register.load()
+    return register
+
+
+def all_values(etcd):
+    pairs = etcd.client.call("kv/range", {"key": b"/", "range_end": b"0"})["kvs"]
+    return {pair["key"]: pair["value"] for pair in pairs}
+
+
+def spoil(disk, old, new):
+    stored = disk.database.read_bytes()
+    assert old in stored
+    disk.database.write_bytes(stored.replace(old, new))
+
+
+@pytest.fixture(scope="module")
+def stopped(tmp_path_factory):
+    """Three members. The last missed two steps and a deletion."""
+    with PlainEtcd(tmp_path_factory.mktemp("old"), 3) as etcd:
+        lease_of(etcd.ledger).store(Lease(term=7, leader=1, queue=("long",)))
+        train(etcd.ledger, "deleted", 1)
+        run = train(etcd.ledger, "long", STEPS - 2, "running", plan=PLAN)
+        etcd.stop(2)
+        commit_step(run)
+        commit_step(run)
+        delete_run(etcd.ledger.run_log("deleted"))
+        etcd.values = all_values(etcd)
+        etcd.stop(0, 1)
+        yield etcd
+
+
+@pytest.fixture
+def source(stopped):
+    databases = {disk.database: disk.database.read_bytes() for disk in stopped.disks}
+    yield stopped
+    for path, content in databases.items():
+        path.write_bytes(content)
+
+
+@pytest.fixture
+def target(tmp_path):
+    with PlainEtcd(tmp_path / "new") as etcd:
+        yield etcd
+
+
+DAMAGES = {
+    "a first part": (b"plan's head", b"plan's heae"),
+    "a later part": (b"plan's tail", b"plan's taim"),
+    "a run's keys": (b"/runs/long/", b"/runs/lonf/"),
+    "a name's counter": (b"/next/runs/long", b"/next/runs/lonf"),
+    "a page's key": (b"steps-00000000", b"steps-00000001"),
+    "a counter's value": (b"\x2a\x02%d" % (STEPS + 2), b"\x2a\x02%d" % (STEPS + 1)),
+}
+
+
+@pytest.mark.parametrize("members", [(0, 1, 2), (0, 1)])
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_one_members_damage_does_not_reach_the_new_ledger(source, target, damage, members):
+    spoil(source.disks[0], *DAMAGES[damage])
+    assert not found_ledger(target.client, source.old(*members)).notices
+    assert all_values(target) == source.values
+
+
+@pytest.mark.parametrize("damage", ["a first part", "a later part", "a counter's value"])
+def test_a_member_that_lags_mends_the_newest(source, target, damage):
+    spoil(source.disks[0], *DAMAGES[damage])
+    found_ledger(target.client, source.old(2, 0))
+    assert all_values(target) == source.values
+
+
+def test_a_run_that_the_newest_member_has_lost_comes_from_one_that_lags(source, target):
+    spoil(source.disks[0], b"/runs/long", b"/ruos/long")
+    found_ledger(target.client, source.old(0, 2))
+    assert steps_by_name(target.ledger) == {"long": STEPS - 2}
+
+
+def test_a_copy_that_was_overtaken_writes_no_more(source, target, monkeypatch):
+    writes = iter(range(100))
+
+    def overtake(_):
+        if next(writes) == 2:
+            found_ledger(target.client, source.old())
+
+    monkeypatch.setattr(bulk_copy, "_WRITERS", 1)
+    monkeypatch.setattr(bulk_copy, "fault_point", overtake)
+    with pytest.raises(UnavailableError, match="taken over"):
+        found_ledger(target.client, source.old(2))
+    assert not found_ledger(target.client, source.old()).notices
+    assert all_values(target) == source.values
+
+
+def test_a_ledger_in_use_keeps_its_runs_and_gains_the_queue_and_the_term(source, target):
+    train(target.ledger, "deleted", 4, "running")
+    lease_of(target.ledger).store(Lease(term=2, leader=0, queue=("deleted",)))
+    found_ledger(target.client, source.old())
+    assert steps_by_name(target.ledger) == {"deleted": 4, "long": STEPS}
+    merged = lease_of(target.ledger)
+    assert (merged.value.term, merged.value.queue) == (7, ("deleted", "long"))
+    assert not import_ledger(target.ledger, source.old()).notices
+    assert lease_of(target.ledger).number == merged.number
+
+
+def test_a_repeat_queues_the_runs_that_a_killed_import_has_copied(source, tmp_path, monkeypatch):
+    ledger = DirectoryLedger(tmp_path)
+    with monkeypatch.context() as patch, pytest.raises(SystemExit):
+        patch.setattr("qshard.cluster.etcd.importing.fault_point", sys.exit)
+        import_ledger(ledger, source.old())
+    assert not import_ledger(ledger, source.old()).notices
+    assert lease_of(ledger).value.queue == ("long",)
+
+
+def test_the_last_steps_before_a_kill_come_from_the_log(target, tmp_path):
+    run = train(target.ledger, "run", 2)
+    eventually(target.disks[0].applied_index)
+    target.processes[0].send_signal(signal.SIGSTOP)
+    early = target.disks[0].database.read_bytes()
+    target.processes[0].send_signal(signal.SIGCONT)
+    commit_step(run)
+    target.kill(0)
+    target.disks[0].database.write_bytes(early)
+    import_ledger(ledger := DirectoryLedger(tmp_path), target.old())
+    assert steps_by_name(ledger) == {"run": 3} and target.disks[0].database.read_bytes() == early
+
+
+def test_a_run_without_an_intact_entry_is_reported(target, tmp_path):
+    run = train(target.ledger, "bad", 2)
+    for number in run.log.entries():
+        flip_a_bit(run.log, number)
+    train(target.ledger, "good", 2)
+    target.stop(0)
+    report = import_ledger(ledger := DirectoryLedger(tmp_path), target.old())
+    assert "no intact entry" in report.unread["bad"] and steps_by_name(ledger) == {"good": 2}
+
+
+@pytest.fixture
+def folder_cluster(tmp_path):
+    (ledger := tmp_path / "ledger").mkdir()
+    return ClusterFile(
+        data_folder=str(tmp_path),
+        coordinators=(Coordinator("127.0.0.1", 1),),
+        ledger=SharedDirectory(str(ledger)),
+    )
+
+
+def test_folders_that_cannot_be_imported_are_refused(target, folder_cluster, tmp_path):
+    train(target.ledger, "run", 1)
+    refusals = {"new": "etcd is running", "ledger": "holds no files", "missing": "not a folder"}
+    for name, refusal in refusals.items():
+        with pytest.raises(InputError, match=refusal):
+            import_folders(folder_cluster, [tmp_path / name])
+
+
+@pytest.mark.parametrize("number", clusters.RUNS)
+def test_stored_clusters_of_every_format_are_imported(folder_cluster, tmp_path, number):
+    require_programs("etcd")
+    with tarfile.open(clusters.archive_of(number, "etcd")) as archive:
+        archive.extractall(backup := tmp_path / "backup", filter="data")
+    report, ledger = import_folders(folder_cluster, [backup]), open_ledger(folder_cluster)
+    assert steps_by_name(ledger) == {run.name: run.step for run in report.runs}
+    assert sorted(run.name for run in report.runs) == sorted(clusters.RUNS[number])
+    assert lease_of(ledger).value.queue == clusters.RUNS[number][:1]
+    for name in clusters.RUNS[number]:
+        Run(ledger.run_log(name)).begin_epoch()
+    assert not import_folders(folder_cluster, [backup]).notices
