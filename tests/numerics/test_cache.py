@@ -1,8 +1,12 @@
 import os
+import shutil
 import subprocess
 import sys
 
+import grimp
 import pytest
+
+from qshard.numerics.cache import PACKAGE, sources_of
 
 MODULE = """
 from constants import FACTOR
@@ -52,6 +56,47 @@ def test_a_changed_constant_in_a_neighbouring_file_is_noticed(run, tmp_path):
     run()
     (tmp_path / "constants.py").write_text("FACTOR = 4")
     assert run() == "8 1.0 0"
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "from qshard.state.far import FACTOR",
+        "from qshard.state import far\nFACTOR = far.FACTOR",
+        "from qshard.state import (\n    slices,\n    far as other,\n)\nFACTOR = other.FACTOR",
+        "import qshard.state.far\nFACTOR = qshard.state.far.FACTOR",
+    ],
+    ids=["name", "module", "brackets", "plain"],
+)
+def test_only_edits_to_imported_modules_compile_again(run, tmp_path, statement):
+    package = shutil.copytree(PACKAGE, tmp_path / "qshard")
+    (package / "state/far.py").write_text("FACTOR = 3")
+    (package / "model/near.py").write_text(statement)
+    (package / "compiler/user.py").write_text(MODULE.replace("constants", "qshard.model.near"))
+    (tmp_path / "program.py").write_text("import qshard.compiler.user")
+    assert run() == "6 0.75 0"
+    (package / "compiler/unrelated.py").write_text("FACTOR = 5")
+    assert run() == "6 0.75 2"
+    (package / "state/far.py").write_text("FACTOR = 4")
+    assert run() == "8 1.0 0"
+
+
+def test_the_sources_of_compiled_code_are_those_that_a_parser_finds():
+    def file_of(module):
+        path = PACKAGE.parent.joinpath(*module.split("."))
+        return path / "__init__.py" if path.is_dir() else path.with_suffix(".py")
+
+    graph, jit = grimp.build_graph("qshard", cache_dir=None), "qshard.numerics.jit"
+    compiling = graph.find_modules_that_directly_import(jit)
+    graph.remove_module(jit)
+    assert "qshard.compiler.sector.stages.graph" in compiling
+    for module in compiling:
+        imported = {module, jit, "qshard.numerics.cache", *graph.find_upstream_modules(module)}
+        found, wanted = sources_of(file_of(module)), set(map(file_of, imported))
+        assert found >= wanted, module
+        assert {path.name for path in found - wanted} <= {"__init__.py", "fork_guard.py"}, module
+        lazy = [name for name in imported if file_of(name).with_suffix(".pyi").exists()]
+        assert not lazy, f"{module} takes names from {lazy}, which hides where they come from"
 
 
 def test_without_a_home_folder_a_private_temporary_one_serves(run, tmp_path):

@@ -18,7 +18,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numba
 from numba.core import caching, compiler, serialize
@@ -28,7 +28,10 @@ from qshard.errors import InputError
 
 PACKAGE = Path(__file__).parent.parent
 _DIGEST_BYTES = 16
-_KERNEL_IMPORT = re.compile(rb"^from qshard\.(kernels[\w.]*) import", re.MULTILINE)
+_IMPORT = re.compile(r"\n *(?:from|import) qshard((?:\.\w+)*)(?: import (\([^)]*|.*))?")
+"""Finds a module and the names taken from it. Parsing the files would slow every start."""
+_MACHINERY = PACKAGE / "numerics/jit.py", PACKAGE / "numerics/cache.py"
+"""They decide how code is compiled and stored, but nothing that they import enters it."""
 
 
 class CodeCache(caching.Cache):  # type: ignore[misc]
@@ -37,7 +40,7 @@ class CodeCache(caching.Cache):  # type: ignore[misc]
     def __init__(self, function: Callable[..., Any]) -> None:
         self._py_func = function
         self._name = f"{function.__module__}.{function.__name__}"
-        self._sources = _sources_digest(Path(inspect.getfile(function)).parent)
+        self._sources = _sources_digest(Path(inspect.getfile(function)))
         self._cache_path = ""
 
     def load_overload(self, signature: Any, context: Any) -> Any:
@@ -121,15 +124,45 @@ def digest(data: bytes) -> bytes:
     return hashlib.sha256(data).digest()[:_DIGEST_BYTES]
 
 
-@cache
-def _sources_digest(folder: Path) -> str:
-    """Compiled code also holds what it takes from the folders of kernels that it imports."""
-    sources: dict[Path, bytes] = {}
-    waiting = {folder, PACKAGE / "numerics", PACKAGE / "kernels"}
+def sources_of(file: Path) -> set[Path]:
+    """Return the file, and every file of qshard that it imports, directly or through others.
+
+    Numba builds the functions and the constants that it finds there into the compiled code.
+    A script outside qshard is taken to import all its neighbours.
+    """
+    waiting = {file} if file.is_relative_to(PACKAGE) else set(file.parent.glob("*.py"))
+    found = set(_MACHINERY)
     while waiting:
-        each = waiting.pop()
-        sources[each] = b"".join(path.read_bytes() for path in sorted(each.glob("*.py")))
-        for module in _KERNEL_IMPORT.findall(sources[each]):
-            path = PACKAGE.joinpath(*module.decode().split("."))
-            waiting |= {path if path.is_dir() else path.parent} - sources.keys()
-    return digest(b"".join(sources[each] for each in sorted(sources))).hex()
+        found |= waiting
+        waiting = set().union(*(_scan(path).imports for path in waiting)) - found
+    return found
+
+
+@cache
+def _sources_digest(file: Path) -> str:
+    paths = sorted(sources_of(file), key=str)
+    return digest(b"".join(_scan(path).digest for path in paths)).hex()
+
+
+class _Source(NamedTuple):
+    """What the cache needs to know of one source file."""
+
+    digest: bytes
+    imports: set[Path]
+
+
+@cache
+def _scan(file: Path) -> _Source:
+    text, modules = file.read_bytes(), []
+    for module, names in _IMPORT.findall("\n" + text.decode()):
+        modules.append(module)
+        if (imported := _file_of(module)) and imported.name == "__init__.py":
+            modules += [f"{module}.{name}" for name in re.findall(r"\w+", names)]
+    return _Source(digest(text), set(filter(None, map(_file_of, modules))))
+
+
+@cache
+def _file_of(module: str) -> Path | None:
+    """Return the file of a module such as ".kernels.bits", or None if there is no such module."""
+    stem = f"{PACKAGE}{module.replace('.', '/')}"
+    return next(map(Path, filter(os.path.isfile, (f"{stem}.py", f"{stem}/__init__.py"))), None)
