@@ -10,7 +10,7 @@ import tarfile
 from pathlib import Path
 
 from tests.compat import runs, specification
-from tests.support.commands import qshard, qshard_json
+from tests.support.commands import QSHARD, qshard, qshard_json
 from tests.support.programs import require_programs
 
 LEDGERS = "directory", "etcd"
@@ -60,18 +60,37 @@ def unpack(number, ledger, folder):
 
 
 def start_and_check(number, file):
-    """Both runs are whole, and the unfinished one goes on by itself."""
+    """Both runs are whole, and the unfinished one goes on by itself if its plan allows."""
     cluster, (unfinished, finished) = ("--cluster", file), RUNS[number]
     qshard("cluster", "up", file, "--nodes", 4)
-    qshard("status", unfinished, "--watch", *cluster)
-    runs.assert_as_expected(unfinished, "resumed", unfinished, *cluster)
+    if runs.needs_new_planner(unfinished):
+        # The exit code depends on whether the leader refuses before the watch begins.
+        watch = [*QSHARD, "status", unfinished, "--watch", *cluster]
+        refusal = subprocess.run(watch, capture_output=True, text=True, timeout=600)
+        assert refusal.returncode and "resume --replan" in refusal.stderr, refusal.stderr
+        _replan(unfinished, cluster)
+    else:
+        qshard("status", unfinished, "--watch", *cluster)
+        runs.assert_as_expected(unfinished, "resumed", unfinished, *cluster)
     runs.assert_as_expected(finished, "stored", finished, *cluster)
     for name in unfinished, finished:
         (verdict,) = qshard_json("verify", name, *cluster)
         assert verdict["files"] and not verdict["problems"], verdict
-    runs.train(finished, "--run", finished, "--steps", runs.TRAININGS[finished].steps, *cluster)
-    runs.assert_as_expected(finished, "resumed", finished, *cluster)
+    if runs.needs_new_planner(finished):
+        _replan(finished, cluster)
+    else:
+        runs.train(finished, "--run", finished, "--steps", runs.TRAININGS[finished].steps, *cluster)
+        runs.assert_as_expected(finished, "resumed", finished, *cluster)
     _delete_and_reuse(finished, unfinished, Path(file))
+
+
+def _replan(name, cluster):
+    """Check that a growing run of an earlier planner has waited, and then goes on closely."""
+    runs.assert_as_expected(name, "stored", name, *cluster)
+    qshard("resume", name, "--replan", "--steps", runs.TRAININGS[name].steps, *cluster)
+    found, wanted = runs.outcome(name, *cluster), runs.expected()[name]["resumed"]
+    assert len(found["history"]) == len(wanted["history"])
+    assert abs(found["energy"] - wanted["energy"]) < 1e-9
 
 
 def _delete_and_reuse(name, other, file):

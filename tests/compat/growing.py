@@ -55,6 +55,10 @@ NAMES = {3: ("grown-8", "grown-12", "grown-20"), 4: ("grown-10",)}
 """By format."""
 
 
+def hamiltonian_of(name):
+    return _problem(*PROBLEMS[name])[1]
+
+
 def train(name, run, steps):
     start, hamiltonian, pool, storage = _problem(*PROBLEMS[name])
     options = {"ranks": 2, "threads": 1, "storage": storage, "save_state": "never"}

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 import qshard
+from qshard.arithmetic.planner_version import PLANNER_VERSION
 from tests.support.commands import qshard_json
 
 FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2, 3, 4)}
@@ -337,3 +338,12 @@ def plan_features(plan):
             found |= {f"{kind} with {field}" for field in _OPTIONAL_FIELDS if each.get(field)}
             found |= {f"{turn[0]} in a sector" for turn in each.get("rotations", ())}
     return found
+
+
+def needs_new_planner(name):
+    """Say whether the stored run may grow, and was planned by another planner than today's."""
+    run = stored_runs()[name]
+    growth = newest_entry(run).get("growth")
+    if not growth or growth["is_last"]:
+        return False
+    return stored_object(run, "plan").get("planner_version", 1) != PLANNER_VERSION

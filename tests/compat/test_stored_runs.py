@@ -1,6 +1,6 @@
 """Runs that a release stored open whole, and go on with the bits that it would have got.
 
-Those with retired passes go on closely, once they are planned anew.
+Those with retired passes, and growing ones of earlier planners, go on closely once planned anew.
 """
 
 import shutil
@@ -8,16 +8,18 @@ import shutil
 import numpy as np
 import pytest
 
-from qshard import load_molecule, trained_circuit
+from qshard import InputError, load_molecule, trained_circuit
 from qshard.chemistry import jordan_wigner
 from qshard.model import reference
 from tests.compat import growing, runs
 from tests.compat.test_specification import stored_doubles
 from tests.support.commands import qshard, qshard_json
 
+OUTDATED = [*runs.RETIRED, *filter(runs.needs_new_planner, runs.ADAPTIVE)]
+OUTDATED_IN_A_ROUND = list(filter(runs.needs_new_planner, growing.PROBLEMS))
 each_training = pytest.mark.parametrize("name", runs.TRAININGS)
 each_current_training = pytest.mark.parametrize(
-    "name", [name for name in runs.TRAININGS if name not in runs.RETIRED]
+    "name", [name for name in runs.TRAININGS if name not in OUTDATED]
 )
 
 
@@ -58,15 +60,17 @@ def test_the_command_that_began_a_run_extends_it(name, tmp_path):
     runs.assert_as_expected(name, "resumed", run)
 
 
-@pytest.mark.parametrize("name", runs.RETIRED)
-def test_a_run_with_retired_passes_asks_for_a_new_plan_and_loses_nothing(name, tmp_path):
+@pytest.mark.parametrize("name", OUTDATED)
+def test_an_outdated_run_asks_for_a_new_plan_and_loses_nothing(name, tmp_path):
     run, training = copy_of(name, tmp_path), runs.TRAININGS[name]
     for command in ["resume", run], [*training.command.split(), "--run", run]:
-        refusal = qshard(*command, "--steps", training.steps, cwd=runs.inputs(1), expect=2)
+        inputs = runs.inputs(training.format)
+        refusal = qshard(*command, "--steps", training.steps, cwd=inputs, expect=2)
         assert "resume --replan" in refusal.stderr
         assert files_in(run) == files_in(runs.stored_runs()[name])
     steps = qshard_json("resume", run, "--replan", "--steps", training.steps)
-    assert [row["step"] for row in steps] == [*range(training.stored_steps + 1, training.steps + 1)]
+    last = len(runs.expected()[name]["resumed"]["history"])
+    assert [row["step"] for row in steps] == [*range(training.stored_steps + 1, last + 1)]
 
 
 def test_the_program_that_began_a_run_extends_it(tmp_path):
@@ -77,7 +81,7 @@ def test_the_program_that_began_a_run_extends_it(tmp_path):
 
 
 @pytest.mark.parametrize("by_its_program", [False, True])
-@pytest.mark.parametrize("name", growing.PROBLEMS)
+@pytest.mark.parametrize("name", sorted(growing.PROBLEMS.keys() - OUTDATED_IN_A_ROUND))
 def test_a_run_inside_a_round_lowers_its_start_as_before(name, by_its_program, tmp_path):
     run = copy_of(name, tmp_path)
     runs.assert_as_expected(name, "stored", run)
@@ -88,6 +92,29 @@ def test_a_run_inside_a_round_lowers_its_start_as_before(name, by_its_program, t
         qshard("resume", run, "--steps", growing.STEPS, "--ranks", 1, "--threads", 2)
     runs.assert_as_expected(name, "resumed", run)
     assert not before["is_due"] and 0 < before["round"] < runs.newest_entry(run)["growth"]["round"]
+
+
+@pytest.mark.parametrize("name", OUTDATED_IN_A_ROUND)
+def test_a_run_inside_a_round_of_an_earlier_planner_grows_after_a_replan(name, tmp_path):
+    run, expected = copy_of(name, tmp_path), runs.expected()[name]
+    with pytest.raises(InputError, match="resume --replan"):
+        growing.train(name, run, growing.STEPS)
+    assert files_in(run) == files_in(runs.stored_runs()[name])
+    runs.assert_as_expected(name, "stored", run)
+    before = runs.newest_entry(run)["growth"]
+    qshard("resume", run, "--replan", "--steps", growing.STORED_STEPS + 1)
+    growing.train(name, run, growing.STEPS)
+    assert "replanned" in {row["kind"] for row in qshard_json("history", run, "--notices")}
+    assert before["round"] < runs.newest_entry(run)["growth"]["round"]
+    found = runs.outcome(run)
+    history = found["history"]
+    assert history[: growing.STORED_STEPS] == expected["stored"]["history"]
+    # The optimizer amplifies a change of rounding, to 1e-9 by step 20.
+    np.testing.assert_allclose(history[:12], expected["resumed"]["history"][:12], rtol=0, atol=1e-9)
+    circuit, params = trained_circuit(run)
+    if circuit.qubits < 20:
+        wanted = reference.expectation(circuit, growing.hamiltonian_of(name), params)
+        assert abs(found["energy"] - wanted) < 1e-10
 
 
 @each_training

@@ -16,7 +16,6 @@ from qshard.chemistry import jordan_wigner
 from qshard.cluster.client.submission import plan_at
 from qshard.compiler import miscompiled
 from qshard.compiler.lowering.angles import AngleTable, Rules
-from qshard.compiler.lowering.blocks.rounding import STEP, snapped
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.planner import Planner, make_plan
 from qshard.model import reference
@@ -44,17 +43,19 @@ def with_controlled_constant(value=1):
 
 
 @pytest.mark.parametrize("value", [0, 1])
-@pytest.mark.parametrize("version", [2, 3])
-def test_a_controlled_constant_term_is_a_phase(value, version):
+@pytest.mark.parametrize("folds", [False, True])
+def test_a_controlled_constant_term_is_a_phase(value, folds):
     circuit = with_controlled_constant(value)
-    found = run_lowered(lower(circuit, Rules(version)))
+    found = run_lowered(lower(circuit, Rules(folds=folds)))
     assert_allclose(found, reference.state(circuit, []), rtol=0, atol=1e-14)
 
 
 def test_only_an_old_plan_with_other_angles_is_called_miscompiled():
     problem = Problem(with_controlled_constant(), Z)
     today = make_plan(problem, 1)
-    right = replace(today, planner_version=2, angles=lower(problem.circuit, Rules(2)).angles)
+    right = replace(
+        today, planner_version=2, angles=lower(problem.circuit, Rules(folds=False)).angles
+    )
     wrong = replace(right, angles=(1.5, *right.angles[2:]))
     found = [
         miscompiled.is_miscompiled(problem, codec.encode(p), []) for p in (today, right, wrong)
@@ -172,12 +173,6 @@ def test_a_run_gets_a_strict_plan_unless_its_next_point_is_known_to_need_none(va
         return codec.encode(Planner(problem, gradient=gradient, strict=strict).plan(1))
 
     assert codec.decode(plan_at(np.array([value]), plan, None), Plan).strict == is_strict
-
-
-@pytest.mark.xfail(strict=True, reason="it cannot be told from the rounding of the test for it")
-def test_constant_differences_below_the_noise_of_doubles_count_against_the_budget():
-    table = AngleTable()
-    assert snapped(STEP + 8e-16, table) == STEP and table.removed > 0
 
 
 def gradient_error(circuit, operator, params):

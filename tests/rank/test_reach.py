@@ -131,7 +131,8 @@ def test_a_pool_meets_the_whole_state_and_a_grown_plan_keeps_its_rules(tmp_path)
     assert found.pool_gradient == pytest.approx(wanted.pool_gradient, abs=1e-10)
     generators = found.generators.tolist()
     assert drops_in(grown_plan(plan, problem, generators))
-    assert not drops_in(grown_plan(replace(plan, planner_version=1), problem, generators))
+    with pytest.raises(qshard.InputError, match="--replan"):
+        grown_plan(replace(plan, planner_version=1), problem, generators)
 
 
 def test_one_rank_starts_and_all_share_the_opening_as_the_forecast_counts(tmp_path):

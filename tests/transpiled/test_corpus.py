@@ -7,7 +7,6 @@ import pytest
 from qiskit import QuantumCircuit, transpile
 
 from qshard.adapters.qiskit import to_circuit
-from qshard.compiler.lowering.angles import Rules
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.planner import Planner
 from qshard.model.problem import Problem
@@ -74,5 +73,5 @@ def test_the_arithmetic_of_rebuilding_does_not_spend_the_budget_of_a_trotter_cir
             rotate(angle, q, q + 1)
         circuit.rz(rng.normal(), q)
     circuit = transpile(circuit, basis_gates=["u", "cz"], optimization_level=2, seed_transpiler=1)
-    today, released = (lower(to_circuit(circuit), rules) for rules in (Rules(), Rules(2)))
-    assert today.counted_qubits == 12 and today.rounding == released.rounding
+    lowered = lower(to_circuit(circuit))
+    assert lowered.counted_qubits == 12 and lowered.rounding < 1.5e-12

@@ -23,10 +23,6 @@ from qshard.state.layout import Layout, Shape
 ARITHMETIC_VERSION = 1
 """Goes up with any change that could alter a bit of what a stored plan computes."""
 
-PLANNER_VERSION = 3
-"""Version 1 made the plans of formats 1 and 2. It counted remaps, and version 2 prices bytes.
-Version 3 wraps the global phase, keeps products unitary, and scales what it takes for noise."""
-
 STEP_PHASES = ("forward", "basis", "hamiltonian", "backward")
 """`basis` takes the state to the basis in which the Hamiltonian is quickest. Often it is empty."""
 BRANCH_POINTS = (None, "forward", "hamiltonian")
@@ -116,7 +112,7 @@ class Plan(Struct, frozen=True):
     combinations: tuple[Combination, ...] = field(name="combinations", default=())
     """Further angles, numbered on from `angles`."""
     planner_version: int = field(name="planner_version", default=1)
-    """A circuit that grows is planned again by the same rules, so that its run keeps its bits."""
+    """The planner that made it. Only that planner may plan the next round of a growing circuit."""
     rounding: float = field(name="rounding", default=0.0)
     """A bound on the change of the state by the rounding errors taken out of the circuit."""
     start: Superposition | None = field(name="start", default=None)

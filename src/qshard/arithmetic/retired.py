@@ -32,7 +32,7 @@ class _PlanOutline(Struct, frozen=True):
 
 
 def has_retired_passes(plan: bytes) -> bool:
-    """If so, its run must be planned anew. What is no plan at all has none."""
+    """Say whether the plan has passes that no kernel runs. What is no plan at all has none."""
     with suppress(msgspec.DecodeError):
         phases = codec.decode(plan, _PlanOutline).phases.values()
         return any(each.is_retired for phase in phases for each in phase.passes)

@@ -56,8 +56,6 @@ def _circuits_by_cost(plan: Plan, circuit: LoweredCircuit) -> list[FramedCircuit
     shape, start = plan.shape, plan.start_layout
     mask = None if start is None else mask_of(start[shape.shard_bits :])
     stages = plan_stages(operations, shape, start_global_mask=mask)
-    if plan.planner_version == 1:
-        return [framed(stages, shape, initial)]
     opened = stages_with_opening(operations, shape) if len(stages) > 1 else ()
     forms = [framed(each, shape, initial) for each in (stages, opened) if each]
     by_qubits = spread(forms, shape)
@@ -93,8 +91,8 @@ def _plan_operator(
 ) -> tuple[tuple[Stage, ...], Phase, float]:
     """The stages that change the basis, the operator's own phase, and its clean-up."""
     shape = plan.shape
-    tour: Tour = "none" if plan.planner_version == 1 else "closed" if gradient else "open"
-    unit = noise_unit(operator, plan.planner_version) * operator_share(plan, gradient)
+    tour: Tour = "closed" if gradient else "open"
+    unit = noise_unit(operator) * operator_share(plan, gradient)
     planned = plan_hamiltonian(operator, shape, entry_global_mask=entry, tour=tour, unit=unit)
     basis = plan_stages(planned.basis_change, shape) if planned.basis_change else ()
     return basis, Phase("operator", planned.passes, constant=operator.constant), planned.cleanup
@@ -114,7 +112,6 @@ def _plan_step(
             shape,
             adjoint=True,
             lowest=before.lanes if isinstance(before, FramePass) else before.lowest,
-            drops=plan.planner_version > 1,
         )
         last = basis_state(passes, circuit.start)
         phases["backward"] = Phase("adjoint", passes, vectors=2, basis_state=last)

@@ -11,14 +11,12 @@ from msgspec.structs import replace
 from qshard.arithmetic.drift import Drift
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
 from qshard.arithmetic.plan import ARITHMETIC_VERSION, Phase, Plan, Screening
-from qshard.arithmetic.reach import label_parities
+from qshard.arithmetic.planner_version import PLANNER_VERSION, require_planner
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.closing import lower_problem
 from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
 from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles, steepest_slope
-from qshard.compiler.lowering.conservation import conserves
 from qshard.compiler.lowering.lower import lower, lower_whole
-from qshard.compiler.parities import keeps_parities
 from qshard.compiler.pool import (
     followed_by,
     plan_pool,
@@ -188,17 +186,16 @@ def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
     """
     problem, screening = start.grown(generators), plan.screening
     assert screening
-    rules = Rules(plan.planner_version, plan.strict)
-    circuit = _stored(plan, lower_whole(problem.circuit, rules)) if rules.version == 1 else None
-    if circuit is None:
-        earlier = max(screening.parameters - len(start.circuit.parameters), 0)
-        first = start.grown(generators[:earlier]).circuit
-        added = problem.circuit.gates[len(first.gates) :]
-        circuit = _stored(plan, followed_by(lower(first, rules), added))
+    require_planner(plan.planner_version)
+    rules = Rules(strict=plan.strict)
+    earlier = max(screening.parameters - len(start.circuit.parameters), 0)
+    first = start.grown(generators[:earlier]).circuit
+    added = problem.circuit.gates[len(first.gates) :]
+    circuit = _stored(plan, followed_by(lower(first, rules), added))
     if circuit is None:
         raise InputError(
-            "the storage of this run was chosen by an earlier release, and its next round does "
-            "not fit that. Go on with qshard resume --replan"
+            "the next round of this run does not fit the storage that was chosen for it. "
+            "Go on with qshard resume --replan"
         )
     longer = _plan_for(problem, circuit, plan.shape, plan.start_layout, True, rules)
     return _with_screening(longer, screening, plan.phases["pool"])
@@ -208,13 +205,7 @@ def _stored(plan: Plan, circuit: LoweredCircuit) -> LoweredCircuit | None:
     """As the plan's storage takes it. None if its operations would leave that storage."""
     assert plan.screening
     shape, conserved = plan.shape, plan.screening.conserved
-    parities = label_parities(shape.sector) if shape.sector else []
     if shape.real and not circuit.real:
-        return None
-    # Later versions lower the very circuit that was found to conserve, unless version 2 replanned.
-    if (plan.planner_version == 1 or (plan.planner_version == 2 and shape.sector)) and not all(
-        conserves(each, conserved) and keeps_parities(each, parities) for each in circuit.operations
-    ):
         return None
     with suppress(NotTapered):
         if shape.tapering:
@@ -235,7 +226,7 @@ def _plan_for(
     hasty: bool = False,
 ) -> Plan:
     allowance = MOST_ROUNDING * (2 if problem.bra else 1) - circuit.rounding
-    if circuit.start and rules.version > 2:
+    if circuit.start:
         circuit = with_normalised_start(circuit)
     plan = Plan(
         arithmetic_version=ARITHMETIC_VERSION,
@@ -247,7 +238,7 @@ def _plan_for(
         operation_count=len(circuit.operations),
         start_layout=layout,
         phases={},
-        planner_version=rules.version,
+        planner_version=PLANNER_VERSION,
         rounding=circuit.rounding,
         strict=rules.strict,
     )
@@ -258,7 +249,7 @@ def _plan_for(
     else:
         plan = (with_largest_tiles if hasty else with_full_phases)(plan, problem, circuit, gradient)
     drift, removed = Drift(circuit.drift, allowance), plan.rounding + plan.cleanup
-    may_show = gradient and removed > 0 and rules.version > 2 and not rules.strict
+    may_show = gradient and removed > 0 and not rules.strict
     if may_show and (curved := curved_angles(plan.angles)):
         drift = replace(drift, curved=curved, steepest=steepest_slope(removed))
     return replace(plan, drift=drift) if drift.terms or drift.curved else plan

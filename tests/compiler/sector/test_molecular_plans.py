@@ -7,7 +7,7 @@ from qshard.arithmetic.sector_paulis import SectorPauliPass
 from qshard.arithmetic.terms import terms_of
 from qshard.chemistry import jordan_wigner
 from qshard.chemistry.mapping import from_ladder_terms
-from qshard.codec import content_hash, encode
+from qshard.codec import encode
 from qshard.compiler.planner import make_plan
 from qshard.compiler.sector.molecular.planner import plan_molecular
 from qshard.model.problem import Problem
@@ -16,7 +16,6 @@ from qshard.placement.dealing import deal
 from qshard.placement.moves import Remap
 from qshard.placement.placement import _place, most_ranks
 from qshard.placement.traffic import Traffic
-from qshard.state.layout import mask_of
 from qshard.state.strings import labels_of
 from tests.support.integrals import expected_lam, molecular_plan, random_operator, sector_shape
 from tests.support.operators import random_molecule, random_paulis
@@ -27,14 +26,6 @@ from tests.support.sectors import (
     run_phase,
     spin_qubits,
 )
-
-VERSION_1 = {
-    (10, (5, 5), (0, 0)): "4dc89484",
-    (12, (6, 6), (3, 0)): "30558103",
-    (14, (7, 7), (2, 2)): "726e4b0f",
-    (14, (4, 4), (1, 0)): "be1cfc6f",
-    (16, (8, 7), (3, 2)): "43101aea",
-}
 
 
 @pytest.fixture(scope="module")
@@ -114,14 +105,3 @@ def test_other_terms_go_to_pauli_passes_beside_the_molecule(real, conserves_spin
     lam = expected_lam(operator, psi, in_sector(plan.shape.sector))
     np.testing.assert_allclose(found["lam"], lam, atol=1e-12, rtol=0)
     assert to_float(found["energy_sum"]) == pytest.approx(np.vdot(psi, lam).real, abs=1e-12)
-
-
-@pytest.mark.parametrize(("orbitals", "electrons", "global_bits"), VERSION_1)
-def test_version_1_plans_as_it_always_did(orbitals, electrons, global_bits):
-    """Stored runs that grow depend on it. The digests were made by release 0.2.0."""
-    shape = sector_shape(spin_qubits(orbitals), [electrons], global_bits=global_bits)
-    operator = jordan_wigner(random_molecule(np.random.default_rng(0), orbitals))
-    entry = mask_of([*[4, 10, 0][: global_bits[0]], *[7, 1][: global_bits[1]]])
-    found = plan_molecular(terms_of(operator, shape), shape, entry, version=1)
-    outline = [(type(each).__name__, each.tile) for each in found.passes], found.last_global_mask
-    assert content_hash(encode(outline))[:8] == VERSION_1[orbitals, electrons, global_bits]

@@ -125,8 +125,7 @@ class Client:
             raise InputError("training needs a Hamiltonian")
         run, entry = self.look_up(run)
         if entry:
-            submission.require_arithmetic(entry)
-            records.require_kernels(entry, partial(self._stored_object, run, "plan"), steps)
+            submission.require_current_plan(entry, partial(self._stored_object, run), steps)
         submission.require_storage(entry, options)
         goal = calls.GivenGoal(*check_schedule(steps, save_state), options)
         plan = self._planner(problem, self._job_options(entry, options))
@@ -152,8 +151,7 @@ class Client:
             new_plan = submission.arithmetic(), submission.plan_at(point, plan, optimizer)
             goal = replace(goal, planned_with=job_options)
         else:
-            submission.require_arithmetic(entry)
-            records.require_kernels(entry, partial(self._stored_object, run, "plan"), steps)
+            submission.require_current_plan(entry, partial(self._stored_object, run), steps)
             submission.require_storage(entry, options)
         return self._submit(calls.Submit(run, goal, calls.Creation(entry.spec), new_plan))
 

@@ -5,18 +5,19 @@ The planner is imported late, because it loads Numba and many commands never pla
 
 from collections.abc import Callable
 from contextlib import suppress
-from typing import TypeAlias
+from typing import Literal, TypeAlias
 
 import numpy as np
 
 from qshard import codec
 from qshard.arithmetic.drift import drift_check_of
+from qshard.arithmetic.planner_version import planner_version_of, require_planner
 from qshard.arithmetic.retired import has_retired_passes
 from qshard.arrays import Floats
 from qshard.cluster.client.backend import ClusterBackend
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.options import JobOptions, Options
-from qshard.compiler.miscompiled import is_miscompiled
+from qshard.compiler.miscompiled import is_miscompiled, may_be_miscompiled, refuse_miscompiled
 from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
@@ -152,3 +153,16 @@ def require_arithmetic(entry: RunEntry) -> None:
             f"this run was planned for arithmetic {entry.spec.arithmetic}, and this release has "
             f"{arithmetic()}, which rounds otherwise. Use resume --replan"
         )
+
+
+def require_current_plan(
+    entry: RunEntry, fetch: Callable[[Literal["problem", "plan"]], bytes], steps: int | None
+) -> None:
+    """Refuse a training that needs `--replan`, before a write shuts out the release that ran it."""
+    require_arithmetic(entry)
+    records.require_kernels(entry, lambda: fetch("plan"), steps)
+    if entry.growth and records.may_grow(entry) and records.goes_on(entry, steps):
+        if may_be_miscompiled(plan := fetch("plan")):
+            problem = codec.decode(fetch("problem"), Problem)
+            refuse_miscompiled(problem, plan, entry.growth.chosen.tolist())
+        require_planner(planner_version_of(plan))

@@ -11,6 +11,7 @@ from msgspec import Struct, field
 from msgspec.structs import replace
 
 from qshard import codec
+from qshard.arithmetic.planner_version import planner_version_of, require_planner
 from qshard.arrays import Floats
 from qshard.cluster.coordinator.failure import Failure
 from qshard.cluster.coordinator.growing import commit_growth, growth_after
@@ -22,8 +23,8 @@ from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.calls import Goal
 from qshard.cluster.protocol.events import Notice, NoticeKind, RunState
 from qshard.cluster.protocol.goals import is_complete
-from qshard.compiler.miscompiled import is_miscompiled, may_be_miscompiled
-from qshard.errors import InputError, QshardError
+from qshard.compiler.miscompiled import may_be_miscompiled, refuse_miscompiled
+from qshard.errors import QshardError
 from qshard.model.problem import Problem
 from qshard.optimizers.state import OptimizerState, join_blocks
 from qshard.rank.requests import Grow, Prepare, Step
@@ -180,6 +181,8 @@ class TrainingJob(RunJob):
             return False
         if self._replanned_at is None:
             await self._refuse_a_wrong_plan()
+            if self._has_steps_left and records.may_grow(self.entry):
+                require_planner(planner_version_of(self.load.plan))
             self._replanned_at = await self.read(Run.replanned_at)
         if self._files_are_damaged is None:
             self._files_are_damaged = await self._check_files()
@@ -211,14 +214,9 @@ class TrainingJob(RunJob):
             self.announce("damaged", f"{error}. Until then {doubt}")
             return
         generators = growth.chosen.tolist() if growth else []
-        if await asyncio.to_thread(
-            lambda: is_miscompiled(codec.decode(problem, Problem), plan, generators)
-        ):
-            raise InputError(
-                "an earlier release compiled this run's controlled constant term as an X rotation, "
-                "so its energies are wrong. Start a new run, or go on from its parameters with "
-                "qshard resume --replan"
-            )
+        await asyncio.to_thread(
+            lambda: refuse_miscompiled(codec.decode(problem, Problem), plan, generators)
+        )
 
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         """Repair, train, grow and save, as needed."""

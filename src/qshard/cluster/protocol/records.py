@@ -225,13 +225,22 @@ def require_training(run: str, entry: RunEntry) -> OptimizerSettings:
     return entry.spec.optimizer
 
 
+def goes_on(entry: RunEntry, steps: int | None) -> bool:
+    """Say whether the run would take a step towards `steps`, or else towards its stored goal."""
+    has_ended = bool(entry.manifest and entry.manifest.converged) or has_stalled(entry)
+    return not has_ended and entry.steps.length < (steps or entry.activity.total_steps)
+
+
+def may_grow(entry: RunEntry) -> bool:
+    """Say whether the run's circuit may get more gates, and so be planned again."""
+    return entry.growth is not None and not entry.growth.is_last
+
+
 def require_kernels(
     entry: RunEntry, fetch_plan: Callable[[], bytes], steps: int | None = None
 ) -> None:
     """Refuse further steps of a retired plan before a write shuts out the release that runs it."""
-    has_ended = bool(entry.manifest and entry.manifest.converged) or has_stalled(entry)
-    goes_on = not has_ended and entry.steps.length < (steps or entry.activity.total_steps)
-    if goes_on and not entry.spec.identity and has_retired_passes(fetch_plan()):
+    if goes_on(entry, steps) and not entry.spec.identity and has_retired_passes(fetch_plan()):
         raise InputError(
             "this run was planned by release 0.1.0, with passes that no kernel runs any more. Go "
             "on with resume --replan, which changes its last digits, or with that release"

@@ -24,13 +24,11 @@ def plan_sweep(
     *,
     adjoint: bool,
     lowest: Sequence[int] = (),
-    drops: bool = True,
 ) -> tuple[GatePass | DropPass, ...]:
     """Passes that run the circuit from its basis state, or if `adjoint` undo it.
 
     They need no more remaps than its stages, but between the two ends their axes are not the
     qubits: see `basis_state`. `lowest` is what the pass beyond its end has at the lowest bits.
-    Without `drops` the passes know nothing of what the gates have reached.
     """
     sizes = tile_sizes(shape, adjoint, circuit.operations, circuit.has_headroom)
     parts = circuit.stages
@@ -47,7 +45,7 @@ def plan_sweep(
     first = passes.pop()
     assert isinstance(first, TilePass)
     passes.append(replace(first, sign=circuit.sign, start=memories[-1].coordinates(circuit.start)))
-    if not (shape.global_bits and drops):
+    if not shape.global_bits:
         return _directed(passes, adjoint)
     reach = Reach(circuit, stages, memories, shape)
     return tuple(reach.adjoint(passes)) if adjoint else _directed([*reach.forward(passes)], False)

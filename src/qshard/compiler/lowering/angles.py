@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from typing import NamedTuple, TypeGuard
 
 from qshard.arithmetic.drift import DriftTerm
-from qshard.arithmetic.plan import PLANNER_VERSION, Plan
+from qshard.arithmetic.plan import Plan
 from qshard.compiler.lowering.brackets import cancelling_terms, peeled
 from qshard.model.expression import Angle, Expression, add, call, from_linear_form, linear_form
 from qshard.numerics import softmath
@@ -34,17 +34,16 @@ _ORDINARY_FACTOR = 4.0
 
 
 class Rules(NamedTuple):
-    """A circuit that grows is lowered again by the rules of its first plan."""
+    """What lowering may do to a circuit."""
 
-    version: int = PLANNER_VERSION
     strict: bool = False
     """Whether to make no error that grows with an angle or its slope. Structure may stay hidden."""
     share: float = 1.0
     """Of each budget. A derivative multiplies the state's error by its parameter's factor."""
+    folds: bool = True
+    """Whether constant rotations may move in order to cancel."""
 
     def for_angles(self, angles: Iterable[Angle]) -> "Rules":
-        if self.version < 3:
-            return self
         forms = [linear_form(each)[1] for each in angles if isinstance(each, Expression)]
         if self.strict and any(map(_is_curved, forms)):
             return self._replace(share=0.0)
@@ -57,9 +56,7 @@ USUAL_RULES = Rules()
 
 def operator_share(plan: Plan, gradient: bool) -> float:
     """The share of its budgets that an operator gets, which is less if it is differentiated."""
-    return (
-        Rules(plan.planner_version, plan.strict).for_angles(plan.angles if gradient else ()).share
-    )
+    return Rules(strict=plan.strict).for_angles(plan.angles if gradient else ()).share
 
 
 def curved_angles(angles: Iterable[Angle]) -> tuple[Angle, ...]:
@@ -151,7 +148,7 @@ class AngleTable:
         All rules do for a global phase, which hides no structure.
         """
         offset, atoms = linear_form(angle)
-        if self.rules.version < 3 or not isinstance(angle, Expression):
+        if not isinstance(angle, Expression):
             return offset, atoms
         if not math.isfinite(sum(atoms.values(), offset)):
             return 0.0, {angle: 1.0}
@@ -169,7 +166,7 @@ class AngleTable:
 
         The caller charges it for one radian, unless it `is_noise` of the arithmetic in doubles.
         """
-        if rate and not self.rules.strict and self.rules.version > 2:
+        if rate and not self.rules.strict:
             self._add_drift(self.angle(scale, base), _LARGEST_SPLIT if is_noise else 1.0, rate)
         return not (rate and self.rules.strict)
 
@@ -249,14 +246,12 @@ class AngleTable:
         self._eighths = 0
         totals = [(total_of(scales, base), base) for base, scales in self._phases.items()]
         terms = [self.angle(total, base) for total, base in totals if total] or [0.0]
-        if self.rules.version > 2:
-            return _wrapped_sum(terms)
-        return terms[0] if len(terms) == 1 else Expression("add", tuple(terms))
+        return _wrapped_sum(terms)
 
     def _number(self, offset: float, atoms: dict[Expression, float]) -> tuple[float, int]:
         scale = next(iter(atoms.values()))
         largest = max(offset, *atoms.values(), key=abs)
-        if abs(largest) > _LARGEST_RATIO * abs(scale) and self.rules.version > 2:
+        if abs(largest) > _LARGEST_RATIO * abs(scale):
             scale = largest  # Dividing by the first weight could overflow.
         unit = {atom: coefficient / scale for atom, coefficient in atoms.items()}
         number = self._numbers.setdefault((offset / scale, *unit.items()), len(self._bases))

@@ -16,7 +16,6 @@ from qshard.compiler.lowering.euler import as_rotations
 from qshard.compiler.lowering.quaternions import AxisRotation, simplified
 from qshard.compiler.lowering.split_circuit import pauli_masks
 from qshard.compiler.lowering.symbolic import SymbolicRotation
-from qshard.compiler.miscompiled import is_controlled_constant
 from qshard.model.circuit import Gate
 from qshard.state.layout import mask_of
 
@@ -37,8 +36,6 @@ class _MovingRotation(Struct, gc=False):
 
 def fold_constants(gates: list[Gate], angles: AngleTable) -> list[Gate]:
     """Primitive gates with the same product. They are `gates` themselves if nothing cancels."""
-    if angles.rules.version < 3 and any(map(is_controlled_constant, gates)):
-        return gates  # The plans of those versions are right only where they did not fold.
     folder = _ConstantFolder(angles)
     for gate in gates:
         folder.add(gate)

@@ -49,8 +49,8 @@ def _cheapest(
     if flipped in ([], [mask]) and not any(isinstance(op, Unitary) for op in run):
         return run
     matrix, phase, residue = product_of(run, mask)
-    if angles.rules.version > 2:  # The errors of a long run's factors add up in its norm.
-        matrix = Unitary(matrix.qubits, nearest_unitary(matrix.matrix))
+    # The errors of a long run's factors add up in its norm.
+    matrix = Unitary(matrix.qubits, nearest_unitary(matrix.matrix))
     apart = _between_pairs(run, mask, angles) if mask & (mask - 1) else _unpacked(run)
     fused = [*_unpacked([matrix]), phase]
     return fused if _expense(fused) < _expense(apart) and angles.may_round(residue) else apart

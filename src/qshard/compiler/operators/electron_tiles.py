@@ -5,7 +5,7 @@ layout, so is each excitation that moves at most one electron of that spin. With
 of them global, three layouts do that. Excitations of two such electrons get one more layout, with
 the other spin global. Within a layout, a tile is a block of each spin, from two more designs.
 
-Plans for several ranks take the tours of `electron_tours` instead, unless they have version 1.
+Plans for several ranks take the tours of `electron_tours` instead, where there is one.
 """
 
 from collections.abc import Iterator

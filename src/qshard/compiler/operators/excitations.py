@@ -44,10 +44,10 @@ class Excitations(Struct, frozen=True, eq=False):
         return np.concatenate([self.doubles.x, *(part.hops.x for part in self.parts)])
 
 
-def noise_unit(operator: PauliSum, planner_version: int) -> float:
+def noise_unit(operator: PauliSum) -> float:
     """Rounding noise follows the size of a small operator, such as one in joules."""
     weight = math.fsum(np.abs(operator.coefficients).tolist())
-    return weight if 0 < weight < 1 and planner_version > 2 else 1.0
+    return weight if 0 < weight < 1 else 1.0
 
 
 def jordan_wigner_string(flips: Ints) -> Ints:

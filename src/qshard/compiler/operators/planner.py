@@ -38,9 +38,9 @@ _FEWEST_AXES = 13
 _DOUBLES_A_QUBIT = 6
 """With fewer axes or double excitations, as in S^2 or a lattice, Pauli passes are quicker."""
 
-Tour: TypeAlias = Literal["closed", "open", "none"]
+Tour: TypeAlias = Literal["closed", "open"]
 """A closed tour ends in the layout that it is entered from, which suits an adjoint sweep. An open
-one has the same passes, and starts there if it can. The first version of the planner made none."""
+one has the same passes, and starts there if it can."""
 _Applying: TypeAlias = FramePass | PauliPass | ElectronPass
 
 
@@ -83,7 +83,7 @@ def plan_hamiltonian(
 ) -> HamiltonianPlan:
     """Passes for all terms but the constant. They start with `entry_global_mask` global."""
     basis_change, terms = to_jordan_wigner(terms_of(operator, shape), shape)
-    is_tour = tour != "none" and shape.global_bits > 0
+    is_tour = shape.global_bits > 0
     if basis_change and is_tour:
         entry_global_mask = plan_stages(basis_change, shape)[-1].global_mask
     entry = flip_tiles.global_set((1 << shape.qubits) - 1, shape, entry_global_mask)

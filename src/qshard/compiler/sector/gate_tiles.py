@@ -117,9 +117,7 @@ def in_place_limits(shape: Shape, free: int) -> TileLimits | None:
     return TileLimits(*sides, rows + columns, rows, columns, 0, False, False, (), True, free)
 
 
-def tile_limits(
-    shape: Shape, block_bytes: int, flips: Collection[int], free: int, is_first_version: bool
-) -> TileLimits:
+def tile_limits(shape: Shape, block_bytes: int, flips: Collection[int], free: int) -> TileLimits:
     """`block_bytes` bounds the block of a typical amplitude, for one vector.
     The `free` qubits belong to no count, and are taken to be spectators.
 
@@ -143,9 +141,9 @@ def tile_limits(
     ):
         size, most_rows, most_columns = rows + columns, rows, columns
     counted = (sector.row_axes & ~free).bit_count(), (sector.column_axes & ~free).bit_count()
-    pays = free.bit_count() > 1 and (is_first_version or not in_place_limits(shape, free))
+    pays = free.bit_count() > 1 and not in_place_limits(shape, free)
     if pays and sum(counted) <= _MOST_COUNTED and not shape.global_bits:
-        size = sum(counted) if is_first_version else max(size, sum(counted))
+        size = max(size, sum(counted))
         most_rows, most_columns = map(max, (most_rows, most_columns), counted)
     while not fits(most_rows, 0):
         most_rows -= 1

@@ -21,7 +21,6 @@ from qshard.arithmetic.sector_gates import (
 from qshard.arrays import Ints
 from qshard.compiler.gates.footprints import NEEDS, WEIGHT, footprints
 from qshard.compiler.gates.pauli_frame import PauliFrame, real_rotations
-from qshard.compiler.gates.stages import Stage, plan_stages
 from qshard.compiler.gates.subset_search import search_subsets
 from qshard.compiler.sector.gate_tiles import TileLimits, in_place_limits, tile_limits
 from qshard.compiler.sector.phase_frame import PhasedOperation, without_z_rotations
@@ -67,13 +66,11 @@ def plan_gates(
     start_global_mask: int | None,
     *,
     is_pool: bool = False,
-    by_bytes: bool = True,
     is_trained: bool = True,
 ) -> GatePlan:
     """A pool meets any state, and reads only its own angles. A circuit's passes may read more.
 
-    Not `by_bytes`, the plan has the fewest remaps and no other way to send less. Unless the
-    circuit `is_trained`, long searches would cost more than they save.
+    Unless the circuit `is_trained`, long searches would cost more than they save.
     """
     phased, combinations = without_z_rotations(circuit, not is_pool)
     rotations, start = _real_rotations(phased, circuit, shape)
@@ -83,17 +80,13 @@ def plan_gates(
     table[:, NEEDS] &= ~shape.imaginary_mask
     table[:, WEIGHT] = table[:, NEEDS] != 0
     initial = None if is_pool else circuit.initial
-    if by_bytes:
-        segments = plan_segments(
-            rotations, table, shape, initial, start_global_mask, spread, is_trained
-        )
-    else:
-        stages = plan_stages(operations, shape, start_global_mask=start_global_mask)
-        segments = list(map(_as_segment, stages))
+    segments = plan_segments(
+        rotations, table, shape, initial, start_global_mask, spread, is_trained
+    )
     flips = {each.x for each in rotations}
     free = ((1 << circuit.qubits) - 1) & ~sum(circuit.conserved) if circuit.conserved else 0
     turns = sum(1 / (1 << len(each.conditions)) for each in rotations)
-    saving, in_place = _SMALL_BLOCK_SAVING * turns, by_bytes and in_place_limits(shape, free)
+    saving, in_place = _SMALL_BLOCK_SAVING * turns, in_place_limits(shape, free)
     block_bytes = _LABELLED_BLOCK_BYTES if shape.sector and shape.sector.labels else _BLOCK_BYTES
 
     @cache
@@ -102,9 +95,7 @@ def plan_gates(
         return list(passes if initial is None else _from_start(passes, initial, spread, shape))
 
     def best_limits(vectors: int) -> TileLimits:
-        large, small = (
-            tile_limits(shape, each // vectors, flips, free, not by_bytes) for each in block_bytes
-        )
+        large, small = (tile_limits(shape, each // vectors, flips, free) for each in block_bytes)
         count = sum(isinstance(each, SectorGatePass) for each in passes_within(large))
         if in_place and count > _IN_PLACE_COST * turns / (1 + bool(free)):
             return in_place
@@ -116,7 +107,7 @@ def plan_gates(
     forward = list(_ordered(passes_within(one), one))
     adjoint: Sequence[SectorSweepPass | DropPass]
     adjoint = undone = list(_ordered(passes_within(two)[::-1], two))
-    if by_bytes and shape.global_bits and initial is not None:
+    if shape.global_bits and initial is not None:
         forward = with_reach(forward, initial, spread, shape)
         adjoint = list(with_drops(undone, initial, spread, shape))
     return GatePlan(tuple(forward), tuple(adjoint), segments[-1].global_mask, combinations, start)
@@ -132,7 +123,7 @@ def sign_passes(exchanged: Sequence[int], shape: Shape, top: int) -> tuple[Secto
     if not rotations:
         return ()
     table = footprints([_for_search(each, k, shape) for k, each in enumerate(rotations)])
-    limits = tile_limits(shape, _BLOCK_BYTES[-1], set(), 0, is_first_version=False)
+    limits = tile_limits(shape, _BLOCK_BYTES[-1], set(), 0)
     segments, every = [Segment(top, np.arange(len(rotations)))], (1 << shape.qubits) - 1
     return tuple(_passes(segments, rotations, table, shape, limits, 0, every))
 
@@ -206,11 +197,6 @@ def _from_start(
         else:
             yield replace(each, unflipped=unflipped, initial=initial & unflipped)
         unflipped &= ~union(rotation.x for rotation in each.rotations)
-
-
-def _as_segment(stage: Stage) -> Segment:
-    numbers = [each.angle for each in stage.operations if isinstance(each, Rotation)]
-    return Segment(stage.global_mask, np.array(numbers, np.int64))
 
 
 def _for_search(rotation: RealRotation, number: int, shape: Shape) -> Rotation:

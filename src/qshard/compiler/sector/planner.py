@@ -35,13 +35,7 @@ def with_sector_phases(
     """`plan` has everything but its phases."""
     shape, order = plan.shape, plan.start_layout
     start = None if order is None else mask_of(sector_layout(shape, order)[shape.shard_bits :])
-    gates = plan_gates(
-        circuit,
-        shape,
-        start,
-        by_bytes=plan.planner_version > 1,
-        is_trained=problem.hamiltonian is not None,
-    )
+    gates = plan_gates(circuit, shape, start, is_trained=problem.hamiltonian is not None)
     assert shape.sector
     assert not any(map(shape.sector.label_of, _flips(gates, problem))), "a gate leaves the irrep"
     flips = echelon_form({*map(flipped_qubits, circuit.operations), *circuit.start_flips})
@@ -53,15 +47,15 @@ def with_sector_phases(
 
         With two vectors it ends in the layout of the `entry`, where the adjoint sweep begins.
         """
-        unit = noise_unit(operator, plan.planner_version)
+        unit = noise_unit(operator)
         terms = without_symmetry_noise(
             terms_of(operator, shape), shape, _flips(gates, problem), unit
         )
         if exchanged := [] if problem.adaptation else exchanged_modes(terms, shape):
             terms = conjugated(terms, exchanged)
         unit *= operator_share(plan, vectors == 2)
-        molecular = plan_molecular(terms, shape, entry, flips, vectors, plan.planner_version, unit)
-        is_closed = vectors == 2 and plan.planner_version > 1
+        molecular = plan_molecular(terms, shape, entry, flips, vectors, unit)
+        is_closed = vectors == 2
         paulis = plan_paulis(molecular.rest, shape, molecular.last_global_mask, is_closed)
         first = paulis[0] if paulis else ClearPass(tile=0)
         passes = molecular.passes or (ClearPass(tile=first.tile, global_axes=first.global_axes),)

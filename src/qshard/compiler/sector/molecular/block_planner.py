@@ -59,11 +59,10 @@ def tour_passes(
     shape: Shape,
     entry_global_mask: int,
     vectors: int,
-    version: int,
 ) -> tuple[float, list[MolecularPass | ClearPass], int]:
     """The time beyond that of the `spins` with panels, all passes, and the last global axes."""
     planner = _BlockPlanner(terms, spins, shape, vectors)
-    tour = planner.quickest(entry_global_mask, _NO_ROOM_PENALTY if version > 2 else 1.0)
+    tour = planner.quickest(entry_global_mask)
     return tour.nanoseconds - planner.costs.of_panels(vectors), planner.passes(tour), tour.last_stop
 
 
@@ -77,7 +76,7 @@ class _BlockPlanner:
         self.costs = SectorCostModel(shape, terms.parts)
         self._partitions = list(partitions(terms, shape))
 
-    def quickest(self, entry_global_mask: int, no_room_penalty: float) -> PlannedTour:
+    def quickest(self, entry_global_mask: int) -> PlannedTour:
         shape, home = self._shape, self._home(entry_global_mask)
         assert shape.sector
         terms, (counts, *others) = [], shape.sector.counts
@@ -88,7 +87,7 @@ class _BlockPlanner:
 
         def price(planned: PlannedTour) -> float:
             has_room = planned.tour.allows_more_bits(shape)
-            return planned.nanoseconds * (1.0 if has_room else no_room_penalty)
+            return planned.nanoseconds * (1.0 if has_room else _NO_ROOM_PENALTY)
 
         best: PlannedTour | None = None
         for tour in list(tours)[::-1]:  # Shorter tours come first, and may rule out the others.

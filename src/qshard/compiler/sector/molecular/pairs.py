@@ -3,7 +3,6 @@
 import math
 from collections.abc import Iterable
 from itertools import combinations
-from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -25,21 +24,6 @@ _JOBS_A_SHARD = 16
 """A thread holds its job twice. So a job must be small, or so many times smaller than a shard."""
 _MOST_COLUMN_SHARDS = 64
 """With more, a row arrives in pieces that are too short."""
-
-
-class PairPrices(NamedTuple):
-    """In core-nanoseconds: to copy a double of a row, to bring it into a lane, and to multiply."""
-
-    row: float
-    source: float
-    product: float
-
-
-def pair_prices(shape: Shape) -> PairPrices:
-    row = NANOSECONDS["pair rows"]
-    if shape.global_bits:  # Rows go to the rank that multiplies them, and results come back.
-        row += NANOSECONDS["streamed panels"] + PLANNED.remap_nanoseconds(2, shape.global_bits)
-    return PairPrices(row, NANOSECONDS["pair sources"], NANOSECONDS["pair products"])
 
 
 def opposite_spin_pairs(integrals: Integrals, shape: Shape) -> PairPass:
@@ -64,28 +48,29 @@ def _pass_of(p: Ints, q: Ints, weights: Floats) -> PairPass:
     return PairPass(tile=0, pairs=((1 << p) | (1 << q))[used], weights=weights)
 
 
-def with_symmetry(
-    each: PairPass, shape: Shape, circuit_flips: Iterable[int], prices: PairPrices
-) -> PairPass:
+def with_symmetry(each: PairPass, shape: Shape, circuit_flips: Iterable[int]) -> PairPass:
     """With the parities that both the weights and the circuit keep, if that is quicker."""
     classes = each.classes
     firsts = each.pairs[np.unique(classes, return_index=True)[1]]
     flips = *(each.pairs ^ firsts[classes]).tolist(), *circuit_flips
     kept = kept_parities(flips, (1 << shape.qubits) - 1)[:_MOST_PARITIES]
     options = each, replace(each, parities=tuple(kept))
-    return min(options, key=lambda option: pair_nanoseconds(option, shape, prices))
+    return min(options, key=lambda option: pair_nanoseconds(option, shape))
 
 
-def pair_nanoseconds(each: PairPass, shape: Shape, prices: PairPrices) -> float:
+def pair_nanoseconds(each: PairPass, shape: Shape) -> float:
     """On one core, for each stored double. It uses only correctly rounded operations."""
     classes = core_classes(each, shape)
     room = min(_MOST_JOB_DOUBLES, (shape.stored_doubles >> shape.global_bits) // _JOBS_A_SHARD)
     is_large = any(cores.doubles > max(_SMALL_JOB_DOUBLES, room) for cores in classes)
     if is_large or 1 << shape.sides[0].global_bits > _MOST_COLUMN_SHARDS:
         return math.inf
-    product_ns = prices.product * each.density * len(each.weights)
+    row_ns, source_ns = NANOSECONDS["pair rows"], NANOSECONDS["pair sources"]
+    if shape.global_bits:  # Rows go to the rank that multiplies them, and results come back.
+        row_ns += NANOSECONDS["streamed panels"] + PLANNED.remap_nanoseconds(2, shape.global_bits)
+    product_ns = NANOSECONDS["pair products"] * each.density * len(each.weights)
     total = math.fsum(
-        rows * prices.row + pairs * prices.source + products * product_ns
+        rows * row_ns + pairs * source_ns + products * product_ns
         for rows, pairs, products in map(CoreClass.work, classes)
     )
     return (total + _CALL_NS * len(classes)) / shape.stored_doubles

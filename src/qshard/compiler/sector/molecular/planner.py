@@ -1,8 +1,7 @@
 """Chooses the passes for an operator's one- and two-electron terms, or leaves them to others."""
 
 import math
-from collections.abc import Callable, Collection, Iterator, Sequence
-from functools import partial
+from collections.abc import Callable, Collection, Iterator
 from math import comb
 from typing import NamedTuple
 
@@ -10,11 +9,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.operator_passes import ClearPass
-from qshard.arithmetic.plan import PLANNER_VERSION
-from qshard.arithmetic.sector_molecular import MolecularPass, PairPass, SameSpinPass
+from qshard.arithmetic.sector_molecular import MolecularPass, PairPass
 from qshard.arithmetic.terms import Terms
 from qshard.compiler.recent import remembered
-from qshard.compiler.sector.molecular import version_1
 from qshard.compiler.sector.molecular.block_planner import tour_passes
 from qshard.compiler.sector.molecular.costs import typical_electrons
 from qshard.compiler.sector.molecular.integrals import Integrals, integrals_of
@@ -23,7 +20,6 @@ from qshard.compiler.sector.molecular.pairs import (
     all_pairs,
     opposite_spin_pairs,
     pair_nanoseconds,
-    pair_prices,
     with_symmetry,
 )
 from qshard.compiler.sector.molecular.same_spin import same_spin_pass
@@ -55,10 +51,6 @@ class MolecularPlan(NamedTuple):
 _Option = tuple[float, MolecularPlan]
 """With its predicted core-nanoseconds for each stored double."""
 _Pricing = Callable[[PairPass], tuple[float, PairPass]]
-_Blocks = Callable[
-    [OppositeTerms, Sequence[SameSpinPass], Shape, int],
-    tuple[float, Sequence[MolecularPass | ClearPass], int],
-]
 
 
 @remembered
@@ -68,7 +60,6 @@ def plan_molecular(
     entry_global_mask: int,
     circuit_flips: Collection[int] = (),
     vectors: int = 2,
-    version: int = PLANNER_VERSION,
     unit: float = 1.0,
 ) -> MolecularPlan:
     """The quickest of three: passes for each spin, one pass for all modes, or none at all.
@@ -78,20 +69,15 @@ def plan_molecular(
     assert shape.sector
     terms = terms[labels_of(terms.x, shape.sector.labels) == 0]  # The others leave the irrep.
     options = [(0.0, MolecularPlan((), terms, 0.0, entry_global_mask))]
-    is_first = version == 1
-    prices = version_1.pair_prices(shape) if is_first else pair_prices(shape)
-    product_ns = version_1.PRODUCT_NS if is_first else NANOSECONDS["opposite spin products"]
 
     def priced(pairs: PairPass) -> tuple[float, PairPass]:
-        pairs = with_symmetry(pairs, shape, circuit_flips, prices)
-        return pair_nanoseconds(pairs, shape, prices), pairs
+        pairs = with_symmetry(pairs, shape, circuit_flips)
+        return pair_nanoseconds(pairs, shape), pairs
 
-    if (time := _product_nanoseconds(shape, product_ns)) < _pauli_nanoseconds(terms, shape):
+    if (time := _product_nanoseconds(shape)) < _pauli_nanoseconds(terms, shape):
         integrals = integrals_of(terms, shape, shape.sides[1].axes, unit)
-        tours = partial(tour_passes, vectors=vectors, version=version)
-        blocks = version_1.block_passes if is_first else tours
-        enough = 0.0 if is_first or shape.global_bits else _UNSEARCHED_NS / shape.stored_doubles
-        plan = _by_spin(integrals, shape, entry_global_mask, priced, blocks, enough)
+        enough = 0.0 if shape.global_bits else _UNSEARCHED_NS / shape.stored_doubles
+        plan = _by_spin(integrals, shape, entry_global_mask, priced, vectors, enough)
         options.append((time * len(integrals.one_body), plan))
         options += _mixing_spins(terms, shape, entry_global_mask, priced, unit)
     return min(options, key=lambda each: each[0] + _pauli_nanoseconds(each[1].rest, shape))[1]
@@ -104,13 +90,14 @@ def _pauli_nanoseconds(terms: Terms, shape: Shape) -> float:
     return _PAULI_FLIP_NS * len(np.unique(staying)) + setup
 
 
-def _product_nanoseconds(shape: Shape, product_ns: float) -> float:
+def _product_nanoseconds(shape: Shape) -> float:
     """About what dense products over all excitations of each spin take."""
     singles, doubles = 1, 0
     for side, electrons in zip(shape.sides, typical_electrons(shape), strict=True):
         empty = side.axes.bit_count() - electrons
         singles *= 1 + electrons * empty
         doubles += comb(electrons, 2) * comb(empty + 2, 2)
+    product_ns = NANOSECONDS["opposite spin products"]
     return 2 * product_ns * (singles + doubles) + _EXTRA_CALLS_NS / shape.stored_doubles
 
 
@@ -119,7 +106,7 @@ def _by_spin(
     shape: Shape,
     entry_global_mask: int,
     priced: _Pricing,
-    blocks: _Blocks,
+    vectors: int,
     quick_enough: float,
 ) -> MolecularPlan:
     spins = [same_spin_pass(integrals, shape, on_rows=each) for each in (False, True)]
@@ -132,7 +119,7 @@ def _by_spin(
         blocks_time, by_blocks, after_blocks = (
             (math.inf, (), 0)
             if time < quick_enough
-            else blocks(terms, spins, shape, entry_global_mask)
+            else tour_passes(terms, spins, shape, entry_global_mask, vectors)
         )
         if time < blocks_time:
             passes.append(pairs)
