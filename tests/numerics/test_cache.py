@@ -1,4 +1,5 @@
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -87,7 +88,8 @@ def test_the_sources_of_compiled_code_are_those_that_a_parser_finds():
         return path / "__init__.py" if path.is_dir() else path.with_suffix(".py")
 
     graph, jit = grimp.build_graph("qshard", cache_dir=None), "qshard.numerics.jit"
-    compiling = graph.find_modules_that_directly_import(jit)
+    decorator = re.compile(r"^@(compiled|kernel|entry)", re.MULTILINE)
+    compiling = [name for name in graph.modules if decorator.search(file_of(name).read_text())]
     graph.remove_module(jit)
     assert "qshard.compiler.sector.stages.graph" in compiling
     for module in compiling:
