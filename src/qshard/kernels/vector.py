@@ -136,6 +136,13 @@ def lane_sum(builder: Any, value: Any) -> Any:
     return terms[0]
 
 
+@instruction(types.int64, ARRAY, types.int64)
+def word(builder: Any, data: Any, index: Any) -> Any:
+    """Load `data.flat[index]`, without Numba's test for negative indices."""
+    value = builder.load(builder.gep(data, [index]))
+    return value if value.type == index.type else builder.zext(value, index.type)
+
+
 def _define_operator(python_operator: Any, opcode: str) -> None:
     apply = instruction(vector, vector, vector)(
         lambda builder, a, b: getattr(builder, opcode)(a, b)

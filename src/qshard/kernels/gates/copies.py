@@ -14,7 +14,6 @@ from qshard.kernels import vector
 from qshard.kernels.bits import trailing_zeros
 from qshard.kernels.checksum import emit_add_words, sum_of_words
 from qshard.kernels.gates import tables as t
-from qshard.kernels.gates.elements import word
 from qshard.kernels.registers import WIDE
 from qshard.kernels.vector import (
     ARRAY,
@@ -24,6 +23,7 @@ from qshard.kernels.vector import (
     call_llvm,
     entry_of,
     vector_pointer,
+    word,
 )
 from qshard.numerics.jit import kernel
 

@@ -22,8 +22,7 @@ from qshard.kernels.gates.block import (
     rotations_on,
     slice_pointer,
 )
-from qshard.kernels.gates.elements import word
-from qshard.kernels.vector import ARRAY, LANES, instruction
+from qshard.kernels.vector import ARRAY, LANES, instruction, word
 from qshard.numerics.jit import inlined, kernel
 
 _ROWS = 16
