@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.operations import Flip, Rotation, Sign, Unitary
 from qshard.compiler.gates.stages import Stage
 from qshard.kernels.state.digest import checksum_of
@@ -11,10 +10,8 @@ from qshard.numerics.bit_tables import parities
 from qshard.numerics.exact import to_floats, zero_sums
 from qshard.numerics.gf2 import union
 from qshard.state.layout import mask_of, members_of
-from qshard.state.ownership import Ownership
-from qshard.sweeps.dropping import DropSweep
-from qshard.sweeps.gates.sweep import bind_gates
 from qshard.sweeps.workspace import Workspace
+from tests.support.binding import bind_full
 from tests.support.lowered import apply_operation
 
 KINDS = ("rotation", "wide", "conditional", "flip", "sign", "unitary", "controlled unitary")
@@ -144,10 +141,7 @@ def run_passes(passes, shape, vectors, angles, rng, threads=1):
             target[:] = source
         for mask, value in run[0].reached:
             assert not any(vector[parities(index & mask) != value].any() for vector in vectors)
-        if isinstance(run[0], DropPass):
-            sweep = DropSweep(run[0], layout, Ownership(shard_bits, (0, len(index) >> shard_bits)))
-        else:
-            sweep = bind_gates(run, layout, shard_bits, len(vectors) == 2)
+        sweep = bind_full(run, layout, shard_bits, len(vectors) == 2)
         cut = int(rng.integers(len(index) >> shard_bits)) << shard_bits
         checksum = np.array([checksum_of(before[0])])
         for first, end in [(0, cut), (cut, len(index))][not cut :]:

@@ -12,8 +12,8 @@ from qshard.numerics.exact import to_float, zero_sums
 from qshard.numerics.jit import load_entries
 from qshard.state.layout import members_of
 from qshard.state.ownership import even_bounds
-from qshard.sweeps.hamiltonian.sweep import bind_hamiltonian
 from qshard.sweeps.workspace import Workspace
+from tests.support.binding import bind_full
 
 _teams = {}
 
@@ -107,7 +107,7 @@ def run_passes(passes, shape, doubles, rng, *, ranks=1, threads=1, with_lam=True
         while passes and _fits(passes[0], layout, shard_bits):
             run.append(passes.pop(0))
             layout = run[-1].layout_after(layout)
-        sweep = bind_hamiltonian(run, first, shape, shard_bits)
+        sweep = bind_full(run, first, shard_bits)
         for start, stop in pairwise(bounds):
             part = lam[start:stop] if with_lam else None
             stream = stream_from(psi, start, stop - start)

@@ -17,8 +17,8 @@ from qshard.placement.dealing import deal, most_shards, split
 from qshard.placement.sector_walk import sector_layout
 from qshard.state.layout import Shape, bits_of, members_of
 from qshard.state.slices import Slice
-from qshard.sweeps.sector.binding import Binding
-from qshard.sweeps.sector.sweep import bind_sector
+from qshard.sweeps.binding import Binding
+from qshard.sweeps.dispatch import bind
 from qshard.sweeps.workspace import Workspace
 from tests.support.sectors import logical_indices, put, take
 
@@ -62,7 +62,7 @@ def run_gate_passes(passes, shape, vectors, angles, rng):
         )
         free = units(binding.format.row_mask & ~bits_of(tile, binding.layout))
         fixed = [bit for bit in free if rng.random() < 0.3 and not is_direct]
-        sweep, old = bind_sector(run, binding), [each.copy() for each in vectors]
+        sweep, old = bind(run, binding), [each.copy() for each in vectors]
         for rank in range(binding.ownership.ranks):
             own = [allocate(binding.ownership.doubles_of(rank)) for _ in vectors]
             for stored, vector in zip(own, old, strict=True):

@@ -13,6 +13,7 @@ from qshard.state.layout import Shape, conditions_at
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.state.sector import Sector
 from qshard.state.slices import WHOLE, Slice
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.dropping import DropSweep
 from tests.support.sector_gates import bare_workspace
 from tests.support.sectors import logical_indices
@@ -52,7 +53,7 @@ def test_only_what_fails_a_condition_is_zeroed_and_its_squares_are_counted(stora
     shape, layout, ownership = stored(storage, real, rng)
     kept = reached_by([*DOUBLES, shape.imaginary_mask], INITIAL, shape)
     counted = Holdings(ownership).reached(conditions_at(kept, layout))
-    sweep = DropSweep(DropPass(tile=0, kept=kept), layout, ownership)
+    sweep = DropSweep(DropPass(tile=0, kept=kept), Binding(layout, shape, ownership))
     part = Slice(1 << 9 | 1 << 13, 1 << 13) if sliced else WHOLE
     for rank in range(RANKS):
         indices = logical_indices(ownership, rank, layout)

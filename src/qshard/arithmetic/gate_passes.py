@@ -1,7 +1,7 @@
 """The stored passes of a forward or adjoint sweep, and the steps that they run on each tile."""
 
 from collections.abc import Iterable, Sequence
-from typing import TypeAlias
+from typing import ClassVar, Self, TypeAlias
 
 from msgspec import Struct, field
 from msgspec.structs import replace
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from qshard.arithmetic.operations import Condition
 from qshard.arrays import Floats
 from qshard.numerics.gf2 import Basis, dot, units
-from qshard.state.layout import Layout, Pass
+from qshard.state.layout import Layout, Pass, mask_of, members_of
 
 
 class RealRotation(Struct, frozen=True, array_like=True, tag="Turn"):
@@ -48,6 +48,7 @@ class DenseBlock(Struct, frozen=True, array_like=True, tag="Mix"):
     matrix: Floats
     is_complex: bool
     """Its last bit is the imaginary axis, on which it acts only by multiplying with i."""
+    is_plain_rotation: ClassVar[bool] = False
 
     @property
     def flips(self) -> tuple[int, ...]:
@@ -109,11 +110,32 @@ class TilePass(Pass, frozen=True, kw_only=True, tag="TilePass"):
         ordered = iter(self.order_after)
         return tuple(next(ordered) if axis in self.order_after else axis for axis in layout)
 
+    @property
+    def reorderable_axes(self) -> list[int]:
+        """The axes above the lowest that can flip alone without leaving the tile."""
+        if self.live:  # A tile that is left alone would keep the old order.
+            return []
+        tile, axes = Basis(self.source[: self.tile_bits]), self.tile & ~mask_of(self.lowest)
+        return [axis for axis in members_of(axes) if 1 << axis in tile]
+
+    @property
+    def start_state(self) -> int | None:
+        return self.start
+
+    def reversed(self) -> Self:
+        """Return the same pass for a sweep in the other direction."""
+        steps = tuple(map(_reversed_step, reversed(self.steps)))
+        return replace(self, steps=steps, source=self.target, target=self.source)
+
 
 class StreamPass(Pass, frozen=True, kw_only=True, tag="StreamPass"):
     """A pass that runs one rotation which flips more axes than a shard holds."""
 
     rotation: RealRotation = field(name="turn")
+    live: ClassVar[tuple[Condition, ...]] = ()
+
+    def reversed(self) -> Self:
+        return self
 
 
 class DropPass(Pass, frozen=True, kw_only=True, tag="DropPass"):
@@ -151,16 +173,8 @@ def basis_state(passes: Sequence[Pass], initial: int) -> int:
 
     It differs from `initial` because Clifford gates act on it in advance. It is a mask of axes.
     """
-    starts = (each.start for each in passes if isinstance(each, TilePass))
+    starts = (each.start_state for each in passes)
     return next((start for start in starts if start is not None), initial)
-
-
-def reversed_pass(each: GatePass) -> GatePass:
-    """The same pass for a sweep in the other direction."""
-    if isinstance(each, TilePass):
-        steps = tuple(map(_reversed_step, reversed(each.steps)))
-        return replace(each, steps=steps, source=each.target, target=each.source)
-    return each
 
 
 def _reversed_group(group: RegisterGroup) -> RegisterGroup:

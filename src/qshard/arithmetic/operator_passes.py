@@ -9,6 +9,7 @@ from qshard.state.layout import Layout, Pass, bring_lowest, mask_of
 
 ROW_BITS = 4
 """An electron pass works on rows of 16 lanes, which differ only in axes that it does not flip."""
+_FRAME_TILE_BITS = 12
 
 Frame: TypeAlias = tuple[int, ...]
 """For each axis, the qubits whose parity it holds."""
@@ -33,6 +34,17 @@ class FramePass(Pass, frozen=True, kw_only=True, tag="FramePass"):
 
     def layout_after(self, layout: Layout) -> Layout:
         return bring_lowest(layout, self.lanes)
+
+    @property
+    def lowest_after(self) -> tuple[int, ...]:
+        return self.lanes
+
+    @property
+    def uses_lam(self) -> bool:
+        return self.moves_lam
+
+    def extra_bits(self, tile_bits: int) -> int:
+        return max(ROW_BITS, _FRAME_TILE_BITS - tile_bits)
 
 
 class PauliPass(Pass, frozen=True, kw_only=True, tag="PauliPass"):
@@ -80,6 +92,9 @@ class ElectronPass(Pass, frozen=True, kw_only=True, tag="ElectronPass"):
     @property
     def side_b(self) -> int:
         return (self.modes or self.tile & ~mask_of(self.lowest)) & ~self.side_a
+
+    def extra_bits(self, tile_bits: int) -> int:
+        return max(0, ROW_BITS - len(self.lowest))
 
 
 class DensityPass(Pass, frozen=True, kw_only=True, tag="DensityPass"):

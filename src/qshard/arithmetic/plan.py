@@ -11,7 +11,7 @@ from qshard.arithmetic.angle_combinations import Combination
 from qshard.arithmetic.drift import Drift
 from qshard.arithmetic.gate_passes import DropPass, GatePass
 from qshard.arithmetic.operations import Superposition
-from qshard.arithmetic.operator_passes import DensityPass, FramePass, HamiltonianPass
+from qshard.arithmetic.operator_passes import DensityPass, HamiltonianPass
 from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arithmetic.sector_gates import SectorSweepPass
 from qshard.arithmetic.sector_molecular import MolecularPass
@@ -59,8 +59,7 @@ class Phase(Struct, frozen=True):
 
     def vectors_before(self, index: int) -> int:
         """How many vectors hold data. An operator's first pass that applies terms creates lam."""
-        before = self.passes[index - 1] if index else None
-        is_first = before is None or (isinstance(before, FramePass) and not before.moves_lam)
+        is_first = index == 0 or not self.passes[index - 1].uses_lam
         return 1 if self.kind == "operator" and is_first else self.vectors
 
     @property

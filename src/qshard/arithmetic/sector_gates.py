@@ -1,6 +1,6 @@
 """The stored passes of a forward or adjoint sweep on a sector."""
 
-from typing import TypeAlias
+from typing import ClassVar, Self, TypeAlias
 
 from msgspec import field
 from msgspec.structs import replace
@@ -47,6 +47,14 @@ class SectorGatePass(Pass, frozen=True, kw_only=True, tag="SectorGatePass"):
         ordered = iter(self.order_after)
         return tuple(next(ordered) if axis in self.order_after else axis for axis in layout)
 
+    def allows_global(self, axes: int) -> bool:
+        """Say whether these axes can be made global at no cost to the pass."""
+        return not (self.tile | self.unflipped) & axes
+
+    def confined(self, unflipped: int, initial: int) -> Self:
+        """Return the pass that acts only where the `unflipped` qubits are as in `initial`."""
+        return replace(self, unflipped=unflipped, initial=initial & unflipped)
+
 
 class SectorDirectPass(Pass, frozen=True, kw_only=True, tag="SectorDirectPass"):
     """One rotation that may flip global qubits. Ranks exchange just the amplitudes that it changes.
@@ -60,6 +68,8 @@ class SectorDirectPass(Pass, frozen=True, kw_only=True, tag="SectorDirectPass"):
     """Axes that include all the qubits that it flips."""
     ones: int = field(name="ones")
     """It acts where just these of the `fixed` axes are 1, and on the partners there."""
+    unflipped: ClassVar[int] = 0
+    """Unflipped qubits are among the `fixed` axes."""
 
     @property
     def rotations(self) -> tuple[RealRotation]:
@@ -72,6 +82,17 @@ class SectorDirectPass(Pass, frozen=True, kw_only=True, tag="SectorDirectPass"):
             tuple((axis, dot(axis, ones)) for axis in units(self.fixed))
             for ones in (self.ones, self.ones ^ self.rotation.x)
         )
+
+    @property
+    def exchanged_axes(self) -> int:
+        return self.rotation.x
+
+    def allows_global(self, axes: int) -> bool:
+        return False
+
+    def confined(self, unflipped: int, initial: int) -> Self:
+        more = unflipped & ~self.fixed
+        return replace(self, fixed=self.fixed | more, ones=self.ones | (initial & more))
 
 
 SectorSweepPass: TypeAlias = SectorGatePass | SectorDirectPass

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import basis_state
 from qshard.arithmetic.operations import LoweredCircuit
-from qshard.arithmetic.operator_passes import FramePass
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.gates.framing import FramedCircuit, followed_by, framed
 from qshard.compiler.gates.ordering import ordered_for_remaps
@@ -106,12 +105,11 @@ def _plan_step(
     basis, operator, cleanup = _plan_operator(problem.hamiltonian, home, plan, gradient)
     phases = {"basis": _gates(basis, shape), "hamiltonian": replace(operator, vectors=1 + gradient)}
     if gradient:
-        before = operator.passes[-1]
         passes = plan_sweep(
             followed_by(circuit, basis, shape),
             shape,
             adjoint=True,
-            lowest=before.lanes if isinstance(before, FramePass) else before.lowest,
+            lowest=operator.passes[-1].lowest_after,
         )
         last = basis_state(passes, circuit.start)
         phases["backward"] = Phase("adjoint", passes, vectors=2, basis_state=last)

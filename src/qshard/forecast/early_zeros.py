@@ -7,12 +7,13 @@ on the qubits that start filled. That only bounds their number, but stays short 
 
 from collections.abc import Iterator
 from itertools import zip_longest
+from typing import cast
 
 import numpy as np
 
 from qshard.arithmetic.plan import Plan
 from qshard.arithmetic.reach import reached_share
-from qshard.arithmetic.sector_gates import SectorDirectPass, SectorGatePass
+from qshard.arithmetic.sector_gates import SectorSweepPass
 from qshard.arrays import Ints
 from qshard.numerics.bit_tables import bit_counts, parities
 from qshard.numerics.gf2 import eliminate
@@ -44,9 +45,7 @@ def _listed(plan: Plan, sector: Sector, axes: int) -> Iterator[float]:
         np.bitwise_and(plan.start.states if plan.start else forward.basis_state, axes)
     )
     applied: set[tuple[int, Parities]] = set()  # These gates would add nothing to the strings.
-    for each in forward.passes:
-        if not isinstance(each, SectorGatePass | SectorDirectPass):
-            return
+    for each in cast(tuple[SectorSweepPass, ...], forward.passes):
         yield (share := _share_with(strings, axes, sector))
         for rotation in each.rotations:
             if len(strings) > _MOST_STRINGS or share > _LARGEST_SHARE:

@@ -5,9 +5,7 @@ from math import comb
 from typing import NamedTuple
 
 from qshard.arithmetic.plan import Plan
-from qshard.arithmetic.sector_molecular import SameSpinPass
 from qshard.placement.passes.row import PassSetting
-from qshard.placement.passes.sector_operators import same_spin_scratch_by_rank
 from qshard.placement.passes.table import row_of
 from qshard.state.layout import Pass
 from qshard.state.ownership import Ownership
@@ -81,8 +79,8 @@ def _sector_scratch_bytes(plan: Plan, ownership: Ownership, threads: int) -> lis
     """A panel has all its lanes for every string of a side, however few amplitudes fill them."""
     everywhere, doubles = 0, [0] * ownership.ranks
     for each, setting in _passes(plan, ownership, threads) if ownership.sector else ():
-        if isinstance(each, SameSpinPass):
-            doubles = list(map(max, doubles, same_spin_scratch_by_rank(each, setting)))
+        if by_rank := row_of(each).scratch_by_rank:
+            doubles = list(map(max, doubles, by_rank(each, setting)))
         else:
             everywhere = max(everywhere, row_of(each).scratch_doubles(each, setting))
     return [8 * max(everywhere, each) for each in doubles]

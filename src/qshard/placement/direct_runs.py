@@ -5,7 +5,6 @@ from itertools import groupby
 from typing import TypeAlias
 
 from qshard.arithmetic.plan import Phase
-from qshard.arithmetic.sector_gates import SectorDirectPass
 from qshard.placement.moves import Action, PassRange, Remap
 from qshard.state.layout import Layout, bits_of, members_of
 
@@ -34,11 +33,11 @@ def with_direct_runs(actions: Iterable[Action], phase: Phase) -> Iterator[Action
             action.layout,
             phase.passes[action.start : action.stop],
         )
-        for is_direct, group in groupby(passes, lambda each: isinstance(each, SectorDirectPass)):
+        for is_direct, group in groupby(passes, lambda each: bool(each.exchanged_axes)):
             stop, before, flips = start, layout, 0
             for each in group:
                 stop, layout = stop + 1, each.layout_after(layout)
-                flips |= each.rotation.x if isinstance(each, SectorDirectPass) else 0
+                flips |= each.exchanged_axes
             if is_direct:
                 swaps = tuple((bit, bit) for bit in members_of(bits_of(flips, before)))
                 yield DirectRun(start, stop, before, swaps, phase.vectors)

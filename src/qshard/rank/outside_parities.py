@@ -14,6 +14,7 @@ from qshard.placement.moves import moves_between
 from qshard.rank.outside_sector import Images
 from qshard.rank.state import LocalState
 from qshard.state.layout import MIN_SHARD_QUBITS, bring_lowest, members_of
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.hamiltonian.paulis import PauliSweep
 
 _MOST_TILE_BITS = 12
@@ -42,7 +43,7 @@ def square_of_other_parities(state: LocalState, images: Images, factor: float = 
             for tile, _, partner, members in streams(own, lowest)
         ]
         state.scan(clear, work.lam)
-        PauliSweep(passes, state.layout, shard_bits).run(work)
+        PauliSweep(passes, Binding(state.layout, shape, state.ownership)).run(work)
         square += images.square(state, work.lam)
         carry(square)
     state.execute(moves_between(state.layout, layout, shard_bits))

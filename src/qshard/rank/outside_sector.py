@@ -15,7 +15,7 @@ from qshard.numerics.exact import carry, zero_sums
 from qshard.rank.state import LocalState
 from qshard.state.sector import Sector
 from qshard.state.strings import labels_of
-from qshard.sweeps.sector.binding import Binding
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.paulis import SectorPauliSweep
 
 

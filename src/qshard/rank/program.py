@@ -1,7 +1,7 @@
 """A placed plan with its tables. It is built once on a machine and shared by forked ranks."""
 
-from collections.abc import Iterator, Sequence
-from itertools import accumulate, pairwise
+from collections.abc import Sequence
+from itertools import accumulate
 from typing import Any
 
 import numpy as np
@@ -9,7 +9,6 @@ import numpy as np
 from qshard import codec
 from qshard.arithmetic.angle_combinations import AngleCombinations
 from qshard.arithmetic.drift import DriftCheck
-from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.plan import Phase, Plan
 from qshard.compiler.sector.density import for_one_shard
 from qshard.model.tape import AngleTape
@@ -18,13 +17,9 @@ from qshard.placement.moves import PassRange
 from qshard.placement.placement import Placement
 from qshard.rank.health import HamiltonianChecks
 from qshard.state.layout import Layout
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.chain import Chain
-from qshard.sweeps.dropping import DropSweep
-from qshard.sweeps.gates.sweep import bind_gates
-from qshard.sweeps.hamiltonian.density import DensitySweep
-from qshard.sweeps.hamiltonian.sweep import bind_hamiltonian
-from qshard.sweeps.sector.binding import Binding
-from qshard.sweeps.sector.sweep import bind_sector
+from qshard.sweeps.dispatch import bind
 from qshard.sweeps.workspace import Sweep
 
 
@@ -50,11 +45,10 @@ class Program:
         for name, placed in placement.phases.items():
             phase = plan.phases[name]
             runs = [action for action in placed.actions if isinstance(action, PassRange)]
-            parts = (part for run in runs for part in _with_drops_apart(phase, run))
             if earlier and earlier._source_of(name) == self._source_of(name):
                 self.sweeps[name] = earlier.sweeps[name]
             else:
-                self.sweeps[name] = Chain(self._bind(phase, part) for part in parts)
+                self.sweeps[name] = Chain(self._bind(phase, run) for run in runs)
             self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
         start = plan.start and (plan.start.states, plan.start.amplitudes)
         tables = self.tape, self.combinations, self.global_phase, self.constants, self.sweeps, start
@@ -76,28 +70,12 @@ class Program:
 
     def _bind(self, phase: Phase, run: PassRange) -> Sweep:
         passes: Sequence[Any] = phase.passes[run.start : run.stop]
-        ownership, is_adjoint = self.placement.ownership, phase.kind == "adjoint"
-        if isinstance(passes[0], DropPass):
-            return DropSweep(passes[0], run.layout, ownership)
+        shape, ownership = self.plan.shape, self.placement.ownership
         if ownership.sector and phase.kind == "density" and not ownership.global_bits:
             assert len(passes) == len(phase.passes)
-            passes = for_one_shard(passes, self.plan.qubits // 2, self.plan.shape)
-        if ownership.sector:
-            shape = self.plan.shape.oriented(passes[0].transposed)
-            return bind_sector(passes, Binding(run.layout, shape, ownership, is_adjoint))
-        if phase.kind == "operator":
-            return bind_hamiltonian(passes, run.layout, self.plan.shape, ownership.shard_bits)
-        if phase.kind == "density":
-            return DensitySweep(passes, run.layout, ownership.shard_bits)
-        return bind_gates(passes, run.layout, ownership.shard_bits, is_adjoint)
-
-
-def _with_drops_apart(phase: Phase, run: PassRange) -> Iterator[PassRange]:
-    """Each drop pass as a range of its own, since one sweep runs it on both storages."""
-    layouts = [run.layout, *_layouts_after(phase, run)]
-    drops = [at for at in range(run.start, run.stop) if isinstance(phase.passes[at], DropPass)]
-    for start, stop in pairwise(sorted({run.start, run.stop, *drops, *(at + 1 for at in drops)})):
-        yield PassRange(start, stop, layouts[start - run.start])
+            passes = for_one_shard(passes, self.plan.qubits // 2, shape)
+        shape = shape.oriented(passes[0].transposed)
+        return bind(passes, Binding(run.layout, shape, ownership, phase.kind == "adjoint"))
 
 
 def _layouts_after(phase: Phase, run: PassRange) -> list[Layout]:

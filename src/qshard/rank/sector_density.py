@@ -13,8 +13,8 @@ from qshard.numerics.bit_tables import deposit_bits
 from qshard.rank.state import LocalState
 from qshard.state.layout import members_of
 from qshard.state.strings import strings
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.density_totals import DensityTotals, StringScales, check_added
-from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.density import sides_of
 
 _LEAST_SQUARE = 1 << (SQUARE_BITS - 36)

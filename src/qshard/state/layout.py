@@ -125,6 +125,35 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
         """A pass may permute the axes of its tile among their bits."""
         return layout
 
+    @property
+    def lowest_after(self) -> tuple[int, ...]:
+        """The axes that the next pass is planned to find at the lowest bits."""
+        return self.lowest
+
+    @property
+    def reorderable_axes(self) -> list[int]:
+        """The axes that a full vector's pass can write back in any order, its `order_after`."""
+        return []
+
+    @property
+    def exchanged_axes(self) -> int:
+        """The axes that a direct pass flips, by sending only the amplitudes that it changes."""
+        return 0
+
+    @property
+    def uses_lam(self) -> bool:
+        """Whether lam holds data after this pass of an operator."""
+        return True
+
+    @property
+    def start_state(self) -> int | None:
+        """The basis state that the pass needs the forward sweep to start from, if it needs one."""
+        return None
+
+    def extra_bits(self, tile_bits: int) -> int:
+        """Return how many of the lowest other bits the kernel adds to the tile."""
+        return 0
+
 
 def mask_of(members: Iterable[int]) -> int:
     return sum(1 << member for member in set(members))

@@ -16,10 +16,10 @@ from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.exact import zero_sums
 from qshard.numerics.gf2 import units
-from qshard.state.layout import Layout, conditions_at
-from qshard.state.ownership import Ownership
+from qshard.state.layout import conditions_at
 from qshard.state.shard_format import Grid
 from qshard.state.slices import WHOLE, Slice
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
 
@@ -28,9 +28,10 @@ class DropSweep:
 
     length, scratch_doubles = 1, BATCH_DOUBLES + LANES
 
-    def __init__(self, each: DropPass, layout: Layout, ownership: Ownership) -> None:
+    def __init__(self, each: DropPass, binding: Binding) -> None:
+        layout = binding.layout
         self._kept, self._reached = (conditions_at(c, layout) for c in (each.kept, each.reached))
-        self._layout, self._ownership = layout, ownership
+        self._layout, self._ownership = layout, binding.ownership
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
         scratch, totals = work.team.scratch(self.scratch_doubles), zero_sums(2, work.team.size)

@@ -12,8 +12,8 @@ from qshard.kernels.team import Team, allocate
 from qshard.numerics.exact import to_floats, zero_sums
 from qshard.numerics.gf2 import combine
 from qshard.state.layout import Shape, bits_of, mask_of
-from qshard.sweeps.gates.sweep import bind_gates
 from qshard.sweeps.workspace import Workspace
+from tests.support.binding import bind_full
 from tests.support.gate_sweeps import (
     applied,
     by_axis,
@@ -54,7 +54,7 @@ def run(passes, vectors, angles):
         state[:] = vector[places(layout)]
     for each in passes:
         assert layout[: len(each.lowest)] == each.lowest and bits_of(each.tile, layout) < 1 << 8
-        sweep = bind_gates([each], layout, 8, len(vectors) == 2)
+        sweep = bind_full([each], layout, 8, len(vectors) == 2)
         before = [state.copy() for state in states]
         for first in range(0, 1 << 12, 1 << 8):
 

@@ -9,9 +9,9 @@ from qshard.kernels.team import allocate
 from qshard.model.pauli import PauliSum
 from qshard.numerics.exact import zero_sums
 from qshard.state.layout import Shape, bring_lowest
-from qshard.sweeps.hamiltonian.sweep import bind_hamiltonian
 from qshard.sweeps.workspace import Workspace
 from tests.support import operators
+from tests.support.binding import bind_full
 
 
 @pytest.mark.parametrize("molecular", [False, True])
@@ -38,7 +38,7 @@ def test_signs_from_index_bits_above_31(molecular):
         psi, lam = operators.rearranged(state, natural, local), allocate(1 << 14)
         unused = np.empty(0), zero_sums(0), zero_sums(), None
         work = Workspace(operators.team_of(1), psi, lam, shard, *unused)
-        bind_hamiltonian([each], local + idle, shape, 14).run(work)
+        bind_full([each], local + idle, 14).run(work)
         result += operators.rearranged(lam, local, natural)
 
     assert shard.bit_count() % 2 == 1

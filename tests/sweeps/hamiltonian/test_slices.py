@@ -8,8 +8,8 @@ from qshard.compiler.operators.planner import plan_hamiltonian
 from qshard.numerics.exact import zero_sums
 from qshard.state.layout import Shape, members_of
 from qshard.state.slices import WHOLE, Slice
-from qshard.sweeps.hamiltonian.sweep import bind_hamiltonian
 from qshard.sweeps.workspace import Workspace
+from tests.support.binding import bind_full
 from tests.support.operators import random_layout, random_paulis, team_of
 
 
@@ -25,7 +25,7 @@ def test_a_pass_with_a_partner_in_the_shard(real):
         if not free:
             continue
         fixed, results = 1 << int(rng.choice(free)), []
-        sweep = bind_hamiltonian([each], layout, shape, shape.axes)
+        sweep = bind_full([each], layout, shape.axes)
         for parts in [WHOLE], [Slice(fixed, fixed), Slice(fixed, 0)]:
             lam, energy = before.copy(), zero_sums()
             for part in parts:

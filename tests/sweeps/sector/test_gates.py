@@ -24,7 +24,7 @@ from qshard.placement.sector_walk import sector_layout
 from qshard.state.layout import mask_of, members_of
 from qshard.state.sector import Sector
 from qshard.state.strings import strings
-from qshard.sweeps.sector.binding import Binding
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.gates import sweep
 from qshard.sweeps.sector.gates.direct import DirectSweep
 from tests.support.gate_sweeps import applied, as_doubles, conserving_operation, gradient

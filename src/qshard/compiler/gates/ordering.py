@@ -6,11 +6,8 @@ it moves, and the more pages each peer's block lies on.
 
 from msgspec.structs import replace
 
-from qshard.arithmetic.gate_passes import TilePass
 from qshard.arithmetic.plan import Plan
-from qshard.numerics.gf2 import Basis
 from qshard.placement.global_sets import choose_global_sets
-from qshard.state.layout import mask_of, members_of
 
 
 def ordered_for_remaps(plan: Plan) -> Plan:
@@ -28,18 +25,10 @@ def ordered_for_remaps(plan: Plan) -> Plan:
     for name in reversed(names):
         passes = list(phases[name].passes)
         for index, each in reversed(list(enumerate(passes))):
-            # A tile that is left alone would keep the old order.
-            if isinstance(each, TilePass) and not each.live:
-                order = sorted(_free_axes(each), key=urgency.__getitem__)
-                if order and urgency[order[-1]]:
-                    passes[index] = replace(each, order_after=tuple(order))
+            order = sorted(each.reorderable_axes, key=urgency.__getitem__)
+            if order and urgency[order[-1]]:
+                passes[index] = replace(each, order_after=tuple(order))
             for axis in tops.pop()[-1]:
                 urgency[axis] = len(needs) - len(tops)
         phases[name] = replace(phases[name], passes=tuple(passes))
     return replace(plan, phases=phases)
-
-
-def _free_axes(each: TilePass) -> list[int]:
-    """Those above the lowest that can flip alone without leaving the tile."""
-    tile = Basis(each.source[: each.tile_bits])
-    return [axis for axis in members_of(each.tile & ~mask_of(each.lowest)) if 1 << axis in tile]

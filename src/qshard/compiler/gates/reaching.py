@@ -8,7 +8,7 @@ from itertools import accumulate, pairwise
 
 from msgspec.structs import replace
 
-from qshard.arithmetic.gate_passes import DropPass, GatePass, TilePass, flips_of
+from qshard.arithmetic.gate_passes import DropPass, GatePass, flips_of
 from qshard.arithmetic.reach import reached_by
 from qshard.compiler.gates.coordinates import spans_ahead
 from qshard.compiler.gates.framing import FramedCircuit
@@ -51,7 +51,7 @@ class Reach:
                 yield DropPass(tile=0, global_axes=global_axes, reached=reached, kept=kept)
                 held, rank, reached = span, len(span), kept
             yield replace(each, reached=reached)
-            if isinstance(each, TilePass) and each.live and len(span) < len(held):
+            if each.live and len(span) < len(held):
                 # What lam has in a skipped tile stays put, while the axes change their meaning.
                 held = Basis(held + self._tiles[place].tile).vectors
             global_axes = each.global_axes

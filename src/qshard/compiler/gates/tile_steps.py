@@ -111,7 +111,7 @@ def _steps(gates: list[RealGate], tile_bits: int, register_bits: int) -> Iterato
 def _grouped(gates: Sequence[RealGate], spare: list[int], register_bits: int) -> Iterator[TileStep]:
     """The gates as steps, with plain rotations gathered into register groups."""
     table, pending = string_table(gates), np.arange(len(gates))
-    plain = np.array([getattr(gate, "is_plain_rotation", False) for gate in gates], np.int64)
+    plain = np.array([gate.is_plain_rotation for gate in gates], np.int64)
     while len(pending):
         if plain[pending[0]]:
             window = pending[:_GROUP_WINDOW]

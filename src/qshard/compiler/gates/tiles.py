@@ -5,7 +5,7 @@ from itertools import pairwise
 
 from msgspec.structs import replace
 
-from qshard.arithmetic.gate_passes import DropPass, GatePass, TilePass, reversed_pass
+from qshard.arithmetic.gate_passes import DropPass, GatePass
 from qshard.compiler.gates.coordinates import make_passes
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.gates.framing import FramedCircuit
@@ -43,7 +43,6 @@ def plan_sweep(
         schedule.append(stages[-1][-1])
     passes, memories = make_passes(schedule, lowest, shape.axes, sizes.register_bits, circuit.start)
     first = passes.pop()
-    assert isinstance(first, TilePass)
     passes.append(replace(first, sign=circuit.sign, start=memories[-1].coordinates(circuit.start)))
     if not shape.global_bits:
         return _directed(passes, adjoint)
@@ -62,7 +61,7 @@ def plan_passes(stages: Sequence[Stage], shape: Shape, *, adjoint: bool) -> tupl
 
 def _directed(passes: list[GatePass], adjoint: bool) -> tuple[GatePass, ...]:
     """Passes are planned from the circuit's end."""
-    return tuple(passes) if adjoint else tuple(map(reversed_pass, reversed(passes)))
+    return tuple(passes) if adjoint else tuple(each.reversed() for each in reversed(passes))
 
 
 def _plan_in_place(stage: Stage, shape: Shape, sizes: TileSizes) -> list[GatePass]:

@@ -135,7 +135,7 @@ def _spin_share(found: Excitations, costs: CostModel, entry: int, is_tour: bool)
 
 def _clearing_lam(passes: list[_Applying]) -> tuple[HamiltonianPass, ...]:
     for place, first in enumerate(passes):
-        if isinstance(first, FramePass):
+        if not first.uses_lam:
             continue
         if len(first.lowest) > 1:
             return *passes[:place], replace(first, overwrites=True), *passes[place + 1 :]

@@ -13,7 +13,6 @@ from qshard.arithmetic.gate_passes import DropPass, RealRotation
 from qshard.arithmetic.operations import LoweredCircuit, Rotation, Sign, Superposition
 from qshard.arithmetic.sector_gates import (
     PhasedRotation,
-    SectorDirectPass,
     SectorGatePass,
     SectorSweepPass,
     as_direct_pass,
@@ -96,7 +95,7 @@ def plan_gates(
 
     def best_limits(vectors: int) -> TileLimits:
         large, small = (tile_limits(shape, each // vectors, flips, free) for each in block_bytes)
-        count = sum(isinstance(each, SectorGatePass) for each in passes_within(large))
+        count = sum(not each.exchanged_axes for each in passes_within(large))
         if in_place and count > _IN_PLACE_COST * turns / (1 + bool(free)):
             return in_place
         # Small blocks seldom take fewer than a third more passes.
@@ -134,10 +133,8 @@ def ending_with(
     """Its last stage takes these global axes if it can, which saves the remap to them."""
     ends = (k for k, each in enumerate(forward, 1) if each.global_axes != forward[-1].global_axes)
     start = max(ends, default=0)
-    if not (start and global_axes) or any(
-        not isinstance(each, SectorGatePass) or (each.tile | each.unflipped) & global_axes
-        for each in forward[start:]
-    ):
+    is_allowed = all(each.allows_global(global_axes) for each in forward[start:])
+    if not (start and global_axes and is_allowed):
         return tuple(forward)
     return *forward[:start], *(replace(each, global_axes=global_axes) for each in forward[start:])
 
@@ -191,11 +188,7 @@ def _from_start(
     """Each acts only where the qubits that are still unflipped have their `initial` values."""
     unflipped = ((1 << shape.qubits) - 1) & ~union(spread)
     for each in passes:
-        if isinstance(each, SectorDirectPass):
-            more = unflipped & ~each.fixed
-            yield replace(each, fixed=each.fixed | more, ones=each.ones | (initial & more))
-        else:
-            yield replace(each, unflipped=unflipped, initial=initial & unflipped)
+        yield each.confined(unflipped, initial)
         unflipped &= ~union(rotation.x for rotation in each.rotations)
 
 
@@ -276,7 +269,7 @@ def _reordering_lowest(passes: _Orders, limits: TileLimits) -> Iterator[SectorSw
     """
     lowest: tuple[int, ...] = ()
     for each, order in passes:
-        if not (order and limits.shuffles and isinstance(each, SectorGatePass)):
+        if not (order and limits.shuffles):
             yield each
             continue
         lowest = tuple(takewhile(order.__contains__, lowest))

@@ -1,11 +1,13 @@
 """The rows of the passes that apply gates to the full vector."""
 
 from collections.abc import Iterator
+from typing import Any
 
 from qshard.arithmetic.gate_passes import (
     DenseBlock,
     RealRotation,
     RegisterGroup,
+    StreamPass,
     SubtileGroups,
     TilePass,
 )
@@ -60,17 +62,24 @@ def _rotations(step: object) -> float:
     return 2
 
 
-TILE = Row(
-    work=_tile_work,
-    sent=sends_nothing,
-    scratch_doubles=usual_scratch,
-    coupled_bits=tile_bits,
-    kernels=("qshard.kernels.gates.passes:run_passes",),
-)
-STREAM = Row(
-    work=paired_trip,
-    sent=sent_to_partner,
-    scratch_doubles=usual_scratch,
-    coupled_bits=never_sliced,
-    kernels=(),
-)
+ROWS: list[Row[Any]] = [
+    Row(
+        kind=TilePass,
+        sweep="qshard.sweeps.gates.tiled:TiledSweep",
+        shares_sweep=True,
+        work=_tile_work,
+        sent=sends_nothing,
+        scratch_doubles=usual_scratch,
+        coupled_bits=tile_bits,
+        kernels=("qshard.kernels.gates.passes:run_passes",),
+    ),
+    Row(
+        kind=StreamPass,
+        sweep="qshard.sweeps.gates.streamed:StreamedSweep",
+        work=paired_trip,
+        sent=sent_to_partner,
+        scratch_doubles=usual_scratch,
+        coupled_bits=never_sliced,
+        kernels=(),
+    ),
+]

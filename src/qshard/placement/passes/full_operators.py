@@ -1,6 +1,14 @@
 """The rows of the passes that apply an operator to the full vector, or measure it."""
 
-from qshard.arithmetic.operator_passes import ClearPass, ElectronPass, FramePass, PauliPass
+from typing import Any
+
+from qshard.arithmetic.operator_passes import (
+    ClearPass,
+    DensityPass,
+    ElectronPass,
+    FramePass,
+    PauliPass,
+)
 from qshard.placement.costs import WorkCounts
 from qshard.placement.passes.full_gates import paired_trip, sent_to_partner, tile_bits
 from qshard.placement.passes.row import (
@@ -34,38 +42,53 @@ def _electron_work(each: ElectronPass, site: Site) -> WorkCounts:
     yield "excitations", excitations * site.holdings.doubles
 
 
-CLEAR = Row(
-    work=one_trip,
-    sent=sends_nothing,
-    scratch_doubles=usual_scratch,
-    coupled_bits=_bits_of_clearing,
-    kernels=(),
-)
-FRAME = Row(
-    work=_frame_work,
-    sent=sends_nothing,
-    scratch_doubles=usual_scratch,
-    coupled_bits=tile_bits,
-    kernels=("qshard.kernels.gates.passes:run_passes",),
-)
-PAULI = Row(
-    work=_pauli_work,
-    sent=sent_to_partner,
-    scratch_doubles=usual_scratch,
-    coupled_bits=tile_bits,
-    kernels=("qshard.kernels.hamiltonian.paulis:apply_paulis",),
-)
-ELECTRON = Row(
-    work=_electron_work,
-    sent=sends_nothing,
-    scratch_doubles=usual_scratch,
-    coupled_bits=tile_bits,
-    kernels=("qshard.kernels.hamiltonian.electrons:apply_excitations",),
-)
-DENSITY = Row(
-    work=paired_trip,
-    sent=sent_to_partner,
-    scratch_doubles=usual_scratch,
-    coupled_bits=never_sliced,
-    kernels=("qshard.kernels.hamiltonian.correlators:measure_correlators",),
-)
+ROWS: list[Row[Any]] = [
+    Row(
+        kind=ClearPass,
+        sweep="qshard.sweeps.clearing:ClearSweep",
+        work=one_trip,
+        sent=sends_nothing,
+        scratch_doubles=usual_scratch,
+        coupled_bits=_bits_of_clearing,
+        kernels=(),
+    ),
+    Row(
+        kind=FramePass,
+        sweep="qshard.sweeps.hamiltonian.frames:FrameSweep",
+        work=_frame_work,
+        sent=sends_nothing,
+        scratch_doubles=usual_scratch,
+        coupled_bits=tile_bits,
+        kernels=("qshard.kernels.gates.passes:run_passes",),
+    ),
+    Row(
+        kind=PauliPass,
+        sweep="qshard.sweeps.hamiltonian.paulis:PauliSweep",
+        shares_sweep=True,
+        work=_pauli_work,
+        sent=sent_to_partner,
+        scratch_doubles=usual_scratch,
+        coupled_bits=tile_bits,
+        kernels=("qshard.kernels.hamiltonian.paulis:apply_paulis",),
+    ),
+    Row(
+        kind=ElectronPass,
+        sweep="qshard.sweeps.hamiltonian.electrons:ElectronSweep",
+        shares_sweep=True,
+        work=_electron_work,
+        sent=sends_nothing,
+        scratch_doubles=usual_scratch,
+        coupled_bits=tile_bits,
+        kernels=("qshard.kernels.hamiltonian.electrons:apply_excitations",),
+    ),
+    Row(
+        kind=DensityPass,
+        sweep="qshard.sweeps.hamiltonian.density:DensitySweep",
+        shares_sweep=True,
+        work=paired_trip,
+        sent=sent_to_partner,
+        scratch_doubles=usual_scratch,
+        coupled_bits=never_sliced,
+        kernels=("qshard.kernels.hamiltonian.correlators:measure_correlators",),
+    ),
+]

@@ -138,15 +138,22 @@ class PassSetting(NamedTuple):
     threads: int
 
 
-@dataclass(frozen=True, kw_only=True)
+@dataclass(frozen=True, kw_only=True, eq=False)
 class Row(Generic[P]):
-    """All that planning knows about one kind of pass."""
+    """One kind of pass: its stored type, what runs it, what it costs and how it may be placed."""
 
+    kind: type[P]
+    sweep: str
+    """As "module:name", what makes its `Sweep` from a pass and a `Binding`."""
+    shares_sweep: bool = False
+    """Whether `sweep` takes a list of all consecutive passes of this kind instead."""
     work: Callable[[P, Site], WorkCounts]
     sent: Callable[[P, Site, Routes], Iterable[Transmission]]
     """By the pass itself, beside any remap before it."""
     scratch_doubles: Callable[[P, PassSetting], int]
     """For all threads of the fullest rank, if the usual few MiB a thread may not be enough."""
+    scratch_by_rank: Callable[[P, PassSetting], list[int]] | None = None
+    """The same for each rank of a sector, if some need much less."""
     coupled_bits: Callable[[P, Site], int]
     """Those that no slice may fix. With a global one among them the pass is not sliced at all."""
     kernels: tuple[str, ...]

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from itertools import accumulate
 from math import comb
 from operator import mul
+from typing import Any
 
 import numpy as np
 
@@ -120,19 +121,26 @@ def _coupled_bits(each: SectorGatePass, site: Site) -> int:
     return bits_of(each.tile, site.layout) | adjacent
 
 
-GATES = Row(
-    work=_work,
-    sent=sends_nothing,
-    scratch_doubles=_scratch_doubles,
-    coupled_bits=_coupled_bits,
-    kernels=("qshard.kernels.sector.gates.passes:run_gate_passes",),
-    lane_bits=4,  # beside the adjacent columns
-    lanes_share_labels=True,
-)
-DIRECT = Row(
-    work=_direct_work,
-    sent=_sent_directly,
-    scratch_doubles=_direct_scratch,
-    coupled_bits=never_sliced,
-    kernels=(),
-)
+ROWS: list[Row[Any]] = [
+    Row(
+        kind=SectorGatePass,
+        sweep="qshard.sweeps.sector.gates.sweep:SectorGateSweep",
+        shares_sweep=True,
+        work=_work,
+        sent=sends_nothing,
+        scratch_doubles=_scratch_doubles,
+        coupled_bits=_coupled_bits,
+        kernels=("qshard.kernels.sector.gates.passes:run_gate_passes",),
+        lane_bits=4,  # beside the adjacent columns
+        lanes_share_labels=True,
+    ),
+    Row(
+        kind=SectorDirectPass,
+        sweep="qshard.sweeps.sector.gates.direct:DirectSweep",
+        work=_direct_work,
+        sent=_sent_directly,
+        scratch_doubles=_direct_scratch,
+        coupled_bits=never_sliced,
+        kernels=(),
+    ),
+]

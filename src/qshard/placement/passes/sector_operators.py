@@ -2,10 +2,12 @@
 
 from collections.abc import Iterator
 from math import comb
+from typing import Any
 
 import numpy as np
 
 from qshard.arithmetic.pair_cores import core_classes
+from qshard.arithmetic.sector_density import SectorDensityPass
 from qshard.arithmetic.sector_molecular import (
     LocalSpinPass,
     OppositeSpinPass,
@@ -130,7 +132,7 @@ def _same_spin_scratch(each: SameSpinPass, setting: PassSetting) -> int:
     return 2 * panel * local_panels(setting.threads, panel)
 
 
-def same_spin_scratch_by_rank(each: SameSpinPass, setting: PassSetting) -> list[int]:
+def _same_spin_scratch_by_rank(each: SameSpinPass, setting: PassSetting) -> list[int]:
     """Panels are dealt out from rank 0 on. If they are few, the last ranks only lend pieces."""
     ownership, most = setting.ownership, _same_spin_scratch(each, setting)
     doubles, stored = [most] * ownership.ranks, ownership.sector
@@ -149,10 +151,12 @@ def same_spin_scratch_by_rank(each: SameSpinPass, setting: PassSetting) -> list[
     return doubles
 
 
-def _same_spin_bits(each: SameSpinPass | LocalSpinPass, site: Site) -> int:
-    """Those of its side, unless it borrows panels."""
-    if isinstance(each, SameSpinPass) and _streamed_bits(each, site.ownership):
-        return ALL_BITS
+def _same_spin_bits(each: SameSpinPass, site: Site) -> int:
+    """Return the bits of its side, or all if it borrows panels."""
+    return ALL_BITS if _streamed_bits(each, site.ownership) else _side_bits(each, site)
+
+
+def _side_bits(each: SameSpinPass | LocalSpinPass, site: Site) -> int:
     return site.holdings.stored.row_mask if each.on_rows else site.holdings.stored.column_mask
 
 
@@ -235,48 +239,66 @@ def _flipped_bits(each: SectorPauliPass, site: Site) -> int:
     return flipped | site.holdings.stored.column_mask
 
 
-OPPOSITE_SPIN = Row(
-    work=_opposite_spin_work,
-    sent=sends_nothing,
-    scratch_doubles=_opposite_spin_scratch,
-    coupled_bits=_tile_bits,
-    kernels=("qshard.kernels.sector.molecular.opposite_spins:apply_opposite_spins",),
-    lane_bits=_LANE_BITS,
-)
-SAME_SPIN = Row(
-    work=_same_spin_work,
-    sent=_same_spin_sent,
-    scratch_doubles=_same_spin_scratch,
-    coupled_bits=_same_spin_bits,
-    kernels=("qshard.kernels.sector.molecular.same_spin:apply_same_spin",),
-    lane_bits=_LANE_BITS,
-)
-LOCAL_SPIN = Row(
-    work=_local_spin_work,
-    sent=sends_nothing,
-    scratch_doubles=_local_spin_scratch,
-    coupled_bits=_same_spin_bits,
-    kernels=SAME_SPIN.kernels,
-    lane_bits=_LANE_BITS + 2,  # Its threads cannot share a panel, so each needs one.
-)
-PAIR = Row(
-    work=_pair_work,
-    sent=_pair_sent,
-    scratch_doubles=_pair_scratch,
-    coupled_bits=never_sliced,
-    kernels=("qshard.kernels.sector.molecular.pairs:apply_pairs",),
-)
-PAULI = Row(
-    work=_pauli_work,
-    sent=_pauli_sent,
-    scratch_doubles=usual_scratch,
-    coupled_bits=_flipped_bits,
-    kernels=("qshard.kernels.sector.paulis:apply_sector_paulis",),
-)
-DENSITY = Row(
-    work=one_trip,
-    sent=sends_nothing,
-    scratch_doubles=usual_scratch,
-    coupled_bits=never_sliced,
-    kernels=("qshard.kernels.sector.density:add_densities",),
-)
+ROWS: list[Row[Any]] = [
+    Row(
+        kind=OppositeSpinPass,
+        sweep="qshard.sweeps.sector.molecular.opposite_spins:OppositeSpinSweep",
+        shares_sweep=True,
+        work=_opposite_spin_work,
+        sent=sends_nothing,
+        scratch_doubles=_opposite_spin_scratch,
+        coupled_bits=_tile_bits,
+        kernels=("qshard.kernels.sector.molecular.opposite_spins:apply_opposite_spins",),
+        lane_bits=_LANE_BITS,
+    ),
+    Row(
+        kind=SameSpinPass,
+        sweep="qshard.sweeps.sector.molecular.same_spin:bind_same_spin",
+        work=_same_spin_work,
+        sent=_same_spin_sent,
+        scratch_doubles=_same_spin_scratch,
+        scratch_by_rank=_same_spin_scratch_by_rank,
+        coupled_bits=_same_spin_bits,
+        kernels=("qshard.kernels.sector.molecular.same_spin:apply_same_spin",),
+        lane_bits=_LANE_BITS,
+    ),
+    Row(
+        kind=LocalSpinPass,
+        sweep="qshard.sweeps.sector.molecular.same_spin:bind_local_spin",
+        work=_local_spin_work,
+        sent=sends_nothing,
+        scratch_doubles=_local_spin_scratch,
+        coupled_bits=_side_bits,
+        kernels=("qshard.kernels.sector.molecular.same_spin:apply_same_spin",),
+        lane_bits=_LANE_BITS + 2,  # Its threads cannot share a panel, so each needs one.
+    ),
+    Row(
+        kind=PairPass,
+        sweep="qshard.sweeps.sector.molecular.pairs:PairSweep",
+        work=_pair_work,
+        sent=_pair_sent,
+        scratch_doubles=_pair_scratch,
+        coupled_bits=never_sliced,
+        kernels=("qshard.kernels.sector.molecular.pairs:apply_pairs",),
+    ),
+    Row(
+        kind=SectorPauliPass,
+        sweep="qshard.sweeps.sector.paulis:SectorPauliSweep.of",
+        shares_sweep=True,
+        work=_pauli_work,
+        sent=_pauli_sent,
+        scratch_doubles=usual_scratch,
+        coupled_bits=_flipped_bits,
+        kernels=("qshard.kernels.sector.paulis:apply_sector_paulis",),
+    ),
+    Row(
+        kind=SectorDensityPass,
+        sweep="qshard.sweeps.sector.density:SectorDensitySweep",
+        shares_sweep=True,
+        work=one_trip,
+        sent=sends_nothing,
+        scratch_doubles=usual_scratch,
+        coupled_bits=never_sliced,
+        kernels=("qshard.kernels.sector.density:add_densities",),
+    ),
+]

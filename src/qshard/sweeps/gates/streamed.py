@@ -9,8 +9,9 @@ from qshard.arrays import Floats
 from qshard.kernels.gates.streaming import stream_rotation
 from qshard.numerics.exact import LIMBS
 from qshard.numerics.seals import unchanged
-from qshard.state.layout import Layout, bits_of
+from qshard.state.layout import bits_of
 from qshard.state.slices import WHOLE, Slice
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.gates.factors import RotationFactors
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -21,8 +22,8 @@ class StreamedSweep:
     scratch_doubles = LIMBS
     length = 1
 
-    def __init__(self, each: StreamPass, layout: Layout, adjoint: bool) -> None:
-        rotation = each.rotation
+    def __init__(self, each: StreamPass, binding: Binding) -> None:
+        rotation, layout, adjoint = each.rotation, binding.layout, binding.is_adjoint
         masks = [bits_of(rotation.x, layout), bits_of(rotation.z, layout)]
         self._turn = np.array([*masks, 0, rotation.angle], np.int64)
         conditions = [(bits_of(mask, layout), value) for mask, value in rotation.conditions]

@@ -15,6 +15,7 @@ from qshard.kernels.vector import LANE_BITS, LANES
 from qshard.numerics import gf2
 from qshard.numerics.gf2 import Basis, combine, dot, restrict, units
 from qshard.state.layout import Layout
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.gates.copies import copy_table, strides
 from qshard.sweeps.gates.factors import RotationFactors
 from qshard.sweeps.gates.launch import GateSweep
@@ -29,11 +30,10 @@ _DENSE_SUBTILE_RANK = 7
 class TiledSweep(GateSweep):
     """Consecutive tile passes, bound to a layout."""
 
-    def __init__(
-        self, passes: Sequence[TilePass], layout: Layout, shard_bits: int, adjoint: bool
-    ) -> None:
+    def __init__(self, passes: Sequence[TilePass], binding: Binding) -> None:
+        shard_bits, adjoint = binding.shard_bits, binding.is_adjoint
         vectors = 1 + adjoint
-        builder = _TileTables(layout, shard_bits, vectors)
+        builder = _TileTables(binding.layout, shard_bits, vectors)
         rows = np.array([builder.add_pass(each) for each in passes])
         tables = (
             rows,

@@ -12,6 +12,7 @@ from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import extract_bits
 from qshard.state.layout import Layout
 from qshard.state.slices import WHOLE, Slice
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.hamiltonian.rows import ODD_LANES, RowSweep, describe, lanes_and_rows
 from qshard.sweeps.workspace import Workspace
 
@@ -19,11 +20,12 @@ from qshard.sweeps.workspace import Workspace
 class DensitySweep(RowSweep):
     """Consecutive density passes, bound to a layout."""
 
-    def __init__(self, passes: Sequence[DensityPass], layout: Layout, shard_bits: int) -> None:
+    def __init__(self, passes: Sequence[DensityPass], binding: Binding) -> None:
+        layout = binding.layout
         sizes = [len(each.correlators) for each in passes]
         spans = (range(*bounds) for bounds in pairwise(accumulate(sizes, initial=0)))
         rows = [describe(each, layout, span) for each, span in zip(passes, spans, strict=True)]
-        super().__init__(rows, shard_bits)
+        super().__init__(rows, binding.shard_bits)
         self._table = np.vstack([_table_of(each, layout) for each in passes])
         tile_bits = max(each.tile.bit_count() for each in passes)
         self.scratch_doubles = kernel.scratch_for(tile_bits, max(sizes))

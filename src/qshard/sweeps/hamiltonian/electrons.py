@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from qshard.arithmetic.operator_passes import ElectronPass
 from qshard.kernels.hamiltonian import electrons as kernel
 from qshard.kernels.hamiltonian.multiply import ROW
-from qshard.state.layout import Layout
 from qshard.state.slices import WHOLE, Slice
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.hamiltonian.electron_tables import ElectronTableBuilder
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -17,8 +17,8 @@ _SMALLEST_PART_ROWS = 256
 class ElectronSweep:
     """Consecutive electron passes, bound to a layout."""
 
-    def __init__(self, passes: Sequence[ElectronPass], layout: Layout, shard_bits: int) -> None:
-        tables = ElectronTableBuilder(layout, shard_bits)
+    def __init__(self, passes: Sequence[ElectronPass], binding: Binding) -> None:
+        tables = ElectronTableBuilder(binding.layout, binding.shard_bits)
         for each in passes:
             tables.add(each)
         self._tables = tables.arrays()

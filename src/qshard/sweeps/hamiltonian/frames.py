@@ -6,8 +6,9 @@ from qshard.arithmetic.gate_passes import TilePass
 from qshard.arithmetic.operator_passes import FramePass
 from qshard.arithmetic.slicing import touched_bits
 from qshard.numerics.gf2 import restrict, units
-from qshard.state.layout import Layout, bits_of
+from qshard.state.layout import bits_of
 from qshard.state.slices import WHOLE, Slice
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.gates.tiled import TiledSweep
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -17,8 +18,9 @@ class FrameSweep:
 
     length = 1
 
-    def __init__(self, each: FramePass, layout: Layout, shard_bits: int) -> None:
-        tile = touched_bits(each, layout, shard_bits)
+    def __init__(self, each: FramePass, binding: Binding) -> None:
+        layout = binding.layout
+        tile = touched_bits(each, layout, binding.shard_bits)
         source = units(tile) + units(((1 << len(layout)) - 1) & ~tile)
         rows = [bits_of(each.parities[axis], layout) for axis in each.layout_after(layout)]
         copy = TilePass(
@@ -28,7 +30,7 @@ class FrameSweep:
             source=tuple(source),
             target=tuple(restrict(bit, rows) for bit in source),
         )
-        self._sweep = TiledSweep([copy], tuple(range(len(layout))), shard_bits, adjoint=False)
+        self._sweep = TiledSweep([copy], binding._replace(layout=tuple(range(len(layout)))))
         self._moves_lam = each.moves_lam
         self.scratch_doubles = self._sweep.scratch_doubles
 

@@ -13,6 +13,7 @@ from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import extract_bits, parities
 from qshard.state.layout import Layout, mask_of, members_of
 from qshard.state.slices import Slice
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.hamiltonian.rows import ODD_LANES, RowSweep, describe, lanes_and_rows
 from qshard.sweeps.workspace import Workspace
 
@@ -20,10 +21,11 @@ from qshard.sweeps.workspace import Workspace
 class PauliSweep(RowSweep):
     """Consecutive Pauli passes, bound to a layout."""
 
-    def __init__(self, passes: Sequence[PauliPass], layout: Layout, shard_bits: int) -> None:
+    def __init__(self, passes: Sequence[PauliPass], binding: Binding) -> None:
+        layout = binding.layout
         tables = _PauliTables(layout)
         rows = [describe(each, layout, tables.add(each), each.overwrites) for each in passes]
-        super().__init__(rows, shard_bits)
+        super().__init__(rows, binding.shard_bits)
         self._tables = tables.arrays()
         self.scratch_doubles = kernel.scratch_for(max(each.tile.bit_count() for each in passes))
 

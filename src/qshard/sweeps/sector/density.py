@@ -19,8 +19,8 @@ from qshard.state.layout import members_of
 from qshard.state.sector_format import Matrix
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import labels_of, strings
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.density_totals import DensityTotals, check_added
-from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
 _TICKET_LINES = 512

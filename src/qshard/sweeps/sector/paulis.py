@@ -22,7 +22,7 @@ from qshard.state.sector import Sector
 from qshard.state.sector_format import Labelling, Matrix, SectorFormat
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings, strings_by_label
-from qshard.sweeps.sector.binding import Binding
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.borrowing import RoundMemory, borrow
 from qshard.sweeps.sector.pauli_rounds import Fetch, Rounds
 from qshard.sweeps.sector.pauli_tables import PauliTables

@@ -113,7 +113,7 @@ class _BlockPlanner:
             planned.tour.widened, planned.pairs, *planned.spins, strict=True
         ):
             opposite = [each for pair in pairs for each in self._terms.passes(pair)]
-            middle = len(opposite) if isinstance(row, LocalSpinPass) else len(opposite) // 2
+            middle = len(opposite) if row and row.tile else len(opposite) // 2
             own = [column, *opposite[:middle], row, *opposite[middle:]]
             passes: list[MolecularPass | ClearPass] = [each for each in own if each]
             if not found:  # The moves that the first block needs come while lam is not in use.

@@ -36,9 +36,8 @@ from qshard.state.layout import bits_of
 from qshard.state.sector_format import Labelling
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import label_of, labels_of, strings
-from qshard.sweeps.chain import Chain
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.gates.factors import RotationFactors
-from qshard.sweeps.sector.binding import Binding
 from qshard.sweeps.sector.borrowing import RoundMemory, Transfer, borrow
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -67,10 +66,6 @@ class _Half(NamedTuple):
     def in_round(self, number: int, rounds: int) -> "_Half":
         own = slice(*(len(self.rows) * each // rounds for each in (number, number + 1)))
         return self._replace(rows=self.rows[own], row_signs=self.row_signs[own])
-
-
-def bind_direct(passes: Sequence[SectorDirectPass], binding: Binding) -> Chain:
-    return Chain(DirectSweep(each, binding) for each in passes)
 
 
 class DirectSweep:

@@ -32,7 +32,7 @@ from qshard.state.blocks import adjacent_columns, block_classes, largest_block
 from qshard.state.layout import Layout, bits_of, members_of
 from qshard.state.ownership import Ownership
 from qshard.state.slices import WHOLE, Slice
-from qshard.sweeps.sector.binding import Binding
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.gates.factors import PhasedFactors
 from qshard.sweeps.sector.gates.pairs import PatternSide, RotationTables
 from qshard.sweeps.tables import GrowingTable

@@ -13,7 +13,7 @@ from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import bits_of, mask_of, members_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import label_of
-from qshard.sweeps.sector.binding import Binding
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.molecular.opposite_tables import OppositeTableBuilder
 from qshard.sweeps.tables import GrowingTable
 from qshard.sweeps.workspace import ALL_PASSES, Workspace

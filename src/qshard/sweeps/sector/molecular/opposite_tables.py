@@ -16,7 +16,7 @@ from qshard.numerics.components import connected_classes
 from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import mask_of, members_of
 from qshard.state.strings import labels_of
-from qshard.sweeps.sector.binding import Binding
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.tables import GrowingTable, aligned
 
 

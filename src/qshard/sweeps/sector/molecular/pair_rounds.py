@@ -14,7 +14,7 @@ from qshard.kernels.vector import LANES
 from qshard.numerics.bit_tables import bit_counts, deposit_bits
 from qshard.placement.streaming import borrowed_rows
 from qshard.state.strings import strings
-from qshard.sweeps.sector.binding import Binding
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.borrowing import Transfer
 from qshard.sweeps.sector.molecular.pair_tables import ColumnPart, additions_of
 from qshard.sweeps.sector.molecular.sides import bound_sides

@@ -1,6 +1,5 @@
 """The kernel calls and exchanges that apply a `PairPass`."""
 
-from collections.abc import Sequence
 from functools import partial
 
 import numpy as np
@@ -13,21 +12,16 @@ from qshard.kernels.sector.molecular.pairs import apply_pairs, move_pieces, scra
 from qshard.numerics.seals import sealed_cache
 from qshard.placement.streaming import Results
 from qshard.state.slices import WHOLE, Slice
-from qshard.sweeps.chain import Chain
-from qshard.sweeps.sector.binding import Binding
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.borrowing import RoundMemory, borrow
 from qshard.sweeps.sector.molecular.opposite_spins import WORK_FOR_A_THREAD
 from qshard.sweeps.sector.molecular.pair_rounds import JobDealer, PairRound
 from qshard.sweeps.sector.molecular.pair_tables import PairTableBuilder, PairWeights, pair_weights
 from qshard.sweeps.sector.molecular.sides import bound_sides
-from qshard.sweeps.workspace import ALL_PASSES, Sweep, Workspace
+from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
 _COPY_WORK = 32
 """Copying a double takes as long as so many multiply-adds."""
-
-
-def bind_pairs(passes: Sequence[PairPass], binding: Binding) -> Sweep:
-    return Chain(PairSweep(each, binding) for each in passes)
 
 
 class PairSweep:

@@ -14,7 +14,7 @@ from qshard.placement.streaming import Borrowing, borrowed_panels
 from qshard.state.layout import mask_of, members_of
 from qshard.state.sector_format import Matrix
 from qshard.state.slices import WHOLE, Slice
-from qshard.sweeps.sector.binding import Binding
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.borrowing import Transfer
 from qshard.sweeps.sector.molecular.sides import LocalStrings, bound_sides, local_strings
 

@@ -1,6 +1,6 @@
 """The kernel calls and exchanges that apply all terms within one spin."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from math import ceil, comb
 
 import numpy as np
@@ -18,8 +18,7 @@ from qshard.placement.streaming import Results, is_shared_panel, local_panels
 from qshard.state.layout import bits_of, mask_of, members_of
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
-from qshard.sweeps.chain import Chain
-from qshard.sweeps.sector.binding import Binding
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.borrowing import RoundMemory, TeamMemory, borrow, team_memory
 from qshard.sweeps.sector.molecular.opposite_spins import WORK_FOR_A_THREAD
 from qshard.sweeps.sector.molecular.panels import PanelDealer, PanelSchedule
@@ -40,8 +39,22 @@ _LEAST_BUSY = 0.8
 """Threads take whole streamed panels only if that keeps this share of them busy."""
 
 
-def bind_same_spin(passes: Sequence[SameSpinPass | LocalSpinPass], binding: Binding) -> Sweep:
-    return Chain(SameSpinSweep(each, binding) for each in passes)
+def bind_same_spin(each: SameSpinPass, binding: Binding) -> Sweep:
+    """Build one product for each count of the side's electrons."""
+    side, products = bound_sides(binding)[each.on_rows], []
+    for electrons in _electron_counts(each.on_rows, binding):
+        header, tables, uses = _side_tables(each, binding, electrons)
+        dealer = PanelDealer(binding, each.on_rows, electrons)
+        order = order_cores(len(side.local_axes + side.global_axes), electrons, side.order)
+        weights = weights_of(each, electrons, side)
+        products.append(_Product(header, tables, order, weights, uses, dealer))
+    return SameSpinSweep(products, each.on_rows, binding)
+
+
+def bind_local_spin(each: LocalSpinPass, binding: Binding) -> Sweep:
+    counts = _electron_counts(each.on_rows, binding)
+    products = [product for count in counts for product in _local_products(each, binding, count)]
+    return SameSpinSweep(products, each.on_rows, binding)
 
 
 class SameSpinSweep:
@@ -50,13 +63,9 @@ class SameSpinSweep:
     length = 1
     scratch_doubles = SCRATCH_DOUBLES
 
-    def __init__(self, each: SameSpinPass | LocalSpinPass, binding: Binding) -> None:
-        self._other_shift = 0 if each.on_rows else binding.format.column_bits
-        self._products = [
-            product
-            for electrons in sorted({pair[not each.on_rows] for pair in binding.format.counts})
-            for product in _products(each, binding, electrons)
-        ]
+    def __init__(self, products: list["_Product"], on_rows: bool, binding: Binding) -> None:
+        self._other_shift = 0 if on_rows else binding.format.column_bits
+        self._products = products
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
         lanes = Slice(part.fixed >> self._other_shift, part.value >> self._other_shift)
@@ -64,10 +73,14 @@ class SameSpinSweep:
             product.run(work, lanes)
 
 
-def _products(
+def _electron_counts(on_rows: bool, binding: Binding) -> list[int]:
+    return sorted({pair[not on_rows] for pair in binding.format.counts})
+
+
+def _side_tables(
     each: SameSpinPass | LocalSpinPass, binding: Binding, electrons: int
-) -> Iterator["_Product"]:
-    """A local pass has one for each prefix of its side, whose axes are all spectators."""
+) -> tuple[Ints, tuple[NDArray[np.integer], ...], float]:
+    """Return the kernel's header and tables, and a weight's products for each amplitude."""
     side, other = bound_sides(binding)[:: -1 if each.on_rows else 1]
     axes, header = sorted(side.local_axes + side.global_axes), np.zeros(at.FORMAT_WORDS, np.int64)
     header[at.ON_ROWS], header[at.PLANES] = each.on_rows, binding.format.planes
@@ -82,14 +95,14 @@ def _products(
     products = (
         comb(electrons, 2) * comb(len(axes) - electrons + 2, 2) / max(1, comb(len(axes), 2)) ** 2
     )
-    if isinstance(each, SameSpinPass):
-        dealer = PanelDealer(binding, each.on_rows, electrons)
-        order, weights = (
-            order_cores(len(axes), electrons, side.order),
-            weights_of(each, electrons, side),
-        )
-        yield _Product(header, tables, order, weights, products, dealer)
-        return
+    return header, tables, products
+
+
+def _local_products(each: LocalSpinPass, binding: Binding, electrons: int) -> Iterator["_Product"]:
+    """Yield a product for each prefix of the pass's side, whose axes are all spectators."""
+    side = bound_sides(binding)[each.on_rows]
+    axes = sorted(side.local_axes + side.global_axes)
+    header, tables, products = _side_tables(each, binding, electrons)
     header[at.TILE] = tile = bits_of(int(np.bitwise_or.reduce(each.pairs)), tuple(axes))
     local = [axes.index(axis) for axis in side.local_axes if not (tile >> axes.index(axis)) & 1]
     counts = range(min(len(local), electrons - 2) + 1)

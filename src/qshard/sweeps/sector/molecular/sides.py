@@ -13,7 +13,7 @@ from qshard.numerics.seals import sealed_cache
 from qshard.state.sector_format import Matrix
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import label_of, labels_of, numbers_of, strings, strings_by_label
-from qshard.sweeps.sector.binding import Binding
+from qshard.sweeps.binding import Binding
 from qshard.sweeps.tables import GrowingTable
 
 

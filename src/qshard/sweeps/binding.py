@@ -1,4 +1,4 @@
-"""What a sweep of a sector is built for."""
+"""What a sweep is built for."""
 
 from typing import NamedTuple
 
@@ -15,7 +15,12 @@ class Binding(NamedTuple):
     shape: Shape
     """As planned. The placement may have other numbers of global bits, which `format` gives."""
     ownership: Ownership
-    is_adjoint: bool
+    is_adjoint: bool = False
+
+    @property
+    def shard_bits(self) -> int:
+        assert not self.ownership.sector, "a pass for the full vector is in a sector's plan"
+        return self.ownership.shard_bits
 
     @property
     def format(self) -> SectorFormat:

@@ -1,0 +1,24 @@
+"""Zeroes lam, on either storage."""
+
+from qshard.arithmetic.operator_passes import (
+    ClearPass,
+)
+from qshard.kernels.state.sums import clear
+from qshard.state.slices import WHOLE, Slice
+from qshard.sweeps.binding import Binding
+from qshard.sweeps.workspace import ALL_PASSES, Workspace
+
+
+class ClearSweep:
+    """The sweep of a `ClearPass`."""
+
+    scratch_doubles = 0
+    length = 1
+
+    def __init__(self, each: ClearPass, binding: Binding) -> None:
+        """Build nothing, since clearing needs no tables."""
+
+    def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
+        """Until now lam was not in use, so the first slice can clear it for all."""
+        if work.lam is not None and part.value == 0:
+            work.team.run(clear, work.lam, threads=1 + (len(work.lam) >> 19))
