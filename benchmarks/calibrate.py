@@ -27,6 +27,7 @@ from qshard.api.probing import speed_problem
 from qshard.arithmetic.plan import Plan
 from qshard.compiler.planner import make_plan
 from qshard.placement import rates
+from qshard.placement.planned_rates import PLANNED_RATES
 
 FITTED = [
     ("ladder-38", 512),
@@ -93,12 +94,14 @@ def main() -> None:
         print(name, json.dumps(summary(step)), f"processor {core_s:.2f}, refitted {refitted:.2f}")
     print(json.dumps(fitted))
     if options.write:
-        path = Path(rates.__file__)
-        path.write_text(
-            re.sub(
-                r'"(.+)": .+,', lambda line: f'"{line[1]}": {fitted[line[1]]},', path.read_text()
-            )
-        )
+        write(fitted, Path(rates.__file__))
+
+
+def write(fitted: dict[str, float], path: Path) -> None:
+    """Put the rates that differ from the planner's into the table in this file."""
+    changed = {kind: rate for kind, rate in fitted.items() if rate != PLANNED_RATES[kind]}
+    table = json.dumps(changed, indent=4).replace("\n}", ",\n}")
+    path.write_text(re.sub(r"\{[^}]*\}", table, path.read_text()))
 
 
 def fit(steps: list[list[Timed]]) -> dict[str, float]:

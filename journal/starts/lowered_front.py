@@ -7,11 +7,11 @@ from msgspec.structs import replace
 from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
 from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.lowering.conservation import conserved_sets, conserves
+from qshard.compiler.lowering.starts.pair_gates import of_operation
+from qshard.compiler.lowering.starts.preparing import conserving_gates
+from qshard.compiler.lowering.starts.product_state import NotSparseError, ProductState
+from qshard.compiler.lowering.starts.sparse_state import SparseState
 from qshard.compiler.lowering.symbolic import is_real, support
-from qshard.compiler.starts.pair_gates import of_operation
-from qshard.compiler.starts.preparing import conserving_gates
-from qshard.compiler.starts.product_state import NotSparseError, ProductState
-from qshard.compiler.starts.sparse_state import SparseState
 from qshard.model.circuit import Circuit
 
 

@@ -8,8 +8,8 @@ import pytest
 
 import qshard
 from qshard.compiler.lowering.lower import lower
+from qshard.compiler.lowering.starts import opening, product_state
 from qshard.compiler.planner import Planner
-from qshard.compiler.starts import opening, product_state
 from qshard.model import reference
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem

@@ -17,17 +17,17 @@ from qshard.compiler.closing import lower_problem
 from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
 from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles, steepest_slope
 from qshard.compiler.lowering.lower import lower, lower_whole
+from qshard.compiler.lowering.starts.loading import with_loaded_start, with_normalised_start
 from qshard.compiler.pool import (
     followed_by,
-    plan_pool,
     pool_rotations,
     tapered_pool,
     with_open_pool,
     with_pool,
 )
+from qshard.compiler.screening import plan_pool
 from qshard.compiler.sector.planner import with_sector_phases
 from qshard.compiler.splits import full_splits, promising_splits
-from qshard.compiler.starts.loading import with_loaded_start, with_normalised_start
 from qshard.compiler.storage import sector_shapes, worthwhile_sector
 from qshard.compiler.tapering.circuits import NotTapered, tapered_circuit
 from qshard.compiler.tapering.operators import leaving_terms, with_tapered_operators
@@ -35,6 +35,7 @@ from qshard.compiler.tapering.search import find_tapering
 from qshard.errors import InputError
 from qshard.model.problem import Problem
 from qshard.placement.placement import cost, place, quickest
+from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import MIN_SHARD_QUBITS, Layout, Shape
 from qshard.state.sector import Storage
 from qshard.state.tapering import Tapering
@@ -143,16 +144,17 @@ class Planner:
         return find_tapering(circuit, only_z=bool(self.problem.density_matrices))
 
     def plan(self, ranks: int) -> Plan:
-        """The one whose step is quickest at the prices of `PLANNED`."""
+        """Return the plan whose step is quickest at `PLANNED` and `PLANNED_RATES`."""
         shapes = promising_splits(self.shapes(ranks), ranks, self.loaded.operations, self.vectors)
         plans = list(map(self._plan, shapes))
         if len(plans) == 1:
             return plans[0]
-        options = [(each, place(each, ranks)) for each in plans]
-        best = options[quickest(options)]
-        if tapered := [each for each in options if each[0].shape.tapering]:
-            smaller = tapered[quickest(tapered)]
-            best = smaller if cost(*smaller) <= _NEAR_TIE * cost(*best) else best
+        options = [(plan, place(plan, ranks, rates=PLANNED_RATES)) for plan in plans]
+        best = options[quickest(options, rates=PLANNED_RATES)]
+        if tapered := [option for option in options if option[0].shape.tapering]:
+            smaller = tapered[quickest(tapered, rates=PLANNED_RATES)]
+            if cost(*smaller, rates=PLANNED_RATES) <= _NEAR_TIE * cost(*best, rates=PLANNED_RATES):
+                best = smaller
         return best[0]
 
     def _make_plan(self, shape: Shape) -> Plan:
@@ -191,14 +193,20 @@ def grown_plan(plan: Plan, start: Problem, generators: Sequence[int]) -> Plan:
     earlier = max(screening.parameters - len(start.circuit.parameters), 0)
     first = start.grown(generators[:earlier]).circuit
     added = problem.circuit.gates[len(first.gates) :]
-    circuit = _stored(plan, followed_by(lower(first, rules), added))
-    if circuit is None:
+    lowered = followed_by(lower(first, rules), added)
+    if not (_continues(plan, lowered) and (circuit := _stored(plan, lowered))):
         raise InputError(
-            "the next round of this run does not fit the storage that was chosen for it. "
-            "Go on with qshard resume --replan"
+            "this release does not compile the run's starting circuit as its plan has it, so the "
+            "circuit cannot grow. Go on with qshard resume --replan"
         )
     longer = _plan_for(problem, circuit, plan.shape, plan.start_layout, True, rules)
     return _with_screening(longer, screening, plan.phases["pool"])
+
+
+def _continues(plan: Plan, circuit: LoweredCircuit) -> bool:
+    """Say whether the circuit begins as the plan's does. Tapering changes a plan's angles."""
+    has_same_angles = circuit.angles[: len(plan.angles)] == plan.angles
+    return circuit.rounding == plan.rounding and (has_same_angles or bool(plan.shape.tapering))
 
 
 def _stored(plan: Plan, circuit: LoweredCircuit) -> LoweredCircuit | None:

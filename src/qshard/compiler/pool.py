@@ -1,8 +1,4 @@
-"""The passes that give the energy's derivative by every gate of a pool, applied last at angle 0.
-
-For fermionic excitations in a sector of two spins, those derivatives are elements of the transition
-density matrices between H psi and psi. Any other pool gets an adjoint sweep over its gates.
-"""
+"""The gates of a pool as rotations, and lowered circuits that are followed by them."""
 
 from collections.abc import Sequence
 from functools import lru_cache
@@ -11,21 +7,14 @@ import numpy as np
 from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Rotation
-from qshard.arithmetic.plan import Phase
 from qshard.arrays import Floats, Ints
-from qshard.chemistry.ansatz.ordering import locality_order
-from qshard.compiler.gates.stages import backwards, plan_stages
-from qshard.compiler.gates.tiles import plan_passes
 from qshard.compiler.lowering.conservation import conserved_sets
-from qshard.compiler.sector.density import plan_density
-from qshard.compiler.sector.gates import plan_gates
 from qshard.compiler.tapering.circuits import tapered_in_order
 from qshard.kernels.state.pool_estimates import EVERYWHERE
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.gates import GATES
 from qshard.model.pauli import string_masks
-from qshard.placement.dealing import split
-from qshard.state.layout import Shape, mask_of
+from qshard.state.layout import mask_of
 from qshard.state.tapering import Tapering
 
 
@@ -82,36 +71,6 @@ def tapered_pool(
     own = (each for each in both.operations if isinstance(each, Rotation) and each.angle >= first)
     negated = (number for number, angle in enumerate(both.angles[first:]) if angle != 1.0)
     return [replace(each, angle=each.angle - first) for each in own], tuple(negated)
-
-
-def plan_pool(pool: Circuit, rotations: list[Rotation], shape: Shape) -> Phase:
-    if _follows_from_densities(pool, shape):
-        # A fifth of each spin may be global, so that the run can go on with more ranks.
-        orbitals = pool.qubits // 2
-        columns, rows = (max(side.global_bits, orbitals // 5) for side in shape.sides)
-        return Phase("density", plan_density(orbitals, split(shape, rows, columns), 0), vectors=2)
-    # At angle 0 the gates change nothing, so any order gives the same derivatives.
-    order = locality_order(np.array([each.x for each in rotations], np.int64))
-    operations = tuple(rotations[number] for number in order)
-    if shape.sector:
-        circuit = LoweredCircuit(pool.qubits, 0, operations, (), shape.real, ())
-        return Phase("adjoint", plan_gates(circuit, shape, None, is_pool=True).adjoint, vectors=2)
-    stages = backwards(plan_stages(operations, shape))
-    return Phase("adjoint", plan_passes(stages, shape, adjoint=True), vectors=2)
-
-
-def _follows_from_densities(pool: Circuit, shape: Shape) -> bool:
-    sector = shape.sector
-    if not sector or len(sector.counts) > 1 or shape.qubits != pool.qubits:
-        return False
-
-    def keeps_spins(modes: tuple[int, ...]) -> bool:
-        ups = [sector.row_axes >> mode & 1 for mode in modes]
-        return 2 * sum(ups[: len(ups) // 2]) == sum(ups)
-
-    return 2 * sector.row_axes.bit_count() == pool.qubits and all(
-        GATES[gate.name].fermionic and keeps_spins(gate.qubits) for gate in pool.gates
-    )
 
 
 def _rotation(number: int, gate: Gate) -> Rotation:

@@ -1,17 +1,16 @@
 """The prices by which the compiler, the placement and the forecast weigh work against bytes.
 
-`rates.py` has the price of each kind of work, and `passes/table.py` says how much of it each kind
-of pass does. Plans are chosen by these prices, so only correctly rounded operations use them.
+`passes/table.py` says how much work of each kind a pass does. Plans are chosen by the prices here
+and in `planned_rates.py`, so only correctly rounded operations use them.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import TypeAlias
 
 import numpy as np
 from msgspec import Struct
 
 from qshard.arrays import Floats
-from qshard.placement.rates import NANOSECONDS
 
 NETWORK_EFFICIENCY = 0.9
 """The share of the plain sockets' rate that a step gets."""
@@ -22,6 +21,8 @@ idle time, and lose their cores to the links' threads (journal/busy-links.md).""
 
 WorkCounts: TypeAlias = Iterable[tuple[str, Floats]]
 """Kinds of work, each with the number of doubles that it is done for on each rank."""
+Rates: TypeAlias = Mapping[str, float]
+"""The nanoseconds that each kind of work takes for one double."""
 
 
 class Costs(Struct, frozen=True):
@@ -52,6 +53,6 @@ PLANNED = Costs.of_machine(cores=16, bytes_per_s=PLANNED_BYTES_PER_S)
 """What every plan is made for, whatever the real network, so that runs started alike are equal."""
 
 
-def longest_nanoseconds(work: WorkCounts) -> float:
+def longest_nanoseconds(work: WorkCounts, rates: Rates) -> float:
     """For the rank with the most of this work, on one core."""
-    return float(np.max(sum(NANOSECONDS[kind] * counts for kind, counts in work)))
+    return float(np.max(sum(rates[kind] * counts for kind, counts in work)))

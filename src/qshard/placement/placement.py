@@ -10,9 +10,10 @@ from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.arithmetic.plan import BRANCH_POINTS, Plan
-from qshard.placement.costs import PLANNED, Costs
+from qshard.placement.costs import PLANNED, Costs, Rates
 from qshard.placement.dealing import finest_split, most_shards, sector_ownerships
 from qshard.placement.moves import Shuffle
+from qshard.placement.rates import NANOSECONDS
 from qshard.placement.sector_walk import SectorWalk
 from qshard.placement.timing import Workload
 from qshard.placement.traffic import Traffic
@@ -55,6 +56,7 @@ def place(
     max_doubles: int | None = None,
     ranks_per_machine: int = 1,
     costs: Costs = PLANNED,
+    rates: Rates = NANOSECONDS,
 ) -> Placement:
     """The quickest placement on `ranks` ranks, or on as many of them as the plan can use.
 
@@ -73,10 +75,14 @@ def place(
     fitting = [each for each in candidates if each.ownership.most_doubles <= room]
     if len(fitting) == 1:
         return fitting[0]
-    return fitting[quickest([(plan, each) for each in fitting], ranks_per_machine)]
+    return fitting[quickest([(plan, each) for each in fitting], ranks_per_machine, rates)]
 
 
-def quickest(options: Sequence[tuple[Plan, Placement]], ranks_per_machine: int = 1) -> int:
+def quickest(
+    options: Sequence[tuple[Plan, Placement]],
+    ranks_per_machine: int = 1,
+    rates: Rates = NANOSECONDS,
+) -> int:
     """Its index. A little time is given up for a larger saving in bytes.
 
     Most networks are slower than the planned one, and all machines share them.
@@ -85,7 +91,7 @@ def quickest(options: Sequence[tuple[Plan, Placement]], ranks_per_machine: int =
     most = _MOST_PADDING * min(each.stored_doubles for each in owned)
     lean = [k for k, each in enumerate(owned) if not each.sector or each.stored_doubles <= most]
     even = [k for k in lean if owned[k].fullest_share <= _MOST_SHARE]
-    estimates = {k: _estimate(*options[k], ranks_per_machine) for k in even or lean}
+    estimates = {k: _estimate(*options[k], ranks_per_machine, rates) for k in even or lean}
     limit = _MOST_GIVEN_UP * min(nanoseconds for nanoseconds, _ in estimates.values())
     return min((ns * sent, ns, k) for k, (ns, sent) in estimates.items() if ns <= limit)[2]
 
@@ -121,12 +127,16 @@ def _placements(plan: Plan, ownership: Ownership, ranks_per_machine: int) -> Ite
             yield placement
 
 
-def cost(plan: Plan, placement: Placement, ranks_per_machine: int = 1) -> float:
+def cost(
+    plan: Plan, placement: Placement, ranks_per_machine: int = 1, rates: Rates = NANOSECONDS
+) -> float:
     """In proportion to a step's time."""
-    return _estimate(plan, placement, ranks_per_machine)[0]
+    return _estimate(plan, placement, ranks_per_machine, rates)[0]
 
 
-def _estimate(plan: Plan, placement: Placement, ranks_per_machine: int) -> tuple[float, float]:
+def _estimate(
+    plan: Plan, placement: Placement, ranks_per_machine: int, rates: Rates
+) -> tuple[float, float]:
     """Nanoseconds with no overlap, and the doubles sent.
 
     The busiest rank holds all up, but all share the network.
@@ -138,7 +148,7 @@ def _estimate(plan: Plan, placement: Placement, ranks_per_machine: int) -> tuple
         for action in placed.actions:
             volumes = traffic.sent(action, plan.phases[name])
             busiest, mean = busiest + float(volumes.max()), mean + float(volumes.mean())
-    computed = Workload(plan, placement.ownership).nanoseconds_of(phases)
+    computed = Workload(plan, placement.ownership, rates).nanoseconds_of(phases)
     doubles = placement.ownership.most_doubles
     total = computed + placement.costs.sent_nanoseconds * (busiest + mean) / 2 * doubles
     # Plans are chosen by these, so no last digit may break a tie.

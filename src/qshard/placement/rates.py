@@ -1,38 +1,8 @@
-"""What each kind of work costs. `python -m benchmarks.calibrate --write` fits and rewrites it."""
+"""The rates of forecasts and placements. They change no plan, and so no bit of a result."""
 
-NANOSECONDS = {
-    "plain trips": 2.34,
-    "moves": 1.19,
-    "gate trips": 1.17,
-    "turns": 0.0384,
-    "adjoint turns": 0.079,
-    "operator trips": 0.141,
-    "excitations": 0.0172,
-    "pauli masks": 0.145,
-    "sector remaps": 2.0,
-    "sector shuffles": 1.62,
-    "sector gate trips": 1.27,
-    "sector gate visits": 0.0103,
-    "sector gate turns": 0.153,
-    "sector adjoint turns": 0.392,
-    "sector direct turns": 4.0,
-    "opposite spin trips": 1.6,
-    "opposite spin lines": 34.0,
-    "opposite spin sources": 0.065,
-    "opposite spin far sources": 0.03,
-    "opposite spin targets": 0.055,
-    "opposite spin products": 0.021,
-    "same spin trips": 6.0,
-    "same spin sources": 0.45,
-    "same spin products": 0.02,
-    "local spin trips": 4.0,
-    "local spin members": 0.5,
-    "pair rows": 1.0,
-    "pair sources": 1.35,
-    "pair products": 0.029,
-    "streamed panels": 4.0,
-    "sector pauli trips": 2.1,
-    "sector pauli flips": 0.529,
-    "sector pauli terms": 0.0209,
-}
-"""For one double on one core, with all cores busy."""
+from qshard.placement.planned_rates import PLANNED_RATES
+
+_CALIBRATED: dict[str, float] = {}
+"""The rates that differ from the planner's. `python -m benchmarks.calibrate --write` fits them."""
+
+NANOSECONDS = PLANNED_RATES | _CALIBRATED

@@ -9,10 +9,11 @@ from collections.abc import Iterator, Mapping
 import numpy as np
 
 from qshard.arithmetic.plan import Phase, Plan
-from qshard.placement.costs import WorkCounts, longest_nanoseconds
+from qshard.placement.costs import Rates, WorkCounts, longest_nanoseconds
 from qshard.placement.moves import Action, PassRange, Remap, SpinSwap
 from qshard.placement.passes.row import Holdings, sites_of
 from qshard.placement.passes.table import row_of
+from qshard.placement.rates import NANOSECONDS
 from qshard.placement.walk import PlacedPhase
 from qshard.state.ownership import Ownership
 
@@ -23,22 +24,22 @@ _PLAIN_TRIPS = {1: 4, 2: 5}
 class Workload:
     """The work that the actions of a plan give each rank, as counts of each kind."""
 
-    def __init__(self, plan: Plan, ownership: Ownership) -> None:
-        self._plan = plan
+    def __init__(self, plan: Plan, ownership: Ownership, rates: Rates = NANOSECONDS) -> None:
+        self._plan, self._rates = plan, rates
         self._doubles = np.array(list(map(ownership.doubles_of, range(ownership.ranks))), float)
         self.holdings, self._sector = Holdings(ownership), ownership.sector
 
     def nanoseconds_of(self, phases: Mapping[str, PlacedPhase]) -> float:
         """For these phases, on one core for each rank."""
         return math.fsum(
-            longest_nanoseconds(self.of_action(action, self._plan.phases[name]))
+            longest_nanoseconds(self.of_action(action, self._plan.phases[name]), self._rates)
             for name, placed in phases.items()
             for action in placed.actions
         )
 
     def step_nanoseconds(self, phases: Mapping[str, PlacedPhase]) -> float:
         """On one core for each rank. All wait for the busiest after each action."""
-        return math.fsum(longest_nanoseconds(work) for _, work in self.of_step(phases))
+        return math.fsum(longest_nanoseconds(work, self._rates) for _, work in self.of_step(phases))
 
     def of_step(self, phases: Mapping[str, PlacedPhase]) -> Iterator[tuple[str, WorkCounts]]:
         """For each action, with the part of a step to which ranks charge its time."""
@@ -51,7 +52,8 @@ class Workload:
 
     def nanoseconds(self, action: Action, phase: Phase) -> float:
         """For one double of the fullest rank's vector, on one core."""
-        return longest_nanoseconds(self.of_action(action, phase)) / float(self._doubles.max())
+        longest = longest_nanoseconds(self.of_action(action, phase), self._rates)
+        return longest / float(self._doubles.max())
 
     def of_action(self, action: Action, phase: Phase) -> WorkCounts:
         if isinstance(action, SpinSwap):

@@ -8,7 +8,7 @@ from qshard.compiler.gates.tile_search import StageOperations
 from qshard.numerics.gf2 import Basis, restrict
 from qshard.placement.costs import PLANNED
 from qshard.placement.passes.row import squeezed
-from qshard.placement.rates import NANOSECONDS
+from qshard.placement.planned_rates import PLANNED_RATES
 
 _VECTORS = 3
 """Psi forwards, and then both vectors backwards."""
@@ -28,8 +28,8 @@ def sweep_cost(circuit: FramedCircuit) -> float:
     shard_bits, global_bits = len(stages[0].local), len(stages[0].global_parities)
     axes, reached, total = shard_bits + global_bits, Basis(), 0.0
     whole = _VECTORS * PLANNED.sent_nanoseconds
-    gate = NANOSECONDS["turns"] + NANOSECONDS["adjoint turns"]
-    gate += _VECTORS * NANOSECONDS["gate trips"] / _GATES_A_PASS
+    gate = PLANNED_RATES["turns"] + PLANNED_RATES["adjoint turns"]
+    gate += _VECTORS * PLANNED_RATES["gate trips"] / _GATES_A_PASS
 
     def fullest_shard(stage: StageOperations) -> float:
         """The part of it that is reached."""
@@ -53,4 +53,4 @@ def _overhead_nanoseconds(swapped_bits: int, shard_bits: int) -> float:
     """Of one remap in each sweep, however little it sends, for each double of a shard."""
     peers = min((1 << swapped_bits) - 1, _MOST_PEERS)
     waits = 2 * (PLANNED.hop_nanoseconds + peers * PLANNED.message_nanoseconds)
-    return _VECTORS * _TRIPS_A_REMAP * NANOSECONDS["moves"] + waits / (1 << shard_bits)
+    return _VECTORS * _TRIPS_A_REMAP * PLANNED_RATES["moves"] + waits / (1 << shard_bits)

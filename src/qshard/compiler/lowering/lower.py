@@ -38,11 +38,11 @@ from qshard.compiler.lowering.split_circuit import (
     SplitCircuit,
     primitive_gates,
 )
+from qshard.compiler.lowering.starts.opening import replacements
+from qshard.compiler.lowering.starts.product_state import NotSparseError
+from qshard.compiler.lowering.starts.rebuilt import rebuilt_start
+from qshard.compiler.lowering.starts.sparse_state import SparseState
 from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotation, is_real, support
-from qshard.compiler.starts.opening import replacements
-from qshard.compiler.starts.product_state import NotSparseError
-from qshard.compiler.starts.rebuilt import rebuilt_start
-from qshard.compiler.starts.sparse_state import SparseState
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import Angle
 

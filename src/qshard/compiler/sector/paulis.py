@@ -15,13 +15,13 @@ from qshard.arrays import Ints
 from qshard.compiler.recent import remembered
 from qshard.numerics.bit_tables import bit_counts
 from qshard.placement.costs import PLANNED
-from qshard.placement.rates import NANOSECONDS
+from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape, members_of
 from qshard.state.sector import Counts, Sector
 from qshard.state.strings import connects, labels_of
 
 _WIDTHS = 64
-_FLIPS_FOR_A_REMAP = math.ceil(2 + 2 * NANOSECONDS["sector remaps"] / PLANNED.sent_nanoseconds)
+_FLIPS_FOR_A_REMAP = math.ceil(2 + 2 * PLANNED_RATES["sector remaps"] / PLANNED.sent_nanoseconds)
 """Reading the rows for so many flips costs about as much as a remap of psi and lam."""
 _LEAST_SHARE_BITS = 6
 """A layout must take 2^-6 of the flips that are left, so that planning stays linear."""

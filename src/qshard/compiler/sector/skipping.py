@@ -9,10 +9,10 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.gate_passes import DropPass
 from qshard.arithmetic.reach import reached_by, reached_share
-from qshard.arithmetic.sector_gates import SectorDirectPass, SectorSweepPass
+from qshard.arithmetic.sector_gates import SectorSweepPass
 from qshard.numerics.gf2 import Basis
 from qshard.placement.costs import PLANNED
-from qshard.placement.rates import NANOSECONDS
+from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Parities, Shape
 
 
@@ -33,10 +33,10 @@ def with_drops(
     transposed = False
     forwards = _reached(passes[::-1], initial, spread, shape)
     for each, kept in zip(passes, reversed(forwards), strict=False):
-        if isinstance(each, SectorDirectPass) or each.global_axes != top:
-            sent = 1.0 if each.global_axes != top else 2 / (1 << each.rotations[0].x.bit_count())
+        if each.exchanged_axes or each.global_axes != top:
+            sent = 1.0 if each.global_axes != top else 2 / (1 << each.exchanged_axes.bit_count())
             left = reached_share(shape, kept)
-            if (share - left) * sent * PLANNED.sent_nanoseconds > share * NANOSECONDS["moves"]:
+            if (share - left) * sent * PLANNED.sent_nanoseconds > share * PLANNED_RATES["moves"]:
                 yield DropPass(
                     tile=0, global_axes=top, transposed=transposed, reached=reached, kept=kept
                 )

@@ -15,7 +15,7 @@ from qshard.compiler.sector.molecular.blocks import BlockPair, BlockSizes, Excit
 from qshard.kernels.sector.molecular.opposite_tables import MAX_LINE, MAX_SIDE
 from qshard.placement.costs import PLANNED
 from qshard.placement.passes.opposite_work import Filling, TileSide, block_work
-from qshard.placement.rates import NANOSECONDS
+from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape, Side
 
 _REMAP_CALL_NS = 100_000
@@ -68,19 +68,19 @@ class SectorCostModel:
         return shuffles * self.of_shuffle(vectors)
 
     def of_shuffle(self, vectors: int) -> float:
-        return vectors * NANOSECONDS["sector shuffles"] + _SHUFFLE_CALL_NS / self.amplitudes
+        return vectors * PLANNED_RATES["sector shuffles"] + _SHUFFLE_CALL_NS / self.amplitudes
 
     def of_tour(self, stops: Sequence[int], home: int, vectors: int) -> float:
         """With two vectors, both must end at `home`."""
         stops = [*stops, home] if vectors == 2 else stops
-        each = PLANNED.sent_nanoseconds + NANOSECONDS["sector remaps"]
+        each = PLANNED.sent_nanoseconds + PLANNED_RATES["sector remaps"]
         legs = sum(old != new for old, new in pairwise([home, *stops]))
         return vectors_sent(stops, home, vectors) * each + legs * _REMAP_CALL_NS / self.amplitudes
 
     def of_panels(self, vectors: int) -> float:
         """What borrowing adds to the passes within each spin."""
         return math.fsum(
-            NANOSECONDS["streamed panels"]
+            PLANNED_RATES["streamed panels"]
             + PLANNED.remap_nanoseconds(vectors, self._shape.global_bits)
             + vectors * _REMAP_CALL_NS / self.amplitudes
             for side in self._shape.sides
@@ -93,7 +93,9 @@ class SectorCostModel:
         for each in passes:
             orbitals = self._shape.sides[each.on_rows].axes.bit_count()
             members = comb(self.electrons[each.on_rows], 2) * len(each.pairs) / comb(orbitals, 2)
-            total += NANOSECONDS["local spin trips"] + members * NANOSECONDS["local spin members"]
+            total += (
+                PLANNED_RATES["local spin trips"] + members * PLANNED_RATES["local spin members"]
+            )
             total += _SHUFFLE_CALL_NS / self.amplitudes
         return total
 
@@ -110,7 +112,7 @@ class SectorCostModel:
         )
         filling = Filling(classes, self._sector.order, 2 - self._shape.real, self._parts)
         counts, most_rows = block_work(rows, columns, filling)
-        time = math.fsum(NANOSECONDS[kind] * count for kind, count in counts.items())
+        time = math.fsum(PLANNED_RATES[kind] * count for kind, count in counts.items())
         return math.inf if most_rows > _MOST_BLOCK_ROWS else time + _PASS_CALL_NS / self.amplitudes
 
 

@@ -13,7 +13,7 @@ from qshard.arrays import Floats, Ints
 from qshard.compiler.sector.molecular.integrals import Integrals, spread_over_pairs
 from qshard.model.symmetry import kept_parities
 from qshard.placement.costs import PLANNED
-from qshard.placement.rates import NANOSECONDS
+from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape, members_of
 
 _CALL_NS = 20_000
@@ -65,10 +65,10 @@ def pair_nanoseconds(each: PairPass, shape: Shape) -> float:
     is_large = any(cores.doubles > max(_SMALL_JOB_DOUBLES, room) for cores in classes)
     if is_large or 1 << shape.sides[0].global_bits > _MOST_COLUMN_SHARDS:
         return math.inf
-    row_ns, source_ns = NANOSECONDS["pair rows"], NANOSECONDS["pair sources"]
+    row_ns, source_ns = PLANNED_RATES["pair rows"], PLANNED_RATES["pair sources"]
     if shape.global_bits:  # Rows go to the rank that multiplies them, and results come back.
-        row_ns += NANOSECONDS["streamed panels"] + PLANNED.remap_nanoseconds(2, shape.global_bits)
-    product_ns = NANOSECONDS["pair products"] * each.density * len(each.weights)
+        row_ns += PLANNED_RATES["streamed panels"] + PLANNED.remap_nanoseconds(2, shape.global_bits)
+    product_ns = PLANNED_RATES["pair products"] * each.density * len(each.weights)
     total = math.fsum(
         rows * row_ns + pairs * source_ns + products * product_ns
         for rows, pairs, products in map(CoreClass.work, classes)

@@ -24,7 +24,7 @@ from qshard.compiler.sector.molecular.pairs import (
 )
 from qshard.compiler.sector.molecular.same_spin import same_spin_pass
 from qshard.compiler.sector.paulis import can_stay
-from qshard.placement.rates import NANOSECONDS
+from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape
 from qshard.state.strings import labels_of
 
@@ -97,7 +97,7 @@ def _product_nanoseconds(shape: Shape) -> float:
         empty = side.axes.bit_count() - electrons
         singles *= 1 + electrons * empty
         doubles += comb(electrons, 2) * comb(empty + 2, 2)
-    product_ns = NANOSECONDS["opposite spin products"]
+    product_ns = PLANNED_RATES["opposite spin products"]
     return 2 * product_ns * (singles + doubles) + _EXTRA_CALLS_NS / shape.stored_doubles
 
 

@@ -20,7 +20,7 @@ from qshard.compiler.sector.stages.spin_swaps import (
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.gf2 import Basis, dot, union, units
 from qshard.placement.costs import PLANNED
-from qshard.placement.rates import NANOSECONDS
+from qshard.placement.planned_rates import PLANNED_RATES
 from qshard.state.layout import Shape
 
 _CHUNK_GATES = 8192
@@ -126,10 +126,10 @@ def _touched(rotation: RealRotation, shape: Shape) -> float:
 
 def _prices(shape: Shape) -> Prices:
     """Each exchange also waits for its peers, and ends a pass before it is full."""
-    trip, doubles = NANOSECONDS["sector gate trips"], shape.stored_doubles >> shape.global_bits
+    trip, doubles = PLANNED_RATES["sector gate trips"], shape.stored_doubles >> shape.global_bits
     peers = (1 << shape.global_bits) - 1
     waits = (PLANNED.hop_nanoseconds + each * PLANNED.message_nanoseconds for each in (peers, 1))
     remap, direct = (trip / 2 + each / max(1, doubles) for each in waits)
-    swap = NANOSECONDS["moves"] + 2 * NANOSECONDS["sector shuffles"]
-    prices = remap + NANOSECONDS["sector remaps"], direct, trip / _GATES_A_PASS, swap
+    swap = PLANNED_RATES["moves"] + 2 * PLANNED_RATES["sector shuffles"]
+    prices = remap + PLANNED_RATES["sector remaps"], direct, trip / _GATES_A_PASS, swap
     return Prices(*(each / PLANNED.sent_nanoseconds for each in prices))

@@ -2,8 +2,8 @@
 
 import numpy as np
 
-from qshard.compiler.starts.product_state import ProductState
-from qshard.compiler.starts.sparse_state import SparseState
+from qshard.compiler.lowering.starts.product_state import ProductState
+from qshard.compiler.lowering.starts.sparse_state import SparseState
 from qshard.model.circuit import Gate
 from qshard.model.superposition import superposition_gates
 from qshard.numerics.bit_tables import extract_bits

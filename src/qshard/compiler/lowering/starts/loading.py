@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.operations import LoweredCircuit, Rotation, Superposition
 from qshard.compiler.gates.footprints import flipped_qubits
+from qshard.compiler.lowering.starts.pair_gates import of_operation
+from qshard.compiler.lowering.starts.sparse_state import SparseState
 from qshard.compiler.lowering.symbolic import support
-from qshard.compiler.starts.pair_gates import of_operation
-from qshard.compiler.starts.sparse_state import SparseState
 
 _FEWEST_STATES, _MOST_FLIPS = 8, 4
 """A start with fewer states and no wider rotation costs next to nothing, and stays as it is."""

@@ -12,7 +12,7 @@ import numpy as np
 from qshard.arithmetic.operations import Condition
 from qshard.arithmetic.reach import fixed_by
 from qshard.arrays import Complexes, Floats, Ints
-from qshard.compiler.starts.pair_gates import PairGate, PairMatrix
+from qshard.compiler.lowering.starts.pair_gates import PairGate, PairMatrix
 
 
 class SparseState(NamedTuple):

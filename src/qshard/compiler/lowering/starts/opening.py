@@ -15,10 +15,10 @@ from contextlib import suppress
 from typing import NamedTuple
 
 from qshard.compiler.lowering.split_circuit import expansions, qubits_of
-from qshard.compiler.starts.final_basis import FinalBasis, clifford_part
-from qshard.compiler.starts.pair_gates import of_gate
-from qshard.compiler.starts.preparing import conserving_gates
-from qshard.compiler.starts.product_state import NotSparseError, ProductState
+from qshard.compiler.lowering.starts.final_basis import FinalBasis, clifford_part
+from qshard.compiler.lowering.starts.pair_gates import of_gate
+from qshard.compiler.lowering.starts.preparing import conserving_gates
+from qshard.compiler.lowering.starts.product_state import NotSparseError, ProductState
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.gates import modified, string_qubits
 from qshard.state.layout import mask_of

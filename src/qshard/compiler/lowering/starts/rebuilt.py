@@ -7,11 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from qshard.compiler.lowering.blocks.rebuilding import Rebuilt
+from qshard.compiler.lowering.starts.pair_gates import of_rotation
+from qshard.compiler.lowering.starts.preparing import conserving_gates
+from qshard.compiler.lowering.starts.product_state import NotSparseError, ProductState
+from qshard.compiler.lowering.starts.sparse_state import SparseState, scaled
 from qshard.compiler.lowering.symbolic import SymbolicRotation
-from qshard.compiler.starts.pair_gates import of_rotation
-from qshard.compiler.starts.preparing import conserving_gates
-from qshard.compiler.starts.product_state import NotSparseError, ProductState
-from qshard.compiler.starts.sparse_state import SparseState, scaled
 from qshard.model.circuit import Gate
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.gf2 import dot

@@ -13,8 +13,14 @@ from functools import reduce
 import numpy as np
 
 from qshard.arrays import Ints
-from qshard.compiler.starts.pair_gates import IDENTITY, PairGate, PairMatrix, adjoint, product
-from qshard.compiler.starts.sparse_state import SparseState, scaled
+from qshard.compiler.lowering.starts.pair_gates import (
+    IDENTITY,
+    PairGate,
+    PairMatrix,
+    adjoint,
+    product,
+)
+from qshard.compiler.lowering.starts.sparse_state import SparseState, scaled
 from qshard.numerics.gf2 import units
 from qshard.state.layout import members_of
 
