@@ -23,7 +23,7 @@ from qshard.storage.manifest import Activity, Name, RunEntry, identity_of
 from qshard.storage.names import RunName
 from qshard.storage.view import NoSuchRunError, entries_in
 
-Outcome: TypeAlias = Literal["present", "copied", "advanced", "forked"]
+ImportOutcome: TypeAlias = Literal["present", "copied", "advanced", "forked"]
 """The ledger contained the run; lacked it; had an earlier part of it; or had another history."""
 
 _WAITING_STATES = "queued", "running", "refused"
@@ -37,7 +37,7 @@ class ImportedRun(NamedTuple):
     name: str
     """In the old ledger."""
     kept_as: str
-    outcome: Outcome
+    outcome: ImportOutcome
     step: int
     """The old copy's last."""
 
@@ -63,7 +63,7 @@ class RunImport:
 
     def add(self, name: str, old: RunCopy) -> ImportedRun:
         """Change the ledger until one of its runs contains `old`."""
-        outcome: Outcome = "present"
+        outcome: ImportOutcome = "present"
         while True:
             # In this order, a rival that adds the run is either seen or takes the same name.
             free_name, vacant = self._free_name(name)
@@ -86,7 +86,7 @@ class RunImport:
                 runs[candidate] = RunCopy(self._ledger.run_log(candidate))
         return runs
 
-    def _advance(self, old_name: str, old: RunCopy, kept_as: str, live: RunCopy) -> Outcome:
+    def _advance(self, old_name: str, old: RunCopy, kept_as: str, live: RunCopy) -> ImportOutcome:
         """Replace a run by one that contains it. The new epoch shuts out whoever trains it."""
         message = f"{self._source} had step {old.step} of this run, and the ledger step {live.step}"
         entry = self._written_to(live.log, old, message)
@@ -120,12 +120,12 @@ class RunImport:
                     return candidate, vacant
             candidate = next(forks)
 
-    def _create(self, name: str, old: RunCopy, kept_as: str, vacant: Name) -> Outcome:
+    def _create(self, name: str, old: RunCopy, kept_as: str, vacant: Name) -> ImportOutcome:
         """Store a run under a free name. It is stopped unless that is its own.
 
         A run that this ledger has deleted gets a new identity, since a deletion holds for ever.
         """
-        outcome: Outcome = "copied" if kept_as == name else "forked"
+        outcome: ImportOutcome = "copied" if kept_as == name else "forked"
         message = f"in {self._source}, {ImportedRun(name, kept_as, outcome, old.step)}"
         spec, activity = old.spec, old.activity
         if outcome == "forked" or {spec.identity, identity_of(spec)} & {*vacant.deleted}:
