@@ -56,6 +56,10 @@ def pytest_addoption(parser):
     )
 
 
+def pytest_configure(config):
+    config.addinivalue_line("markers", "impatient(*timeouts): shorten the timeouts under test")
+
+
 def pytest_sessionstart(session):
     """Or whichever test first needs a kernel would wait for it, and be told so."""
     if not hasattr(session.config, "workerinput"):

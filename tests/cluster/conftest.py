@@ -1,10 +1,18 @@
 import functools
 
 import pytest
+from msgspec.structs import replace
 
 from qshard import faults
 from qshard.cluster.client import Client
-from tests.support.clusters import QUICK, StandingCluster, reference_run
+from tests.support.clusters import LENIENT, QUICK, StandingCluster, reference_run
+
+
+@pytest.fixture
+def timeouts(request):
+    """Lenient timeouts, except for those that the test's `impatient` mark names."""
+    names = [name for mark in request.node.iter_markers("impatient") for name in mark.args]
+    return replace(LENIENT, **{name: getattr(QUICK, name) for name in names})
 
 
 @pytest.fixture
@@ -16,8 +24,8 @@ def arm(tmp_path, monkeypatch):
 
 
 @pytest.fixture
-def client(arm):
-    with Client(timeouts=QUICK) as private:
+def client(arm, timeouts):
+    with Client(timeouts=timeouts) as private:
         yield private
 
 
@@ -27,11 +35,11 @@ def run(tmp_path):
 
 
 @pytest.fixture
-def standing(tmp_path, arm):
+def standing(tmp_path, arm, timeouts):
     clusters = []
 
-    def make(*arguments, **settings):
-        clusters.append(StandingCluster(tmp_path, *arguments, **settings))
+    def make(coordinators=1, ledger="directory", timeouts=timeouts, **settings):
+        clusters.append(StandingCluster(tmp_path, coordinators, ledger, timeouts, **settings))
         return clusters[-1]
 
     yield make

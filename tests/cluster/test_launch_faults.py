@@ -32,6 +32,7 @@ def test_a_killed_forker_is_a_crash_and_no_limit(client, run, arm, point):
     assert_matches_reference_run(client, run, events)
 
 
+@pytest.mark.impatient("silence_s")
 def test_a_run_leaves_a_node_whose_killed_rank_does_not_end(standing):
     """A traced process cannot be reaped until its tracer lets go, like one that awaits a disk."""
     cluster = standing()

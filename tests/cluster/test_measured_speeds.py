@@ -66,6 +66,7 @@ def test_speeds_are_measured_once_and_steer_the_ranks_but_no_bit(standing):
     ("point", "action"),
     [("rank.request", "kill"), *(("stream.halfway", each) for each in ("kill", "pause", "hang"))],
 )
+@pytest.mark.impatient("stall_s")
 def test_a_rank_that_fails_in_the_probe_costs_only_time(standing, arm, point, action):
     cluster = standing()
     cluster.start(0, 1, cores=1)

@@ -35,6 +35,7 @@ from tests.support.clusters import (
 from tests.support.etcd import eventually
 
 
+@pytest.mark.impatient("stall_s")
 def test_faults_at_each_point_cost_a_retry_and_no_bit(client, run, arm):
     faults = {
         1: arm("rank.start", "kill", rank=2),
@@ -87,6 +88,7 @@ def test_a_commit_whose_outcome_is_unknown_is_applied_once(client, run, arm):
 
 
 @pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGSTOP])
+@pytest.mark.impatient("silence_s")
 def test_each_service_is_replaced(client, run, number):
     events = train(client, run, ENDLESS)
     seen = until_step(events)

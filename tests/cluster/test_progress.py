@@ -83,6 +83,7 @@ def test_the_estimate_follows_the_bytes_on_a_slow_network(clock):
             assert found.left_s == pytest.approx(clock.now - moment, abs=0.05 * clock.now)
 
 
+@pytest.mark.impatient("stall_s")
 def test_a_long_step_shows_in_the_status_of_its_run(standing, arm):
     cluster = standing()
     cluster.start(0, slots=2)
@@ -95,6 +96,7 @@ def test_a_long_step_shows_in_the_status_of_its_run(standing, arm):
     assert json.loads(subprocess.check_output(command))["progress"] is None
 
 
+@pytest.mark.impatient("stall_s")
 def test_a_client_that_waits_for_a_request_is_told_its_progress(client, arm, caplog):
     caplog.set_level(logging.DEBUG, "qshard.progress")
     arm("reduce.halfway", "hang", phase="reduction", times=1, rank=1)

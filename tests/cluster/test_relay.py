@@ -120,6 +120,7 @@ def test_an_order_of_a_lost_leader_is_never_obeyed():
 
 
 @pytest.mark.parametrize("action", ["kill", "pause"])
+@pytest.mark.impatient("silence_s")
 def test_a_run_keeps_its_bits_when_a_machine_fails_while_it_passes_the_plan_on(
     standing, arm, action
 ):

@@ -97,6 +97,7 @@ def test_shards_move_to_survivors_and_back_to_a_machine_that_returns(standing):
     finish(cluster, events, seen)
 
 
+@pytest.mark.impatient("silence_s", "stall_s")
 def test_a_spare_stands_in_for_a_silent_machine_which_later_wakes(standing):
     cluster = standing()
     cluster.start(0, slots=3)
@@ -215,6 +216,7 @@ def test_a_run_outlasts_a_ledger_that_is_full_for_longer_than_its_retries(standi
     finish(cluster, events, seen)
 
 
+@pytest.mark.impatient("silence_s")
 def test_a_leader_that_wakes_in_the_middle_of_a_commit_is_fenced_out(standing, arm):
     fault = arm("commit.before", "pause", step=3)
     cluster = standing(2)

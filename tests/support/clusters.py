@@ -1,4 +1,4 @@
-"""Real clusters on loopback, with short timeouts, and a small run to train on them."""
+"""Real clusters on loopback, and a small run to train on them."""
 
 import functools
 import signal
@@ -11,6 +11,7 @@ from operator import itemgetter
 
 import numpy as np
 import psutil
+from msgspec.structs import replace
 
 from qshard.cluster.client import Client
 from qshard.cluster.protocol.events import Committed, Notice
@@ -32,6 +33,9 @@ from tests.support.random_problems import random_circuit, random_params, random_
 QUICK = Timeouts(
     heartbeat_s=0.2, silence_s=3, lease_s=2, pause_s=0.5, stall_s=2, settle_s=0.5, refuse_s=1.5
 )
+"""For a test that waits for these timeouts. A crowded machine can set them off by itself."""
+LENIENT = replace(QUICK, silence_s=30, stall_s=30)
+"""The tests' default. Nobody is given up for standing still a few seconds."""
 ADAM = OptimizerSettings()
 PLANNED_RANKS = 4
 ENDLESS = 10**9
@@ -155,7 +159,7 @@ def _has_dialled(node):
 class StandingCluster:
     """Nodes named n0, n1, ..., each a `run_node` process. The first are the coordinators."""
 
-    def __init__(self, folder, coordinators=1, ledger="directory", timeouts=QUICK, **settings):
+    def __init__(self, folder, coordinators=1, ledger="directory", timeouts=LENIENT, **settings):
         if ledger == "etcd":
             require_programs("etcd")
         ports = free_ports(4 * coordinators)
