@@ -24,6 +24,7 @@ from tests.support.clusters import (
     are_gone,
     descendant,
     fingerprint,
+    sleeping_leader,
     train,
     until_step,
 )
@@ -119,14 +120,12 @@ def test_a_late_deletion_spares_a_run_that_was_resumed(standing, arm):
     cluster = standing(3, timeouts=SLEEPY)
     cluster.start(0, 1, 2, slots=2)
     list(train(cluster.client, "a", 1, ranks=2))
-    with pytest.raises(OSError):  # The client gives up.
-        cluster.client._backend.leader().ask_once(
-            calls.Delete(cluster.client.find("a")), calls.Done
-        )
-    list(cluster.client.resume("a", 3))
-    old = descendant(fault.firings[0].pid)
-    old.resume()
-    eventually(lambda: are_gone([old]))
+    with sleeping_leader(fault):
+        with pytest.raises(OSError):  # The client gives up.
+            cluster.client._backend.leader().ask_once(
+                calls.Delete(cluster.client.find("a")), calls.Done
+            )
+        list(cluster.client.resume("a", 3))
     assert cluster.client.status("a").step == 3 and not cluster.client.verify("a").problems
 
 

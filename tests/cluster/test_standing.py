@@ -38,6 +38,7 @@ from tests.support.clusters import (
     reference_run,
     role,
     said,
+    sleeping_leader,
     small_problem,
     steps_in,
     train,
@@ -221,11 +222,9 @@ def test_a_leader_that_wakes_in_the_middle_of_a_commit_is_fenced_out(standing, a
     fault = arm("commit.before", "pause", step=3)
     cluster = standing(2)
     cluster.start(0, 1, slots=2)
-    events = train(cluster.client, "a", ENDLESS)
-    seen = until_step(events, step=5)
-    old = descendant(fault.firings[0].pid)
-    old.resume()
-    eventually(lambda: are_gone([old]))
+    with sleeping_leader(fault):
+        events = train(cluster.client, "a", ENDLESS)
+        seen = until_step(events, step=5)
     finish(cluster, events, seen)
 
 
@@ -333,11 +332,9 @@ def test_a_leader_that_wakes_in_a_deletion_spares_the_next_run_of_that_name(stan
     cluster = standing(3, ledger, timeouts=replace(QUICK, pause_s=600))
     cluster.start(0, 1, 2, slots=2)
     list(train(cluster.client, "a", 1))
-    cluster.client.delete("a")
-    events = list(train(cluster.client, "a", 3))
-    old = descendant(fault.firings[0].pid)
-    old.resume()
-    eventually(lambda: are_gone([old]))
+    with sleeping_leader(fault):
+        cluster.client.delete("a")
+        events = list(train(cluster.client, "a", 3))
     assert_matches_reference_run(cluster.client, "a", events)
 
 

@@ -6,7 +6,8 @@ import socket
 import subprocess
 import sys
 import tempfile
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from operator import itemgetter
 
 import numpy as np
@@ -14,6 +15,7 @@ import psutil
 from msgspec.structs import replace
 
 from qshard.cluster.client import Client
+from qshard.cluster.node.children import thread_states
 from qshard.cluster.protocol.events import Committed, Notice
 from qshard.cluster.protocol.options import Options
 from qshard.model.problem import Problem
@@ -109,6 +111,34 @@ def descendant(pid):
     process = psutil.Process(pid)
     assert psutil.Process() in process.parents()
     return process
+
+
+def hold(process):
+    """Stop a process, and wait for all its threads, which run on for a while after the signal."""
+    process.suspend()
+    eventually(lambda: thread_states(process.pid) == {"T"})
+
+
+@contextmanager
+def sleeping_leader(fault):
+    """Keep the leader that `fault` pauses asleep in the block. Then wake it, and await its end.
+
+    Its node is held meanwhile, since it would kill a coordinator that stays silent for long.
+    """
+
+    def hold_its_node():
+        leader = descendant(eventually(lambda: fault.firings)[0].pid)
+        hold(leader.parent())
+        return leader, leader.parent()
+
+    with ThreadPoolExecutor(1) as pool:
+        holding = pool.submit(hold_its_node)
+        yield
+    leader, node = holding.result()
+    assert leader.status() == psutil.STATUS_STOPPED
+    leader.resume()
+    node.resume()
+    eventually(lambda: are_gone([leader]))
 
 
 def role(root, module):
