@@ -158,3 +158,28 @@ except BaseException as error:
 def test_ctrl_c_inside_compiled_code_is_a_keyboard_interrupt(run, tmp_path):
     (tmp_path / "program.py").write_text(INTERRUPTED)
     assert run() == "KeyboardInterrupt"
+
+
+LOADED_THEN_CALLED = """
+import sys
+import numpy as np
+from qshard.numerics.jit import compiled
+
+@compiled
+def total(values):
+    return np.cumsum(values)[-1]
+
+@compiled
+def doubled(values):
+    return 2 * total(values)
+
+print(total(np.arange(4)), "numba.np.arraymath" in sys.modules, doubled(np.arange(4)))
+"""
+
+
+def test_stored_code_loads_without_the_compiler_and_links_into_a_new_caller(run, tmp_path):
+    (tmp_path / "program.py").write_text(LOADED_THEN_CALLED)
+    assert run() == "6 True 12"
+    [caller] = (tmp_path / "cache").rglob("*.doubled-*")
+    caller.unlink()
+    assert run() == "6 False 12"

@@ -8,6 +8,7 @@ by all that it depends on and checked when it is read.
 
 import hashlib
 import inspect
+import io
 import os
 import pickle
 import re
@@ -16,12 +17,13 @@ import sys
 import tempfile
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
-from functools import cache
+from functools import cache, partial
 from pathlib import Path
 from typing import Any, NamedTuple
 
 import numba
-from numba.core import caching, compiler, serialize
+from llvmlite import binding as llvm
+from numba.core import caching, compiler, environment, serialize
 from numba.core.runtime import rtsys
 
 from qshard.errors import InputError
@@ -44,16 +46,30 @@ class CodeCache(caching.Cache):  # type: ignore[misc]
         self._cache_path = ""
 
     def load_overload(self, signature: Any, context: Any) -> Any:
-        """Numba's own cache first imports all of the compiler, which takes longer than the rest."""
+        """Load a function's machine code, or return None if it is not stored.
+
+        Numba's own cache also imports all of the compiler, and parses the function's bitcode.
+        Only the compilation of a caller needs those, and they take longer than the rest.
+        """
         if not (stored := self.read(signature, context.codegen())):
             return None
         rtsys.initialize(context)
-        return compiler.CompileResult._rebuild(context, *pickle.loads(stored))
+        symbols, library, *other_parts = _Unpickler(io.BytesIO(stored)).load()
+        name, kind, (machine_code, bitcode) = library
+        context.codegen()._engine._defined_symbols.update(symbols)
+        without_bitcode = name, kind, (machine_code, llvm.parse_assembly("").as_bitcode())
+        result = compiler.CompileResult._rebuild(context, without_bitcode, *other_parts)
+        result.library._get_module_for_linking = cache(partial(llvm.parse_bitcode, bitcode))
+        return result
 
     def save_overload(self, signature: Any, result: Any) -> None:
         if result.library.has_dynamic_globals:  # It holds addresses of this process.
             return
-        name, data = self._file(signature, result.codegen), serialize.dumps(result._reduce())
+        module = result.library._get_module_for_linking()
+        values = *module.functions, *module.global_variables
+        symbols = [value.name for value in values if not value.is_declaration]
+        name = self._file(signature, result.codegen)
+        data = serialize.dumps((symbols, *result._reduce()))
         with suppress(OSError):
             cache_root().mkdir(0o700, parents=True, exist_ok=True)  # It may have been deleted.
             with _private(cache_root()) as root:
@@ -80,6 +96,21 @@ class CodeCache(caching.Cache):  # type: ignore[misc]
         line = self._py_func.__code__.co_firstlineno
         key = digest(repr((versions, line, self._index_key(signature, codegen))).encode())
         return Path(self._sources, f"{self._name}-{key.hex()}.code")
+
+
+class _Unpickler(pickle.Unpickler):
+    """Reads a stored function without importing the parts of Numba that it was built from.
+
+    Each is named only for its globals, which machine code never reads, and some import SciPy.
+    """
+
+    def find_class(self, module: str, name: str) -> Any:
+        found = super().find_class(module, name)
+        return self._rebuild_environment if found is environment._rebuild_env else found
+
+    @staticmethod
+    def _rebuild_environment(module: str, *rest: Any) -> Any:
+        return environment._rebuild_env("numba" if module.startswith("numba.") else module, *rest)
 
 
 @cache
