@@ -1,7 +1,6 @@
 """The test command's own options."""
 
 import os
-import subprocess
 import sys
 from pathlib import Path
 
@@ -9,6 +8,8 @@ import pytest
 
 # Workers run side by side, so the threads of PySCF and BLAS would only wait for each other.
 os.environ.setdefault("OMP_NUM_THREADS", "1")
+
+pytest_plugins = "tests.support.kernel_cache", "tests.support.scheduling"
 
 QUICK = (
     "api",
@@ -58,13 +59,6 @@ def pytest_addoption(parser):
 
 def pytest_configure(config):
     config.addinivalue_line("markers", "impatient(*timeouts): shorten the timeouts under test")
-
-
-def pytest_sessionstart(session):
-    """Or whichever test first needs a kernel would wait for it, and be told so."""
-    if not hasattr(session.config, "workerinput"):
-        program = "from qshard.cluster.node.fork_server import load_entries; load_entries()"
-        subprocess.run([sys.executable, "-c", program], check=True)
 
 
 def pytest_ignore_collect(collection_path, config):

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import qshard
+from faultlab.rig.jobs import COMPILED_VARIABLE
 from faultlab.rig.lab import Lab
 
 
@@ -15,4 +16,5 @@ def edit_product(lab: Lab, file: str, edits: dict[str, str]) -> None:
         text = text.replace(old, new)
     (changed := lab.folder / original.name).write_text(text)
     lab.sandbox.environment["PYTHONDONTWRITEBYTECODE"] = "1"
+    lab.sandbox.environment.pop(COMPILED_VARIABLE, None)
     lab.sandbox.shell('mount --bind "$1" "$2"', changed, original)

@@ -14,6 +14,8 @@ from faultlab.rig.workloads import Storage
 ENDLESS = 10**9
 STOPPED = Demand(code=1, phrases=("the run is stopped",))
 """For the client of a run that `qshard stop` will end."""
+COMPILED_VARIABLE = "FAULTLAB_KERNELS_ARE_COMPILED"
+"""Set by whoever has compiled the kernels beforehand, for this processor and the older one."""
 
 _STEPS_AFTER_A_STOP = 7
 _COMPILING_S = 3000
@@ -94,7 +96,9 @@ class Job:
 
 
 def compile_kernels(lab: Lab, env: dict[str, str] | None = None) -> None:
-    """So that no deadline of the trial has to allow for it."""
+    """Compile the kernels, so that no deadline of the trial has to allow for it."""
+    if COMPILED_VARIABLE in lab.sandbox.environment:
+        return
     evaluation = ["evaluate", *lab.workload("ladder").files(lab.folder), "--threads", 1]
     if lab.start(evaluation, env=env).wait(_COMPILING_S).code:
         raise Abandoned

@@ -11,8 +11,9 @@ from faultlab.rig.cluster import Cluster, Setup
 from faultlab.rig.jobs import STOPPED, Job, compile_kernels
 from faultlab.rig.lab import Abandoned, Lab
 from faultlab.rig.load import Load
+from faultlab.rig.processors import older_cpu
 from faultlab.rig.workloads import random_molecule
-from faultlab.trials.restarts import kill_all_at, older_cpu, variants_of
+from faultlab.trials.restarts import kill_all_at, variants_of
 from faultlab.trials.scripts import play
 from qshard import formats
 from qshard.faults import FaultAction

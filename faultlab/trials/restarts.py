@@ -1,35 +1,20 @@
 """Every process is killed, and the same command is run again."""
 
-import platform
 import signal
 from dataclasses import replace
 from random import Random
-
-import numpy as np
 
 from faultlab.faults.scene import Scene
 from faultlab.record import Demand, Fired
 from faultlab.rig.jobs import ENDLESS, Job, compile_kernels
 from faultlab.rig.lab import Lab
+from faultlab.rig.processors import older_cpu
 from faultlab.rig.sandbox import send
 from qshard.model import reference
 
 _STARTING_S = 4.0
 _LINE_SEARCH_STEPS = 40
 _BEFORE_THE_FIRST_COMMIT = ("run.creating", "epoch.after", "commit.before")
-
-
-def older_cpu() -> dict[str, str]:
-    """Kernels for AVX2 at most, and none of glibc's or NumPy's optional instructions."""
-    is_x86 = platform.machine() == "x86_64"
-    return {
-        "NUMBA_CPU_NAME": "haswell" if is_x86 else "generic",
-        "NUMBA_CPU_FEATURES": "+avx,+avx2,+fma,+bmi,+bmi2" if is_x86 else "",
-        "GLIBC_TUNABLES": "glibc.cpu.hwcaps=-AVX512F,-AVX2,-AVX,-FMA,-FMA4,-SSE4_1",
-        "NPY_DISABLE_CPU_FEATURES": " ".join(
-            np.show_config("dicts")["SIMD Extensions"].get("found", [])
-        ),
-    }
 
 
 def at_random_moments(lab: Lab, circuit: str, optimizer: str = "adam", seed: int = 0) -> None:

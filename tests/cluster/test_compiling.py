@@ -1,33 +1,21 @@
 """A first job compiles the kernels that it needs and no others, and says so."""
 
 import os
-import shutil
 import subprocess
 import sys
 
 import psutil
 
-from qshard.numerics.cache import cache_root
 from tests.support import commands
 from tests.support.clusters import are_gone, said, steps_in, train
 from tests.support.etcd import eventually
+from tests.support.linked_cache import use_linked_cache
 
 CIRCUIT = 'OPENQASM 3.0; include "stdgates.inc"; qubit[2] q; ry(0.3) q[0]; cx q[0], q[1];'
 
 
-def cache_without(absent, folder, monkeypatch):
-    cache, ignored = (
-        folder / "qshard" / f"user-{os.geteuid()}",
-        shutil.ignore_patterns(*absent, "*.lock"),
-    )
-    shutil.copytree(cache_root(), cache, ignore=ignored, copy_function=os.symlink)
-    monkeypatch.setenv("XDG_CACHE_HOME", str(folder))
-    monkeypatch.delenv("NUMBA_CACHE_DIR", raising=False)
-    return cache
-
-
 def test_a_run_that_waits_for_a_compiling_node_is_told_so(standing, tmp_path, monkeypatch):
-    cache_without(["*.molecular.pairs.*"], tmp_path, monkeypatch)
+    use_linked_cache(tmp_path, monkeypatch, ["*.molecular.pairs.*"])
     cluster = standing()
     cluster.start(0, slots=4)
     events = list(train(cluster.client, "a", 2))
@@ -38,7 +26,7 @@ def test_a_run_that_waits_for_a_compiling_node_is_told_so(standing, tmp_path, mo
 
 def test_a_private_cluster_compiles_only_what_its_job_needs(tmp_path, monkeypatch):
     absent = "*.apply_paulis-*", "*.run_gate_passes-*", "*.link_loop.advance-*"
-    cache = cache_without(absent, tmp_path, monkeypatch)
+    cache = use_linked_cache(tmp_path, monkeypatch, absent)
     (circuit := tmp_path / "c.qasm").write_text(CIRCUIT)
     (operator := tmp_path / "h.txt").write_text("1.0 [X0 X1]")
 

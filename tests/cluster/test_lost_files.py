@@ -469,6 +469,7 @@ def test_a_hung_shard_folder_takes_no_thread_of_the_ledger_s_witness(standing, a
     eventually(lambda: recall(position) != before, 30)
 
 
+@pytest.mark.impatient("silence_s")
 def test_a_shard_folder_that_was_purged_is_locked_again(standing, tmp_path):
     standing(shard_folder=str(tmp_path / "shards")).start(0)
     eventually(lambda: [*tmp_path.glob("shards/.cluster-*")])[0].unlink()

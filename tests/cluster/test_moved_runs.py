@@ -41,6 +41,7 @@ from tests.support.clusters import (
 )
 from tests.support.commands import qshard
 from tests.support.etcd import eventually, free_ports
+from tests.support.linked_cache import use_linked_cache
 
 
 @pytest.fixture
@@ -268,7 +269,11 @@ def work_beside_read_only_runs(folder):
         (work_beside_read_only_runs, ["--map-user=1000", "--map-group=1000"]),
     ],
 )
-def test_a_disk_that_is_full_or_partly_forbidden(tmp_path, scene, rights):
+def test_a_disk_that_is_full_or_partly_forbidden(
+    tmp_path, tmp_path_factory, monkeypatch, scene, rights
+):
+    user = 0 if "--map-root-user" in rights else 1000
+    use_linked_cache(tmp_path_factory.mktemp("cache"), monkeypatch, user=user)
     call = f"import {__spec__.name} as m; m.{scene.__name__}({str(tmp_path)!r})"
     subprocess.run(
         ["unshare", *rights, sys.executable, "-c", call], check=True, cwd=Path(__file__).parents[2]

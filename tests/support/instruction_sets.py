@@ -5,10 +5,10 @@ import subprocess
 import sys
 from pathlib import Path
 
-_AVX2 = {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx2,+fma,+bmi,+bmi2,+popcnt"}
+from faultlab.rig.processors import AVX2
 
 
 def output_with_avx2(module):
     """The words that it prints."""
     command, root = [sys.executable, "-m", module], Path(__file__).parents[2]
-    return subprocess.check_output(command, env=os.environ | _AVX2, cwd=root, text=True).split()
+    return subprocess.check_output(command, env=os.environ | AVX2, cwd=root, text=True).split()

@@ -8,6 +8,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from faultlab.rig.processors import AVX2
 from qshard.chemistry import jordan_wigner
 from qshard.compiler.operators.planner import plan_hamiltonian
 from qshard.state.layout import Shape
@@ -26,12 +27,11 @@ def fingerprint():
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="AVX2 is an x86 feature")
 def test_smaller_register_blocks_give_the_same_bits():
-    narrow = {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx2,+fma"}
     program = "from tests.sweeps.hamiltonian.test_avx2 import fingerprint; print(fingerprint())"
     printed = subprocess.check_output(
         [sys.executable, "-c", program],
         cwd=Path(__file__).parents[3],
-        env=os.environ | narrow,
+        env=os.environ | AVX2,
         text=True,
     )
     assert printed.strip() == fingerprint()

@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from faultlab.rig.processors import AVX2
 from qshard.arithmetic.plan import Plan
 from qshard.arithmetic.sector_molecular import PairPass
 from qshard.arithmetic.slicing import touched_bits
@@ -278,12 +279,11 @@ def fingerprint():
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="AVX2 is an x86 feature")
 def test_avx2_gives_the_same_bits():
-    narrow = {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx2,+fma"}
     program = "from tests.sweeps.sector.test_molecular import fingerprint; print(fingerprint())"
     printed = subprocess.check_output(
         [sys.executable, "-c", program],
         cwd=Path(__file__).parents[3],
-        env=os.environ | narrow,
+        env=os.environ | AVX2,
         text=True,
     )
     assert printed.strip() == fingerprint()

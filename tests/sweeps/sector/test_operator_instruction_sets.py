@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 
+from faultlab.rig.processors import AVX2
 from qshard.numerics.exact import to_float
 from tests.support.sector_operators import pauli_plan
 from tests.support.sectors import random_sector_state, run_phase, spin_qubits
@@ -29,12 +30,11 @@ def fingerprint():
 
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="AVX2 is an x86 instruction set")
 def test_avx2_gives_the_same_bits():
-    avx2 = {"NUMBA_CPU_NAME": "haswell", "NUMBA_CPU_FEATURES": "+avx2,+fma,+bmi,+bmi2,+popcnt"}
     module = "tests.sweeps.sector.test_operator_instruction_sets"
     printed = subprocess.check_output(
         [sys.executable, "-c", f"from {module} import fingerprint; print(fingerprint())"],
         cwd=Path(__file__).parents[3],
-        env=os.environ | avx2,
+        env=os.environ | AVX2,
         text=True,
     )
     assert printed.strip() == fingerprint()

@@ -1,0 +1,74 @@
+"""A pytest plugin that spreads the tests over workers, the longest first."""
+
+import gc
+import os
+from itertools import islice
+
+import pytest
+
+LONGEST_FIRST = (
+    ("faults/test_trials.py", ("soak/", "sharing/", "/machines/", "/overseers/")),
+    ("faults/test_trials.py", ("etcd", "/directory/", "no-chunk-checksum", "memory-overbooked")),
+    ("faults/test_trials.py", ("",)),
+)
+"""Files, and words in the names of their long tests. `--durations` shows what belongs here."""
+
+_WORKERS_PER_CORE = 1.25
+"""Most tests of clusters wait for much of their time."""
+
+
+def pytest_xdist_auto_num_workers():
+    return int(_WORKERS_PER_CORE * len(os.sched_getaffinity(0)) + 0.5)
+
+
+def pytest_configure(config):
+    """Give each worker a session of its own.
+
+    Linux shares the processors evenly between sessions, and each process of a cluster has one.
+    In a common session, all workers together would get no more time than one such process.
+    """
+    if hasattr(config, "workerinput"):
+        os.setsid()
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_collection():
+    """Hide the imported libraries from the garbage collector, which would walk them all often."""
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        gc.freeze()
+        gc.enable()
+
+
+@pytest.hookimpl(trylast=True)
+def pytest_collection_modifyitems(config, items):
+    if hasattr(config, "workerinput"):
+        items[:] = dealt(items, config.workerinput["workercount"])
+
+
+def dealt(items, workers):
+    """Order the tests so that each worker begins with its share of the long ones.
+
+    xdist gives each worker an equal slice, and idle workers steal from the ends of the slices.
+    Short tests keep their order, so that neighbours share their fixtures.
+    """
+    is_long = {item: _length_class(item) < len(LONGEST_FIRST) for item in items}
+    long_tests = sorted((item for item in items if is_long[item]), key=_length_class)
+    short_tests = (item for item in items if not is_long[item])
+    ordered = []
+    for workers_left in range(workers, 0, -1):
+        size = (len(items) - len(ordered)) // workers_left
+        share = long_tests[workers_left - 1 :: workers]
+        ordered += [*share, *islice(short_tests, size - len(share))]
+    assert len(ordered) == len(items)
+    return ordered
+
+
+def _length_class(item):
+    """Return the number of the test's row in `LONGEST_FIRST`, or one more if it has none."""
+    for number, (file, words) in enumerate(LONGEST_FIRST):
+        if item.nodeid.startswith(f"tests/{file}") and any(word in item.name for word in words):
+            return number
+    return len(LONGEST_FIRST)
