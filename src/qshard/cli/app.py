@@ -1,5 +1,6 @@
 """The list of commands, and how failures and signals become one line and an exit code."""
 
+import atexit
 import errno
 import gc
 import logging
@@ -53,10 +54,14 @@ _PANELS: dict[str, tuple[Callable[..., None], ...]] = {
 }
 _STOP_SIGNALS = (signal.SIGINT, signal.SIGTERM)
 _REPEAT_S = 1.0
+_BLAS_SPIN_CYCLES_LOG2 = "20"
+"""By default each of OpenBLAS's threads spins for about 0.1 s, as soon as NumPy is imported."""
 
 
 def main() -> NoReturn:
     _fill_closed_streams()
+    os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", _BLAS_SPIN_CYCLES_LOG2)
+    atexit.register(_collect_garbage_once)
     for number in _STOP_SIGNALS:
         signal.signal(number, _interrupt)
     messages = logging.getLogger("qshard.api")
@@ -124,6 +129,12 @@ def _fill_closed_streams() -> None:
         if getattr(sys, name) is None:
             setattr(sys, name, stream := Path(os.devnull).open(mode))  # noqa: SIM115
             os.set_inheritable(stream.fileno(), True)
+
+
+def _collect_garbage_once() -> None:
+    """Spare Python the several collections of its exit, each of which walks every module."""
+    gc.collect()
+    gc.freeze()
 
 
 def _drop_unwritable_output() -> None:

@@ -3,6 +3,7 @@
 Standard input is a socket to the parent, which first sends the node's settings.
 """
 
+import gc
 import os
 import resource
 import signal
@@ -20,10 +21,14 @@ def main() -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     parent = socket.socket(fileno=os.dup(0))
     os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+    gc.disable()  # Imports make many objects and little garbage.
     settings = import_module("qshard.cluster.node.children").receive_settings(parent)
     exceeded_limit = import_module("qshard.cluster.node.limits").exceeded_limit
     try:
-        import_module(f"qshard.cluster.{sys.argv[1]}").main(settings, parent)
+        program = import_module(f"qshard.cluster.{sys.argv[1]}")
+        gc.freeze()
+        gc.enable()
+        program.main(settings, parent)
     except OSError as error:
         if limit := exceeded_limit(error):
             sys.exit(f"{sys.argv[1]} ends: {error}. {limit}")
