@@ -8,7 +8,17 @@ import pytest
 from msgspec.structs import replace
 
 from qshard.wire.cluster_file import Timeouts
-from tests.support.clusters import ENDLESS, QUICK, descendant, role, said, train, until, until_step
+from tests.support.clusters import (
+    ENDLESS,
+    LENIENT,
+    QUICK,
+    descendant,
+    role,
+    said,
+    train,
+    until,
+    until_step,
+)
 from tests.support.etcd import eventually
 
 
@@ -32,7 +42,7 @@ def test_a_node_that_met_a_limit_is_taken_back_when_it_is_started_without(standi
 @pytest.mark.parametrize("remedy", ["time", "resume", "lift"])
 def test_a_mended_folder_is_tried_again(standing, nodes, remedy):
     wait_s = 1.5 if remedy == "time" else 1000
-    cluster = standing(timeouts=replace(QUICK, set_aside_s=wait_s, refuse_s=wait_s))
+    cluster = standing(timeouts=replace(LENIENT, set_aside_s=wait_s, refuse_s=wait_s))
     cluster.start(*range(nodes))
     events = train(cluster.client, "a", ENDLESS, ranks=nodes, save_state=1)
     until_step(events, active_ranks=nodes)

@@ -2,7 +2,6 @@
 
 import asyncio
 import subprocess
-import threading
 
 import pytest
 from msgspec.structs import replace
@@ -12,9 +11,10 @@ from qshard.cluster.coordinator.call_handler import CallHandler, _completed
 from qshard.cluster.coordinator.election import LedgerElection
 from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.node.settings import NodeSettings
-from qshard.cluster.protocol import calls
+from qshard.cluster.protocol import calls, orders
 from qshard.storage.backends import open_ledger
 from qshard.storage.ledger import FencedError
+from qshard.wire.blocking import BlockingChannel
 from tests.support.clusters import (
     ENDLESS,
     QUICK,
@@ -96,14 +96,23 @@ def test_a_check_of_files_outlasts_the_agent_that_reads_them(standing, arm):
     assert not cluster.client.verify("a").problems and fault.firings
 
 
-def test_a_node_can_be_drained_before_it_has_joined_a_new_leader(standing):
+def test_a_node_can_be_drained_before_it_has_joined_a_new_leader(standing, monkeypatch):
     cluster = standing(timeouts=replace(PATIENT, settle_s=10, refuse_s=600))
     cluster.start(0, 1)
     agent = role(cluster.nodes[1], "node.agent")
     agent.suspend()
     descendant(cluster.client.cluster_status().coordinator.pid).kill()
     assert "n1" not in [node.name for node in cluster.client.cluster_status().nodes]
-    threading.Timer(1, agent.resume).start()
+    send = BlockingChannel.send
+
+    def resume_once_the_leader_has_the_call(channel, call, timeout_s):
+        send(channel, call, timeout_s)
+        if isinstance(call, calls.Drain):
+            for _ in range(5):  # Heartbeats that it sends to a caller who must wait.
+                assert isinstance(channel.receive(60), orders.KeepAlive)
+            agent.resume()
+
+    monkeypatch.setattr(BlockingChannel, "send", resume_once_the_leader_has_the_call)
     cluster.client.drain("n1")
     assert cluster.client.cluster_status().drained == ("n1",)
 

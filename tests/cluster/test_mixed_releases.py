@@ -16,7 +16,7 @@ from qshard.cluster.protocol.events import Process
 from qshard.errors import InputError
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory
 from qshard.wire.errors import WireError
-from tests.support.clusters import QUICK, assert_matches_reference_run, train
+from tests.support.clusters import LENIENT, assert_matches_reference_run, train
 from tests.support.etcd import eventually
 
 RUN = calls.RunRef("a")
@@ -26,7 +26,7 @@ HANGUP = WireError("the other end closed the connection")
 def test_a_node_of_another_release_gets_no_work_but_ends_with_the_cluster(
     standing, tmp_path, monkeypatch, capfd
 ):
-    cluster = standing(timeouts=replace(QUICK, silence_s=600))
+    cluster = standing(timeouts=replace(LENIENT, silence_s=600))
     cluster.start(0, slots=4)
     (tmp_path / "sitecustomize.py").write_text("import qshard\nqshard.__version__ = ''\n")
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")

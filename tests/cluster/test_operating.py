@@ -1,6 +1,5 @@
 """What the operator of a long run uses, through real clients of running clusters."""
 
-import signal
 import subprocess
 import time
 import urllib.request
@@ -11,7 +10,7 @@ from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 import qshard as api
-from tests.support.clusters import ENDLESS, QUICK, role, said, train, until, until_step
+from tests.support.clusters import ENDLESS, QUICK, hold, role, said, train, until, until_step
 from tests.support.commands import QSHARD, SmallProblem, qshard, qshard_json
 from tests.support.etcd import eventually, free_ports
 
@@ -182,14 +181,21 @@ def test_a_late_report_is_the_cause_and_not_the_link_that_its_machine_closed(sta
     [firing] = eventually(lambda: held.firings)
     time.sleep(12)  # The work that is at stake.
     agent = role(cluster.nodes[1], "node.agent")
-    agent.send_signal(signal.SIGSTOP)
+    hold(agent)
     psutil.Process(firing.pid).resume()
-    eventually(lambda: broken.firings)
-    time.sleep(0.5)
+    lines = []
+
+    def is_link_blamed():
+        lines.extend(capfd.readouterr().err.splitlines())
+        return any("n0 membership: n0 reports a failure (link)" in line for line in lines)
+
+    eventually(lambda: broken.firings and is_link_blamed())
+    time.sleep(0.5)  # The least time by which the true report is later.
     agent.resume()
     [cause] = said(until(events, lambda event: event.step == 3), "failed")
     assert cause.startswith("n1: rank 1: ") and "Input/output error" in cause
-    logged = [line for line in capfd.readouterr().err.splitlines() if "Input/output" in line]
+    lines += capfd.readouterr().err.splitlines()
+    logged = [line for line in lines if "Input/output" in line]
     for writer in "n1 rank_loop: r, epoch", "n1 agent: reports", "n0 membership: n1 reports":
         assert any(writer in line for line in logged)
 
@@ -203,7 +209,7 @@ def test_reports_that_are_not_the_cause_are_logged(standing, arm, capfd):
     eventually(lambda: len(held.firings) == 2)
     ranks = {each.host: psutil.Process(each.pid) for each in cluster.client.status("r").ranks}
     agent = role(cluster.nodes[1], "node.agent")
-    agent.send_signal(signal.SIGSTOP)
+    hold(agent)
     ranks["n1"].kill()
     ranks["n1"].wait(60)
     ranks["n0"].kill()

@@ -21,6 +21,7 @@ from qshard.rank.requests import Prepare
 from qshard.wire.cluster_file import Timeouts
 from tests.support.clusters import (
     ENDLESS,
+    LENIENT,
     QUICK,
     are_gone,
     assert_matches_reference_run,
@@ -119,7 +120,7 @@ def test_a_forgotten_command_does_not_adopt_another_run_in_its_folder(client, ru
 
 def test_an_agent_that_dies_after_a_long_start_is_waited_for(run, arm):
     fault = arm("fork_server.loading", "hang")
-    with Client(timeouts=replace(QUICK, refuse_s=0.001)) as client:
+    with Client(timeouts=replace(LENIENT, refuse_s=0.001)) as client:
         events = train(client, run, 2)
         eventually(lambda: fault.firings and client.cluster_status().nodes)
         service_of(client, "node.agent").kill()

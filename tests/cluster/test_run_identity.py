@@ -11,7 +11,15 @@ from msgspec.structs import replace
 
 import qshard
 from qshard.cluster.client import Client
-from tests.support.clusters import ENDLESS, QUICK, role, small_problem, steps_in, train, until_step
+from tests.support.clusters import (
+    ENDLESS,
+    LENIENT,
+    role,
+    small_problem,
+    steps_in,
+    train,
+    until_step,
+)
 from tests.support.commands import QSHARD, SmallProblem
 from tests.support.etcd import eventually
 
@@ -45,7 +53,7 @@ class Place:
 def place(request, standing, run):
     if request.param == "private":
         return Place(run)
-    cluster = standing(timeouts=replace(QUICK, pause_s=600, stall_s=600))
+    cluster = standing(timeouts=replace(LENIENT, pause_s=600, stall_s=600))
     cluster.start(0, slots=2)
     return Place("a", cluster)
 

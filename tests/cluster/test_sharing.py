@@ -14,7 +14,7 @@ from qshard.cluster.protocol.options import Options
 from qshard.rank.requests import Evaluate
 from tests.support.clusters import (
     ENDLESS,
-    QUICK,
+    LENIENT,
     assert_matches_reference_run,
     descendant,
     fingerprint,
@@ -83,7 +83,7 @@ def test_a_death_in_one_job_disturbs_no_other_on_its_machine(cluster):
     ("victim", "size"), [("machine", 1), ("agent", 1), ("machine", 2), ("ranks", 2)]
 )
 def test_one_crash_under_three_jobs_puts_no_machine_in_quarantine(standing, victim, size):
-    cluster = standing()
+    cluster = standing(timeouts=replace(LENIENT, pause_s=600))
     cluster.start(0, slots=3 * (size - 1))
     cluster.start(1, slots=3)
     cluster.start(2, slots=0)
@@ -219,7 +219,7 @@ def test_a_job_that_crashes_everywhere_leaves_no_machine_in_quarantine(cluster, 
 
 @pytest.mark.parametrize("kind", ["evaluate", "train"])
 def test_a_run_that_keeps_failing_makes_room_between_its_attempts(standing, arm, kind):
-    cluster = standing(timeouts=replace(QUICK, settle_s=2))
+    cluster = standing(timeouts=replace(LENIENT, settle_s=2))
     cluster.start(0, 1, slots=2)
     full = arm("shard.writing", "disk_full", times=1000)
     until(events := train(cluster.client, "a", 1, ranks=4, save_state=1), notice("failed"))
@@ -279,7 +279,7 @@ def test_a_cluster_from_python_alone(tmp_path):
 
 def test_a_run_and_a_request_that_each_lose_a_machine_do_not_wait_for_each_other(standing, arm):
     fault = arm("rank.request", "hang", request="evaluate", rank=0)
-    cluster = standing(timeouts=replace(QUICK, stall_s=600))
+    cluster = standing(timeouts=replace(LENIENT, stall_s=600))
     cluster.start(0, slots=0)
     cluster.start(1, 2, 3, 4)
     client, answers = cluster.client, []

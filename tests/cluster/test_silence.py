@@ -2,13 +2,14 @@
 
 import asyncio
 import math
-import time
+import selectors
 
 import pytest
 
 from qshard.cluster.coordinator.membership import Membership, Round
 from qshard.cluster.coordinator.silence import Silence
 from qshard.cluster.protocol import orders
+from qshard.wire import clock
 from qshard.wire.channel import connect, listen
 from qshard.wire.cluster_file import Timeouts
 
@@ -42,6 +43,25 @@ def test_the_verdict(changes, is_fatal):
     assert DEAD._replace(**changes).is_fatal(8) == is_fatal
 
 
+class IdleClockSelector(selectors.DefaultSelector):
+    idle_s = 0.0
+
+    def select(self, timeout=None):
+        if not (events := super().select(timeout)):
+            self.idle_s += timeout or 0.0
+        return events
+
+
+class IdleClockLoop(asyncio.SelectorEventLoop):
+    """An event loop whose clock runs only while it waits in vain, so a stall takes no time."""
+
+    def __init__(self):
+        super().__init__(IdleClockSelector())
+
+    def time(self):
+        return 1000 + self._selector.idle_s
+
+
 @pytest.mark.parametrize("witness", ["peer", "standby", None])
 def test_a_silent_machine_stays_in_a_long_step_for_as_long_as_another_hears_it(witness):
     timeouts = Timeouts(heartbeat_s=0.05, silence_s=0.5)
@@ -73,10 +93,11 @@ def test_a_silent_machine_stays_in_a_long_step_for_as_long_as_another_hears_it(w
             channels = [await join(port, name) for name in "ab"]
             step = membership.in_flight["job"] = Round(membership.machines.values(), "job")
             step.began_at -= 100
-            end = time.monotonic() + 6 * timeouts.silence_s
-            await beat(channels[0], witness, lambda: time.monotonic() > end or not witness)
+            end = clock.now() + 6 * timeouts.silence_s
+            await beat(channels[0], witness, lambda: clock.now() > end or not witness)
             assert not step.failures
             await asyncio.wait_for(beat(channels[0], None, lambda: step.failures), 50)
             assert [machine.name for machine, _ in step.failures] == ["b"]
 
-    asyncio.run(fall_silent())
+    with asyncio.Runner(loop_factory=IdleClockLoop) as runner:
+        runner.run(fall_silent())

@@ -31,6 +31,7 @@ from qshard.storage.register import Register
 from qshard.wire.cluster_file import write_cluster_file
 from tests.support.clusters import (
     ENDLESS,
+    LENIENT,
     QUICK,
     are_gone,
     assert_matches_reference_run,
@@ -205,7 +206,7 @@ def test_a_rolled_back_disk_and_a_lagging_one_wait_for_the_member_that_knows(
 
 
 def test_a_run_outlasts_a_ledger_that_is_full_for_longer_than_its_retries(standing, arm):
-    cluster = standing(timeouts=replace(QUICK, settle_s=0.001))
+    cluster = standing(timeouts=replace(LENIENT, settle_s=0.001))
     cluster.start(0, slots=4)
     events = train(cluster.client, "a", ENDLESS)
     seen = until_step(events)
@@ -230,7 +231,7 @@ def test_a_leader_that_wakes_in_the_middle_of_a_commit_is_fenced_out(standing, a
 
 def test_a_running_run_is_extended_and_keeps_its_client_and_its_place(standing, arm):
     fault = arm("rank.request", "pause", rank=0, step=3)
-    cluster = standing(timeouts=replace(QUICK, pause_s=600, stall_s=600))
+    cluster = standing(timeouts=replace(LENIENT, pause_s=600, stall_s=600))
     cluster.start(0, slots=4)
     events = train(cluster.client, "a", 4)
     waiting = train(cluster.client, "b", ENDLESS)
@@ -243,7 +244,7 @@ def test_a_running_run_is_extended_and_keeps_its_client_and_its_place(standing, 
 
 def test_a_slow_step_on_few_ranks_gives_way_when_the_other_machines_arrive(standing, arm):
     fault = arm("rank.request", "pause", rank=0, step=1)
-    cluster = standing(timeouts=replace(QUICK, pause_s=600, stall_s=600))
+    cluster = standing(timeouts=replace(LENIENT, pause_s=600, stall_s=600))
     cluster.start(0)
     events = train(cluster.client, "a", 2)
     eventually(lambda: fault.firings)
