@@ -14,6 +14,7 @@ from qshard.cluster.protocol import orders
 from qshard.wire.channel import listen
 from qshard.wire.cluster_file import ClusterFile, Coordinator, SharedDirectory
 from tests.support.clusters import QUICK, assert_matches_reference_run, said, train
+from tests.support.idle_clock import run_on_idle_clock
 
 HOST = "127.0.0.1"
 FILE = ClusterFile(
@@ -71,7 +72,7 @@ def test_the_leader_sends_two_copies_and_later_orders_wait_their_turn():
             assert obeyed == [*map(codec.encode, (LOAD, replace(opening, count=number), work))]
         assert tree.served == 4 and tree.posted_bytes < 30 * 500
 
-    asyncio.run(main())
+    run_on_idle_clock(main())
 
 
 @pytest.mark.parametrize("fault", ["closed port", "never told", "damaged copy"])
@@ -90,7 +91,7 @@ def test_the_leader_stands_in_for_a_machine_that_fails_to_pass_an_order_on(fault
         assert await tree.until_each_obeyed(1) == [[codec.encode(LOAD)]] * 8
         assert tree.served == 2 + 4
 
-    asyncio.run(main())
+    run_on_idle_clock(main())
 
 
 def test_a_halt_overtakes_the_orders_that_it_ends_but_the_plan_still_comes():
@@ -102,7 +103,7 @@ def test_a_halt_overtakes_the_orders_that_it_ends_but_the_plan_still_comes():
             tree.leader.broadcast(order, tree.machines)
         assert await tree.until_each_obeyed(3) == [[*map(codec.encode, (halt, LOAD, after))]] * 3
 
-    asyncio.run(main())
+    run_on_idle_clock(main())
 
 
 def test_an_order_of_a_lost_leader_is_never_obeyed():
@@ -116,7 +117,7 @@ def test_an_order_of_a_lost_leader_is_never_obeyed():
         await asyncio.gather(*(each for each in asyncio.all_tasks() if "_fetch" in repr(each)))
         assert await tree.until_each_obeyed(1) == [[codec.encode(other)]] * 3
 
-    asyncio.run(main())
+    run_on_idle_clock(main())
 
 
 @pytest.mark.parametrize("action", ["kill", "pause"])

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import selectors
 
 import pytest
 
@@ -12,6 +11,7 @@ from qshard.cluster.protocol import orders
 from qshard.wire import clock
 from qshard.wire.channel import connect, listen
 from qshard.wire.cluster_file import Timeouts
+from tests.support.idle_clock import run_on_idle_clock
 
 NEVER = math.inf
 SECRET = {"key": bytes(32), "label": orders.LABEL, "timeout_s": 50}
@@ -41,25 +41,6 @@ DEAD = Silence(12, 12, 12, round_trip_s=0.001, is_widespread=False, work_s=50)
 )
 def test_the_verdict(changes, is_fatal):
     assert DEAD._replace(**changes).is_fatal(8) == is_fatal
-
-
-class IdleClockSelector(selectors.DefaultSelector):
-    idle_s = 0.0
-
-    def select(self, timeout=None):
-        if not (events := super().select(timeout)):
-            self.idle_s += timeout or 0.0
-        return events
-
-
-class IdleClockLoop(asyncio.SelectorEventLoop):
-    """An event loop whose clock runs only while it waits in vain, so a stall takes no time."""
-
-    def __init__(self):
-        super().__init__(IdleClockSelector())
-
-    def time(self):
-        return 1000 + self._selector.idle_s
 
 
 @pytest.mark.parametrize("witness", ["peer", "standby", None])
@@ -99,5 +80,4 @@ def test_a_silent_machine_stays_in_a_long_step_for_as_long_as_another_hears_it(w
             await asyncio.wait_for(beat(channels[0], None, lambda: step.failures), 50)
             assert [machine.name for machine, _ in step.failures] == ["b"]
 
-    with asyncio.Runner(loop_factory=IdleClockLoop) as runner:
-        runner.run(fall_silent())
+    run_on_idle_clock(fall_silent())
