@@ -71,6 +71,10 @@ def test_bound_excitations_stay_behind_the_start(name, order):
     molecule = qshard.load_molecule("lih", active_space=(2, 3))
     circuit = exported(bound(qshard.build_ansatz(name, molecule, spin_order=order).circuit))
     rest = circuit.gates[2:]
+    if (name, order) == ("givens", "blocked"):  # Its first rotation has the gates of a start.
+        with pytest.raises(qshard.InputError, match="leave out the X gates"):
+            qshard.start_from(START, circuit, order)
+        circuit = replace(circuit, gates=rest)
     assert qshard.start_from(START, circuit, order).gates[-len(rest) :] == rest
 
 
@@ -108,15 +112,36 @@ def test_a_start_that_moves_one_electron_is_written_as_a_bound_excitation():
     assert once.gates == exported(bound_move).gates
 
 
-@pytest.mark.xfail(strict=True, reason="a bound excitation has the same file")
 def test_a_start_that_moves_one_electron_is_not_given_another():
     once = exported(qshard.start_from(ONE_MOVE, REFERENCE))
     with pytest.raises(qshard.InputError, match="other determinants"):
         qshard.start_from({"200": 0.8, "020": 0.6}, once)
 
 
-@pytest.mark.xfail(strict=True, raises=qshard.InputError, reason="a start has the same gates")
-def test_a_frozen_givens_rotation_stays():
-    move = "cx q[2], q[0]; cry(0.3) q[0], q[2]; cx q[2], q[0];"
-    circuit = parse_qasm(HEADER + f"x q[0:1]; {move} cx q[1], q[3]; cry(t) q[3], q[1];")
-    assert qshard.start_from({"20": 0.8, "02": 0.6}, circuit).gates[-5:] == circuit.gates[-5:]
+@pytest.mark.parametrize("form", [lambda circuit: circuit, exported])
+def test_no_random_start_is_given_another(form):
+    rng = np.random.default_rng(0)
+    for _ in range(100):
+        electrons, count = rng.integers(1, 5), rng.integers(2, 5)
+        states = rng.permutation([k for k in range(64) if k.bit_count() == electrons]).tolist()
+        values = rng.choice([1, -1, 1, -1, 1j], count) / np.sqrt(count)
+        start = dict(zip(states, values, strict=False))
+        once = form(qshard.start_from(start, qshard.Circuit(6)))
+        with pytest.raises(qshard.InputError, match="other determinants"):
+            qshard.start_from({states[0]: 0.6, states[-1]: 0.8}, once)
+
+
+def test_the_beginning_of_a_longer_start_is_not_taken_for_the_given_one():
+    shorter = {0b0001: 0.8, 0b0010: 0.6}
+    first = qshard.start_from(shorter, qshard.Circuit(4))
+    _, *second = superposition_gates(np.array([0b0010, 0b0100]), np.array([0.8, 0.6]), range(4))
+    with pytest.raises(qshard.InputError, match="other determinants"):
+        qshard.start_from(shorter, replace(first, gates=first.gates + second))
+
+
+def test_a_frozen_givens_rotation_is_named_and_stays_without_the_x_gates():
+    gates = "cx q[2], q[0]; cry(0.3) q[0], q[2]; cx q[2], q[0]; cx q[1], q[3]; cry(t) q[3], q[1];"
+    with pytest.raises(qshard.InputError, match=r"by a fixed angle.*leave out the X gates"):
+        qshard.start_from({"20": 0.8, "02": 0.6}, parse_qasm(HEADER + "x q[0:1];" + gates))
+    circuit = parse_qasm(HEADER + gates)
+    assert qshard.start_from({"20": 0.8, "02": 0.6}, circuit).gates[-5:] == circuit.gates

@@ -1,6 +1,5 @@
 """Starts a circuit from several determinants."""
 
-from collections.abc import Iterator
 from itertools import dropwhile, takewhile
 from typing import cast
 
@@ -17,8 +16,7 @@ from qshard.model.gates import GATES
 from qshard.model.pauli import PauliSum
 
 _ROUNDED_ANGLE = 1e-4
-_PHASES = "gphase", "p", "cp"
-_GATES_OF_STARTS = *_PHASES, "x", "cx", "ry", "cry"
+_GATES_OF_STARTS = "gphase", "p", "cp", "x", "cx", "ry", "cry"
 """As they are made, or read back from OpenQASM."""
 
 
@@ -54,15 +52,14 @@ def start_for(
     start = load_determinants(determinants, loaded.qubits, spin_order, orbitals)
     if not reference_flips(loaded):
         _refuse_a_hidden_reference(loaded, start.states[0].bit_count())
-    elif _begins_with_superposition(loaded):
-        alone = start.before(Circuit(loaded.qubits))
-        for gates in alone.gates, parse_qasm(write_qasm(alone)).gates:
-            if loaded.gates[: len(gates)] == gates and len(start.states) > 1:
-                return loaded
-        if any(is_sure or loaded.parameters for is_sure in _moves_of_a_start(loaded)):
+    elif _begins_with_superposition(loaded.gates):
+        if _has_this_start(loaded, start):
+            return loaded
+        if _has_move_of_a_start(loaded.gates):
             raise InputError(
-                "the circuit goes on from its X gates to a start of other determinants, so the "
-                "given ones cannot take their place. Give the circuit without that start"
+                "the circuit's X gates are followed by a Givens rotation by a fixed angle, which "
+                "may be a start of other determinants. If so, give the circuit without that start. "
+                "To keep the rotation, leave out the X gates, or make its angle an input"
             )
     if isinstance(hamiltonian, Molecule) and not is_trial:
         from qshard.api.circuit_fit import check_order_without_start  # It needs Numba.
@@ -71,9 +68,19 @@ def start_for(
     return start.before(loaded)
 
 
-def _begins_with_superposition(circuit: Circuit) -> bool:
-    """As `superposition_gates` does: X gates, CX gates, and a controlled RY by a fixed angle."""
-    rest = dropwhile(lambda x: x.name in ("x", "gphase") and not x.controls, circuit.gates)
+def _has_this_start(circuit: Circuit, start: Determinants) -> bool:
+    """Tell whether the circuit begins with the gates of this start, and of no longer one."""
+    alone = start.before(Circuit(circuit.qubits))
+    for gates in alone.gates, parse_qasm(write_qasm(alone)).gates:
+        if circuit.gates[: len(gates)] == gates and len(start.states) > 1:
+            rest = circuit.gates[len(gates) :]
+            return not (_begins_with_superposition(rest) and _has_move_of_a_start(rest))
+    return False
+
+
+def _begins_with_superposition(gates: list[Gate]) -> bool:
+    """Tell whether X gates, CX gates and a controlled RY by a fixed angle come first."""
+    rest = dropwhile(lambda x: x.name in ("x", "gphase") and not x.controls, gates)
     for place, gate in enumerate(rest):
         if gate.name not in ("x", "cx"):
             is_turn = gate.name == "cry" or (gate.name == "ry" and bool(gate.controls))
@@ -81,12 +88,9 @@ def _begins_with_superposition(circuit: Circuit) -> bool:
     return False
 
 
-def _moves_of_a_start(circuit: Circuit) -> Iterator[bool]:
-    """For each leading move like those of `superposition_gates`, whether no excitation is so.
-
-    The two are the same only for a real move of one electron that needs no further control.
-    """
-    gates = list(takewhile(lambda x: x.name in _GATES_OF_STARTS and _is_fixed(x), circuit.gates))
+def _has_move_of_a_start(gates: list[Gate]) -> bool:
+    """Tell whether the first fixed gates hold a rotation like those of `superposition_gates`."""
+    gates = list(takewhile(lambda x: x.name in _GATES_OF_STARTS and _is_fixed(x), gates))
     wires = [(*dict(gate.controls), *gate.qubits) for gate in gates]
     flips = [each if g.name in ("x", "cx") else () for g, each in zip(gates, wires, strict=True)]
     for place, gate in enumerate(gates):
@@ -94,9 +98,8 @@ def _moves_of_a_start(circuit: Circuit) -> Iterator[bool]:
             *controls, target = wires[place]
             frame = [(target, control) for control in controls]
             if any(flips[place - k : place] == frame[:k] for k in range(1, len(frame) + 1)):
-                after = zip(gates[place + 1 : place + 3], wires[place + 1 : place + 3], strict=True)
-                has_phase = any(x.name in _PHASES and {*on} == {*wires[place]} for x, on in after)
-                yield len(controls) > 1 or has_phase
+                return True
+    return False
 
 
 def _is_fixed(gate: Gate) -> bool:
