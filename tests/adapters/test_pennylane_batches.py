@@ -6,6 +6,7 @@ import pytest
 from scipy.stats import unitary_group
 
 from qshard.adapters.pennylane.gates import GATE_TYPES, is_native
+from tests.support.qnodes import close, on_both
 
 ANGLES = np.array([0.3, -1.1, 2.0])
 STATES = np.stack([np.cos(ANGLES + 1), np.sin(ANGLES + 1)], axis=-1)
@@ -70,3 +71,28 @@ def test_a_native_gate_leaves_its_batch_when_it_is_split(kind):
     op = kind(*[ANGLES] * count, wires=range(kind.num_wires or 4), **word)
     tapes, _ = qml.transforms.broadcast_expand(qml.tape.QuantumScript([op]))
     assert not is_native(op) or all(each.batch_size is None for each in tapes)
+
+
+@pytest.mark.parametrize("method", ["best", "parameter-shift", "finite-diff"])
+@pytest.mark.parametrize(
+    "gate",
+    [
+        lambda x: qml.ctrl(qml.RY(x, 2), [0, 1]),
+        lambda x: qml.ctrl(qml.RZ(x, 2), [3, 0, 1], [1, 0, 1]),
+        lambda x: qml.adjoint(qml.ctrl(qml.Rot(0.2, x, x, 2), [0, 1])),
+        lambda x: qml.pow(qml.ctrl(qml.RX(x, 2), [0, 1]), 2),
+        lambda x: qml.ctrl(qml.PhaseShift(x, 2), [0, 1]),
+    ],
+)
+def test_a_batch_of_one_passes_several_controls(gate, method):
+    def circuit(x):
+        for wire in range(4):
+            qml.RY(0.9 + 0.3 * wire, wire)
+        gate(x)
+        qml.RX(0.5, 2)
+        return qml.probs([2])
+
+    ours, theirs = on_both(circuit, diff_method=method)
+    found = ours(np.array([0.7]))
+    assert found.shape == (1, 2)
+    close(found[0], theirs(0.7))

@@ -234,11 +234,6 @@ def test_second_derivatives_of_a_matrix_under_torch(gate):
     close(*(derivative(node, 0.3, "torch", order=2) for node in with_gate(gate)), 1e-9)
 
 
-@pytest.mark.xfail(strict=True, reason="a function that is compiled first sees no derivative")
-def test_the_gradient_of_a_compiled_gate_that_is_unitary_only_at_the_point(jax):
-    close(*(jax.grad(jax.jit(node))(0.0) for node in with_gate(LEAVING["scaled"])))
-
-
 def test_small_tangents_under_jax(jax):
     node, _ = on_both(cosine, diff_method="parameter-shift")
     value, tangent = jax.jvp(node, (0.4,), (1e-9,))

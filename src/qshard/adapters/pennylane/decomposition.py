@@ -31,14 +31,14 @@ from qshard.adapters.pennylane.trained_matrices import (
     check_trainable_width,
     controlled,
     exponential,
-    if_stays_unitary,
     matrix_of,
     phase_gates,
     trained_preparation,
     trained_state,
     trained_unitary,
 )
-from qshard.adapters.synthesis import check_diagonalisable, check_unitary, commuting_blocks
+from qshard.adapters.pennylane.unitarity import if_checked, if_stays_unitary, if_unitary
+from qshard.adapters.synthesis import check_diagonalisable, commuting_blocks
 
 _MOST_MATRIX_WIRES = 10
 _STATE_PREPARATIONS = (qml.StatePrep, qml.MottonenStatePreparation)
@@ -127,14 +127,14 @@ def _parts(op: Any, used_wires: set[Any] | None, in_matrix: bool) -> list[Any]:
         return basis_rotation(op)
     if isinstance(op, qml.DiagonalQubitUnitary):
         [diagonal] = op.data
-        if is_known(diagonal):
-            check_unitary(as_array(diagonal)[..., None, None], op.name)
+        diagonal = if_unitary(diagonal, diagonal[..., None, None], op.name)
         if not is_trained(op):
             return phase_gates(np.angle(as_array(diagonal)), op.wires.labels)
         diagonal = if_stays_unitary(diagonal, diagonal, qml.math.abs(diagonal), op.name)
         return list(op.compute_decomposition(diagonal, op.wires))
     if isinstance(op, qml.ops.SProd) and is_differentiated(op.scalar) and op.has_decomposition:
-        scalar = if_stays_unitary(op.scalar, op.scalar, qml.math.abs(op.scalar), op.name)
+        scalar = if_unitary(op.scalar, qml.math.reshape(op.scalar, (-1, 1, 1)), op.name)
+        scalar = if_stays_unitary(scalar, op.scalar, qml.math.abs(op.scalar), op.name)
         return [qml.GlobalPhase(-qml.math.angle(scalar)), op.base]
     if (
         isinstance(op, qml.BlockEncode)
@@ -348,10 +348,11 @@ def _block_exponential(terms: dict[Any, Any], time: Any, op: Any) -> list[Any]:
 
 
 def _real(number: Any, op: Any) -> Any:
-    """While JAX compiles, an imaginary part gives NaN instead, which the device refuses."""
-    is_complex = qml.math.abs(qml.math.imag(number)) > 1e-12 * qml.math.abs(number)
-    if qml.math.is_abstract(is_complex):
-        return qml.math.real(number) + qml.math.where(is_complex, np.nan, 0.0)
-    if qml.math.any(is_complex):
-        raise DeviceError(f"{op.name} is not unitary: its exponent is not anti-Hermitian")
-    return qml.math.real(number)
+    """Return the real part of an exponential's angle, and refuse an imaginary one."""
+    name = op.name
+
+    def refuse_complex(value: Any) -> None:
+        if np.any(abs(value.imag) > 1e-12 * abs(value)):
+            raise DeviceError(f"{name} is not unitary: its exponent is not anti-Hermitian")
+
+    return if_checked(qml.math.real(number), refuse_complex, number)

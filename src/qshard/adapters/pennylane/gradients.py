@@ -208,7 +208,11 @@ def _split_shot_vector(tape: Any) -> Any:
 
 @qml.transform  # type: ignore[untyped-decorator]
 def _split_batches(tape: Any) -> Any:
-    """PennyLane cannot shift a number that is part of a batch."""
-    if tape.batch_size is not None and has_trained_gates(tape):
+    """Give each member of a batch its own tape, where PennyLane's gradient stages need that.
+
+    They cannot shift a number that is part of a batch, and take a controlled gate's batch of one
+    for its matrix.
+    """
+    if tape.batch_size == 1 or (tape.batch_size is not None and has_trained_gates(tape)):
         return qml.transforms.broadcast_expand(tape)
     return (tape,), null_postprocessing

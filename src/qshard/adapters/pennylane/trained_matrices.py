@@ -6,7 +6,7 @@ fixed unitary in general position, which a constant gate undoes. The product has
 angles are smooth, and autodiff carries derivatives of any order through them.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from functools import cache
 from typing import Any
 
@@ -17,15 +17,13 @@ from pennylane.ops.qubit.special_unitary import pauli_basis_matrices
 from pennylane.wires import Wires
 from scipy.stats import unitary_group
 
-from qshard.adapters.pennylane.autodiff import as_array, is_differentiated, is_known
+from qshard.adapters.pennylane.autodiff import is_differentiated, is_known
 from qshard.adapters.pennylane.constants import with_constants_on_wires
 from qshard.adapters.pennylane.slopes import steepest_slope
-from qshard.adapters.synthesis import ROUNDING_TOLERANCE, check_unitary
+from qshard.adapters.pennylane.unitarity import if_stays_unitary, if_unitary
 
 MAX_TRAINED_WIRES = 5
 
-_DOUBLE_DRIFT, _SINGLE_DRIFT = (1e-10, ROUNDING_TOLERANCE), (1e-6, 1e-3)
-"""What rounding may explain: a slope, and a share of the entries' slope."""
 _FLAT = 1e-13
 _LEAST_SQUARE, _ROOT_STEPS = 1e-6, 25
 """So many steps give the root of an eigenvalue down to that size."""
@@ -96,11 +94,7 @@ def in_general_position(matrix: Any, name: str) -> tuple[Any, Any]:
     mixer = _general_unitary(size, 0)
     mixed = _times(mixer, qml.math.cast(matrix, complex))
     squares = qml.math.conj(qml.math.swapaxes(mixed, -1, -2)) @ mixed
-    if is_known(matrix):
-        check_unitary(as_array(matrix), name)
-    else:  # The device refuses NaN.
-        error = qml.math.max(qml.math.abs(squares - np.eye(size)))
-        mixed = mixed * qml.math.where(error > ROUNDING_TOLERANCE, np.nan, 1.0)
+    mixed = if_unitary(mixed, matrix, name)
     return if_stays_unitary(mixed, matrix, squares, name), mixer.conj().T
 
 
@@ -122,50 +116,6 @@ def eliminated(unitary: Any, order: Sequence[int]) -> list[tuple[tuple[int, ...]
             rows[upper], rows[lower] = cos * first + sin * second, cos * second - sin * first
             factors.append(((upper, lower), angle))
     return factors[::-1]
-
-
-def if_stays_unitary(result: Any, entries: Any, constant: Any, name: str) -> Any:
-    """`result`, if `constant`, which is the same for all unitary `entries`, has no slope.
-
-    Angles follow only the unitary part of a change, so the gradient would lack the rest. Compiled
-    code makes the check when it computes `result`.
-    """
-    is_single = qml.math.get_dtype_name(entries) in ("float32", "complex64")
-    least, share = _SINGLE_DRIFT if is_single else _DOUBLE_DRIFT
-
-    def leaves(drift: Any, slopes: Iterable[Any]) -> bool:
-        return bool(drift > least and all(drift > share * slope for slope in slopes))
-
-    def slopes(twice: bool = False) -> Iterable[Any]:
-        # One generic sum of the entries may happen to be stationary, but not several.
-        return (steepest_slope(entries, seed, twice) for seed in range(4))
-
-    def refuse_if(is_leaving: bool) -> Any:
-        if is_leaving:
-            raise DeviceError(
-                f"{name} does not stay unitary as the numbers that are differentiated change; "
-                "build it from trained angles, or use qml.SpecialUnitary"
-            )
-        return np.True_
-
-    if not is_known(drift := steepest_slope(constant)):
-        import jax
-
-        return result * jax.pure_callback(
-            lambda *found: refuse_if(leaves(*found)),
-            np.True_,
-            drift,
-            [steepest_slope(entries)],
-            vmap_method="sequential",
-        )
-    refuse_if(leaves(drift, slopes()))
-    is_torch = getattr(result, "grad_fn", None) is not None
-    if is_torch and leaves(steepest_slope(constant, twice=True), slopes(twice=True)):
-        import torch
-
-        result = result.clone()  # Only a backward pass with `create_graph` can be differentiated.
-        result.register_hook(lambda slope: slope * bool(refuse_if(torch.is_grad_enabled())))
-    return result
 
 
 def check_trainable_width(name: str, wires: Sequence[Any]) -> None:
