@@ -1,6 +1,6 @@
 # Parameters in degrees were taken as radians
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the chemistry inputs, by a model.
 
@@ -17,8 +17,11 @@ titles such as `# rotation angle (deg)`. Both are mended. A unit that is stated 
 The second fix took any title that ends in a unit, even `# radians, not in degrees`. Such a title must now be one word, or speak of an angle or
 of units of π.
 
-**Test.** `tests/formats/test_parameter_names.py::test_values_in_another_unit_are_refused`
-
 Letting other titles through again let `# initial guess (deg)` pass too. A title now counts if it has a word for the values anywhere.
 That still misses `# optimal point in degrees`, and refuses `# parameters in radians; torsion angle in degrees`. Each of three changes to the
-patterns traded one error for the other. Both cases are expected failures, in `test_every_title_in_degrees_is_refused` and the test after it.
+patterns traded one error for the other.
+
+So [the patterns are gone](../prose-in-inputs.md). A word for another unit is refused wherever it stands, until the line `# unit=radians` settles it.
+A `unit` key beside `params` in JSON or `.npz` had been skipped, and is refused too.
+
+**Test.** `tests/formats/test_parameter_names.py::test_a_word_for_another_unit_is_refused_until_a_key_settles_it`

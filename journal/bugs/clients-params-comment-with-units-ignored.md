@@ -10,6 +10,7 @@ State: fixed
 
 **Fix.** Words that name every input once, but for their case or a unit, are obeyed. Requiring all of them keeps `# Gamma point` a remark.
 Comments beside the values that begin with the names in another order, and go on, are refused.
+Since [prose no longer changes a value](../prose-in-inputs.md), such loose names are refused too if their order is not the circuit's.
 
-**Test.** `tests/formats/test_parameter_names.py::test_names_in_comments_count_with_a_unit_or_a_capital`,
+**Test.** `tests/formats/test_parameter_names.py::test_loosely_spelled_names_never_move_a_value`,
 `tests/formats/test_parameter_names.py::test_remarks_that_begin_with_names_in_another_order_are_refused`

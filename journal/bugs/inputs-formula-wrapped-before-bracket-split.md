@@ -10,8 +10,7 @@ State: fixed
 
 **Fix.** Below a term with a sign or a coefficient, a bracket without one is refused, as an operator always was. So is a possible factor
 within brackets, or in a file that has signs at other line breaks. No width is involved in these. What is left is the list of bare Pauli
-strings, which must stay a sum: there a line of 20 characters counts as full, or of 60 if another break can only be a plus. `X0 X1` above
-`Z2 + Z3 + Z4` is a sum by that rule, as in every release, and the manual says so.
+strings, which must stay a sum. Widths of lines first decided there, and made a sum of `X0 X1` above `Z2 + Z3 + Z4`. [That is now refused](../prose-in-inputs.md).
 
 **Test.** `tests/formats/test_two_readings.py::test_a_product_that_goes_on_in_the_next_line_is_refused`,
 `tests/formats/test_whole_operators.py::test_a_product_that_was_broken_by_hand_is_not_split`,

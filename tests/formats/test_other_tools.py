@@ -210,7 +210,7 @@ def test_a_first_value_of_zero_is_no_header(saved):
         (",a,b\n0,1.0,2.0\n1,3.0,4.0", "table"),
         ("0.1,,0.2", "not a number"),
         ("nan\n1\n2", "line 1: .*not a finite"),
-        ("pi\n1\n2", "line 1: .*not a number"),
+        ("pi\n1\n2", "line 1: 'pi' may state the values' unit"),
         ("[1, 2, ..., 9]", "left out in printing"),
         ("[1, 2,", "cut short"),
         ("[1, NaN]", "not a finite"),

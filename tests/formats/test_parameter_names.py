@@ -8,6 +8,7 @@ import tracemalloc
 import numpy as np
 import pandas as pd
 import pytest
+from qiskit.circuit import Parameter, ParameterVector
 
 import qshard
 from qshard.errors import InputError
@@ -194,17 +195,24 @@ def test_compose_takes_no_order_from_a_set_or_from_keys(circuit, wrong):
         "# gamma/rad,beta/rad\n2.0,0.5\n",
         "# Gamma Beta\n2.0\n0.5\n",
         "2.0  # gamma(rad)\n\n0.5  # Beta\n",
-        "# Gamma point\n0.5 2.0\n",
-        "0.5  # Beta, after gamma\n2.0  # Gamma(rad)\n",
+        "2.0  # Gamma, before beta\n0.5  # Beta(rad)\n",
+        "# gamma/beta\n2.0 0.5\n",
+        "# the file has gamma first, and then the mixer's beta\n2.0 0.5\n",
     ],
 )
-def test_names_in_comments_count_with_a_unit_or_a_capital(text, tmp_path):
-    (path := tmp_path / "angles.txt").write_text(text)
-    assert read_params(path, ["beta", "gamma"]).tolist() == [0.5, 2.0]
+def test_loosely_spelled_names_never_move_a_value(read, text):
+    assert read(text, ["gamma", "beta"]) == [2.0, 0.5]
+    with pytest.raises(InputError, match=r"another order.*exact name"):
+        read(text, ["beta", "gamma"])
+
+
+def test_comments_that_state_two_orders_are_refused(read):
+    with pytest.raises(InputError, match="two orders"):
+        read("# b a\n1 # a\n2 # b\n", ["a", "b"])
 
 
 @pytest.mark.parametrize(
-    "title", ["# gamma fixed", "# gamma point", "# best beta", "gamma values", "p1;p2", "x_0,x_1"]
+    "title", ["# gamma fixed", "# Gamma point", "# best beta", "gamma values", "p1;p2", "x_0,x_1"]
 )
 def test_a_title_that_gives_no_other_order_is_skipped(read, title):
     assert read(f"{title}\n0.5\n2.0\n", ["beta", "gamma"]) == [0.5, 2.0]
@@ -264,48 +272,56 @@ def test_another_order_is_seen_in_any_spelling(read, text):
         *("# angles measured in degrees", "# initial guess (deg)", "# starting point in degrees"),
         *("angle_deg", "# theta (deg)", "# units: degrees"),
         *("# rotation angle (deg)", "name,degrees", ",angle_deg", "# optimum in units of pi"),
+        *("# optimal point in degrees", "# parameters in radians; torsion angle in degrees"),
+        *("# radians, not in degrees", "# water at 104.5°", "# times π", "# in half turns"),
+        *("# DEGREES, from the last run", "# ethylene torsion scan (deg)", "# benzene_pi"),
     ],
 )
-def test_values_in_another_unit_are_refused(read, title):
-    with pytest.raises(InputError, match="states a unit"):
+def test_a_word_for_another_unit_is_refused_until_a_key_settles_it(read, title):
+    with pytest.raises(InputError, match=r"line 1: .*'# unit=radians'"):
         read(f"{title}\n30.0\n60.0\n", ["beta", "gamma"])
+    settled = f"# unit=radians\n#{title}\nbeta = 30.0\ngamma = 60.0\n"
+    assert read(settled, ["beta", "gamma"]) == [30, 60]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        "30 # degrees\n60\n",
+        "0.5 # pi\n0.25\n",
+        "a = 30\nb = 60\n# all in degrees\n",
+        '{"params": [30, 60], "unit": "deg"}',
+        saved_by(np.savez, params=[30, 60], units="degrees"),
+    ],
+    ids=["beside", "pi", "below", "json", "npz"],
+)
+def test_another_unit_is_refused_wherever_it_stands(read, content):
+    with pytest.raises(InputError, match="never converted"):
+        read(content, ["a", "b"])
 
 
 @pytest.mark.parametrize(
     "title",
     [
-        *("# water at 104.5 deg", "# bond angle in degrees: 104.5", "# graph of degree 3"),
-        *("# angles in [0, pi]", "# beta/pi = 0.16", "# converted from degrees", "# pi/6"),
-        *("# angles in degrees, converted to radians", "# beta(ns) gamma(MHz)", "# 30 (deg)"),
-        *("# in radians, not in units of pi", "# radians, not in degrees", "# butadiene CAS (pi)"),
-        *("# active orbitals: sigma/pi", "# ethylene torsion scan (deg)", "# periodic in 2pi"),
-        *("# benzene_pi", "# r = 0.96, a = 104.5 (lengths in Angstrom, angles in degrees)"),
+        *("# graph of degree 3", "# angles in [0, pi]", "# beta(ns) gamma(MHz)", "# in radians"),
+        *("# degenerate spin states, from the API", "# step 40, gradient 1e-6"),
     ],
 )
-def test_a_unit_of_something_else_is_skipped(read, title):
+def test_a_comment_without_another_unit_is_skipped(read, title):
     assert read(f"{title}\n0.5\n2.0\n", ["beta", "gamma"]) == [0.5, 2.0]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no pattern knows this title")
-def test_every_title_in_degrees_is_refused(read):
-    test_values_in_another_unit_are_refused(read, "# optimal point in degrees")
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="any word for the values counts")
-def test_a_title_may_give_radians_beside_another_unit(read):
-    title = "# parameters in radians; torsion angle in degrees"
-    test_a_unit_of_something_else_is_skipped(read, title)
-
-
 def test_pi_may_be_a_value_or_part_of_a_name(read):
-    assert read("3.14159 # beta (pi)\n0.5 # gamma\n", ["beta", "gamma"]) == [3.14159, 0.5]
+    assert read("3.14159 # pi\n-2.356 # -3*pi/4\n", ["beta", "gamma"]) == [3.14159, -2.356]
     assert read("t,t_pi\n0.5,2.0\n", ["t_pi", "t"]) == [2, 0.5]
 
 
 @pytest.mark.parametrize("header", ["# b_1 b_2 a_1 a_2", "# b1 b2 a1 a2", "# b0 b1 a0 a1"])
 def test_a_comment_may_count_from_one(read, header):
     assert read(f"{header}\n1 2 3 4\n", ["b[0]", "b[1]", "a[0]", "a[1]"]) == [1, 2, 3, 4]
-    assert read(f"{header}\n1 2 3 4\n", ["a[0]", "a[1]", "b[0]", "b[1]"]) == [3, 4, 1, 2]
+    for other in "a[0] a[1] b[0] b[1]", "b[1] b[0] a[0] a[1]", "b[0] a[0] b[1] a[1]":
+        with pytest.raises(InputError, match="another order"):
+            read(f"{header}\n1 2 3 4\n", other.split())
 
 
 def test_arrays_that_alternate_by_their_remarks_are_refused(read):
@@ -319,6 +335,20 @@ def test_remarks_may_alternate_as_the_inputs_do(read, remark):
     pairs = [(k, name) for k in (0, 1) for name in ("gamma", "beta")]
     text = "".join(f"{k}.5 # {remark.format(k=k, name=name)}\n" for k, name in pairs)
     assert read(text, [f"{name}_{k}" for k, name in pairs]) == [0.5, 0.5, 1.5, 1.5]
+
+
+def test_a_parameter_vector_takes_a_list_of_values():
+    vector, shift = ParameterVector("θ", 2), Parameter("shift")
+    builder = qshard.CircuitBuilder(1)
+    for name in "shift", "θ[0]", "θ[1]":
+        builder.ry(builder.parameter(name), 0)
+    circuit, values = builder.build(), {vector: np.array([0.2, 0.3]), shift: 0.1}
+    assert parameter_values(values, circuit.parameters).tolist() == [0.1, 0.2, 0.3]
+    assert circuit.bind(values) == circuit.bind([0.1, 0.2, 0.3])
+    with pytest.raises(InputError, match="ParameterVector 'θ' needs a list of 2"):
+        parameter_values(values | {vector: [0.2]}, circuit.parameters)
+    with pytest.raises(InputError, match="given twice"):
+        parameter_values(values | {vector[0]: 0.4}, circuit.parameters)
 
 
 def test_a_circuit_may_take_degrees(read):

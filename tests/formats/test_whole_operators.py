@@ -168,7 +168,6 @@ def test_no_flipped_bit_of_a_binary_operator_crashes_python():
     "text",
     [
         "X0\nZ0 + Z1",
-        "X0 X1\nZ2 + Z3 + Z4",
         "X0 X1 X2 X3\nZ0 + Z1",
         "Z0 Z1\nZ1 Z2\n0.5 X0 + 0.5 X1",
         "Z0\nZ1\n0.5 (X0 + X1)",
@@ -227,6 +226,12 @@ def test_a_long_literal_is_read_without_a_syntax_tree_of_the_whole(as_pairs):
         " ".join(f"X{k}" for k in range(20)) + "\nY20\n0.5 Z0",
         "(X0)\n(Y1)\n+ Z2",
         "X0 Y1 Z2 X3 Y4 Z5 X6\nY7",
+        "X0 X1\nZ2 + Z3 + Z4",
+        "Z0 Z1\nZ2 Z3\nZ0 Z2\nZ2 + Z3",
+        "Z0 Z1 Z2 Z3\nX4 + X5\n0.5 Y0",
+        "Z(0) @ Z(1) @ Z(2) @ Z(3)\nX(4) + X(5)",
+        "X0 X1 X2 X3 X4 X5 X6 X7\nZ8 Z9\nZ9 Z10",
+        "Z0 Z1\nZ2 Z3\nX0 + X1",
     ],
 )
 def test_a_product_that_was_broken_by_hand_is_not_split(text, longer):
@@ -237,15 +242,10 @@ def test_a_product_that_was_broken_by_hand_is_not_split(text, longer):
 @pytest.mark.parametrize(
     "text",
     [
-        "Z0 Z1\nZ2 Z3\nZ0 Z2\nZ2 + Z3",
-        "Z0 Z1 Z2 Z3\nX4 + X5\n0.5 Y0",
-        "Z(0) @ Z(1) @ Z(2) @ Z(3)\nX(4) + X(5)",
-        "X0 X1 X2 X3 X4 X5 X6 X7\nZ8 Z9\nZ9 Z10",
         "(X0 X1) * 0.5\n(Z2 Z3) * 0.25",
         "0.5 * (X(0) + X(1))\n(0.25 * X(0)) @ Y(1)",
         "0.5 Z0\n(0.25 X1)",
         "(-0.5 * I)\n(0.25 * X0)",
-        "Z0 Z1\nZ2 Z3\nX0 + X1",
         "X(0) Z(1) Z(3) X(5)\nZ(4) X(5)",
         "0.5 * (Z0 Z1\nZ1 Z2)",
     ],

@@ -4,61 +4,17 @@ import re
 from typing import Any, TypeAlias
 
 from qshard.errors import InputError
+from qshard.formats.parameter_mentions import OTHER_ORDER, InputMentions
 from qshard.formats.parameter_names import ParameterNames, without_repeats
-from qshard.formats.text import located, log, parse_float, without_comments
+from qshard.formats.text import located, log, parse_float
 from qshard.paths import FilePath
 
 _Lines: TypeAlias = list[tuple[int, str]]
 """Each with its number."""
 
-_OTHER_ORDER = (
-    "put some of the circuit's inputs in another order than the circuit does, but do not name "
-    "each of them once. Correct or remove them"
-)
 _NAMED_VALUE = re.compile(r"""["']?([^\W\d][\w\[\].-]*)["']?(?:\s*[=:,;]\s*|\s+)([^\s,;]+)[,;]?""")
-_UNIT = re.compile(r"\(\w+\)|\[\w+\]")
-_ORDER = re.compile(r"(?i)\bthe order\b|\bin order\b(?! to)|\border(?:ed as|:| is\b)|\bcolumns\b")
-_RADIANS = re.compile(r"(?i)(?:\bin |/ )rad(?:ians?)?\b")
 _SEPARATOR = re.compile(r"\s*[,;]\s*|\s+")
 _DECIMAL_COMMA = re.compile(r"[-+\N{MINUS SIGN}]?\d+,\d+(?:[eEdD][-+]?\d+)?")
-
-
-def with_names_uncommented(text: str, path: FilePath, names: ParameterNames) -> str:
-    """Drops all comments but names, which NumPy's `savetxt` writes above the values as one."""
-    lines = text.split("\n")
-    parts = [line.partition("#") for line in lines]
-    filled = [(value, comment.strip()) for value, _, comment in parts if value.strip()]
-    first = _words(re.sub("[=:{(]", " ", filled[0][0])) if filled else []
-    if not filled or (any(map(names.is_name, first)) and (len(first) > 1 or len(filled) == 1)):
-        return without_comments(text)  # It has names of its own.
-    beside = [comment for _, comment in filled]
-    has_remarks = any(len(each.split()) > 1 for each in beside)
-    beside = names.meant_by(["".join(each.split()[:1]) for each in beside]) or beside
-    is_named = names.are_all(beside)
-    if is_named and names.contradict(beside) and not has_remarks:
-        named = iter(beside)
-        return "\n".join(f"{next(named)} {value}" if value.strip() else "" for value, _, _ in parts)
-    said, is_above = list[str](), True
-    for place, (value, _, comment) in enumerate(parts):
-        is_above &= not value.strip()
-        words = _words(_RADIANS.sub(" ", comment).strip("#,; \t\r"))
-        words = names.meant_by([x for x in words if not _UNIT.fullmatch(x)]) or words
-        mentioned = list(filter(None, map(names.mentioned_by, words)))
-        is_prose = 2 * len(mentioned) < len(words) and not _ORDER.search(comment)
-        is_prose &= not (value.strip() and len({*mentioned}) == 1)  # It tells what this value is.
-        if is_prose or (is_named and not names.are_all(words)):
-            continue
-        if is_above and not is_named and names.are_all(words) and names.contradict(words):
-            lines[place] = " ".join(words)
-            return without_comments("\n".join(lines))
-        said += [word for word in mentioned if word not in said]
-        if names.contradict(said) or (is_above and names.contradict_as_header(words)):
-            raise located(path, place + 1, f"the comments {_OTHER_ORDER}")
-    told = [{*map(names.mentioned_by, _words(each))} - {""} for each in beside]
-    own = [min(each) for each in told] if all(len(each) == 1 for each in told) else []
-    if (names.contradict(beside) or names.are_unsorted(own)) and not names.fit_their_places(own):
-        raise InputError(f"{path}: the comments {_OTHER_ORDER}")
-    return without_comments(text)
 
 
 def table_values(text: str, path: FilePath, names: ParameterNames) -> Any:
@@ -129,11 +85,9 @@ def _counts(cells: list[str]) -> bool:
 
 def _column_or_row(lines: _Lines, path: FilePath, names: ParameterNames) -> Any:
     """It may have a header, and its rows may then be numbered."""
-    header = _words(lines[0][1]) if len(lines) > 1 else []
+    header = words_of(lines[0][1]) if len(lines) > 1 else []
     if not all(map(names.is_name, header)):
         header = []
-    elif names.contradict(meant := names.meant_by(header) or []):
-        header = meant
     (first, title), lines = lines[0] if header else (0, ""), lines[bool(header) :]
     if header and all(line.startswith(f'"{k}" ') for k, (_, line) in enumerate(lines, 1)):
         lines = [(number, line.partition(" ")[2]) for number, line in lines]  # R's write.table
@@ -145,8 +99,8 @@ def _column_or_row(lines: _Lines, path: FilePath, names: ParameterNames) -> Any:
         len(rows) == 1 or (len(rows) == len(values) and is_list)
     ):
         return _by_name(list(zip(header, values, strict=True)), path)
-    if names.contradict_as_header(header):
-        raise located(path, first, f"the words of this header {_OTHER_ORDER}")
+    if header and not InputMentions(names).fit_title(header):
+        raise located(path, first, f"the words of this header {OTHER_ORDER}")
     if header and len(rows) > 1 and all(row[:-1] == [place] for place, row in enumerate(rows)):
         return [value for _, value in rows]
     for (number, _), row in zip(lines, rows, strict=True):
@@ -163,7 +117,7 @@ def _only_counts(header: list[str], names: ParameterNames) -> bool:
     return is_foreign and _counts([word.removeprefix(stem) for word in header])
 
 
-def _words(line: str) -> list[str]:
+def words_of(line: str) -> list[str]:
     return [word.strip("\"'") for word in _SEPARATOR.split(line) if word]
 
 

@@ -12,9 +12,13 @@ import numpy as np
 
 from qshard.arrays import Floats
 from qshard.errors import InputError
+from qshard.formats.parameter_comments import (
+    has_other_unit,
+    refuse_other_units,
+    with_names_uncommented,
+)
 from qshard.formats.parameter_names import ParameterNames, elements, without_repeats
-from qshard.formats.parameter_tables import counted, numbers, table_values, with_names_uncommented
-from qshard.formats.parameter_units import refuse_other_units
+from qshard.formats.parameter_tables import counted, numbers, table_values
 from qshard.formats.signatures import JSON, NUMPY_ARRAY, ZIP_ARCHIVE, describe_bytes, describe_text
 from qshard.formats.text import MAX_TEXT_BYTES, NUMPY_TYPE, decode_text, read_bytes
 from qshard.model.numbers import named_or_ordered, number_array
@@ -112,6 +116,12 @@ def _of_object(content: dict[str, Any], names: ParameterNames) -> Any:
     """Names and values, or a record such as `qshard status --json` prints, perhaps with names."""
     if not _is_a_record(list(content), names):
         return content
+    for key in content.keys() & {"unit", "units"}:
+        if has_other_unit(str(content[key])):
+            raise InputError(
+                f"{key!r} is {content[key]}, but values are never converted, and gates take "
+                "radians. Give them as the circuit takes them, without that key"
+            )
     values, lists = content["params"], {key: _strings(each) for key, each in content.items()}
     if isinstance(values, Mapping):
         return values

@@ -12,7 +12,6 @@ from typing import TypeAlias
 import numpy as np
 
 from qshard.errors import InputError
-from qshard.formats.line_breaks import LineBreaks
 from qshard.formats.text import NUMPY_TYPE, located, log, parse_complex
 from qshard.model.expression import MAX_DEPTH
 from qshard.model.pauli import PauliSum, string_masks
@@ -39,6 +38,10 @@ _OPERATORS = "paulis", "identity"
 _OBSERVABLE = re.compile(r"\s*<SparseObservable with (\d{1,18})[^:]*:(.*)>\s*", re.DOTALL)
 _NOT_AS_PRINTED = re.compile(r"[IXYZ][_ ]?\d|[\d)] +[IXYZ]| - ")
 """PennyLane and Cirq put qubits in brackets, join factors with a sign, and space no minus."""
+_WITH_COEFFICIENT = re.compile(r"\(+\s*-?\.?\d")
+_WITHOUT_COEFFICIENT = re.compile(r"[( ]*[PIXYZ]")
+_MOST_LISTED_FACTORS = 4
+"""A longer string may have been wrapped, so the next line needs a sign or one of its qubits."""
 _ROUNDING = 1e-10
 _MAX_EXPANDED_TERMS = 2_000_000
 
@@ -85,15 +88,18 @@ class _FormulaReader:
         """Its place."""
         self._added_brackets = list[int]()
         """Where sums start a line, whose product with the term above is not Hermitian."""
-        self._breaks = LineBreaks(text)
+        self._has_signs = False
+        """Whether a sign stands between outer terms. Otherwise the text lists one term a line."""
+        self._listed_terms = list[int]()
+        """Where lines start that could go on with the product above, were the text no such list."""
         self._advance()
 
     def read(self) -> _Terms:
         terms = self._sum(0)
         if self._word:
             raise InputError("a ')' has no '('")
-        if place := self._breaks.first_in_doubt():
-            raise self._factor_or_term(place)
+        if self._listed_terms and self._has_signs:
+            raise self._factor_or_term(self._listed_terms[0])
         if self._added_brackets and self._may_multiply(self._added_brackets):
             raise self._factor_or_term(self._added_brackets[0])
         is_printed = self._last_identity >= 0 and not _NOT_AS_PRINTED.search(self._text)
@@ -133,8 +139,7 @@ class _FormulaReader:
         while self._word not in ("", ")"):
             place, word, kind = self._place, self._word, self._kind
             is_after_term = any(terms[-1][1:]) or self._last_identity >= start
-            self._breaks.has_signs |= depth > 0 or word == "+" or not self._starts_line
-            self._breaks.adds_lines |= not depth and is_after_term and kind == "number"
+            self._has_signs |= not depth and (word == "+" or not self._starts_line)
             more = self._product(depth)
             is_bracket = word == "(" or kind == "enclosed_paulis"
             if is_bracket and not (len(more) == 1 and is_after_term):
@@ -144,15 +149,26 @@ class _FormulaReader:
                     raise self._factor_or_term(place)
                 self._added_brackets.append(place)
             elif is_bracket or kind in _OPERATORS:
-                self._breaks.note(
-                    place,
-                    self._place if self._word else len(self._text),
-                    start if count == 1 else None,
-                    depth > 0,
-                )
+                self._note_unsigned_line(start, terms[-count:], place, more)
+                if depth and place in self._listed_terms[-1:]:
+                    raise self._factor_or_term(place)
             start, count = place, len(more)
             terms += more
         return terms
+
+    def _note_unsigned_line(self, start: int, above: _Terms, place: int, below: _Terms) -> None:
+        """Refuse the line at `place` unless it is a new term, or is one in a list of terms."""
+        if _WITH_COEFFICIENT.match(self._text, place):
+            self._listed_terms.append(place)
+            return
+        if len(above) > 1 or not _WITHOUT_COEFFICIENT.match(self._text, start):
+            raise self._factor_or_term(place)
+        [(_, flips, phases)] = above
+        if any((x | z) & (flips | phases) for _, x, z in below):
+            return  # A Pauli string names each qubit once.
+        if (flips | phases).bit_count() > _MOST_LISTED_FACTORS:
+            raise self._factor_or_term(place)
+        self._listed_terms.append(place)
 
     def _factor_or_term(self, place: int) -> InputError:
         self._place, word = place, self._text[place : place + 40].split()[0]

@@ -61,7 +61,9 @@ def named_or_ordered(values: Any, names: Sequence[str]) -> Any:
         raise InputError("a set of values has no order; give a list, or a mapping by name")
     if isinstance(values, tuple) and set(fields := getattr(values, "_fields", ())) & set(names):
         return values if list(fields) == list(names) else dict(zip(fields, values, strict=True))
-    if isinstance(values, Mapping) or not hasattr(values, "keys"):
+    if isinstance(values, Mapping):
+        return _with_names_as_keys(values)
+    if not hasattr(values, "keys"):
         return values
     if getattr(values, "ndim", 1) != 1:
         raise InputError("a table of values has no one order; give one of its rows")
@@ -70,6 +72,25 @@ def named_or_ordered(values: Any, names: Sequence[str]) -> Any:
         raise InputError("the index of the values holds a label twice")
     is_ordered = not any(isinstance(key, str) for key in keys) and keys == sorted(keys)
     return values if is_ordered else dict(values.items())
+
+
+def _with_names_as_keys(values: Mapping[Any, Any]) -> dict[str, Any]:
+    """Replace Qiskit's parameters by their names, and a ParameterVector by its elements' names."""
+    by_name = {}
+    for key, value in values.items():
+        pairs = [(key, value)]
+        if hasattr(key, "params"):
+            numbers = list(value) if np.iterable(value) else [value]
+            if len(numbers) != len(key) or isinstance(value, set | frozenset | Mapping):
+                raise InputError(
+                    f"the ParameterVector {key.name!r} needs a list of {len(key)} values"
+                )
+            pairs = list(zip(key, numbers, strict=True))
+        for parameter, number in pairs:
+            if str(parameter) in by_name:
+                raise InputError(f"the parameter {str(parameter)!r} is given twice")
+            by_name[str(parameter)] = number
+    return by_name
 
 
 def number_array(values: Any, what: str) -> Floats | Complexes:

@@ -1,0 +1,103 @@
+"""Reads what a parameter file's comments state outright, and refuses what they put in doubt.
+
+Prose never changes a value. A comment counts only if it is exactly the inputs' names, or the key
+that settles the unit.
+"""
+
+import math
+import re
+
+from qshard.formats.parameter_mentions import OTHER_ORDER, InputMentions
+from qshard.formats.parameter_names import ParameterNames
+from qshard.formats.parameter_tables import words_of
+from qshard.formats.text import located, without_comments
+from qshard.paths import FilePath
+
+_DEGREES = {"deg", "degs", "degree", "degrees", "°", "º"}
+_OTHER_UNITS = _DEGREES | {"pi", "π", "turns", "halfturns", "revolutions", "gradians"}
+_OTHER_UNITS |= {"mrad", "milliradian", "milliradians"}
+_UNIT_KEY = re.compile(r"(?im)^[ \t]*#[ \t]*units? *[=:] *(?:rad|radians?|as-is)[ \t,;]*$")
+_NO_UNIT = re.compile(r"(?i)\[ *(?:0|-pi|-π), *(?:2[ *]?)?(?:pi|π) *[\])]|\bof degree \d")
+"""A range of radians, or the degree of a graph."""
+_WORD = re.compile(r"[\w\[\].°-]+")
+_LETTERS = re.compile(r"[a-z]+|[°ºπ]")
+_NUMBER = re.compile(r"(?<![\w.])(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?")
+_FRACTION_OF_PI = re.compile(r"[ =-]*(\d{0,9})[ *]*(?:pi|π)(?: */ *([1-9]\d{0,8}))?\s*")
+
+
+def has_other_unit(text: str) -> bool:
+    return not _OTHER_UNITS.isdisjoint(_LETTERS.findall(text.lower()))
+
+
+def refuse_other_units(text: str, path: FilePath, names: ParameterNames) -> None:
+    """Refuse text that has a word for another unit than radians, whatever it says of that unit."""
+    if not has_other_unit(text) or _UNIT_KEY.search(text):
+        return
+    takes_degrees = all("deg" in name.lower() for name in names.declared or [""])
+    doubtful = _OTHER_UNITS - _DEGREES if takes_degrees else _OTHER_UNITS
+    for number, line in enumerate(text.split("\n"), 1):
+        for word in _WORD.findall(_NO_UNIT.sub(" ", line)):
+            units = doubtful.intersection(_LETTERS.findall(word.lower()))
+            if units and names.first_place(word) is None and not _spells_its_value(line):
+                raise located(
+                    path,
+                    number,
+                    f"{word[:40]!r} may state the values' unit, but they are never converted, "
+                    "and gates take radians. Convert them if need be, and add the line "
+                    "'# unit=radians', or '# unit=as-is' if the circuit converts them itself",
+                )
+
+
+def _spells_its_value(line: str) -> bool:
+    """Tell whether the line is like `1.5708  # pi/2`, whose comment is the same number."""
+    value, _, comment = line.partition("#")
+    numbers, fraction = _NUMBER.findall(value), _FRACTION_OF_PI.fullmatch(comment)
+    if len(numbers) != 1 or not fraction:
+        return False
+    spelled = int(fraction[1] or 1) * math.pi / int(fraction[2] or 1)
+    return math.isclose(float(numbers[0]), spelled, rel_tol=0.01)
+
+
+def with_names_uncommented(text: str, path: FilePath, names: ParameterNames) -> str:
+    """Drop all comments but names beside the values, or above them as `numpy.savetxt` writes."""
+    lines = text.split("\n")
+    parts = [(value.strip(), comment) for value, _, comment in (x.partition("#") for x in lines)]
+    filled = [place for place, (value, _) in enumerate(parts) if value]
+    if "#" not in text or not filled:
+        return without_comments(text)
+    for place in filled[:2]:
+        words = words_of(re.sub("[=:{(]", " ", parts[place][0]))
+        if len(words) > 1 and any(names.first_place(word) is not None for word in words):
+            return without_comments(text)  # It has names of its own.
+    beside = [parts[place][1].strip() for place in filled]
+    above = [words_of(comment.strip("#,; \t")) for _, comment in parts[: filled[0]]]
+    stated = [words for words in (beside, *above) if names.are_all(words)]
+    if not stated:
+        _refuse_other_order(parts, path, names)
+    elif any([*map(names.place, words)] != [*map(names.place, stated[0])] for words in stated):
+        raise located(path, above.index(stated[-1]) + 1, "the comments give the inputs two orders")
+    elif stated[0] is beside:
+        for place, name in zip(filled, beside, strict=True):
+            lines[place] = f"{name} {parts[place][0]}" if names.contradict(beside) else lines[place]
+    elif names.contradict(stated[0]):
+        lines[above.index(stated[0])] = " ".join(stated[0])
+    return without_comments("\n".join(lines))
+
+
+def _refuse_other_order(
+    parts: list[tuple[str, str]], path: FilePath, names: ParameterNames
+) -> None:
+    """Refuse comments that mention the inputs where the values, taken by position, are others'."""
+    mentions = InputMentions(names)
+    counts = [len(_NUMBER.findall(value)) for value, _ in parts]
+    if sum(counts) != len(names):  # An index stands beside each value.
+        counts = [min(count, 1) for count in counts]
+    position = 0
+    for number, ((_, comment), count) in enumerate(zip(parts, counts, strict=True), 1):
+        words = words_of(comment.strip("#,; \t"))
+        is_label = (count > 0 or position > 0) and position < len(names)
+        if not (
+            mentions.fit_label(words, position, count) if is_label else mentions.fit_title(words)
+        ):
+            raise located(path, number, f"the comments {OTHER_ORDER}")
+        position += count
