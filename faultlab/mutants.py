@@ -40,13 +40,14 @@ _COMMIT = "        await self.write(\n            lambda run, events: run.commit
 _ANNOUNCE = """\
         import asyncio
         from qshard.cluster.protocol.records import committed_of
-        self.publish(committed_of(record))
+        if record:
+            self.publish(committed_of(record))
         await asyncio.sleep(0.01)
 """
 
 MUTANTS = {
     "announce-before-commit": Mutant(
-        "cluster/coordinator/training.py",
+        "cluster/coordinator/durable_job.py",
         {_COMMIT: _ANNOUNCE + _COMMIT},
         _script("kill-before-commit"),
         promise=4,
@@ -75,7 +76,7 @@ MUTANTS = {
         other_files=_NO_STATE_CHECKSUM,
     ),
     "moments-dropped": Mutant(
-        "cluster/coordinator/training.py",
+        "procedures/training.py",
         {"start=manifest.optimizer": "start=replace(o := manifest.optimizer, vectors=0*o.vectors)"},
         _script("kill-rank"),
         promise=8,

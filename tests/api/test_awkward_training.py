@@ -8,13 +8,13 @@ from numpy.testing import assert_allclose
 
 import qshard
 from qshard.chemistry import jordan_wigner
-from qshard.cluster.coordinator.growing import after_step
 from qshard.compiler.planner import make_plan
 from qshard.model import reference
 from qshard.model.expression import call
 from qshard.model.problem import Problem
 from qshard.optimizers.method import alone, length_of
 from qshard.optimizers.update import initial_state, update
+from qshard.procedures.adapt import after_step
 from qshard.rank.requests import Evaluate, Outcome
 from qshard.storage.growth import Growth, Settling
 from tests.support.operators import random_molecule

@@ -249,7 +249,7 @@ def test_a_stop_that_was_recorded_is_not_undone_when_its_call_fails(play, monkey
         await asyncio.wait(waits, return_when=asyncio.FIRST_COMPLETED)
         assert (states, leader.entry.activity.state) == (["running"], "stopped")
 
-    monkeypatch.setattr("qshard.cluster.coordinator.training.may_be_miscompiled", lambda _: False)
+    monkeypatch.setattr("qshard.cluster.coordinator.run_job.may_be_miscompiled", lambda _: False)
     play(story, work)
 
 
@@ -319,7 +319,7 @@ def test_only_a_request_starts_a_run_that_its_last_leader_finished_meanwhile(pla
         await leader.submit(2)
         assert leader.entry.activity.state == "queued" and leader.job
 
-    monkeypatch.setattr("qshard.cluster.coordinator.training.may_be_miscompiled", lambda _: False)
+    monkeypatch.setattr("qshard.cluster.coordinator.run_job.may_be_miscompiled", lambda _: False)
     play(story, work=None)
 
 

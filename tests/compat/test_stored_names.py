@@ -8,7 +8,7 @@ from qshard import codec
 from qshard.arithmetic.plan import Plan
 from qshard.arithmetic.retired import has_retired_passes
 from qshard.model.problem import Problem
-from qshard.storage.manifest import RunEntry
+from qshard.storage.manifest import RunEntry, progress_of
 from tests.compat import runs
 
 each_run = pytest.mark.parametrize("run", runs.stored_runs().values(), ids=lambda run: run.name)
@@ -45,6 +45,21 @@ def test_every_stored_field_is_read(run):
     for kind, plain in stored.items():
         decoded = codec.decode(codec.encode(plain), kind)
         assert_holds(msgspec.msgpack.decode(codec.encode(decoded)), plain, kind.__name__)
+
+
+def stored_entry(name):
+    return codec.decode(codec.encode(runs.newest_entry(runs.stored_runs()[name])), RunEntry)
+
+
+def test_runs_of_earlier_formats_get_their_kinds_and_positions():
+    for name, run in runs.stored_runs().items():
+        kind = "adapt" if runs.stored_object(run, "problem").get("adaptation") else "train"
+        assert stored_entry(name).spec.kind == ("simulate" if name in runs.SIMULATIONS else kind)
+    for key in map(runs.simulation_key, range(1, 5)):
+        interrupted, finished = stored_entry(f"{key}-interrupted"), stored_entry(f"{key}-finished")
+        assert (
+            (0, interrupted.saved.passes_done) == progress_of(interrupted) < progress_of(finished)
+        )
 
 
 def test_a_run_whose_problem_lacks_later_fields_is_still_the_same_run(tmp_path):

@@ -195,8 +195,8 @@ class StandInJobServer(JobServerMonitor):
             return
         if not isinstance(request, Step):
             point = request.params
-        elif request.start or work.initial is not None:
-            point = request.start.point if request.start else work.initial
+        elif request.start or request.initial is not None:
+            point = request.start.point if request.start else request.initial
         else:
             point = self._point
         self._point = point + 1 if isinstance(request, Step) else point

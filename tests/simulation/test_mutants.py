@@ -40,9 +40,9 @@ _LOANS_ARE_NOT_EXTENDED = {
 }
 _CLIENTS_FILL_IN_THE_LENGTH = {
     "cluster/client/client.py": {
-        "        optimizer = records.require_training(run.name, entry)\n": (
-            "        optimizer = records.require_training(run.name, entry)\n"
+        "        if replan:\n": (
             "        goal = replace(goal, steps=steps or entry.activity.total_steps or None)\n"
+            "        if replan:\n"
         )
     }
 }

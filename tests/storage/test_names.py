@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.errors import QshardError
 from qshard.optimizers.settings import OptimizerSettings
+from qshard.storage.advance import Advance
 from qshard.storage.directory import DirectoryLedger, RunFolder
 from qshard.storage.envelope import put_blob
 from qshard.storage.growth import Growth
@@ -91,8 +92,10 @@ def place(request, tmp_path):
 
 
 def grow(run):
-    growth = replace(run.entry.growth, round=run.entry.growth.round + 1)
-    run.grow(growth, b"plan %d" % growth.round, run.manifest.optimizer, [])
+    before = run.entry.growth
+    growth = replace(before, round=before.round + 1, previous_plan=run.spec.plan)
+    plan = b"plan %d" % growth.round
+    run.commit(Advance(growth=growth, plan=plan, obsolete_plan=before.previous_plan))
 
 
 def stored_by(run):

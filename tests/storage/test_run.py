@@ -4,9 +4,10 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.errors import InputError
+from qshard.storage.advance import Advance
 from qshard.storage.history import PAGE_ROWS, StoredEvent, page_name
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
-from qshard.storage.manifest import Activity, SavedState
+from qshard.storage.manifest import PSI, Activity, SavedState
 from qshard.storage.retention import attempt_order, collect_garbage
 from qshard.storage.run import Run
 from qshard.storage.shard_files import verify_shards
@@ -210,7 +211,7 @@ def test_garbage_collection_spares_named_and_live_files(log, tmp_path):
         kept = [entry.saved.state for entry in run._register.kept.values() if entry.saved]
         assert not any(verify_shards(folder, state) for state in [*kept, live] if state)
         commit_step(run, state=live)
-    run.save(SavedState(12, run.manifest.params, save()))
+    run.commit(Advance(vectors={PSI: SavedState(12, run.manifest.params, save())}))
     run.note()
     run.note()
     collect_garbage(folder, run.retention())

@@ -3,18 +3,23 @@
 import errno
 import os
 from base64 import b64decode
+from itertools import pairwise
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard import codec
 from qshard.optimizers.settings import OptimizerSettings
-from qshard.optimizers.state import OptimizerState
+from qshard.optimizers.state import OptimizerState, block_of
+from qshard.procedures.procedure import Answer
+from qshard.procedures.training import Training
+from qshard.rank.requests import Outcome
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership, even_bounds
 from qshard.storage.directory import DirectoryLog
 from qshard.storage.history import StepRecord
-from qshard.storage.manifest import RunSpec
+from qshard.storage.manifest import PSI, RunSpec
 from qshard.storage.names import RunName
 from qshard.storage.run import Run
 from qshard.storage.shard_files import write_shards
@@ -78,18 +83,17 @@ def make_state(qubits=8, global_bits=2, ranks=3, *, folder=None, attempt=None, v
     return StoredState.from_records(shape, tuple(range(qubits)), ownership, records)
 
 
-def commit_step(run, energy=None, accepted=True, state=None, **options):
+def commit_step(run, energy=None, accepted=True, state=None, growth=None, **options):
     step = run.step + 1
     params = np.random.default_rng(step).normal(size=len(run.spec.initial_params))
     energy = -float(step) if energy is None else energy
-    return run.commit(
-        StepRecord(step, energy, 1.0, 0.1, 0, 3, 100, {"forward": 0.1}, accepted),
-        params=params,
-        state=state or make_state(),
-        optimizer=OptimizerState(params + 1, np.stack([params / 3, params / 7]), (float(step),)),
-        optimizer_owners=even_bounds(len(params), 3),
-        **options,
-    )
+    optimizer = OptimizerState(params + 1, np.stack([params / 3, params / 7]), (float(step),))
+    blocks = [block_of(optimizer, *bounds) for bounds in pairwise(even_bounds(len(params), 3))]
+    answer = Answer(Outcome(energy=energy, accepted=accepted), {PSI: state or make_state()}, blocks)
+    advance = Training(run.entry, step + 1).commit_of(params, answer).advance
+    record = StepRecord(step, energy, 1.0, 0.1, 0, 3, 100, {"forward": 0.1}, accepted)
+    run.commit(replace(advance, growth=growth), record, **options)
+    return advance.manifest
 
 
 def fill_disk():

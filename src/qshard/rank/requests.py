@@ -3,12 +3,15 @@
 from typing import TypeAlias
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
+from qshard.optimizers.method import Move
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 from qshard.rank.queries import Answer, Query
 from qshard.state.layout import Layout
+from qshard.storage.manifest import PSI
 from qshard.storage.state import ShardRecord, StoredState
 
 
@@ -22,7 +25,8 @@ class Step(Struct, frozen=True, tag=True):
     save_as: str | None = None
     """If set, shard files are written and synced under this attempt name."""
     curvatures: Floats | None = None
-    """For the optimizer's start, at step 1."""
+    initial: Floats | None = None
+    """At step 1, ranks make `start` from these parameters and the `curvatures`."""
 
 
 class Evaluate(Struct, frozen=True, tag=True):
@@ -76,7 +80,23 @@ class Grow(Struct, frozen=True, tag=True, eq=False):
     state: OptimizerState
 
 
-Request: TypeAlias = Step | Evaluate | Prepare | RequestSeries | Probe | Grow
+class Operate(Struct, frozen=True, tag=True):
+    """Run the `operate` of a kind of job. Its vectors stay in memory for the next `Operate`."""
+
+    kind: str
+    step: int
+    data: bytes
+    vectors: tuple[str, ...]
+    """The names under which psi, and then lam, are loaded, digested and saved."""
+    start: dict[str, StoredState] = {}
+    """The vectors to load first. They must have been saved in one layout."""
+    start_pass: int = 0
+    """A sector is loaded in the layout that it has before this forward pass."""
+    save_as: dict[str, str] = {}
+    """The attempt name of each vector that is to be saved afterwards."""
+
+
+Request: TypeAlias = Step | Evaluate | Prepare | RequestSeries | Probe | Grow | Operate
 
 
 class Grown(Struct, frozen=True, eq=False):
@@ -116,6 +136,12 @@ class Outcome(Struct, frozen=True):
     answers: tuple[Answer, ...] = ()
     grown: Grown | None = None
     parts: tuple["Outcome", ...] = ()
+    data: bytes = b""
+    """The rest of the answer to `Operate`."""
+
+    def after(self, move: Move) -> "Outcome":
+        """Add the optimizer's verdict on the evaluated point."""
+        return replace(self, accepted=move.accepted, converged=move.converged, stalled=move.stalled)
 
 
 class Report(Struct, frozen=True):
@@ -133,10 +159,19 @@ class Report(Struct, frozen=True):
     """The hash of each point that it computed from, taken afterwards. See `points_of`."""
     optimizer_hash: int = 0
     """Of `optimizer`, taken as soon as it was computed."""
+    vectors: dict[str, tuple[ShardRecord, ...]] = {}
+    """In place of `shards`, those of each vector that an `Operate` named."""
+
+
+def saving_as(request: Request, attempts: dict[str, str]) -> Request:
+    """Make a request save these vectors, each under its attempt name."""
+    if not attempts:
+        return request
+    return replace(request, save_as=attempts if isinstance(request, Operate) else attempts[PSI])
 
 
 def points_of(request: Request) -> list[Floats]:
     """The parameters that a request names. A `Step` goes on from those that the ranks hold."""
     if isinstance(request, RequestSeries):
         return [each.params for each in request.requests]
-    return [] if isinstance(request, Step | Probe) else [request.params]
+    return [] if isinstance(request, Step | Probe | Operate) else [request.params]

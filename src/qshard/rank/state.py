@@ -1,6 +1,7 @@
 """A rank's part of the state, and the phases that move it forward."""
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from functools import cache, cached_property
 from hashlib import sha256
 from itertools import groupby
@@ -129,6 +130,14 @@ class LocalState:
         work = self.work
         for sums in work.angle_sums, work.energy_sum, work.lam_sum, work.dropped_squares:
             sums[...] = 0
+
+    @contextmanager
+    def as_psi(self, index: int) -> Iterator[None]:
+        """Let one of the rank's vectors stand in for psi, to be loaded, digested or saved."""
+        checksum, self.work.psi = self.work.checksum.copy(), self._vectors[index]
+        yield
+        if index:
+            self.work.checksum[:], self.work.psi = checksum, self._vectors[0]
 
     def note_file_progress(self) -> None:
         self.file_progress += 1

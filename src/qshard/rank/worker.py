@@ -1,6 +1,6 @@
 """One rank's answer to each request. A training step reads top to bottom in `_step`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 from pathlib import Path
 
@@ -29,6 +29,7 @@ from qshard.rank.queries import AmplitudeBlock, Largest, States, Values
 from qshard.rank.requests import (
     Evaluate,
     Grow,
+    Operate,
     Outcome,
     Prepare,
     Probe,
@@ -58,12 +59,13 @@ class Worker:
         threads: int | Team,
         shard_folder: Path,
         before_saving: Callable[[], object] = lambda: None,
+        operations: Mapping[str, Callable[[LocalState, bytes], Outcome]] = {},
     ) -> None:
         mesh.limit_in_flight(program.placement.costs.in_flight_bytes)
         self._state = LocalState(program, mesh, threads)
         self.team, self.timeline = self._state.team, self._state.timeline
         self._plan, self._mesh, self._folder = program.plan, mesh, shard_folder
-        self._before_saving = before_saving
+        self._before_saving, self._operations = before_saving, operations
         bounds = even_bounds(program.plan.parameter_count, mesh.ranks)
         self._first_parameter, self._stop_parameter = bounds[mesh.rank : mesh.rank + 2]
         self._point = np.zeros(0)
@@ -76,6 +78,9 @@ class Worker:
         """Of psi, when it was last recorded."""
         self._held: Floats | None = None
         """The parameters of the state in memory, if the last request only read amplitudes."""
+        self._operands: list[Digest] = []
+        """Of psi and lam, as the last `Operate` left them."""
+        self._vectors: dict[str, tuple[ShardRecord, ...]] = {}
 
     @property
     def progress(self) -> int:
@@ -105,12 +110,14 @@ class Worker:
             outcome=outcome if self._mesh.rank == 0 else None,
             points=tuple(hash_of([each]) for each in points),
             optimizer_hash=self._optimizer_hash,
+            vectors=self._vectors,
         )
 
     def _answer(self, request: Request) -> Outcome:
         if isinstance(request, RequestSeries):
             return Outcome(parts=tuple(map(self._answer, request.requests)))
-        held, self._held = self._held, None
+        held, operands = self._held, self._operands
+        self._held, self._operands, self._shards, self._vectors = None, [], (), {}
         match request:
             case Step():
                 outcome = self._step(request)
@@ -120,6 +127,8 @@ class Worker:
                 outcome = self._prepare(request, held)
             case Grow():
                 outcome = self._grow(request)
+            case Operate():
+                outcome = self._operate(request, operands)
             case Probe():
                 angles = np.ones(len(self._plan.angles))  # The circuit's own may not be finite.
                 self._state.take_angles(angles, np.zeros(1), self._plan.vectors > 1)
@@ -151,11 +160,10 @@ class Worker:
         else:
             seen = request.step, found.energy, found.gradient, self._first_parameter
             move = update(settings, block, *seen, summed, self._state.program.checks.weight)
-        block, accepted, converged, stalled = move
-        self._keep(block)
+        self._keep(move.state)
         found.seal.check()
-        self._keep_point(self._gather(block.point))
-        return replace(outcome, accepted=accepted, converged=converged, stalled=stalled)
+        self._keep_point(self._gather(move.state.point))
+        return outcome.after(move)
 
     def _within_domain(
         self, settings: OptimizerSettings, block: OptimizerState
@@ -230,6 +238,22 @@ class Worker:
         given.check()
         return replace(outcome, energy=screened.energy, grown=grown)
 
+    def _operate(self, request: Operate, operands: list[Digest]) -> Outcome:
+        """Load or check the named vectors, run the kind's own code, and digest and save them."""
+        state = self._state
+        for index, name in enumerate(request.vectors):
+            with state.as_psi(index):
+                if name in request.start:
+                    load_state(state, self._folder, request.start[name], request.start_pass)
+                elif index < len(operands):
+                    state.check_unchanged(operands[index], "kept between two requests")
+        outcome = self._operations[request.kind](state, request.data)
+        for index, name in enumerate(request.vectors):
+            with state.as_psi(index):
+                self._operands.append(digest := state.digest())
+                self._vectors[name] = self._shard_records(digest, request.save_as.get(name))
+        return replace(outcome, layout=state.layout, phase=state.phase)
+
     def _begin(self, params: Floats, with_lam: bool = False) -> None:
         self._state.begin(params, with_lam)
         if (drift := self._state.program.drift) and not drift.holds_at([params]):
@@ -267,15 +291,19 @@ class Worker:
 
     def _record(self, save_as: str | None) -> Outcome:
         """Digest the state as it is now, and save it if asked."""
-        if save_as:
-            self._before_saving()
         check_padding(self._state)
         self._prepared = digest = self._state.digest_after_gates()
         expect(self._plan, "its norm", digest.norm, 1.0)
-        self._shards = shard_records(self._state, digest.shards, self._folder, save_as)
+        self._shards = self._shard_records(digest, save_as)
+        return Outcome(layout=self._state.layout, phase=self._state.phase, norm=digest.norm)
+
+    def _shard_records(self, digest: Digest, save_as: str | None) -> tuple[ShardRecord, ...]:
+        if save_as:
+            self._before_saving()
+        records = shard_records(self._state, digest.shards, self._folder, save_as)
         if save_as:
             self._state.check_unchanged(digest, "saved")
-        return Outcome(layout=self._state.layout, phase=self._state.phase, norm=digest.norm)
+        return records
 
     def _gather(self, block: Floats) -> Floats:
         return np.frombuffer(b"".join(self._mesh.all_gather(block.tobytes()))).copy()

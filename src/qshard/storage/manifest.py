@@ -159,6 +159,21 @@ class RunEntry(Struct, frozen=True, eq=False, kw_only=True):
         """Every vector that has files, by name."""
         return ({PSI: self.saved} if self.saved else {}) | self.other_vectors
 
+    @property
+    def attempts(self) -> set[str]:
+        """The folders that hold the files of its vectors."""
+        return {saved.state.attempt or "" for saved in self.vectors.values()}
+
+
+def first_entry(spec: RunSpec) -> RunEntry:
+    growth = Growth(always_settles=True) if spec.grows else None
+    return RunEntry(change="create", spec=spec, position=0, growth=growth)
+
+
+def params_of(entry: RunEntry) -> Floats:
+    """Find the parameters of the run's result so far."""
+    return entry.manifest.result.params if entry.manifest else entry.spec.initial_params
+
 
 def progress_of(entry: RunEntry) -> tuple[int, int]:
     """Order the entries of one run, of any kind, by the work that they have committed."""

@@ -3,37 +3,21 @@
 import time
 from collections.abc import Sequence
 from contextlib import suppress
-from typing import Any, TypeVar
+from typing import Any
 
-import numpy as np
 from msgspec.structs import asdict, replace
 
 from qshard import codec
-from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.faults import fault_point
-from qshard.optimizers.state import OptimizerState
-from qshard.state.ownership import even_bounds
+from qshard.storage.advance import Advance
 from qshard.storage.envelope import put_blob
-from qshard.storage.growth import Growth
 from qshard.storage.history import Receipt, StepRecord, StoredEvent, extended
 from qshard.storage.ledger import KEPT_ENTRIES, FencedError, LaterTermError, Log, UnavailableError
-from qshard.storage.manifest import (
-    Activity,
-    Manifest,
-    Name,
-    Point,
-    RunEntry,
-    RunSpec,
-    SavedState,
-    identity_of,
-)
+from qshard.storage.manifest import Activity, Name, RunEntry, RunSpec, first_entry, identity_of
 from qshard.storage.names import RunName, store_name
 from qshard.storage.retention import UNMARKED, Retention, attempt_name, attempt_order
-from qshard.storage.state import StoredState
 from qshard.storage.view import NoSuchRunError, RunView, entries_in
-
-HasParams = TypeVar("HasParams", Manifest, Point, SavedState)
 
 _TAKEOVER_TRIES = 100
 _COMMIT_TRIES = 100
@@ -74,9 +58,8 @@ class Run(RunView):
             put_blob(own_log, problem)
             put_blob(own_log, plan)
             fault_point("run.creating")
-            growth = Growth(always_settles=True) if spec.grows else None
             with suppress(FencedError):
-                entries_in(own_log).store(RunEntry(change="create", spec=spec, growth=growth))
+                entries_in(own_log).store(first_entry(spec))
 
         RunName(log).fill(vacancy, identity_of(spec), write_run)
         run = cls(log)
@@ -138,8 +121,8 @@ class Run(RunView):
                 for name, before in asdict(old).items()
                 if before != (now := getattr(new, name))
             ]
-        elif old or new:
-            changes.append("one of them trains and the other only simulates")
+        if spec.kind != self.spec.kind:
+            changes.append(f"its job was {self.spec.kind!r} and is now {spec.kind!r}")
         return changes
 
     def begin_epoch(
@@ -211,131 +194,65 @@ class Run(RunView):
 
     def commit(
         self,
-        record: StepRecord,
-        *,
-        params: Floats,
-        state: StoredState,
-        optimizer: OptimizerState,
-        optimizer_owners: tuple[int, ...],
-        converged: bool = False,
-        growth: Growth | None = None,
-        activity: Activity | None = None,
+        advance: Advance,
+        record: StepRecord | None = None,
         events: Sequence[StoredEvent] = (),
         patience_s: float = 0.0,
-    ) -> Manifest:
-        """Make the next step take effect. Call this only once every rank has reported it done.
+        activity: Activity | None = None,
+    ) -> None:
+        """Make an advance take effect, with a `record` as the next step, once every rank is done.
 
         For `patience_s`, a write that fails is repeated with the same bytes.
         """
         self._require_epoch()
-        if record.step != self.step + 1:
-            raise ValueError(f"step {record.step} cannot follow step {self.step}")
-        started, last = time.perf_counter(), self.manifest
-        result = best = Point(record.step, params, record.energy, state.digest)
-        if last and not record.accepted:
-            result = last.result
-        if last and not (record.accepted and record.energy < last.best.energy):
-            best = last.best
-        manifest = Manifest(
-            step=record.step,
-            epoch=self.epoch,
-            problem=self.spec.problem,
-            plan=self.spec.plan,
-            params=params,
-            energy=record.energy,
-            state=state,
-            optimizer=optimizer,
-            optimizer_owners=optimizer_owners,
-            converged=converged,
-            result=result,
-            best=best,
-        )
-        saved = self._checked(SavedState(record.step, params, state)) if state.attempt else None
-        record = replace(record, commit_seconds=self._commit_seconds)
-        fields = {"manifest": manifest, "saved": saved or self.saved, "growth": growth}
+        started, fields = time.perf_counter(), advance.fields_for(self.entry)
+        for attempt in replace(self.entry, **fields).attempts - self.entry.attempts:
+            if not (order := attempt_order(attempt)) or order < self.retention().first_live:
+                raise ValueError(f"attempt {attempt} is not a live one")
+        change, rows, labels = "grow" if advance.growth else "save", [], {}
+        if record:
+            if record.step != self.step + 1:
+                raise ValueError(f"step {record.step} cannot follow step {self.step}")
+            change, labels = "commit", {"step": record.step}
+            rows = [replace(record, commit_seconds=self._commit_seconds)]
+        elif advance.growth and advance.plan:
+            labels = {"round": advance.growth.round}
+        if advance.obsolete_plan:
+            self.log.discard(advance.obsolete_plan)
+        if advance.plan:
+            put_blob(self.log, advance.plan)
         while True:
             try:
-                steps = extended(self.log, "steps", self.entry.steps, [record])
-                fault_point("commit.before", step=record.step, epoch=self.epoch)
-                self._write("commit", activity, events, steps=steps, **fields)
+                if rows:
+                    fields["steps"] = extended(self.log, "steps", self.entry.steps, rows)
+                if labels:
+                    fault_point(f"{change}.before", **labels, epoch=self.epoch)
+                self._write(change, activity, [*events, *advance.events], **fields)
                 break
             except UnavailableError:
                 if time.perf_counter() - started >= patience_s:
                     raise
                 time.sleep(patience_s / _COMMIT_TRIES)
         self._commit_seconds = time.perf_counter() - started
-        fault_point("commit.after", step=record.step, epoch=self.epoch)
-        return manifest
-
-    def save(
-        self,
-        saved: SavedState,
-        activity: Activity | None = None,
-        events: Sequence[StoredEvent] = (),
-    ) -> None:
-        """Commit shard files without a step: a final state, a repair, or a circuit's stage."""
-        self._require_epoch()
-        self._write("save", activity, events, saved=self._checked(saved))
+        if labels:
+            fault_point(f"{change}.after", **labels, epoch=self.epoch)
 
     def note(self, activity: Activity | None = None, events: Sequence[StoredEvent] = ()) -> None:
         self._require_epoch()
         self._write("note", activity, events)
 
-    def replan(self, plan: bytes, arithmetic: int, activity: Activity | None = None) -> None:
-        """Go on with another plan, and so with other roundings. A simulation starts again."""
+    def replan(
+        self, plan: bytes, arithmetic: int, activity: Activity | None = None, restart: bool = False
+    ) -> None:
+        """Go on with another plan, and so with other roundings. A `restart` drops the vectors."""
         self._require_epoch()
         spec = replace(self.spec, plan=put_blob(self.log, plan), arithmetic=arithmetic)
         message = (
             f"plan {self.spec.plan[:12]} (arithmetic {self.spec.arithmetic}) "
             f"gave way to {spec.plan[:12]} (arithmetic {arithmetic})"
         )
-        is_whole = self.saved and self.saved.passes_done is None
-        saved = self.saved if is_whole and self.spec.optimizer else None
-        self._write("replan", activity, [StoredEvent("replan", message)], spec=spec, saved=saved)
-
-    def grow(
-        self, growth: Growth, plan: bytes, optimizer: OptimizerState, events: Sequence[StoredEvent]
-    ) -> None:
-        """Begin the next round. The new parameters are 0 in every point that the run holds.
-
-        The ledger keeps the plans that its entries can name: the new one, and the one before.
-        """
-        self._require_epoch()
-        last, before, count = self.manifest, self.entry.growth, len(optimizer.point)
-        assert last and before
-        if before.previous_plan:
-            self.log.discard(before.previous_plan)
-
-        def padded(point: HasParams) -> HasParams:
-            return replace(point, params=np.pad(point.params, (0, count - len(point.params))))
-
-        manifest = replace(
-            padded(last),
-            optimizer=optimizer,
-            optimizer_owners=even_bounds(count, len(last.optimizer_owners) - 1),
-            result=padded(last.result),
-            best=padded(last.best),
-        )
-        fields = {
-            "spec": replace(self.spec, plan=put_blob(self.log, plan)),
-            "growth": replace(growth, previous_plan=self.spec.plan),
-            "saved": self.saved and padded(self.saved),
-        }
-        fault_point("grow.before", round=growth.round, epoch=self.epoch)
-        self._write("grow", None, events, manifest=manifest, **fields)
-        fault_point("grow.after", round=growth.round, epoch=self.epoch)
-
-    def keep_training(self, growth: Growth, events: Sequence[StoredEvent]) -> None:
-        """The round goes on with the circuit that it has."""
-        self._require_epoch()
-        self._write("grow", None, events, growth=growth)
-
-    def stop_growing(self, growth: Growth, events: Sequence[StoredEvent]) -> None:
-        """Neither the pool nor the optimizer has more to give, so the run has ended."""
-        self._require_epoch()
-        assert self.manifest
-        manifest = replace(self.manifest, converged=growth.has_converged)
-        self._write("grow", None, events, manifest=manifest, growth=growth)
+        fields = Advance(position=0, vectors={}).fields_for(self.entry) if restart else {}
+        self._write("replan", activity, [StoredEvent("replan", message)], spec=spec, **fields)
 
     def retention_without_room(self) -> Retention:
         """After `begin_epoch` has found a folder's disk full. No write of this object is under way,
@@ -346,8 +263,8 @@ class Run(RunView):
 
     def retention(self) -> Retention:
         """What to give `collect_garbage`, on every machine that holds this run's shard files."""
-        kept = (each.saved for each in self._register.kept.values() if isinstance(each, RunEntry))
-        named = {saved.state.attempt for saved in kept if saved and saved.state.attempt}
+        kept = (entry for entry in self._register.kept.values() if isinstance(entry, RunEntry))
+        named = {attempt for entry in kept for attempt in entry.attempts}
         orders = [order for name in named if (order := attempt_order(name))]
         runs = tuple(dict.fromkeys([self.identity, self._attempt_mark]))
         return Retention(runs, tuple(sorted(named)), max([(self.epoch, 0), *orders]))
@@ -372,12 +289,6 @@ class Run(RunView):
             raise FencedError("another coordinator has taken this run over")
         if self._in_doubt:
             raise UnavailableError("the last write to the ledger failed, so a new epoch must begin")
-
-    def _checked(self, saved: SavedState) -> SavedState:
-        order = attempt_order(saved.state.attempt or "")
-        if order is None or order < self.retention().first_live:
-            raise ValueError(f"attempt {saved.state.attempt} is not a live one")
-        return saved
 
     def _write(
         self, change: str, activity: Activity | None, events: Sequence[StoredEvent], **fields: Any

@@ -1,4 +1,4 @@
-"""The steps and rounds of a run that nobody can resume, so that none is written anywhere."""
+"""A run's procedure, carried out in this process. Nobody can resume it, so nothing is written."""
 
 import math
 
@@ -8,60 +8,63 @@ from msgspec.structs import replace
 from qshard.api.in_process.sector import Rotations, SmallSector, mean_of
 from qshard.arrays import Floats, Ints
 from qshard.chemistry import Ansatz
-from qshard.cluster.coordinator.growing import after_step, settling_after
 from qshard.model.problem import Problem
 from qshard.optimizers.curvatures import estimate_curvatures
 from qshard.optimizers.method import alone, length_of
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state, update
+from qshard.procedures.kinds import procedure_of
+from qshard.procedures.procedure import Answer, Ask, Commit, next_action
 from qshard.rank.growing import next_round
 from qshard.rank.pool_model import LARGEST_AMPLITUDES, PoolModel
-from qshard.rank.requests import Grow, Outcome
-from qshard.storage.growth import Growth
+from qshard.rank.requests import Grow, Outcome, Step
+from qshard.state.layout import Shape
+from qshard.state.ownership import Ownership
+from qshard.storage.history import Series
+from qshard.storage.manifest import PSI, RunSpec, first_entry, params_of
+from qshard.storage.state import StoredState
+
+_UNDIGESTED = {PSI: StoredState(Shape(0, True, 0), (), Ownership(0, (0, 1)), b"")}
 
 
 def trained(
     sector: SmallSector, problem: Problem, params: Floats, settings: OptimizerSettings, steps: int
 ) -> Ansatz:
-    """What `train` would find, to rounding."""
+    """Find what `train` would, to rounding. `sector` takes the place of the ranks."""
     hamiltonian, adaptation, gates = problem.hamiltonian, problem.adaptation, sector.circuit
     assert hamiltonian
     matrix, weight = sector.matrix(hamiltonian), math.fsum(abs(hamiltonian.coefficients))
-    state = initial_state(settings, params, estimate_curvatures(problem))
-    growth, energy = Growth(is_last=adaptation is None), math.inf
-    for step in range(1, steps + 1):
-        point = state.point
-        psi = sector.state(gates, point)
-        lam = matrix.times(psi)
-        found = hamiltonian.constant + mean_of(psi, lam)
-        gradient = sector.gradient(gates, point, psi, lam)
-        state, accepted, converged, stalled = update(
-            settings, state, step, found, gradient, 0, alone, weight
-        )
-        outcome = Outcome(energy=found, accepted=accepted, converged=converged, stalled=stalled)
-        outcome = replace(outcome, gradient_norm=length_of(gradient, alone))
-        growth = after_step(growth, found if step == 1 else energy, outcome)
-        if accepted or step == 1:
-            params, energy, vectors = point, found, (psi, lam)
-        if growth.is_last and (converged or stalled):
-            break
-        if not (adaptation and growth.is_due and step < steps):
-            continue
-        model = PoolModel(adaptation, sector.largest(vectors[0], LARGEST_AMPLITUDES))
-        request = Grow(params, b"", growth.chosen, settings, state)
-        grown = next_round(request, problem, model, energy, sector.pool_slopes(*vectors))
-        if grown.optimizer is None or not energy < growth.energy:
-            if growth.has_converged or stalled:
-                break
-            growth = replace(growth, settling=settling_after(grown, energy))
-            continue
-        gates = _followed_by(gates, sector.pool, grown.generators, len(params))
-        state, params = grown.optimizer, np.pad(params, (0, len(grown.generators)))
-        chosen = np.concatenate([growth.chosen, grown.generators])
-        growth = replace(growth, chosen=chosen, energy=energy, is_last=grown.is_last, settling=None)
-    return Ansatz(
-        (problem.grown(growth.chosen.tolist()) if adaptation else problem).circuit, params
+    state, grows = initial_state(settings, params, estimate_curvatures(problem)), bool(adaptation)
+    spec = RunSpec(
+        problem="", plan="", arithmetic=0, initial_params=params, optimizer=settings, grows=grows
     )
+    run = procedure_of(spec.kind)(first_entry(spec), steps)
+    actions, answer = run.actions(()), None
+    while action := next_action(actions, answer):
+        match action:
+            case Ask(Step(step)):
+                psi = sector.state(gates, state.point)
+                lam = matrix.times(psi)
+                found = hamiltonian.constant + mean_of(psi, lam)
+                gradient = sector.gradient(gates, state.point, psi, lam)
+                move = update(settings, state, step, found, gradient, 0, alone, weight)
+                if move.accepted or step == 1:
+                    energy, vectors = found, (psi, lam)
+                outcome = Outcome(energy=found, gradient_norm=length_of(gradient, alone))
+                state, answer = move.state, Answer(outcome.after(move), _UNDIGESTED, [move.state])
+            case Ask(Grow() as request) if adaptation:
+                model = PoolModel(adaptation, sector.largest(vectors[0], LARGEST_AMPLITUDES))
+                grown = next_round(request, problem, model, energy, sector.pool_slopes(*vectors))
+                answer = Answer(Outcome(grown=grown), _UNDIGESTED)
+            case Commit(advance, is_step):
+                history = Series(recent=(None,) * (run.step + is_step))  # Only its length is read.
+                run.entry = replace(run.entry, steps=history, **advance.fields_for(run.entry))
+                if advance.manifest and len(advance.manifest.params) > len(state.point):
+                    gates = _followed_by(gates, sector.pool, grown.generators, len(state.point))
+                    state = advance.manifest.optimizer
+    if run.entry.growth:
+        problem = problem.grown(run.entry.growth.chosen.tolist())
+    return Ansatz(problem.circuit, params_of(run.entry))
 
 
 def _followed_by(gates: Rotations, pool: Rotations, generators: Ints, first: int) -> Rotations:

@@ -36,7 +36,7 @@ from qshard.errors import InputError, QshardError
 from qshard.model.problem import Problem
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.rank.requests import Prepare
-from qshard.storage.manifest import RunEntry, identity_of
+from qshard.storage.manifest import RunEntry, identity_of, params_of
 from qshard.storage.view import NoSuchRunError
 from qshard.wire.cluster_file import Timeouts, read_cluster_file
 
@@ -115,12 +115,14 @@ class Client:
         run: str | RunRef,
         problem: Problem,
         params: Floats,
-        optimizer: OptimizerSettings,
+        optimizer: OptimizerSettings | None,
         steps: int,
         save_state: SaveState | None = None,
         options: Options = _NONE_GIVEN,
+        kind: str = "",
     ) -> RunEvents:
-        """Start the run, or resume it if it exists and was started alike."""
+        """Start a run of any kind that has steps, or resume it if it was started alike."""
+        kind = kind or ("adapt" if problem.adaptation else "train")
         if problem.hamiltonian is None:
             raise InputError("training needs a Hamiltonian")
         run, entry = self.look_up(run)
@@ -130,7 +132,7 @@ class Client:
         goal = calls.GivenGoal(*check_schedule(steps, save_state), options)
         plan = self._planner(problem, self._job_options(entry, options))
         stored = partial(self._stored_object, run, "problem")
-        creation = submission.creation_for(entry, problem, params, optimizer, plan, stored)
+        creation = submission.creation_for(kind, entry, problem, params, optimizer, plan, stored)
         return self._submit(calls.Submit(run, goal, creation))
 
     def resume(
@@ -143,12 +145,13 @@ class Client:
     ) -> RunEvents:
         goal, new_plan = calls.GivenGoal(*check_schedule(steps, save_state), options), None
         run, entry = self._existing(run)
-        optimizer = records.require_training(run.name, entry)
+        records.require_resumable(run.name, entry)
         if replan:
             job_options = self._job_options(entry, options)
             plan = self._planner(self._grown_problem(run, entry), job_options)
             point = entry.manifest.optimizer.point if entry.manifest else entry.spec.initial_params
-            new_plan = submission.arithmetic(), submission.plan_at(point, plan, optimizer)
+            planned = submission.plan_at(entry.spec.kind, point, plan, entry.spec.optimizer)
+            new_plan = submission.arithmetic(), planned
             goal = replace(goal, planned_with=job_options)
         else:
             submission.require_current_plan(entry, partial(self._stored_object, run), steps)
@@ -209,7 +212,7 @@ class Client:
     def result(self, run: str | RunRef) -> tuple[Problem, Floats]:
         """The problem with the run's present circuit, and that circuit's parameters so far."""
         run, entry = self._existing(run)
-        return self._grown_problem(run, entry), records.params_of(entry)
+        return self._grown_problem(run, entry), params_of(entry)
 
     def verify(self, run: str | RunRef, repair: bool = False) -> Verdict:
         """Check the stored state. `resume` also repairs it."""
@@ -218,7 +221,7 @@ class Client:
         if not (repair and verdict.problems) or records.has_lost_plan(verdict, entry.spec):
             return verdict
         run, entry = self._existing(run)
-        records.require_training(run.name, entry)
+        records.require_resumable(run.name, entry)
         submission.require_arithmetic(entry)
         backend, goal = self._backend, calls.GivenGoal(repair_only=True)
         if not (isinstance(backend, PrivateBackend) and backend.repair_for_cluster(run)):
@@ -250,7 +253,7 @@ class Client:
         announce: Callable[[Notice], None] | None = None,
     ) -> Result:
         """A `Prepare` that saves between stages, and resumes there when it is asked again."""
-        started = time.perf_counter()
+        started, params = time.perf_counter(), request.params
         run, entry = self.look_up(run)
         is_outdated = entry and submission.is_outdated(
             entry, self._stored_object(run, "plan"), problem
@@ -260,11 +263,11 @@ class Client:
         job_options = self._job_options(entry, options)
         plan = self._planner(problem, job_options)
         stored = partial(self._stored_object, run, "problem")
-        creation = submission.creation_for(entry, problem, request.params, None, plan, stored)
+        creation = submission.creation_for("simulate", entry, problem, params, None, plan, stored)
         new_plan = None
         if is_outdated:
-            new_plan = submission.arithmetic(), submission.plan_at(request.params, plan, None)
-        call = calls.Simulate(run, creation, job_options, request, new_plan)
+            new_plan = submission.arithmetic(), submission.plan_at("simulate", params, plan, None)
+        call = calls.Simulate(run, creation, job_options, request.queries, new_plan)
         with self._claimed(call) as (call, _):
             return with_setup_since(started, self._backend.leader().ask(call, Result, announce))
 

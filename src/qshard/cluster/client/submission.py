@@ -22,7 +22,8 @@ from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.optimizers.curvatures import estimate_curvatures
-from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian, needs_gradient
+from qshard.optimizers.settings import OptimizerSettings, has_reduced_hessian
+from qshard.procedures.kinds import procedure_at, procedure_of
 from qshard.storage.manifest import RunEntry, RunSpec, identity_of
 
 MakePlan: TypeAlias = Callable[[bool, bool], bytes]
@@ -32,9 +33,11 @@ _FEWEST_REVIEWED_QUBITS = 22
 """With fewer, a single call takes less time than finding out why it has no sector."""
 
 
-def plan_at(params: Floats, plan: MakePlan, optimizer: OptimizerSettings | None) -> bytes:
+def plan_at(
+    kind: str, params: Floats, plan: MakePlan, optimizer: OptimizerSettings | None
+) -> bytes:
     """For a run that starts or goes on at these parameters."""
-    gradient = optimizer is not None and needs_gradient(optimizer)
+    gradient = procedure_of(kind).needs_lam(optimizer)
     drift = drift_check_of(usual := plan(gradient, False))
     with suppress(InputError):  # A trial outside an angle's domain may retreat to any point.
         if drift is None or drift.holds_at([params]):
@@ -43,6 +46,7 @@ def plan_at(params: Floats, plan: MakePlan, optimizer: OptimizerSettings | None)
 
 
 def creation_for(
+    kind: str,
     entry: RunEntry | None,
     problem: Problem,
     params: Floats,
@@ -54,7 +58,7 @@ def creation_for(
     params, count = np.array(params, np.float64), len(problem.circuit.parameters)
     if params.shape != (count,) or not np.isfinite(params).all():
         raise InputError(f"the circuit needs {count} finite parameters, not {params}")
-    planned = b"" if entry else plan_at(params, plan, optimizer)
+    planned = b"" if entry else plan_at(kind, params, plan, optimizer)
     encoded = codec.encode(problem)
     if entry and codec.content_hash(encoded) != entry.spec.problem:
         # An earlier release may have stored the same problem without fields that were added since.
@@ -63,6 +67,7 @@ def creation_for(
             encoded = stored
     preconditioned = not entry and optimizer is not None and has_reduced_hessian(optimizer)
     spec = RunSpec(
+        kind=kind,
         problem=codec.content_hash(encoded),
         plan=codec.content_hash(planned),
         arithmetic=arithmetic(),
@@ -122,16 +127,16 @@ def require_storage(entry: RunEntry | None, given: Options) -> None:
         return
     goal, manifest = records.goal_of(entry), entry.manifest
     planned = goal.options.storage if goal else given.storage
-    # A simulation's saved state is always of its plan.
+    kind = procedure_of(entry.spec.kind)  # Vectors that are loaded are always of the run's plan.
     latest = manifest if manifest and manifest.plan == entry.spec.plan else None
-    if known := latest if entry.spec.optimizer else entry.saved:
+    if known := entry.saved if kind.loads_vectors else latest:
         shape = known.state.shape
         planned = "irrep" if given.storage == "irrep" and shape.group_order > 1 else shape.storage
     if planned != given.storage:
         remedy = f"Use resume --replan --storage {given.storage}"
         raise InputError(
             f"this run was planned with --storage {planned}, and {given.storage} storage rounds "
-            f"otherwise. {remedy if entry.spec.optimizer else 'Choose another --run'}"
+            f"otherwise. {'Choose another --run' if kind.needs_client else remedy}"
         )
 
 
@@ -161,7 +166,7 @@ def require_current_plan(
     """Refuse a training that needs `--replan`, before a write shuts out the release that ran it."""
     require_arithmetic(entry)
     records.require_kernels(entry, lambda: fetch("plan"), steps)
-    if entry.growth and records.may_grow(entry) and records.goes_on(entry, steps):
+    if entry.growth and procedure_at(entry, steps).will_plan_again:
         if may_be_miscompiled(plan := fetch("plan")):
             problem = codec.decode(fetch("problem"), Problem)
             refuse_miscompiled(problem, plan, entry.growth.chosen.tolist())

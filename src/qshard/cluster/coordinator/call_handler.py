@@ -104,7 +104,7 @@ class CallHandler:
             case calls.Compute():
                 return await self._computations.compute(call, tell)
             case calls.Simulate():
-                return await self._computations.simulate(call, tell)
+                return await self._changes.attend(call, tell)
             case calls.Survey():
                 return await self._runs.surveyor.survey(call)
             case calls.ListQueue():

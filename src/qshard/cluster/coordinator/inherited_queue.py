@@ -6,9 +6,9 @@ from contextlib import suppress
 from functools import partial
 from typing import NoReturn
 
+from qshard.cluster.coordinator.durable_job import DurableJob
 from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.leader_runs import LeaderRuns
-from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.protocol import records
 from qshard.errors import InputError
 from qshard.storage.directory import DirectoryLog
@@ -44,7 +44,7 @@ class InheritedQueue:
                             job.is_inherited = False  # Its ranks have been ended.
                             self._scheduler.start(job)
 
-    async def _inherited(self, name: str) -> TrainingJob | None:
+    async def _inherited(self, name: str) -> DurableJob | None:
         """The job of a run in the last leader's queue, if it can go on now."""
         unreadable = self._scheduler.unreadable
         try:
@@ -72,6 +72,6 @@ class InheritedQueue:
         if not (goal and is_waiting) or self._scheduler.job_of(name):
             unreadable.discard(name)
             return None
-        job = TrainingJob(name, goal, run, self._context)
+        job = DurableJob(name, goal, run, self._context)
         job.inherit()
         return job

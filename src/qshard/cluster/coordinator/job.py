@@ -31,7 +31,7 @@ class Reason(Enum):
     """Why a job has stopped working on its ranks. For all but the first it needs other ranks."""
 
     DONE = "it is done"
-    NEW_PLAN = "its circuit has grown"
+    NEW_PLAN = "it has another plan"
     ROOM_WANTED = "another job needs its room"
     MACHINE_LEFT_OUT = "a machine is slow or suspect"
     MACHINE_DRAINED = "a machine is drained"
@@ -63,7 +63,9 @@ class Job:
         """Of a run whose ranks plan its next round."""
         self.placements: dict[tuple[object, ...], orders.Placed] = {}
         self.state: RunState = "queued"
-        self.has_started = self.has_waited = self.is_ending = False
+        self.has_started = self.has_waited = self.has_finished = self.is_ending = False
+        self.has_client = False
+        """Whether a client waits for its `result`, so that it ends when that client leaves."""
         self.is_inherited = False
         """Whether the last leader ran it, so that its ranks may still be at work."""
         self.most_wanted = 0
@@ -71,6 +73,7 @@ class Job:
         """The most ranks that the forecast has found to be of use."""
         self.speeds: Speeds | None = None
         """Those by which it was last sized."""
+        self.retries = 0
         self.causes: list[orders.Cause] = []
         """Of the attempts that failed since the last progress."""
         self.recent_failures: deque[str] = deque(maxlen=_REPRODUCED_AFTER)
@@ -98,6 +101,10 @@ class Job:
     @property
     def steps_left(self) -> int:
         return 0
+
+    @property
+    def is_complete(self) -> bool:
+        return True
 
     @property
     def outlives_refusal(self) -> bool:
@@ -165,8 +172,14 @@ class Job:
     async def catch_up(self) -> None:
         """Learn what its task did just before it was cancelled."""
 
+    async def record_notices(self) -> None:
+        """Keep the notices of a job that is dropped without an end."""
+
     async def enter(self, state: RunState, message: str = "") -> None:
         self.state = state
+
+    async def record_refusal(self, message: str) -> None:
+        """Keep the reason why a job waits for more machines."""
 
     async def conclude(self, state: RunState, message: str) -> None:
         self.state = state
@@ -179,6 +192,7 @@ class Job:
         if not self.causes:
             self.blamed = set()
             self.recent_failures.clear()
+        self.retries += 1
         self.causes.append(cause)
         self.recent_failures.append(message)
         self.announce("failed", message)
@@ -195,15 +209,19 @@ class Job:
         for listener in self.listeners:
             listener(event)
 
-    def result_of(self, reports: Reports, seconds: float) -> Result:
-        return Result(
+    def add_to_result(self, reports: Reports, seconds: float) -> None:
+        """Take the outcome of the last request, and add its traffic to that of the earlier ones."""
+        sent = [report.bytes_sent for report in reports.by_rank]
+        for rank, earlier in enumerate(self.result.bytes_sent_by_rank if self.result else ()):
+            sent[rank] += earlier
+        self.result = Result(
             outcome=reports.outcome,
             seconds=seconds,
             setup_seconds=0.0,
             active_ranks=len(reports.by_rank),
-            bytes_sent=reports.bytes_sent,
-            bytes_sent_by_rank=tuple(report.bytes_sent for report in reports.by_rank),
-            retries=len(self.causes),
+            bytes_sent=sum(sent),
+            bytes_sent_by_rank=tuple(sent),
+            retries=self.retries,
             phase_seconds=reports.phase_seconds,
         )
 
@@ -222,6 +240,6 @@ class ComputeJob(Job):
     async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
         started = clock.now()
         reports = await group.ask(self._request)
-        self.result = self.result_of(reports, clock.now() - started)
+        self.add_to_result(reports, clock.now() - started)
         reason_to_leave()
         return Reason.DONE

@@ -113,6 +113,7 @@ class JobRunner:
                 self.group.patience = 1 << min(job.causes.count("stall"), 4)
                 reason = await job.work(self.group, partial(self._reason_to_leave, job))
                 if reason is Reason.DONE:
+                    job.has_finished = True
                     self.group.rest()
                     return
                 log.info("%s ends its ranks: %s", job.run, reason.value)

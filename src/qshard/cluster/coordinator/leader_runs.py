@@ -5,12 +5,14 @@ from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import TypeVar
 
+from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.run_job import RunContext, RunJob
 from qshard.cluster.coordinator.scheduler import Scheduler
 from qshard.cluster.coordinator.survey import Surveyor
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.calls import RunRef
-from qshard.cluster.protocol.events import Event
+from qshard.cluster.protocol.events import Event, Result
+from qshard.errors import QshardError
 from qshard.progress import Progress
 from qshard.storage.directory import RunFolder
 from qshard.storage.history import Receipt
@@ -61,6 +63,22 @@ class LeaderRuns:
         jobs = (job for job in self.scheduler.runners if isinstance(job, RunJob))
         named = (job for job in jobs if job.run == name)
         return next((job for job in named if identity in (None, job.identity)), None)
+
+    async def result_of(self, job: Job, tell: Tell) -> Result:
+        """Run a job for as long as its client waits, and return the result."""
+        job.has_client = True
+        job.listeners.append(tell)
+        try:
+            self.scheduler.start(job)
+            if job.run:
+                await self.scheduler.store_queue()
+            await job.ended.wait()
+        finally:
+            if not job.ended.is_set():
+                await self.scheduler.drop(job)
+        if not (job.result and job.has_finished):
+            raise job.error or QshardError(f"{job.run} was stopped")
+        return job.result
 
 
 def has_receipt(receipts: Iterable[Receipt], request: str) -> bool:

@@ -12,7 +12,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from qshard.arrays import Floats
-from qshard.cluster.coordinator.failure import Failure, diagnose, holding_up
+from qshard.cluster.coordinator.failure import DigestMismatchError, Failure, diagnose, holding_up
 from qshard.cluster.coordinator.membership import Machine, Membership, Round
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.events import Process
@@ -20,7 +20,9 @@ from qshard.cluster.protocol.gauge import Gauge
 from qshard.cluster.protocol.options import JobOptions
 from qshard.numerics.seals import hash_of
 from qshard.optimizers.state import arrays_of
+from qshard.procedures.procedure import Answer, Ask
 from qshard.rank.requests import Outcome, Report, Request, Step, points_of
+from qshard.storage.manifest import PSI
 from qshard.storage.state import StoredState
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
@@ -162,7 +164,7 @@ class RankGroup:
         """In place of `launch`. The first requests must be the steps that were `begun`."""
         self.pids, self._adopted = pids, deque(begun)
 
-    def begin(self, request: Request, initial: Floats | None = None) -> Round:
+    def begin(self, request: Request) -> Round:
         begun = self._adopted.popleft() if self._adopted else None
         round_ = Round(self._machines, self.job, begun.ticket if begun else None)
         if begun:
@@ -172,7 +174,7 @@ class RankGroup:
                 )
             request = replace(request, save_as=begun.save_as)
             round_.began_at -= begun.work_s
-        self._broadcast(orders.Work(round_.ticket, request, initial, job=self.job))
+        self._broadcast(orders.Work(round_.ticket, request, job=self.job))
         return round_
 
     async def finish(self, round_: Round) -> Reports:
@@ -224,13 +226,27 @@ class RankGroup:
                 continue
             raise Failure("corruption", f"rank {each.rank} {fault}", (self.name_of(each.rank),))
 
-    def state_of(self, reports: Reports) -> StoredState:
-        records = [record for report in reports.by_rank for record in report.shards]
-        nodes = map(self.name_of, range(self.ranks)) if records[0].file else ()
-        placed, outcome = self.placed, reports.outcome
-        return StoredState.from_records(
-            placed.shape, outcome.layout, placed.ownership, records, nodes, outcome.phase
-        )
+    def checked_answer(self, ask: Ask, reports: Reports) -> Answer:
+        """Join the reports. Each vector must have all its shards, and any digest that is known."""
+        self.check(reports, points_of(ask.request) if ask.held_point is None else [ask.held_point])
+        by_rank = [report.vectors or {PSI: report.shards} for report in reports.by_rank]
+        placed, outcome, vectors = self.placed, reports.outcome, {}
+        for name in by_rank[0]:
+            records = [record for own in by_rank for record in own[name]]
+            nodes = map(self.name_of, range(self.ranks)) if records[0].file else ()
+            vectors[name] = StoredState.from_records(
+                placed.shape, outcome.layout, placed.ownership, records, nodes, outcome.phase
+            )
+        for name, digest in ask.digests.items():
+            if vectors[name].digest != digest:
+                raise DigestMismatchError(
+                    "corruption",
+                    f"{ask.subject} has digest {digest:016x}, but computing it again gave "
+                    f"{vectors[name].digest:016x}. A CPU is faulty, or the software has changed "
+                    "and the run needs resume --replan",
+                )
+        blocks = [report.optimizer for report in reports.by_rank if report.optimizer]
+        return Answer(outcome, vectors, blocks)
 
     def halt(self, is_between_plans: bool = False) -> None:
         self.rest()

@@ -3,16 +3,19 @@
 import asyncio
 from contextlib import suppress
 
+from qshard import codec
+from qshard.cluster.coordinator.durable_job import DurableJob
 from qshard.cluster.coordinator.failure import Failure, NotYetError
 from qshard.cluster.coordinator.job import Job
-from qshard.cluster.coordinator.leader_runs import LeaderRuns, has_receipt
+from qshard.cluster.coordinator.leader_runs import LeaderRuns, Tell, has_receipt
 from qshard.cluster.coordinator.run_job import RunJob
-from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.protocol import calls, records
 from qshard.cluster.protocol.calls import RunRef
-from qshard.cluster.protocol.goals import goal_for, is_complete
-from qshard.errors import InputError, RefusedError
+from qshard.cluster.protocol.events import Result
+from qshard.cluster.protocol.goals import goal_for
+from qshard.errors import InputError, QshardError, RefusedError
 from qshard.faults import fault_point
+from qshard.procedures.kinds import procedure_at
 from qshard.storage.disk import is_full_disk
 from qshard.storage.history import Receipt, StoredEvent
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError, is_of_one_file
@@ -41,7 +44,7 @@ class RunChanges:
         async with self._scheduler.changing:
             name, jobs_before = call.run.name, {job.key for job in self._scheduler.runners}
             run = await self._runs.open(call.run, call.creation)
-            records.require_training(name, run.entry)
+            records.require_resumable(name, run.entry)
             entry, receipts = run.entry, await asyncio.to_thread(run.receipts)
             if not has_receipt(receipts, call.request):
                 with self._surveyor.showing_as_queued(name):
@@ -49,7 +52,7 @@ class RunChanges:
                 receipts = [*entry.receipts.recent]
             elif records.is_unfinished(run.entry) and (goal := records.goal_of(run.entry)):
                 # A coordinator may have ended between the run's write and the queue's.
-                job = TrainingJob(name, goal, run, self._context)
+                job = DurableJob(name, goal, run, self._context)
                 if job.key not in jobs_before:
                     job.inherit()
                     self._scheduler.start(job)
@@ -59,6 +62,31 @@ class RunChanges:
             receipt = next(each for each in receipts if each.request == call.request)
             ref, steps = RunRef(name, run.identity), entry.activity.total_steps
             return calls.Accepted(ref, receipt.step, receipt.events, steps, run.inode)
+
+    async def attend(self, call: calls.Simulate, tell: Tell) -> Result:
+        """Take a run to its end for a client that waits, and answer that client's queries.
+
+        A job that was inherited has neither, so it gives way to the first client that comes.
+        """
+        name = call.run.name
+        while True:
+            async with self._scheduler.changing:  # The run may be being deleted.
+                run = await self._runs.open(call.run, call.creation)
+                receipts = await asyncio.to_thread(run.receipts)
+                if has_receipt(receipts[:-1], call.request) and run.activity.state == "stopped":
+                    raise QshardError(f"{name} was stopped")
+                if (other := self._scheduler.job_of(name)) is None:
+                    job = DurableJob(name, calls.Goal(0, "final", call.options), run, self._context)
+                    job.queries = job.procedure.queries = call.queries
+                    new_plan = call.new_plan
+                    if new_plan and codec.content_hash(new_plan[1]) == run.spec.plan:
+                        new_plan = None
+                    await job.accept(call.request, new_plan, run.spec.plan)
+                    break
+                if not (other.has_client or other.is_ending):
+                    await self._scheduler.drop(other)
+            await other.ended.wait()
+        return await self._runs.result_of(job, tell)
 
     async def _resized(self, call: calls.Submit) -> bytes | None:
         """The plan of a run at rest that is to train on other ranks than those it has stored."""
@@ -70,7 +98,8 @@ class RunChanges:
             run = await self._runs.existing(RunView, call.run)
             stored = records.goal_of(run.entry)
             goal = goal_for(run.entry, call.goal, self._context.is_private)
-            if stored and stored.options != goal.options and not is_complete(run.entry, goal):
+            is_complete = procedure_at(run.entry, goal.steps).is_complete
+            if stored and stored.options != goal.options and not is_complete:
                 return await asyncio.to_thread(run.blob, run.spec.plan)
         return None
 
@@ -94,14 +123,14 @@ class RunChanges:
         name, goal = call.run.name, goal_for(run.entry, call.goal, self._context.is_private)
         ref, old = RunRef(name, run.identity), self._runs.job_of(name, run.identity)
         _require_not_ending(old)
-        if isinstance(old, TrainingJob) and not call.new_plan:
+        if old and not call.new_plan:
             if goal.repair_only:
                 raise InputError(f"{name} is {old.state}. Stop it before repairing it")
             if old.goal == goal:
                 await old.annotate(call.request)
                 self._scheduler.forget_limits(old)
                 return old
-        job = TrainingJob(name, goal, run, self._context)
+        job = DurableJob(name, goal, run, self._context)
         accepting = call.request, call.new_plan, call.creation.spec.plan
         if old is None:
             await job.accept(*accepting)
@@ -109,7 +138,7 @@ class RunChanges:
             return job
         # If the write fails, the run goes on as it was. Had it landed, this job would be fenced.
         before = await self._runs.existing(Run, ref)
-        successor = TrainingJob(name, records.goal_of(before.entry) or goal, before, self._context)
+        successor = DurableJob(name, records.goal_of(before.entry) or goal, before, self._context)
         _require_not_ending(old)
         await self._scheduler.suspend(old)
         try:

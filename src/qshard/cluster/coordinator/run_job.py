@@ -6,21 +6,24 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from typing import NamedTuple, TypeAlias, TypeVar
 
-from qshard.cluster.coordinator.failure import DigestMismatchError
+from qshard import codec
+from qshard.arithmetic.planner_version import planner_version_of, require_planner
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Round
-from qshard.cluster.coordinator.rank_group import RankGroup, Reports
 from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.protocol import orders, records
+from qshard.cluster.protocol.calls import Goal
 from qshard.cluster.protocol.events import Notice, NoticeKind, RunState
-from qshard.cluster.protocol.options import JobOptions
-from qshard.errors import InputError
+from qshard.compiler.miscompiled import may_be_miscompiled, refuse_miscompiled
+from qshard.errors import InputError, QshardError
+from qshard.model.problem import Problem
+from qshard.procedures.kinds import procedure_of
 from qshard.storage import history
 from qshard.storage.disk import is_full_disk
 from qshard.storage.ledger import DamagedError, FencedError, UnavailableError
-from qshard.storage.manifest import Activity, SavedState
+from qshard.storage.manifest import Activity, RunEntry, progress_of
 from qshard.storage.run import Run
-from qshard.storage.state import StoredState
+from qshard.wire import clock
 
 T = TypeVar("T")
 _RunChange: TypeAlias = Callable[[Run, list[history.StoredEvent]], object]
@@ -40,21 +43,32 @@ class RunContext(NamedTuple):
 
 
 class RunJob(Job):
-    """A job that keeps its progress in a run's log."""
+    """A job's hold on its run's log: the goal, the epochs, the notices and the files."""
 
-    def __init__(self, name: str, options: JobOptions, run: Run, context: RunContext) -> None:
-        super().__init__(name, options)
-        self.entry = run.entry
-        """As of the last write. `run` itself belongs to the thread that writes."""
+    def __init__(self, name: str, goal: Goal, run: Run, context: RunContext) -> None:
+        super().__init__(name, goal.options)
+        self.goal, kind = goal, procedure_of(run.spec.kind)
+        self.procedure = kind(run.entry, goal.steps, goal.save_state, goal.repair_only)
+        self.last_commit_at: float | None = None
+        self.has_committed = self.has_new_plan = False
         self.context, self._run, self.identity = context, run, run.identity
         self.key, self.inode = f"{name} {run.identity}", run.inode
         self._writer = ThreadPoolExecutor(1)
         self._writing = asyncio.Lock()
         self._unrecorded: dict[float, history.StoredEvent] = {}
         self._epoch_is_fresh = self._holds_run = False
-        self._has_checked_copies = False
+        self._has_checked_copies = self._has_checked_files = False
+        self._was_checked = False
+        """Whether the last leader had read the stored files."""
+        self._of_last_launch: dict[NoticeKind, Notice] = {}
+        self._before_change: RunEntry | None = None
         self._file_holders: set[str] | None = set() if run.entry.change == "create" else None
         """The machines that may have the run's files, if this job has seen all its epochs."""
+
+    @property
+    def entry(self) -> RunEntry:
+        """The run as of the last write. The `Run` itself belongs to the thread that writes."""
+        return self.procedure.entry
 
     @property
     def step(self) -> int:
@@ -64,14 +78,76 @@ class RunJob(Job):
     def epoch(self) -> int:
         return self.entry.epoch
 
+    @property
+    def is_complete(self) -> bool:
+        return self.procedure.is_complete
+
+    @property
+    def steps_left(self) -> int:
+        """Beyond the one that is about to be committed."""
+        return self.goal.steps - self.step - 1
+
+    @property
+    def outlives_refusal(self) -> bool:
+        """Whether the run stays queued, instead of ending, when too few ranks are left."""
+        if self.context.is_private or self.has_client or (self.limited and not self.has_committed):
+            return False
+        return self.has_started or self.has_waited
+
+    @property
+    def home(self) -> tuple[str, ...]:
+        is_loaded = self.procedure.loads_vectors and not self.procedure.files_are_damaged
+        if self.context.store.is_shared or not is_loaded:
+            return ()
+        return next((saved.state.nodes for saved in self.entry.vectors.values()), ())
+
+    def inherit(self) -> None:
+        """Restore from the ledger what the last leader knew of this job."""
+        self.has_waited = True
+        if self.entry.activity.state == "queued":
+            return
+        self.has_started = self._was_checked = True
+        if recent := self.entry.steps.recent:
+            self.most_wanted = recent[-1].active_ranks
+            self.last_commit_at = clock.now()
+        self.is_inherited = True
+
+    def note_begun(self, step: int, moment: float) -> None:
+        """Dates cannot time a step across leaders: clocks differ between machines, and jump."""
+        if step == self.step + 1:
+            self.last_commit_at = min(moment, self.last_commit_at or moment)
+
+    def succeed(self, old: Job) -> None:
+        """Take the place of a job for the same run with another goal."""
+        old.successor = self
+        self.has_started, self.has_waited = old.has_started, old.has_waited
+
     def activity(self, state: RunState, message: str = "") -> Activity:
-        return Activity(state=state, message=message)
+        steps, job = self.goal.steps, codec.encode(self.goal)
+        return Activity(state=state, message=message, total_steps=steps, job=job)
 
     def announce(self, kind: NoticeKind, message: str) -> Notice:
-        """The next write records it."""
-        notice = super().announce(kind, message)
+        """Publish a notice, which the next write records.
+
+        Each new plan starts new ranks. That is no news if they are like the last.
+        """
+        last = self._of_last_launch.get(kind)
+        if last and self.has_new_plan and last.message == message:
+            return last
+        notice, self.has_new_plan = super().announce(kind, message), False
         self._unrecorded[notice.time] = history.StoredEvent(kind, message, unix_time=notice.time)
+        if last and kind == "started":  # A shortage from before these ranks will be news again.
+            kept = self._of_last_launch.items()
+            self._of_last_launch = {key: news for key, news in kept if news.time > last.time}
+        if kind in ("started", "spares", "degraded"):
+            self._of_last_launch[kind] = notice
         return notice
+
+    def failed(self, cause: orders.Cause, message: str) -> None:
+        super().failed(cause, message)
+        if cause == "stored" and self.procedure.loads_vectors:
+            self.procedure.files_are_damaged = True
+            self.announce("damaged", f"{message}. The state is computed again from the start")
 
     def launched(self, message: str) -> None:
         super().launched(message)
@@ -88,10 +164,22 @@ class RunJob(Job):
         if self.load.plan_hash != (plan_hash := self.entry.spec.plan):
             plan = await self.read(lambda run: records.blob_of(run, plan_hash))
             self.load = orders.Load(plan_hash, plan)
-        if self.entry.growth and not self.problem_bytes:
+        if self.procedure.makes_plans and not self.problem_bytes:
             with suppress(DamagedError):  # The next round says what to do about that.
                 self.problem_bytes = len(await self.read(lambda run: run.blob(run.spec.problem)))
-        return True
+        # A stop has landed though its call failed, or the last leader has ended the run meanwhile.
+        if self.entry.activity.state == "failed":
+            raise QshardError(self.entry.activity.message)
+        if self.entry.activity.state in ("stopped", "done"):
+            return False
+        if not self._has_checked_files:
+            await self._refuse_a_wrong_plan()
+            if self.procedure.will_plan_again:
+                require_planner(planner_version_of(self.load.plan))
+            self.procedure.replanned_at = await self.read(Run.replanned_at)
+            self.procedure.files_are_damaged = await self._check_files()
+            self._has_checked_files = True
+        return self.procedure.needs_ranks
 
     async def adopt_epoch(
         self, epoch: int, attempts: Iterable[str], machines: Iterable[Machine]
@@ -112,15 +200,17 @@ class RunJob(Job):
         self, request: str, new_plan: tuple[int, bytes] | None, plan_before: str
     ) -> None:
         """Queue the run for a client. One write makes the whole change and holds its receipt."""
-        queued = self.activity("queued")
+        queued, stored = self.activity("queued"), records.goal_of(self.entry)
+        is_resized = stored and stored.options != self.goal.options
+        self._before_change = self.entry if new_plan or is_resized else None
         if new_plan is None:
             await self.acknowledge(request)
             return await self.record(queued)
         await self._take_run(None)
-        if self.entry.growth and self.entry.spec.plan != plan_before:
+        if self.procedure.makes_plans and self.entry.spec.plan != plan_before:
             raise InputError(f"{self.run} has grown meanwhile. Stop it, and then replan")
         await self.acknowledge(request)
-        return await self.write(lambda run, _: run.replan(new_plan[1], new_plan[0], queued))
+        return await self._replan(new_plan[1], new_plan[0], queued)
 
     async def acknowledge(self, request: str | None) -> None:
         """The next write holds its receipt."""
@@ -146,10 +236,13 @@ class RunJob(Job):
         self._unrecorded |= old._unrecorded
 
     async def record_notices(self) -> None:
-        """For a job that is dropped without an end."""
         if self._unrecorded:
             with suppress(UnavailableError, FencedError):
                 await self.annotate()
+
+    async def record_refusal(self, message: str) -> None:
+        if self.entry.activity.state != "refused":
+            await self.enter("refused", message)
 
     async def enter(self, state: RunState, message: str = "") -> None:
         await self.record(self.activity(state, message))
@@ -164,18 +257,24 @@ class RunJob(Job):
     def new_attempt(self) -> str:
         return self._run.new_attempt(self.context.store.mark)
 
-    async def save(self, saved: SavedState) -> None:
-        await self.write(lambda run, events: run.save(saved, None, events))
-        await self.prune_files()
-
     async def prune_files(self) -> Round:
         retention, store = await self.read(Run.retention), self.context.store
         return store.prune(self.run, retention, self._file_holders, self.inode, self.entry.saved)
 
     async def conclude(self, state: RunState, message: str) -> None:
-        """Leaves one stored state. Older ones last only while an entry that is kept names them."""
+        """Record the end, and remove the files that only older entries name.
+
+        A plan or options that no ranks could run give way to the old ones.
+        """
+        before = self._before_change
+        if state == "refused" and before and progress_of(before) == progress_of(self.entry):
+            self.goal = records.goal_of(before) or self.goal
+            if before.spec.plan != self.entry.spec.plan:
+                with suppress(DamagedError):
+                    plan = await self.read(lambda run: run.blob(before.spec.plan))
+                    await self._replan(plan, before.spec.arithmetic, self.activity(state, message))
         await self.enter(state, message)
-        while len((await self.read(Run.retention)).named) > 1:
+        while len((await self.read(Run.retention)).named) > len(self.entry.attempts):
             await self.enter(state, message)
         self._file_holders = None  # A machine may have missed an earlier order.
         await (await self.prune_files()).wait(self.context.ledger_s)
@@ -206,17 +305,52 @@ class RunJob(Job):
                 return run.history(before.steps.length), run.events(before.events.length)
 
             steps, recorded = await self.read(apply, extra_s)
-            self.entry = self._run.entry
+            self.procedure.entry = self._run.entry
             ours = self._unrecorded.keys() & {event.unix_time for event in recorded}
             for time in ours:
                 del self._unrecorded[time]
-        if steps:
+        if progress_of(self.entry) != progress_of(before):
             self.causes = []
         for step in steps:
             self.publish(records.committed_of(step))
         for event in recorded:
             if event.unix_time not in ours:
                 self.publish(records.notice_of(event))
+
+    async def _check_files(self) -> bool:
+        """Read the stored files, and tell whether they are to be saved again."""
+        procedure, vectors = self.procedure, self.entry.vectors.values()
+        if not vectors or (procedure.loads_vectors and procedure.needs_ranks):
+            return False  # Ranks find any damage when they load the files.
+        if self._was_checked and procedure.has_steps_left:
+            events = await self.read(Run.events)
+            if not any(event.kind == "damaged" and event.step == self.step for event in events):
+                return False
+        problems = []
+        for saved in vectors:
+            problems += await self.context.store.check(self.run, saved.state, self.goal.repair_only)
+        for problem in problems:
+            self.announce("damaged", problem)
+        return bool(problems) and not (procedure.has_steps_left and self.goal.save_state == "never")
+
+    async def _refuse_a_wrong_plan(self) -> None:
+        spec, growth, plan = self.entry.spec, self.entry.growth, self.load.plan
+        if not may_be_miscompiled(plan):
+            return
+        try:
+            problem = await self.read(lambda run: records.blob_of(run, spec.problem))
+        except DamagedError as error:  # Steps do not need it.
+            doubt = "the plan cannot be checked for an earlier release's controlled constant term"
+            self.announce("damaged", f"{error}. Until then {doubt}")
+            return
+        generators = growth.chosen.tolist() if growth else []
+        await asyncio.to_thread(
+            lambda: refuse_miscompiled(codec.decode(problem, Problem), plan, generators)
+        )
+
+    async def _replan(self, plan: bytes, arithmetic: int, activity: Activity) -> None:
+        restart = self.procedure.loads_vectors
+        await self.write(lambda run, _: run.replan(plan, arithmetic, activity, restart))
 
     async def _take_run(self, activity: Activity | None) -> None:
         def take(run: Run, events: list[history.StoredEvent]) -> None:
@@ -234,17 +368,3 @@ class RunJob(Job):
             await pruning.wait(self.context.ledger_s)
             await self.write(take)
         self._epoch_is_fresh = True
-
-
-def matching_state(
-    group: RankGroup, reports: Reports, digest: int | None, what: str
-) -> StoredState:
-    """The reported state, which must have the digest that the ledger holds, if it holds one."""
-    state = group.state_of(reports)
-    if digest is not None and state.digest != digest:
-        raise DigestMismatchError(
-            "corruption",
-            f"{what} has digest {digest:016x}, but computing it again gave {state.digest:016x}. "
-            "A CPU is faulty, or the software has changed and the run needs resume --replan",
-        )
-    return state

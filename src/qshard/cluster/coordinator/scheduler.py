@@ -19,7 +19,6 @@ from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.coordinator.sizing import Sizer
 from qshard.cluster.coordinator.speeds import ClusterSpeeds
-from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.events import RunState
@@ -120,6 +119,18 @@ class Scheduler:
             runner.halt()
         await job.catch_up()
 
+    async def drop(self, job: Job) -> None:
+        """End a job without recording an end, so that its run is left as interrupted."""
+        try:
+            await self.suspend(job)
+            await job.record_notices()
+        finally:
+            self.remove(job)
+            job.ended.set()
+        if job.run:
+            with suppress(UnavailableError, FencedError):
+                await self.store_queue()
+
     def remove(self, job: Job) -> None:
         self._tasks.pop(job, None)
         if runner := self.runners.pop(job, None):
@@ -212,14 +223,12 @@ class Scheduler:
                     raise
                 error = fence
             except UnavailableError as failure:
-                if job.outlives_refusal or (
-                    isinstance(job, TrainingJob) and not await self._reaches_ledger()
-                ):
+                if job.outlives_refusal or not await self._reaches_ledger():
                     # The run stays queued for whoever reaches the ledger next.
                     raise
                 log.warning("cannot record the end of %s: %s", job.run, failure)
         self.remove(job)
-        if isinstance(job, TrainingJob):
+        if job.run:
             with suppress(UnavailableError):
                 await self.store_queue()
         job.error = error
@@ -231,9 +240,9 @@ class Scheduler:
         await asyncio.gather(self._fatal, allocating, self._keep_publishing_progress())
 
     async def store_queue(self) -> None:
-        trainings = [job for job in self.runners if isinstance(job, TrainingJob)]
-        trainings.sort(key=lambda job: self.runners[job].reservation.claim.number)
-        names = *(job.run for job in trainings), *sorted(self.unreadable)
+        durable = [job for job in self.runners if job.run]
+        durable.sort(key=lambda job: self.runners[job].reservation.claim.number)
+        names = *(job.run for job in durable), *sorted(self.unreadable)
         await self._election.set_queue(tuple(dict.fromkeys(names)))
 
     async def _reaches_ledger(self) -> bool:
@@ -290,7 +299,7 @@ class Scheduler:
             is_leading = await self._reaches_ledger()
             if job.outlives_refusal:
                 await self._await_machines(job, error, changes)
-            elif is_leading or not isinstance(job, TrainingJob):
+            elif is_leading or not job.run:
                 return await self.end(job, "refused", error)
             else:
                 await self._membership.await_change(self._timeouts.heartbeat_s)
@@ -304,10 +313,8 @@ class Scheduler:
             raise error
         if error and self.health.blame_job(job.key):
             self._membership.note_change(unsettling=False)
-        unfinished = isinstance(job, TrainingJob) and not job.is_complete
-        return await self.end(
-            job, "failed" if error else "stopped" if unfinished else "done", error
-        )
+        state: RunState = "done" if job.is_complete else "stopped"
+        return await self.end(job, "failed" if error else state, error)
 
     async def _attempt(self, job: Job, runner: JobRunner) -> QshardError | None:
         try:
@@ -324,9 +331,8 @@ class Scheduler:
         if job.state != "refused":
             job.announce("refused", f"{refusal}. The run goes on when enough ranks are back")
             job.state = "refused"
-        if isinstance(job, TrainingJob) and job.entry.activity.state != "refused":
-            with suppress(UnavailableError):
-                await job.enter("refused", str(refusal))
+        with suppress(UnavailableError):
+            await job.record_refusal(str(refusal))
         if changes == self._membership.changes:
             await self._membership.await_change(self._timeouts.refuse_s)
         if changes != self._membership.changes:

@@ -14,9 +14,9 @@ from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.job import Job
 from qshard.cluster.coordinator.membership import Machine, Membership
 from qshard.cluster.coordinator.rank_group import RankGroup
+from qshard.cluster.coordinator.run_job import RunJob
 from qshard.cluster.coordinator.run_list import RunList
 from qshard.cluster.coordinator.scheduler import Scheduler
-from qshard.cluster.coordinator.training import TrainingJob
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.events import Process
@@ -127,7 +127,7 @@ class Surveyor:
             run=job.run,
             state=job.state,
             step=job.step,
-            steps=job.goal.steps if isinstance(job, TrainingJob) else 0,
+            steps=job.goal.steps if isinstance(job, RunJob) else 0,
             priority=job.options.priority,
             machines={each.name: count for each, count in group.counts.items()} if group else {},
             progress=self._scheduler.progress_of(job),

@@ -29,10 +29,11 @@ from qshard.faults import clear_fault_context, fault_context, fault_point
 from qshard.kernels.team import Team
 from qshard.optimizers.update import initial_state
 from qshard.placement.placement import Placement
+from qshard.procedures.kinds import KINDS
 from qshard.rank.due_work import DueWork
 from qshard.rank.program import Program
 from qshard.rank.progress import ProgressEstimator
-from qshard.rank.requests import Step
+from qshard.rank.requests import Operate, Step
 from qshard.rank.worker import Worker
 from qshard.storage.directory import require_same_run
 
@@ -141,15 +142,16 @@ class Rank:
         self._held_folder.close()
         program, folder = self._program, self._held_folder.enter_context(held)
         is_still_the_run = partial(require_same_run, folder.parent, self._launch.inode)
-        self._worker = Worker(program, self._mesh, self._team, folder, is_still_the_run)
+        operations = {kind: procedure.operate for kind, procedure in KINDS.items()}
+        self._worker = Worker(program, self._mesh, self._team, folder, is_still_the_run, operations)
         self._estimator = ProgressEstimator(program, self._worker.timeline, self._setup.threads)
 
     def _work(self, work: orders.Work) -> orders.Worked:
         self._ticket, request, mesh = work.ticket, work.request, self._mesh
-        if isinstance(request, Step) and work.initial is not None:
-            start = initial_state(request.optimizer, work.initial, request.curvatures)
+        if isinstance(request, Step) and request.initial is not None:
+            start = initial_state(request.optimizer, request.initial, request.curvatures)
             request = replace(request, start=start)
-        mesh.step = request.step if isinstance(request, Step) else 0
+        mesh.step = request.step if isinstance(request, Step | Operate) else 0
         fault_context(step=mesh.step, request=type(request).__name__.lower())
         fault_point("rank.request")
         self._estimator.begin(request)

@@ -14,6 +14,7 @@ from qshard.cluster.protocol.options import JobOptions, Options, SaveState
 from qshard.cluster.protocol.orders import KeepAlive, Shutdown
 from qshard.cluster.protocol.status import ClusterStatus
 from qshard.progress import Progress
+from qshard.rank.queries import Query
 from qshard.rank.requests import Evaluate, Prepare, Probe, RequestSeries
 from qshard.storage.ledger import Position
 from qshard.storage.manifest import RunEntry, RunSpec
@@ -89,7 +90,7 @@ class FetchHistory(_ClientMessage, frozen=True):
 
 
 class Submit(_ClientMessage, frozen=True):
-    """Queues a training run, which is first created if need be. The reply is `Accepted`."""
+    """Queues a run, which is first created if need be. The reply is `Accepted`."""
 
     run: RunRef
     goal: GivenGoal
@@ -161,12 +162,12 @@ class Compute(_ClientMessage, frozen=True):
 
 
 class Simulate(_ClientMessage, frozen=True):
-    """A forward pass that saves its stages in a run. The reply is a `Result`."""
+    """Runs a durable job for as long as its client waits. The reply is a `Result`."""
 
     run: RunRef
     creation: Creation
     options: JobOptions
-    preparation: Prepare
+    queries: tuple[Query, ...]
     new_plan: tuple[int, bytes] | None = None
     """As in `Submit`."""
     request: str = field(default_factory=new_token)

@@ -39,8 +39,3 @@ def goal_for(entry: RunEntry, given: calls.GivenGoal, is_private: bool) -> calls
             "Give this command again"
         )
     return calls.Goal(steps, save_state or "final", options, given.repair_only)
-
-
-def is_complete(entry: RunEntry, goal: calls.Goal) -> bool:
-    has_ended = bool(entry.manifest and entry.manifest.converged) or records.has_stalled(entry)
-    return entry.steps.length >= goal.steps or has_ended

@@ -8,7 +8,6 @@ from typing import Literal, TypeAlias
 
 from msgspec import Struct
 
-from qshard.arrays import Floats
 from qshard.cluster.protocol.events import NoticeKind
 from qshard.cluster.protocol.gauge import Gauge
 from qshard.cluster.protocol.options import Transport
@@ -164,8 +163,6 @@ class Work(_JobMessage, frozen=True):
 
     ticket: int
     request: Request
-    initial: Floats | None = None
-    """For a run's first step: the parameters from which ranks make the optimizer's state."""
 
 
 class Halt(_JobMessage, frozen=True):

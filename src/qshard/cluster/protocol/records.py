@@ -1,7 +1,8 @@
 """From what a run's log holds to what a client is told. A local client reads it for itself."""
 
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from statistics import fmean
 from typing import TypeVar, cast
 
@@ -10,7 +11,6 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.retired import has_retired_passes
-from qshard.arrays import Floats
 from qshard.cluster.protocol import calls
 from qshard.cluster.protocol.calls import RunRef
 from qshard.cluster.protocol.events import (
@@ -23,12 +23,11 @@ from qshard.cluster.protocol.events import (
     Verdict,
 )
 from qshard.errors import InputError, QshardError
-from qshard.optimizers.retired import ended_without_evidence
-from qshard.optimizers.settings import OptimizerSettings
+from qshard.procedures.kinds import procedure_at, procedure_of
 from qshard.state.tapering import stored_qubits
 from qshard.storage import history
 from qshard.storage.ledger import OTHER_IS_INTACT, DamagedError, Log
-from qshard.storage.manifest import Manifest, RunEntry, RunSpec, SavedState, identity_of
+from qshard.storage.manifest import Manifest, RunEntry, RunSpec, SavedState, identity_of, params_of
 from qshard.storage.names import RunName
 from qshard.storage.run import Run
 from qshard.storage.state import StoredState
@@ -111,11 +110,18 @@ def _with_figures(view: RunView) -> calls.Description:
 
 
 def blob_of(view: RunView, content_hash: str) -> bytes:
-    """The run's problem or plan. If it is damaged, the error says how to go on."""
-    try:
+    """Read the run's problem or plan."""
+    with naming_remedies(view.spec):
         return view.blob(content_hash)
+
+
+@contextmanager
+def naming_remedies(spec: RunSpec) -> Iterator[None]:
+    """Make the error for a damaged problem or plan say how to go on."""
+    try:
+        yield
     except DamagedError as error:
-        raise DamagedError(_with_remedy(str(error), view.spec)) from error
+        raise DamagedError(_with_remedy(str(error), spec)) from error
 
 
 def has_lost_plan(verdict: Verdict, spec: RunSpec) -> bool:
@@ -127,13 +133,13 @@ def has_lost_plan(verdict: Verdict, spec: RunSpec) -> bool:
 def _with_remedy(damage: str, spec: RunSpec) -> str:
     if damage.endswith(OTHER_IS_INTACT):
         return damage
-    if spec.plan in damage and spec.optimizer:
+    kind = procedure_of(spec.kind)
+    if spec.plan in damage and not kind.needs_client:
         return f"{damage}. It is the run's plan, and qshard resume --replan makes a new one"
     if spec.plan in damage:
         return f"{damage}. It is the simulation's plan. Simulate again with another --run"
     if spec.problem in damage:
-        command = "train or solve" if spec.optimizer else "simulate"
-        return f"{damage}. It is the run's problem. The same qshard {command} stores it again"
+        return f"{damage}. It is the run's problem. The same qshard {kind.command} stores it again"
     return damage
 
 
@@ -182,12 +188,13 @@ def verdict_of(log: Log, run: RunRef, check_files: Callable[[StoredState], list[
     if view.spec.plan != first.spec.plan:  # A run that grows discards its old plans.
         in_ledger = [damage for damage in in_ledger if first.spec.plan not in damage]
     for _ in range(_CHECK_TRIES):
-        if (saved := view.saved) is None:
-            return Verdict(None, 0, tuple(in_ledger))
-        in_files = check_files(saved.state)
+        attempts, vectors = view.entry.attempts, view.entry.vectors.values()
+        in_files = [problem for saved in vectors for problem in check_files(saved.state)]
         view = open_run(RunView, log, run)
-        if not in_files or (view.saved and view.saved.state.attempt == saved.state.attempt):
-            return Verdict(saved.step, saved.state.shards, (*in_ledger, *in_files))
+        if not in_files or view.entry.attempts == attempts:
+            step = max((saved.step for saved in vectors), default=None)
+            files = sum(saved.state.shards for saved in vectors)
+            return Verdict(step, files, (*in_ledger, *in_files))
     raise QshardError("the run replaces its stored state faster than it can be read. Stop it first")
 
 
@@ -219,28 +226,17 @@ def goal_of(entry: RunEntry) -> calls.Goal | None:
     return codec.decode(entry.activity.job, calls.Goal) if entry.activity.job else None
 
 
-def require_training(run: str, entry: RunEntry) -> OptimizerSettings:
-    if entry.spec.optimizer is None:
+def require_resumable(run: str, entry: RunEntry) -> None:
+    if procedure_of(entry.spec.kind).needs_client:
         raise InputError(f"{run} is a simulation. Run the same simulate to resume or repair it")
-    return entry.spec.optimizer
-
-
-def goes_on(entry: RunEntry, steps: int | None) -> bool:
-    """Say whether the run would take a step towards `steps`, or else towards its stored goal."""
-    has_ended = bool(entry.manifest and entry.manifest.converged) or has_stalled(entry)
-    return not has_ended and entry.steps.length < (steps or entry.activity.total_steps)
-
-
-def may_grow(entry: RunEntry) -> bool:
-    """Say whether the run's circuit may get more gates, and so be planned again."""
-    return entry.growth is not None and not entry.growth.is_last
 
 
 def require_kernels(
     entry: RunEntry, fetch_plan: Callable[[], bytes], steps: int | None = None
 ) -> None:
     """Refuse further steps of a retired plan before a write shuts out the release that runs it."""
-    if goes_on(entry, steps) and not entry.spec.identity and has_retired_passes(fetch_plan()):
+    goes_on = procedure_at(entry, steps).has_steps_left
+    if goes_on and not entry.spec.identity and has_retired_passes(fetch_plan()):
         raise InputError(
             "this run was planned by release 0.1.0, with passes that no kernel runs any more. Go "
             "on with resume --replan, which changes its last digits, or with that release"
@@ -266,33 +262,20 @@ def resting_state(entry: RunEntry) -> RunState:
     return cast(RunState, state) if state in _FINAL_STATES else "stopped"
 
 
-def params_of(entry: RunEntry) -> Floats:
-    return entry.manifest.result.params if entry.manifest else entry.spec.initial_params
-
-
-def has_stalled(entry: RunEntry) -> bool:
-    """Whether the run has ended in a search that failed. A circuit that can still grow goes on."""
-    manifest = entry.manifest
-    if manifest is None or (entry.growth and not entry.growth.is_last):
-        return False
-    state = manifest.optimizer
-    return state.stalled or (manifest.converged and ended_without_evidence(state))
-
-
 def committed_at(entry: RunEntry) -> float | None:
     return entry.steps.recent[-1].unix_time if entry.steps.recent else None
 
 
 def status_of(entry: RunEntry, live: calls.Description) -> RunStatus:
-    manifest = entry.manifest
+    manifest, has_stalled = entry.manifest, procedure_at(entry).has_stalled
     return RunStatus(
         state=live.state or resting_state(entry),
         step=entry.steps.length,
         steps=entry.activity.total_steps,
         energy=manifest.result.energy if manifest else None,
         params=params_of(entry),
-        converged=bool(manifest and manifest.converged) and not has_stalled(entry),
-        stalled=has_stalled(entry),
+        converged=bool(manifest and manifest.converged) and not has_stalled,
+        stalled=has_stalled,
         optimizer=entry.spec.optimizer,
         manifest=_spelled_out(manifest, entry.saved) if manifest else None,
         coordinator=live.coordinator,

@@ -1,0 +1,198 @@
+"""The leader's one loop for every kind of run: ask the ranks, check their answer, and commit."""
+
+from collections import deque
+from collections.abc import Iterable
+from itertools import islice
+from typing import NamedTuple
+
+from qshard.cluster.coordinator.failure import Failure
+from qshard.cluster.coordinator.job import Reason, ReasonToLeave
+from qshard.cluster.coordinator.membership import Machine, Round
+from qshard.cluster.coordinator.rank_group import RankGroup, Reports, RestartOnOtherRanks
+from qshard.cluster.coordinator.run_job import RunContext, RunJob
+from qshard.cluster.protocol import orders, records
+from qshard.cluster.protocol.calls import Goal
+from qshard.procedures.procedure import Ask, Commit, Read, next_action
+from qshard.rank.requests import Request, saving_as
+from qshard.storage.history import StepRecord
+from qshard.storage.ledger import DamagedError
+from qshard.storage.run import Run
+from qshard.wire import clock
+from qshard.wire.timeouts import scaled_timeout_s
+
+_QUICK_STEP_S = 0.25
+_LONG_STEP_S = 10.0
+"""Such a step is committed before the next one loads the network that the ledger needs."""
+_WORK_PER_SAVE = 2.0
+"""A save can be afforded once this many times the last one's time has gone into computing."""
+
+
+class _Detour(NamedTuple):
+    """Ranks go back to an earlier plan, since only that gives the last committed digest."""
+
+    load: orders.Load
+    ranks: int
+    """Those of the present plan, so that the same machines take part."""
+    instances: set[str]
+    most_wanted: int
+
+
+class DurableJob(RunJob):
+    """Carries out the actions of a run's procedure, and knows nothing of its kind."""
+
+    def __init__(self, name: str, goal: Goal, run: Run, context: RunContext) -> None:
+        super().__init__(name, goal, run, context)
+        self._begun: deque[tuple[Request, Round]] = deque()
+        """What the ranks have been sent, and have not been heard on."""
+        self._next_save_at = 0.0
+        self._proven: set[str] = set()
+        """The nodes that have reproduced a committed state, by instance."""
+        self._detour: _Detour | None = None
+        self._detoured: set[str] = set()
+        """The nodes for which one was made since the plan changed."""
+
+    @property
+    def chooses_ranks(self) -> bool:
+        return super().chooses_ranks and not self._detour
+
+    def wanted(self, slots: int) -> int:
+        return self._detour.ranks if self._detour else super().wanted(slots)
+
+    async def adopt_epoch(
+        self, epoch: int, attempts: Iterable[str], machines: Iterable[Machine]
+    ) -> bool:
+        if is_adopted := await super().adopt_epoch(epoch, attempts, machines):
+            # They were given a step, so they had reproduced the state.
+            self._proven |= {machine.hello.instance for machine in machines}
+        return is_adopted
+
+    async def prepare(self) -> bool:
+        needs_ranks = await super().prepare()
+        if self._detour:
+            self.load = self._detour.load
+        return needs_ranks
+
+    async def work(self, group: RankGroup, reason_to_leave: ReasonToLeave) -> Reason:
+        self._begun, self.result = deque(), None
+        started = self._next_save_at = clock.now()
+        if not await self._prove(group):
+            return Reason.NEW_PLAN
+        actions, reports, reason = self.procedure.actions(group.placed.stops), Reports([]), None
+        reply: object = None
+        while True:
+            self.procedure.can_afford_a_save = clock.now() >= self._next_save_at
+            match action := next_action(actions, reply):
+                case Ask() if reason and not action.is_interlude:
+                    return reason
+                case Ask():
+                    reports = await self._ask(group, action)
+                    reply = group.checked_answer(action, reports)
+                    if self.has_client:
+                        self.add_to_result(reports, clock.now() - started)
+                    is_timed = not action.is_interlude
+                case Commit():
+                    reason = reason_to_leave() if is_timed else reason
+                    ahead = 0 if reason else _requests_ahead(group, reports)
+                    for ask in islice(action.following, len(self._begun), ahead):
+                        self._begin(group, ask)  # It changes nothing that lasts.
+                    await self._commit(group, reports, action)
+                    if action.advance.plan:
+                        self.has_new_plan, self._detoured = True, set()
+                        return Reason.NEW_PLAN
+                case Read():
+                    with records.naming_remedies(self.entry.spec):
+                        reply = await self.read(action.reading)
+                case None:
+                    await self._drain(group)
+                    return Reason.DONE
+
+    async def _ask(self, group: RankGroup, ask: Ask) -> Reports:
+        if self._begun and self._begun[0][0] != ask.request:
+            await self._drain(group)
+        if not self._begun:
+            self._begin(group, ask)
+        if not ask.is_interlude:
+            self.last_commit_at = self.last_commit_at or clock.now()
+        return await group.finish(self._begun.popleft()[1])
+
+    def _begin(self, group: RankGroup, ask: Ask) -> None:
+        attempts = {name: self.new_attempt() for name in ask.saves}
+        self._begun.append((ask.request, group.begin(saving_as(ask.request, attempts))))
+
+    async def _drain(self, group: RankGroup) -> None:
+        """Wait for the requests that were sent ahead, and are not wanted after all.
+
+        A rank that is sending a long report cannot read the long request that comes next,
+        and only one that is idle is kept for another plan.
+        """
+        try:
+            while self._begun:
+                await group.finish(self._begun.popleft()[1])
+        except Failure as failure:
+            if failure.cause == "input":  # That request is no part of the run.
+                raise RestartOnOtherRanks from None
+            raise
+
+    async def _commit(self, group: RankGroup, reports: Reports, commit: Commit) -> None:
+        now, outcome, record = clock.now(), reports.outcome, None
+        if commit.is_step:
+            assert outcome.energy is not None and self.last_commit_at is not None
+            record = StepRecord(
+                step=self.step + 1,
+                energy=outcome.energy,
+                gradient_norm=outcome.gradient_norm,
+                seconds=now - self.last_commit_at,
+                retries=len(self.causes),
+                active_ranks=group.ranks,
+                bytes_sent=reports.bytes_sent,
+                phase_seconds=reports.phase_seconds,
+                accepted=outcome.accepted,
+            )
+        # Long work waits longer for the ledger than its usual timeout, so as not to be lost.
+        is_long, attempts = group.work_s > self.context.ledger_s, self.entry.attempts
+        patience_s = scaled_timeout_s(0.0, group.work_s) if is_long else 0.0
+        await self.write(
+            lambda run, events: run.commit(commit.advance, record, events, patience_s), patience_s
+        )
+        if record:
+            self.last_commit_at, self.has_committed, self.has_new_plan = now, True, False
+        if self.entry.attempts != attempts:
+            self.procedure.files_are_damaged = False
+            await self.prune_files()
+            self._next_save_at = clock.now() + _WORK_PER_SAVE * reports.phase_seconds.get("save", 0)
+
+    async def _prove(self, group: RankGroup) -> bool:
+        """Have the machines that are new to the job reproduce a committed state.
+
+        Return False if the ranks must first be started again, with another plan.
+        """
+        instances = {machine.hello.instance for machine in group.counts}
+        plan_hash, detour = self.procedure.proof_plan, self._detour
+        if plan_hash == self.load.plan_hash:
+            if instances - self._proven and (ask := self.procedure.proof(self.load.plan)):
+                group.checked_answer(ask, await self._ask(group, ask))
+            self._proven |= instances
+        if detour:
+            self._detoured |= detour.instances
+            self._detour, self.most_wanted = None, detour.most_wanted
+            return False
+        if instances - self._proven - self._detoured:
+            try:
+                load = orders.Load(plan_hash, await self.read(lambda run: run.blob(plan_hash)))
+            except DamagedError as error:
+                self._detoured |= instances
+                self.announce("damaged", f"{error}. No step needs it, but it was to test machines")
+            else:
+                ranks = max(group.ranks, self.options.min_ranks)
+                self._detour = _Detour(load, ranks, instances, self.most_wanted)
+        return not self._detour
+
+
+def _requests_ahead(group: RankGroup, reports: Reports) -> int:
+    """Choose how many requests the ranks are sent before the last one is committed.
+
+    A lone rank with quick steps gets two, or it would spend much of its time waiting.
+    """
+    if group.worked_s > _LONG_STEP_S:
+        return 0
+    return 2 if group.ranks == 1 and sum(reports.phase_seconds.values()) < _QUICK_STEP_S else 1

@@ -1,0 +1,1 @@
+"""The kinds of durable job. Each is a procedure that ranks advance from a committed record."""

@@ -1,0 +1,158 @@
+"""What a kind of durable job provides, and the actions that it may ask its driver for."""
+
+from collections.abc import Callable, Generator, Iterable, Mapping, Sequence
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any, ClassVar, Literal, NamedTuple, TypeAlias
+
+from qshard.arrays import Floats
+from qshard.optimizers.settings import OptimizerSettings, needs_gradient
+from qshard.optimizers.state import OptimizerState
+from qshard.rank.queries import Query
+from qshard.rank.requests import Outcome, Request
+from qshard.storage.advance import Advance
+from qshard.storage.manifest import RunEntry
+from qshard.storage.state import StoredState
+from qshard.storage.view import RunView
+
+if TYPE_CHECKING:  # It loads the kernels, which no leader or client needs.
+    from qshard.rank.state import LocalState
+
+
+class Ask(NamedTuple):
+    """Have every rank carry out a request. The reply is an `Answer` that has been checked."""
+
+    request: Request
+    saves: tuple[str, ...] = ()
+    """The vectors that are written to files."""
+    digests: Mapping[str, int] = {}
+    """Those that the vectors must have, because the ledger holds them already."""
+    subject: str = "the saved state"
+    """What an error calls the vectors."""
+    held_point: Floats | None = None
+    """The parameters that the ranks must compute from, if the request names none."""
+    is_interlude: bool = False
+    """Whether it comes between steps. Then it is not timed as one, and the same ranks do it."""
+
+
+class Answer(NamedTuple):
+    """What the ranks have reported together."""
+
+    outcome: Outcome
+    vectors: dict[str, StoredState]
+    optimizer_blocks: Sequence[OptimizerState] = ()
+
+
+class Commit(NamedTuple):
+    """Make an advance take effect. Afterwards the procedure's `entry` holds it."""
+
+    advance: Advance
+    is_step: bool = False
+    """Whether the last answer's energy joins the history, and is told to clients."""
+    following: Iterable[Ask] = ()
+    """The asks that are expected next, on which ranks may start during the write.
+
+    If another ask comes instead, these may have changed what the ranks hold.
+    """
+
+
+class Read(NamedTuple):
+    """Read more of the run than its entry. The reply is what `reading` returns."""
+
+    reading: Callable[[RunView], object]
+
+
+Actions: TypeAlias = Generator[Ask | Commit | Read, Any, None]
+
+
+def next_action(actions: Actions, reply: object) -> Ask | Commit | Read | None:
+    """Give a procedure the reply to its last action. Return None once it has reached its goal."""
+    try:
+        return actions.send(reply)
+    except StopIteration:
+        return None
+
+
+@dataclass
+class Procedure:
+    """The decisions of one kind of job. It does no input or output, and handles no failure.
+
+    Every new group of ranks gets new `actions`, which must give the same bits from any entry.
+    """
+
+    command: ClassVar[str]
+    """The qshard command that starts such a run."""
+    needs_client: ClassVar[bool] = False
+    """Whether its result is the answers to that command's queries, so that `resume` is refused."""
+    loads_vectors: ClassVar[bool] = False
+    """Whether it goes on from its stored vectors. It must also go on when they are lost."""
+    makes_plans: ClassVar[bool] = False
+    """Whether its ranks are sent the problem, and plan it again."""
+
+    entry: RunEntry
+    """The committed record, which the driver keeps current."""
+    steps: int
+    save_state: Literal["final", "never"] | int = "never"
+    repair_only: bool = False
+    queries: tuple[Query, ...] = ()
+    replanned_at: int = 0
+    """Digests up to this step were made with other roundings."""
+    files_are_damaged: bool = False
+    can_afford_a_save: bool = True
+    """Whether enough has been computed since the last save to be worth another."""
+
+    @classmethod
+    def needs_lam(cls, optimizer: OptimizerSettings | None) -> bool:
+        """Tell whether the plan must be made for two vectors."""
+        return optimizer is not None and needs_gradient(optimizer)
+
+    @staticmethod
+    def operate(state: "LocalState", data: bytes) -> Outcome:
+        """Carry out this kind's `Operate` request. Every rank runs this on its own shards."""
+        raise NotImplementedError
+
+    @property
+    def step(self) -> int:
+        return self.entry.steps.length
+
+    @property
+    def has_stalled(self) -> bool:
+        """Whether the run has ended in a search that failed."""
+        return False
+
+    @property
+    def is_complete(self) -> bool:
+        return self.step >= self.steps
+
+    @property
+    def has_steps_left(self) -> bool:
+        return not (self.is_complete or self.repair_only)
+
+    @property
+    def needs_ranks(self) -> bool:
+        return self.needs_client or self.files_are_damaged or self.has_steps_left
+
+    @property
+    def will_plan_again(self) -> bool:
+        return self.makes_plans and self.has_steps_left
+
+    @property
+    def proof_plan(self) -> str:
+        """The hash of the plan that `proof` needs."""
+        return self.entry.spec.plan
+
+    def proof(self, plan: bytes) -> Ask | None:
+        """Choose committed work that a machine must reproduce before it is trusted with more."""
+        return None
+
+    def actions(self, stops: Sequence[int]) -> Actions:
+        """Go on from `entry` to the goal, on ranks that hold nothing yet.
+
+        `stops` are the forward passes before which a state can be saved, and last their number.
+        """
+        raise NotImplementedError
+
+    def saves_at(self, step: int) -> bool:
+        """Tell whether the goal asks for this step's vectors to be saved."""
+        if isinstance(self.save_state, int) and step % self.save_state == 0:
+            return True
+        return step == self.steps and self.save_state != "never"

@@ -1,0 +1,131 @@
+"""Training: one committed step after another. Amplitudes are computed again, and never loaded."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from qshard.arrays import Floats
+from qshard.optimizers.retired import ended_without_evidence
+from qshard.optimizers.state import join_blocks
+from qshard.procedures.procedure import Actions, Answer, Ask, Commit, Procedure
+from qshard.rank.requests import Grow, Prepare, Step
+from qshard.state.ownership import even_bounds
+from qshard.storage.advance import Advance
+from qshard.storage.history import StoredEvent
+from qshard.storage.manifest import PSI, Manifest, Point, SavedState
+
+
+class Training(Procedure):
+    """The job of `train` and `solve` for a fixed circuit. Its data is the entry's manifest."""
+
+    command = "train or solve"
+    _ranks_hold_optimizer = False
+
+    @property
+    def has_stalled(self) -> bool:
+        if not ((manifest := self.entry.manifest) and self._is_circuit_final):
+            return False
+        state = manifest.optimizer
+        return state.stalled or (manifest.converged and ended_without_evidence(state))
+
+    @property
+    def is_complete(self) -> bool:
+        has_converged = bool(self.entry.manifest and self.entry.manifest.converged)
+        return super().is_complete or has_converged or self.has_stalled
+
+    @property
+    def needs_ranks(self) -> bool:
+        return super().needs_ranks or self._unsaved_result is not None
+
+    def proof(self, plan: bytes) -> Ask | None:
+        if not (last := self.entry.manifest) or not (self.has_steps_left or self.makes_plans):
+            return None  # What is left to compute is itself compared with a digest.
+        return self._again(Prepare(last.params), last.step, last.state.digest)
+
+    def actions(self, stops: Sequence[int]) -> Actions:
+        self._ranks_hold_optimizer = False
+        if self.files_are_damaged and (saved := self.entry.saved):
+            message = f"the state of step {saved.step} was computed and saved again"
+            yield from self._store(saved.step, saved.params, saved.state.digest, message)
+        while self.has_steps_left:
+            yield from self._advance()
+        if result := self._unsaved_result:
+            yield from self._store(result.step, result.params, result.digest)
+
+    def commit_of(self, params: Floats, answer: Answer) -> Commit:
+        """Work out what the next step commits, from the ranks' answer at these parameters."""
+        entry, step = self.entry, self.step + 1
+        outcome, state, before = answer.outcome, answer.vectors[PSI], entry.manifest
+        has_ended = (outcome.converged or outcome.stalled) and self._is_circuit_final
+        if (has_ended or step >= self.steps) and not outcome.accepted:
+            state = replace(state, attempt=None, file_hashes=b"", nodes=())
+        assert outcome.energy is not None
+        result = best = Point(step, params, outcome.energy, state.digest)
+        if before and not outcome.accepted:
+            result = before.result
+        if before and not (outcome.accepted and outcome.energy < before.best.energy):
+            best = before.best
+        manifest = Manifest(
+            step=step,
+            epoch=entry.epoch,
+            problem=entry.spec.problem,
+            plan=entry.spec.plan,
+            params=params,
+            energy=outcome.energy,
+            state=state,
+            optimizer=join_blocks(answer.optimizer_blocks),
+            optimizer_owners=even_bounds(len(params), len(answer.optimizer_blocks)),
+            converged=outcome.converged and has_ended,
+            result=result,
+            best=best,
+        )
+        vectors = {PSI: SavedState(step, params, state)} if state.attempt else None
+        following = () if has_ended else map(self._ask_step, range(step + 1, self.steps + 1))
+        return Commit(Advance(manifest=manifest, vectors=vectors), True, following)
+
+    @property
+    def _is_circuit_final(self) -> bool:
+        """Whether the end of the optimizer's search is the end of the run."""
+        return True
+
+    @property
+    def _plan_step(self) -> int:
+        """The last step that an earlier plan computed."""
+        return self.replanned_at
+
+    @property
+    def _unsaved_result(self) -> Point | None:
+        manifest, saved = self.entry.manifest, self.entry.saved
+        if self.save_state == "never" or not (manifest and self.is_complete):
+            return None
+        return None if saved and saved.step == manifest.result.step else manifest.result
+
+    def _advance(self) -> Actions:
+        """Take one step."""
+        spec, manifest = self.entry.spec, self.entry.manifest
+        params = manifest.optimizer.point if manifest else spec.initial_params
+        if self._ranks_hold_optimizer:
+            ask = self._ask_step(self.step + 1)
+        elif manifest:
+            ask = self._ask_step(self.step + 1, start=manifest.optimizer)
+        else:
+            ask = self._ask_step(1, initial=params, curvatures=spec.curvatures)
+        answer: Answer = yield ask._replace(held_point=params)
+        self._ranks_hold_optimizer, retreat = True, answer.outcome.point
+        yield self.commit_of(params if retreat is None else retreat, answer)
+
+    def _ask_step(self, step: int, **start: object) -> Ask:
+        assert self.entry.spec.optimizer
+        request = replace(Step(step, self.entry.spec.optimizer), **start)
+        return Ask(request, saves=(PSI,) if self.saves_at(step) else ())
+
+    def _again(self, request: Prepare | Grow, step: int, digest: int) -> Ask:
+        """Ask for a committed step's state, which must have its digest if this plan computed it."""
+        digests = {PSI: digest} if step > self._plan_step else {}
+        return Ask(request, digests=digests, subject=f"step {step}'s state", is_interlude=True)
+
+    def _store(self, step: int, params: Floats, digest: int, repair: str = "") -> Actions:
+        answer: Answer = yield self._again(Prepare(params), step, digest)._replace(saves=(PSI,))
+        saved = SavedState(step, params, answer.vectors[PSI])
+        events = (StoredEvent("repaired", repair),) if repair else ()
+        yield Commit(Advance(vectors={PSI: saved}, events=events))
