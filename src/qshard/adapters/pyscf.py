@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from pyscf import ao2mo, fci
 from scipy.sparse.csgraph import connected_components
 
-from qshard.adapters.pyscf_target import Wishes, with_target_of
+from qshard.adapters.pyscf_target import Wishes, memory_limit, with_target_of
+from qshard.adapters.pyscf_vectors import CiVector, StateWithoutMatrix, state_of
 from qshard.api.analysis import analyze
 from qshard.api.choices import Fields, completed
 from qshard.api.ci_matrix import ci_matrix
@@ -32,20 +33,6 @@ _BYTES_FOR_AN_AMPLITUDE = 32
 """The matrix, and the copies that are made of it while it is read and its Sz is lowered."""
 
 
-class CiVector(fci.FCIvector):  # type: ignore[misc]
-    """`mc.ci`: PySCF's CI matrix, which also has the attributes of its `TrainedState`.
-
-    It cannot be changed in place. A copy can, and is a plain CI matrix.
-    """
-
-    state: TrainedState | None = None
-
-    def __getattr__(self, name: str) -> Any:
-        if self.state is None or name.startswith("_"):
-            raise AttributeError(f"this CI matrix has no attribute {name!r}")
-        return getattr(self.state, name)
-
-
 class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
     """`mc.fcisolver = FciSolver()` makes a CASCI or CASSCF find its state with qshard.
 
@@ -64,9 +51,12 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         *,
         steps: int = 2000,
         spin_penalty: float = 0.0,
+        mol: Any = None,
         **resources: Unpack[Resources],
     ) -> None:
-        super().__init__()
+        super().__init__(mol)
+        self._usual_memory = self.max_memory
+        self._call_memory: float | None = None
         self.ansatz = completed(AnsatzSettings, ansatz, {"name": "adapt"})
         self.steps, self.spin_penalty = steps, spin_penalty
         self._last: TrainedState | None = None
@@ -98,11 +88,25 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         norb: int,
         nelec: Any,
         ci0: Any = None,
+        tol: Any = None,
+        lindep: Any = None,
+        max_cycle: Any = None,
+        max_space: Any = None,
+        nroots: int | None = None,
+        davidson_only: Any = None,
+        pspace_size: Any = None,
+        orbsym: Any = None,
+        wfnsym: Any = None,
         ecore: float = 0,
         **keywords: Any,
     ) -> tuple[np.float64, CiVector | TrainedState]:
-        """The energy with `ecore`, and the state. It starts from `ci0`, or else from the last."""
-        wishes, given = Wishes.of(self, keywords), _state_of(ci0)
+        """Return the energy with `ecore`, and the state, starting from `ci0` or the last one.
+
+        The arguments are those of PySCF's solver. Those that tune its eigensolver have no effect.
+        """
+        wishes = Wishes.of(self, {**keywords, "nroots": nroots, "orbsym": orbsym, "wfnsym": wfnsym})
+        self._call_memory = memory_limit(keywords, self.max_memory != self._usual_memory)
+        given = state_of(ci0)
         molecule = self._molecule(h1e, eri, norb, nelec, ecore, wishes)
         molecule = with_target_of(self, wishes, molecule, given.molecule if given else ci0)
         earlier = given or self._last  # After a large step, PySCF passes no state.
@@ -125,42 +129,45 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         **keywords: Any,
     ) -> tuple[np.float64, CiVector | TrainedState]:
         """For CASSCF's inner iterations: a few steps, on the circuit as it is."""
-        earlier = _state_of(ci0) or self._last
+        earlier = state_of(ci0) or self._last
         if earlier is None or not len(earlier.params) or earlier.molecule.orbitals != norb:
-            return self.kernel(h1e, eri, norb, nelec, ci0, ecore, **keywords)
+            return self.kernel(h1e, eri, norb, nelec, ci0, ecore=ecore, **keywords)
         wishes = Wishes.of(self, keywords)
+        self._call_memory = memory_limit(keywords, self.max_memory != self._usual_memory)
         molecule = _like(earlier.molecule, self._molecule(h1e, eri, norb, nelec, ecore, wishes))
         self._last = self._search(molecule).followed(molecule, earlier)
         return np.float64(self._last.energy), self._vector(self._last, nelec)
 
     def make_rdm12(
         self,
-        ci: Any,
+        fcivec: Any,
         norb: Any = None,
         nelec: Any = None,
         link_index: Any = None,
         reorder: bool = True,
     ) -> tuple[Floats, Floats]:
         """Summed over spin, in PySCF's order. Real integrals see only these real parts."""
-        state = _state_of(ci)
+        state = state_of(fcivec)
         if state is None:
-            return super().make_rdm12(ci, norb, nelec, link_index, reorder)  # type: ignore[no-any-return]
+            return super().make_rdm12(fcivec, norb, nelec, link_index, reorder)  # type: ignore[no-any-return]
         one, two = state.analysis.one_rdm, state.analysis.two_rdm
         assert one is not None and two is not None
         if not reorder:  # <p†q r†s> has one more term than <p†r† s q>.
             two = two + np.einsum("qr,sp->pqrs", np.eye(len(one)), one)
         return one.real.copy(), two.real.copy()
 
-    def make_rdm1(self, ci: Any, *shape: Any, **options: Any) -> Floats:
+    def make_rdm1(
+        self, fcivec: Any, norb: Any = None, nelec: Any = None, link_index: Any = None
+    ) -> Floats:
         """Summed over spin."""
-        if _state_of(ci) is None:
-            return super().make_rdm1(ci, *shape, **options)  # type: ignore[no-any-return]
-        return self.make_rdm12(ci)[0]
+        if state_of(fcivec) is None:
+            return super().make_rdm1(fcivec, norb, nelec, link_index)  # type: ignore[no-any-return]
+        return self.make_rdm12(fcivec)[0]
 
-    def make_rdm1s(self, ci: Any, norb: int, nelec: Any, *rest: Any, **options: Any) -> Any:
+    def make_rdm1s(self, fcivec: Any, norb: int, nelec: Any, link_index: Any = None) -> Any:
         """Of the alpha and of the beta electrons."""
-        if not isinstance(ci, TrainedState):
-            return super().make_rdm1s(ci, norb, nelec, *rest, **options)
+        if not isinstance(fcivec, TrainedState):
+            return super().make_rdm1s(fcivec, norb, nelec, link_index)
         order = self.ansatz.spin_order
         qubits, pairs = qubit_map(norb, order)[0], np.triu_indices(norb)
         hops = (
@@ -168,26 +175,33 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
             for p, q in zip(qubits[pairs[0]].tolist(), qubits[pairs[1]].tolist(), strict=True)
         )
         found = analyze(
-            ci.circuit, None, ci.params, observables=hops, spin_order=order, **self._resources
+            fcivec.circuit,
+            None,
+            fcivec.params,
+            observables=hops,
+            spin_order=order,
+            **self._resources,
         )
-        alpha, total = np.zeros((norb, norb)), self.make_rdm1(ci)
+        alpha, total = np.zeros((norb, norb)), self.make_rdm1(fcivec)
         alpha[pairs] = alpha[pairs[::-1]] = found.observables
-        wanted, own = (a - b for a, b in (electrons_of(self, nelec), ci.molecule.electrons))
+        wanted, own = (a - b for a, b in (electrons_of(self, nelec), fcivec.molecule.electrons))
         excess = (2 * alpha - total) * (wanted / own if own else 1)  # It is proportional to Sz.
         return (total + excess) / 2, (total - excess) / 2
 
-    def spin_square(self, ci: Any, *shape: Any) -> tuple[float, float]:
+    def spin_square(self, fcivec: Any, norb: Any = None, nelec: Any = None) -> tuple[float, float]:
         """S^2, and the multiplicity 2S + 1."""
-        if (state := _state_of(ci)) is None:
-            return super().spin_square(ci, *shape)  # type: ignore[no-any-return]
+        if (state := state_of(fcivec)) is None:
+            return super().spin_square(fcivec, norb, nelec)  # type: ignore[no-any-return]
         sector = state.analysis.sector
         assert sector and sector.spin_squared is not None
         return sector.spin_squared, float(np.sqrt(4 * sector.spin_squared + 1))
 
-    def transform_ci_for_orbital_rotation(self, ci: Any, norb: int, nelec: Any, u: Floats) -> Any:
+    def transform_ci_for_orbital_rotation(
+        self, fcivec: Any, norb: int, nelec: Any, u: Floats
+    ) -> Any:
         """The same state over rotated orbitals, such as natural ones. PySCF calls this."""
-        if (state := _state_of(ci)) is None:
-            return super().transform_ci_for_orbital_rotation(ci, norb, nelec, u)
+        if (state := state_of(fcivec)) is None or np.shape(u) != (norb, norb):
+            return super().transform_ci_for_orbital_rotation(fcivec, norb, nelec, u)
         old = state.molecule
         one, two = (transform_indices(each[0], u) for each in (old.one_body, old.two_body))
         molecule = _like(old, without_noise(old.constant, one[None], two[None], old.electrons))
@@ -234,19 +248,22 @@ class FciSolver(fci.direct_spin1.FCISolver):  # type: ignore[misc]
         return without_noise(float(ecore), one[None], two[None], electrons_of(self, nelec))
 
     def _vector(self, state: TrainedState, nelec: Any) -> CiVector | TrainedState:
-        """PySCF's routines need a real array, and `max_memory` is in MB."""
+        """Give the state as the real array that PySCF's routines need, if `max_memory` allows."""
         size = math.prod(math.comb(state.molecule.orbitals, n) for n in electrons_of(self, nelec))
-        if size * _BYTES_FOR_AN_AMPLITUDE > self.max_memory * 1e6:
-            return state
+        needed_mb = size * _BYTES_FOR_AN_AMPLITUDE / 1e6
+        allowed_mb = self.max_memory if self._call_memory is None else self._call_memory
+        if needed_mb > allowed_mb:
+            cause = (
+                f"its {size:,} determinants take {math.ceil(needed_mb):,} MB, and max_memory "
+                f"leaves {int(allowed_mb):,} MB. Raise max_memory, and run the CAS object again"
+            )
+            return StateWithoutMatrix(**vars(state), cause=cause)
         if np.iscomplexobj(matrix := self.ci_matrix(state, nelec)):
-            return state
+            cause = "it must be real, and this state is complex. Use the ansatz adapt or uccsd"
+            return StateWithoutMatrix(**vars(state), cause=cause)
         vector = cast(CiVector, matrix.view(CiVector))
         vector.state, vector.flags.writeable = state, False
         return vector
-
-
-def _state_of(ci: object) -> TrainedState | None:
-    return ci if isinstance(ci, TrainedState) else ci.state if isinstance(ci, CiVector) else None
 
 
 def _lowered(matrix: Numbers, norb: int, alpha: int, beta: int) -> Numbers:

@@ -19,6 +19,7 @@ from qshard.errors import InputError
 _TUNING = {
     *("tol", "tol_residual", "lindep", "max_cycle", "max_space", "max_memory", "level_shift"),
     *("davidson_only", "pspace_size", "link_index", "follow_state", "lessio", "verbose", "envs"),
+    *("dot", "callback", "fill_heff"),
 }
 """Keywords that steer PySCF's eigensolver, and not what it solves for."""
 
@@ -36,6 +37,16 @@ class Wishes(NamedTuple):
         if unknown := sorted(given.keys() - {*cls._fields, *_TUNING}):
             raise InputError(f"qshard's solver does not know the keyword {unknown[0]!r}")
         return cls(*(given.get(name, getattr(solver, name)) for name in cls._fields))
+
+
+def memory_limit(keywords: dict[str, Any], solver_has_own: bool) -> float | None:
+    """Return the `max_memory` of a call in MB, or None if the solver's attribute holds.
+
+    A CAS object passes a limit at every call, so one that was set on the solver goes before that.
+    """
+    if solver_has_own and _calling_cas():
+        return None
+    return keywords.get("max_memory")
 
 
 def with_target_of(solver: Any, wishes: Wishes, molecule: Molecule, start: object) -> Molecule:

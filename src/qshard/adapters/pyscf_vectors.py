@@ -1,0 +1,52 @@
+"""The two forms in which `FciSolver` hands a state to PySCF."""
+
+from dataclasses import dataclass
+from typing import Any, NoReturn
+
+import numpy as np
+from pyscf import fci
+
+from qshard.api.lowest_state import TrainedState
+from qshard.errors import RefusedError
+
+
+class CiVector(fci.FCIvector):  # type: ignore[misc]
+    """`mc.ci`: PySCF's CI matrix, which also has the attributes of its `TrainedState`.
+
+    It cannot be changed in place. A copy can, and is a plain CI matrix.
+    """
+
+    state: TrainedState | None = None
+
+    def __getattr__(self, name: str) -> Any:
+        if self.state is None or name.startswith("_"):
+            raise AttributeError(f"this CI matrix has no attribute {name!r}")
+        return getattr(self.state, name)
+
+
+class NoMatrixError(RefusedError, AttributeError):
+    """A routine needs a CI matrix that is not held. `hasattr` takes this for a plain no."""
+
+
+@dataclass(frozen=True, eq=False)
+class StateWithoutMatrix(TrainedState):
+    """`mc.ci` where it cannot be an array. A routine that takes it for one learns the cause."""
+
+    cause: str = ""
+
+    def __array__(self, *_: object, **__: object) -> NoReturn:
+        raise NoMatrixError(
+            f"this routine of PySCF needs the whole CI vector, as NEVPT2 does, but {self.cause}"
+        )
+
+    def __getattr__(self, name: str) -> NoReturn:
+        if not name.startswith("_") and hasattr(np.ndarray, name):
+            self.__array__()
+        raise AttributeError(f"this state has no attribute {name!r}")
+
+
+def state_of(ci: object) -> TrainedState | None:
+    """Return the trained state behind either form, or None for a plain CI matrix."""
+    if isinstance(ci, CiVector):
+        return ci.state
+    return ci if isinstance(ci, TrainedState) else None
