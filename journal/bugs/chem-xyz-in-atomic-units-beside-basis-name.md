@@ -17,5 +17,6 @@ must now have the file's elements, and a method or a basis alone beside `a.u.` i
 
 Further testing added `R(H-H) = 1.4 a.u.`, `at 1.4 a.u.`, `R=1.4, atomic units`, a state without equals signs, and `M06-2X`.
 
-**Test.** `tests/formats/test_two_readings.py::test_atomic_units_among_unknown_words_are_refused`,
-`tests/formats/test_two_readings.py::test_a_basis_or_a_state_does_not_take_the_unit`
+The patterns that read a unit from prose were [deleted later](../stated-not-guessed.md).
+
+**Test.** `tests/chemistry/test_xyz_comments.py`

@@ -9,8 +9,8 @@ fitting ORBSYM was dropped, and the ground state called converged.
 
 **Cause.** Both were guesses.
 
-**Fix.** Such indices are refused if they pair up and no electron can move between the two halves. An ISYM that cannot be applied is a
-doubt. Records that differ by rounding and the normalising of a start are told, and so now are [unknown keys](inputs-changed-in-silence.md).
+**Fix.** Such indices are refused if they pair up. So is solving for an ISYM that cannot be
+applied. Records that differ by rounding and the normalising of a start are told, and so now are [unknown keys](inputs-changed-in-silence.md).
 
 **Test.** `tests/formats/test_fcidump_spins.py::test_real_spin_orbitals_that_pair_up_only_roughly_are_not_read_as_orbitals`,
-`tests/chemistry/test_wanted_state.py::test_an_isym_that_cannot_be_applied_leaves_doubt`
+`tests/chemistry/test_wanted_state.py::test_an_isym_that_cannot_be_applied_is_refused`

@@ -11,5 +11,6 @@ State: fixed
 **Fix.** A unit of a number or of another quantity does not count. Two units for the positions are refused, as are two values of a variable
 or a coupling. A column of nuclear charges is recognised beside forces too.
 
-**Test.** `tests/formats/test_two_readings.py::test_a_unit_counts_only_if_it_is_that_of_the_positions`,
-`tests/formats/test_two_readings.py::test_two_units_are_refused`
+The patterns that read a unit from prose were [deleted later](../stated-not-guessed.md).
+
+**Test.** `tests/chemistry/test_xyz_comments.py`

@@ -1,6 +1,6 @@
 # The active space of an FCIDUMP in Kohn-Sham or natural orbitals was not its writer's
 
-State: partly fixed
+State: fixed
 
 **Found by** review of the chemistry inputs, by a model.
 
@@ -15,7 +15,7 @@ determinant. Now all 535 are CASCI's own. A file that is sorted by irrep is rank
 
 **What no fix can reach.** If such a file states none, it has lost the order between its irreps. Every way to interleave them gives the same
 file, and the energies or occupations that ranked them do not follow from the integrals. The Fock energies are often right, as in earlier
-releases, so they stay, with a warning that lists the orbitals, or a refusal where they contradict the order within an irrep.
+releases, so release 0.3.0 kept them, with a warning. Such a file is now [refused](../stated-not-guessed.md) until `--orbitals` chooses.
 
 Other estimates were tried on closed shells whose true order is known, ranking the filled and the empty orbitals apart. None is reliable, and
 the file does not say which kind of orbitals it has. Wrong spaces:
@@ -27,4 +27,4 @@ the file does not say which kind of orbitals it has. Wrong spaces:
 | The same without exchange | 18 | 95 |
 | MP2 occupations | 87 | 6 |
 
-**Test.** `tests/chemistry/test_orbital_order.py`, with an expected failure for the sorted file without energies.
+**Test.** `tests/chemistry/test_orbital_order.py`

@@ -1,6 +1,6 @@
 # PySCF's ISYM=1 was ignored, also where it was meant
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the chemistry inputs, by a model.
 
@@ -13,7 +13,7 @@ obeyed. That gave the writer's energy for 108 of 108 files of such states, from 
 determinant whose Fock matrix is diagonal failed, since with three or four orbitals a wrong one often has that mark.
 
 **What no fix can reach.** A CASCI with `wfnsym="A1"` on the orbitals of the ²B1 ground state writes the same file as one without, so no
-reading is right for both. qshard gives the lowest state, warns, and calls it converged only with `--irrep`.
+reading is right for both. Release 0.3.0 gave the lowest state with a warning. Such a file is now [refused](../stated-not-guessed.md) until `--irrep` chooses.
 
-**Test.** `tests/chemistry/test_constant_isym.py`, which shows that the two files are the same, and has the expected failure.
-`tests/chemistry/test_wanted_state.py::test_an_ignored_isym_is_told_where_it_would_choose_another_state`
+**Test.** `tests/chemistry/test_constant_isym.py`, which shows that the two files are the same.
+`tests/chemistry/test_wanted_state.py::test_a_constant_isym_is_refused_where_it_would_choose_another_state`

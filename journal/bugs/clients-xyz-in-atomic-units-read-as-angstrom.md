@@ -12,4 +12,6 @@ State: fixed
 **Fix.** Beside nothing but a formula, or behind a bond length, they are bohr. Among other words, none of which is a number or a known
 quantity, they are refused. The joint name, `2S+1=` and PySCF's `unit=B` are read.
 
-**Test.** `tests/formats/test_two_readings.py::test_atomic_units_are_bohr_if_nothing_else_can_have_them`, and the two tests after it.
+The patterns that read a unit from prose were [deleted later](../stated-not-guessed.md).
+
+**Test.** `tests/chemistry/test_xyz_comments.py`

@@ -11,4 +11,6 @@ which as a whole comment means bohr.
 
 **Fix.** A word stays in its place.
 
-**Test.** `tests/formats/test_two_readings.py::test_atomic_units_are_bohr_if_nothing_else_can_have_them`
+The patterns that read a unit from prose were [deleted later](../stated-not-guessed.md).
+
+**Test.** `tests/chemistry/test_xyz_comments.py`

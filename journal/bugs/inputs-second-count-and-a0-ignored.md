@@ -10,5 +10,7 @@ State: fixed
 
 **Fix.** A count with several values is refused. `a0` means bohr where a unit stands. Alone it may be a name, and is refused.
 
+The patterns that read a unit from prose were [deleted later](../stated-not-guessed.md).
+
 **Test.** `tests/formats/test_two_readings.py::test_a_count_of_an_fcidump_has_one_value`,
-`tests/formats/test_two_readings.py::test_the_bohr_radius_is_known_by_its_symbol`
+`tests/chemistry/test_xyz_comments.py`

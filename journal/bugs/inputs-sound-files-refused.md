@@ -29,7 +29,9 @@ line above is not Hermitian, a last constant in a formula that no library printe
 | 4 | `# gamma and beta` above the values of `beta, gamma` | The first value is gamma's |
 | 3 | The XYZ comments `step 5 (a.u.)`, and `R=2.0 (bohr)` that fits no distance | The positions are in bohr |
 
-**Test.** `tests/formats/test_two_readings.py::test_a_comment_with_one_reading_is_read`,
+The patterns that read a unit from prose were [deleted later](../stated-not-guessed.md).
+
+**Test.** `tests/chemistry/test_xyz_comments.py`,
 `tests/formats/test_two_readings.py::test_a_title_that_has_no_coefficient_with_a_determinant_is_skipped`,
 `tests/formats/test_whole_operators.py::test_a_bracket_whose_product_would_not_be_hermitian_is_a_term`,
 `tests/formats/test_parameter_names.py::test_a_title_that_gives_no_other_order_is_skipped`,

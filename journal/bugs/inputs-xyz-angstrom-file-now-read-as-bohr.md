@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** A match shows bohr only for two atoms. Otherwise it is refused, unless the comment names ångström, and so is `(a0)` beside a number. 4f6ec22 read some of those rightly, but they have two readings.
 
-**Test.** `tests/formats/test_two_readings.py::test_another_length_does_not_put_a_chain_in_bohr`
+The patterns that read a unit from prose were [deleted later](../stated-not-guessed.md).
+
+**Test.** `tests/chemistry/test_xyz_comments.py`

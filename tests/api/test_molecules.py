@@ -145,13 +145,13 @@ def test_training_does_not_wait_for_the_yardstick(cluster, tmp_path, monkeypatch
 
     def slow(*_):
         calls.append(stepped.wait(60))
-        return Yardstick(ccsd_t_energy=-7.5)
+        return Yardstick(ccsd_t_energy=-7.9)
 
     monkeypatch.setattr("qshard.api.yardsticks.yardstick", slow)
     options = {"run": tmp_path / "run", "cluster": cluster}
     first = qshard.solve("lih", steps=3, on_step=lambda _: stepped.set(), **options)
     again = qshard.solve("lih", steps=4, **options)
-    assert calls == [True] and first.ccsd_t_energy == again.ccsd_t_energy == -7.5
+    assert calls == [True] and first.ccsd_t_energy == again.ccsd_t_energy == -7.9
     assert "CCSD(T)" in qshard.write_report(tmp_path / "run", tmp_path / "page.html").read_text()
 
 

@@ -6,6 +6,7 @@ from pyscf.tools import fcidump
 
 import qshard
 from qshard import chemistry
+from qshard.api.targets import aim_at
 
 
 def amino_radical(**electrons):
@@ -19,12 +20,10 @@ def written(cas, path):
 
 
 @pytest.mark.parametrize("kind", [mcscf.CASCI, mcscf.CASSCF])
-@pytest.mark.parametrize("electrons", [{}, {"A1": (3, 2), "B1": (1, 1), "B2": (1, 1)}])
-def test_the_state_for_which_the_orbitals_were_made_is_found(kind, electrons, tmp_path, caplog):
-    cas = kind(amino_radical(**electrons), 6, 7).run()
+def test_orbitals_of_a_symmetric_state_confirm_the_header(kind, tmp_path):
+    cas = kind(amino_radical(A1=(3, 2), B1=(1, 1), B2=(1, 1)), 6, 7).run()
     molecule = qshard.load_molecule(written(cas, tmp_path / "FCIDUMP"))
     assert chemistry.exact_energy(molecule) == pytest.approx(cas.e_tot, abs=1e-7)
-    assert ("ISYM=1" in caplog.text) == (not electrons)
 
 
 @pytest.fixture(scope="module")
@@ -43,7 +42,16 @@ def test_two_states_in_the_same_orbitals_have_the_same_file(two_states, tmp_path
     assert ground.one_body == pytest.approx(excited.one_body, abs=1e-12, rel=0)
 
 
-@pytest.mark.xfail(strict=True, reason="the ground state has the same file")
-def test_a_symmetric_state_in_the_ground_state_s_orbitals_is_found(two_states, tmp_path):
-    molecule = qshard.load_molecule(written(two_states[1], tmp_path / "FCIDUMP"))
-    assert chemistry.exact_energy(molecule) == pytest.approx(two_states[1].e_tot, abs=1e-7)
+@pytest.mark.parametrize(("as_molpro", "irreps"), [(True, (2, 1)), (False, (2, 0))])
+def test_such_a_file_is_refused_until_an_irrep_chooses(as_molpro, irreps, two_states, tmp_path):
+    fcidump.from_mcscf(two_states[1], path := str(tmp_path / "FCIDUMP"), molpro_orbsym=as_molpro)
+    cause = "ISYM=1.*--irrep {} for that.*--irrep {} for the totally".format(*irreps)
+    for options in {}, {"multiplicity": 2}, {"orbitals": [1, 2, 3]}:
+        molecule = qshard.load_molecule(path, **options)
+        with pytest.raises(qshard.InputError, match=cause):
+            chemistry.exact_energy(molecule)
+        with pytest.raises(qshard.InputError, match=cause):
+            aim_at(molecule, False, "interleaved")
+    for cas, irrep in zip(two_states, irreps, strict=True):
+        found = chemistry.exact_energy(qshard.load_molecule(path, irrep=irrep))
+        assert found == pytest.approx(cas.e_tot, abs=1e-7)

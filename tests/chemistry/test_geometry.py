@@ -36,15 +36,6 @@ def test_ghost_atoms(ghost):
 
 
 @pytest.mark.parametrize(
-    "comment",
-    ["1 2", "spin=2", "Bohr radii", "the anion", "triplet He", "He 1 2", "E=-2.9 units=au"],
-)
-def test_a_comment_that_may_matter_is_pointed_out(comment, caplog):
-    parse_geometry(f"1\n{comment}\nHe 0 0 0")
-    assert comment in caplog.text
-
-
-@pytest.mark.parametrize(
     ("comment", "charge", "spin"),
     [
         ("0 3 CH2", 0, 2),
@@ -53,7 +44,6 @@ def test_a_comment_that_may_matter_is_pointed_out(comment, caplog):
         ("0.0 3 O2", 0, 2),
         ("0,5", 0, 4),
         ("Charge: +1, Spin multiplicity: 2", 1, 1),
-        ("cation with charge 1 mult 2", 1, 1),
         ("chrg=-1 uhf=3", -1, 3),
         ('{"charge": -1, "multiplicity": 2}', -1, 1),
         ("{'mult': 4, 'charge': 1}", 1, 3),
@@ -70,14 +60,10 @@ def test_charge_and_multiplicity_in_the_comment(comment, charge, spin, caplog):
     "start",
     [
         "2 au\n0 1 HH",
-        "2\nin Bohr",
         "2 bohr\nunits=bohr",
         "units bohr",
         "0 1\nunit au",
-        "2\ncoordinates in a.u.",
-        "2\nHH geometry (atomic units)",
         "2\nunits=au",
-        "2\n(a.u.)",
     ],
 )
 def test_positions_in_bohr(start):
@@ -114,8 +100,7 @@ def test_a_linear_z_matrix(dummy):
         ("1\nProperties=species:S:1:mass:R:1:pos:R:3\nHe 4 0 0 0", "Properties"),
         ("2\n\nF 9.0 0 0 0\nH 1.0 0 0 0.9", "nuclear charges"),
         ("2\n\nF 0 0.0 0.0 0.0\nH -1 0.0 0.3 0.9", "frozen atoms"),
-        ("1\nunits=nm\nHe 0 0 0", "are in nm"),
-        ("1\nHe, coordinates in picometres\nHe 0 0 0", "are in picometres"),
+        ("1\nHe, coordinates in picometres\nHe 0 0 0", "picometres.*--unit"),
         ("Xe 0 0 0; H 0 0 1; H 0 0 1e-5", "atoms 1 and 3 are in the same place"),
         ("0.5 1 1 1 1\n-1.0 1 1 0 0", "FCIDUMP, it lacks its header"),
         ("O; H 1 1; H 1 1", "not a line of a Z-matrix"),

@@ -78,9 +78,9 @@ def test_a_file_sorted_by_irrep_does_not_tell_the_order_of_such_orbitals(
         return found - casci_energy(field, orbitals, (4, 4))
 
     assert abs(loaded("canonical", active_space=(4, 4))) < 1e-7 and "--orbitals" not in caplog.text
-    assert abs(loaded("kohn-sham", active_space=(4, 4))) < 1e-7 and "--orbitals" in caplog.text
-    with pytest.raises(qshard.InputError, match="--orbitals"):
-        loaded("natural", active_space=(2, 3))
+    for kind, size in ("kohn-sham", (4, 4)), ("natural", (2, 3)):
+        with pytest.raises(qshard.InputError, match="--orbitals"):
+            loaded(kind, active_space=size)
 
 
 def test_rohf_orbitals_that_diagonalise_one_spin_s_matrix_are_canonical(tmp_path, caplog):
@@ -120,22 +120,26 @@ def test_the_orbitals_of_a_casscf_keep_their_space_in_any_order_within_it(tmp_pa
     assert "--orbitals" not in caplog.text
 
 
-@pytest.mark.parametrize(
-    "has_energies",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="the file has lost their order")
-        ),
-    ],
-)
-def test_kohn_sham_orbitals_that_are_sorted_by_irrep_have_the_order_of_their_energies(
-    has_energies, tmp_path
-):
+def test_kohn_sham_orbitals_that_are_sorted_by_irrep_need_their_energies_or_a_list(tmp_path):
     field, orbitals = orbitals_of("kohn-sham", NITROGEN, symmetry="D2h")
     order, path = np.argsort(field.get_orbsym(), kind="stable"), tmp_path / "FCIDUMP"
     fcidump.from_mo(field.mol, str(path), orbitals[:, order])
     levels = [f"{level} {k} 0 0 0\n" for k, level in enumerate(field.mo_energy[order], 1)]
-    path.write_text(path.read_text() + "".join(levels) * has_energies)
-    found = chemistry.exact_energy(qshard.load_molecule(path, active_space=(2, 3)))
-    assert found == pytest.approx(casci_energy(field, orbitals, (2, 3)), abs=1e-7)
+    expected = pytest.approx(casci_energy(field, orbitals, (2, 3)), abs=1e-7)
+    with pytest.raises(qshard.InputError, match="--orbitals"):
+        qshard.load_molecule(path, active_space=(2, 3))
+    listed = qshard.load_molecule(path, orbitals=np.argsort(order)[6:9])
+    assert chemistry.exact_energy(listed) == expected
+    path.write_text(path.read_text() + "".join(levels))
+    assert chemistry.exact_energy(qshard.load_molecule(path, active_space=(2, 3))) == expected
+
+
+@pytest.mark.parametrize("are_filled_first", [False, True])
+def test_a_few_sorted_orbitals_are_refused_too(are_filled_first, tmp_path):
+    field = gto.M(atom=WATER, symmetry=True, verbose=0).RHF().run()
+    orbitals = np.array(mcscf.make_natural_orbitals(mp.MP2(field).run())[1])
+    irreps = symm.label_orb_symm(field.mol, field.mol.irrep_id, field.mol.symm_orb, orbitals)
+    order = np.lexsort((irreps, (field.mo_occ == 0) * are_filled_first))
+    fcidump.from_mo(field.mol, str(tmp_path / "FCIDUMP"), orbitals[:, order])
+    with pytest.raises(qshard.InputError, match="--orbitals"):
+        qshard.load_molecule(tmp_path / "FCIDUMP", active_space=(4, 4))

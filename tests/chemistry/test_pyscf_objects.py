@@ -190,8 +190,7 @@ def test_what_is_no_molecule_is_refused_by_name(make, cause):
 def test_doubtful_objects_are_used_with_a_warning(caplog):
     load(water().RHF().run(max_cycle=1), (2, 2))
     load(gto.M(atom="Cl 0 0 0; H 0 0 1.3", basis="lanl2dz", verbose=0), (2, 2))
-    load(mcscf.CASCI(water().RHF().run(), 2, 2).state_average_())
-    assert all(each in caplog.text for each in ("not converged", "no `ecp`", "its roots"))
+    assert all(each in caplog.text for each in ("not converged", "no `ecp`"))
 
 
 def test_a_half_filled_shell_of_a_singlet_is_no_triplet():

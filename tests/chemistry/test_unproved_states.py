@@ -52,13 +52,17 @@ def test_either_component_is_trained_and_may_be_given_as_a_determinant(name, tmp
     ("atoms", "differs"),
     [("Be 0 0 0; H 0 0 1.3", False), ("N 0 0 0; H 0 0.8 0.6; H 0 -0.8 0.6", True)],
 )
-def test_the_exact_energy_says_when_it_passes_over_isym(atoms, differs, tmp_path, caplog):
+def test_the_exact_energy_is_refused_only_if_isym_changes_it(atoms, differs, tmp_path, caplog):
     field = gto.M(atom=atoms, spin=1, symmetry=True, verbose=0).RHF().run()
     fcidump.from_scf(field, str(tmp_path / "FCIDUMP"), molpro_orbsym=True)
     symmetric = chemistry.exact_energy(qshard.load_molecule(tmp_path / "FCIDUMP", irrep=1))
     assert "ISYM" not in caplog.text
-    lowest = chemistry.exact_energy(qshard.load_molecule(tmp_path / "FCIDUMP"))
-    assert (lowest < symmetric - 1e-6) == ("ISYM=1" in caplog.text) == differs
+    molecule = qshard.load_molecule(tmp_path / "FCIDUMP")
+    if differs:
+        with pytest.raises(qshard.InputError, match="ISYM=1"):
+            chemistry.exact_energy(molecule)
+    else:
+        assert chemistry.exact_energy(molecule) == pytest.approx(symmetric, abs=1e-8)
 
 
 def dimer_among_atoms():

@@ -168,7 +168,7 @@ def test_a_yardstick_that_fails_does_not_cost_the_result(exact, tmp_path, monkey
         raise np.linalg.LinAlgError("Singular matrix")
 
     monkeypatch.setattr(yardsticks, "target_energy", broken)
-    monkeypatch.setattr(yardsticks, "ccsd_t_energy", broken)
+    monkeypatch.setattr(yardsticks, "_ccsd_t", broken)
     found = solved("lih", tmp_path, exact=exact)
     assert found.converged and found.error is None and "Singular" in caplog.text
 
@@ -200,6 +200,10 @@ def test_the_constant_isym_of_pyscf_does_not_choose_the_state(molpro_orbsym, tmp
     for cas in mcscf.CASCI(field, 2, 2), mcscf.CASCI(field, 4, 4):
         fcidump.from_mcscf(cas.run(), str(tmp_path / "FCIDUMP"), molpro_orbsym=molpro_orbsym)
         molecule = qshard.load_molecule(tmp_path / "FCIDUMP")
+        if cas.ncas == 4:  # Only this space has a totally symmetric triplet.
+            with pytest.raises(qshard.InputError, match="ISYM=1"):
+                chemistry.exact_energy(molecule)
+            molecule = molecule.with_target(irrep=5 if molpro_orbsym else 8)
         assert chemistry.exact_energy(molecule) == pytest.approx(cas.e_tot, abs=1e-7)
 
 
@@ -262,11 +266,11 @@ def test_a_run_refuses_another_warm_start_of_the_same_name(tmp_path):
         assert qshard.solve("lih", **options).energy == first
 
 
-def test_an_isym_that_cannot_be_applied_leaves_doubt(tmp_path):
+def test_an_isym_that_cannot_be_applied_is_refused(tmp_path):
     text = qshard.formats.write_fcidump(qshard.load_molecule("lih"))
     (tmp_path / "FCIDUMP").write_text(text.replace("&END", "ISYM=2 /"))
-    found = solved(tmp_path / "FCIDUMP", tmp_path)
-    assert not found.converged and "ISYM=2" in found.doubt
+    with pytest.raises(qshard.InputError, match=r"ISYM=2.*--occupied"):
+        solved(tmp_path / "FCIDUMP", tmp_path)
 
 
 def test_the_solver_doubts_a_state_if_its_survey_missed_a_lower_one(monkeypatch):
@@ -349,11 +353,11 @@ def test_a_run_that_took_the_constant_isym_for_a_wish_goes_on(tmp_path, monkeypa
     ("atoms", "differs"),
     [("Be 0 0 0; H 0 0 1.3", False), ("N 0 0 0; H 0 0.8 0.6; H 0 -0.8 0.6", True)],
 )
-def test_an_ignored_isym_is_told_where_it_would_choose_another_state(
-    atoms, differs, tmp_path, caplog
-):
+def test_a_constant_isym_is_refused_where_it_would_choose_another_state(atoms, differs, tmp_path):
     field = field_of(atoms, spin=1, symmetry=True)
     fcidump.from_scf(field, str(tmp_path / "FCIDUMP"), molpro_orbsym=True)
-    found = solved(tmp_path / "FCIDUMP", tmp_path)
-    assert found.converged != differs and ("--irrep 1" in (found.doubt or "")) == differs
-    assert ("ISYM=1" in caplog.text) == differs
+    if differs:
+        with pytest.raises(qshard.InputError, match=r"ISYM=1.*--irrep 1"):
+            solved(tmp_path / "FCIDUMP", tmp_path)
+    else:
+        assert solved(tmp_path / "FCIDUMP", tmp_path).converged

@@ -111,7 +111,8 @@ def test_a_model_that_looks_like_spinors_has_to_say_what_it_is(caplog):
     assert chemistry.exact_energy(stated) == pytest.approx(expected)
     assert codec.encode(parse_fcidump(write_fcidump(stated))) == codec.encode(stated)
     assert "TREL" not in caplog.text
-    assert parse_fcidump(dump("NORB=2, NELEC=2", one, two)).qubits == 4 and "TREL" in caplog.text
+    with pytest.raises(InputError, match="TREL"):
+        parse_fcidump(dump("NORB=2, NELEC=2", one, two))
 
 
 @pytest.mark.parametrize("width", [26, 46, 50])

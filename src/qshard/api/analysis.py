@@ -1,4 +1,4 @@
-"""Measures a state: energy, variance, spin and density matrices, all computed on the shards."""
+"""Measures a state: energy, variance, spin, dipole and density matrices, all on the shards."""
 
 import time
 from collections.abc import Iterable
@@ -19,10 +19,11 @@ from qshard.api.inputs import (
     load_problem,
 )
 from qshard.api.notes import ChemistryNotes
+from qshard.api.orbitals import dipole_operators, orbitals_of
 from qshard.api.questions import Questions
 from qshard.api.sector import SectorAnalysis, sector_from, sector_operators
 from qshard.arrays import Complexes, Floats
-from qshard.chemistry import SpinOrder, qubit_map
+from qshard.chemistry import Molecule, OrbitalBasis, SpinOrder, qubit_map
 from qshard.chemistry.molecule import electron_counts
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
@@ -49,6 +50,10 @@ class Analysis(Simulation, frozen=True, eq=False):
     If the two spins have different orbitals, no sum exists, and a first axis holds up and down, or
     up-up, up-down and down-down. If the Hamiltonian mixes the spins, they are over its spinors.
     """
+    dipole_au: Floats | None = None
+    """x, y and z of the whole molecule's dipole, about the origin of its coordinates."""
+    orbital_basis: OrbitalBasis | None = None
+    """The orbitals of the density matrices, for a geometry or a PySCF object."""
 
 
 def analyze(
@@ -90,7 +95,11 @@ def analyze(
 
         own = [load_operator(each, order) for each in observables]
         spins = sector_operators(notes) if fermionic else []
-        measured = *own, *spins, *([operator] if operator and not variance else [])
+        basis = (
+            hamiltonian.orbital_basis if isinstance(hamiltonian, Molecule) else orbitals_of(subject)
+        )
+        dipole = dipole_operators(basis, notes)
+        measured = *own, *spins, *dipole, *([operator] if operator and not variance else [])
         over_orbitals = density_matrices and not notes.spinors
         fermions = order if over_orbitals else None
         problem = Problem(subject.circuit, operator if variance else None, measured, fermions)
@@ -128,6 +137,8 @@ def analyze(
             sector=sector,
             one_rdm=matrices.one if matrices else None,
             two_rdm=matrices.two if matrices else None,
+            dipole_au=means.values[len(own) + len(spins) :][:3].copy() if dipole else None,
+            orbital_basis=basis,
             **cost_fields(result, began),
         )
 

@@ -2,6 +2,7 @@
 
 import os
 import shlex
+from collections.abc import Iterable, Iterator
 from contextlib import closing
 from functools import partial
 from pathlib import Path
@@ -24,6 +25,7 @@ from qshard.api.choices import (
 from qshard.api.connection import Resources, log, run_name, started
 from qshard.api.inputs import load_problem, show_reference
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
+from qshard.api.orbitals import dipole_operators, with_orbitals
 from qshard.api.pools import with_pool
 from qshard.api.runs import OnStep, detach_from, follow
 from qshard.api.solution import Solution, solution_from
@@ -38,7 +40,15 @@ from qshard.api.warm_start import (
     warm_starts,
 )
 from qshard.api.yardsticks import PendingYardstick
-from qshard.chemistry import AmplitudeSource, Ansatz, AnsatzName, Molecule, SpinLattice, SpinOrder
+from qshard.chemistry import (
+    AmplitudeSource,
+    Ansatz,
+    AnsatzName,
+    Molecule,
+    OrbitalBasis,
+    SpinLattice,
+    SpinOrder,
+)
 from qshard.chemistry.determinants import Determinants
 from qshard.chemistry.pools import PoolName, build_pool
 from qshard.chemistry.yardsticks import require_exact_in_reach
@@ -146,9 +156,9 @@ def solve(
 
     It trains for the molecule's target, and sets the penalties that this needs unless they are
     given. The result is compared with that state's `exact` energy if asked, or by default if that
-    is cheap, and otherwise with CCSD(T). The same call again resumes the run, and a setting that
-    is not given stays as the run has stored it. A new run trains `uccsd`, or on a lattice `hva`,
-    by `lbfgs` for up to 200 steps.
+    is cheap, and otherwise with CCSD(T) where that is valid. The same call again resumes the run,
+    and a setting that is not given stays as the run has stored it. A new run trains `uccsd`, or on
+    a lattice `hva`, by `lbfgs` for up to 200 steps.
 
     `determinants`, as `start_from` takes them, are a multireference start. The heaviest is then the
     ansatz's reference, and cluster amplitudes start at zero.
@@ -205,6 +215,7 @@ def solve(
         given = to_builtins(replace(notes, axial=None))  # New fields change a struct's bytes.
         recipes = [x for each in asked for x in _recipes(choice, optimizer, given, each, origin)]
         notes = replace(notes, recipe=recipes[0], state=aim.state)
+        basis = loaded.orbital_basis if isinstance(loaded, Molecule) else None
         default_steps = UNLIMITED_STEPS if grows else DEFAULT_STEPS
         if earlier:
             is_same = is_same_state(system, stored.state) and has_spins_of(system, earlier.circuit)
@@ -241,13 +252,17 @@ def solve(
                     ceiling = None if choice.limits else aim.ceiling
                     problem = with_pool(problem, pool, choice.limits, optimizer, ceiling=ceiling)
             total = steps or default_steps
+            problem = replace(problem, notes=notes.stored())
             if entry and damage:
-                notes = _notes_of_damaged(run, entry.spec.problem, problem, notes, recipes, damage)
+                candidates = _as_releases_made_it(problem, basis, recipes)
+                problem = _with_stored_bytes(run, entry.spec.problem, candidates, damage)
+                notes = ChemistryNotes.of(problem)
                 start, total = (
                     entry.spec.initial_params,
                     steps or entry.activity.total_steps or total,
                 )
-            problem = replace(problem, notes=notes.stored())
+            else:
+                problem = with_orbitals(problem, basis)
             if damage:
                 notes = notes.with_remarks(client.surviving_history(ref).events)
             events = client.train(ref, problem, start, optimizer, total, save_state, options)
@@ -258,23 +273,31 @@ def solve(
             outcome = follow(connection, events, on_step)
             resources["cluster"] = connection
             analysis = _analysis(events.run, resources)
+            if basis and codec.encode(basis) != codec.encode(analysis.orbital_basis):
+                analysis = _in_orbitals(basis, analysis, events.run, notes, resources)
             return solution_from(pending.result(), outcome, analysis, question)
 
 
-def _notes_of_damaged(
-    run: FilePath,
-    stored_hash: str,
-    problem: Problem,
-    notes: ChemistryNotes,
-    recipes: list[str],
-    damage: DamagedError,
-) -> ChemistryNotes:
-    """Those with which `problem` has the stored bytes. Older notes have fewer fields."""
-    state = notes.state and replace(notes.state, group=None, unmet=None)
+def _as_releases_made_it(
+    problem: Problem, basis: OrbitalBasis | None, recipes: list[str]
+) -> Iterator[Problem]:
+    """Yield the problem with today's notes, and then with older ones, which have fewer fields."""
+    yield with_orbitals(problem, basis)
+    yield problem
+    notes = ChemistryNotes.of(problem)
+    state = notes.state and replace(notes.state, group=None)
     older = replace(notes, is_judged_as_asked=False, warm_start_source=None, state=state)
-    for each in notes, *(replace(older, recipe=recipe) for recipe in recipes):
-        if codec.content_hash(codec.encode(replace(problem, notes=each.stored()))) == stored_hash:
-            return each
+    for recipe in recipes:
+        yield replace(problem, notes=replace(older, recipe=recipe).stored())
+
+
+def _with_stored_bytes(
+    run: FilePath, stored_hash: str, candidates: Iterable[Problem], damage: DamagedError
+) -> Problem:
+    """Return the candidate that has the hash of the run's damaged problem."""
+    for problem in candidates:
+        if codec.content_hash(codec.encode(problem)) == stored_hash:
+            return problem
     raise DamagedError(
         f"the problem of the run {run} cannot be read, and this command makes another. Give every "
         f"option that the run began with, on the same kind of machine. The cause: {damage}"
@@ -335,6 +358,23 @@ def _analysis(run: RunRef, resources: Resources) -> Analysis:
     except RefusedError as error:
         log.warning("warning: the variance is left out: %s", error)
         return analyze(run=run, **resources)
+
+
+def _in_orbitals(
+    basis: OrbitalBasis,
+    analysis: Analysis,
+    run: RunRef,
+    notes: ChemistryNotes,
+    resources: Resources,
+) -> Analysis:
+    """Measure the dipole in the caller's orbitals, which give the run's Hamiltonian too.
+
+    The run may have stored none, or those of the same molecule in another position.
+    """
+    dipole = None
+    if operators := dipole_operators(basis, notes):
+        dipole = np.array(analyze(run=run, observables=operators, **resources).observables)
+    return replace(analysis, dipole_au=dipole, orbital_basis=basis)
 
 
 def _recipes(choice: AnsatzSettings, optimizer: OptimizerSettings, *rest: object) -> list[str]:

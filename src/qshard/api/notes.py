@@ -18,6 +18,8 @@ from qshard.model.pauli import PauliSum
 from qshard.model.problem import Problem
 
 _KEY = "chemistry"
+_VALID_CCSD_T = "single-reference CCSD(T)"
+"""Formats up to 4 have "CCSD(T)", which may not be valid for its molecule, and is passed over."""
 
 
 class Penalties(Struct, frozen=True, omit_defaults=True):
@@ -55,7 +57,7 @@ class ChosenState(Struct, frozen=True, omit_defaults=True):
     group: str | None = field(name="group", default=None)
     """The point group in which an irrep was asked for."""
     unmet: str | None = field(name="unmet", default=None)
-    """As in `Target`."""
+    """A wish of the source that release 0.3.0 passed over. New runs are refused instead."""
 
 
 class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
@@ -114,7 +116,10 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
     @property
     def remark(self) -> str | None:
         """The yardstick, as the message of a notice."""
-        return self.yardstick and "{} energy: {!r}".format(*self.yardstick)
+        if self.yardstick is None:
+            return None
+        name = _VALID_CCSD_T if self.exact_energy is None else "full CI"
+        return f"{name} energy: {self.yardstick[1]!r}"
 
     def with_remarks(self, history: Iterable[Event]) -> Self:
         """With the yardsticks that were computed after the run began."""
@@ -126,7 +131,7 @@ class ChemistryNotes(Struct, frozen=True, omit_defaults=True):
         return msgspec.structs.replace(
             self,
             exact_energy=found.get("full CI", self.exact_energy),
-            ccsd_t_energy=found.get("CCSD(T)", self.ccsd_t_energy),
+            ccsd_t_energy=found.get(_VALID_CCSD_T, self.ccsd_t_energy),
         )
 
     def stored(self) -> dict[str, str]:

@@ -1,12 +1,14 @@
 """What `solve` found, and how far it is from the true ground state."""
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 from qshard.api.analysis import Analysis
 from qshard.api.connection import log
 from qshard.api.inputs import load_operator
 from qshard.api.notes import ChemistryNotes
-from qshard.chemistry import Molecule, SpinLattice
+from qshard.arrays import Floats, Numbers
+from qshard.chemistry import Molecule, OrbitalBasis, SpinLattice
 from qshard.chemistry.states.evidence import Expectation, lower_state
 from qshard.cluster.protocol.events import RunStatus
 from qshard.optimizers.scale import tolerance_scale
@@ -29,9 +31,9 @@ class Solution(Struct, frozen=True, eq=False):
     status: RunStatus
     analysis: Analysis
     ccsd_t_energy: float | None = None
-    """Where full CI was not computed."""
+    """Where full CI was not computed, and one determinant dominates the state."""
     error: float | None = None
-    """The energy above full CI, or else above CCSD(T)."""
+    """The energy above full CI, or else above CCSD(T). None if neither is known."""
     variance: float | None = None
     """Of the energy: zero in an eigenstate. None if the ranks cannot hold two vectors."""
     spin_contamination: float | None = None
@@ -41,6 +43,18 @@ class Solution(Struct, frozen=True, eq=False):
     converged: bool = False
     doubt: str | None = None
     """What speaks against a molecule's state being that one."""
+    dipole_au: Floats | None = None
+    """x, y and z of the whole molecule's dipole, for a geometry or a PySCF object."""
+
+    @property
+    def orbital_basis(self) -> OrbitalBasis | None:
+        """The orbitals that the state and its density matrices refer to."""
+        return self.analysis.orbital_basis
+
+    @property
+    def mo_coeff(self) -> Numbers | None:
+        """The coefficients of the frozen orbitals and then of the active ones, as in PySCF."""
+        return self.orbital_basis.mo_coeff if self.orbital_basis else None
 
 
 def solution_from(
@@ -58,14 +72,17 @@ def solution_from(
                 "Use a larger --spin-penalty, or --multiplicity for a state of higher spin.",
                 *(sector.spin_squared, spin, spin * (spin + 1)),
             )
-    known = notes.yardstick
-    error = energy - known[1] if known else None
     if isinstance(asked, SpinLattice) or asked.on_sites:
         unit = tolerance_scale(load_operator(asked, notes.spin_order))
     else:
         unit = asked.energy_unit
     tolerance = CHEMICAL_ACCURACY * unit
-    doubt = _doubt(notes, analysis, error, contamination or 0.0, unit)
+    if notes.ccsd_t_energy is not None and notes.ccsd_t_energy > energy + tolerance:
+        notes = replace(notes, ccsd_t_energy=None)  # The trained energy is an upper bound.
+    known = notes.yardstick
+    error = energy - known[1] if known else None
+    doubt = asked.unmet_wish if isinstance(asked, Molecule) else None
+    doubt = doubt or _doubt(notes, analysis, error, contamination or 0.0, unit)
     if not doubt and notes.state and notes.exact_energy is None and isinstance(asked, Molecule):
         doubt = lower_state(asked, asked, energy, tolerance)
         doubt = doubt and f"{doubt}; --irrep chooses a symmetry, and --exact decides"
@@ -85,6 +102,7 @@ def solution_from(
         state=notes.state.name if notes.state else None,
         converged=status.converged and not doubt,
         doubt=doubt,
+        dipole_au=analysis.dipole_au,
     )
 
 
@@ -115,4 +133,9 @@ def _doubt(
         state.expectation if notes.exact_energy is None else Expectation(notes.exact_energy, None)
     )
     weight = contamination / (abs(notes.electrons[0] - notes.electrons[1]) + 2)
-    return expected.doubt(energy, analysis.variance, weight, tolerance, unit)
+    if doubt := expected.doubt(energy, analysis.variance, weight, tolerance, unit):
+        return doubt
+    variance = analysis.variance or 0.0
+    if error is None and variance > tolerance * unit:  # See journal/valid-yardsticks.md.
+        return f"its variance, {variance:.2g}, is too large to show its accuracy; --exact decides"
+    return None

@@ -34,6 +34,7 @@ def load_molecule(
     basis: str | None = None,
     charge: int | None = None,
     spin: int | None = None,
+    unit: str | None = None,
     active_space: tuple[int, int] | None = None,
     orbitals: Iterable[int] | None = None,
     avas: str | Iterable[str] | Avas | None = None,
@@ -54,7 +55,8 @@ def load_molecule(
     the Fermi level, `orbitals` lists them from 0, and `avas` names atomic ones, such as "N 2p".
     `occupied` gives the active orbitals that the reference fills, with up and with down spins.
     `spin` counts unpaired electrons. It and `charge` are 0 unless an XYZ file states them.
-    Any other source has its own, which these must not contradict.
+    Any other source has its own, which these must not contradict. `unit` is that of a geometry's
+    positions: "angstrom" (the default), "bohr", "nm" or "pm".
     `multiplicity` and `irrep` choose the state, as in `Molecule.with_target`, but a source's own
     `wfnsym`, or `ISYM` above 1, holds for any multiplicity.
     """
@@ -72,13 +74,15 @@ def load_molecule(
     if isinstance(found, str):
         if spin is None and multiplicity is not None:
             spin = max(whole_number(multiplicity, "the multiplicity") - 1, 0)
+    elif unit is not None:
+        raise InputError("a unit is that of a geometry's positions, and this source is no geometry")
     elif basis or charge not in (None, own_charge):
         raise InputError(_ALREADY_CHOSEN)
 
     def loaded(cylindrical: bool) -> Molecule:
         if isinstance(found, str):
             choices = basis or "sto-3g", charge, spin, selection, irrep is not None, cylindrical
-            molecule = chemistry.molecule_from_geometry(found, *choices)
+            molecule = chemistry.molecule_from_geometry(found, *choices, unit)
         elif isinstance(found, Molecule):
             molecule = active_part(found, selection) if selection else found
         else:

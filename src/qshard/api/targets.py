@@ -9,6 +9,7 @@ from qshard.api.connection import log
 from qshard.api.notes import ChemistryNotes, ChosenState, Penalties
 from qshard.chemistry import Ansatz, Molecule, SpinLattice, SpinOrder, reference_energy
 from qshard.chemistry.axial import axial_momentum
+from qshard.chemistry.constant_isym import require_one_reading
 from qshard.chemistry.determinants import reference_flips
 from qshard.chemistry.operators import spin_weight
 from qshard.chemistry.point_groups import Target
@@ -27,6 +28,7 @@ from qshard.chemistry.symmetry import (
     reference_irrep,
     symmetry_labels,
 )
+from qshard.errors import InputError
 from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.model.symmetry import label_of
@@ -73,7 +75,7 @@ class Aim(NamedTuple):
 
             lowered = lower(circuit)
             counts = lowered.counted_qubits, lowered.initial.bit_count()
-            return [circuit] * (counts == (self.system.qubits, self.system.down))
+            return [circuit] if counts == (self.system.qubits, self.system.down) else []
         if self.state is None:
             return [circuit]
         kept = without_forbidden_gates(circuit, self.system, spin_order)
@@ -89,6 +91,8 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
     """
     if isinstance(system, SpinLattice) or system.spinors:
         return Aim(system)
+    if system.unmet_wish:
+        raise InputError(system.unmet_wish)
     asked, (alpha, beta) = system.target, system.electrons
     if system.on_sites and not asked.multiplicity:
         return Aim(system)
@@ -98,6 +102,8 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
     levels = [each for each in lowest if _is_target(each, wanted)] or lowest_levels(wanted)
     level = _likeliest(levels, system)
     level.require_momentum_of(wanted)
+    if asked.ignores_isym and wanted.point_group:
+        require_one_reading(wanted, reference_irrep(level.molecule), level.estimate, _estimate)
     if others := [each for each in lowest if not _is_target(each, wanted)]:
         _report_lower(others[0], level, wanted, asked)
 
@@ -109,14 +115,6 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
         molecule, start = leading_ansatz(level, spin_order, START_WEIGHT)
     molecule = replace(molecule, target=Target(multiplicity, asked.irrep, keeps_reference=True))
 
-    unmet, group = asked.unmet, molecule.point_group
-    if asked.ignores_isym and group and (found := reference_irrep(molecule)):
-        unmet = (
-            "the file has ISYM=1, which PySCF writes for every state, and this one has another "
-            f"symmetry; --irrep {group.irrep_name(found)} confirms it, and --irrep 1 obeys the file"
-        )
-        log.warning("warning: %s.", unmet)
-
     higher_spins = [each.least for each in lowest if _has_higher_spin(each, level)]
     unwanted = min([level.space.lowest_unwanted(), *higher_spins])
     reach = reference_energy(molecule) if grows else level.root.energy
@@ -127,7 +125,7 @@ def aim_at(system: Molecule | SpinLattice, grows: bool, spin_order: SpinOrder) -
         lz=shift if axial_momentum(molecule) else 0.0,
     )
     assert molecule.occupied
-    evidence = Expectation.of(level), _group_of_irrep(molecule), unmet
+    evidence = Expectation.of(level), _group_of_irrep(molecule)
     state = ChosenState(_name(molecule), molecule.occupied, multiplicity, *evidence)
     return Aim(molecule, state, penalties, start)
 
@@ -179,6 +177,10 @@ def is_run_of(system: Molecule | SpinLattice, problem: Problem) -> bool:
         and is_same_state(system, state)
         and state.group in (None, _group_of_irrep(system))
     )
+
+
+def _estimate(molecule: Molecule) -> float:
+    return lowest_levels(molecule)[0].estimate
 
 
 def _group_of_irrep(molecule: Molecule) -> str | None:

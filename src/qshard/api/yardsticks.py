@@ -1,5 +1,6 @@
 """Computes the classical energy that `solve` compares with, while the run trains."""
 
+import math
 import threading
 from concurrent.futures import Future
 from contextlib import suppress
@@ -61,7 +62,9 @@ class PendingYardstick:
         self, found: Future[ChemistryNotes], system: Molecule | SpinLattice, exact: bool | None
     ) -> None:
         try:
-            energies, stored = yardstick(system, exact), self._notes.exact_energy
+            state = self._notes.state
+            ceiling = state.expectation.ceiling if state else math.inf
+            energies, stored = yardstick(system, exact, ceiling), self._notes.exact_energy
             notes = replace(self._notes, **energies._asdict())
             if stored is not None and (
                 notes.exact_energy is None

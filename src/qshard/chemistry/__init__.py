@@ -17,6 +17,7 @@ from qshard.chemistry.operators import (
     spin_squared_operator,
     sz_operator,
 )
+from qshard.chemistry.orbital_basis import OrbitalBasis
 from qshard.chemistry.pyscf_molecules import (
     molecule_from_geometry,
     molecule_from_pyscf,
@@ -32,6 +33,7 @@ __all__ = [
     "Avas",
     "ClusterAmplitudes",
     "Molecule",
+    "OrbitalBasis",
     "OrbitalList",
     "SpinLattice",
     "SpinOrder",

@@ -8,7 +8,6 @@ from typing import Any, TypeAlias
 import numpy as np
 from msgspec import Struct
 from msgspec.structs import replace
-from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.basis_sets import minimal_basis
@@ -121,12 +120,17 @@ def active_part(molecule: Molecule, selection: OrbitalChoice) -> Molecule:
     if not isinstance(selection, OrbitalList | Avas):
         start, size = frozen_and_active_counts(molecule.electrons, molecule.orbitals, selection)
         window = range(start, start + size)
-    order, same_irrep = orbital_order(molecule, window)
+    order, is_estimate = orbital_order(molecule, window)
     core, active, occupied = partition(order, molecule.electrons, selection)
+    if is_estimate and window and len(window) < molecule.orbitals:
+        raise InputError(
+            "these are not Hartree-Fock's orbitals, and they seem to have been sorted, so nothing "
+            "tells which lie around the Fermi level; list the active ones with --orbitals "
+            f"(orbitals=). Their Fock energies suggest {','.join(map(str, active[0].tolist()))}, "
+            "which need not be their writer's choice"
+        )
     if molecule.restricted and any({*up} != {*down} for up, down in (core, active)):
         raise InputError("the active orbitals must include all that are singly occupied")
-    if same_irrep is not None and not isinstance(selection, OrbitalList):
-        _check_estimate(core[0], active[0], same_irrep)
     frozen = np.array([np.isin(range(molecule.orbitals), core[s]) for s in (0, -1)], float)
     one, two = fock_operators(molecule, frozen), molecule.two_body
     energy = np.einsum("spp,sp->", molecule.one_body + one, frozen).real / 2
@@ -142,26 +146,12 @@ def active_part(molecule: Molecule, selection: OrbitalChoice) -> Molecule:
         molecule.point_group and molecule.point_group.among(a.tolist()),
         molecule.target.irrep,
     )
-    part = replace(part, point_group=group, target=molecule.target)
+    part = replace(part, point_group=group, target=molecule.target, roots=molecule.roots)
+    if molecule.orbital_basis:
+        part = replace(part, orbital_basis=molecule.orbital_basis.narrowed(core, active))
     if group and irrep is not None and group.irrep_of(*occupied) != irrep % 10:
         return part
     return part.with_reference(*occupied)
-
-
-def _check_estimate(core: Ints, active: Ints, same_irrep: NDArray[np.bool_]) -> None:
-    """It is wrong if it takes the orbitals of one irrep out of their order."""
-    parts = np.full(len(same_irrep), 2)
-    parts[core], parts[active] = 0, 1
-    if (np.diff(parts) >= 0).all():  # The given order agrees.
-        return
-    cause = "these are not Hartree-Fock's orbitals, and seem not to be in the order of their energy"
-    if (np.triu(same_irrep) & (parts[:, None] > parts)).any():
-        raise InputError(f"{cause}; list the active ones with --orbitals")
-    log.warning(
-        "warning: %s. By their Fock energies, the active space is --orbitals %s.",
-        cause,
-        ",".join(map(str, active.tolist())),
-    )
 
 
 def _with_avas_orbitals(mean_field: Any, choice: Avas) -> tuple[Any, OrbitalList]:

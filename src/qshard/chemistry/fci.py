@@ -18,13 +18,13 @@ from qshard import progress
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.axial import require_momentum
 from qshard.chemistry.blas import one_blas_thread
+from qshard.chemistry.constant_isym import require_one_reading
 from qshard.chemistry.energy_unit import common_level
-from qshard.chemistry.molecule import Molecule, diagonal_energies, log
+from qshard.chemistry.molecule import Molecule, diagonal_energies
 from qshard.chemistry.point_groups import Target
 from qshard.chemistry.projection import Projector
 from qshard.chemistry.pyscf_import import has_pyscf, single_threaded_pyscf
 from qshard.chemistry.spinors import with_one_spin
-from qshard.chemistry.symmetry import is_of_target
 from qshard.errors import InputError, QshardError
 
 MAX_DETERMINANTS = 250_000
@@ -84,19 +84,17 @@ def exact_energy(molecule: Molecule) -> float:
     """The full-CI energy: the lowest with the molecule's numbers of alpha and beta electrons.
 
     If the spins mix, it is the lowest with their sum. If the molecule was given a multiplicity or
-    an irrep, it is that of its target.
+    an irrep, it is that of its target. A source that may mean another state is refused.
     """
+    if molecule.unmet_wish:
+        raise InputError(molecule.unmet_wish)
     is_given = molecule.target.multiplicity or molecule.target.irrep is not None
     energy, state = _lowest_state(molecule if is_given else replace(molecule, target=Target()))
-    if molecule.target.ignores_isym and molecule.point_group:
+    if molecule.target.ignores_isym and (group := molecule.point_group):
         alpha, beta = (strings_of(molecule.orbitals, count) for count in molecule.electrons)
-        symmetric = replace(molecule, target=Target(irrep=0))
-        part = state[is_of_target(symmetric, alpha[:, None], beta << molecule.orbitals).ravel()]
-        if np.linalg.norm(part) < _PURITY:
-            log.warning(
-                "warning: the file has ISYM=1, which PySCF writes for every state, and the lowest "
-                "state has another symmetry. This is its energy, and irrep=1 obeys the file."
-            )
+        row, column = divmod(int(abs(state).argmax()), len(beta))
+        unpaired = [k for k in range(molecule.orbitals) if (alpha[row] ^ beta[column]) >> k & 1]
+        require_one_reading(molecule, group.irrep_of(unpaired, ()), energy, target_energy)
     return energy
 
 

@@ -37,7 +37,7 @@ def molecule_from_foreign(source: Any, electrons: tuple[int, int] | None) -> Mol
     if kind == "openfermion.MolecularData":
         if source.one_body_integrals is None:
             raise InputError("the MolecularData has no integrals; load or compute them first")
-        electrons = electrons or (source.get_n_alpha_electrons(), source.get_n_beta_electrons())
+        electrons = electrons or _counted_electrons(source)
         one, two = source.one_body_integrals, source.two_body_integrals.transpose(0, 3, 1, 2)
         return Molecule.from_integrals(source.nuclear_repulsion, one, two, electrons)
     if not (kind.startswith("ffsim.") and "Hamiltonian" in kind):
@@ -65,6 +65,22 @@ def molecule_from_foreign(source: Any, electrons: tuple[int, int] | None) -> Mol
         two, np.real(two).swapaxes(-1, -2), 0, 1e-9 * energy_unit(np.asarray(one), np.asarray(two))
     )
     return Molecule.from_integrals(source.constant, one, two, electrons, real_orbitals=is_real)
+
+
+def _counted_electrons(data: Any) -> tuple[int, int]:
+    """Return those of OpenFermion's `MolecularData`, which counts none in a geometry of text."""
+    total, unpaired = int(data.n_electrons), int(data.multiplicity) - 1
+    if total < 1:
+        raise InputError(
+            "the MolecularData has counted no electrons, as happens if its geometry is text; give "
+            "it a list of atoms, or give electrons=(alpha, beta)"
+        )
+    if (total + unpaired) % 2:
+        raise InputError(
+            f"the MolecularData's {total} electrons cannot have its multiplicity of "
+            f"{unpaired + 1}; correct that or its charge, or give electrons=(alpha, beta)"
+        )
+    return (total + unpaired) // 2, (total - unpaired) // 2
 
 
 def foreign_geometry(source: Any) -> tuple[str, str | None] | None:

@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike
 from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.determinant_search import filling_energy, search_filling
 from qshard.chemistry.energy_unit import energy_unit
+from qshard.chemistry.orbital_basis import OrbitalBasis
 from qshard.chemistry.point_groups import PointGroup, Target, high_spin_electrons, turned_irrep
 from qshard.errors import InputError
 from qshard.model.numbers import number_array, real_number, whole_numbers, whole_pair
@@ -62,6 +63,10 @@ class Molecule(Struct, frozen=True, eq=False):
     """The state that is wanted. See `with_target`."""
     orbital_energies: Floats | None = None
     """If an FCIDUMP states them. They only rank orbitals that are not Hartree-Fock's."""
+    orbital_basis: OrbitalBasis | None = None
+    """The orbitals' coefficients and the dipole, for a geometry or a PySCF object."""
+    roots: int = 1
+    """How many of the lowest states the source solves for. Above 1, it has no single target."""
 
     @classmethod
     def from_integrals(
@@ -129,6 +134,17 @@ class Molecule(Struct, frozen=True, eq=False):
         """(pq|rs) with pq of the first spin and rs of the second."""
         block: Numbers = self.two_body[first_spin + second_spin]
         return block.transpose(2, 3, 0, 1) if first_spin > second_spin else block
+
+    @property
+    def unmet_wish(self) -> str | None:
+        """Why the lowest state of the target is not what the source asks for, or None."""
+        if self.roots == 1:
+            return self.target.unmet
+        return (
+            "the CAS object asks for an excited root or for several, and qshard finds only the "
+            "lowest state of a spin and symmetry. For that state in the same orbitals, give "
+            "mcscf.CASCI(cas._scf, cas.ncas, cas.nelecas).set(mo_coeff=cas.mo_coeff)"
+        )
 
     def with_occupation(self, alpha: Iterable[int], beta: Iterable[int]) -> "Molecule":
         """The same molecule, with these orbitals filled in its reference determinant.

@@ -1,6 +1,6 @@
 """In which order an active space takes orbitals that come with nothing but their integrals."""
 
-import math
+from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
@@ -21,14 +21,13 @@ _NEARLY_CANONICAL = 5e-3
 """Off the Fock matrix's diagonal, in hartree. Density fitting leaves less, a functional more."""
 _LOW = 0.5
 """Above the lowest determinant, in hartree. Those of a stretched bond lie closer."""
-_NO_CHANCE = 0.05
 
 
 class OrbitalOrder(NamedTuple):
     fullest_first: Ints
     """[spin, place]"""
-    same_irrep: NDArray[np.bool_] | None = None
-    """[p, q], if the order is only an estimate. Within an irrep, the given order is true."""
+    is_estimate: bool = False
+    """Whether Fock energies had to rank orbitals that are not Hartree-Fock's."""
 
 
 def orbital_order(molecule: Molecule, window: range | None = None) -> OrbitalOrder:
@@ -58,7 +57,7 @@ def orbital_order(molecule: Molecule, window: range | None = None) -> OrbitalOrd
             return OrbitalOrder(kept)
     if (levels := _stated_levels(molecule, same_irrep)) is not None:
         return OrbitalOrder(_ranked(molecule, levels, filled * (molecule.occupied is not None)))
-    return OrbitalOrder(order, same_irrep)
+    return OrbitalOrder(order, is_estimate=True)
 
 
 def suits_symmetric_state(molecule: Molecule) -> bool:
@@ -138,17 +137,14 @@ def _is_aufbau(molecule: Molecule, filled: Floats) -> bool:
 
 
 def _is_sorted(same_irrep: NDArray[np.bool_], filled: Floats) -> bool:
-    """Whether there are several irreps, each in one piece, or so among orbitals of equal filling.
+    """Tell whether sorting by irrep can have given this order, in all or in each shell.
 
-    The second often holds by chance for a few orbitals, and then does not count.
+    The shells are the empty and the doubly filled orbitals, since the others are always active. A
+    few orbitals can have such an order by chance, but their file is then that of sorted ones too.
     """
-    irreps, shells = same_irrep.argmax(axis=0), filled.sum(axis=0)
+    irreps, fillings = same_irrep.argmax(axis=0), filled.sum(axis=0)
     if _is_in_pieces(irreps):
         return bool(irreps.any())
-    chance = 1.0
-    for shell in {*shells}:
-        sizes = np.unique(own := irreps[shells == shell], return_counts=True)[1].tolist()
-        if not _is_in_pieces(own):
-            return False
-        chance *= math.prod(map(math.factorial, [len(sizes), *sizes])) / math.factorial(len(own))
-    return chance < _NO_CHANCE
+    shells = (irreps[fillings == count].tolist() for count in (0, 2))
+    before = {(a, b) for shell in shells for a, b in combinations(shell, 2) if a != b}
+    return bool(before) and not any((b, a) in before for a, b in before)

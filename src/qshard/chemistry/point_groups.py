@@ -117,7 +117,7 @@ class Target(Struct, frozen=True):
     in_point_group: bool = False
     """Whether that is only its irrep, and not every parity that the integrals happen to keep."""
     unmet: str | None = None
-    """What the source asks for, and cannot be applied. No state is then known to be the target."""
+    """What the source asks for, and cannot be applied. Solving for the target is then refused."""
     ignores_isym: bool = False
     """Whether the source has PySCF's constant ISYM=1, which may happen to be what is wanted."""
 

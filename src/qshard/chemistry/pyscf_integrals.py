@@ -9,6 +9,7 @@ import tempfile
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.arrays import Floats, Numbers
 from qshard.chemistry.active_space import ActiveSpace, real_array
@@ -16,6 +17,7 @@ from qshard.chemistry.energy_unit import energy_unit
 from qshard.chemistry.hartree_fock import overlap_error
 from qshard.chemistry.molecule import Molecule, check_size, log
 from qshard.chemistry.occupation import reference_energy
+from qshard.chemistry.pyscf_orbitals import orbital_basis
 from qshard.chemistry.states.pyscf_labels import electrons_of, labelled, with_target_of_cas
 from qshard.errors import InputError
 
@@ -42,7 +44,8 @@ def molecule_from_mean_field(pyscf: Any, mean_field: Any, space: ActiveSpace) ->
     if is_hartree_fock := has_no_functional(pyscf, mean_field):
         constant += mean_field.get_dispersion() if mean_field.do_disp() else 0.0
     molecule = without_noise(constant, one_body, two_body, space.electrons)
-    molecule = molecule.with_occupation(*space.occupied)
+    basis = orbital_basis(mean_field, space.core, space.active)
+    molecule = replace(molecule, orbital_basis=basis).with_occupation(*space.occupied)
     if is_hartree_fock:
         _check_energy(mean_field, space, molecule)
     return labelled(pyscf, molecule, mean_field, space.active)
@@ -54,6 +57,7 @@ def molecule_from_cas(pyscf: Any, cas: Any) -> Molecule:
     check_size(count, electrons)
     coefficients = real_array(cas.mo_coeff, "orbitals")
     check_orthonormal(cas._scf, coefficients)
+    core, active = _core_and_active(coefficients, cas.ncore, count)
     solvent = getattr(cas, "with_solvent", None)
     in_vacuum = cas.undo_solvent() if solvent else cas
     if (
@@ -69,16 +73,23 @@ def molecule_from_cas(pyscf: Any, cas: Any) -> Molecule:
     if solvent:
         if not isinstance(cas.ci, np.ndarray) or len(one_body) == 2:
             raise InputError("a CAS object in a solvent must be restricted and run for one state")
-        core, active, _ = np.split(coefficients[None], [cas.ncore, cas.ncore + count], axis=2)
         energy, field = _solvent_terms(solvent, cas.make_rdm1(), core, active)
         constant, one_body = constant + energy, one_body + field
     elif hasattr(cas._scf, "with_solvent"):
         log.warning("warning: the mean field has a solvent, but its CAS object is in vacuum.")
     molecule = without_noise(constant, one_body, two_body, electrons)
+    molecule = replace(molecule, orbital_basis=orbital_basis(cas._scf, core, active))
     if len(one_body) == 2:
         return molecule
-    active = coefficients[None, :, cas.ncore : cas.ncore + count]
     return with_target_of_cas(labelled(pyscf, molecule, cas._scf, active), cas)
+
+
+def _core_and_active(coefficients: Floats, ncore: Any, count: int) -> tuple[Floats, Floats]:
+    """Split a CAS object's orbitals. The smaller of two spins' cores gets columns of zeros."""
+    by_spin = coefficients.reshape(-1, *coefficients.shape[-2:])
+    sizes = np.broadcast_to(ncore, len(by_spin))[:, None, None]
+    core = by_spin[..., : sizes.max()] * (np.arange(sizes.max()) < sizes)
+    return core, np.take_along_axis(by_spin, sizes + np.arange(count), axis=2)
 
 
 def has_no_functional(pyscf: Any, mean_field: Any) -> bool:

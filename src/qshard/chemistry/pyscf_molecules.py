@@ -32,18 +32,19 @@ def molecule_from_geometry(
     active_space: OrbitalChoice = None,
     symmetric: bool = False,
     cylindrical: bool = False,
+    unit: str | None = None,
 ) -> Molecule:
     """Run Hartree-Fock with PySCF, and return the molecule in its orbitals.
 
-    Positions are in ångström, and `spin` is the number of unpaired electrons.
+    Positions are in ångström unless the text or `unit` says otherwise. `spin` is the number of
+    unpaired electrons.
 
     Charge and spin default to those that XYZ text states, and otherwise to 0. If `symmetric`, the
     orbitals keep the point group even where that costs accuracy. If `cylindrical`, those of a
     linear molecule are averaged about its axis.
     """
-    geometry = parse_geometry(atoms)
-    charge = (geometry.charge or 0) if charge is None else charge
-    spin = (geometry.spin or 0) if spin is None else spin
+    geometry = parse_geometry(atoms, charge, spin, unit)
+    charge, spin = geometry.charge or 0, geometry.spin or 0
     with single_threaded_pyscf("a molecule from its geometry") as pyscf, warnings.catch_warnings():
         warnings.simplefilter("ignore")
         try:
@@ -97,7 +98,8 @@ def molecule_from_pyscf(
     with single_threaded_pyscf("a PySCF molecule") as pyscf:
         if isinstance(system, pyscf.mcscf.casci.CASBase):
             _check_cas(pyscf, system, active_space)
-            return molecule_from_cas(pyscf, system)
+            roots = int(getattr(system.fcisolver, "nroots", 1))
+            return replace(molecule_from_cas(pyscf, system), roots=roots)
         is_mole, may_be_linear = isinstance(system, pyscf.gto.MoleBase), False
         if is_mole:
             system = system if system._built else system.copy().build()
@@ -201,7 +203,3 @@ def _check_cas(pyscf: Any, cas: Any, active_space: OrbitalChoice) -> None:
     optimises_orbitals = isinstance(cas, pyscf.mcscf.mc1step.CASSCF | pyscf.mcscf.umc1step.UCASSCF)
     if optimises_orbitals and not cas.converged:
         log.warning("warning: CASSCF has not converged. Its orbitals are used anyway.")
-    if getattr(cas.fcisolver, "nroots", 1) > 1:
-        log.warning(
-            "warning: a molecule takes the Hamiltonian of the %s object, but not its roots.", name
-        )

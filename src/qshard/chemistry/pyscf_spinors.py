@@ -3,6 +3,7 @@
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.arrays import Ints
 from qshard.chemistry.active_space import Avas, OrbitalChoice, OrbitalList, checked_numbers
@@ -17,6 +18,7 @@ from qshard.chemistry.pyscf_integrals import (
     transformed,
     with_one_set_of_integrals,
 )
+from qshard.chemistry.pyscf_orbitals import spinor_basis
 from qshard.chemistry.spinors import molecule_from_spinors
 from qshard.errors import InputError
 from qshard.model.numbers import whole_number
@@ -55,7 +57,7 @@ def molecule_from_two_components(pyscf: Any, mean_field: Any, selection: Orbital
     if is_hartree_fock:
         determinant = orbitals[:, filled]
         check_determinant_energy(mean_field, determinant @ adjoint(determinant), molecule)
-    return molecule
+    return replace(molecule, orbital_basis=spinor_basis(mean_field, core, active))
 
 
 def _active_spinors(fullest_first: Ints, electrons: int, selection: OrbitalChoice) -> Ints:

@@ -1,5 +1,6 @@
 """Classical energies by which to judge a trained one: full CI where it is cheap, else CCSD(T)."""
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -7,14 +8,26 @@ import numpy as np
 from qshard.arrays import Numbers
 from qshard.chemistry.amplitudes import fock_matrix, generalised_ccsd, unrestricted_ccsd
 from qshard.chemistry.axial import axial_momentum
-from qshard.chemistry.fci import CHEAP_DETERMINANTS, is_cheap, require_within_limit, target_energy
+from qshard.chemistry.fci import (
+    CHEAP_DETERMINANTS,
+    determinant_count,
+    is_cheap,
+    most_determinants,
+    require_within_limit,
+    target_energy,
+)
 from qshard.chemistry.lattices import SpinLattice
 from qshard.chemistry.molecule import Molecule, log
 from qshard.chemistry.occupation import filling, reference_energy, reference_occupation
 from qshard.chemistry.selected_ci import Couplings
 from qshard.chemistry.symmetry import determinant_of
 from qshard.errors import QshardError
+from qshard.units import CHEMICAL_ACCURACY
 
+_LAST_RESORT_DETERMINANTS = 2_000_000
+"""Up to here, full CI is computed unasked if there is no other yardstick."""
+_LARGEST_AMPLITUDE = 0.15
+"""Up to this, CCSD(T) is near full CI. See journal/valid-yardsticks.md."""
 _LARGEST_EXCESS = 0.5
 """Of the reference's Lz^2. One that is half Sigma and half Delta has 2."""
 
@@ -26,8 +39,13 @@ class Yardstick(NamedTuple):
     ccsd_t_energy: float | None = None
 
 
-def yardstick(molecule: Molecule | SpinLattice, exact: bool | None = None) -> Yardstick:
-    """Full CI if `exact`, or by default if it is cheap. Either is for the molecule's target.
+def yardstick(
+    molecule: Molecule | SpinLattice, exact: bool | None = None, ceiling: float = math.inf
+) -> Yardstick:
+    """Compute full CI of the target if `exact` or if it is cheap, and else CCSD(T) if it is valid.
+
+    The target's energy is known to be at most `ceiling`. Where CCSD(T) is not valid, a larger full
+    CI takes its place, unless `exact` is False.
 
     Whatever goes wrong here gives a warning, and must not cost the trained result.
     """
@@ -37,8 +55,12 @@ def yardstick(molecule: Molecule | SpinLattice, exact: bool | None = None) -> Ya
             return Yardstick(molecule.exact_energy() if is_wanted else None)
         if is_wanted:
             return Yardstick(target_energy(molecule))
-        _require_one_determinant(molecule)
-        return Yardstick(ccsd_t_energy=ccsd_t_energy(molecule))
+        try:
+            return Yardstick(ccsd_t_energy=_valid_ccsd_t_energy(molecule, ceiling))
+        except QshardError:
+            if exact is None and _is_worth_full_ci(molecule):
+                return Yardstick(target_energy(molecule))
+            raise
     except Exception as error:
         cause = error if isinstance(error, QshardError) else repr(error)
         log.warning("warning: only the variance will show how accurate the energy is: %s.", cause)
@@ -50,6 +72,11 @@ def is_exact_usual(system: Molecule | SpinLattice) -> bool:
     if isinstance(system, SpinLattice):
         return system.state_count <= CHEAP_DETERMINANTS
     return is_cheap(system)
+
+
+def _is_worth_full_ci(molecule: Molecule) -> bool:
+    most = min(_LAST_RESORT_DETERMINANTS, most_determinants(molecule))
+    return molecule.real_orbitals and determinant_count(molecule) <= most
 
 
 def _require_one_determinant(molecule: Molecule) -> None:
@@ -77,14 +104,39 @@ def ccsd_t_energy(molecule: Molecule) -> float:
 
     Unrestricted or generalised, on the reference. It needs PySCF, and is no bound.
     """
+    return _ccsd_t(molecule)[0]
+
+
+def _valid_ccsd_t_energy(molecule: Molecule, ceiling: float) -> float:
+    """Compute CCSD(T), and refuse it where one determinant does not dominate the state."""
+    _require_one_determinant(molecule)
+    energy, amplitude = _ccsd_t(molecule)
+    if amplitude > _LARGEST_AMPLITUDE:
+        raise QshardError(
+            f"CCSD(T) is not reliable here, with a cluster amplitude of {amplitude:.2f}; --exact "
+            "compares with full CI"
+        )
+    if energy > ceiling + CHEMICAL_ACCURACY * molecule.energy_unit:
+        raise QshardError("CCSD(T) lies above a known upper bound; --exact compares with full CI")
+    return energy
+
+
+def _ccsd_t(molecule: Molecule) -> tuple[float, float]:
+    """Return the energy, and the largest double amplitude or singular value of the singles."""
     has_triples = sum(molecule.electrons) > 2 and molecule.qubits - sum(molecule.electrons) > 2
     is_one_spin_idle = has_triples and not {0, molecule.orbitals}.isdisjoint(molecule.electrons)
     if is_one_spin_idle or not molecule.real_orbitals:  # PySCF's unrestricted (T) would crash.
         with generalised_ccsd(molecule, _semicanonical(molecule), "CCSD(T)") as (solver, integrals):
             triples = solver.ccsd_t(eris=integrals) if has_triples else 0.0
-            return reference_energy(molecule) + float(np.real(solver.e_corr + triples))
-    with unrestricted_ccsd(molecule, _semicanonical(molecule), "CCSD(T)") as solver:
-        return molecule.constant + float(solver.e_tot + (solver.ccsd_t() if has_triples else 0.0))
+            energy = reference_energy(molecule) + float(np.real(solver.e_corr + triples))
+            singles, doubles = [solver.t1], [solver.t2]
+    else:
+        with unrestricted_ccsd(molecule, _semicanonical(molecule), "CCSD(T)") as solver:
+            triples = solver.ccsd_t() if has_triples else 0.0
+            energy = molecule.constant + float(solver.e_tot + triples)
+            singles, doubles = solver.t1, solver.t2
+    amplitudes = np.concatenate([*map(np.linalg.svdvals, singles), *doubles], None)
+    return energy, float(abs(amplitudes).max(initial=0))
 
 
 def _semicanonical(molecule: Molecule) -> Numbers:

@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
+from msgspec.structs import replace
 from typer import Argument, Option
 
 import qshard
@@ -24,7 +25,7 @@ def analyze(
     ] = None,
     variance: Annotated[bool, Option("--variance", help="Of the energy. Two vectors.")] = False,
     density_matrices: Annotated[
-        Path | None, Option(metavar="FILE.npz", help="Write one_rdm and two_rdm, in PySCF's order.")
+        Path | None, Option(metavar="FILE.npz", help="Write one_rdm, two_rdm and their orbitals.")
     ] = None,
     state: StateOptions,
     electrons: Annotated[
@@ -52,7 +53,7 @@ def analyze(
         **resources.keywords,
     )
     if json:
-        print_json(found)
+        print_json(found if density_matrices else replace(found, orbital_basis=None))
     else:
         print_table([*analysis_rows(found), *zip(observable or (), found.observables, strict=True)])
         print()
@@ -68,6 +69,8 @@ def analysis_rows(found: "Analysis") -> list[tuple[str, object]]:
         rows |= {k: f"{round(v, 10) + 0.0:.10f}" for k, v in moments.items() if v is not None}
         up, down = sector.electrons
         rows[f"outside {up}+{down} electrons"] = f"at most {min(round(sector.leak, 10), 1):.2g}"
+    if found.dipole_au is not None:
+        rows["dipole (a.u.)"] = " ".join(f"{value:.6f}" for value in found.dipole_au.round(6) + 0.0)
     return [(name, value) for name, value in rows.items() if value is not None]
 
 
@@ -75,8 +78,11 @@ def _save_matrices(found: "Analysis", path: Path) -> None:
     import numpy as np
 
     assert found.one_rdm is not None and found.two_rdm is not None
+    arrays: dict[str, Any] = {"one_rdm": found.one_rdm, "two_rdm": found.two_rdm}
+    if basis := found.orbital_basis:
+        arrays |= {"mo_coeff": basis.mo_coeff, "ncore": basis.ncore}
     with path.open("wb") as file:
-        np.savez(file, one_rdm=found.one_rdm, two_rdm=found.two_rdm)
+        np.savez(file, **arrays)
     rows = np.atleast_2d(np.linalg.eigvalsh(found.one_rdm))
     first, *down = (" ".join(f"{value:.6f}" for value in row[::-1]) for row in rows)
     if down:

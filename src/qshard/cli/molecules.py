@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
+from msgspec.structs import replace
 from typer import Argument, Option
 
 import qshard
@@ -58,6 +59,10 @@ class MoleculeOptions:
     basis: Annotated[str | None, _about("Molecule", "Any of PySCF's; sto-3g by default.")] = None
     charge: Annotated[int | None, _about("Molecule", "The total charge; 0 by default.")] = None
     spin: Annotated[int | None, _about("Molecule", "Unpaired electrons; 0 by default.")] = None
+    unit: Annotated[
+        Literal["angstrom", "bohr", "nm", "pm"] | None,
+        _about("Molecule", "Of the positions; angstrom by default."),
+    ] = None
     multiplicity: Annotated[
         int | None, _about("Molecule", "2S + 1 of the wanted state; spin + 1 by default.")
     ] = None
@@ -90,6 +95,7 @@ class MoleculeOptions:
             basis=self.basis,
             charge=self.charge,
             spin=self.spin,
+            unit=self.unit,
             active_space=pair(self.active_space, "--active-space"),
             orbitals=integers(self.orbitals, "--orbitals"),
             avas=None if self.avas is None else [each.strip() for each in self.avas.split(",")],
@@ -290,7 +296,7 @@ def _show(solution: "Solution", as_json: bool, on_lattice: bool = False) -> None
     """A lattice's energies are in the units of its couplings."""
     show_outcome(solution.status, as_json)
     if as_json:
-        print_json(solution)
+        print_json(replace(solution, analysis=replace(solution.analysis, orbital_basis=None)))
         return
     rows = [("reference energy", f"{solution.reference_energy:.10f}")]
     if solution.state:
@@ -321,12 +327,17 @@ def _show(solution: "Solution", as_json: bool, on_lattice: bool = False) -> None
 
 
 def _advice(solution: "Solution") -> str | None:
-    if solution.error is not None and solution.error < CHEMICAL_ACCURACY:
+    if solution.converged or (solution.error is not None and solution.error < CHEMICAL_ACCURACY):
         return None
     if solution.status.stalled:
         return "The optimizer has stalled. Try another --optimizer, --start or --ansatz."
     if not solution.status.converged:
         return "The energy may still fall: run the same command with more --steps."
+    if solution.error is None:
+        return (
+            "The error of this energy is not known. The same command with --exact computes it. "
+            "The most accurate ansatz is adapt, with a small --pool-gain."
+        )
     return (
         "The optimizer has found a minimum of this circuit, which need not be the ground state. "
         "For a lower energy, use --ansatz adapt, or tighten its limits."

@@ -23,7 +23,7 @@ from qshard.chemistry.molecule import (
 from qshard.chemistry.spinors import molecule_from_spinors, with_one_spin
 from qshard.errors import InputError
 from qshard.formats.fcidump_header import FcidumpHeader
-from qshard.formats.fcidump_spins import index_kind, keeps_two_halves, spin_blocks
+from qshard.formats.fcidump_spins import index_kind, spin_blocks
 from qshard.formats.text import located, parse_float
 from qshard.model.pauli import MAX_QUBITS
 
@@ -218,14 +218,11 @@ def _integrals(
         log.info("Each index of %s is a spinor, which holds one electron.", source)
         return constant, one, two, True
     if kind == "either":
-        doubt = (
+        raise InputError(
             f"{source} has orbitals that repel alike and have no exchange, as the two spinors of a "
             "Kramers pair do. Add TREL=.TRUE. to its header if an index holds one electron, and "
             "TREL=.FALSE. if it holds two"
         )
-        if header.fourfold or keeps_two_halves(one, two):
-            raise InputError(doubt)
-        log.warning("warning: %s, as is assumed.", doubt)
     return constant, one, two, False
 
 

@@ -72,15 +72,17 @@ class FcidumpHeader:
             return molecule
         unmet = f"ISYM={state} needs an ORBSYM that counts from 1 and fits the integrals"
         log.warning("warning: in %s, %s.", source, unmet)
-        return molecule if molecule.occupied else replace(molecule, target=Target(unmet=unmet))
+        target = Target(unmet=f"{unmet}; correct the header, or choose the state with --occupied")
+        return molecule if molecule.occupied else replace(molecule, target=target)
 
     def _with_symmetry(self, molecule: Molecule) -> Molecule:
         irreps, state = self._integers("ORBSYM"), max(self._integers("ISYM"), default=0)
         if len(irreps) != molecule.orbitals or min(irreps) < 0:
             return molecule
         if not set(irreps) <= set(range(1, 9)):  # PySCF's numbers, beside which ISYM is always 1.
-            return with_point_group(
-                molecule, PointGroup.of("ORBSYM from 0", (k % 10 % 8 for k in irreps))
+            group = PointGroup.of("ORBSYM from 0", (k % 10 % 8 for k in irreps))
+            return replace(
+                with_point_group(molecule, group), target=Target(ignores_isym=state == 1)
             )
         places = [(irrep, irreps[:orbital].count(irrep)) for orbital, irrep in enumerate(irreps)]
         alpha, beta = (

@@ -37,11 +37,6 @@ def index_kind(two: Numbers, fourfold: bool) -> Literal["orbitals", "spinors", "
     return "either" if partnered.any() else "orbitals"
 
 
-def keeps_two_halves(one: Numbers, two: Numbers) -> bool:
-    """Whether no electron can move between them, as between the spins of spin orbitals."""
-    return _kept_spins(one, two, may_alternate=True) is not None
-
-
 def _kept_spins(one: Numbers, two: Numbers, may_alternate: bool) -> Ints | None:
     size = len(one)
     for spins in [np.arange(size) % 2] * may_alternate + [np.arange(size) * 2 // size]:

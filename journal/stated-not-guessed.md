@@ -1,0 +1,63 @@
+# Chemists' inputs: stated or refused
+
+## Problem
+
+Release 0.3.0 took values from prose and from estimates. Each fix of one such guess had caused or left the next: the patterns for XYZ
+comments grew from 8 to 19. Independent tests, by a model, still found these.
+
+| Input | Result |
+| --- | --- |
+| Water in ångström, "converted from coord (bohr)" | Read in bohr, 1.7 hartree off |
+| BeH2, "formal charge +2 on Be" | The dication, 1.3 hartree off |
+| CH2, `charge=0 spin=3` | The singlet, with a warning |
+| An active space of natural or Kohn-Sham orbitals, sorted by irrep | 59 of 234 files wrong |
+| PySCF's FCIDUMP of the ²A1 water cation | The ground state, 85 mHa too low |
+| A CASCI with `state_specific_(1)` | The ground state |
+| OpenFermion's `MolecularData` with a geometry as text | No electrons |
+
+## Comments
+
+| Option | Outcome |
+| --- | --- |
+| Better patterns that read prose | The history above. A miss is a wrong value |
+| Ignore all prose | "in bohr" is then read in ångström, in silence |
+| Refuse every comment with a word of units | It refuses "E = -76.4 a.u.", which many programs write |
+| Keys give values, and prose can only refuse | Chosen. A needless match costs one option |
+
+`xyz_comment.py` reads keys, and `remarks.py` refuses. Two things were less plain than expected. A key can be prose too ("formal charge=+2",
+"Fe charge=2", "the metal's charge: 2"), so a pair counts only where it stands by itself. And a pattern for any word that ends in "cation" refused
+"publication". The same check covers `#` remarks and lines after the atoms, which were dropped unread.
+
+What remains: the words are English, and names such as "sulfate" are not known to mean a charge.
+
+## The order of orbitals
+
+Every estimate is now refused, also where it agrees with the given order. To see whether that was the whole kind, 119 active spaces of
+ten molecules in STO-3G and 6-31G were taken from files in three orders: as given, sorted by irrep, and sorted within the filled and
+the empty orbitals. It was not. In STO-3G the third order was taken for chance, since its probability was above 5%, and for H2O, N2 and CO
+alone 31 spaces were wrong in silence. Now any order that a sort can have made counts as sorted.
+
+| Orbitals | As given | By irrep | By irrep, filled first |
+| --- | --- | --- | --- |
+| Hartree-Fock, with or without density fitting | 119 right | 119 right | 119 right |
+| B3LYP | 106 right, 13 refused | 1 right, 118 refused | 1 right, 118 refused |
+| MP2 natural | 119 right | 4 right, 115 refused | 4 right, 115 refused |
+
+The price is the 13 refusals, of files that are the same as sorted ones.
+[Better estimates](bugs/chemistry-active-space-of-other-orbitals.md) had failed before.
+
+## ISYM and roots
+
+| Option | Outcome |
+| --- | --- |
+| Refuse when the source is loaded | It stops `train` and `evaluate`, which need only the Hamiltonian, and stored runs |
+| Refuse when a target is solved for | Chosen. `ISYM=1` is refused only if its two readings give different energies |
+
+PySCF's default numbering, from 0, had the same two readings and gave no warning at all. The number of roots is a field of the molecule and not of its
+target, since `determinants=cas.ci` replaces the target, and training would then fall to the ground state.
+
+## The other warnings
+
+An `ISYM` above 1 that cannot be applied, and indices that may be orbitals or spinors, were guesses too, and are refused. These stay warnings,
+since the value is that of the source as given: unconverged orbitals, a CAS object in vacuum, a missing core potential, rounding in integrals, and a
+repeated header key, of which Fortran too takes the last.

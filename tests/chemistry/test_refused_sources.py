@@ -1,0 +1,47 @@
+"""Sources whose answer could only be guessed."""
+
+import numpy as np
+import pytest
+from openfermion import MolecularData
+from pyscf import gto, mcscf
+
+import qshard
+from qshard import InputError, chemistry
+from qshard.api.targets import aim_at
+
+
+@pytest.mark.parametrize(
+    "choose",
+    [
+        lambda cas: cas.state_specific_(1),
+        lambda cas: cas.state_average_(),
+        lambda cas: mcscf.state_average_mix_(cas, [cas.fcisolver, cas.fcisolver], [0.5, 0.5]),
+        lambda cas: cas.fcisolver.set(nroots=3),
+    ],
+)
+def test_a_cas_object_with_other_roots_has_a_hamiltonian_but_no_target(choose):
+    cas = mcscf.CASCI(gto.M(atom="Li 0 0 0; H 0 0 1.6", verbose=0).RHF().run(), 2, 2)
+    lowest = cas.kernel()[0]
+    choose(cas)
+    for options in {}, {"multiplicity": 3}, {"occupied": ([0], [1])}:
+        molecule = qshard.load_molecule(qshard.load_molecule(cas), orbitals=[0, 1], **options)
+        with pytest.raises(InputError, match="excited root"):
+            chemistry.exact_energy(molecule)
+        with pytest.raises(InputError, match="excited root"):
+            aim_at(molecule, False, "interleaved")
+    advised = mcscf.CASCI(cas._scf, cas.ncas, cas.nelecas).set(mo_coeff=cas.mo_coeff)
+    assert chemistry.exact_energy(qshard.load_molecule(advised)) == pytest.approx(lowest, abs=1e-8)
+
+
+@pytest.mark.parametrize(
+    ("geometry", "multiplicity"),
+    [("H 0 0 0; H 0 0 1", 1), ([("H", (0, 0, 0)), ("H", (0, 0, 1))], 2)],
+)
+def test_molecular_data_that_has_miscounted_needs_its_electrons(geometry, multiplicity):
+    data = MolecularData(geometry, "sto-3g", multiplicity, filename="unused")
+    data.one_body_integrals, data.two_body_integrals = np.diag([-1.0, 1.0]), np.zeros((2,) * 4)
+    data.nuclear_repulsion = 0.5
+    with pytest.raises(InputError, match="electrons="):
+        qshard.load_molecule(data)
+    found = chemistry.exact_energy(qshard.load_molecule(data, electrons=(1, 1)))
+    assert found == pytest.approx(-1.5, abs=1e-10)
