@@ -73,4 +73,5 @@ nav:
       - internals/exchange.md
       - internals/adapt.md
       - internals/protocol.md
+      - internals/jobs.md
       - internals/fault-testing.md

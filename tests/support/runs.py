@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState, block_of
-from qshard.procedures.procedure import Answer
+from qshard.procedures.procedure import JointAnswer
 from qshard.procedures.training import Training
 from qshard.rank.requests import Outcome
 from qshard.state.layout import Shape
@@ -89,7 +89,9 @@ def commit_step(run, energy=None, accepted=True, state=None, growth=None, **opti
     energy = -float(step) if energy is None else energy
     optimizer = OptimizerState(params + 1, np.stack([params / 3, params / 7]), (float(step),))
     blocks = [block_of(optimizer, *bounds) for bounds in pairwise(even_bounds(len(params), 3))]
-    answer = Answer(Outcome(energy=energy, accepted=accepted), {PSI: state or make_state()}, blocks)
+    answer = JointAnswer(
+        Outcome(energy=energy, accepted=accepted), {PSI: state or make_state()}, blocks
+    )
     advance = Training(run.entry, step + 1).commit_of(params, answer).advance
     record = StepRecord(step, energy, 1.0, 0.1, 0, 3, 100, {"forward": 0.1}, accepted)
     run.commit(replace(advance, growth=growth), record, **options)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arrays import Floats
-from qshard.procedures.procedure import Actions, Answer, Ask, Commit, Read
+from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Read
 from qshard.procedures.training import Training
 from qshard.rank.requests import Grow, Grown, Outcome, Prepare
 from qshard.state.ownership import even_bounds
@@ -58,7 +58,7 @@ class Adapt(Training):
             return ask._replace(request=Prepare(params), digests={PSI: last.state.digest})
         return ask
 
-    def commit_of(self, params: Floats, answer: Answer) -> Commit:
+    def commit_of(self, params: Floats, answer: JointAnswer) -> Commit:
         commit, last = super().commit_of(params, answer), self.entry.manifest
         assert answer.outcome.energy is not None
         last_energy = last.result.energy if last else answer.outcome.energy
@@ -90,7 +90,7 @@ class Adapt(Training):
         self._ranks_hold_optimizer = False  # A step that was sent ahead may have moved it on.
         problem = yield Read(lambda run: run.blob(spec.problem))
         request = Grow(result.params, problem, before.chosen, spec.optimizer, last.optimizer)
-        answer: Answer = yield self._again(request, result.step, result.digest)
+        answer: JointAnswer = yield self._again(request, result.step, result.digest)
         grown = answer.outcome.grown
         assert grown
         gradient, steepest = grown.pool_gradient, _NEARLY_TRAINED * grown.weight

@@ -3,11 +3,15 @@
 from qshard.errors import InputError
 from qshard.procedures.adapt import Adapt
 from qshard.procedures.procedure import Procedure
-from qshard.procedures.simulation import Simulation
+from qshard.procedures.simulation import StagedSimulation
 from qshard.procedures.training import Training
 from qshard.storage.manifest import RunEntry
 
-KINDS: dict[str, type[Procedure]] = {"train": Training, "adapt": Adapt, "simulate": Simulation}
+KINDS: dict[str, type[Procedure]] = {
+    "train": Training,
+    "adapt": Adapt,
+    "simulate": StagedSimulation,
+}
 
 
 def procedure_of(kind: str) -> type[Procedure]:

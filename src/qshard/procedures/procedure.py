@@ -19,7 +19,7 @@ if TYPE_CHECKING:  # It loads the kernels, which no leader or client needs.
 
 
 class Ask(NamedTuple):
-    """Have every rank carry out a request. The reply is an `Answer` that has been checked."""
+    """Have every rank carry out a request. The reply is a `JointAnswer` that has been checked."""
 
     request: Request
     saves: tuple[str, ...] = ()
@@ -34,7 +34,7 @@ class Ask(NamedTuple):
     """Whether it comes between steps. Then it is not timed as one, and the same ranks do it."""
 
 
-class Answer(NamedTuple):
+class JointAnswer(NamedTuple):
     """What the ranks have reported together."""
 
     outcome: Outcome

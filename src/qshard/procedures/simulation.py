@@ -2,13 +2,13 @@
 
 from collections.abc import Sequence
 
-from qshard.procedures.procedure import Actions, Answer, Ask, Commit, Procedure
+from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure
 from qshard.rank.requests import Prepare
 from qshard.storage.advance import Advance
 from qshard.storage.manifest import CIRCUIT_END, PSI, SavedState
 
 
-class Simulation(Procedure):
+class StagedSimulation(Procedure):
     """The job of `simulate --run`. Its position is the number of passes that are saved."""
 
     command = "simulate"
@@ -24,7 +24,7 @@ class Simulation(Procedure):
             queries = self.queries if stop is None else ()
             is_saved = (stop is None or self.can_afford_a_save) and not is_finished
             old = self.entry.saved
-            answer: Answer = yield Ask(
+            answer: JointAnswer = yield Ask(
                 Prepare(params, queries=queries, start_pass=done, start=start, stop_pass=stop),
                 saves=(PSI,) if is_saved else (),
                 digests={PSI: old.state.digest} if old and old.passes_done == stop else {},

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from qshard.arrays import Floats
 from qshard.optimizers.retired import ended_without_evidence
 from qshard.optimizers.state import join_blocks
-from qshard.procedures.procedure import Actions, Answer, Ask, Commit, Procedure
+from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure
 from qshard.rank.requests import Grow, Prepare, Step
 from qshard.state.ownership import even_bounds
 from qshard.storage.advance import Advance
@@ -52,7 +52,7 @@ class Training(Procedure):
         if result := self._unsaved_result:
             yield from self._store(result.step, result.params, result.digest)
 
-    def commit_of(self, params: Floats, answer: Answer) -> Commit:
+    def commit_of(self, params: Floats, answer: JointAnswer) -> Commit:
         """Work out what the next step commits, from the ranks' answer at these parameters."""
         entry, step = self.entry, self.step + 1
         outcome, state, before = answer.outcome, answer.vectors[PSI], entry.manifest
@@ -110,7 +110,7 @@ class Training(Procedure):
             ask = self._ask_step(self.step + 1, start=manifest.optimizer)
         else:
             ask = self._ask_step(1, initial=params, curvatures=spec.curvatures)
-        answer: Answer = yield ask._replace(held_point=params)
+        answer: JointAnswer = yield ask._replace(held_point=params)
         self._ranks_hold_optimizer, retreat = True, answer.outcome.point
         yield self.commit_of(params if retreat is None else retreat, answer)
 
@@ -125,7 +125,8 @@ class Training(Procedure):
         return Ask(request, digests=digests, subject=f"step {step}'s state", is_interlude=True)
 
     def _store(self, step: int, params: Floats, digest: int, repair: str = "") -> Actions:
-        answer: Answer = yield self._again(Prepare(params), step, digest)._replace(saves=(PSI,))
+        ask = self._again(Prepare(params), step, digest)
+        answer: JointAnswer = yield ask._replace(saves=(PSI,))
         saved = SavedState(step, params, answer.vectors[PSI])
         events = (StoredEvent("repaired", repair),) if repair else ()
         yield Commit(Advance(vectors={PSI: saved}, events=events))

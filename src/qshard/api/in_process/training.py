@@ -14,7 +14,7 @@ from qshard.optimizers.method import alone, length_of
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.update import initial_state, update
 from qshard.procedures.kinds import procedure_of
-from qshard.procedures.procedure import Answer, Ask, Commit, next_action
+from qshard.procedures.procedure import Ask, Commit, JointAnswer, next_action
 from qshard.rank.growing import next_round
 from qshard.rank.pool_model import LARGEST_AMPLITUDES, PoolModel
 from qshard.rank.requests import Grow, Outcome, Step
@@ -51,11 +51,12 @@ def trained(
                 if move.accepted or step == 1:
                     energy, vectors = found, (psi, lam)
                 outcome = Outcome(energy=found, gradient_norm=length_of(gradient, alone))
-                state, answer = move.state, Answer(outcome.after(move), _UNDIGESTED, [move.state])
+                state = move.state
+                answer = JointAnswer(outcome.after(move), _UNDIGESTED, [state])
             case Ask(Grow() as request) if adaptation:
                 model = PoolModel(adaptation, sector.largest(vectors[0], LARGEST_AMPLITUDES))
                 grown = next_round(request, problem, model, energy, sector.pool_slopes(*vectors))
-                answer = Answer(Outcome(grown=grown), _UNDIGESTED)
+                answer = JointAnswer(Outcome(grown=grown), _UNDIGESTED)
             case Commit(advance, is_step):
                 history = Series(recent=(None,) * (run.step + is_step))  # Only its length is read.
                 run.entry = replace(run.entry, steps=history, **advance.fields_for(run.entry))

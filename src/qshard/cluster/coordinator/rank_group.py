@@ -20,7 +20,7 @@ from qshard.cluster.protocol.gauge import Gauge
 from qshard.cluster.protocol.options import JobOptions
 from qshard.numerics.seals import hash_of
 from qshard.optimizers.state import arrays_of
-from qshard.procedures.procedure import Answer, Ask
+from qshard.procedures.procedure import Ask, JointAnswer
 from qshard.rank.requests import Outcome, Report, Request, Step, points_of
 from qshard.storage.manifest import PSI
 from qshard.storage.state import StoredState
@@ -226,7 +226,7 @@ class RankGroup:
                 continue
             raise Failure("corruption", f"rank {each.rank} {fault}", (self.name_of(each.rank),))
 
-    def checked_answer(self, ask: Ask, reports: Reports) -> Answer:
+    def checked_answer(self, ask: Ask, reports: Reports) -> JointAnswer:
         """Join the reports. Each vector must have all its shards, and any digest that is known."""
         self.check(reports, points_of(ask.request) if ask.held_point is None else [ask.held_point])
         by_rank = [report.vectors or {PSI: report.shards} for report in reports.by_rank]
@@ -246,7 +246,7 @@ class RankGroup:
                     "and the run needs resume --replan",
                 )
         blocks = [report.optimizer for report in reports.by_rank if report.optimizer]
-        return Answer(outcome, vectors, blocks)
+        return JointAnswer(outcome, vectors, blocks)
 
     def halt(self, is_between_plans: bool = False) -> None:
         self.rest()
