@@ -8,6 +8,7 @@ State: fixed
 
 **Cause.** Folding took a rotation with no letter and one control for a one-qubit gate, and read the empty string as the axis X.
 
-**Fix.** Folding leaves such a gate alone. Under the older planner versions a circuit with one is not folded at all, since their plans are right only where they did not fold. A stored plan of such a circuit is compared with that lowering. If the angles differ, a training run is refused until `resume --replan`, and a simulation starts again.
+**Fix.** Folding leaves such a gate alone. If planner 1 or 2 planned a circuit with one, a training run is refused until `resume --replan`, and a simulation starts again.
+A [finer check missed some](compiler-miscompiled-plan-passed-its-check.md).
 
 **Test.** `tests/compiler/test_awkward_circuits.py::test_a_controlled_constant_term_is_a_phase` and the two after it, and `tests/oracle/test_degenerate_circuits.py`

@@ -15,7 +15,7 @@ from qshard.arithmetic.plan import Plan
 from qshard.chemistry import jordan_wigner
 from qshard.cluster.client.submission import plan_at
 from qshard.compiler import miscompiled
-from qshard.compiler.lowering.angles import AngleTable, Rules
+from qshard.compiler.lowering.angles import AngleTable
 from qshard.compiler.lowering.lower import lower
 from qshard.compiler.planner import Planner, make_plan
 from qshard.model import reference
@@ -43,24 +43,24 @@ def with_controlled_constant(value=1):
 
 
 @pytest.mark.parametrize("value", [0, 1])
-@pytest.mark.parametrize("folds", [False, True])
-def test_a_controlled_constant_term_is_a_phase(value, folds):
+def test_a_controlled_constant_term_is_a_phase(value):
     circuit = with_controlled_constant(value)
-    found = run_lowered(lower(circuit, Rules(folds=folds)))
+    found = run_lowered(lower(circuit))
     assert_allclose(found, reference.state(circuit, []), rtol=0, atol=1e-14)
 
 
-def test_only_an_old_plan_with_other_angles_is_called_miscompiled():
-    problem = Problem(with_controlled_constant(), Z)
-    today = make_plan(problem, 1)
-    right = replace(
-        today, planner_version=2, angles=lower(problem.circuit, Rules(folds=False)).angles
+def test_no_old_plan_of_such_a_term_is_trusted_whatever_its_angles():
+    problem, plain = (
+        Problem(with_controlled_constant(), Z),
+        Problem(qshard.CircuitBuilder(2).h(0).build(), Z),
     )
-    wrong = replace(right, angles=(1.5, *right.angles[2:]))
-    found = [
-        miscompiled.is_miscompiled(problem, codec.encode(p), []) for p in (today, right, wrong)
-    ]
-    assert found == [False, False, True]
+
+    def is_refused(problem, version):
+        plan = replace(make_plan(problem, 1), planner_version=version)
+        return miscompiled.is_miscompiled(problem, codec.encode(plan), [])
+
+    assert [is_refused(problem, version) for version in (1, 2, 3)] == [True, True, False]
+    assert not is_refused(plain, 2)
 
 
 def test_a_run_with_a_miscompiled_plan_goes_on_only_after_a_replan(tmp_path, monkeypatch):

@@ -40,8 +40,6 @@ class Rules(NamedTuple):
     """Whether to make no error that grows with an angle or its slope. Structure may stay hidden."""
     share: float = 1.0
     """Of each budget. A derivative multiplies the state's error by its parameter's factor."""
-    folds: bool = True
-    """Whether constant rotations may move in order to cancel."""
 
     def for_angles(self, angles: Iterable[Angle]) -> "Rules":
         forms = [linear_form(each)[1] for each in angles if isinstance(each, Expression)]

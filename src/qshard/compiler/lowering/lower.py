@@ -182,7 +182,7 @@ def _with_fewer_cliffords(split: SplitCircuit, gates: list[Gate]) -> Iterator[_L
         g.name == "unitary" for g in gates
     )
     angles = AngleTable(split.angles.rules)
-    folded = fold_constants(gates, angles) if is_resynthesised and angles.rules.folds else gates
+    folded = fold_constants(gates, angles) if is_resynthesised else gates
     if folded is not gates:
         yield _candidate(split := SplitCircuit(qubits, folded, deepcopy(angles)), any_width=False)
     yield _candidate(SplitCircuit(qubits, folded + closing_gates(split), angles), any_width=True)
