@@ -65,3 +65,29 @@ one cause of three. A trace of all processes showed the others.
 | The client imported Numba, through full CI and a check of the circuit, before it started the cluster | Both import it later, and a test says so |
 
 Loading the large kernels in each job server would have been simpler, but a connection forks one for every new circuit.
+
+## What the key must hold
+
+Numba builds imported constants and functions into the code. Our key held the function's folder and the folders of kernels that it imports,
+so [an edit in another folder of the compiler left stale code](bugs/kernel-cache-misses-imported-modules.md).
+
+| Key | Verdict |
+| --- | --- |
+| All of qshard | Not built. Every edit would cost three core-minutes of compiling |
+| The values that a function reads from its globals | Not built. Intrinsics are Python functions that run while compiling, and may read anything |
+| The imported modules, found by parsing | Too slow for every start, we judged. A test uses a parser to check the next option |
+| The imported modules, found by one regular expression | Chosen |
+
+Imports are followed transitively, but not out of `jit.py` and `cache.py`, since nothing that those import enters compiled code.
+The planner's compiled functions depend on up to about 65 files, and a kernel on about 25 at most.
+
+We expected a slower start, and it became quicker, since the old key read a folder again for each folder that imported it.
+Medians of four starts, in processor milliseconds spent on keys:
+
+| Import | Before | Now |
+| --- | --- | --- |
+| The fork server | 41 | 20 |
+| The planner | 20 | 9 |
+
+One gap remains, as before. A file is hashed when the first compiled function that needs it is defined. If it was edited after this process
+imported it, old values are cached under the new key. So stop qshard's processes before you upgrade it in place.

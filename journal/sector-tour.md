@@ -122,4 +122,4 @@ So with global bits on both spins H psi computes 1.4 to 1.7 times as long, for l
 ## Stored runs that grow
 
 ADAPT-VQE plans again in each round, and version 1 chose its blocks anew for each round's last layout. We first let a stored run keep the blocks that it had. That
-is simpler, but its later rounds then differed from that version's in the last bits, in 4 of 14 cases. So the old choice is kept, with its prices, in `version_1.py`.
+is simpler, but its later rounds then differed from that version's in the last bits, in 4 of 14 cases. So the old choice was kept, with its prices, until [one planner](one-planner.md) replaced it.

@@ -60,3 +60,4 @@ The ADAPT-VQE runs showed at once what the fixed circuits could not. A run that 
 a better planner changes its bits although no kernel has changed. A plan now records its planner's version, and grows by that one's rules.
 The pinned runs were too small to show that the choice of blocks had changed too. Comparing the plans that both releases
 grow, for 20 to 28 qubits on 1 to 8 ranks, showed it in 4 of 14 cases, and the old choice was kept for them.
+Such runs now [ask for a new plan](one-planner.md) instead.
