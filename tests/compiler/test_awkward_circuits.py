@@ -57,7 +57,7 @@ def test_no_old_plan_of_such_a_term_is_trusted_whatever_its_angles():
 
     def is_refused(problem, version):
         plan = replace(make_plan(problem, 1), planner_version=version)
-        return miscompiled.is_miscompiled(problem, codec.encode(plan), [])
+        return miscompiled.is_miscompiled(problem, codec.encode(plan))
 
     assert [is_refused(problem, version) for version in (1, 2, 3)] == [True, True, False]
     assert not is_refused(plain, 2)

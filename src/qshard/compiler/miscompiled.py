@@ -15,13 +15,13 @@ def may_be_miscompiled(plan: bytes) -> bool:
     return planner_version_of(plan) in (1, 2)
 
 
-def is_miscompiled(start: Problem, plan: bytes, generators: list[int]) -> bool:
+def is_miscompiled(start: Problem, plan: bytes) -> bool:
     """Say whether a faulty planner made the plan, for a circuit that has such a term."""
     return any(map(_is_controlled_constant, start.circuit.gates)) and may_be_miscompiled(plan)
 
 
-def refuse_miscompiled(start: Problem, plan: bytes, generators: list[int]) -> None:
-    if is_miscompiled(start, plan, generators):
+def refuse_miscompiled(start: Problem, plan: bytes) -> None:
+    if is_miscompiled(start, plan):
         raise InputError(
             "an earlier release may have compiled this run's controlled constant term as an X "
             "rotation, so its energies may be wrong. Start a new run, or go on from its "

@@ -149,7 +149,7 @@ def arithmetic() -> int:
 def is_outdated(entry: RunEntry, plan: bytes, problem: Problem) -> bool:
     """Whether this release cannot run the stored plan of a simulation, or must not."""
     is_foreign = entry.spec.arithmetic != arithmetic() or has_retired_passes(plan)
-    return is_foreign or is_miscompiled(problem, plan, [])
+    return is_foreign or is_miscompiled(problem, plan)
 
 
 def require_arithmetic(entry: RunEntry) -> None:
@@ -168,6 +168,5 @@ def require_current_plan(
     records.require_kernels(entry, lambda: fetch("plan"), steps)
     if entry.growth and procedure_at(entry, steps).will_plan_again:
         if may_be_miscompiled(plan := fetch("plan")):
-            problem = codec.decode(fetch("problem"), Problem)
-            refuse_miscompiled(problem, plan, entry.growth.chosen.tolist())
+            refuse_miscompiled(codec.decode(fetch("problem"), Problem), plan)
         require_planner(planner_version_of(plan))

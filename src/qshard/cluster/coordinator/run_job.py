@@ -334,7 +334,7 @@ class RunJob(Job):
         return bool(problems) and not (procedure.has_steps_left and self.goal.save_state == "never")
 
     async def _refuse_a_wrong_plan(self) -> None:
-        spec, growth, plan = self.entry.spec, self.entry.growth, self.load.plan
+        spec, plan = self.entry.spec, self.load.plan
         if not may_be_miscompiled(plan):
             return
         try:
@@ -343,10 +343,7 @@ class RunJob(Job):
             doubt = "the plan cannot be checked for an earlier release's controlled constant term"
             self.announce("damaged", f"{error}. Until then {doubt}")
             return
-        generators = growth.chosen.tolist() if growth else []
-        await asyncio.to_thread(
-            lambda: refuse_miscompiled(codec.decode(problem, Problem), plan, generators)
-        )
+        await asyncio.to_thread(lambda: refuse_miscompiled(codec.decode(problem, Problem), plan))
 
     async def _replan(self, plan: bytes, arithmetic: int, activity: Activity) -> None:
         restart = self.procedure.loads_vectors
