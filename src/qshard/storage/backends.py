@@ -27,10 +27,10 @@ def open_ledger(
     if isinstance(choice, SharedDirectory):
         return DirectoryLedger(Path(choice.path))
     # TLS takes long to import, and most runs never need it.
-    from qshard.storage.etcd.access import own_client, site_client
+    from qshard.storage.etcd.access import serving_client, site_client
     from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
     from qshard.storage.etcd.voters import Voters
 
     if isinstance(choice, SiteEtcd):
         return EtcdLedger(site_client(choice, cluster.timeouts.ledger_s), choice.prefix)
-    return EtcdLedger(own_client(cluster), OWN_PREFIX, before_reporting, Voters(cluster))
+    return EtcdLedger(serving_client(cluster), OWN_PREFIX, before_reporting, Voters(cluster))

@@ -2,68 +2,46 @@
 
 from pathlib import Path
 
-from qshard.cluster.etcd import rejoin
+from qshard.cluster.etcd.member_status import Statuses
 from qshard.cluster.etcd.rejoin import MemberAction
-from qshard.cluster.etcd.reports import Statuses
+from qshard.cluster.etcd.sources import ledgers_in
 from qshard.wire.cluster_file import ClusterFile
 
 SOLE_SURVIVOR_FILE = "sole-survivor"
-"""An operator creates this file in a member's folder to go on without what the missing hold."""
+"""An operator creates this file in a member's folder to go on without what is missing."""
+OBEYED_FILE = "sole-survivor.obeyed"
+"""Its name once the ledger serves, until the node's coordinator has obeyed it too."""
 
-_MOST_NAMES = 4
 
-
-def way_out(
-    action: MemberAction, cluster: ClusterFile, statuses: Statuses, me: int, folder: Path
-) -> str:
-    """Follows the text of one of `DEADLOCKS`."""
-    word = f"create {folder / SOLE_SURVIVOR_FILE} on this member's machine"
+def way_out(action: MemberAction, cluster: ClusterFile, statuses: Statuses, folder: Path) -> str:
+    """What follows the text of one of `DEADLOCKS`."""
     if action is MemberAction.AWAIT_ONE_LEDGER:
         held = ", ".join(
-            f"member {member} has {one.generation.ledger or 'one of an earlier release'}"
-            for member, one in sorted(statuses.items())
-            if one.has_history
+            f"member {member} has {ledger or 'one of an earlier release'}"
+            for member, status in sorted(statuses.items())
+            for ledger in sorted(ledgers_in(status.folders))
         )
         return (
             f" ({held}). Start each coordinator with the --name and --data-folder of the ledger "
-            f"that you want. If that is not the one in {folder}, move this folder away"
+            f"that you want. If that is not the one in {folder}, move this folder away. To keep "
+            f"the runs of all in one ledger, {_give_word(folder)}"
         )
-    if action is MemberAction.AWAIT_ONE_HISTORY:
-        sizes = ", ".join(
-            f"member {member} is one of {len(one.voters)}"
-            for member, one in sorted(statuses.items())
-            if one.voters
-        )
-        return (
-            f" (by their files, {sizes}). Only one side's runs can be kept. End the other side's "
-            f"nodes, move their folders out of {folder.parent.parent}, and start them again. If "
-            "you have only undone a shrink, the side that lists fewer holds every step"
-        )
-    sentences = [""]
-    if missing := [
-        f"coordinator {index} on {one.host}"
-        for index, one in enumerate(cluster.coordinators)
+    missing = ", ".join(
+        f"coordinator {index} on {coordinator.host}"
+        for index, coordinator in enumerate(cluster.coordinators)
         if index not in statuses
-    ]:
-        sentences.append(f"Start {', '.join(missing)}, empty if the disk is lost")
-    if strays := {url for url in statuses[me].voters if url not in statuses[me].addresses}:
-        sentences.append(
-            f"etcd has members at {', '.join(sorted(strays))}, which the cluster file lacks. Most "
-            "members must keep their addresses, so change one at a time"
-        )
-    if rejoin.is_hopeless(statuses):
-        sentences.append(
-            "etcd cannot start from any files here. If no other member has better ones, end the "
-            "node, export the runs with --offline, and restore a backup"
-        )
-    elif witnesses := name_witnesses(statuses):
-        sentences.append(
-            f"Steps that no member here holds are known to {witnesses}. Check each coordinator's "
-            f"--name and --data-folder. To discard those steps, {word}"
-        )
-    else:
-        sentences.append(f"To go on without what others may hold, {word}")
-    return ". ".join(sentences)
+    )
+    return (
+        f". Start {missing}, empty if the disk is lost. To go on without what others may hold, "
+        f"{_give_word(folder)}"
+    )
+
+
+def describe_shortfall(cause: str, folder: Path) -> str:
+    return (
+        f"waits: {cause}. Check each coordinator's --name and --data-folder, or restore a backup. "
+        f"To go on with what can be read, {_give_word(folder)}"
+    )
 
 
 def describe_no_quorum(cluster: ClusterFile, running: list[int]) -> str:
@@ -73,18 +51,16 @@ def describe_no_quorum(cluster: ClusterFile, running: list[int]) -> str:
     )
     return (
         f"waits: the members at {ports} run, but have made no quorum. Check that each can reach "
-        "the others' ports. If one machine cannot be mended, end its node"
+        "the others' ports"
     )
 
 
-def name_witnesses(statuses: Statuses) -> str:
-    """Those who have seen entries that no member here holds."""
-    names = sorted({each.witness for each in rejoin.overruled(statuses)})
-    return ", ".join(names[:_MOST_NAMES]) + " and others" * (len(names) > _MOST_NAMES)
-
-
 def describe_trouble(statuses: Statuses) -> str:
-    """For clients. Members mostly wait for the same, so the one with the newest log speaks."""
-    failures = [statuses[member].failure for member in sorted(statuses)]
-    waiting = [(s.author.number, s.position, s.waiting) for s in statuses.values() if s.waiting]
-    return ". ".join(filter(None, [*failures, max(waiting)[-1] if waiting else ""]))
+    """What clients are told. Members mostly wait for the same, so only one speaks of that."""
+    ordered = [statuses[member] for member in sorted(statuses)]
+    waiting = next((status.waiting for status in ordered if status.waiting), "")
+    return ". ".join(filter(None, [*(status.failure for status in ordered), waiting]))
+
+
+def _give_word(folder: Path) -> str:
+    return f"create {folder / SOLE_SURVIVOR_FILE} on this member's machine"

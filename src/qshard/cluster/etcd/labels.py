@@ -17,21 +17,17 @@ MEMBER_FOLDER = "etcd"
 
 
 class Seat(Struct, frozen=True):
-    """Where a member stands in etcd's own list of members, which etcd never takes from flags."""
+    """Which member of its generation wrote these files."""
 
     address: str = field(name="address")
     """Its peer URL."""
     voters: tuple[str, ...] = field(name="voters")
-    """The peer URLs of all members, when it last looked."""
-
-
-def seat_file(member_folder: Path) -> Path:
-    return member_folder / "data/seat"
+    """The peer URLs of all members."""
 
 
 def read_seat(member_folder: Path) -> Seat | None:
-    """Earlier releases recorded none."""
-    return read_label(seat_file(member_folder), Seat)
+    """The seat of the files in use. Early releases recorded none."""
+    return read_label(member_folder / "data/seat", Seat)
 
 
 def read_label(path: Path, kind: type[T]) -> T | None:

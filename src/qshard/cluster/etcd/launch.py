@@ -73,7 +73,7 @@ def launch(
         "initial-advertise-peer-urls": addresses[index],
         "initial-cluster": ",".join(f"{member_name(i)}={url}" for i, url in enumerate(addresses)),
         # The identities of the etcd cluster and its first members follow from this.
-        "initial-cluster-token": f"qshard {disk.generation.ledger}",
+        "initial-cluster-token": f"qshard {disk.generation.token}",
         **_write_certificates(cluster, cluster.key, disk.folder, ""),
         **_write_certificates(cluster, peer_key, disk.folder, "peer-"),
         # A peer is known by its certificate. It may call from any of its machine's addresses.

@@ -2,10 +2,10 @@
 
 import math
 import time
-from collections.abc import Sequence
 from typing import Any
 
 from qshard.storage.etcd.client import EtcdClient
+from qshard.storage.etcd.generation_record import RECORD_KEY
 from qshard.storage.etcd.ledger import QUOTA_BYTES
 from qshard.storage.ledger import UnavailableError
 
@@ -17,23 +17,22 @@ _ROOMY = 0.9 * QUOTA_BYTES
 
 
 def up_to_date_members(client: EtcdClient, member: int) -> list[Any] | None:
-    """etcd's member list, if this member can show that it holds all committed entries."""
+    """etcd's member list, if the generation serves and this member holds all committed entries."""
     try:
-        client.call_member(member, "kv/range", {"key": b"health"}, _PROBE_S)
-        return list(client.call_member(member, "cluster/member/list", {}, _PROBE_S)["members"])
+        probe = {"key": RECORD_KEY, "count_only": True}
+        if "count" not in client.call_member(member, "kv/range", probe, _PROBE_S):
+            return None
+        return _members(client, member)
     except UnavailableError:
         return None
 
 
-def follow_cluster_file(client: EtcdClient, via: int, addresses: Sequence[str]) -> None:
-    """Remove the members that are not at these addresses. A lone member is moved instead."""
-    me, urls = member_urls(client, via)
-    if urls.keys() == {me} and urls[me] != addresses[via]:
-        moved = {"ID": me, "peerURLs": [addresses[via]]}
-        client.call_member(via, "cluster/member/update", moved, _CHANGE_S)
-    for identity, url in urls.items():
-        if identity != me and url not in addresses:
-            client.call_member(via, "cluster/member/remove", {"ID": identity}, _CHANGE_S)
+def answers_alone(client: EtcdClient, member: int) -> bool:
+    """Whether the member answers a question that needs no quorum, once it has had one."""
+    try:
+        return bool(_members(client, member))
+    except UnavailableError:
+        return False
 
 
 def replace_member(client: EtcdClient, via: int, address: str) -> tuple[str, ...]:
@@ -41,18 +40,15 @@ def replace_member(client: EtcdClient, via: int, address: str) -> tuple[str, ...
 
     Removal comes first, so the quorum never needs the newcomer. It is safe to repeat.
     """
-    for identity, url in member_urls(client, via)[1].items():
-        if url == address:
-            client.call_member(via, "cluster/member/remove", {"ID": identity}, _CHANGE_S)
+    for member in _members(client, via):
+        if member["peerURLs"][0] == address:
+            client.call_member(via, "cluster/member/remove", {"ID": member["ID"]}, _CHANGE_S)
     added = client.call_member(via, "cluster/member/add", {"peerURLs": [address]}, _CHANGE_S)
     return tuple(sorted(one["peerURLs"][0] for one in added["members"]))
 
 
-def member_urls(client: EtcdClient, member: int) -> tuple[str, dict[str, str]]:
-    """This member's identity, and each member's peer URL by its identity."""
-    answer = client.call_member(member, "cluster/member/list", {}, _PROBE_S)
-    urls = {one["ID"]: one["peerURLs"][0] for one in answer["members"]}
-    return answer["header"]["member_id"], urls
+def _members(client: EtcdClient, member: int) -> list[Any]:
+    return list(client.call_member(member, "cluster/member/list", {}, _PROBE_S)["members"])
 
 
 class Maintenance:

@@ -10,14 +10,20 @@ from msgspec import Struct, field
 
 from qshard.cluster.etcd.database import applied_index
 from qshard.cluster.etcd.generation import Generation
-from qshard.cluster.etcd.labels import Seat, read_label, read_seat, seat_file, write_label
-from qshard.cluster.etcd.reports import FOUNDING_TERM
+from qshard.cluster.etcd.labels import Seat, read_label, write_label
 from qshard.cluster.etcd.wal import WriteAheadLog
 from qshard.storage.disk import file_stamp, make_folder, sync_folder, write_new_file
+from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import NOWHERE, Position
 
-_UNLABELLED = Generation(ledger="unknown")
-"""Of files whose label is damaged. They count as another ledger's, and so are left alone."""
+IN_USE = "data"
+SEALED = "sealed."
+"""The names of a member's files in its folder. A sealed one's ends at random."""
+
+_COPIED = "copied"
+"""An empty file in a sealed folder that is no original, whatever the anchor has become since."""
+_FOUNDING_TERM = 1
+"""The term of the entries that a new member writes before any election."""
 _MOST_FOUNDING_ENTRIES = 5
 
 
@@ -27,17 +33,10 @@ class _CheckedCopy(Struct, frozen=True):
     index: int = field(name="index")
 
 
-class _KeptCopy(Struct, frozen=True):
-    """The folder of this name has a copy of the log segments that have these stamps."""
-
-    name: str = field(name="name")
-    stamps: tuple[str, ...] = field(name="stamps")
-
-
 class MemberDisk:
-    """The folder of one member. etcd's own files are in `data`."""
+    """The folder of one member. etcd's own files are in `data`, which has this `name`."""
 
-    def __init__(self, folder: Path, name: str = "data") -> None:
+    def __init__(self, folder: Path, name: str = IN_USE) -> None:
         self.folder = folder.absolute()
         self.data = self.folder / name
         self.database = self.data / "member/snap/db"
@@ -55,27 +54,35 @@ class MemberDisk:
     def generation(self) -> Generation:
         if found := read_label(self._generation_file, Generation):
             return found
-        if self._is_labelled():
-            return _UNLABELLED
+        # Files whose label is damaged count as another ledger's, and so are left alone.
+        unlabelled = Generation(token=f"member {self.log.member_id}", ledger="unknown")
+        if self._generation_file.with_suffix(".copy").exists():
+            return unlabelled
         # Earlier releases kept one copy without a checksum, and none in the first generation.
         try:
             return msgspec.json.decode(self._generation_file.read_bytes(), type=Generation)
         except FileNotFoundError:
             return Generation()
         except (OSError, ValueError):
-            return _UNLABELLED
+            return unlabelled
 
     @property
     def seat(self) -> Seat | None:
-        return read_seat(self.folder)
+        return read_label(self.data / "seat", Seat)
+
+    @property
+    def record(self) -> GenerationRecord | None:
+        """The generation's record as this member last served it. None if it never has."""
+        return read_label(self.data / "record", GenerationRecord)
+
+    def note_record(self, record: GenerationRecord) -> None:
+        write_label(self.data / "record", record)
 
     def enter_generation(self, generation: Generation) -> None:
-        if not self._is_labelled():  # Earlier releases counted a copy like any other database.
-            self.vouch_for_copy()
         write_label(self._generation_file, generation)
 
     def take_seat(self, seat: Seat) -> None:
-        write_label(seat_file(self.folder), seat)
+        write_label(self.data / "seat", seat)
 
     def unchecked_copy(self) -> int:
         """The index at which the database came from another member. 0 if that was checked."""
@@ -103,7 +110,8 @@ class MemberDisk:
     def is_original(self) -> bool:
         """False for files put back from a copy."""
         try:
-            return self._anchor_stamp.read_bytes() == self._stamp()
+            is_anchored = self._anchor_stamp.read_bytes() == self._stamp()
+            return is_anchored and not (self.data / _COPIED).exists()
         except OSError:
             return False
 
@@ -112,6 +120,9 @@ class MemberDisk:
         self._forget()
         make_folder(self.folder, mode=0o700)
         if not self.is_original():
+            for sealed in self.folder.glob(f"{SEALED}*"):
+                (sealed / _COPIED).touch()
+                sync_folder(sealed)
             self._anchor_stamp.unlink(missing_ok=True)
             self._anchor.unlink(missing_ok=True)
             write_new_file(self._anchor, b"")
@@ -135,27 +146,14 @@ class MemberDisk:
         shutil.rmtree(discarded, ignore_errors=True)
         kept = None if is_spare or self.is_blank() else self._next_place()
         with suppress(FileNotFoundError):
-            self.data.rename(kept or discarded)
-            sync_folder(self.folder)
-        self._forget()
+            self.move_to(kept or discarded)
         shutil.rmtree(discarded, ignore_errors=True)
         return kept
 
-    def keep_copy(self) -> Path:
-        """etcd is about to overwrite something. If it fails instead, one copy is enough."""
-        stamps = tuple(map(file_stamp, self._segments()))
-        last = read_label(label := self.data / "kept", _KeptCopy)
-        if last and last.stamps == stamps and (kept := self.folder / last.name).exists():
-            return kept
-        draft = self.folder / "discarded"
-        shutil.rmtree(draft, ignore_errors=True)
-        try:
-            shutil.copytree(self.data, draft, ignore=shutil.ignore_patterns("*.tmp"))
-            kept = draft.rename(self._next_place())
-        finally:
-            shutil.rmtree(draft, ignore_errors=True)
-        write_label(label, _KeptCopy(kept.name, stamps))
-        return kept
+    def move_to(self, place: Path) -> None:
+        self.data.rename(place)
+        self._forget()
+        sync_folder(self.folder)
 
     def is_replaced(self) -> bool:
         """Whether the log was moved or overwritten. Ask only if etcd has not run on this object."""
@@ -167,7 +165,7 @@ class MemberDisk:
     def is_blank(self) -> bool:
         """Whether the files hold nothing of a ledger, not even where etcd cannot read it."""
         return (
-            self.position()[0] <= FOUNDING_TERM
+            self.position()[0] <= _FOUNDING_TERM
             and self.applied_index() <= _MOST_FOUNDING_ENTRIES
             and not self.log.is_broken()
         )
@@ -180,9 +178,6 @@ class MemberDisk:
     def applied_index(self) -> int:
         return applied_index(self.database)
 
-    def _is_labelled(self) -> bool:
-        return self._generation_file.with_suffix(".copy").exists()
-
     def _has_copy_with(self, label: str) -> bool:
         found = read_label(self.data / label, _CheckedCopy)
         return found is not None and 0 < found.index == self.unchecked_copy()
@@ -190,14 +185,11 @@ class MemberDisk:
     def _forget(self) -> None:
         self.log, self.highest = WriteAheadLog(self._log_folder), NOWHERE
 
-    def _segments(self) -> list[Path]:
-        return sorted(self._log_folder.glob("*.wal"))
-
     def _stamp_log_folder(self) -> list[str]:
         stamps = []
         with suppress(OSError):
             stamps.append(file_stamp(self._log_folder))
-            stamps += map(file_stamp, self._segments())
+            stamps += map(file_stamp, sorted(self._log_folder.glob("*.wal")))
         return stamps
 
     def _next_place(self) -> Path:

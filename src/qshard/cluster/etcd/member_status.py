@@ -1,19 +1,96 @@
-"""Asking supervisors about their members, on the supervisors' own ports."""
+"""What supervisors say of their members, and asking them for it on their own ports."""
 
 import asyncio
+from collections.abc import Mapping
 from contextlib import closing, suppress
+from typing import TypeAlias
 
-from qshard.cluster.etcd.reports import MemberStatus
-from qshard.cluster.etcd.witness import Testimonies
+from msgspec import Struct
+from msgspec.structs import replace
+
+from qshard.cluster.etcd.generation import Generation
+from qshard.cluster.etcd.sources import Folder
 from qshard.storage.etcd.voters import supervisor_label
+from qshard.storage.ledger import NOWHERE, Position
 from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import ClusterFile
 
 ASK_S = 2.0
 
 
+class StatusQuery(Struct, frozen=True, tag=True):
+    """Asks a supervisor for its `MemberStatus`."""
+
+    wants_audit: bool = False
+    """Tells it that the members' databases differ."""
+
+
+class Proposal(Struct, frozen=True):
+    """A generation that one supervisor, its founder, has begun, and that does not serve yet."""
+
+    generation: Generation
+    tickets: tuple[str, ...]
+    """Of the members that may start in it with the identity of a first member."""
+
+
+class MemberStatus(Struct, frozen=True):
+    """What a supervisor says of its member."""
+
+    running: bool = False
+    generation: Generation = Generation()
+    position: Position = NOWHERE
+    """Both are those of the files in use."""
+    has_served: bool = False
+    """It has seen that generation finish its first import."""
+    is_intact: bool = False
+    """The files in use are the ones that it wrote here, and etcd can run on them."""
+    snapshot: int = 0
+    """The index of its last snapshot. A member that is further behind is sent the database."""
+    is_echo: bool = False
+    """Its database came from another member, and has not yet been found like everybody's."""
+    is_trusted: bool = True
+    """False for such a copy, unless its source was found sound or the ledger went on with it."""
+    folders: tuple[Folder, ...] = ()
+    """The files in use, unless they are blank, and the sealed ones."""
+    addresses: tuple[str, ...] = ()
+    """The peer URLs in this supervisor's cluster file."""
+    sole_survivor: bool = False
+    """An operator has said to go on with the folders that are here and can be read."""
+    ticket: str = ""
+    """Random, and good for one founding. Under one identity, Raft allows only one empty start."""
+    proposal: Proposal | None = None
+    failure: str = ""
+    """For people: why etcd last failed, or what else is wrong with it."""
+    waiting: str = ""
+    """For people: what it waits for, if that takes long, another machine or an operator."""
+    is_serving: bool = False
+    """It has lately shown that it holds all committed entries."""
+    is_known: bool = True
+    """False if its supervisor could not look. It then counts as missing, and says only why."""
+
+    @property
+    def state(self) -> str:
+        """The member's state, as `cluster status` shows it."""
+        if not self.running:
+            return "stopped" if self.is_known else "in an unknown state"
+        return "running" if self.is_serving else "not serving"
+
+
+Statuses: TypeAlias = Mapping[int, MemberStatus]
+"""Of the members that answer, by their places in the cluster file."""
+
+
+def folders_of(statuses: Statuses) -> list[Folder]:
+    """Every folder that these members' nodes hold."""
+    return [
+        replace(folder, holder=member)
+        for member, status in sorted(statuses.items())
+        for folder in status.folders
+    ]
+
+
 async def connect_to_supervisor(cluster: ClusterFile, member: int) -> Channel[MemberStatus]:
-    """It answers `Testimonies` with its status."""
+    """Open a channel on which each `StatusQuery` is answered."""
     coordinator = cluster.coordinators[member]
     return await connect(
         coordinator.host,
@@ -28,12 +105,12 @@ async def connect_to_supervisor(cluster: ClusterFile, member: int) -> Channel[Me
 async def ask_member_statuses(
     cluster: ClusterFile, members: list[int], wants_audit: bool = False
 ) -> dict[int, MemberStatus]:
-    """Of those that answer. Neither silence nor a closed port shows that the others are stopped."""
+    """The statuses of those that answer. Neither silence nor a closed port shows a stop."""
     statuses: dict[int, MemberStatus] = {}
 
     async def ask(member: int) -> None:
         with suppress(OSError), closing(await connect_to_supervisor(cluster, member)) as channel:
-            channel.post(Testimonies(wants_audit=wants_audit))
+            channel.post(StatusQuery(wants_audit))
             if (status := await channel.receive(cluster.timeouts.connect_s)).is_known:
                 statuses[member] = status
 

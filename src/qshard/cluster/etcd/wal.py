@@ -7,13 +7,11 @@ that fails this check, so nothing beyond it counts here.
 
 import os
 import threading
-from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import BinaryIO, NamedTuple
+from typing import BinaryIO
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -22,21 +20,11 @@ from qshard.storage.disk import BAD_DATA
 from qshard.storage.ledger import NOWHERE, Position
 
 _METADATA, _ENTRY, _STATE, _CHAIN, _SNAPSHOT = range(1, 6)
-_CHANGE_OF_MEMBERS = _REMOVAL = 1
-"""The type of an entry, and of such a change."""
 _FRAME_BYTES = 8
 _LONGEST_RECORD_BYTES = 1 << 26
 _BLOCK_BYTES = 1 << 20
 _CASTAGNOLI = 0x82F63B78
 _ALL_ONES = 0xFFFFFFFF
-
-
-class _Change(NamedTuple):
-    """Of members. A removal has no URL."""
-
-    entry: int
-    member_id: int
-    url: str
 
 
 class WriteAheadLog:
@@ -48,7 +36,6 @@ class WriteAheadLog:
         self._offset = self._crc = self._last_index = self._term = self._commit = 0
         self._position = self.snapshot = NOWHERE
         self.member_id = 0
-        self._changes: list[_Change] = []
         self.copied_index = 0
         """Of the last snapshot that came from another member, whose database it brought."""
         self.read_error = ""
@@ -66,24 +53,6 @@ class WriteAheadLog:
                     raise
                 self.read_error = str(error)
         return self._position
-
-    def voters(self, recorded: Iterable[str]) -> set[str]:
-        """The peer URLs that etcd will list when it has loaded this log.
-
-        Those that were `recorded` may lag behind it, or be ahead of what it knows to be committed.
-        """
-        with self._lock:
-            changes, commit = self._changes.copy(), self._commit
-        joined: dict[int, str] = {}
-        absent = set()
-        for entry, member_id, url in changes:
-            if entry > commit:
-                absent.add(url)
-                continue
-            absent.add(joined.pop(member_id, ""))
-            if url and url not in joined.values():  # etcd refuses a second member at one URL.
-                joined[member_id] = url
-        return {*recorded} - absent | {*joined.values()}
 
     def is_broken(self) -> bool:
         """Whether records lie beyond a bad one. A power cut tears only the last."""
@@ -123,7 +92,7 @@ class WriteAheadLog:
     def _read_segments(self) -> None:
         segments = sorted(self._folder.glob("*.wal"))
         if self._segment not in segments:  # etcd removes old segments.
-            self._segment, self._crc, self._last_index, self._changes = None, 0, 0, []
+            self._segment, self._crc, self._last_index = None, 0, 0
         for segment in segments[segments.index(self._segment) if self._segment else 0 :]:
             if segment != self._segment:
                 self._segment, self._offset = segment, 0
@@ -152,16 +121,11 @@ class WriteAheadLog:
             term, index = fields.get(2, 0), fields.get(3, 0)
             if 0 < self._last_index < index - 1:
                 return False
-            if index <= self._last_index:
-                self._changes = [each for each in self._changes if each.entry < index]
             self._position, self._last_index = max(self._position, (term, index)), index
-            if fields.get(1) == _CHANGE_OF_MEMBERS:
-                self._note_change(index, _leading_integers(data)[1])
         elif kind == _SNAPSHOT:
             self.snapshot = fields.get(2, 0), fields.get(1, 0)
             if self.snapshot[1] > self._last_index or self.snapshot > self._position:
                 self.copied_index = self._last_index = self.snapshot[1]
-                self._changes = []
         elif kind == _METADATA:
             self.member_id = fields.get(1, 0)
         elif kind == _STATE:
@@ -171,12 +135,6 @@ class WriteAheadLog:
             self._position = max(self._position, self.snapshot)
         self._crc = crc
         return True
-
-    def _note_change(self, index: int, change: memoryview) -> None:
-        fields, context = _leading_integers(change)
-        with suppress(ValueError, LookupError, TypeError):
-            url = "" if fields.get(2) == _REMOVAL else msgspec.json.decode(context)["peerURLs"][0]
-            self._changes.append(_Change(index, fields.get(3, 0), url))
 
 
 def crc32c(data: bytes | memoryview, crc: int = 0) -> int:

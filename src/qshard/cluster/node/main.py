@@ -70,9 +70,7 @@ def run_node(
             if index is not None and isinstance(cluster.ledger, OwnEtcd):
                 from qshard.cluster.etcd.member import EtcdMember
 
-                member = EtcdMember(
-                    cluster, index, settings.etcd_folder, log.warning, awaits_nodes=True
-                )
+                member = EtcdMember(cluster, index, settings.etcd_folder, log.warning)
                 member.start()
                 stack.callback(member.stop)
             supervisor = Supervisor(settings)

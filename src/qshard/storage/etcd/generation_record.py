@@ -6,6 +6,7 @@ of its own, so two positions can be compared only within one generation.
 
 from base64 import b64decode
 from collections.abc import Callable, Mapping
+from functools import partial
 
 import msgspec
 import xxhash
@@ -32,8 +33,11 @@ class GenerationRecord(Struct, frozen=True):
     imported: dict[str, Position] = field(name="imported", default_factory=dict)
     """The position up to which each other generation has been imported."""
     owner: str = field(name="owner", default="")
-    """Marks this ledger's shard files. It is drawn anew when the ledger goes on from copied files,
-    and is empty as long as it has gone on from the original files of release 0.3.0."""
+    """Marks this ledger's shard files. It is drawn anew when the ledger goes on from copies."""
+    has_former_mark: bool = field(name="has_former_mark", default=False)
+    """Whether it also owns the shard files that 0.3.0 marked, as it comes from original files."""
+    incomplete: tuple[str, ...] = field(name="incomplete", default=())
+    """The imported generations of which something could not be read. Their folders are kept."""
 
     def covers(self, generation: str, position: Position, own_position: Position = NOWHERE) -> bool:
         """Whether the ledger, at `own_position`, holds all that `generation` had at `position`."""
@@ -57,7 +61,13 @@ class GenerationRecord(Struct, frozen=True):
 
 def read_record(client: EtcdClient) -> GenerationRecord | None:
     """Read the record from any up-to-date member. None until the generation serves."""
-    return _read(client)[0]
+    record: GenerationRecord | None = client.in_turn(partial(_ask, client))[0]
+    return record
+
+
+def member_record(client: EtcdClient, member: int, timeout_s: float) -> GenerationRecord | None:
+    """`read_record`, with one try at one member."""
+    return _ask(client, member, timeout_s)[0]
 
 
 def update_record(
@@ -65,7 +75,7 @@ def update_record(
 ) -> GenerationRecord:
     """Store what `change` makes of the record. It is called again if another writer was first."""
     while True:
-        record, revision = _read(client)
+        record, revision = client.in_turn(partial(_ask, client))
         if (changed := change(record)) == record:
             return changed
         is_as_read = {"key": RECORD_KEY, "target": "MOD", "mod_revision": revision}
@@ -80,17 +90,12 @@ def decode_record(value: bytes) -> GenerationRecord:
     return msgspec.json.decode(value[_HEAD_BYTES:], type=GenerationRecord)
 
 
-def _read(client: EtcdClient) -> tuple[GenerationRecord | None, int]:
+def _ask(client: EtcdClient, member: int, timeout_s: float) -> tuple[GenerationRecord | None, int]:
     """The record, and the revision at which it was written."""
-
-    def ask(member: int, timeout_s: float) -> tuple[GenerationRecord | None, int]:
-        answer = client.call_member(member, "kv/range", {"key": RECORD_KEY}, timeout_s)
-        for pair in answer.get("kvs", ()):
-            return decode_record(b64decode(pair.get("value", ""))), int(pair["mod_revision"])
-        return None, 0
-
-    record, revision = client.in_turn(ask)
-    return record, revision
+    answer = client.call_member(member, "kv/range", {"key": RECORD_KEY}, timeout_s)
+    for pair in answer.get("kvs", ()):
+        return decode_record(b64decode(pair.get("value", ""))), int(pair.get("mod_revision", 0))
+    return None, 0
 
 
 def _with_head(text: bytes) -> bytes:

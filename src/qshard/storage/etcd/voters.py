@@ -4,6 +4,7 @@ import ssl
 import threading
 import time
 from contextlib import suppress
+from typing import Any
 
 from msgspec import Struct
 
@@ -25,6 +26,21 @@ class VotingRight(Struct, frozen=True):
 
 def supervisor_label(member: int) -> str:
     return f"etcd supervisor {member}"
+
+
+def call_supervisor(
+    cluster: ClusterFile, member: int, kind: Any, timeout_s: float
+) -> BlockingChannel[Any]:
+    """Open a channel to a member's supervisor, on which answers of type `kind` come."""
+    coordinator = cluster.coordinators[member]
+    return BlockingChannel(
+        coordinator.host,
+        coordinator.etcd_supervisor_port or 0,
+        key=cluster.key,
+        label=supervisor_label(member),
+        kind=kind,
+        timeout_s=timeout_s,
+    )
 
 
 class Voters:
@@ -62,15 +78,7 @@ class Voters:
         if idle:
             with suppress(ConnectionError, ssl.SSLError):  # It hangs up on silent callers.
                 return self._exchange(member, idle, timeout_s)
-        coordinator = self._cluster.coordinators[member]
-        channel: BlockingChannel[VotingRight] = BlockingChannel(
-            coordinator.host,
-            coordinator.etcd_supervisor_port or 0,
-            key=self._cluster.key,
-            label=supervisor_label(member),
-            kind=VotingRight,
-            timeout_s=timeout_s,
-        )
+        channel = call_supervisor(self._cluster, member, VotingRight, timeout_s)
         return self._exchange(member, channel, timeout_s)
 
     def _exchange(

@@ -1,0 +1,162 @@
+"""Importing the members' sealed folders into one generation, and recording how far that went."""
+
+import secrets
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, suppress
+from functools import partial
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from qshard.cluster.etcd import sources
+from qshard.cluster.etcd.folder_copy import open_copy
+from qshard.cluster.etcd.importing import ImportReport, found_ledger, import_ledger
+from qshard.cluster.etcd.remote_copy import open_remote_copy
+from qshard.cluster.etcd.sources import Folder
+from qshard.errors import QshardError
+from qshard.faults import fault_point
+from qshard.storage.etcd.access import GatedClient, peer_urls
+from qshard.storage.etcd.generation_record import (
+    RECORD_KEY,
+    GenerationRecord,
+    decode_record,
+    update_record,
+)
+from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
+from qshard.storage.etcd.old_ledger import LedgerCopy, OldLedger
+from qshard.storage.etcd.voters import Voters
+from qshard.storage.ledger import UnavailableError
+from qshard.wire.cluster_file import ClusterFile
+
+
+class ShortfallError(QshardError):
+    """Confirmed steps may be in a folder that is missing, or that cannot be read."""
+
+
+def name_key(generation: str) -> bytes:
+    """The key that only this generation's etcd has. Its members write it."""
+    return RECORD_KEY + f"/{generation}".encode()
+
+
+class FolderImport:
+    """One attempt of coordinator `index` to import into `generation`. `close` cuts it short."""
+
+    def __init__(
+        self, cluster: ClusterFile, index: int, generation: str, say: Callable[[str], object]
+    ) -> None:
+        self._cluster, self._index, self._generation, self._say = cluster, index, generation, say
+        self._client = GatedClient(cluster, name_key(generation))
+        self._ledger = EtcdLedger(self._client, OWN_PREFIX, voters=Voters(cluster))
+        self._record = GenerationRecord(generation, owner=secrets.token_hex(4))
+        self._is_first = True
+
+    def close(self) -> None:
+        self._ledger.close()
+
+    def found(self, folders: Sequence[Folder], has_word: bool) -> None:
+        """Import all folders, and then let the generation serve.
+
+        Only an operator's word lets it go on past a `ShortfallError`.
+        """
+        for group in sources.uncovered(folders, self._record):
+            if not sources.uncovered(group, self._record):
+                continue
+            with ExitStack() as stack:
+                old, shortfall = self._open(group, stack)
+                if old and not shortfall and _has_served(group, old):
+                    shortfall = self._lack_of_majority(group, folders)
+                if shortfall and not has_word:
+                    raise ShortfallError(shortfall)
+                if shortfall:
+                    self._say(f"goes on as it was told, though {shortfall}")
+                if old:
+                    self._import(group, old, partial(found_ledger, self._client))
+        fault_point("generation.recording")
+        update_record(self._client, lambda stored: stored or self._record)
+
+    def add(self, group: Sequence[Folder], record: GenerationRecord) -> None:
+        """Import one generation's folders while the ledger serves, as far as they can be read."""
+
+        def merged(stored: GenerationRecord | None) -> GenerationRecord:
+            base = (stored or record).extended(self._record.imported)
+            incomplete = dict.fromkeys((*base.incomplete, *self._record.incomplete))
+            return replace(base, incomplete=tuple(incomplete))
+
+        with ExitStack() as stack:
+            old, shortfall = self._open(group, stack)
+            if old and not record.covers(group[0].generation, old.position):
+                self._import(group, old, partial(import_ledger, self._ledger))
+                fault_point("generation.recording")
+                update_record(self._client, merged)
+        if shortfall:
+            raise ShortfallError(shortfall)
+
+    def _open(self, group: Sequence[Folder], stack: ExitStack) -> tuple[OldLedger | None, str]:
+        """The copies that can be read, and why they fall short of the longest log, if they do."""
+        errors = []
+
+        def try_to_open(folder: Folder) -> LedgerCopy | None:
+            try:
+                if folder.holder == self._index:
+                    return open_copy(Path(folder.path), stack, self._cluster.timeouts)
+                return open_remote_copy(self._cluster, folder, stack)
+            except QshardError as error:
+                errors.append(f" ({error})")
+                return None
+
+        nearest_first = sorted(group, key=lambda folder: folder.holder != self._index)
+        with ThreadPoolExecutor(len(group)) as readers:
+            copies = list(filter(None, readers.map(try_to_open, nearest_first)))
+        members = len(group[0].members or self._cluster.coordinators)
+        old, longest = OldLedger(copies, members) if copies else None, sources.furthest(group)
+        if old and old.disputed:
+            names = " and ".join(map(self._name, group))
+            return old, f"the databases in {names} differ, and nothing shows which is right"
+        if old and old.position >= longest.position:
+            return old, ""
+        return old, f"{self._name(longest)} cannot be read to its end{''.join(errors[:1])}"
+
+    def _lack_of_majority(self, group: Sequence[Folder], folders: Sequence[Folder]) -> str:
+        if sources.has_majority(group, folders, peer_urls(self._cluster)):
+            return ""
+        held = (
+            self._name(folder) + ", whose log is damaged" * folder.is_damaged for folder in group
+        )
+        return f"too few members have their files, of which there are only {' and '.join(held)}"
+
+    def _import(
+        self, group: Sequence[Folder], old: OldLedger, run: Callable[[OldLedger], ImportReport]
+    ) -> None:
+        name, theirs = group[0].generation, _record_in(group, old)
+        if _has_served(group, old):
+            self._say(f"imports {', '.join(map(self._name, group))}")
+            report = run(old)
+            for notice in report.notices:
+                self._say(f"reports that {notice}")
+            if report.unread or old.disputed:
+                self._record = replace(self._record, incomplete=(*self._record.incomplete, name))
+            if self._is_first and 2 * sum(folder.is_original for folder in group) > len(group):
+                owner, has_mark = theirs.owner or self._record.owner, theirs.has_former_mark
+                self._record = replace(self._record, owner=owner, has_former_mark=has_mark)
+            self._is_first = False
+        self._record = self._record.extended(theirs.imported | {name: old.position})
+
+    def _name(self, folder: Folder) -> str:
+        return f"{folder.path} on {self._cluster.coordinators[folder.holder].host}"
+
+
+def _has_served(group: Sequence[Folder], old: OldLedger) -> bool:
+    """False for a generation that ended during its first import, and so holds nothing new."""
+    return any(folder.has_served for folder in group) or old.get(RECORD_KEY) is not None
+
+
+def _record_in(group: Sequence[Folder], old: OldLedger) -> GenerationRecord:
+    """What the old generation had imported. If that cannot be read, it counts as nothing."""
+    longest = sources.furthest(group)
+    if not longest.keeps_record:
+        reached = {name: min(end, old.position) for name, end in longest.imported.items()}
+        return GenerationRecord(longest.generation, reached, has_former_mark=True)
+    with suppress(UnavailableError):
+        return decode_record(old.get(RECORD_KEY) or b"")
+    return GenerationRecord(longest.generation)

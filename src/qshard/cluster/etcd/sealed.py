@@ -1,0 +1,128 @@
+"""A node's sealed folders: files of other generations, kept until its own member has imported them.
+
+A folder is sealed by a rename, and no etcd runs on it again.
+"""
+
+import os
+import secrets
+import threading
+from pathlib import Path
+
+import xxhash
+from msgspec.structs import replace
+
+from qshard.cluster.etcd.database import lone_member
+from qshard.cluster.etcd.labels import Seat
+from qshard.cluster.etcd.member_disk import IN_USE, SEALED, MemberDisk
+from qshard.cluster.etcd.sources import Folder, uncovered
+from qshard.faults import fault_point
+from qshard.storage.disk import sync_folder
+from qshard.storage.etcd.generation_record import FORMER_LEDGER, GenerationRecord
+
+
+def held_folders(member_folder: Path) -> list[Path]:
+    """The files in use, if there are any, and the sealed ones."""
+    return [*member_folder.glob(IN_USE), *sorted(member_folder.glob(f"{SEALED}*"))]
+
+
+def describe(disk: MemberDisk, is_at_rest: bool = True) -> Folder:
+    """Read a member's log and labels. Damage is looked for only in files that are at rest."""
+    position, generation, record = disk.position(), disk.generation, disk.record
+    seat = disk.seat or _seat_of_early_release(disk)
+    is_damaged = is_at_rest and (disk.applied_index() > position[1] or disk.log.is_broken())
+    folder = Folder(
+        str(disk.data),
+        generation.token,
+        position,
+        number=generation.number,
+        ledger=generation.ledger,
+        address=seat.address,
+        members=generation.addresses or seat.voters,
+        imported=record.imported if record else {},
+        has_served=record is not None,
+        is_damaged=is_damaged,
+        is_original=disk.is_original(),
+    )
+    if generation.addresses:
+        return folder
+
+    # Up to 0.3.0, the files of a restored member went on under the same label with other members.
+    def name_of(token: str) -> str:
+        words = generation.ledger, token, *sorted(seat.voters)
+        return xxhash.xxh3_64_hexdigest(" ".join(words).encode())
+
+    token, past = generation.token, list(generation.past)
+    while past and position <= past[-1][1]:  # Nothing was written in the one that it entered.
+        token, _ = past.pop()
+    imported = {name_of(earlier): end for earlier, end in past}
+    imported[FORMER_LEDGER + generation.ledger] = position
+    return replace(
+        folder, generation=name_of(token), imported=imported, has_served=True, keeps_record=False
+    )
+
+
+def _seat_of_early_release(disk: MemberDisk) -> Seat:
+    lone = lone_member(disk.database)
+    return Seat("".join(lone), lone)
+
+
+class SealedFolders:
+    """The sealed folders in one member's folder, for any number of threads."""
+
+    def __init__(self, member_folder: Path) -> None:
+        self._folder = member_folder
+        self._described: dict[Path, Folder] = {}
+        self._lock = threading.RLock()
+        """A listing must not miss a folder that is being renamed."""
+
+    def beside(self, disk: MemberDisk) -> list[Folder]:
+        """The sealed folders, after the files in use unless those are blank."""
+        with self._lock:
+            in_use = [] if disk.is_blank() else [describe(disk, is_at_rest=False)]
+            return in_use + self.listed()
+
+    def listed(self) -> list[Folder]:
+        with self._lock:
+            return list(map(self._describe, sorted(self._folder.glob(f"{SEALED}*"))))
+
+    def seal(self, disk: MemberDisk) -> None:
+        """Seal the files in use. Blank ones are removed."""
+        with self._lock:
+            if disk.is_blank():
+                disk.set_aside()
+                return
+            for reserve in disk.data.glob("member/wal/*.tmp"):
+                reserve.unlink()
+            disk.move_to(self._folder / (SEALED + secrets.token_hex(4)))
+        fault_point("generation.sealed")
+
+    def make_room(self, disk: MemberDisk, record: GenerationRecord, is_spare: bool) -> Path | None:
+        """Seal the files in use, or set them aside if the quorum that has `record` covers them."""
+        with self._lock:
+            if not uncovered([describe(disk, is_at_rest=False)], record):
+                return disk.set_aside(is_spare)
+            self.seal(disk)
+            return None
+
+    def covered(self, disk: MemberDisk, record: GenerationRecord) -> list[Folder]:
+        """The sealed folders of which the files in use hold everything."""
+        own = disk.position()
+        return [old for old in self.listed() if record.covers(old.generation, old.position, own)]
+
+    def give_up(self, folder: Folder, disk: MemberDisk, is_kept: bool) -> Path | None:
+        """Remove a folder that `disk` covers, or supersede it and return its new place."""
+        for segment in disk.data.glob("member/wal/*.wal"):  # etcd may apply before it syncs.
+            with segment.open("rb") as file:
+                os.fdatasync(file.fileno())
+        sync_folder(disk.data / "member")
+        fault_point("generation.dropping")
+        with self._lock:
+            self._described.pop(path := Path(folder.path), None)
+            return MemberDisk(self._folder, path.name).set_aside(is_spare=not is_kept)
+
+    def _describe(self, path: Path) -> Folder:
+        if not (folder := self._described.get(path)):
+            folder = describe(disk := MemberDisk(self._folder, path.name))
+            if not disk.log.read_error:  # That may pass.
+                self._described[path] = folder
+        return folder
