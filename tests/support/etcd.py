@@ -81,6 +81,12 @@ def await_news(cluster, pattern, since=0):
     eventually(lambda: any(re.search(pattern, line) for line in cluster.news[since:]))
 
 
+def await_no_old_folders(cluster):
+    """Wait until every member's sealed folders are imported and given up."""
+    folders = [cluster.folders[index] for index in cluster.everyone]
+    eventually(lambda: not any(any(folder.glob("sealed.*")) for folder in folders))
+
+
 class EtcdCluster:
     """Supervised members in this process. Stopping one kills its etcd."""
 

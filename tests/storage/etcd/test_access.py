@@ -17,6 +17,7 @@ from qshard.errors import InputError, RefusedError
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.access import peer_urls, url
 from qshard.storage.etcd.client import RejectedError
+from qshard.storage.etcd.ledger import OWN_PREFIX, keys_under
 from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError
 from qshard.wire.certificates import authority_pem, holder_pem
 from qshard.wire.cluster_file import SiteEtcd, Timeouts
@@ -86,7 +87,7 @@ def test_old_entries_leave_no_keys_and_their_space_comes_back(tmp_path):
             log.append(number, os.urandom(600_000 if number < 20 else 10))
         log.put("filler", os.urandom(10_000_000))
         log.discard("filler")
-        keys = cluster.client.call("kv/range", {"key": b"/", "range_end": b"0", "count_only": True})
+        keys = cluster.client.call("kv/range", keys_under(OWN_PREFIX) | {"count_only": True})
         assert int(keys["count"]) == KEPT_ENTRIES + 1
         numbers = iter(range(130, 10**6))
         eventually(lambda: log.append(next(numbers), b"") and status("dbSizeInUse") < 1 << 20)

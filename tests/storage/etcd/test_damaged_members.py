@@ -20,7 +20,6 @@ from qshard.cluster.etcd import launch, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.audit import AuditResult, _judge, audit
 from qshard.cluster.etcd.auditor import Auditor
-from qshard.cluster.etcd.disk_status import status_of
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.offline_copy import serve_copies
@@ -34,6 +33,7 @@ from qshard.storage.view import RunView
 from tests.support.etcd import (
     EtcdCluster,
     await_news,
+    await_no_old_folders,
     commit_steps,
     eventually,
     saved_steps,
@@ -79,6 +79,14 @@ def flip_counter(folder):
     assert ends
     for end in ends:
         overwrite(path, end - 1, lambda old: bytes([old[0] ^ 2]))
+
+
+def restart_damaged(cluster, index):
+    """Its node lives on, so that no new generation mends the damage."""
+    os.kill(pid := cluster.members[index].pid, signal.SIGSTOP)
+    flip_counter(cluster.folders[index])
+    os.kill(pid, signal.SIGKILL)
+    eventually(lambda: cluster.members[index].pid not in (None, pid))
 
 
 def await_applied(cluster, *indices):
@@ -162,7 +170,9 @@ def run_trials(folder, size, seed, faults):
 
             def is_whole(since=since):
                 nonlocal words
-                if any("longest log cannot start" in line for line in cluster.news[since:][-size:]):
+                if any(
+                    "cannot be read to its end" in line for line in cluster.news[since:][-size:]
+                ):
                     words += not (word := cluster.folders[0] / SOLE_SURVIVOR_FILE).exists()
                     word.touch()
                 return are_alike(cluster)
@@ -202,10 +212,10 @@ def test_a_member_whose_database_is_outvoted_joins_afresh_but_not_beside_a_tie(t
         assert saved_steps(cluster) == 12 and (cluster.folders[0] / "superseded").exists()
 
         await_applied(cluster, 0, 1, 2)
-        cluster.stop(0, 1, 2)
-        flip_counter(cluster.folders[0])
+        cluster.stop(1)
         shutil.rmtree(cluster.folders[1])
-        cluster.start(0, 1, 2)
+        restart_damaged(cluster, 0)
+        cluster.start(1)
         await_news(cluster, r"1 waits to join: the databases of members \[0, 2\] differ")
         cluster.stop(0)
         shutil.rmtree(cluster.folders[0])
@@ -267,15 +277,16 @@ def damaged_leader_and_laggard(folder, monkeypatch, laggard):
                 os.kill(cluster.members[index].pid, signal.SIGKILL)
         commit_steps(cluster, 60)
         await_applied(cluster, 0, 1)
-        cluster.stop(0, 1)
         # A snapshot that fell due after the restart would leave 1 far behind too.
         monkeypatch.setitem(launch._SETTINGS, "snapshot-count", 10**5)
-        flip_counter(cluster.folders[0])
+        os.kill(sound := cluster.members[1].pid, signal.SIGSTOP)
+        restart_damaged(cluster, 0)
         if laggard == "stopped":
             cluster.start(2)
         else:
             os.kill(paused, signal.SIGCONT)
-        cluster.start(0, 1)
+            eventually(MemberDisk(cluster.folders[2]).unchecked_copy)
+        os.kill(sound, signal.SIGCONT)
         yield cluster
 
 
@@ -308,20 +319,6 @@ def test_a_database_that_was_just_copied_makes_no_majority_with_its_source(tmp_p
             Majority(cluster.client, voters).call("kv/range", counters)
 
 
-def spend_a_word_on_the_copy(cluster, monkeypatch):
-    """Members 1 and 2 make a quorum on it, and only then compare their databases."""
-
-    async def look_once_it_is_spent(*arguments):
-        return "" if word.exists() else await look(*arguments)
-
-    word, look, since = cluster.folders[1] / SOLE_SURVIVOR_FILE, Auditor._look, len(cluster.news)
-    word.touch()
-    with monkeypatch.context() as patch:
-        patch.setattr(Auditor, "_look", look_once_it_is_spent)
-        cluster.start(1, 2)
-        await_news(cluster, "2 is stopped, since it has copied", since)
-
-
 @pytest.mark.parametrize(
     ("was_compared", "has_early_word"), [(True, False), (False, False), (False, True)]
 )
@@ -342,12 +339,10 @@ def test_a_copy_of_a_damaged_database_misleads_neither_offline_reading_nor_the_r
             assert "too few agree" in offline.doubt
         shutil.rmtree(cluster.folders[0])
         if has_early_word:
-            spend_a_word_on_the_copy(cluster, monkeypatch)
-        since = len(cluster.news)
+            (cluster.folders[2] / SOLE_SURVIVOR_FILE).touch()
+            cluster.start(1, 2)
+            assert saved_steps(cluster) == 62
         cluster.start(*(index for index in cluster.everyone if index not in cluster.members))
-        # With all three heard. An earlier word could be spent on a quorum of 1 and the copy.
-        await_news(cluster, r"0 waits: too few members with data answer\. To go on", since)
-        (cluster.folders[1] / SOLE_SURVIVOR_FILE).touch()
         eventually(lambda: are_alike(cluster))
         assert saved_steps(cluster) == 62
 
@@ -358,8 +353,8 @@ def test_a_sound_database_is_not_given_up_for_a_damaged_one_and_its_copy(tmp_pat
     def write_past_a_snapshot(*indices):
         def have_one():
             cluster.client.call("kv/put", {"key": b"/filler"})
-            found = (status_of(MemberDisk(cluster.folders[i]), "", False) for i in indices)
-            return all(each.snapshot > before for each in found)
+            disks = (MemberDisk(cluster.folders[index]) for index in indices)
+            return all(disk.position() and disk.log.snapshot[1] > before for disk in disks)
 
         _, before = MemberDisk(cluster.folders[0]).position()
         eventually(have_one)
@@ -437,15 +432,14 @@ def test_a_lone_member_with_a_damaged_log_names_a_way_out_that_works(tmp_path):
         with log_file(folder).open("rb") as file:
             overwrite(log_file(folder), file.read(1 << 20).index(b"flip a"), lambda _: b"g")
         cluster.start(0)
-        await_news(cluster, "export the runs with --offline")
-        assert not any(SOLE_SURVIVOR_FILE in line for line in cluster.news)
+        await_news(cluster, "whose log is damaged.* or restore a backup")
     with ExitStack() as stack:
         served = serve_copies(cluster.file, stack)
         ledger = stack.enter_context(closing(open_ledger(served.copies[0].cluster)))
         assert RunView(ledger.run_log("run")).step == 4 and "log is damaged" in served.doubt
 
 
-def test_a_damaged_log_on_which_etcd_keeps_failing_is_copied_once(tmp_path):
+def test_a_damaged_log_and_a_lost_disk_need_a_word_and_the_damaged_files_are_kept(tmp_path):
     with EtcdCluster(tmp_path, regroup_s=1, ledger_s=90) as cluster:
         commit_steps(cluster, 4)
         await_applied(cluster, 0, 1, 2)
@@ -454,8 +448,41 @@ def test_a_damaged_log_on_which_etcd_keeps_failing_is_copied_once(tmp_path):
         with (path := log_file(cluster.folders[2])).open("rb") as file:
             overwrite(path, file.read(1 << 20).index(b"/qshard/runs/"), lambda _: b".")
         cluster.start(0, 1, 2)
-        eventually(lambda: sum("2 has a damaged log" in line for line in cluster.news) > 2)
-        assert [kept.name for kept in cluster.folders[2].glob("superseded*")] == ["superseded"]
+        await_news(cluster, "too few members have their files.*member2.* whose log is damaged")
+        (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
+        assert saved_steps(cluster) == 4
+        await_no_old_folders(cluster)
+        assert [*tmp_path.glob("*/superseded*")] == [cluster.folders[2] / "superseded"]
+
+
+def test_a_cold_start_mends_a_damaged_database_from_the_only_other(tmp_path):
+    with EtcdCluster(tmp_path, regroup_s=600, ledger_s=90) as cluster:
+        commit_steps(cluster, 12)
+        await_applied(cluster, 0, 1, 2)
+        cluster.stop(0, 1, 2)
+        flip_counter(cluster.folders[0])
+        shutil.rmtree(cluster.folders[1])
+        cluster.start(0, 1, 2)
+        commit_steps(cluster, 1)
+        assert saved_steps(cluster) == 13
+
+
+@pytest.mark.parametrize("lost", [["wal"], ["wal", "snap"]])
+def test_a_lone_member_whose_files_are_unreadable_founds_no_empty_ledger(tmp_path, lost):
+    with EtcdCluster(tmp_path, size=1, ledger_s=90) as cluster:
+        commit_steps(cluster, 4)
+        await_applied(cluster, 0)
+        cluster.stop(0)
+        for part in lost:
+            for path in cluster.folders[0].glob(f"data/member/{part}/*"):
+                path.write_bytes(b"\xff" * 3 * BLOCK)
+        cluster.start(0)
+        await_news(cluster, "0 waits: .*To go on with what can be read")
+        (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
+        if "snap" in lost:
+            await_news(cluster, "0 keeps an old folder that it could not import")
+        else:
+            assert saved_steps(cluster) == 4
 
 
 def test_a_log_with_records_beyond_a_bad_block_makes_no_majority(tmp_path):
@@ -507,7 +534,7 @@ def test_the_checksum_is_crc_32c():
 def test_no_flipped_bit_changes_what_a_witness_or_a_label_says(tmp_path):
     seen, record = witness.Testimony((5, 100), "0123456789abcdef"), tmp_path / "position"
     witness.remember(record, seen)
-    disk, entered = MemberDisk(tmp_path), Generation(ledger="a1").successor("b2", (5, 100), 1)
+    disk, entered = MemberDisk(tmp_path), Generation(1, "b2", ledger="a1", addresses=("c3",))
     disk.enter_generation(entered)
     assert witness.recall(record) == seen
     label = disk.data / "generation"
@@ -520,4 +547,4 @@ def test_no_flipped_bit_changes_what_a_witness_or_a_label_says(tmp_path):
             path.write_bytes((int.from_bytes(intact) ^ 1 << bit).to_bytes(len(intact)))
             assert read() == expected
     label.with_suffix(".copy").write_bytes(b"")
-    assert not entered.continues(disk.generation, (2, 5)) and disk.generation != Generation()
+    assert disk.generation.ledger not in (entered.ledger, Generation().ledger)

@@ -10,28 +10,39 @@ from typing import NamedTuple
 
 import pytest
 
-from qshard.cluster.etcd import rejoin
+from qshard.cluster.etcd import rejoin, sources
 from qshard.cluster.etcd.generation import Generation
+from qshard.cluster.etcd.member_status import MemberStatus, folders_of
 from qshard.cluster.etcd.rejoin import MemberAction, Quorum
-from qshard.cluster.etcd.reports import MemberStatus
+from qshard.storage.etcd.generation_record import GenerationRecord
 
 EVERYONE = 0, 1, 2
-FIRST_ENTRY = 2, "", 0
-"""An entry is its term, its generation's token and its leader."""
+ADDRESSES = "a", "b", "c"
+
+
+class Files(NamedTuple):
+    generation: Generation = Generation()
+    position: tuple = (0, 0)
+    term: int = 1
+    steps: frozenset = frozenset()
+    imported: tuple | None = None
+    """The record's items, once the first import is complete."""
+
+
+FIRST = Files(Generation(token="first"), (2, 1), 2, frozenset(["first step"]), ())
 
 
 class Member(NamedTuple):
-    log: tuple = (FIRST_ENTRY,)
-    term: int = 2
-    generation: Generation = Generation()
+    files: Files = FIRST
+    sealed: tuple = ()
     running: bool = False
     serving: bool = False
-    proposal: Generation | None = None
+    ticket: int = 2
+    """How many proposals were left when it was drawn."""
+    proposal: object = None
+    draft: Files | None = None
+    """What it has read as a founder, and is about to write."""
     word: bool = False
-
-    @property
-    def position(self):
-        return (self.log[-1][0], len(self.log)) if self.log else (0, 0)
 
 
 class World(NamedTuple):
@@ -41,143 +52,169 @@ class World(NamedTuple):
     disk_faults: int
     proposals: int = 2
     members: tuple = (Member(),) * 3
-    confirmed: frozenset = frozenset([FIRST_ENTRY])
-    excused: frozenset = frozenset()
-    """Held only by members that were missing when an operator's word was obeyed."""
+    confirmed: frozenset = FIRST.steps
+    was_told: bool = False
 
     def change(self, index, **fields):
         members = list(self.members)
         if fields.get("running") is False and members[index].serving:
-            members = [one._replace(serving=False) for one in members]
+            members = [member._replace(serving=False) for member in members]
         members[index] = members[index]._replace(**fields)
         return self._replace(members=tuple(members))
 
+    def stop(self, index):
+        return self.change(index, running=False, ticket=self.proposals)
+
     def crash(self, index):
-        return self.change(index, running=False, proposal=None)._replace(crashes=self.crashes - 1)
+        crashed = self.stop(index).change(index, proposal=None, draft=None)
+        return crashed._replace(crashes=self.crashes - 1)
+
+
+def folder_of(index, files, is_sealed=True):
+    """The files stand in for their own path."""
+    generation, imported = files.generation, files.imported
+    described = generation.token, files.position, generation.number, "", ADDRESSES[index], ADDRESSES
+    return sources.Folder(files, *described, dict(imported or ()), is_sealed, imported is not None)
 
 
 @cache
-def status_of(one):
+def status_of(index, member):
+    files = member.files
+    in_use = [folder_of(index, files, is_sealed=False)] if files.position[1] else []
     return MemberStatus(
-        "own" if one.log else "useless",
-        one.position,
-        one.running,
-        one.generation,
-        sole_survivor=one.word,
-        proposal=one.proposal,
+        member.running,
+        files.generation,
+        files.position,
+        has_served=files.imported is not None,
+        is_intact=bool(in_use),
+        folders=(*in_use, *(folder_of(index, sealed) for sealed in member.sealed)),
+        addresses=ADDRESSES,
+        sole_survivor=member.word,
+        ticket=f"{index}.{member.ticket}",
+        proposal=member.proposal,
     )
 
 
-@cache
-def consider(me, heard, patient):
-    """What a supervisor does, in which generation, and what it would propose."""
-    statuses = {index: status_of(one) for index, one in heard}
-    serving = [one for index, one in heard if one.serving and index != me]
-    quorum = Quorum(EVERYONE, len(serving), serving[0].generation) if serving else None
-    generation = rejoin.generation_to_run(statuses, quorum)
-    if statuses[me].running:
-        return rejoin.is_outdated(me, statuses, quorum), generation, None
-    action = rejoin.decide(me, statuses, 3, quorum, patient)
-    proposes = action is MemberAction.PROPOSE
-    return action, generation, rejoin.next_generation(statuses, f"by {me}") if proposes else None
+def record_of(files):
+    return GenerationRecord(files.generation.token, dict(files.imported or ()))
 
 
-def supervise(world, me, others, patient):
+def with_imports(files, folders, needs_majority=False):
+    """None if the import has to wait."""
+    record, steps = record_of(files), files.steps
+    for group in sources.uncovered(folders, record):
+        if not sources.uncovered(group, record):
+            continue
+        old = sources.furthest(group)
+        if (
+            old.has_served
+            and needs_majority
+            and not sources.has_majority(group, folders, ADDRESSES)
+        ):
+            return None
+        record = record.extended(old.imported | {old.generation: old.position})
+        steps |= old.path.steps
+    return files._replace(steps=steps, imported=tuple(sorted(record.imported.items())))
+
+
+def supervise(world, me, others):
     """The states that follow from one look at `others`. The last is that without a crash."""
-    heard = tuple((index, world.members[index]) for index in sorted([me, *others]))
-    action, generation, proposal = consider(me, heard, patient)
+    statuses = {index: status_of(index, world.members[index]) for index in sorted([me, *others])}
+    mine, serving = world.members[me], tuple(m for m in others if world.members[m].serving)
+    quorum = Quorum(statuses[serving[0]].generation, ADDRESSES, serving) if serving else None
+    generation = rejoin.generation_to_run(statuses, 3, quorum)
+    if mine.proposal and (quorum or rejoin.standing_proposal(statuses, 3) != mine.proposal):
+        yield world.change(me, proposal=None, draft=None)
+    elif not mine.running:
+        action = rejoin.decide(me, statuses, 3, quorum, is_patient=False)
+        yield from act(world, me, action, statuses, generation)
+    elif not mine.serving and generation not in (None, mine.files.generation):
+        yield world.stop(me)
+    elif mine.proposal and not rejoin.obstacle_to_founding(statuses, 3):
+        sealed = [folder for folder in folders_of(statuses) if folder.is_sealed]
+        if rejoin.have_all_followed(statuses, mine.proposal):
+            draft = with_imports(Files(generation), sealed, not rejoin.has_word(statuses))
+            yield world.change(me, draft=draft)
+
+
+def act(world, me, action, statuses, generation):
     mine = world.members[me]
-    if mine.running:
-        if not mine.serving and mine.log and action:
-            yield world.change(me, running=False)
-    elif proposal:
-        if world.proposals:
-            proposal = Generation(
-                proposal.number, str(world.proposals), proposal.past, proposal.past_numbers
-            )
-            yield world.change(me, proposal=proposal)._replace(proposals=world.proposals - 1)
-    elif action in (MemberAction.RESTART, MemberAction.REVIVE, MemberAction.REPLACE):
-        if any(one.word for _, one in heard):
-            held = {entry for _, one in heard for entry in one.log}
-            world = world._replace(excused=world.excused | (world.confirmed - held))
-        writes = [{"generation": generation}]
-        if action is not MemberAction.RESTART:
-            writes.insert(0, {"log": (), "term": 0, "generation": Generation()})
-        for write in writes:
+    if action is MemberAction.PROPOSE and world.proposals:
+        proposal = rejoin.new_proposal(statuses, ADDRESSES, str(world.proposals))
+        yield world.change(me, proposal=proposal)._replace(proposals=world.proposals - 1)
+    if action in (MemberAction.FOUND, MemberAction.REPLACE):
+        sealed = (*mine.sealed, mine.files) if mine.files.position[1] else mine.sealed
+        for write in {"sealed": sealed, "files": Files()}, {"files": Files(generation)}:
             world = world.change(me, **write)
             if world.crashes:
                 yield world.crash(me)
+    if action in (MemberAction.FOUND, MemberAction.REPLACE, MemberAction.RESTART):
         yield world.change(me, running=True)
 
 
 def elect(world, leader, voter):
-    """The leader's first entry is written by it alone, and then committed."""
-    a, b = world.members[leader], world.members[voter]
-    is_linked = a.running and b.running and a.generation.name == b.generation.name
-    if not (is_linked and a.log and a.position >= b.position):
+    """The leader alone writes any import and a step, and then they are committed."""
+    first, second = world.members[leader], world.members[voter]
+    files, generation = first.files, first.files.generation
+    if not (first.running and second.running and second.files.generation == generation):
         return
-    term = max(a.term, b.term) + 1
-    log = (*a.log, (term, a.generation.token, leader))
-    idle = tuple(one._replace(serving=False) for one in world.members)
+    drafts = [member.draft for member in world.members if member.draft]
+    known = [one for one in (files, *drafts) if one.generation == generation and one.steps]
+    if files.position < second.files.position or not known:
+        return
+    late = [folder_of(leader, sealed) for sealed in first.sealed if first.serving]
+    term, written = max(files.term, second.files.term) + 1, with_imports(known[0], late)
+    steps = written.steps | {(generation.token, term)}
+    written = written._replace(position=(term, files.position[1] + 1), term=term, steps=steps)
+    idle = tuple(member._replace(serving=False) for member in world.members)
     world = world._replace(elections=world.elections - 1, members=idle)
-    yield (world := world.change(leader, log=log, term=term).change(voter, term=term))
-    assert world.confirmed - world.excused <= set(log), f"a confirmed entry is lost: {world}"
-    # Raft takes entries with the same term and index for the same, and all before them too.
-    alike = max(
-        (n + 1 for n, (x, y) in enumerate(zip(log, b.log, strict=False)) if x[0] == y[0]), default=0
+    world = world.change(leader, files=written).change(
+        voter, files=second.files._replace(term=term)
     )
-    assert b.log[:alike] == log[:alike], f"the logs have diverged: {world}"
+    yield world
+    assert world.was_told or world.confirmed <= steps, f"a confirmed step is hidden: {world}"
     for index in leader, voter:
-        world = world.change(index, log=log, serving=True, proposal=None, word=False)
-    yield world._replace(confirmed=frozenset(log), excused=frozenset())
+        old = [folder_of(index, sealed) for sealed in world.members[index].sealed]
+        groups = sources.uncovered(old, record_of(written))
+        kept = tuple(folder.path for group in groups for folder in group)
+        world = world.change(index, files=written, sealed=kept, serving=True)
+        world = world.change(index, proposal=None, draft=None, word=False)
+    yield world._replace(confirmed=world.confirmed | steps)
 
 
 def successors(world):
     for me, mine in enumerate(world.members):
         rest = [index for index in EVERYONE if index != me]
         for others in (*combinations(rest, 1), rest):
-            for patient in True, False:
-                yield from supervise(world, me, others, patient)
+            yield from supervise(world, me, others)
         if world.crashes and (mine.running or mine.proposal):
             yield world.crash(me)
         if world.words and not mine.serving:
-            yield world.change(me, word=True)._replace(words=world.words - 1)
-        if world.disk_faults and not mine.running:
-            faulty = world._replace(disk_faults=world.disk_faults - 1)
-            yield faulty.change(me, log=(FIRST_ENTRY,), term=2, generation=Generation())
-            yield faulty.change(me, log=(), term=0, generation=Generation())
+            yield world.change(me, word=True)._replace(words=world.words - 1, was_told=True)
+        if world.disk_faults and not (mine.running or mine.proposal):
+            faulty = world._replace(disk_faults=world.disk_faults - 1).stop(me)
+            yield from (faulty.change(me, files=files, sealed=()) for files in (FIRST, Files()))
     for leader, voter in permutations(EVERYONE, 2) if world.elections else ():
         yield from elect(world, leader, voter)
 
 
 @cache
-def assert_recovers(disks, confirmed, excused):
-    """After a power cut all return, and need no operator unless one was obeyed before."""
-    world = World(0, 1, 0, 0, -1, disks, confirmed, excused)
-    for _ in range(4):
-        for me in EVERYONE:
-            rest = [index for index in EVERYONE if index != me]
-            world = [world, *supervise(world, me, rest, True)][-1]
-    outcomes = [each for pair in permutations(EVERYONE, 2) for each in elect(world, *pair)]
-    logs = [one.log for one in disks if one.log]
-    written = [log for log in logs if any(token for _, token, _ in log)]
-    # A generation that was written in supersedes the logs that went another way.
-    kept = [
-        log
-        for log in logs
-        if all(log == new[: len(log)] or new == log[: len(new)] for new in written)
-    ]
-    assert outcomes or len(kept) < 2, f"no quorum starts from {disks}"
+def assert_recovers(disks, confirmed, may_need_word):
+    """After a power cut all return, and every confirmed step is served."""
+    world = World(0, 1, 0, 0, -1, disks, confirmed).change(0, word=may_need_word)
+    for me in EVERYONE * 4:
+        world = [world, *supervise(world, me, [index for index in EVERYONE if index != me])][-1]
+    assert list(elect(world, 0, 1)), f"no quorum starts from {disks}"
 
 
 def explore(start):
-    consider.cache_clear()
     assert_recovers.cache_clear()
     seen, waiting = {start}, [start]
     while waiting:
         world = waiting.pop()
-        disks = tuple(Member(*one[:3]) for one in world.members)
-        assert_recovers(disks, world.confirmed, world.excused)
+        disks = tuple(Member(member.files, member.sealed) for member in world.members)
+        has_lost_a_disk = world.disk_faults < start.disk_faults
+        assert_recovers(disks, world.confirmed, world.was_told and has_lost_a_disk)
         for following in successors(world):
             if following not in seen:
                 seen.add(following)
@@ -188,9 +225,9 @@ def explore(start):
 @pytest.mark.parametrize(
     "budget",
     [
-        pytest.param(World(crashes=2, elections=2, words=0, disk_faults=1), id="old or empty disk"),
-        pytest.param(World(1, 1, words=1, disk_faults=0, proposals=1), id="word"),
-        pytest.param(World(1, 1, 1, 0), id="two proposals", marks=pytest.mark.slow),
+        pytest.param(World(2, 2, words=0, disk_faults=1, proposals=1), id="old or empty disk"),
+        pytest.param(World(crashes=1, elections=1, words=1, disk_faults=0), id="word"),
+        pytest.param(World(2, 2, 0, 1), id="disk and two proposals", marks=pytest.mark.slow),
         pytest.param(World(1, 2, 1, 0, 1), id="word and two terms", marks=pytest.mark.slow),
         pytest.param(World(1, 1, 1, 1, 1), id="word and disk", marks=pytest.mark.slow),
     ],
@@ -200,11 +237,16 @@ def test_no_order_of_decisions_and_crashes_loses_a_confirmed_entry(budget):
     assert count > 1000
 
 
-def test_the_search_fails_if_a_proposal_counts_as_history(monkeypatch):
-    def any_proposal(statuses):
-        return next((one.proposal for one in statuses.values() if one.proposal), None)
-
-    monkeypatch.setattr(Generation, "author_of", lambda self, position: self)
-    monkeypatch.setattr(rejoin, "_open_proposal", any_proposal)
-    with pytest.raises(AssertionError, match="no quorum starts"):
-        explore(World(1, 1, words=1, disk_faults=0, proposals=1))
+def test_the_search_fails_if_a_majority_may_found_a_generation(monkeypatch):
+    monkeypatch.setattr(rejoin, "obstacle_to_founding", lambda *_: None)
+    with pytest.raises(AssertionError, match="a confirmed step is hidden"):
+        explore(
+            World(
+                crashes=1,
+                elections=2,
+                words=0,
+                disk_faults=1,
+                proposals=1,
+                members=(Member(running=True),) * 3,
+            )
+        )

@@ -1,31 +1,27 @@
 """Real members whose files belong to another ledger, seat or cluster file."""
 
-import asyncio
 import shutil
 import socket
 from base64 import b64decode
 from contextlib import ExitStack, closing
+from threading import Event
 
 import pytest
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.sharing import SharingProof, UnsharedLedgerError
-from qshard.cluster.coordinator.witnesses import SupervisorLinks
-from qshard.cluster.etcd import maintenance, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
-from qshard.cluster.etcd.maintenance import replace_member, up_to_date_members
+from qshard.cluster.etcd.maintenance import up_to_date_members
 from qshard.cluster.etcd.member import EtcdMember
 from qshard.cluster.etcd.member_disk import MemberDisk
-from qshard.cluster.etcd.member_status import ask_member_statuses
-from qshard.cluster.etcd.wal import WriteAheadLog
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.access import site_client, url
+from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.ledger import UnavailableError
 from qshard.wire.cluster_file import Coordinator, SiteEtcd, Timeouts
 from tests.support.etcd import (
     EtcdCluster,
     await_news,
-    await_obstacle,
     commit_steps,
     eventually,
     free_ports,
@@ -79,6 +75,7 @@ def test_a_start_on_empty_folders_costs_the_real_disks_nothing(tmp_path):
 
 def test_a_member_joins_once_another_ledgers_folder_is_moved_away(tmp_path):
     with EtcdCluster(tmp_path, **PATIENT) as cluster:
+        eventually(lambda: MemberDisk(cluster.folders[2]).record)
         cluster.stop(0, 1, 2)
         earlier, cluster.folders = cluster.folders, [tmp_path / f"later{i}" for i in range(3)]
         cluster.start(0, 1, 2)
@@ -107,45 +104,20 @@ def test_files_that_are_set_aside_are_never_overwritten(tmp_path):
         assert sorted(path.parts[-4] for path in kept) == ["superseded", "superseded.2"]
 
 
-@pytest.mark.parametrize("disk", ["empty", "old"])
-def test_a_lone_member_does_not_start_behind_what_its_node_saw(tmp_path, disk):
-    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
-        folder, copy = cluster.folders[0], tmp_path / "copy"
-        commit_steps(cluster, 2)
-        cluster.stop(0)
-        shutil.copytree(folder, copy)
-        cluster.start(0)
-        commit_steps(cluster, 3)
-        seen = witness.Testimony(cluster.ledger.position(), MemberDisk(folder).generation.ledger)
-        witness.remember(tmp_path / witness.POSITION_FILE, seen)
-        cluster.stop(0)
-        shutil.rmtree(folder)
-        if disk == "old":
-            copy.rename(folder)
-        cluster.start(0)
-        await_news(cluster, f"have seen later entries.*known to node {tmp_path.name}")
-        (folder / SOLE_SURVIVOR_FILE).touch()
-        await_news(cluster, "discards the later steps")
-        assert cluster.ledger.run_logs().keys() == ({"run"} if disk == "old" else set())
-
-
-def test_a_copy_at_other_addresses_does_not_start_and_says_why(tmp_path):
+def test_a_copy_at_other_addresses_goes_on_by_itself_beside_its_original(tmp_path):
     with EtcdCluster(tmp_path / "live", **PATIENT) as live:
         commit_steps(live, 3)
+        owner = read_record(live.client).owner
         live.stop(0, 1, 2)
         shutil.copytree(tmp_path / "live", tmp_path / "copy")
         live.start(0, 1, 2)
         copy = EtcdCluster(tmp_path / "copy", **PATIENT)
         copy.use(replace(copy.file, secret=live.file.secret))
-        try:
-            copy.start(0, 1, 2)
-            await_news(copy, "0 waits: too few.*must keep their addresses")
-            assert not any("restarts" in line for line in copy.news)
-            statuses = asyncio.run(ask_member_statuses(copy.file, [0, 1, 2]))
-            assert [one.disk for one in statuses.values()] == ["useless"] * 3
-        finally:
-            copy.__exit__()
-        assert saved_steps(live) == 3
+        with copy:
+            commit_steps(copy, 2)
+            commit_steps(live, 1)
+            assert (saved_steps(live), saved_steps(copy)) == (4, 5)
+            assert read_record(live.client).owner == owner != read_record(copy.client).owner
 
 
 @pytest.mark.parametrize(("before", "kept", "added"), [(3, 2, 1), (5, 3, 0), (1, 1, 2)])
@@ -161,29 +133,25 @@ def test_etcds_members_follow_the_cluster_file(tmp_path, before, kept, added):
         assert saved_steps(cluster) == 5
 
 
-@pytest.mark.parametrize(
-    ("before", "kept", "added", "delayed"),
-    [
-        (5, 3, 0, "follow_cluster_file"),
-        (3, 2, 1, "replace_member"),
-        (3, 3, 2, "replace_member"),
-    ],
-)
+@pytest.mark.parametrize(("before", "kept", "added"), [(5, 3, 0), (3, 2, 1), (3, 3, 2)])
 def test_a_changed_cluster_serves_only_once_it_can_lose_a_member(
-    tmp_path, monkeypatch, before, kept, added, delayed
+    tmp_path, monkeypatch, before, kept, added
 ):
-    def refuse(*_):
-        raise UnavailableError("not yet")
+    def enter_last(member, *arguments, **options):
+        assert member._index < kept + added - 1 or may_enter.wait(600)
+        enter(member, *arguments, **options)
 
+    enter, may_enter = EtcdMember._enter, Event()
     with EtcdCluster(tmp_path, before, **PATIENT) as cluster:
         commit_steps(cluster, 3)
-        with monkeypatch.context() as patch:
-            patch.setattr(maintenance, delayed, refuse)
-            change_hosts(cluster, kept, *(new_host() for _ in range(added)))
-            cluster.await_serving(*range(kept))
-            assert "until etcd's members are those" in await_obstacle(cluster, 0)
+        monkeypatch.setattr(EtcdMember, "_enter", enter_last)
+        change_hosts(cluster, kept, *(new_host() for _ in range(added)))
+        try:
+            assert read_record(cluster.client) is None
             with pytest.raises(UnavailableError):
                 read_briefly(cluster)
+        finally:
+            may_enter.set()
         assert saved_steps(cluster) == 3
         cluster.stop(*range(len(cluster.everyone) // 2))
         commit_steps(cluster, 2)
@@ -198,99 +166,16 @@ def test_a_newcomer_that_cannot_join_delays_the_others_only_for_a_while(tmp_path
             assert saved_steps(cluster) == 3
 
 
-def test_a_power_cut_before_the_seats_show_that_three_have_become_five_heals(tmp_path):
-    with EtcdCluster(tmp_path, **PATIENT) as cluster:
-        commit_steps(cluster, 3)
-        disks = list(map(MemberDisk, cluster.folders))
-        seats = [eventually(lambda disk=disk: disk.seat) for disk in disks]
-        change_hosts(cluster, 3, new_host(), new_host())
-        commit_steps(cluster, 2)
-        cluster.await_serving(*cluster.everyone)
-        cluster.stop(3, 4)
-        commit_steps(cluster, 2)
-        cluster.stop(0, 1, 2)
-        for disk, seat in zip(disks, seats, strict=True):
-            disk.take_seat(seat)
-        cluster.start(*cluster.everyone)
-        assert saved_steps(cluster) == 7
-
-
-def test_a_power_cut_just_after_a_lone_member_has_added_a_second_heals(tmp_path):
-    with EtcdCluster(tmp_path, size=1, regroup_s=1, ledger_s=90) as cluster:
-        commit_steps(cluster, 3)
-        disk = MemberDisk(cluster.folders[0])
-        alone, hosts = disk.seat, (*cluster.file.coordinators, new_host(), new_host())
-        replace_member(cluster.client, 0, peer_url(hosts[1]))
-        cluster.stop(0)
-        disk.take_seat(alone)
-        cluster.use(replace(cluster.file, coordinators=hosts))
-        cluster.folders += [tmp_path / "new1", tmp_path / "new2"]
-        cluster.start(0, 1, 2)
-        cluster.await_serving(0, 1, 2)
-        assert saved_steps(cluster) == 3
-
-
-def test_a_growth_that_stops_with_one_newcomer_added_and_one_proposed_heals(tmp_path):
-    with EtcdCluster(tmp_path, size=1, regroup_s=1, ledger_s=120) as cluster:
-        commit_steps(cluster, 3)
-        first, second = new_host(), new_host()
-        replace_member(cluster.client, 0, peer_url(first))
-        with pytest.raises(UnavailableError):
-            replace_member(cluster.client, 0, peer_url(second))
-        with next(cluster.folders[0].rglob("*.wal")).open("rb") as log:
-            assert peer_url(second).encode() in log.read(1 << 20)
-        change_hosts(cluster, 1, first, second)
-        assert saved_steps(cluster) == 3
-
-
-def test_members_without_seats_start_though_etcd_has_one_more_than_the_file(tmp_path):
-    """As an earlier release left a cluster in which a host had been replaced."""
-    with EtcdCluster(tmp_path, regroup_s=600, ledger_s=120) as cluster:
-        commit_steps(cluster, 3)
-        cluster.stop(0, 1, 2)
-        with pytest.MonkeyPatch.context() as patch:
-            patch.setattr(maintenance, "follow_cluster_file", lambda *_: None)
-            cluster.start(0, 1, 2)
-            cluster.await_serving(0, 1, 2)
-            replace_member(cluster.client, 0, peer_url(new_host()))
-            cluster.client.call("kv/put", {"key": b"/after"})
-            cluster.await_serving(0, 1, 2)
-            cluster.stop(0, 1, 2)
-        for seat in tmp_path.glob("*/data/seat*"):
-            seat.unlink()
-        cluster.start(0, 1, 2)
-        assert saved_steps(cluster) == 3
-        await_voters(cluster, 3)
-
-
-def test_a_lone_member_without_a_seat_grows_to_three(tmp_path):
-    """As when a cluster of an earlier release is upgraded and grown in one go."""
-    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
-        commit_steps(cluster, 3)
-        eventually(MemberDisk(cluster.folders[0]).applied_index)
-        cluster.stop(0)
-        for seat in tmp_path.glob("*/data/seat*"):
-            seat.unlink()
-        hosts = *cluster.file.coordinators, new_host(), new_host()
-        cluster.use(replace(cluster.file, coordinators=hosts))
-        cluster.folders += [tmp_path / "new1", tmp_path / "new2"]
-        cluster.start(0, 1, 2)
-        assert saved_steps(cluster) == 3
-        await_voters(cluster, 3)
-
-
-def test_a_survivor_whose_seat_still_has_a_removed_member_is_revived(tmp_path, monkeypatch):
+def test_a_survivor_whose_log_has_removed_a_member_goes_on(tmp_path):
     """The power fails between a removal and an addition, and takes a second disk."""
-    monkeypatch.setattr(WriteAheadLog, "voters", lambda _, recorded: {*recorded})  # As if trimmed.
     with EtcdCluster(tmp_path, regroup_s=2, ledger_s=20) as cluster:
         commit_steps(cluster, 3)
-        seat, removed = (disk := MemberDisk(cluster.folders[0])).seat, cluster.identity(2)
+        removed = cluster.identity(2)
         cluster.stop(2)
         eventually(lambda: up_to_date_members(cluster.client, 0))
         cluster.client.call_member(0, "cluster/member/remove", {"ID": removed}, 30)
         commit_steps(cluster, 2)
         cluster.stop(0, 1)
-        disk.take_seat(seat)
         for index in 1, 2:
             shutil.rmtree(cluster.folders[index])
         (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
@@ -321,47 +206,10 @@ def test_a_member_that_is_rolled_back_to_when_it_was_alone_never_starts_from_tha
             (cluster.folders[1] / SOLE_SURVIVOR_FILE).touch()
         since = len(cluster.news)
         cluster.start(*stopped)
-        await_news(cluster, "member 0 (restarts|has moved its old files)", since)
+        await_news(cluster, "member 0 (restarts|has moved its old files|seals its files)", since)
         assert not any("member 0 restarts" in line for line in cluster.news[since:])
         cluster.await_serving(*stopped)
         assert saved_steps(cluster) == 5
-
-
-UNHEARD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it asks nobody itself")
-
-
-@pytest.mark.parametrize("is_reached", [True, pytest.param(False, marks=UNHEARD)])
-def test_a_lone_member_does_not_start_from_a_snapshot_that_has_its_cluster_file_too(
-    tmp_path, is_reached
-):
-    async def start_beside_a_coordinator():
-        links = SupervisorLinks(cluster.file, [])
-        linking = asyncio.create_task(links.run())
-        while [*links.members.values()].count("running") < 2:
-            await asyncio.sleep(0.05)
-        if not is_reached:
-            linking.cancel()
-        cluster.members[0] = EtcdMember(alone, 0, cluster.folders[0], news.append, is_reached)
-        cluster.members[0].start()
-        while not any("restarts" in line or "waits:" in line for line in news):
-            await asyncio.sleep(0.05)
-        linking.cancel()
-
-    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
-        commit_steps(cluster, 2)
-        eventually(lambda: MemberDisk(cluster.folders[0]).seat)
-        cluster.stop(0)
-        shutil.copytree(data := cluster.folders[0] / "data", snapshot := tmp_path / "snapshot")
-        cluster.start(0)
-        alone = cluster.file
-        change_hosts(cluster, 1, new_host(), new_host())
-        commit_steps(cluster, 3)
-        cluster.stop(0)
-        shutil.rmtree(data)
-        snapshot.rename(data)
-        news = []
-        asyncio.run(start_beside_a_coordinator())
-        assert "have seen later entries" in news[-1]
 
 
 def test_a_lone_member_may_move(tmp_path):

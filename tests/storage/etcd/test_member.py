@@ -18,9 +18,10 @@ import psutil
 import pytest
 from msgspec.structs import replace
 
-from qshard.cluster.etcd import launch, program, seats
+from qshard.cluster.etcd import launch, program
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.view import RunView
 from qshard.wire.cluster_file import Timeouts, write_cluster_file
@@ -28,14 +29,16 @@ from tests.support.clusters import are_gone
 from tests.support.etcd import (
     EtcdCluster,
     await_news,
+    await_no_old_folders,
     commit_steps,
     eventually,
+    read_briefly,
     saved_steps,
     stored_values,
 )
 from tests.support.runs import begun_run, commit_step
 
-HAS_A_MAJORITY = "waits( a little for the|: a) missing member"
+HAS_A_MAJORITY = "waits: a missing member"
 SUPERVISOR = """
 import sys
 from pathlib import Path
@@ -114,7 +117,7 @@ def cut_off_from_peers(monkeypatch, faulty, folder):
 
     def launch_cut_off(etcd, file, index, disk, extra):
         if index == faulty:
-            extra = launch._write_certificates(file, bytes(32), folder, "peer-")
+            extra = extra | launch._write_certificates(file, bytes(32), folder, "peer-")
         return launch_etcd(etcd, file, index, disk, extra)
 
     monkeypatch.setattr(launch, "launch", launch_cut_off)
@@ -207,7 +210,7 @@ def test_a_killed_member_whose_files_go_back_meanwhile_waits(cluster):
     os.kill(pid, signal.SIGSTOP)
     restore(unnoticeably=True)
     os.kill(pid, signal.SIGKILL)
-    await_news(cluster, "1 waits: too few members with data answer", since)
+    await_news(cluster, "1 waits: a missing member", since)
     cluster.start(0)
     cluster.await_serving(0, 1, 2)
     assert saved_steps(cluster) == 7
@@ -229,21 +232,20 @@ def test_files_that_go_back_by_whole_log_segments_are_not_trusted(cluster):
     os.kill(pid, signal.SIGSTOP)
     restore(unnoticeably=True)
     os.kill(pid, signal.SIGKILL)
-    await_news(cluster, "1 waits: too few members with data answer", since)
+    await_news(cluster, "1 waits: a missing member", since)
     assert not any("1 restarts" in line for line in cluster.news[since:])
 
 
 @pytest.mark.parametrize("lost_disk", [False, True])
 def test_a_power_cut_of_all_heals_by_itself(cluster, lost_disk):
     commit_steps(cluster, 5)
-    before = list(map(cluster.identity, cluster.everyone))
     cluster.stop(0, 1, 2)
     if lost_disk:
         shutil.rmtree(cluster.folders[0])
     cluster.start(0, 1, 2)
     assert saved_steps(cluster) == 5
-    kept = [cluster.identity(index) == before[index] for index in cluster.everyone]
-    assert kept == [not lost_disk, True, True]
+    cluster.await_serving(0, 1, 2)
+    await_no_old_folders(cluster)
 
 
 @pytest.mark.parametrize("way_out", ["word", "empty machine"])
@@ -263,7 +265,7 @@ def test_a_majority_restarts_without_a_machine_that_never_returns(tmp_path, way_
 
 
 @pytest.mark.parametrize("comeback", ["restarts", "restarts with the others", "wakes"])
-def test_a_member_that_the_others_went_on_without_never_serves_its_old_log(tmp_path, comeback):
+def test_a_member_that_was_left_out_brings_its_steps_but_never_serves_its_log(tmp_path, comeback):
     """One that wakes has an etcd that still runs, and that no supervisor holds back."""
     with ExitStack() as stack:
         cluster = stack.push(EtcdCluster(tmp_path, regroup_s=600, ledger_s=90))
@@ -288,7 +290,6 @@ def test_a_member_that_the_others_went_on_without_never_serves_its_old_log(tmp_p
         (cluster.folders[1] / SOLE_SURVIVOR_FILE).touch()
         commit_steps(cluster, 3)
         assert saved_steps(cluster) == 5
-        truth = stored_values(cluster.client, 1, "/qshard")
         if comeback == "restarts with the others":
             cluster.stop(1, 2)
             cluster.start(1, 2)
@@ -300,8 +301,10 @@ def test_a_member_that_the_others_went_on_without_never_serves_its_old_log(tmp_p
         else:
             cluster.start(0)
         cluster.await_serving(0, 1, 2)
-        assert all(stored_values(cluster.client, member, "/qshard") == truth for member in range(3))
-        assert (cluster.folders[0] / "superseded/member").exists()
+        await_no_old_folders(cluster)
+        assert saved_steps(cluster) == 32
+        first, *others = (stored_values(cluster.client, member, "/qshard") for member in range(3))
+        assert others == [first, first]
 
 
 @pytest.mark.parametrize("unnoticeably", [False, True])
@@ -327,7 +330,7 @@ def test_an_old_disk_and_a_lagging_member_do_not_outvote_the_truth(cluster, unno
     restore(unnoticeably)
     since = len(cluster.news)
     cluster.start(1, 2)
-    await_news(cluster, "1 waits: a missing member" if unnoticeably else "1 waits: too few", since)
+    await_news(cluster, "1 waits: a missing member", since)
     cluster.start(0)
     cluster.await_serving(0, 1, 2)
     assert saved_steps(cluster) == 7
@@ -388,15 +391,15 @@ def test_losing_most_disks_needs_an_operators_word(cluster):
         shutil.rmtree(cluster.folders[index])
     since = len(cluster.news)
     cluster.start(0, 1, 2)
-    await_news(cluster, "2 waits: too few", since)
+    await_news(cluster, "waits: too few members have their files", since)
+    with pytest.raises(UnavailableError):
+        read_briefly(cluster)
     (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
     cluster.await_serving(0, 1, 2)
     assert saved_steps(cluster) == 5
 
 
-def test_an_operators_word_works_though_a_start_outlasts_the_first_generations(
-    tmp_path, monkeypatch
-):
+def test_an_operators_word_works_though_a_start_outlasts_the_timeouts(tmp_path, monkeypatch):
     """As when a database is large."""
     monkeypatch.setattr("qshard.cluster.etcd.member._SILENT_PEER_S", 0)
     with EtcdCluster(tmp_path, regroup_s=1, ledger_s=60) as cluster:
@@ -411,7 +414,7 @@ def test_an_operators_word_works_though_a_start_outlasts_the_first_generations(
         assert saved_steps(cluster) == 3
 
 
-def test_a_member_is_revived_at_the_first_try_beside_one_that_hangs(tmp_path):
+def test_a_generation_is_founded_at_the_first_try_beside_a_member_that_hangs(tmp_path):
     with EtcdCluster(tmp_path, ledger_s=90) as cluster:
         commit_steps(cluster, 3)
         cluster.await_serving(0)
@@ -423,32 +426,7 @@ def test_a_member_is_revived_at_the_first_try_beside_one_that_hangs(tmp_path):
             since = len(cluster.news)
             cluster.start(0, 1)
             assert saved_steps(cluster) == 3
-        assert sum("takes its old identity" in line for line in cluster.news[since:]) == 1
-
-
-def test_a_member_is_revived_only_once_the_survivor_has_loaded_its_log(tmp_path, monkeypatch):
-    def versions(*arguments):
-        asked.append(found := ask(*arguments) if len(asked) > 2 else {"etcdcluster": "not_decided"})
-        return found
-
-    def launch_noting(program, file, index, *rest):
-        answers_before.setdefault(index, asked.copy())
-        return real_launch(program, file, index, *rest)
-
-    asked, answers_before, ask, real_launch = [], {}, seats._ask_as_peer, launch.launch
-    with EtcdCluster(tmp_path, ledger_s=90) as cluster:
-        commit_steps(cluster, 3)
-        cluster.await_serving(0)
-        cluster.stop(0, 1, 2)
-        shutil.rmtree(cluster.folders[1])
-        monkeypatch.setattr(seats, "_LOADING_S", 600)
-        monkeypatch.setattr(seats, "record_seat_as_peer", lambda *_: None)
-        monkeypatch.setattr(seats, "_ask_as_peer", versions)
-        monkeypatch.setattr(launch, "launch", launch_noting)
-        (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
-        cluster.start(0, 1)
-        assert saved_steps(cluster) == 3
-    assert answers_before[1][-1]["etcdcluster"].startswith("3.")
+        assert sum("proposes a new generation" in line for line in cluster.news[since:]) == 1
 
 
 def test_a_first_start_without_a_member_needs_an_operators_word(tmp_path):
@@ -477,30 +455,31 @@ def test_a_hung_member_is_started_again(tmp_path, absent):
         assert cluster.identity(1) == old and saved_steps(cluster) == 3
 
 
-@pytest.mark.parametrize("faulty", [1, 2])
-def test_a_member_that_no_peer_can_reach_gives_way_to_the_third(tmp_path, monkeypatch, faulty):
-    """Member 0 has the longest log, so the other two must not run together."""
+@pytest.mark.parametrize("faulty", [0, 1, 2])
+def test_a_member_that_no_peer_can_reach_holds_up_no_cold_start(tmp_path, monkeypatch, faulty):
+    """Member 0 has the longest log, which is imported even if its etcd is the one cut off."""
     with EtcdCluster(tmp_path, regroup_s=2, ledger_s=15) as cluster:
         commit_steps(cluster, 3)
         lengthen_log(cluster, 0)
+        longest = MemberDisk(cluster.folders[0])
+        reached = longest.generation.token, longest.position()
         cut_off_from_peers(monkeypatch, faulty, tmp_path)
         cluster.start(0, 1, 2)
-        cluster.await_serving(0, 3 - faulty)
-        assert saved_steps(cluster) == 3
+        cluster.await_serving(*{0, 1, 2} - {faulty})
+        assert saved_steps(cluster) == 3 and read_record(cluster.client).covers(*reached)
 
 
-def test_the_longest_log_is_waited_for_though_no_peer_can_reach_it(tmp_path, monkeypatch):
+def test_members_that_cannot_reach_each_other_say_so_and_go_on_when_they_can(tmp_path, monkeypatch):
     with EtcdCluster(tmp_path, regroup_s=2, ledger_s=15) as cluster:
         commit_steps(cluster, 3)
-        lengthen_log(cluster, 0)
-        positions = [MemberDisk(folder).position() for folder in cluster.folders[1:]]
+        cluster.stop(0, 1, 2)
+        (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
         with monkeypatch.context() as patch:
             cut_off_from_peers(patch, 0, tmp_path)
-            cluster.start(0, 1, 2)
+            cluster.start(0, 1)
             await_news(cluster, "0 waits: the members at .* run, but have made no quorum")
-            eventually(lambda: MemberDisk(cluster.folders[0]).generation.number > 1)
-            assert [MemberDisk(folder).position() for folder in cluster.folders[1:]] == positions
-        cluster.await_serving(0, 1, 2)
+        os.kill(cluster.members[0].pid, signal.SIGKILL)
+        cluster.await_serving(0, 1)
         assert saved_steps(cluster) == 3
 
 

@@ -8,9 +8,12 @@ from contextlib import closing
 
 from qshard.cluster.etcd import member
 from qshard.cluster.etcd.member_disk import MemberDisk
-from qshard.cluster.etcd.member_status import ask_member_statuses, connect_to_supervisor
+from qshard.cluster.etcd.member_status import (
+    StatusQuery,
+    ask_member_statuses,
+    connect_to_supervisor,
+)
 from qshard.cluster.etcd.wal import WriteAheadLog
-from qshard.cluster.etcd.witness import Testimonies as News
 from tests.storage.etcd.test_damaged_members import log_file
 from tests.storage.etcd.test_member import cut_off_from_peers
 from tests.support.etcd import EtcdCluster, await_news, commit_steps, eventually, saved_steps
@@ -23,7 +26,7 @@ def status(cluster, index):
 
     async def ask():
         with closing(await connect_to_supervisor(cluster.file, index)) as channel:
-            channel.post(News())
+            channel.post(StatusQuery())
             return await channel.receive(90)
 
     def try_to_ask():
@@ -83,7 +86,7 @@ def test_a_waiting_member_notices_a_log_that_is_restored_in_place(tmp_path):
         cluster.stop(0, 1, 2)
         since = len(cluster.news)
         cluster.start(0)
-        await_news(cluster, "0 waits: too few members", since)
+        await_news(cluster, "0 waits: a missing member", since)
         assert status(cluster, 0).position > position
         log_file(folder).write_bytes(backup)
         eventually(lambda: status(cluster, 0).position == position)

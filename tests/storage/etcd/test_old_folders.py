@@ -1,6 +1,5 @@
 """Members' files from an earlier time, beside those that have gone on."""
 
-import asyncio
 import errno
 import os
 import shutil
@@ -11,17 +10,22 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from qshard.cluster.coordinator.witnesses import SupervisorLinks
 from qshard.cluster.etcd import offline_copy
-from qshard.cluster.etcd.member import EtcdMember
+from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.member_disk import MemberDisk
-from qshard.cluster.etcd.rejoin import MemberAction
 from qshard.errors import InputError
+from qshard.storage.view import RunView
 from qshard.wire.cluster_file import read_cluster_file, write_cluster_file
 from tests.storage.etcd.test_identity import PATIENT, await_voters, change_hosts, new_host
 from tests.storage.etcd.test_offline_copy import cluster_in_nodes, read_offline
-from tests.storage.etcd.test_rejoin import OWN, actions
-from tests.support.etcd import EtcdCluster, await_news, commit_steps, eventually, saved_steps
+from tests.support.etcd import (
+    EtcdCluster,
+    await_no_old_folders,
+    commit_steps,
+    eventually,
+    saved_steps,
+)
+from tests.support.runs import begun_run, commit_step
 
 
 def grow_and_roll_back(cluster):
@@ -41,117 +45,76 @@ def grow_and_roll_back(cluster):
     snapshot.rename(data)
 
 
-@pytest.mark.parametrize("place", [0, 1])
-def test_members_without_a_quorum_hold_back_one_that_has_its_lone_cluster_file(tmp_path, place):
+def commit_steps_of(cluster, name, count):
+    run = begun_run(cluster.ledger.run_log(name))
+    for _ in range(count):
+        commit_step(run)
+
+
+def steps_by_name(cluster):
+    logs = {name: cluster.ledger.run_log(name) for name in cluster.ledger.run_logs()}
+    return {name: len(list(RunView(log).history())) for name, log in logs.items()}
+
+
+@pytest.mark.parametrize(("others", "place"), [("run", 0), ("are down", 0), ("are down", 1)])
+def test_a_snapshot_that_leads_alone_with_its_old_cluster_file_costs_no_step(
+    tmp_path, others, place
+):
     """`place` is where the grown cluster's file lists that machine."""
-
-    async def start_beside_a_coordinator():
-        links = SupervisorLinks(cluster.file, [])
-        linking = asyncio.create_task(links.run())
-        while [*links.members.values()].count("stopped") < 2:
-            await asyncio.sleep(0.05)
-        cluster.members[place] = EtcdMember(alone, 0, folder, news.append, awaits_nodes=True)
-        cluster.members[place].start()
-        while not any("restarts" in line or "waits:" in line for line in news):
-            await asyncio.sleep(0.05)
-        linking.cancel()
-
     with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
-        alone, folder, news = cluster.file, cluster.folders[0], []
+        alone = EtcdCluster(tmp_path, size=1)
+        alone.use(cluster.file)
         grow_and_roll_back(cluster)
         order = [place, 1 - place, 2]
-        listed = tuple(cluster.file.coordinators[each] for each in order)
+        listed = tuple(cluster.file.coordinators[index] for index in order)
         cluster.use(replace(cluster.file, coordinators=listed))
-        cluster.folders = [cluster.folders[each] for each in order]
-        cluster.start(*({0, 1, 2} - {place}))
-        asyncio.run(asyncio.wait_for(start_beside_a_coordinator(), 90))
-        assert "have seen later entries" in news[-1]
+        cluster.folders = [cluster.folders[index] for index in order]
+        if others == "run":
+            (cluster.folders[2] / SOLE_SURVIVOR_FILE).touch()
+            cluster.start(1, 2)
+            assert saved_steps(cluster) == 5
+        with alone:
+            commit_steps(alone, 1)
+            commit_steps_of(alone, "made-alone", 30)
+        cluster.start(*{0, 1, 2} - {*cluster.members})
+        cluster.await_serving(0, 1, 2)
+        await_no_old_folders(cluster)
+        assert steps_by_name(cluster) == {"run": 5, "made-alone": 30}
 
 
-def test_the_later_log_of_a_member_that_led_alone_does_not_displace_the_others(tmp_path):
+@pytest.mark.parametrize("since_the_restore", [1, 6])
+def test_a_second_growth_onto_the_old_folders_keeps_the_steps_since_the_restore(
+    tmp_path, since_the_restore
+):
     with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
         alone = cluster.file
         grow_and_roll_back(cluster)
-        grown, disks = cluster.file, [*map(MemberDisk, cluster.folders)]
-        cluster.use(alone)
-        while disks[0].position() <= max(disk.position() for disk in disks[1:]):
-            cluster.start(0)
-            commit_steps(cluster, 1)
-            cluster.stop(0)
-            disks[0] = MemberDisk(cluster.folders[0])
-        cluster.use(grown)
-        since = len(cluster.news)
-        cluster.start(0, 1, 2)
-        await_news(cluster, "member 0 (restarts|waits: files)", since)
-        assert any("member 0 is one of 1, member" in line for line in cluster.news[since:])
-        cluster.stop(0)
-        cluster.folders[0].rename(tmp_path / "away")
-        cluster.start(0)
-        assert saved_steps(cluster) == 5
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its log looks like their past")
-def test_a_second_growth_onto_the_old_folders_keeps_the_steps_since_the_restore(tmp_path):
-    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
-        alone = cluster.file
-        grow_and_roll_back(cluster)
-        grown, own = cluster.file, cluster.folders[0]
+        grown = cluster.file
         cluster.use(alone)
         cluster.start(0)
-        commit_steps(cluster, 1)
+        commit_steps(cluster, since_the_restore)
+        commit_steps_of(cluster, "later", 1)
         cluster.stop(0)
         cluster.use(grown)
-        cluster.folders[0] = tmp_path / "stand-in"
-        while MemberDisk(cluster.folders[1]).position() <= MemberDisk(own).position():
-            cluster.start(0, 1, 2)  # Until the abandoned log is the later one.
-            cluster.await_serving(0, 1, 2)
-            commit_steps(cluster, 1)
-            cluster.stop(0, 1, 2)
-        cluster.folders[0], since = own, len(cluster.news)
         cluster.start(0, 1, 2)
-        await_news(cluster, "member 0 (restarts|drops|waits: files)", since)
-        assert not any("member 0 drops" in line for line in cluster.news[since:])
+        assert steps_by_name(cluster) == {"run": max(5, 2 + since_the_restore), "later": 1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like two rolled back")
-def test_an_undone_shrink_with_a_third_old_member_is_not_taken_for_a_split(tmp_path):
+def test_an_undone_shrink_with_a_third_old_member_goes_on_by_itself(tmp_path):
     with EtcdCluster(tmp_path, size=5, **PATIENT) as cluster:
-        five, disks = cluster.file, [*map(MemberDisk, cluster.folders)]
+        five, third = cluster.file, MemberDisk(cluster.folders[2])
         commit_steps(cluster, 2)
-        eventually(lambda: all(disk.seat for disk in disks))
         cluster.stop(*cluster.everyone)
-        snapshot = shutil.copytree(disks[2].data, tmp_path / "snapshot")
+        snapshot = shutil.copytree(third.data, tmp_path / "snapshot")
         cluster.use(replace(five, coordinators=five.coordinators[:3]))
         cluster.start(0, 1, 2)
-        eventually(lambda: all(len(disk.seat.voters) == 3 for disk in disks[:3]))
         commit_steps(cluster, 3)
         cluster.stop(0, 1, 2)
-        shutil.rmtree(disks[2].data)
-        snapshot.rename(disks[2].data)
+        shutil.rmtree(third.data)
+        snapshot.rename(third.data)
         cluster.use(five)
-        since = len(cluster.news)
         cluster.start(*cluster.everyone)
-        await_news(cluster, "restarts|waits: files", since)
-        assert not any("waits: files" in line for line in cluster.news[since:])
-
-
-@pytest.mark.parametrize(
-    ("lists", "is_split"),
-    [
-        ([1, 3, 3], True),
-        ([1, 3, 0], True),
-        ([2, 3, 3], False),
-        ([3, 3, 5, 5, 5], True),
-        ([3, 3, 3, 5, 5], False),
-        ([4, 5, 5, 5, 5], False),
-    ],
-)
-def test_only_lists_that_could_have_gone_on_side_by_side_make_the_members_wait(lists, is_split):
-    """The first has the latest log. A replacement or a shrink leaves different lists too."""
-    hosts = tuple("abcde")[: len(lists)]
-    first, *others = (replace(OWN, voters=hosts[:listed], addresses=hosts) for listed in lists)
-    decided = actions(replace(first, position=(6, 50)), *others, size=len(hosts))
-    assert decided[0] is (MemberAction.AWAIT_ONE_HISTORY if is_split else MemberAction.RESTART)
+        assert saved_steps(cluster) == 5
 
 
 @pytest.mark.parametrize("set_aside", [shutil.move, shutil.copytree])

@@ -73,9 +73,9 @@ def test_a_copy_and_its_source_wait_for_the_third_and_say_so(tmp_path, monkeypat
         commit_steps(cluster, 1)
 
 
-@pytest.mark.parametrize("voucher", ["word", "earlier release"])
-def test_a_copy_that_the_ledger_went_on_with_is_a_source_after_a_restart(
-    tmp_path, monkeypatch, voucher
+@pytest.mark.parametrize("power_cut", [False, True])
+def test_a_copy_that_the_ledger_went_on_with_is_a_source_for_the_third(
+    tmp_path, monkeypatch, power_cut
 ):
     """The third member is by then too far behind to be compared with it."""
 
@@ -85,19 +85,16 @@ def test_a_copy_that_the_ledger_went_on_with_is_a_source_after_a_restart(
 
     with sent_a_copy(tmp_path, monkeypatch, 3) as cluster:
         *others, third = map(MemberDisk, cluster.folders)
-        if voucher == "word":
-            (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
-            assert saved_steps(cluster) == 62
+        (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
+        assert saved_steps(cluster) == 62
         eventually(has_passed_the_third)
-        cluster.stop(0, 1)
-        if voucher == "earlier release":
-            (cluster.folders[0] / "data/generation.copy").unlink()
-        since = len(cluster.news)
-        cluster.start(0, 1, 2)
-        await_news(cluster, "2 (restarts|waits to join: it would have to give up)", since)
+        restarted, since = (0, 1) if power_cut else (), len(cluster.news)
+        cluster.stop(*restarted)
+        cluster.start(*restarted, 2)
+        cluster.await_serving(2)
         assert not any("to give up" in line for line in cluster.news[since:])
         assert saved_steps(cluster) == 62
-        assert list(cluster.folders[2].glob("superseded/member/snap/db"))
+        assert power_cut or list(cluster.folders[2].glob("superseded/member/snap/db"))
 
 
 def test_three_of_five_vouch_for_a_copy(tmp_path, monkeypatch):
@@ -115,9 +112,10 @@ def test_a_newcomer_votes_at_once_since_its_source_was_audited(tmp_path, monkeyp
     monkeypatch.setitem(launch._SETTINGS, "snapshot-count", 20)
     with EtcdCluster(tmp_path, regroup_s=600, ledger_s=90) as cluster:
         commit_steps(cluster, 60)
-        cluster.stop(0, 1, 2)
+        cluster.stop(0)
         shutil.rmtree(cluster.folders[0])
-        cluster.start(0, 1, 2)
+        crash(cluster, 1, 2)  # etcd forgets the entries before its snapshot.
+        cluster.start(0)
         cluster.await_serving(0)
         assert MemberDisk(cluster.folders[0]).unchecked_copy()
         cluster.stop(2)

@@ -7,7 +7,9 @@ from qshard.cluster.etcd.sealed import SealedFolders
 from qshard.storage.ledger import NOWHERE
 
 
-def status_of(disk: MemberDisk, sealed: SealedFolders, address: str) -> MemberStatus:
+def status_of(
+    disk: MemberDisk, sealed: SealedFolders, address: str, is_running: bool
+) -> MemberStatus:
     """What the files say of the member at `address`."""
     position, seat, failure = disk.position(), disk.seat, ""
     if disk.has_rejected_copy():
@@ -16,6 +18,7 @@ def status_of(disk: MemberDisk, sealed: SealedFolders, address: str) -> MemberSt
         failure = f"cannot read its log in {disk.data}: {error}"
     is_own = disk.is_original() and seat is not None and seat.address == address
     return MemberStatus(
+        running=is_running,
         generation=disk.generation,
         position=position,
         has_served=disk.record is not None,
@@ -23,7 +26,7 @@ def status_of(disk: MemberDisk, sealed: SealedFolders, address: str) -> MemberSt
         snapshot=disk.log.snapshot[1],
         is_echo=disk.unchecked_copy() > 0,
         is_trusted=not disk.unchecked_copy() or disk.has_vouched_copy(),
-        folders=tuple(sealed.beside(disk)),
+        folders=tuple(sealed.beside(disk, is_running)),
         sole_survivor=(disk.folder / SOLE_SURVIVOR_FILE).exists(),
         failure=failure,
     )

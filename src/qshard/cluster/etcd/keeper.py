@@ -14,7 +14,7 @@ from typing import NoReturn
 from qshard.cluster.etcd import advice, rejoin, sources
 from qshard.cluster.etcd.auditor import Auditor
 from qshard.cluster.etcd.folder_import import FolderImport, ShortfallError
-from qshard.cluster.etcd.member_disk import IN_USE, MemberDisk
+from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.member_status import Proposal, Statuses, folders_of
 from qshard.cluster.etcd.sealed import SealedFolders
 from qshard.cluster.etcd.sources import Folder
@@ -78,7 +78,7 @@ class FolderKeeper:
                 pause_s = min(2 * pause_s, _LONGEST_RETRY_S)
 
     async def _found(self, proposal: Proposal) -> None:
-        importing = asyncio.create_task(self._import_all(proposal.generation.token))
+        importing = asyncio.create_task(self._import_all(proposal))
         long_at = time.monotonic() + _LONG_IMPORT_S
         try:
             with suppress(Exception):  # Without its own status, it counts as missing.
@@ -90,12 +90,12 @@ class FolderKeeper:
         finally:
             importing.cancel()
 
-    async def _import_all(self, generation: str) -> None:
+    async def _import_all(self, proposal: Proposal) -> None:
         pause_s = _RETRY_S
         while True:
             try:
-                statuses = await self._await_seals(generation)
-                with closing(self._attempt(generation)) as attempt:
+                statuses = await self._await_seals(proposal)
+                with closing(self._attempt(proposal.generation.token)) as attempt:
                     has_word = rejoin.has_word(statuses)
                     await asyncio.to_thread(attempt.found, _sealed_in(statuses), has_word)
                 return
@@ -107,15 +107,14 @@ class FolderKeeper:
                 self.waiting = self._say(f"could not import the ledger, and tries again: {error}")
                 await asyncio.sleep(_RETRY_S)
 
-    async def _await_seals(self, generation: str) -> Statuses:
+    async def _await_seals(self, proposal: Proposal) -> Statuses:
         """Wait until enough members answer, and none can add anything to an old generation."""
         while True:
             statuses = await self._statuses()
-            in_use = {folder.generation for folder in folders_of(statuses) if _is_in_use(folder)}
             if obstacle := rejoin.obstacle_to_founding(statuses, self._size):
                 way_out = advice.way_out(obstacle, self._cluster, statuses, self._folder)
                 self.waiting = self._say(obstacle.value + way_out)
-            elif in_use <= {generation}:
+            elif rejoin.have_all_followed(statuses, proposal):
                 return statuses
             await asyncio.sleep(_POLL_S)
 
@@ -160,9 +159,5 @@ class FolderKeeper:
         return FolderImport(self._cluster, self._index, generation, self._say)
 
 
-def _is_in_use(folder: Folder) -> bool:
-    return Path(folder.path).name == IN_USE
-
-
 def _sealed_in(statuses: Statuses) -> list[Folder]:
-    return [folder for folder in folders_of(statuses) if not _is_in_use(folder)]
+    return [folder for folder in folders_of(statuses) if folder.is_sealed]

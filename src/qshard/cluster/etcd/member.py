@@ -104,7 +104,7 @@ class EtcdMember:
         self._can_start = True
         self._served_at: float | None = None
         """When the running etcd last showed that it is up to date."""
-        self._ticket, self._is_ticket_used = secrets.token_hex(8), False
+        self._ticket, self._used_ticket = secrets.token_hex(8), ""
         self._keeper = FolderKeeper(cluster, index, self._disk.folder, self._statuses, self._say)
         self._auditor = Auditor(cluster, index, self._client, self._say)
         self._vote = MemberVote()
@@ -198,8 +198,7 @@ class EtcdMember:
             self._waiting = ""
 
     async def _follow_decisions(self) -> dict[str, str]:
-        if self._is_ticket_used:
-            self._ticket, self._is_ticket_used = secrets.token_hex(8), False
+        self._used_ticket = ""
         waiting_since = time.monotonic()
         while True:
             if await asyncio.to_thread(self._disk.is_replaced):
@@ -223,8 +222,15 @@ class EtcdMember:
                 self._say(action.value)
             if action is MemberAction.PROPOSE:
                 self._keeper.propose(statuses)
-            elif action is MemberAction.FOUND:
-                return await asyncio.to_thread(self._found, statuses)
+            elif action in (MemberAction.FOUND, MemberAction.AWAIT_IMPORT):
+                generation = rejoin.generation_to_run(statuses, self._size, quorum)
+                assert generation
+                if statuses[self._index].generation != generation:
+                    await asyncio.to_thread(self._keeper.sealed.seal, self._disk)
+                if action is MemberAction.FOUND:
+                    self._ticket, self._used_ticket = secrets.token_hex(8), self._ticket
+                    await asyncio.to_thread(self._enter, generation, is_newcomer=False)
+                    return {"initial-cluster-state": "new"}
             await asyncio.sleep(_POLL_S)
 
     def _reread_disk(self) -> bool:
@@ -243,15 +249,6 @@ class EtcdMember:
             for member in self._strangers
         )
         return advice.way_out(action, self._cluster, statuses, self._disk.folder) + strangers
-
-    def _found(self, statuses: Statuses) -> dict[str, str]:
-        """Enter the proposed generation as one of its first members. Returns the flags for that."""
-        generation = rejoin.generation_to_run(statuses, self._size, None)
-        assert generation
-        self._is_ticket_used = True
-        self._keeper.sealed.seal(self._disk)
-        self._enter(generation, is_newcomer=False)
-        return {"initial-cluster-state": "new"}
 
     async def _join(
         self, action: MemberAction, statuses: Statuses, quorum: Quorum
@@ -291,7 +288,7 @@ class EtcdMember:
 
     def _enter(self, generation: Generation, is_newcomer: bool) -> None:
         self._exits, self._is_newcomer = 0, is_newcomer
-        self._vote.trust_next_copy(True)
+        self._vote.trust_next_copy(is_newcomer)
         self._disk.take_seat(Seat(self._addresses[self._index], tuple(sorted(self._addresses))))
         self._disk.enter_generation(generation)
         fault_point("generation.entered")
@@ -433,8 +430,8 @@ class EtcdMember:
 
     async def _status(self) -> MemberStatus:
         address, is_rejected = self._addresses[self._index], self._exits >= _USELESS_AFTER_EXITS
-        keeper = self._keeper
-        found = await asyncio.to_thread(status_of, self._disk, keeper.sealed, address)
+        keeper, is_running = self._keeper, self._process is not None
+        found = await asyncio.to_thread(status_of, self._disk, keeper.sealed, address, is_running)
         flaw = found.failure and self._for_clients(found.failure)
         troubles = [self._failure, flaw, self._auditor.dispute, keeper.failure]
         is_trusted = found.is_trusted or await asyncio.to_thread(self._vote.trusts, self._disk)
@@ -443,12 +440,12 @@ class EtcdMember:
             troubles.append(state and self._for_clients(state))
         return replace(
             found,
-            running=self._process is not None,
             is_serving=time.monotonic() < (self._served_at or -math.inf) + _NO_QUORUM_S,
             is_intact=found.is_intact and not is_rejected,
             addresses=self._addresses,
             is_trusted=is_trusted,
             ticket=self._ticket,
+            used_ticket=self._used_ticket,
             proposal=keeper.proposal,
             failure=". ".join(filter(None, troubles)),
             waiting=self._waiting or keeper.waiting,

@@ -162,10 +162,14 @@ class MemberDisk:
     def has_log(self) -> bool:
         return self._log_folder.exists()
 
+    def has_history(self) -> bool:
+        """Whether the log goes beyond the first election."""
+        return self.position()[0] > _FOUNDING_TERM
+
     def is_blank(self) -> bool:
         """Whether the files hold nothing of a ledger, not even where etcd cannot read it."""
         return (
-            self.position()[0] <= _FOUNDING_TERM
+            not self.has_history()
             and self.applied_index() <= _MOST_FOUNDING_ENTRIES
             and not self.log.is_broken()
         )

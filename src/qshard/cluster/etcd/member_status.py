@@ -32,6 +32,10 @@ class Proposal(Struct, frozen=True):
     tickets: tuple[str, ...]
     """Of the members that may start in it with the identity of a first member."""
 
+    def includes(self, status: "MemberStatus") -> bool:
+        """Whether that member has started in the generation, or still may."""
+        return status.ticket in self.tickets or status.used_ticket in self.tickets
+
 
 class MemberStatus(Struct, frozen=True):
     """What a supervisor says of its member."""
@@ -58,6 +62,8 @@ class MemberStatus(Struct, frozen=True):
     """An operator has said to go on with the folders that are here and can be read."""
     ticket: str = ""
     """Random, and good for one founding. Under one identity, Raft allows only one empty start."""
+    used_ticket: str = ""
+    """The one with which it has started as a first member, until it has to decide anew."""
     proposal: Proposal | None = None
     failure: str = ""
     """For people: why etcd last failed, or what else is wrong with it."""

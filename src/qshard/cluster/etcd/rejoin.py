@@ -82,11 +82,18 @@ def new_proposal(statuses: Statuses, addresses: tuple[str, ...], token: str) -> 
 
 def standing_proposal(statuses: Statuses, size: int) -> Proposal | None:
     """The proposal that all follow. One lapses once too many members have restarted since."""
-    tickets = {status.ticket for status in statuses.values()}
-    needed = min(majority(size), len(tickets))
+    needed = min(majority(size), len(statuses))
     proposals = (status.proposal for status in statuses.values() if status.proposal)
-    viable = (proposal for proposal in proposals if len(tickets & {*proposal.tickets}) >= needed)
+    viable = (one for one in proposals if sum(map(one.includes, statuses.values())) >= needed)
     return max(viable, key=lambda proposal: proposal.generation.token, default=None)
+
+
+def have_all_followed(statuses: Statuses, proposal: Proposal) -> bool:
+    """Whether all have sealed their old files, and those that can have entered the generation."""
+    in_use = {folder.generation for folder in folders_of(statuses) if not folder.is_sealed}
+    invited = filter(proposal.includes, statuses.values())
+    have_entered = all(one.generation == proposal.generation or one.failure for one in invited)
+    return have_entered and in_use <= {proposal.generation.token}
 
 
 def generation_to_run(statuses: Statuses, size: int, quorum: Quorum | None) -> Generation | None:

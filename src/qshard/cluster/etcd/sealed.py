@@ -30,6 +30,8 @@ def describe(disk: MemberDisk, is_at_rest: bool = True) -> Folder:
     position, generation, record = disk.position(), disk.generation, disk.record
     seat = disk.seat or _seat_of_early_release(disk)
     is_damaged = is_at_rest and (disk.applied_index() > position[1] or disk.log.is_broken())
+    if is_damaged:  # Files that hold anything never pass for empty.
+        position = position[0], max(position[1], disk.applied_index(), 1)
     folder = Folder(
         str(disk.data),
         generation.token,
@@ -39,6 +41,7 @@ def describe(disk: MemberDisk, is_at_rest: bool = True) -> Folder:
         address=seat.address,
         members=generation.addresses or seat.voters,
         imported=record.imported if record else {},
+        is_sealed=disk.data.name != IN_USE,
         has_served=record is not None,
         is_damaged=is_damaged,
         is_original=disk.is_original(),
@@ -75,10 +78,11 @@ class SealedFolders:
         self._lock = threading.RLock()
         """A listing must not miss a folder that is being renamed."""
 
-    def beside(self, disk: MemberDisk) -> list[Folder]:
+    def beside(self, disk: MemberDisk, is_running: bool) -> list[Folder]:
         """The sealed folders, after the files in use unless those are blank."""
         with self._lock:
-            in_use = [] if disk.is_blank() else [describe(disk, is_at_rest=False)]
+            is_blank = not disk.has_history() if is_running else disk.is_blank()
+            in_use = [] if is_blank else [describe(disk, is_at_rest=False)]
             return in_use + self.listed()
 
     def listed(self) -> list[Folder]:
@@ -99,7 +103,7 @@ class SealedFolders:
     def make_room(self, disk: MemberDisk, record: GenerationRecord, is_spare: bool) -> Path | None:
         """Seal the files in use, or set them aside if the quorum that has `record` covers them."""
         with self._lock:
-            if not uncovered([describe(disk, is_at_rest=False)], record):
+            if not uncovered([describe(disk)], record):
                 return disk.set_aside(is_spare)
             self.seal(disk)
             return None

@@ -24,6 +24,8 @@ class Folder(Struct, frozen=True):
     """The peer URLs of its generation's members. Empty like `address`."""
     imported: dict[str, Position] = {}
     """It holds at least this much of other generations."""
+    is_sealed: bool = True
+    """False for the files on which its node runs etcd."""
     has_served: bool = True
     """False unless its member has seen the generation finish its first import."""
     keeps_record: bool = True
