@@ -2,11 +2,7 @@
 
 import asyncio
 import csv
-import fcntl
-import io
 import shutil
-import socket
-import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
 from functools import partial
@@ -21,13 +17,13 @@ import qshard
 from qshard.cluster.client import Client
 from qshard.cluster.coordinator.shard_store import ShardStore
 from qshard.cluster.etcd.witness import POSITION_FILE, recall
-from qshard.cluster.node.agent import Agent
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.cluster.protocol.options import Options
 from qshard.storage.directory import DirectoryLog
 from qshard.storage.history import PAGE_ROWS, StoredEvent
 from qshard.storage.run import Run
+from qshard.storage.shard_owner import UNSHARED
 from tests.compat.runs import stored_runs
 from tests.support import commands
 from tests.support.clusters import (
@@ -35,7 +31,6 @@ from tests.support.clusters import (
     ENDLESS,
     PLANNED_RANKS,
     QUICK,
-    StandingCluster,
     assert_matches_reference_run,
     descendant,
     fingerprint,
@@ -147,8 +142,7 @@ def test_a_deletion_that_its_leader_left_half_done_is_completed(standing, arm):
 
 
 def left_in(folder):
-    """In all shard folders, but for the clusters' lock files."""
-    return [each for each in folder.glob("**/shards/*") if not each.name.startswith(".cluster-")]
+    return [*folder.glob("**/shards/*")]
 
 
 def test_a_shard_folder_that_only_looks_shared_is_noticed_and_tidied(standing, monkeypatch):
@@ -193,91 +187,6 @@ def test_a_command_waits_for_each_writer_to_tidy(standing, arm, tmp_path, comman
     assert len([*tmp_path.glob("shards/a/*")]) == (command == "stop")
 
 
-def test_a_restored_copy_spares_the_files_of_its_running_original(standing, tmp_path):
-    shards = tmp_path / "shards"
-    original = standing(shard_folder=str(shards))
-    original.start(0)
-    list(train(original.client, "a", 2, ranks=1))
-    eventually(lambda: [*shards.glob(".cluster-*")])
-    shutil.copytree(tmp_path / "ledger/runs", tmp_path / "copy/ledger/runs")
-    with closing(StandingCluster(tmp_path / "copy", shard_folder=str(shards))) as copy:
-        copy.start(0)
-        list(copy.client.resume("a", 4))
-        assert not copy.client.verify("a").problems and not original.client.verify("a").problems
-        copy.client.delete("a")
-        assert len([*shards.glob("a/*")]) == 1 and not original.client.verify("a").problems
-
-
-def ended_original(standing, shards, is_old=False):
-    """With the run "a", and the file of its mark. An old run was stored by an earlier release."""
-    original = standing(shard_folder=str(shards))
-    if is_old:
-        run = shutil.copytree(stored_runs()["start-sector"], original.folder / "ledger/runs/a")
-        shards.mkdir()
-        (run / "shards").rename(shards / "a")
-    original.start(0, slots=2)
-    if not is_old:
-        list(train(original.client, "a", 2, ranks=1))
-    (mark,) = eventually(lambda: [f for f in shards.glob(".cluster-*") if f.read_bytes()])
-    original.kill(0)
-    return original, mark
-
-
-def copy_of(original):
-    shutil.copytree(original.folder / "ledger/runs", original.folder / "copy/ledger/runs")
-    return closing(
-        StandingCluster(original.folder / "copy", shard_folder=original.file.shard_folder)
-    )
-
-
-@pytest.mark.parametrize("is_old", [False, True])
-def test_a_restored_copy_spares_the_files_of_an_original_that_is_down(standing, tmp_path, is_old):
-    original, _ = ended_original(standing, shards := tmp_path / "shards", is_old)
-    files = {*shards.glob("a/*")}
-    with copy_of(original) as copy:
-        copy.start(0, slots=2)
-        list(copy.client.resume("a", 4))
-        copy.client.delete("a")
-    original.start(0)
-    assert {*shards.glob("a/*")} == files and not original.client.verify("a").problems
-
-
-SAME_FILE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it has the same mark")
-
-
-@pytest.mark.parametrize("has_own_file", [True, pytest.param(False, marks=SAME_FILE)])
-def test_a_restored_copy_spares_the_files_of_an_etcd_at_the_same_addresses(
-    standing, tmp_path, has_own_file
-):
-    original = standing(1, "etcd", shard_folder=str(shards := tmp_path / "shards"))
-    original.start(0)
-    list(train(original.client, "a", 2, ranks=1))
-    eventually(lambda: [each for each in shards.glob(".cluster-*") if each.read_bytes()])
-    original.kill(0)
-    files, text = {*shards.glob("a/*")}, original.path.read_text()
-    copy = shutil.copytree(original.file.data_folder, tmp_path / "copy")
-    if has_own_file:
-        original.path.write_text(text.replace(original.file.data_folder, str(copy)))
-    original.start(0, data_folder=str(copy))
-    list(original.client.resume("a", 4))
-    original.client.delete("a")
-    assert {*shards.glob("a/*")} == files
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mark has it as it is spelled")
-def test_delete_removes_files_that_were_saved_under_another_data_folder(standing, tmp_path):
-    cluster = standing(1, "etcd", shard_folder=str(shards := tmp_path / "shards"))
-    cluster.start(0)
-    list(train(cluster.client, "a", 2, ranks=1))
-    eventually(lambda: [each for each in shards.glob(".cluster-*") if each.read_bytes()])
-    cluster.kill(0)
-    own = cluster.file.data_folder
-    cluster.path.write_text(cluster.path.read_text().replace(own, str(tmp_path / "elsewhere")))
-    cluster.start(0, data_folder=own)
-    cluster.client.delete("a")
-    assert not [*shards.glob("a/*")]
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a replaced plan is never removed")
 def test_a_run_keeps_two_plans_however_often_it_is_planned_anew(standing):
     cluster = standing()
@@ -287,79 +196,6 @@ def test_a_run_keeps_two_plans_however_often_it_is_planned_anew(standing):
         list(cluster.client.resume("a", ranks, options=Options(ranks=ranks), replan=True))
     problem_and_plans = [*cluster.folder.glob("ledger/runs/a/run-*/objects/" + "[0-9a-f]" * 64)]
     assert len(problem_and_plans) <= 3
-
-
-@pytest.mark.xfail(
-    strict=True, raises=FileNotFoundError, reason="it looks like the original after an upgrade"
-)
-def test_a_restored_copy_spares_the_files_of_an_original_that_was_never_upgraded(
-    standing, tmp_path
-):
-    original, mark = ended_original(standing, shards := tmp_path / "shards", is_old=True)
-    mark.unlink()
-    files = {*shards.glob("a/*")}
-    with copy_of(original) as copy:
-        copy.start(0)
-        eventually(lambda: copy.client.cluster_status().nodes)  # Or no node is told to remove them.
-        copy.client.delete("a")
-    if lost := files - {*shards.glob("a/*")}:
-        raise FileNotFoundError(lost)
-    assert {*shards.glob("a/*")} == files
-
-
-def test_a_ledger_that_was_moved_removes_its_old_files_once_it_is_told(standing, tmp_path, capfd):
-    original, mark = ended_original(standing, shards := tmp_path / "shards")
-    with copy_of(original) as moved:
-        moved.start(0)
-        list(moved.client.resume("a", 4))
-        assert len([*shards.glob("a/*")]) == 2 and f"remove {mark}" in capfd.readouterr().err
-        mark.unlink()
-        list(moved.client.resume("a", 6))
-        assert len([*shards.glob("a/*")]) == 1 and not moved.client.verify("a").problems
-
-
-@pytest.mark.parametrize("is_old", [False, True])
-def test_a_ledger_with_other_coordinators_removes_its_old_files(standing, tmp_path, is_old):
-    """As in the next SLURM job."""
-    ended_original(standing, shards := tmp_path / "shards", is_old)
-    (tmp_path / "cluster.toml").unlink()
-    with closing(StandingCluster(tmp_path, shard_folder=str(shards))) as successor:
-        successor.start(0, slots=2)
-        list(successor.client.resume("a", 4))
-        assert len([*shards.glob("a/*")]) == 1 and not successor.client.verify("a").problems
-
-
-def test_an_agent_ends_though_the_mount_of_its_lock_file_hangs(standing, tmp_path, monkeypatch):
-    """The file closes only once the agent has ended."""
-    cluster = standing(shard_folder=str(tmp_path / "shards")).file
-    settings = NodeSettings(cluster=cluster, name="n", instance="", slots=0, coordinator=None)
-    agent, has_ended, waits, open_file = Agent(settings), threading.Event(), [], Path.open
-
-    class Hung(io.FileIO):
-        def close(self):
-            waits.append(has_ended.wait(30))
-            super().close()
-
-    def open_lock(path, mode="r", *arguments, **options):
-        if not (path.name.startswith(".cluster-") and "a" in mode):
-            return open_file(path, mode, *arguments, **options)
-        file = io.BufferedRandom(Hung(path, "a+"))
-        return file if "b" in mode else io.TextIOWrapper(file)
-
-    def end_once_locked(*arguments):
-        lock(*arguments)
-        supervisor.close()
-
-    async def run():
-        await agent.run(line)
-        has_ended.set()
-
-    (line, supervisor), lock = socket.socketpair(), fcntl.flock
-    monkeypatch.setattr(Path, "open", open_lock)
-    monkeypatch.setattr(fcntl, "flock", end_once_locked)
-    with line:
-        asyncio.run(run())
-    assert waits == [True]
 
 
 def test_the_manifest_names_the_files_of_a_repair_after_a_new_plan(run):
@@ -452,7 +288,7 @@ def test_a_slow_listing_on_every_node_fails_no_check(standing, tmp_path):
 
     machine = Mock(rounds={}, lost="", channel=Mock(post=post), heartbeat=Mock(jobs={}))
     settings = NodeSettings(cluster=cluster.file, name="n", instance="", slots=1, coordinator=0)
-    store = ShardStore(settings, Mock(machines={"n": machine}, drained=set()))
+    store = ShardStore(settings, Mock(machines={"n": machine}, drained=set()), UNSHARED)
     assert asyncio.run(store.check("a", make_state(), False)) == []
 
 
@@ -467,13 +303,6 @@ def test_a_hung_shard_folder_takes_no_thread_of_the_ledger_s_witness(standing, a
     before = recall(position)
     list(train(cluster.client, "last", 1, ranks=1))
     eventually(lambda: recall(position) != before, 30)
-
-
-@pytest.mark.impatient("silence_s")
-def test_a_shard_folder_that_was_purged_is_locked_again(standing, tmp_path):
-    standing(shard_folder=str(tmp_path / "shards")).start(0)
-    eventually(lambda: [*tmp_path.glob("shards/.cluster-*")])[0].unlink()
-    eventually(lambda: [*tmp_path.glob("shards/.cluster-*")], 30)
 
 
 @pytest.mark.parametrize("trains_on", [False, True])

@@ -1,180 +1,214 @@
-"""A machine that reboots leaves its connections open, and must still hear what others remember."""
+"""A ledger that returns from a snapshot is refused by whoever knows better, however late."""
 
 import asyncio
-import math
-import socket
+import os
+import re
+import shutil
 import threading
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
-from itertools import chain, repeat
+from pathlib import Path
+from socket import socketpair
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
+from qshard.cluster.client import Client
 from qshard.cluster.client.leader import Leader
-from qshard.cluster.coordinator import main
-from qshard.cluster.coordinator.witnesses import SupervisorLinks
 from qshard.cluster.etcd import witness
-from qshard.cluster.etcd.reports import MemberStatus
 from qshard.cluster.node.agent import Agent
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, orders
-from qshard.storage.etcd.voters import supervisor_label
-from qshard.wire.channel import listen
-from tests.support.clusters import QUICK
+from qshard.wire.cluster_file import Coordinator, as_toml
+from tests.cluster.test_rollback import commit_times, cut_power, take_snapshot, train_to
+from tests.support.clusters import QUICK, descendant, fingerprint, reference_run
+from tests.support.etcd import eventually, free_ports
 
-PATIENT = replace(QUICK, silence_s=8e4)
-SEEN = witness.Testimony((3, 500), "ledger", "node n1")
-
-
-async def reboot_after_first_caller(file, port, label, kind, serve, is_told):
-    """That caller's connection stays open and silent. Later ones are served."""
-    callers = []
-
-    async def accept(channel):
-        callers.append(channel)
-        await (serve(channel) if callers[1:] else asyncio.Event().wait())
-
-    where = {"key": file.key, "label": label, "kind": kind, "timeout_s": 60}
-    with closing(await listen(accept, "127.0.0.1", port, **where)):
-        async with asyncio.timeout(60):
-            while not is_told():
-                await asyncio.sleep(0.05)
+PATIENT = replace(QUICK, silence_s=8e4, connect_s=8e4, lease_s=8e4)
+SEEN = witness.Testimony((3, 500), "generation", 0, b"12345678")
 
 
-def test_a_worker_testifies_to_a_coordinator_that_has_rebooted(standing, tmp_path):
-    cluster = standing(1, "etcd", PATIENT)
-    (folder := tmp_path / "nodes/n1").mkdir(parents=True)
-    witness.remember(folder / witness.POSITION_FILE, SEEN)
+def logged(pattern):
+    """Search all that the nodes have logged. `capfd` would lose a line that is being written."""
+    return re.search(pattern, os.pread(2, 1 << 22, 0).decode(errors="replace"))
+
+
+def await_refusal(leader, pattern):
+    """Ask until the cluster gives this reason. It must not answer in the meantime."""
+
+    def reason():
+        with pytest.raises(ConnectionError):
+            leader.ask_once(calls.ListQueue(), calls.QueuedRuns)
+        return re.search(pattern, leader._trouble.current)
+
+    return eventually(reason)
+
+
+def use_new_client(cluster):
+    cluster.client.close()
+    cluster.client = Client(cluster.path)
+
+
+def await_record(cluster, index):
+    """Wait until the node has written down as much as the cluster's client knows."""
+    told = cluster.client._backend.leader()._seen
+
+    def has_recorded():
+        seen = witness.recall(cluster.folder / f"nodes/n{index}" / witness.POSITION_FILE)
+        return seen.generation == told.generation and seen.position >= told.position
+
+    eventually(has_recorded)
+
+
+@pytest.mark.parametrize("disk", ["snapshot", "empty"])
+def test_a_worker_that_comes_late_stops_a_lone_member_that_went_back(standing, capfd, disk):
+    cluster = standing(1, "etcd")
+    cluster.start(0, slots=4)
+    cluster.start(1, 2, slots=0)
+    train_to(cluster, 2)
+    roll_back = take_snapshot(cluster, 0)
+    train_to(cluster, 5)
+    await_record(cluster, 1)
+    await_record(cluster, 2)
+    cut_power(cluster, 0, 1, 2)
+    roll_back() if disk == "snapshot" else shutil.rmtree(cluster.folder / "nodes/n0")
+    use_new_client(cluster)
+    cluster.start(0, slots=4)
+    assert cluster.client.cluster_status().runs == ("a",) * (disk == "snapshot")
+
     cluster.start(1, slots=0)
-    settings = NodeSettings(cluster=cluster.file, name="n0", instance="", slots=0, coordinator=0)
-    rebooted = main.CoordinatorProcess(settings)
+    advice = r"known to node n1.*To discard those steps, create (\S+)"
+    eventually(lambda: logged(f"waiting for the ledger: .*{advice}"))
+    cluster.kill(1)  # Its word still counts.
+    Path(await_refusal(Leader(cluster.file), advice)[1]).touch()
+    train_to(cluster, 6)
+    assert logged("discards the later steps known to node n1")
 
-    def is_told():
-        return SEEN in rebooted._supervisors._testimonies().heard
-
-    port = cluster.file.coordinators[0].port
-    serve = rebooted._serve
-    asyncio.run(
-        reboot_after_first_caller(cluster.file, port, orders.LABEL, main._INCOMING, serve, is_told)
-    )
-
-
-def test_a_coordinator_testifies_to_a_supervisor_that_has_rebooted(standing):
-    file, heard = standing(1, "etcd", PATIENT).file, []
-
-    async def serve(channel):
-        heard.extend((await channel.receive(60)).heard)
-        channel.post(MemberStatus("own", (2, 9), False))
-
-    async def testify():
-        worker = orders.KeepAlive(position=SEEN.position, name="n1", ledger=SEEN.ledger)
-        linking = asyncio.create_task(SupervisorLinks(file, [worker]).run())
-        port, label = file.coordinators[0].etcd_supervisor_port, supervisor_label(0)
-        await reboot_after_first_caller(
-            file, port, label, witness.Testimonies, serve, lambda: SEEN in heard
-        )
-        linking.cancel()
-
-    asyncio.run(testify())
+    term = cluster.client.cluster_status().term
+    cluster.start(2, slots=0)  # It was away when the operator spoke.
+    await_record(cluster, 2)
+    assert cluster.client.cluster_status().term == term
+    assert fingerprint(cluster.client, "a") == reference_run(6)
 
 
-def witness_of(file, folder):
+def test_a_client_that_comes_late_refuses_a_lone_member_that_lacks_its_last_step(standing):
+    cluster = standing(1, "etcd", replace(QUICK, lease_s=8e4))
+    cluster.start(0, slots=4)
+    confirmed = train_to(cluster, 2)
+    roll_back = take_snapshot(cluster, 0)
+    train_to(cluster, 3)
+    cut_power(cluster, 0)
+    roll_back()
+    cluster.start(0, slots=4)
+    with closing(Client(cluster.path)) as stranger:
+        assert stranger.status("a").step == 2
+    advice = r"known to a client.*To discard those steps, create (\S+)"
+    Path(await_refusal(cluster.client._backend.leader(), advice)[1]).touch()
+    assert commit_times(cluster) == confirmed
+
+
+def grown(file, place=0):
+    """The cluster file with two more coordinators. The first one moves to `place`."""
+    ports = free_ports(8)
+    coordinators = [Coordinator("127.0.0.1", *ports[:4]), Coordinator("127.0.0.1", *ports[4:])]
+    coordinators.insert(place, file.coordinators[0])
+    return replace(file, coordinators=tuple(coordinators))
+
+
+def use_file(cluster, file):
+    cluster.file = file
+    cluster.path.write_bytes(as_toml(file))
+
+
+def test_new_workers_and_clients_refuse_a_leader_with_the_file_of_its_lone_time(standing, capfd):
+    cluster = standing(1, "etcd")
+    cluster.start(0, slots=0)
+    eventually(lambda: cluster.client.cluster_status().nodes)
+    use_file(cluster, grown(cluster.file, place=1))
+    cluster.start(3, slots=0)
+    await_refusal(Leader(cluster.file), "n0 leads with etcd's members at .* Give both the present")
+    eventually(lambda: logged("refuses the leader n0|n3 joined"))
+    assert [node.name for node in cluster.client.cluster_status().nodes] == ["n0"]
+
+
+def test_a_client_follows_a_growth_and_the_added_nodes_hold_back_the_lone_snapshot(standing, capfd):
+    cluster = standing(1, "etcd")
+    alone = cluster.file
+    cluster.start(0, slots=4)
+    train_to(cluster, 2)
+    roll_back = take_snapshot(cluster, 0)
+    cluster.kill(0)
+    use_file(cluster, three := grown(alone))
+    cluster.start(0, slots=4)
+    cluster.start(1, 2, slots=0)
+    old_client, cluster.client = cluster.client, Client(cluster.path)
+    confirmed = train_to(cluster, 5)
+    while (leader := cluster.client.cluster_status().coordinator).host != "n0":
+        descendant(leader.pid).suspend()  # The old client knows no other address.
+    with closing(old_client):
+        assert old_client.status("a").step == 5
+    await_record(cluster, 1)
+    cut_power(cluster, 0, 1, 2)
+
+    roll_back()
+    cluster.start(1, 2, slots=0)
+    use_file(cluster, alone)
+    cluster.start(0, slots=4)
+    eventually(lambda: logged("waiting for the ledger: .*known to node n1"))
+    await_refusal(Leader(alone), "known to node n1")
+    cluster.kill(0)
+    use_file(cluster, three)
+    cluster.start(0, slots=4)
+    assert commit_times(cluster) == confirmed
+
+
+def worker_of(file, folder):
     """A worker's agent that has a record, and is not running."""
-    folder = folder / "nodes/n1"
-    folder.mkdir(parents=True)
     witness.remember(folder / witness.POSITION_FILE, SEEN)
     settings = NodeSettings(
         cluster=file, name="n1", instance="", slots=0, coordinator=None, folder=str(folder)
     )
-    return Agent(settings, monitor=Mock())
+    return Agent(settings)
 
 
-def test_fresh_calls_follow_a_name_and_outlast_a_lookup_that_hangs(standing, tmp_path, monkeypatch):
-    file, called, looked_up = standing(3, "etcd", PATIENT).file, [], []
-    names = "hangs", "moved", "never-met"
-    named = tuple(replace(each, host=at) for each, at in zip(file.coordinators, names, strict=True))
-    agent, has_ended = witness_of(replace(file, coordinators=named), tmp_path), threading.Event()
-    for coordinator, last in zip(named, ["127.0.0.2", "127.0.0.3"], strict=False):
-        agent._channel_to[coordinator] = Mock(peer_host=last, silent_s=math.inf)
-    wanted = {f"127.0.0.{number}" for number in (2, 3, 4, 5)}
-
-    def getaddrinfo(host, _):
-        looked_up.append(host)
-        if host == "hangs":
-            has_ended.wait()
-            raise socket.gaierror
-        return [(0, 0, 0, "", ("127.0.0.4" if host == "moved" else "127.0.0.5", 0))]
-
-    async def dial(coordinator, _):
-        called.append(coordinator.host)
-        raise ConnectionRefusedError
-
-    async def call_thrice():
-        calling = asyncio.create_task(agent._keep_testifying())
-        async with asyncio.timeout(30):
-            while "hangs" not in looked_up or min(map(called.count, wanted)) < 3:
-                await asyncio.sleep(0.05)
-        calling.cancel()
-
-    agent._dial = dial
-    monkeypatch.setattr("qshard.cluster.node.agent.socket", Mock(getaddrinfo=getaddrinfo))
-    try:
-        asyncio.run(call_thrice())
-        assert set(called) == wanted and looked_up.count("hangs") == 1
-    finally:
-        has_ended.set()
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it calls at each heartbeat")
 def test_calls_do_not_pile_up_at_a_paused_coordinator(standing, tmp_path):
     file, accepted = standing(1, "etcd", PATIENT).file, []
-    agent = witness_of(file, tmp_path)
+    agent, (line, supervisor) = worker_of(file, tmp_path), socketpair()
 
     async def call_for_a_while():
         place = "127.0.0.1", file.coordinators[0].port
         with closing(await asyncio.start_server(lambda _, writer: accepted.append(writer), *place)):
-            calling = asyncio.create_task(agent._keep_testifying())
+            calling = asyncio.create_task(agent.run(line))
+            while not accepted:
+                await asyncio.sleep(0.01)
             for _ in range(20):  # The agent's own timers run in between, however late.
                 await asyncio.sleep(PATIENT.heartbeat_s / 2)
-            calling.cancel()
+            assert calling.cancel()
         for writer in accepted:
             writer.close()
 
-    asyncio.run(call_for_a_while())
-    assert len(accepted) <= 2
+    with line, supervisor:
+        asyncio.run(call_for_a_while())
+    assert len(accepted) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it stays on the dead connection")
-def test_a_client_testifies_to_a_coordinator_that_has_rebooted(standing):
-    file, fresh = standing(1, "etcd", PATIENT).file, Mock()
-
-    def receive(timeout_s):
-        time.sleep(min(timeout_s, 2 * witness.SILENT_HEARTBEATS * PATIENT.heartbeat_s))
-        return calls.Done()
-
-    channels = chain([Mock(receive=receive)], repeat(fresh))
-    leader = Leader(file, dial=lambda *_: next(channels))
-    leader._position = SEEN.position
-    leader.ask(calls.ListQueue(), calls.Done)
-    assert calls.PositionReport(SEEN.position) in (each.args[0] for each in fresh.send.mock_calls)
-
-
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="it shares the threads of lookups")
 def test_the_record_is_written_while_lookups_hang(standing, tmp_path):
-    agent, has_ended = witness_of(standing(1, "etcd").file, tmp_path), threading.Event()
-    agent._seen = replace(SEEN, position=(3, 501))
+    agent, has_ended = worker_of(standing(1, "etcd").file, tmp_path), threading.Event()
+    later = replace(SEEN, position=(3, 501))
 
     async def record():
         loop = asyncio.get_running_loop()
         loop.set_default_executor(ThreadPoolExecutor(1))
         loop.run_in_executor(None, has_ended.wait)
+        recording = asyncio.create_task(agent._keep_recording())
+        agent._obey(orders.Record(later), Mock())
         try:
-            await asyncio.wait_for(agent._record_position(1), 3)
+            async with asyncio.timeout(60):
+                while witness.recall(tmp_path / witness.POSITION_FILE) != later:
+                    await asyncio.sleep(0.01)
         finally:
             has_ended.set()
+            recording.cancel()
 
     asyncio.run(record())
-    assert witness.recall(agent._position_file).position == (3, 501)

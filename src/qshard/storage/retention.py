@@ -26,10 +26,10 @@ class Retention(Struct, frozen=True):
     """No attempt before this (epoch, save) can be committed any more. By default none can."""
 
 
-def attempt_name(identity: str, epoch: int, save: int, cluster: str = "") -> str:
-    """`cluster` marks the attempts in a folder that other clusters may use too."""
+def attempt_name(identity: str, epoch: int, save: int, owner: str = "") -> str:
+    """Draw a new attempt's name. The `owner`'s token marks it in a shared shard folder."""
     name = f"epoch{epoch}-save{save}-{secrets.token_hex(4)}-{identity}".removesuffix("-")
-    return f"{name}+{cluster}".removesuffix("+")
+    return f"{name}+{owner}".removesuffix("+")
 
 
 def attempt_order(name: str) -> tuple[int, int] | None:
@@ -42,14 +42,15 @@ def collect_garbage(
     folder: Path,
     retention: Retention,
     owns_unmarked: Callable[[], bool] = lambda: True,
-    is_others: Callable[[str], bool] = lambda _: False,
-) -> None:
+    owns_mark: Callable[[str], bool] = lambda _: True,
+) -> list[Path]:
     """Tidy one name's shard folder. What cannot be removed now is left for the next call.
 
     `owns_unmarked` is asked after the listing. No attempt's name comes twice, so what was listed
-    is that run's however late it is removed. `is_others` is asked about a cluster's mark, or none.
+    is that run's however late it is removed. `owns_mark` is asked about an owner's token, or none.
+    Returns the attempts that stay only because another cluster may need them.
     """
-    paths = []
+    paths, spared = [], []
     with suppress(OSError):  # Another machine may be removing the folder.
         paths = list(folder.iterdir())
     for path in paths:
@@ -60,9 +61,12 @@ def collect_garbage(
             and (int(match[1]), int(match[2])) < retention.first_live
             and path.name not in retention.named
             and (match[3] or owns_unmarked())
-            and not is_others(match[4] or "")
         ):
-            shutil.rmtree(path, ignore_errors=True)
+            if owns_mark(match[4] or ""):
+                shutil.rmtree(path, ignore_errors=True)
+            else:
+                spared.append(path)
     if retention == Retention(retention.runs):
         with suppress(OSError):
             folder.rmdir()
+    return spared

@@ -135,6 +135,12 @@ class ClusterFile(_Table, frozen=True, kw_only=True):
     def key(self) -> bytes:
         return bytes.fromhex(self.secret)
 
+    @property
+    def etcd_members(self) -> str:
+        """The members of the cluster's own etcd, to compare two files by. Empty if it runs none."""
+        members = self.coordinators if isinstance(self.ledger, OwnEtcd) else ()
+        return ", ".join(sorted(f"{one.host}:{one.etcd_peer_port}" for one in members))
+
     def _ports(self) -> Iterator[tuple[str, int]]:
         for one in self.coordinators:
             for port in (

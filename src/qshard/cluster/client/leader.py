@@ -11,16 +11,17 @@ from typing import Protocol, TypeVar
 from weakref import WeakSet
 
 import msgspec
+from msgspec.structs import asdict
 
 from qshard import __version__, codec, progress
 from qshard.cluster.client.cancellation import raise_if_cancelled
 from qshard.cluster.client.forks import reset_after_fork
 from qshard.cluster.client.trouble import LedgerTrouble, RunFolderError
+from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.node.limits import lasting_cause
 from qshard.cluster.protocol import calls, orders
 from qshard.cluster.protocol.events import Committed, Event, Notice
 from qshard.errors import InputError, QshardError, RefusedError
-from qshard.storage.ledger import NOWHERE
 from qshard.wire.blocking import BlockingChannel
 from qshard.wire.cluster_file import ClusterFile, Coordinator
 from qshard.wire.errors import AuthenticationError, SilenceError, WireError
@@ -82,7 +83,8 @@ class Leader:
         self._exists = is_starting
         """Until the cluster has been heard from, its absence is not waited out."""
         self._closed = False
-        self._position = NOWHERE
+        self._seen = Testimony()
+        """Covers every step that this client was told of. No leader that lacks it answers."""
         self._release = __version__
         """The leader's, as far as it has said."""
         self._trouble = LedgerTrouble(self.timeouts, clock.monotonic)
@@ -183,8 +185,9 @@ class Leader:
                 coordinator, channel = self._idle.pop()
             except IndexError:
                 self._channels.add(channel := self._dial(self._cluster, coordinator))
-                if self._position != NOWHERE:
-                    channel.send(calls.PositionReport(self._position), self.timeouts.silence_s)
+                if members := self._cluster.etcd_members:
+                    report = calls.PositionReport(**asdict(self._seen), etcd_members=members)
+                    channel.send(report, self.timeouts.silence_s)
             self._exists = True
             channel.send(
                 call, self.timeouts.setup_s if _is_large(call) else self.timeouts.silence_s
@@ -211,8 +214,8 @@ class Leader:
                     has_progress = False
                 if isinstance(message, calls.Reply | calls.Error):
                     break
-                if isinstance(message, orders.KeepAlive) and message.position != NOWHERE:
-                    self._position = message.position
+                if isinstance(message, orders.KeepAlive) and message.seen:
+                    self._note(message.seen)
                 yield None if isinstance(message, orders.KeepAlive) else message
         except BaseException:
             self._coordinators = sorted(self._coordinators, key=coordinator.__eq__)
@@ -226,6 +229,11 @@ class Leader:
         if isinstance(message, calls.Error):
             raise _ERRORS.get(message.exit_code, QshardError)(message.message)
         return message
+
+    def _note(self, seen: Testimony) -> None:
+        """Keep the later of two positions, since a thread may read its answer late."""
+        if seen.generation != self._seen.generation or seen.position > self._seen.position:
+            self._seen = seen
 
     def _require_same_release(self) -> None:
         """A leader hangs up on a call that it does not know. It may be upgraded by the next."""

@@ -1,5 +1,7 @@
 """The client's backend for a standing cluster, in which the leader answers everything."""
 
+import logging
+import shlex
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -16,6 +18,8 @@ from qshard.storage.view import NoSuchRunError
 from qshard.wire.cluster_file import ClusterFile
 
 R = TypeVar("R")
+
+log = logging.getLogger("qshard.api")
 
 
 class StandingBackend:
@@ -82,4 +86,10 @@ class StandingBackend:
         if checked_name(name) not in self.leader().ask(calls.Survey(), ClusterStatus).runs:
             raise NoSuchRunError(f"the cluster has no run {name}. See: qshard cluster status")
         found = self.leader().ask(calls.Identify(name), calls.Identified)
-        self.leader().ask(calls.Delete(found.run), calls.Done)
+        if spared := self.leader().ask(calls.Delete(found.run), calls.Done).spared:
+            log.warning(
+                "These amplitudes of %s stay, since another copy of the ledger may need them. "
+                "If there is none, remove them: %s",
+                name,
+                shlex.join(spared),
+            )

@@ -30,6 +30,7 @@ from qshard.storage.ledger import (
     UnreadableError,
 )
 from qshard.storage.names import RunName
+from qshard.storage.shard_owner import UNSHARED, ShardOwner
 
 log = logging.getLogger(__name__)
 
@@ -44,11 +45,12 @@ class CallHandler:
         membership: Membership,
         election: Election,
         ledger_news: Callable[[], tuple[dict[str, str], str]],
+        owner: ShardOwner = UNSHARED,
     ) -> None:
         self.scheduler = scheduler = Scheduler(settings, membership, election)
         surveyor = Surveyor(settings, ledger, membership, election, scheduler, ledger_news)
         scheduler.on_removal = surveyor.mark_changed
-        store, timeouts = ShardStore(settings, membership), settings.cluster.timeouts
+        store, timeouts = ShardStore(settings, membership, owner), settings.cluster.timeouts
         context = RunContext(store, election.lease.term, timeouts.ledger_s, settings.private)
         self._runs = runs = LeaderRuns(ledger, scheduler, surveyor, context)
         self._election, self._queue = election, InheritedQueue(runs, election, timeouts.settle_s)

@@ -7,27 +7,32 @@ import asyncio
 import logging
 import os
 import socket
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Callable, Coroutine
+from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn
 
 from qshard import __version__, codec
+from qshard.cluster.coordinator.alarm import Alarm
 from qshard.cluster.coordinator.call_handler import CallHandler
 from qshard.cluster.coordinator.election import Election, LedgerElection
 from qshard.cluster.coordinator.failure import NotYetError
 from qshard.cluster.coordinator.membership import Membership
+from qshard.cluster.coordinator.outbox import Outbox
 from qshard.cluster.coordinator.roll_call import RollCall
 from qshard.cluster.coordinator.sharing import Challenge, SharingProof
-from qshard.cluster.coordinator.witnesses import PositionRecorder, SupervisorLinks
+from qshard.cluster.coordinator.supervisor_links import SupervisorLinks
+from qshard.cluster.coordinator.witnesses import Witnesses
+from qshard.cluster.etcd.witness import POSITION_FILE, Testimony, recall
 from qshard.cluster.node.children import keep_alive_until_hangup
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, orders
-from qshard.cluster.protocol.events import Event
 from qshard.cluster.protocol.options import JobOptions
 from qshard.errors import QshardError
-from qshard.progress import Progress
 from qshard.storage.backends import open_ledger
+from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.ledger import NOWHERE, FencedError, Ledger, UnavailableError, is_of_one_file
+from qshard.storage.shard_owner import UNSHARED, find_owner
 from qshard.wire import clock
 from qshard.wire.channel import Channel, listen
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
@@ -36,7 +41,6 @@ _TERM_IS_OVER = 75
 _FROM_AGENTS = (
     orders.KeepAlive
     | orders.StillAlive
-    | orders.Witnessed
     | orders.Relayed
     | orders.Welcome
     | orders.Hello
@@ -65,7 +69,7 @@ class CoordinatorProcess:
     def __init__(
         self,
         settings: NodeSettings,
-        open_ledger: Callable[[ClusterFile, Callable[[], None]], Ledger] = open_ledger,
+        open_ledger: Callable[[ClusterFile], Ledger] = open_ledger,
         end_process: Callable[[int], NoReturn] = os._exit,
     ) -> None:
         self._open_ledger, self._end_process = open_ledger, end_process
@@ -78,12 +82,10 @@ class CoordinatorProcess:
         self._callers: set[Channel[Any]] = set()
         self._term, self._started_at = 0, 0.0
         self._election = Election()
-        self._supervisors = SupervisorLinks(settings.cluster, self._agents.values())
-        self._recorder = PositionRecorder(
-            self._timeouts.heartbeat_s,
-            lambda: self._post_keep_alive(self._callers),
-            self._supervisors.identity,
-        )
+        self._witnesses = Witnesses(settings)
+        self._supervisors = SupervisorLinks(settings.cluster, self._witnesses)
+        self._alarm: Alarm | None = None
+        self._owner = UNSHARED
         self._proof: SharingProof | None = None
         self._leading: tuple[Membership, CallHandler] | None = None
 
@@ -112,20 +114,38 @@ class CoordinatorProcess:
         cluster = self._settings.cluster
         if self._settings.private:
             await self._hold(None)
-        ledger = await asyncio.to_thread(self._open_ledger, cluster, self._recorder.record_now)
+        ledger = await asyncio.to_thread(self._open_ledger, cluster)
         rivals, reach = len(cluster.coordinators) - 1, self._agents.__len__
         leases = ledger.cluster_log("leader")
         self._election = LedgerElection(leases, index, rivals, reach, self._timeouts)
         if isinstance(cluster.ledger, OwnEtcd):
-            await self._exit_after_first(self._supervisors.run(), self._elect(ledger, lambda: None))
+            await self._lead_own_etcd(ledger)
         self._proof = SharingProof(cluster, index, ledger, Path(self._settings.folder))
         await self._proof.challenge_others()
         await self._exit_after_first(
             self._proof.keep_challenging(), self._elect(ledger, self._proof.require)
         )
 
+    async def _lead_own_etcd(self, ledger: Ledger) -> NoReturn:
+        from qshard.storage.etcd.access import own_client  # TLS takes long to import.
+
+        node, cluster = self._settings, self._settings.cluster
+        recorded = await asyncio.to_thread(recall, Path(node.folder, POSITION_FILE))
+        self._witnesses.hear(f"node {node.name}", recorded)
+        record = partial(read_record, await asyncio.to_thread(own_client, cluster))
+        alarm = self._alarm = Alarm(node, ledger, record, self._witnesses)
+        await asyncio.sleep(self._started_at + _GATHERING_S - clock.now())
+        await self._exit_after_first(
+            self._supervisors.run(), alarm.keep_obeying(), self._elect(ledger, alarm.check)
+        )
+
     async def _elect(self, ledger: Ledger, require_ledger: Callable[[], None]) -> None:
-        await self._election.win(self._agents.values(), require_ledger)
+        def prepare() -> None:
+            require_ledger()
+            record = self._alarm.record if self._alarm else None
+            self._owner = find_owner(self._settings.cluster, ledger, record)
+
+        await self._election.win(self._agents.values(), prepare)
         await self._hold(ledger)
 
     async def _hold(self, ledger: Ledger | None) -> NoReturn:
@@ -138,6 +158,7 @@ class CoordinatorProcess:
             membership,
             election,
             lambda: (self._supervisors.members, self._trouble),
+            self._owner,
         )
         duties = [
             election.hold(membership, handler.scheduler.health),
@@ -146,8 +167,8 @@ class CoordinatorProcess:
         ]
         if ledger:
             duties += handler.keep_removing_deleted(), handler.keep_reading_runs()
-        if ledger and isinstance(self._settings.cluster.ledger, OwnEtcd):
-            duties.append(self._recorder.keep_recording(ledger, membership))
+        if self._alarm:
+            duties += self._alarm.keep_checking(), self._alarm.keep_telling(membership)
         await self._exit_after_first(*duties)
 
     async def _schedule(self, term: int, membership: Membership, handler: CallHandler) -> None:
@@ -155,18 +176,25 @@ class CoordinatorProcess:
         await handler.inherit_queue()
         self._term, self._leading = term, (membership, handler)
         for agent in self._agents:
-            agent.post(orders.Welcome(term, self._settings.name))
+            agent.post(self._welcome)
         await asyncio.gather(handler.scheduler.run(), handler.keep_trying_unreadable())
 
     @property
+    def _welcome(self) -> orders.Welcome:
+        return orders.Welcome(self._term, self._settings.name, self._settings.cluster.etcd_members)
+
+    @property
     def _trouble(self) -> str:
-        """With the ledger. etcd's supervisors know more than the errors of its clients say."""
-        return self._supervisors.trouble or self._election.complaint
+        """What is wrong with the ledger. etcd's supervisors know more than its clients' errors."""
+        known = self._supervisors.trouble, self._alarm.objection if self._alarm else ""
+        return ". ".join(filter(None, known)) or self._election.complaint
 
     async def _send_periodically(self) -> None:
         while True:
             await asyncio.sleep(self._timeouts.heartbeat_s)
-            self._post_keep_alive([*self._agents, *self._callers])
+            keep_alive = codec.encode(orders.KeepAlive(trouble=self._trouble))
+            for channel in *self._agents, *self._callers:
+                channel.post(keep_alive)
             if not self._leading:
                 self._tell_own_agent()
 
@@ -177,25 +205,18 @@ class CoordinatorProcess:
             if said.name == self._settings.name:
                 channel.post(orders.KeepAlive(silences=silences))
 
-    def _post_keep_alive(self, channels: Iterable[Channel[Any]]) -> None:
-        keep_alive = codec.encode(
-            orders.KeepAlive(position=self._recorder.position, trouble=self._trouble)
-        )
-        for channel in channels:
-            channel.post(keep_alive)
-
     async def _serve(self, channel: Channel[Any]) -> None:
         first = await channel.receive(self._timeouts.silence_s)
         if isinstance(first, calls.PositionReport):
-            self._supervisors.hear_client(first.position)
-            first = await channel.receive(self._timeouts.silence_s)
+            report, first = first, await channel.receive(self._timeouts.silence_s)
+            if refusal := await self._refusal_of(report):
+                channel.post(refusal)
+                return
         if isinstance(first, orders.KeepAlive):
             self._roll_call.note_arrival(first.name, channel)
             await self._serve_agent(channel, first)
         elif isinstance(first, orders.StillAlive):
             self._heard_at[first.name] = clock.now()
-        elif isinstance(first, orders.Witnessed):
-            self._supervisors.hear_worker(first)
         elif isinstance(first, orders.Relayed):
             if self._leading:
                 await self._leading[0].large_orders.serve(channel, first)
@@ -205,17 +226,38 @@ class CoordinatorProcess:
         else:
             await self._serve_client(channel, first)
 
+    async def _refusal_of(self, client: calls.PositionReport) -> calls.Standby | None:
+        """Why this coordinator must not answer a client of the cluster's own etcd, if it must not.
+
+        A client that was following the cluster before it was resized may keep its old file.
+        """
+        self._witnesses.hear("a client", client)
+        if not (self._leading and await self._admits("a client", client)):
+            return calls.Standby(trouble=self._trouble)
+        members = self._settings.cluster.etcd_members
+        if client.etcd_members == members or client.position != NOWHERE:
+            return None
+        return calls.Standby(
+            trouble=f"{self._settings.name} leads with etcd's members at {members}, but this "
+            f"client's cluster file has them at {client.etcd_members}. Give both the present file"
+        )
+
+    async def _admits(self, witness: str, seen: Testimony) -> bool:
+        return self._alarm is None or await self._alarm.admits(witness, seen)
+
     async def _serve_agent(self, channel: Channel[Any], message: object) -> None:
         try:
             if self._leading:
-                channel.post(orders.Welcome(self._term, self._settings.name))
+                channel.post(self._welcome)
             while isinstance(message, orders.KeepAlive):
                 self._agents[channel], self._heard_at[message.name] = message, clock.now()
+                self._witnesses.hear(f"node {message.name}", message.seen or Testimony())
                 message = await channel.receive_scaled(self._timeouts.silence_s, self._work_s)
             if isinstance(message, orders.Hello) and message.release != __version__:
                 await self._leave_out(message, channel)
             elif self._leading and isinstance(message, orders.Hello):
-                await self._leading[0].serve_agent(message, channel)
+                if await self._admits(f"node {message.name}", message.seen):
+                    await self._leading[0].serve_agent(message, channel)
             elif isinstance(message, orders.Leaving):
                 self._roll_call.note_end(self._agents[channel].name)
         finally:
@@ -274,19 +316,22 @@ class CoordinatorProcess:
                 handler.scheduler.release_idle(*computed, is_between_plans=False)
 
     async def _answer(self, handler: CallHandler, channel: Channel[Any], call: calls.Call) -> None:
-        told_position = NOWHERE
-
-        def tell(event: Event | Progress) -> None:
-            """A client vouches for the steps that it was told, also if they were only replayed."""
-            nonlocal told_position
-            if told_position == NOWHERE != self._recorder.position:
-                told_position = self._recorder.position
-                self._post_keep_alive([channel])
-            channel.post(event)
-
+        outbox = Outbox(channel, self._alarm)
         self._callers.add(channel)
         try:
-            channel.post(await handler.answer(call, tell))
+            outbox.post(await self._reply_to(handler, call, outbox))
+            await outbox.flush()
+        except Exception as error:
+            log.exception("a call failed")
+            channel.post(calls.Error(f"the coordinator failed on this call: {error!r}", 1))
+        finally:
+            self._callers.discard(channel)
+
+    async def _reply_to(
+        self, handler: CallHandler, call: calls.Call, outbox: Outbox
+    ) -> calls.FromLeader:
+        try:
+            return await handler.answer(call, outbox.post)
         except QshardError as error:
             elsewhere = isinstance(error, FencedError | UnavailableError)
             if isinstance(error.__cause__, PermissionError) and not self._trouble:
@@ -295,14 +340,8 @@ class CoordinatorProcess:
                 # The lease may be renewed all the while, so only this call meets the trouble.
                 is_of_run = isinstance(error, UnavailableError) and is_of_one_file(error)
                 trouble = self._trouble or str(error) * is_of_run
-                channel.post(calls.Standby(str(error), trouble, is_of_run and not self._trouble))
-            else:
-                channel.post(calls.Error(str(error), error.exit_code))
-        except Exception as error:
-            log.exception("a call failed")
-            channel.post(calls.Error(f"the coordinator failed on this call: {error!r}", 1))
-        finally:
-            self._callers.discard(channel)
+                return calls.Standby(str(error), trouble, is_of_run and not self._trouble)
+            return calls.Error(str(error), error.exit_code)
 
     async def _exit_after_first(self, *coroutines: Coroutine[Any, Any, None]) -> NoReturn:
         """The others do not get another turn, so they say nothing more in a term that is over."""

@@ -246,7 +246,8 @@ class RunChanges:
             raise NotYetError("a node was lost while it removed the run's files")
         async with self._scheduler.changing:
             await asyncio.to_thread(name.tidy)
-        return calls.Done()
+        answers = filter(None, pruning.answers.values())
+        return calls.Done(tuple(sorted({path for answer in answers for path in answer.spared})))
 
     async def _remove_amplitudes(self, ref: RunRef) -> None:
         """They may be what leaves no room to delete their run. A later epoch's files stay."""

@@ -17,6 +17,7 @@ from qshard.storage.directory import has_shards_elsewhere
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.manifest import SavedState
 from qshard.storage.retention import Retention
+from qshard.storage.shard_owner import ShardOwner
 from qshard.storage.state import StoredState
 from qshard.wire import clock
 
@@ -36,12 +37,12 @@ class _AnyAnswer(Round):
 class ShardStore:
     """Has the nodes check and remove shard files."""
 
-    def __init__(self, settings: NodeSettings, membership: Membership) -> None:
+    def __init__(self, settings: NodeSettings, membership: Membership, owner: ShardOwner) -> None:
         self._membership = membership
         self._timeouts = settings.cluster.timeouts
         self._is_private = settings.private
         self.is_shared = settings.private or settings.cluster.shard_folder is not None
-        self.mark = settings.shard_mark
+        self._owner, self.mark = owner, owner.token
 
     def holders_of(self, job: str) -> set[str]:
         """The machines on which a job's ranks may write files now."""
@@ -71,7 +72,8 @@ class ShardStore:
             round_ = Round(writers)
         else:
             round_ = _AnyAnswer(machines.values())
-        encoded = codec.encode(orders.CollectGarbage(round_.ticket, run, retention, inode))
+        order = orders.CollectGarbage(round_.ticket, run, retention, inode, self._owner)
+        encoded = codec.encode(order)
         for name in asked:
             machines[name].channel.post(encoded)
         return round_
@@ -102,7 +104,8 @@ class ShardStore:
         deleted = {name: await asyncio.to_thread(deleted_runs_of, name) for name in names}
         for machine, its_names in held.items():
             for name in filter(deleted.get, its_names):
-                order = orders.CollectGarbage(round_.ticket, name, Retention(deleted[name]))
+                retention = Retention(deleted[name])
+                order = orders.CollectGarbage(round_.ticket, name, retention, owner=self._owner)
                 machine.channel.post(order)
         return list(held)
 

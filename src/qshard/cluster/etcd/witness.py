@@ -1,8 +1,7 @@
-"""How far the ledger has got, remembered outside etcd's own files.
+"""How far the cluster's own etcd has got, remembered outside its files.
 
-The leader has the workers, which are the nodes that run no coordinator, record the ledger's
-position before it reports a step. The coordinators' nodes and the clients learn it afterwards.
-No quorum starts from logs that end before any of these positions.
+The leader tells its nodes and clients. They show what they were told whenever they connect, and
+`coordinator/alarm.py` lets nobody lead a ledger that lacks it.
 """
 
 import os
@@ -10,63 +9,68 @@ import struct
 import zlib
 from contextlib import suppress
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from msgspec import Struct
 
 from qshard.storage.disk import sync_folder
 from qshard.storage.ledger import NOWHERE, Position
 
+if TYPE_CHECKING:  # TLS takes long to import.
+    from qshard.storage.etcd.generation_record import GenerationRecord
+
 POSITION_FILE = "ledger.position"
 """In each node's folder."""
 
-SILENT_HEARTBEATS = 4
-"""After so many, a witness calls afresh. A machine that reboots closes none of its connections,
-and its member starts long before they time out."""
-
-_RECORD = struct.Struct("<QQ?16s")
-"""The position, whether the ledger's identity is known, and that identity. A CRC-32 follows."""
+_RECORD = struct.Struct("<QQ16sQ8s")
+"""The position, the generation, the overrides and the cluster. A CRC-32 follows."""
+_FORMER_RECORD = struct.Struct("<QQ?16s")
+"""Of 0.3.0: the position, whether the ledger's identity is known, and that. A CRC-32 follows."""
 _BARE_POSITION = struct.Struct("<QQ")
-"""As earlier releases wrote it."""
+"""Of the releases before it."""
+_CRC_BYTES = 4
 
 
 class Testimony(Struct, frozen=True):
-    """Somebody has seen a ledger committed this far."""
+    """A leader's word that its ledger was committed this far."""
 
     position: Position = NOWHERE
+    generation: str | None = None
+    """None in a record of 0.3.0 or earlier."""
+    overrides: int = 0
+    """How often an operator had by then given up what the ledger lacked."""
+    cluster: bytes = b""
+    """Derived from the secret, since a node's folder may have served another cluster before."""
     ledger: str | None = None
-    """Its identity, if the witness was told it."""
-    witness: str = ""
-    """For people."""
+    """The ledger's identity, which 0.3.0 recorded in place of the last three."""
 
-
-class Testimonies(Struct, frozen=True, tag=True):
-    """What a coordinator hears now."""
-
-    heard: tuple[Testimony, ...] = ()
-    has_listened: bool = False
-    """It has run for long enough that every living node has reached it."""
-    wants_audit: bool = False
-    """From another supervisor: the members' databases differ."""
-    of_members: tuple[Testimony, ...] = ()
-    """The members' logs. Only a member that takes itself for the only one needs them."""
+    def is_covered_by(self, record: "GenerationRecord", position: Position) -> bool:
+        """Whether the ledger with this record, at this position, holds all that was seen."""
+        if self.generation is None:
+            return record.covers_former(self.ledger, self.position)
+        return record.covers(self.generation, self.position, position)
 
 
 def recall(path: Path) -> Testimony:
-    """A damaged record says nothing."""
+    """Read a position file of any release. One that is missing or damaged says nothing."""
     with suppress(OSError):
         data = path.read_bytes()
         if len(data) == _BARE_POSITION.size:
-            return Testimony(_BARE_POSITION.unpack(data), "")
-        if data == _sealed(record := data[: _RECORD.size]) and len(record) == _RECORD.size:
-            term, index, is_known, ledger = _RECORD.unpack(record)
-            return Testimony((term, index), ledger.rstrip(b"\0").decode() if is_known else None)
+            return Testimony(_BARE_POSITION.unpack(data))
+        record = data[:-_CRC_BYTES]
+        if data == _sealed(record) and len(record) == _RECORD.size:
+            term, index, generation, overrides, cluster = _RECORD.unpack(record)
+            return Testimony((term, index), _text(generation), overrides, cluster)
+        if data == _sealed(record) and len(record) == _FORMER_RECORD.size:
+            term, index, is_known, ledger = _FORMER_RECORD.unpack(record)
+            return Testimony((term, index), ledger=_text(ledger) if is_known else None)
     return Testimony()
 
 
 def remember(path: Path, testimony: Testimony) -> None:
-    """In place: one sector is written whole or not at all, and needs no room on a full disk."""
-    ledger = testimony.ledger
-    record = _RECORD.pack(*testimony.position, ledger is not None, (ledger or "").encode())
+    """Write a position file in place: one sector is written whole, and fits on a full disk."""
+    generation = (testimony.generation or "").encode()
+    record = _RECORD.pack(*testimony.position, generation, testimony.overrides, testimony.cluster)
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o666)
     try:
         is_new = os.fstat(descriptor).st_size == 0
@@ -79,4 +83,8 @@ def remember(path: Path, testimony: Testimony) -> None:
 
 
 def _sealed(record: bytes) -> bytes:
-    return record + zlib.crc32(record).to_bytes(4)
+    return record + zlib.crc32(record).to_bytes(_CRC_BYTES)
+
+
+def _text(padded: bytes) -> str:
+    return padded.rstrip(b"\0").decode()

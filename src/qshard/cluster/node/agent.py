@@ -5,7 +5,6 @@ import ipaddress
 import logging
 import os
 import socket
-import threading
 from collections import deque
 from collections.abc import Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
@@ -27,14 +26,13 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.faults import fault_point
 from qshard.storage.directory import RunFolder
-from qshard.storage.folder_users import FolderUser
-from qshard.storage.ledger import NOWHERE, UnavailableError, is_name
+from qshard.storage.ledger import UnavailableError, is_name
 from qshard.storage.names import RunName
 from qshard.storage.retention import collect_garbage
 from qshard.storage.shard_files import verify_shards
 from qshard.wire import clock
 from qshard.wire.channel import Channel, connect
-from qshard.wire.cluster_file import Coordinator, OwnEtcd
+from qshard.wire.cluster_file import Coordinator
 from qshard.wire.errors import AuthenticationError
 from qshard.wire.timeouts import LONG_STEP_FACTOR, LONGEST_TIMEOUT_S, congested_timeout_s
 
@@ -43,8 +41,6 @@ T = TypeVar("T")
 _FOLDER_THREADS = 32
 _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.5
-_MOST_CALLS = 25
-"""That a witness has open to one silent coordinator."""
 
 log = logging.getLogger(__name__)
 
@@ -64,8 +60,6 @@ class Agent:
         self._fork_server = monitor(settings, self._tell_leader)
         self._relay, self._address = Relay(settings, self._pass_to_job), ""
         self._channels: set[Channel[orders.Order]] = set()
-        self._channel_to: dict[Coordinator, Channel[orders.Order]] = {}
-        """The latest, open or not."""
         self._leader: Channel[orders.Order] | None = None
         self._term = self._dead_term = 0
         self._heard_leader_at = 0.0
@@ -76,16 +70,14 @@ class Agent:
         self._seen = (
             witness.Testimony() if settings.private else witness.recall(self._position_file)
         )
-        self._recorded = self._seen
-        self._recording = asyncio.Lock()
+        self._has_seen_more = asyncio.Event()
         self._read_runs: deque[str] = deque()
         """For each block of a stored file that was checked since the last heartbeat, its run."""
         self._shutdown = asyncio.Event()
         self._background: set[asyncio.Task[None]] = set()
         self._folder_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._folder_threads = ThreadPoolExecutor(_FOLDER_THREADS)
-        """A hung mount may take them all, but none that the ledger's witness needs."""
-        self._user = FolderUser(settings.cluster, settings.shard_folder(""), settings.shard_mark)
+        """A hung mount may take them all, but none that looks up a coordinator."""
 
     async def run(self, supervisor: socket.socket) -> int:
         """The exit code. 0 asks the supervisor to end the node."""
@@ -93,11 +85,10 @@ class Agent:
             await self._relay.open_port()
         jobs = [
             *([self._fork_server.keep_running()] if self._settings.slots else []),
-            *([self._use_shard_folder()] if self._settings.shard_mark else []),
             *map(self._follow, self._settings.cluster.coordinators),
             self._send_periodically(),
             self._call_silent_leader(),
-            *([self._keep_testifying()] if self._is_witness else []),
+            self._keep_recording(),
             self._shutdown.wait(),
             keep_alive_until_hangup(supervisor, self._timeouts.heartbeat_s),
         ]
@@ -147,7 +138,6 @@ class Agent:
         address = self._own_address(channel, coordinator)
         channel.post(self._keep_alive_for_standbys())
         self._channels.add(channel)
-        self._channel_to[coordinator] = channel
 
         def work_s() -> float:
             return (
@@ -162,8 +152,9 @@ class Agent:
                 if isinstance(order, orders.Shutdown):
                     self._in_background(self._end_node(coordinator))
                 elif isinstance(order, orders.Welcome):
-                    self._turn_to(channel, order.term, address)
-                    self._leading, self._leaders_machine = coordinator, order.name
+                    if self._lists_same_members(order):
+                        self._turn_to(channel, order.term, address)
+                        self._leading, self._leaders_machine = coordinator, order.name
                 elif channel is self._leader:
                     self._heard_leader_at = clock.now()
                     self._obey(order, coordinator)
@@ -177,6 +168,20 @@ class Agent:
         self._leader = None
         self._halt_unless_adoptable()
         return self._term
+
+    def _lists_same_members(self, leader: orders.Welcome) -> bool:
+        """Whether to follow. A machine that returns with its old file may lead an old ledger."""
+        own = self._settings.cluster.etcd_members
+        if leader.etcd_members in ("", own):
+            return True
+        log.error(
+            "refuses the leader %s, whose cluster file has etcd's members at %s, and this node's "
+            "at %s. Give both the present file, and restart the one that had another",
+            leader.name,
+            leader.etcd_members,
+            own or "no address",
+        )
+        return False
 
     async def _end_node(self, told_by: Coordinator) -> None:
         """This node's own coordinator may be the only one that hears some other, so it goes first.
@@ -232,6 +237,7 @@ class Agent:
             relay=(address, self._relay.port) if self._relay.port else None,
             release=__version__,
             failures=servers.failures,
+            seen=self._seen,
         )
         channel.post(hello)
         log.info("follows the leader of term %d at %s", term, channel.peer_host)
@@ -245,8 +251,8 @@ class Agent:
         if isinstance(order, orders.JobOrder | orders.Release | orders.Relayed):
             self._relay.take(order, (leader.host, leader.port))
         elif isinstance(order, orders.Record):
-            self._seen = witness.Testimony(order.position, order.ledger)
-            self._in_background(self._record_position(order.ticket))
+            self._seen = order.seen
+            self._has_seen_more.set()
         elif isinstance(order, orders.Check | orders.CollectGarbage):
             self._in_background(self._check_or_collect(order))
         elif isinstance(order, orders.ListRuns):
@@ -256,13 +262,6 @@ class Agent:
         task = asyncio.create_task(work)
         self._background.add(task)
         task.add_done_callback(self._background.remove)
-
-    async def _use_shard_folder(self) -> None:
-        ended = threading.Event()
-        try:
-            await asyncio.to_thread(self._user.keep_using, ended)
-        finally:
-            ended.set()
 
     async def _check_or_collect(self, order: orders.Check | orders.CollectGarbage) -> None:
         if isinstance(order, orders.Check):
@@ -283,8 +282,8 @@ class Agent:
                 self._tell_leader(orders.Checked(order.ticket, tuple(map(str, faults))))
         else:
             fault_point("shard.collecting")
-            await self._in_folder(order.run, lambda _: self._collect(order))
-            self._tell_leader(orders.Checked(order.ticket))
+            spared = await self._in_folder(order.run, lambda _: self._collect(order))
+            self._tell_leader(orders.Checked(order.ticket, spared=tuple(map(str, spared))))
 
     async def _in_folder(self, run: str, work: Callable[[Path], T]) -> T:
         """One at a time for each folder, so that a hung mount holds few threads and not all."""
@@ -296,15 +295,14 @@ class Agent:
         async with self._folder_locks.setdefault(run, asyncio.Lock()):
             return await asyncio.get_running_loop().run_in_executor(self._folder_threads, enter)
 
-    def _collect(self, order: orders.CollectGarbage) -> None:
-        """Nothing is removed from another folder that has taken a private run's place."""
+    def _collect(self, order: orders.CollectGarbage) -> list[Path]:
+        """Remove files, but none from another folder that has taken a private run's place."""
         held = self._settings.held_shard_folder(order.run, order.inode)
         with suppress(UnavailableError), held as folder:
             owns_unmarked = partial(self._owns_unmarked, order)
-            collect_garbage(folder, order.retention, owns_unmarked, self._is_others)
-
-    def _is_others(self, mark: str) -> bool:
-        return bool(self._settings.shard_mark) and self._user.is_others(mark)
+            owns_mark = partial(order.owner.owns, folder.parent)
+            return collect_garbage(folder, order.retention, owns_unmarked, owns_mark)
+        return []
 
     def _owns_unmarked(self, order: orders.CollectGarbage) -> bool:
         """A user may empty a private run's folder, and put another old run's files in it."""
@@ -320,17 +318,18 @@ class Agent:
             names = await self._in_folder("", os.listdir)
         self._tell_leader(orders.Listed(ticket, tuple(filter(is_name, names))))
 
-    async def _record_position(self, ticket: int) -> None:
-        """Orders that come during a write share the next one."""
-        try:
-            async with self._recording:
-                if (seen := self._seen) != self._recorded:
-                    await asyncio.to_thread(witness.remember, self._position_file, seen)
-                    self._recorded = seen
-        except OSError as error:
-            self._tell_leader(orders.Failed(ticket, "resource", str(error)))
-        else:
-            self._tell_leader(orders.Checked(ticket))
+    async def _keep_recording(self) -> None:
+        """Write the latest position, in a thread that no hung lookup or mount can take."""
+        thread, loop, complaint = ThreadPoolExecutor(1), asyncio.get_running_loop(), ""
+        while await self._has_seen_more.wait():
+            self._has_seen_more.clear()
+            write = partial(witness.remember, self._position_file, self._seen)
+            try:
+                await loop.run_in_executor(thread, write)
+            except OSError as error:
+                if str(error) != complaint:
+                    complaint = str(error)
+                    log.warning("cannot record the ledger's position: %s", error)
 
     async def _send_periodically(self) -> None:
         while True:
@@ -359,41 +358,6 @@ class Agent:
                     channel.post(orders.StillAlive(self._settings.name))
                     channel.close()
 
-    @property
-    def _is_witness(self) -> bool:
-        settings = self._settings
-        return settings.coordinator is None and isinstance(settings.cluster.ledger, OwnEtcd)
-
-    async def _keep_testifying(self) -> None:
-        await asyncio.gather(*map(self._keep_calling, self._settings.cluster.coordinators))
-
-    async def _keep_calling(self, coordinator: Coordinator) -> None:
-        """The calls overlap, since TCP repeats an unanswered one ever more rarely.
-
-        The lookups do not. One may outlast many calls, so it has a thread of its own.
-        """
-        heartbeat_s, loop = self._timeouts.heartbeat_s, asyncio.get_running_loop()
-        thread, lookup, found = ThreadPoolExecutor(1), None, set[str]()
-        while True:
-            await asyncio.sleep(heartbeat_s)
-            channel = self._channel_to.get(coordinator)
-            is_heard = channel and channel.silent_s < witness.SILENT_HEARTBEATS * heartbeat_s
-            if is_heard or self._seen.position == NOWHERE:
-                continue
-            lookup = lookup or loop.run_in_executor(thread, _addresses_of, coordinator.host)
-            await asyncio.wait([lookup], timeout=heartbeat_s / 4)
-            if lookup.done():
-                found, lookup = lookup.result() or found, None
-            for host in found | ({channel.peer_host} if channel else set()):
-                self._in_background(self._testify(replace(coordinator, host=host)))
-
-    async def _testify(self, coordinator: Coordinator) -> None:
-        timeout_s = min(self._timeouts.connect_s / 2, _MOST_CALLS * self._timeouts.heartbeat_s)
-        with suppress(OSError):
-            channel, seen = await self._dial(coordinator, timeout_s), self._seen
-            channel.post(orders.Witnessed(self._settings.name, seen.position, seen.ledger))
-            channel.close()
-
     def _tell_standbys(self) -> None:
         keep_alive = self._keep_alive_for_standbys()
         for channel in self._channels - {self._leader}:
@@ -401,14 +365,12 @@ class Agent:
 
     def _keep_alive_for_standbys(self) -> orders.KeepAlive:
         work_s = self._fork_server.own_work_before(self._heard_leader_at)
-        position = self._seen.position if self._settings.coordinator is None else NOWHERE
         return orders.KeepAlive(
             max(work_s, self._shared_work_s),
             self._dead_term,
-            position,
+            self._seen,
             name=self._settings.name,
             misses_leader=self._misses_leader,
-            ledger=self._seen.ledger,
             silent_term=self._term if self._leader and self._misses_leader else 0,
         )
 
@@ -434,10 +396,3 @@ class Agent:
             log.warning("reports a failure (%s): %s", message.cause, message.message)
         if self._leader:
             self._leader.post(message)
-
-
-def _addresses_of(host: str) -> set[str]:
-    try:
-        return {str(each[4][0]) for each in socket.getaddrinfo(host, None)}
-    except OSError:
-        return set()

@@ -6,11 +6,10 @@ from pathlib import Path
 
 from msgspec import Struct
 
-from qshard import codec
 from qshard.cluster.etcd.labels import MEMBER_FOLDER
 from qshard.storage.directory import require_same_run
 from qshard.storage.disk import held_open
-from qshard.wire.cluster_file import ClusterFile, OwnEtcd
+from qshard.wire.cluster_file import ClusterFile
 
 _PORTS_PER_SLOT = 4
 
@@ -43,15 +42,6 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
         if not (first := self.rank_port):
             return None
         return range(first, min(first + _PORTS_PER_SLOT * self.slots, 1 << 16))
-
-    @property
-    def shard_mark(self) -> str:
-        """Tells this cluster from others that use its shared shard folder, if it has one."""
-        cluster = self.cluster
-        if self.private or cluster.shard_folder is None:
-            return ""
-        ledger = cluster.data_folder if isinstance(cluster.ledger, OwnEtcd) else cluster.ledger
-        return codec.content_hash(codec.encode((cluster.coordinators, ledger)))[:8]
 
     def shard_folder(self, run: str) -> Path:
         if self.private:

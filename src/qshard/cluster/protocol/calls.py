@@ -9,6 +9,7 @@ from typing import Literal, TypeAlias
 
 from msgspec import Struct, field
 
+from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.protocol.events import Event, Process, Result, RunState, Verdict
 from qshard.cluster.protocol.options import JobOptions, Options, SaveState
 from qshard.cluster.protocol.orders import KeepAlive, Shutdown
@@ -16,7 +17,6 @@ from qshard.cluster.protocol.status import ClusterStatus
 from qshard.progress import Progress
 from qshard.rank.queries import Query
 from qshard.rank.requests import Evaluate, Prepare, Probe, RequestSeries
-from qshard.storage.ledger import Position
 from qshard.storage.manifest import RunEntry, RunSpec
 from qshard.storage.view import Gap
 
@@ -219,10 +219,11 @@ class Lift(_ClientMessage, frozen=True):
     request: str = field(default_factory=new_token)
 
 
-class PositionReport(_ClientMessage, frozen=True):
-    """May come before a connection's first call: how far a leader said that the ledger had got."""
+class PositionReport(Testimony, frozen=True, tag=True):
+    """What a client was last told of a cluster's own etcd. It opens each of its connections."""
 
-    position: Position
+    etcd_members: str = ""
+    """By the client's cluster file."""
 
 
 class Description(_ClientMessage, frozen=True):
@@ -273,7 +274,10 @@ class Accepted(_ClientMessage, frozen=True):
 
 
 class Done(_ClientMessage, frozen=True):
-    """The reply that has nothing to say."""
+    """The reply to a call that only changes something."""
+
+    spared: tuple[str, ...] = ()
+    """After `Delete`: the folders of amplitudes that another cluster may still need."""
 
 
 class PlanWanted(_ClientMessage, frozen=True):

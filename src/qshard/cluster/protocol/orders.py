@@ -8,6 +8,7 @@ from typing import Literal, TypeAlias
 
 from msgspec import Struct
 
+from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.protocol.events import NoticeKind
 from qshard.cluster.protocol.gauge import Gauge
 from qshard.cluster.protocol.options import Transport
@@ -16,8 +17,8 @@ from qshard.progress import Progress
 from qshard.rank.requests import Report, Request
 from qshard.state.layout import Shape
 from qshard.state.ownership import Ownership
-from qshard.storage.ledger import NOWHERE, Position
 from qshard.storage.retention import Retention
+from qshard.storage.shard_owner import UNSHARED, ShardOwner
 from qshard.storage.state import StoredState
 
 LABEL = "control"
@@ -53,8 +54,8 @@ class KeepAlive(_NodeMessage, frozen=True):
     """From an agent to a standby: the work that a change of leader would throw away."""
     dead_term: int = 0
     """From an agent to a standby: this term's leader hung up, and its port is closed."""
-    position: Position = NOWHERE
-    """How far the ledger has got: from the leader, or from a worker's agent to a standby."""
+    seen: Testimony | None = None
+    """How far the ledger has got: from the leader to a client, or from an agent to a standby."""
     trouble: str = ""
     """From a coordinator: what is wrong with the ledger."""
     name: str = ""
@@ -63,8 +64,6 @@ class KeepAlive(_NodeMessage, frozen=True):
     """From an agent to a standby: it would sooner have a new leader than wait for this one."""
     silences: dict[str, float] = {}
     """From a standby to its own machine's agent: the seconds since it heard each machine."""
-    ledger: str | None = None
-    """From an agent: the identity of the ledger that `position` is of, if it was told it."""
     silent_term: int = 0
     """From an agent to a standby: it still follows this term's leader, and misses it."""
 
@@ -75,20 +74,14 @@ class StillAlive(_NodeMessage, frozen=True):
     name: str
 
 
-class Witnessed(_NodeMessage, frozen=True):
-    """All that a worker says on a fresh connection to a coordinator that it does not hear."""
-
-    name: str
-    position: Position
-    ledger: str | None
-
-
 class Welcome(_NodeMessage, frozen=True):
     """The sender leads. From an agent: it leaves this leader for the one of that term."""
 
     term: int
     name: str = ""
     """The leader's machine."""
+    etcd_members: str = ""
+    """By the leader's cluster file."""
 
 
 class Load(_JobMessage, frozen=True):
@@ -232,6 +225,7 @@ class CollectGarbage(_NodeMessage, frozen=True):
     retention: Retention
     inode: int | None = None
     """Of the run's `log` folder, in a private cluster."""
+    owner: ShardOwner = UNSHARED
 
 
 class ListRuns(_NodeMessage, frozen=True):
@@ -243,10 +237,7 @@ class ListRuns(_NodeMessage, frozen=True):
 class Record(_NodeMessage, frozen=True):
     """Keep the ledger's position through a power cut."""
 
-    ticket: int
-    position: Position
-    ledger: str | None = None
-    """Its identity, if the leader knows it."""
+    seen: Testimony
 
 
 class Shutdown(_NodeMessage, frozen=True):
@@ -338,6 +329,7 @@ class Hello(_NodeMessage, frozen=True):
     """Of qshard. Releases before 0.3.0 do not say."""
     failures: dict[str, tuple[int, "Failed"]] = {}
     """By job, the last epoch whose ranks failed here, and why. No leader may have recorded it."""
+    seen: Testimony = Testimony()
 
 
 class Placed(_NodeMessage, frozen=True):
@@ -386,10 +378,12 @@ class Worked(_NodeMessage, frozen=True):
 
 
 class Checked(_NodeMessage, frozen=True):
-    """Answers `Check`, `CollectGarbage` and `Record`."""
+    """Answers `Check` and `CollectGarbage`."""
 
     ticket: int
     problems: tuple[str, ...] = ()
+    spared: tuple[str, ...] = ()
+    """The attempts that were not removed, because another cluster may need them."""
 
 
 class Listed(_NodeMessage, frozen=True):

@@ -1,0 +1,40 @@
+"""A client's answers, each sent after a position of the ledger that covers it."""
+
+import asyncio
+from typing import Any
+
+from qshard.cluster.coordinator.alarm import Alarm
+from qshard.cluster.protocol import calls, orders
+from qshard.cluster.protocol.events import Committed
+from qshard.wire.channel import Channel
+
+_FROM_LEDGER = Committed | calls.Accepted | calls.Description | calls.History | calls.Done
+
+
+class Outbox:
+    """Keeps one call's messages in order. Only the client waits for a position, never a commit."""
+
+    def __init__(self, channel: Channel[Any], alarm: Alarm | None) -> None:
+        self._channel, self._alarm = channel, alarm
+        self._waiting: list[calls.FromLeader] = []
+        self._sending: asyncio.Task[None] | None = None
+
+    def post(self, message: calls.FromLeader) -> None:
+        if self._waiting:
+            self._waiting.append(message)
+        elif self._alarm and isinstance(message, _FROM_LEDGER):
+            self._waiting.append(message)
+            self._sending = asyncio.create_task(self._send(self._alarm))
+        else:
+            self._channel.post(message)
+
+    async def flush(self) -> None:
+        if self._sending:
+            await self._sending
+
+    async def _send(self, alarm: Alarm) -> None:
+        while covered := len(self._waiting):
+            await alarm.catch_up()
+            for message in orders.KeepAlive(seen=alarm.testimony), *self._waiting[:covered]:
+                self._channel.post(message)
+            del self._waiting[:covered]

@@ -1,0 +1,65 @@
+"""Whose attempts are whose in a shard folder that several clusters may use.
+
+A restored copy of a ledger has its original's runs, and cannot tell whether that is only down. So
+each attempt's name ends in a token that no copy of the ledger shares.
+"""
+
+from contextlib import suppress
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from msgspec import Struct
+
+from qshard import codec
+from qshard.storage.disk import disk_access
+from qshard.storage.ledger import Ledger
+from qshard.wire.cluster_file import ClusterFile, SharedDirectory, SiteEtcd
+
+if TYPE_CHECKING:  # TLS takes long to import.
+    from qshard.storage.etcd.generation_record import GenerationRecord
+
+
+class ShardOwner(Struct, frozen=True):
+    """The marks of one ledger's attempts."""
+
+    token: str = ""
+    former_places: frozenset[str] = frozenset()
+    """Where 0.3.0 would have said that this ledger is, in the file beside each of its marks."""
+
+    def owns(self, shard_folder: Path, mark: str) -> bool:
+        """Whether the ledger may remove an attempt with this mark. One without may be anybody's."""
+        if self.token in ("", mark):
+            return True
+        with suppress(OSError):
+            places = (shard_folder / f".cluster-{mark}").read_text(errors="replace").splitlines()
+            return not self.former_places.isdisjoint(places)
+        return False
+
+
+UNSHARED = ShardOwner()
+"""The owner of a run's or a node's own folder, whose attempts need no mark."""
+
+
+def find_owner(
+    cluster: ClusterFile, ledger: Ledger, record: "GenerationRecord | None"
+) -> ShardOwner:
+    """Work out a cluster's marks. `record` is that of its own etcd, if it runs one."""
+    choice = cluster.ledger
+    if cluster.shard_folder is None:
+        return UNSHARED
+    if isinstance(choice, SharedDirectory):
+        with disk_access("read", choice.path):
+            places = {f"{choice.path!a} {Path(choice.path).stat().st_ino}"}
+        # A clone of the file system keeps the fingerprint, but not the path if both are mounted.
+        return ShardOwner(_token_of(choice.path, ledger), frozenset(places))
+    if isinstance(choice, SiteEtcd):
+        places = {endpoint + choice.prefix for endpoint in choice.endpoints}
+        return ShardOwner(_token_of(choice.prefix, ledger), frozenset(places))
+    assert record
+    members = cluster.coordinators if record.has_former_mark else ()
+    places = {f"{one.host}:{one.etcd_peer_port} {cluster.data_folder!a}" for one in members}
+    return ShardOwner(record.owner, frozenset(places))
+
+
+def _token_of(place: str, ledger: Ledger) -> str:
+    return codec.content_hash(f"{place.rstrip('/')!a} {ledger.fingerprint()}".encode())[:8]

@@ -1,0 +1,162 @@
+"""What sets off the alarm against a ledger that has gone back, with etcd's answers in hand."""
+
+import asyncio
+import struct
+import zlib
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import pytest
+from msgspec.structs import replace
+
+from qshard.cluster.coordinator.alarm import Alarm, RolledBackError
+from qshard.cluster.coordinator.outbox import Outbox
+from qshard.cluster.coordinator.witnesses import Witnesses
+from qshard.cluster.etcd import witness
+from qshard.cluster.etcd.advice import OBEYED_FILE
+from qshard.cluster.node.settings import NodeSettings
+from qshard.cluster.protocol import calls
+from qshard.cluster.protocol.events import Committed
+from qshard.storage.directory import DirectoryLedger
+from qshard.storage.etcd.generation_record import FORMER_LEDGER, GenerationRecord
+from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd, Timeouts
+
+RECORD = GenerationRecord("new", {"old": (3, 100), FORMER_LEDGER + "a" * 16: (7, 900)})
+
+
+@pytest.fixture
+def rig(tmp_path):
+    file = ClusterFile(
+        data_folder="",
+        coordinators=(Coordinator("127.0.0.1", 1, 2, 3, 4),),
+        ledger=OwnEtcd(),
+        timeouts=Timeouts(heartbeat_s=1e4, silence_s=8e4, lease_s=8e4),
+    )
+    settings = NodeSettings(
+        cluster=file, name="n0", instance="", slots=0, coordinator=0, folder=str(tmp_path)
+    )
+    settings.etcd_folder.mkdir()
+    ledger, witnesses = DirectoryLedger(tmp_path / "ledger"), Witnesses(settings)
+    ledger.position, read_record = Mock(return_value=(2, 50)), Mock(return_value=RECORD)
+
+    def hear(position, generation, overrides=0, name="node w"):
+        witnesses.hear(name, witness.Testimony(position, generation, overrides, witnesses.cluster))
+
+    alarm = Alarm(settings, ledger, read_record, witnesses)
+    return SimpleNamespace(
+        alarm=alarm, ledger=ledger, read_record=read_record, witnesses=witnesses, hear=hear
+    )
+
+
+def sounds(alarm):
+    try:
+        alarm.check()
+    except RolledBackError:
+        return True
+    return False
+
+
+@pytest.mark.parametrize(
+    ("position", "generation", "is_lacking"),
+    [
+        ((2, 50), "new", False),
+        ((2, 51), "new", True),
+        ((3, 100), "old", False),
+        ((3, 101), "old", True),
+        ((2, 1), "fork", True),
+    ],
+)
+def test_a_position_counts_within_its_generation(rig, position, generation, is_lacking):
+    rig.hear(position, generation)
+    assert sounds(rig.alarm) == is_lacking
+
+
+def file_of_0_3_0(position, ledger):
+    record = struct.pack("<QQ?16s", *position, ledger is not None, (ledger or "").encode())
+    return record + zlib.crc32(record).to_bytes(4)
+
+
+@pytest.mark.parametrize(
+    ("data", "is_lacking"),
+    [
+        (file_of_0_3_0((7, 900), "a" * 16), False),
+        (file_of_0_3_0((7, 901), "a" * 16), True),
+        (file_of_0_3_0((2, 9), "b" * 16), True),
+        (file_of_0_3_0((7, 900), None), False),
+        (struct.pack("<QQ", 7, 900), False),
+        (struct.pack("<QQ", 7, 901), True),
+    ],
+    ids=range(6),
+)
+def test_position_files_of_earlier_releases_count(rig, tmp_path, data, is_lacking):
+    (path := tmp_path / witness.POSITION_FILE).write_bytes(data)
+    rig.alarm.check()
+    rig.witnesses.hear("node w", witness.recall(path))
+    assert sounds(rig.alarm) == is_lacking
+    witness.remember(path, rig.alarm.testimony)
+    assert witness.recall(path) == rig.alarm.testimony
+
+
+def test_a_node_whose_folder_served_another_cluster_stops_nothing(rig):
+    foreign = witness.Testimony((9, 9), "other", 0, b"stranger")
+    rig.alarm.check()
+    assert asyncio.run(rig.alarm.admits("node w", foreign)) and not sounds(rig.alarm)
+
+
+def test_a_position_is_never_taken_for_that_of_the_next_generation(rig):
+    rig.alarm.check()
+    rig.ledger.position.side_effect = [(2, 60), (2, 7)]
+    rig.read_record.return_value = replace(RECORD, generation="next")
+    rig.alarm.check()
+    assert (rig.alarm.testimony.generation, rig.alarm.testimony.position) == ("next", (2, 7))
+
+
+def test_what_is_heard_during_a_reading_waits_for_the_next(rig):
+    rig.alarm.check()
+    rig.ledger.position.side_effect = lambda: rig.hear((2, 51), "new") or (2, 50)
+    assert [sounds(rig.alarm), sounds(rig.alarm)] == [False, True]
+
+
+def test_an_override_silences_only_what_was_recorded_before_it(rig, tmp_path):
+    """The ledger is a backup from before two earlier overrides."""
+    rig.hear((2, 9), "discarded", overrides=2)
+    assert sounds(rig.alarm)
+    (word := tmp_path / "etcd" / OBEYED_FILE).touch()
+    rig.alarm._obey()
+    rig.hear((2, 9), "discarded earlier", overrides=1, name="node late")
+    assert not sounds(rig.alarm) and not word.exists()
+    rig.hear((2, 51), "new", rig.alarm.testimony.overrides)
+    assert sounds(rig.alarm)
+
+
+def test_only_the_furthest_of_many_witnesses_are_kept(rig):
+    rig.hear((2, 51), "new")
+    for number in range(1000):
+        rig.hear((2, 50), "new", name=f"node spot-{number}")
+    assert len(rig.witnesses.testimonies()) == 5
+    with pytest.raises(RolledBackError, match=r"known to node w\. "):
+        rig.alarm.check()
+
+
+def test_a_client_gets_each_step_after_a_position_that_was_read_after_its_commit(rig):
+    """The second step is committed while the position for the first is being read."""
+    sent, first, second = [], Mock(Committed), Mock(Committed)
+    rig.alarm.check()
+
+    async def answer():
+        outbox, loop = Outbox(Mock(post=sent.append), rig.alarm), asyncio.get_running_loop()
+
+        def positions():
+            loop.call_soon_threadsafe(outbox.post, second)
+            loop.call_soon_threadsafe(outbox.post, calls.Standby())
+            yield from [(2, 51), (2, 52)]
+
+        rig.ledger.position.side_effect = positions()
+        checking = asyncio.create_task(rig.alarm.keep_checking())
+        outbox.post(first)
+        await outbox.flush()
+        checking.cancel()
+
+    asyncio.run(answer())
+    assert [sent[0].seen.position, sent[1]] == [(2, 51), first]
+    assert [sent[2].seen.position, sent[3], type(sent[4])] == [(2, 52), second, calls.Standby]
