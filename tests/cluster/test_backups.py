@@ -4,7 +4,7 @@ import re
 import shutil
 import subprocess
 import sys
-from contextlib import ExitStack, closing, suppress
+from contextlib import suppress
 from pathlib import Path
 
 import psutil
@@ -12,10 +12,8 @@ import pytest
 
 import qshard as api
 from qshard.cluster.etcd.member_disk import MemberDisk
-from qshard.cluster.etcd.offline_copy import serve_copies
 from qshard.errors import InputError
-from qshard.storage.backends import open_ledger
-from qshard.storage.view import RunView
+from tests.storage.etcd.test_offline_copy import read_offline
 from tests.support.clusters import fingerprint, reference_run, steps_in, train
 from tests.support.commands import qshard
 from tests.support.etcd import EtcdCluster, commit_steps, eventually
@@ -111,12 +109,9 @@ def test_offline_reads_its_own_clusters_member_to_the_last_step(tmp_path):
             commit_steps(cluster, steps)
         files[steps] = cluster.file
     for steps, file in files.items():
-        with ExitStack() as stack:
-            served = serve_copies(file, stack)
-            ledger = stack.enter_context(closing(open_ledger(served.copies[0].cluster)))
-            assert (RunView(ledger.run_log("run")).step, served.doubt) == (steps, "")
+        assert read_offline(file) == ([*range(1, steps + 1)], "")
     with pytest.raises(InputError, match="has this cluster's etcd files"):
-        serve_copies(EtcdCluster(tmp_path, size=1).file, ExitStack())
+        read_offline(EtcdCluster(tmp_path, size=1).file)
 
 
 def test_offline_does_not_believe_one_damaged_member(standing, tmp_path):

@@ -4,6 +4,7 @@ from functools import cached_property
 from typing import Any
 
 from qshard.storage.history import Series
+from qshard.storage.ledger import Log
 from qshard.storage.manifest import RunEntry, RunSpec, identity_of, progress_of
 from qshard.storage.view import RunView
 
@@ -15,6 +16,10 @@ def origin_of(spec: RunSpec) -> str:
 
 class RunCopy(RunView):
     """A run as one ledger held it when it was read."""
+
+    @property
+    def name_log(self) -> Log:
+        return self._name_log
 
     @property
     def series(self) -> dict[str, Series[Any]]:

@@ -7,7 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.protocol.records import stop_at_rest
 from qshard.errors import InputError
+from qshard.storage.run import Run
 from tests.storage.etcd.test_identity import await_voters, change_hosts, new_host
 from tests.storage.etcd.test_offline_copy import cluster_in_nodes, read_offline
 from tests.support.etcd import commit_steps, eventually
@@ -38,8 +40,8 @@ def test_members_whose_growth_was_undone_are_not_read_in_place_of_the_restored_o
         await_voters(cluster, 3)
         commit_steps(cluster, 3)
         await_seats(cluster)
-    with pytest.raises(InputError, match="neither the cluster file"):
-        read_offline(linked(alone, tmp_path / "restored", backup, *cluster.folders[1:]))
+    _, doubt = read_offline(linked(alone, tmp_path / "restored", backup, *cluster.folders[1:]))
+    assert "only 2 of etcd's 3 members" in doubt
     assert read_offline(linked(alone, tmp_path / "tidied", backup)) == ([1, 2], "")
     # An old cluster file alone is no reason to refuse.
     assert read_offline(linked(alone, tmp_path / "grown", *cluster.folders)) == (
@@ -60,14 +62,12 @@ def test_a_member_that_joined_anew_is_paired_with_its_old_folder(tmp_path):
         await_seats(cluster)
     before, after = MemberDisk(old / "etcd"), MemberDisk(cluster.folders[2])
     assert before.position() < after.position() and before.log.member_id != after.log.member_id
-    with pytest.raises(InputError, match=r"node2\.old.* different files of one member"):
-        read_offline(cluster.file)
+    assert read_offline(cluster.file) == ([1, 2, 3], "")
     shutil.copytree(old, tmp_path / "node2.bak")
     shutil.rmtree(old)
     assert read_offline(cluster.file) == ([1, 2, 3], "")
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="chmod makes both look like copies")
 def test_a_write_protected_folder_is_read_beside_its_older_backup(tmp_path):
     with cluster_in_nodes(tmp_path, 1) as cluster:
         commit_steps(cluster, 2)
@@ -79,7 +79,6 @@ def test_a_write_protected_folder_is_read_beside_its_older_backup(tmp_path):
     assert read_offline(cluster.file) == ([1, 2, 3], "")
 
 
-@pytest.mark.xfail(strict=True, raises=InputError, reason="a restore leaves such a pair too")
 def test_a_member_that_was_replaced_under_another_name_is_passed_over(tmp_path):
     with cluster_in_nodes(tmp_path, 3) as cluster:
         commit_steps(cluster, 2)
@@ -90,4 +89,30 @@ def test_a_member_that_was_replaced_under_another_name_is_passed_over(tmp_path):
         await_seats(cluster)
         commit_steps(cluster, 1)
         await_seats(cluster)
+    assert read_offline(cluster.file) == ([1, 2, 3], "")
+
+
+@pytest.mark.parametrize("has_order", [False, True])
+def test_a_restored_folder_and_the_old_one_are_never_taken_for_each_other(tmp_path, has_order):
+    node, backup = tmp_path / "node0", tmp_path / "node0.bak"
+    with cluster_in_nodes(tmp_path, 1) as cluster:
+        commit_steps(cluster, 2)
+        cluster.stop(0)
+        shutil.copytree(node, backup)
+        cluster.start(0)
+        commit_steps(cluster, 5)
+        cluster.stop(0)
+        node.rename(tmp_path / "node0.old")
+        shutil.copytree(backup, node)
+        cluster.start(0)
+        commit_steps(cluster, 1)
+        if has_order:
+            stop_at_rest(Run(cluster.ledger.run_log("run")), "a request")
+    if has_order:
+        with pytest.raises(InputError, match=r"node0\.old.* different histories of run"):
+            read_offline(cluster.file)
+    else:
+        steps, doubt = read_offline(cluster.file)
+        assert len(steps) == 7 and "node0.old" in doubt and "as after a restore" in doubt
+    shutil.rmtree(tmp_path / "node0.old")
     assert read_offline(cluster.file) == ([1, 2, 3], "")

@@ -2,15 +2,14 @@
 
 import os
 import shutil
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 
 import pytest
 from msgspec.structs import replace
 
 from qshard.cluster.etcd import launch
 from qshard.cluster.etcd.member_disk import MemberDisk
-from qshard.cluster.etcd.offline_copy import serve_copies
-from qshard.storage.backends import open_ledger
+from qshard.cluster.etcd.offline_copy import StoppedLedger
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.view import RunView
 from tests.storage.etcd.test_damaged_members import BLOCK, await_applied, overwrite
@@ -29,9 +28,9 @@ def segments(folder):
 
 def read_offline(file):
     with ExitStack() as stack:
-        served = serve_copies(file, stack)
-        ledger = stack.enter_context(closing(open_ledger(served.copies[0].cluster)))
-        return [record.step for record in RunView(ledger.run_log("run")).history()], served.doubt
+        stopped = StoppedLedger(file, stack)
+        log, doubt = stopped.find("run")
+        return [record.step for record in RunView(log).history()], stopped.doubt or doubt
 
 
 def snapshots(folder):
@@ -96,7 +95,7 @@ def test_a_long_lived_member_is_read_from_its_database(lone_member, damage):
     DAMAGES[damage](folder)
     steps, doubt = read_offline(file)
     assert steps == list(range(1, 31))
-    assert ("may lack the latest steps" in doubt) == (damage != "none")
+    assert ("may lack the latest steps" in doubt) == (damage not in ("none", "snapshots"))
 
 
 @pytest.mark.parametrize("damage", ["none", "snapshots"])
@@ -106,7 +105,15 @@ def test_a_member_that_was_killed_inside_a_snapshot_is_read_alike(lone_member, d
     DAMAGES[damage](folder)
     steps, doubt = read_offline(file)
     assert steps == list(range(1, 31))
-    assert ("may lack the latest steps" in doubt) == (damage != "none")
+    assert ("may lack the latest steps" in doubt) == (damage not in ("none", "snapshots"))
+
+
+def test_a_log_that_is_needed_and_cannot_be_loaded_gives_a_doubt(lone_member, monkeypatch):
+    file, folder = lone_member
+    DAMAGES["snapshots"](folder)
+    behind = MemberDisk(folder).applied_index() - 1
+    monkeypatch.setattr(MemberDisk, "applied_index", lambda _: behind)
+    assert "the newest log is of no use" in read_offline(file)[1]
 
 
 def test_a_lost_database_is_not_taken_for_an_empty_ledger(lone_member):
@@ -138,7 +145,7 @@ def test_the_folders_of_removed_members_do_not_stand_in_for_missing_ones(tmp_pat
         cluster.stop(*cluster.everyone)
         cluster.use(replace(cluster.file, coordinators=cluster.file.coordinators[:3]))
         cluster.start(0, 1, 2)
-        eventually(lambda: all(len(disk.seat.voters) == 3 for disk in disks[:3]))
+        cluster.await_serving(0, 1, 2)
         cluster.stop(0)
         commit_steps(cluster, 3)
     assert read_offline(cluster.file) == ([1, 2, 3, 4, 5], "")

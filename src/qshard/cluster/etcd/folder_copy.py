@@ -36,7 +36,10 @@ def open_copy(data: Path, stack: ExitStack, timeouts: Timeouts) -> LedgerCopy:
         (term, index), applied = disk.position(), disk.applied_index()
     if index > applied:
         try:
-            with disk_access("copy", str(data)), tempfile.TemporaryDirectory("-qshard") as folder:
+            with (
+                disk_access("copy", str(data)),
+                tempfile.TemporaryDirectory(prefix="qshard-etcd-") as folder,
+            ):
                 database = _replayed(disk, MemberDisk(Path(folder)), timeouts)
                 return _opened(database, disk, (term, index), stack)
         except _RefusedFilesError:

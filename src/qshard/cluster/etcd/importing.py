@@ -11,8 +11,8 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.election import Lease
-from qshard.cluster.etcd.folder_copy import open_copy
-from qshard.cluster.etcd.stored_folders import disks_under, in_histories, seat_of
+from qshard.cluster.etcd.sealed import describe
+from qshard.cluster.etcd.stored_folders import disks_under, in_histories
 from qshard.cluster.protocol.records import is_unfinished
 from qshard.errors import InputError
 from qshard.faults import fault_point
@@ -22,7 +22,7 @@ from qshard.storage.etcd.bulk_copy import copy_into_empty
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
 from qshard.storage.etcd.old_ledger import OldLedger
-from qshard.storage.ledger import DamagedError, FencedError, Ledger, UnavailableError
+from qshard.storage.ledger import DamagedError, FencedError, Ledger
 from qshard.storage.manifest import identity_of
 from qshard.storage.names import RunName
 from qshard.storage.register import Register
@@ -65,19 +65,13 @@ def import_folders(cluster: ClusterFile, folders: Sequence[Path]) -> ImportRepor
     disks = {disk.data: disk for folder in folders for disk in disks_under(folder)}
     whole = ImportReport([], {})
     with closing(open_ledger(cluster)) as ledger:
-        for group in in_histories(disks.values()):
+        for history in in_histories(list(map(describe, disks.values()))):
             with ExitStack() as stack:
-                copies = []
-                for disk in group:
-                    try:
-                        copies.append(open_copy(disk.data, stack, cluster.timeouts))
-                    except UnavailableError as error:
-                        whole.unread[str(disk.data)] = str(error)
-                if copies:
-                    members = max(len(group), len(seat_of(group[0]).voters))
-                    report = import_ledger(ledger, OldLedger(copies, members))
+                if old := history.open(stack, cluster.timeouts):
+                    report = import_ledger(ledger, old)
                     whole.runs.extend(report.runs)
                     whole.unread.update(report.unread)
+            whole.unread.update(history.errors)
     return whole
 
 

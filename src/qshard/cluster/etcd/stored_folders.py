@@ -1,12 +1,53 @@
 """Finding stopped members' files in the folders that a user names, and grouping them."""
 
 import fcntl
-from collections.abc import Iterable
+from collections.abc import Sequence
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from qshard.cluster.etcd.labels import Seat, read_label
+from qshard.cluster.etcd.folder_copy import open_copy
 from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.etcd.sources import Folder, furthest
 from qshard.errors import InputError
+from qshard.storage.etcd.generation_record import RECORD_KEY, GenerationRecord, decode_record
+from qshard.storage.etcd.old_ledger import OldLedger
+from qshard.storage.ledger import Position, UnavailableError
+from qshard.wire.cluster_file import Timeouts
+
+
+class StoredHistory:
+    """Folders of one generation on this machine, with at most one of each member."""
+
+    def __init__(self, first: Folder) -> None:
+        self.generation, self.folders = first.generation, [first]
+        self.record = GenerationRecord(first.generation, first.imported)
+        self.errors: dict[str, str] = {}
+        """For each folder that `open` could not read, the reason."""
+
+    def lacks_member(self, folder: Folder) -> bool:
+        taken = {peer.address for peer in self.folders} - {""}
+        return folder.generation == self.generation and folder.address not in taken
+
+    def has_imported(self, other: "StoredHistory") -> bool:
+        """Whether this history, once it is open, holds all of another generation's."""
+        end = self.record.imported.get(other.generation)
+        return end is not None and end >= furthest(other.folders).position
+
+    def open(self, stack: ExitStack, timeouts: Timeouts) -> OldLedger | None:
+        """Open the folders. None if all are unreadable, or their generation never served."""
+        copies = []
+        for folder in self.folders:
+            try:
+                copies.append(open_copy(Path(folder.path), stack, timeouts))
+            except UnavailableError as error:
+                self.errors[folder.path] = str(error)
+        if not copies:
+            return None
+        old = OldLedger(copies, max(len(self.folders), len(self.folders[0].members)))
+        with suppress(UnavailableError):  # A folder's label may lag behind its database.
+            self.record = decode_record(old.get(RECORD_KEY) or b"")
+        has_served = any(folder.has_served for folder in self.folders) or old.get(RECORD_KEY)
+        return old if has_served else None
 
 
 def disks_under(folder: Path) -> list[MemberDisk]:
@@ -29,33 +70,23 @@ def disks_under(folder: Path) -> list[MemberDisk]:
     return disks
 
 
-def seat_of(disk: MemberDisk) -> Seat:
-    """The member's address and those of all voters. Without a record it counts as a lone member."""
-    return read_label(disk.data / "seat", Seat) or Seat(str(disk.data), ())
+def in_histories(folders: Sequence[Folder]) -> list[StoredHistory]:
+    """Group folders by generation, each before those that it has imported.
 
-
-def in_histories(disks: Iterable[MemberDisk]) -> list[list[MemberDisk]]:
-    """Group the disks of each generation, with each member once and its newest files first.
-
-    Two folders of one member may have gone different ways, so they never vote together.
+    Up to 0.3.0, two folders of one member could go different ways. So they never vote together.
     """
-    groups: list[list[MemberDisk]] = []
-    for disk in sorted(disks, key=_age, reverse=True):
-        fitting = (group for group in groups if all(_are_peers(disk, peer) for peer in group))
-        if (group := next(fitting, None)) is None:
-            groups.append(group := [])
-        group.append(disk)
-    return groups
+    ancestors = {name for folder in folders for name in folder.imported}
 
+    def recency(folder: Folder) -> tuple[bool, int, Position]:
+        return folder.generation not in ancestors, folder.number, folder.position
 
-def _age(disk: MemberDisk) -> tuple[int, tuple[int, int]]:
-    return disk.generation.number, disk.position()
-
-
-def _are_peers(disk: MemberDisk, other: MemberDisk) -> bool:
-    seat, other_seat = seat_of(disk), seat_of(other)
-    is_same_etcd = disk.generation == other.generation and seat.voters == other_seat.voters
-    return is_same_etcd and seat.address != other_seat.address
+    histories: list[StoredHistory] = []
+    for folder in sorted(folders, key=recency, reverse=True):
+        if kin := [history for history in histories if history.lacks_member(folder)]:
+            kin[0].folders.append(folder)
+        else:
+            histories.append(StoredHistory(folder))
+    return histories
 
 
 def _is_in_use(disk: MemberDisk) -> bool:
