@@ -10,21 +10,18 @@ import signal
 from base64 import b64encode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
-from types import SimpleNamespace
 
 import pytest
 import xxhash
 
-from qshard.cluster.client.offline import OfflineBackend, records
 from qshard.cluster.etcd import launch, witness
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.audit import AuditResult, _judge, audit
 from qshard.cluster.etcd.auditor import Auditor
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.member_disk import MemberDisk
-from qshard.cluster.etcd.offline_copy import serve_copies
+from qshard.cluster.etcd.offline_copy import StoppedLedger
 from qshard.cluster.etcd.wal import crc32c
-from qshard.storage.backends import open_ledger
 from qshard.storage.etcd.client import RejectedError
 from qshard.storage.etcd.majority import Majority
 from qshard.storage.etcd.voters import Voters
@@ -37,7 +34,6 @@ from tests.support.etcd import (
     commit_steps,
     eventually,
     saved_steps,
-    stored_values,
 )
 from tests.support.runs import begun_run, commit_step
 
@@ -331,12 +327,9 @@ def test_a_copy_of_a_damaged_database_misleads_neither_offline_reading_nor_the_r
         if not was_compared:
             for label in cluster.folders[2].glob("data/rejected*"):
                 label.unlink()
-        with closing(OfflineBackend(cluster.file)) as offline:
-            monkeypatch.setattr(
-                records, "read", lambda log, _: stored_values(log._client, 0, "/qshard/next")
-            )
-            offline._agreed(SimpleNamespace(run=SimpleNamespace(name="run")))
-            assert "too few agree" in offline.doubt
+        with ExitStack() as stack:
+            log, doubt = StoppedLedger(cluster.file, stack).find("run")
+            assert RunView(log).step == 62 and "too few agree" in doubt
         shutil.rmtree(cluster.folders[0])
         if has_early_word:
             (cluster.folders[2] / SOLE_SURVIVOR_FILE).touch()
@@ -434,9 +427,8 @@ def test_a_lone_member_with_a_damaged_log_names_a_way_out_that_works(tmp_path):
         cluster.start(0)
         await_news(cluster, "whose log is damaged.* or restore a backup")
     with ExitStack() as stack:
-        served = serve_copies(cluster.file, stack)
-        ledger = stack.enter_context(closing(open_ledger(served.copies[0].cluster)))
-        assert RunView(ledger.run_log("run")).step == 4 and "log is damaged" in served.doubt
+        stopped = StoppedLedger(cluster.file, stack)
+        assert RunView(stopped.find("run")[0]).step == 4 and "log is damaged" in stopped.doubt
 
 
 def test_a_damaged_log_and_a_lost_disk_need_a_word_and_the_damaged_files_are_kept(tmp_path):

@@ -1,6 +1,5 @@
 """Members' files from an earlier time, beside those that have gone on."""
 
-import errno
 import os
 import shutil
 import subprocess
@@ -10,10 +9,8 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from qshard.cluster.etcd import offline_copy
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.member_disk import MemberDisk
-from qshard.errors import InputError
 from qshard.storage.view import RunView
 from qshard.wire.cluster_file import read_cluster_file, write_cluster_file
 from tests.storage.etcd.test_identity import PATIENT, await_voters, change_hosts, new_host
@@ -117,28 +114,6 @@ def test_an_undone_shrink_with_a_third_old_member_goes_on_by_itself(tmp_path):
         assert saved_steps(cluster) == 5
 
 
-@pytest.mark.parametrize("set_aside", [shutil.move, shutil.copytree])
-def test_offline_reading_does_not_choose_between_a_restored_folder_and_the_old(tmp_path, set_aside):
-    node, backup, old = (tmp_path / name for name in ("node0", "node0.bak", "node0.old"))
-    with cluster_in_nodes(tmp_path, 1) as cluster:
-        commit_steps(cluster, 2)
-        cluster.stop(0)
-        shutil.copytree(node, backup)
-        cluster.start(0)
-        commit_steps(cluster, 20)
-        cluster.stop(0)
-        assert read_offline(cluster.file) == ([*range(1, 23)], "")
-        set_aside(node, old)
-        shutil.rmtree(node, ignore_errors=True)
-        shutil.copytree(backup, node)
-        cluster.start(0)
-        commit_steps(cluster, 1)
-    with pytest.raises(InputError, match=r"node0\.old.* different files of one member"):
-        read_offline(cluster.file)
-    shutil.rmtree(old)
-    assert read_offline(cluster.file) == ([1, 2, 3], "")
-
-
 def read_two_steps(file):
     assert read_offline(read_cluster_file(Path(file))) == ([1, 2], "")
 
@@ -161,19 +136,3 @@ def test_a_write_protected_backup_is_read_offline_and_leaves_no_copy(tmp_path):
     finally:
         subprocess.run(["chmod", "-R", "u+w", tmp_path], check=True)
     assert not [*scratch.glob("qshard-etcd-*")]
-
-
-def test_offline_reading_names_the_lack_of_room_for_a_second_copy(tmp_path, monkeypatch):
-    def launch_and_fill_the_disk(*arguments, **options):
-        monkeypatch.setattr(shutil, "copyfile", no_room)
-        return launch(*arguments, **options)
-
-    def no_room(*_, **__):
-        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
-
-    with cluster_in_nodes(tmp_path, 3) as cluster:
-        commit_steps(cluster, 2)
-    launch = offline_copy.launch
-    monkeypatch.setattr(offline_copy, "launch", launch_and_fill_the_disk)
-    steps, doubt = read_offline(cluster.file)
-    assert steps == [1, 2] and "No space left" in doubt

@@ -5,7 +5,7 @@ import os
 import shutil
 import signal
 import time
-from contextlib import ExitStack, closing, contextmanager
+from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
@@ -14,9 +14,9 @@ from qshard.cluster.etcd import launch
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.auditor import Auditor
 from qshard.cluster.etcd.member_disk import MemberDisk
-from qshard.cluster.etcd.offline_copy import serve_copies
 from qshard.storage.etcd.voters import Voters
 from qshard.storage.ledger import UnavailableError
+from tests.storage.etcd.test_offline_copy import read_offline
 from tests.support.etcd import (
     EtcdCluster,
     await_news,
@@ -185,6 +185,4 @@ def test_offline_reading_passes_over_a_log_that_gives_eio(tmp_path, monkeypatch)
     with cluster:
         commit_steps(cluster, 3)
     spoil_log(monkeypatch, cluster.folders[0])
-    with ExitStack() as stack:
-        served = serve_copies(cluster.file, stack)
-        assert len(served.copies) == served.needed == 2
+    assert read_offline(cluster.file) == ([1, 2, 3], "")
