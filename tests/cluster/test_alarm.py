@@ -98,7 +98,7 @@ def test_position_files_of_earlier_releases_count(rig, tmp_path, data, is_lackin
 
 
 def test_a_node_whose_folder_served_another_cluster_stops_nothing(rig):
-    foreign = witness.Testimony((9, 9), "other", 0, b"stranger")
+    foreign = witness.Testimony((9, 9), "other", 0, "stranger")
     rig.alarm.check()
     assert asyncio.run(rig.alarm.admits("node w", foreign)) and not sounds(rig.alarm)
 

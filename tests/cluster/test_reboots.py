@@ -21,12 +21,18 @@ from qshard.cluster.node.agent import Agent
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, orders
 from qshard.wire.cluster_file import Coordinator, as_toml
-from tests.cluster.test_rollback import commit_times, cut_power, take_snapshot, train_to
+from tests.cluster.test_rollback import (
+    await_record,
+    commit_times,
+    cut_power,
+    take_snapshot,
+    train_to,
+)
 from tests.support.clusters import QUICK, descendant, fingerprint, reference_run
 from tests.support.etcd import eventually, free_ports
 
 PATIENT = replace(QUICK, silence_s=8e4, connect_s=8e4, lease_s=8e4)
-SEEN = witness.Testimony((3, 500), "generation", 0, b"12345678")
+SEEN = witness.Testimony((3, 500), "generation", 0, "12345678")
 
 
 def logged(pattern):
@@ -48,17 +54,6 @@ def await_refusal(leader, pattern):
 def use_new_client(cluster):
     cluster.client.close()
     cluster.client = Client(cluster.path)
-
-
-def await_record(cluster, index):
-    """Wait until the node has written down as much as the cluster's client knows."""
-    told = cluster.client._backend.leader()._seen
-
-    def has_recorded():
-        seen = witness.recall(cluster.folder / f"nodes/n{index}" / witness.POSITION_FILE)
-        return seen.generation == told.generation and seen.position >= told.position
-
-    eventually(has_recorded)
 
 
 @pytest.mark.parametrize("disk", ["snapshot", "empty"])

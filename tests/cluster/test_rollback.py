@@ -51,6 +51,17 @@ def commit_times(cluster):
     return [step.time for step in steps_in(cluster.client.history("a"))]
 
 
+def await_record(cluster, index):
+    """Wait until the node has written down as much as the cluster's client knows."""
+    told = cluster.client._backend.leader()._seen
+
+    def has_recorded():
+        seen = recall(cluster.folder / f"nodes/n{index}/ledger.position")
+        return seen.generation == told.generation and seen.position >= told.position
+
+    eventually(has_recorded)
+
+
 def take_snapshot(cluster, index):
     """Returns a function that rolls the stopped node back to now."""
     folder, copy = cluster.folder / f"nodes/n{index}", cluster.folder / f"snapshot{index}"
@@ -210,18 +221,19 @@ def test_a_worker_that_left_before_the_others_cannot_vouch(standing):
     assert_waits_for_a(cluster, "no node can rule that out", confirmed)
 
 
-def test_a_worker_knows_of_the_very_last_step_that_was_reported(standing):
+def test_a_worker_learns_of_the_very_last_step_that_was_reported(standing):
     cluster = started_cluster(standing, workers=1)
     confirmed = train_to(cluster, 10)
     cluster.kill(C)
     eventually(lambda: recall(cluster.folder / f"nodes/n{WORKER}/ledger.position").position[0])
     roll_back = take_snapshot(cluster, B)
     confirmed += [step.time for step in steps_in(train(cluster.client, "a", 11))]
+    await_record(cluster, WORKER)
     cut_power(cluster, A, B, WORKER)
     roll_back()
     cluster.start(B, C, slots=2)
     cluster.start(WORKER, slots=0)
-    assert_waits_for_a(cluster, "have seen later entries", confirmed)
+    assert_waits_for_a(cluster, f"have seen later entries.* known to .*node n{WORKER}", confirmed)
 
 
 @pytest.mark.parametrize(("c_lags", "action"), [(False, "empty machine"), (True, "word")])

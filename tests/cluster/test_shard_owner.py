@@ -63,7 +63,7 @@ def test_a_restored_copy_spares_and_names_the_files_of_an_original_that_is_down(
         copy.start(0, slots=2)
         list(copy.client.resume("a", 4))
         said = commands.qshard("delete", "a", "--cluster", copy.path).stderr
-    assert {*said.partition("remove them: ")[2].split()} == {*map(str, files)}
+    assert {*said.partition("remove them: ")[2].splitlines()[0].split()} == {*map(str, files)}
     original.start(0)
     assert {*shards.glob("a/*")} == files and not original.client.verify("a").problems
 

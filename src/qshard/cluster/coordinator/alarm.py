@@ -145,7 +145,7 @@ class Alarm:
 
     def _holds(self, seen: Testimony) -> bool:
         record, own = self._checked
-        is_void = seen.overrides < own.overrides or seen.cluster not in (b"", own.cluster)
+        is_void = seen.overrides < own.overrides or seen.cluster not in ("", own.cluster)
         return is_void or seen.is_covered_by(record, own.position)
 
     def _read_position(self) -> tuple[GenerationRecord, Position]:

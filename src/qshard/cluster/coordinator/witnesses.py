@@ -20,12 +20,12 @@ class Witnesses:
 
     def __init__(self, settings: NodeSettings) -> None:
         self._settings = settings
-        self.cluster = derive(settings.cluster.key, "ledger position")[:8]
+        self.cluster = derive(settings.cluster.key, "ledger position").hex()[:8]
         self._heard: dict[Testimony, dict[str, Position]] = {}
         """The few furthest witnesses of each generation. Other threads read the inner tables."""
 
     def hear(self, witness: str, seen: Testimony) -> None:
-        if seen.position == NOWHERE or seen.cluster not in (b"", self.cluster):
+        if seen.position == NOWHERE or seen.cluster not in ("", self.cluster):
             return
         subject = Testimony(NOWHERE, seen.generation, seen.overrides, ledger=seen.ledger)
         known = self._heard.get(subject, {})

@@ -39,7 +39,7 @@ class Testimony(Struct, frozen=True):
     """None in a record of 0.3.0 or earlier."""
     overrides: int = 0
     """How often an operator had by then given up what the ledger lacked."""
-    cluster: bytes = b""
+    cluster: str = ""
     """Derived from the secret, since a node's folder may have served another cluster before."""
     ledger: str | None = None
     """The ledger's identity, which 0.3.0 recorded in place of the last three."""
@@ -60,7 +60,7 @@ def recall(path: Path) -> Testimony:
         record = data[:-_CRC_BYTES]
         if data == _sealed(record) and len(record) == _RECORD.size:
             term, index, generation, overrides, cluster = _RECORD.unpack(record)
-            return Testimony((term, index), _text(generation), overrides, cluster)
+            return Testimony((term, index), _text(generation), overrides, _text(cluster))
         if data == _sealed(record) and len(record) == _FORMER_RECORD.size:
             term, index, is_known, ledger = _FORMER_RECORD.unpack(record)
             return Testimony((term, index), ledger=_text(ledger) if is_known else None)
@@ -69,8 +69,8 @@ def recall(path: Path) -> Testimony:
 
 def remember(path: Path, testimony: Testimony) -> None:
     """Write a position file in place: one sector is written whole, and fits on a full disk."""
-    generation = (testimony.generation or "").encode()
-    record = _RECORD.pack(*testimony.position, generation, testimony.overrides, testimony.cluster)
+    generation, cluster = (testimony.generation or "").encode(), testimony.cluster.encode()
+    record = _RECORD.pack(*testimony.position, generation, testimony.overrides, cluster)
     descriptor = os.open(path, os.O_WRONLY | os.O_CREAT, 0o666)
     try:
         is_new = os.fstat(descriptor).st_size == 0
