@@ -15,8 +15,10 @@ than was used, all go on in a fresh one, since it may have voted there. Stored a
 The message for clients and `--offline` share the ranking.
 
 **Test.** `tests/storage/etcd/test_every_interleaving.py`,
-`tests/storage/etcd/test_rejoin.py::test_a_generation_in_which_nothing_was_written_outranks_no_log`. The first visits
+`tests/storage/etcd/test_generations.py::test_a_released_folder_is_named_by_the_generation_that_wrote_it_and_by_its_members`. The first visits
 every order of decisions over a model of Raft with three members, within a budget of faults, with a crash after every
 write. It also checks that it fails under the old ranking. Its supervisors see each other's present state, not a stale
 one. The finder's two scripts need a generation that begins by itself, which no longer happens, so they cannot reach
 their trigger. These tests replace them.
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

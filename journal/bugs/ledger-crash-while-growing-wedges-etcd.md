@@ -13,4 +13,6 @@ recorded a second late. It said that one member was a majority, so the second wa
 **Fix.** Members that the log itself adds count too. Of two voters each holds every committed entry, so if all answer and
 no node objects, the empty one takes its identity after `regroup_s`, with no operator.
 
-**Test.** `tests/storage/etcd/test_identity.py::test_a_power_cut_just_after_a_lone_member_has_added_a_second_heals`
+**Test.** `tests/storage/etcd/test_generations.py::test_a_power_cut_during_a_growth_heals`
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

@@ -14,7 +14,9 @@ refused the list with which a member was revived.
 without a quorum also records the list that etcd gives on its peer port. That mends a seat which is stale for any other
 reason, such as a crash between a removal and an addition.
 
-**Test.** `tests/storage/etcd/test_identity.py::test_a_growth_that_stops_with_one_newcomer_added_and_one_proposed_heals`,
-`test_a_survivor_whose_seat_still_has_a_removed_member_is_revived` and
-`test_a_power_cut_before_the_seats_show_that_three_have_become_five_heals`. The last follows a suspicion, and passed before
+**Test.** `tests/storage/etcd/test_identity.py::test_a_newcomer_that_cannot_join_delays_the_others_only_for_a_while`,
+`tests/storage/etcd/test_identity.py::test_a_survivor_whose_log_has_removed_a_member_goes_on` and
+`tests/storage/etcd/test_generations.py::test_a_power_cut_during_a_growth_heals`. The last follows a suspicion, and passed before
 the fix too.
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

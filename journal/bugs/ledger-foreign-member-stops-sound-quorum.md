@@ -12,4 +12,6 @@ for another generation. The ledgers' identities had brought this in.
 
 **Fix.** A running member stops only for a quorum or an operator's choice of another ledger.
 
-**Test.** `tests/storage/etcd/test_rejoin.py::test_a_waiting_member_of_another_ledger_stops_no_running_one`
+**Test.** `tests/storage/etcd/test_rejoin.py::test_the_disk_of_another_ledger_waits_unless_it_is_to_be_merged`
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

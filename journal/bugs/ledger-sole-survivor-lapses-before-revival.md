@@ -11,4 +11,6 @@ before that, for ever.
 
 **Fix.** It doubles with every second generation that fails, up to 16 times its first length.
 
-**Test.** `tests/storage/etcd/test_member.py::test_an_operators_word_works_though_a_start_outlasts_the_first_generations`.
+**Test.** `tests/storage/etcd/test_member.py::test_an_operators_word_works_though_a_start_outlasts_the_timeouts`.
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

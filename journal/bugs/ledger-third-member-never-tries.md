@@ -13,5 +13,7 @@ ever, and clients were not told why.
 generation that fails is followed by another choice beside the longest log. Merely stopping the second would have raced with
 its restart. Members that run for 10 s without a quorum say so. If the longest log itself is cut off, the cluster waits.
 
-**Test.** `tests/storage/etcd/test_member.py::test_a_member_that_no_peer_can_reach_gives_way_to_the_third` and
-`test_the_longest_log_is_waited_for_though_no_peer_can_reach_it`. `test_every_interleaving.py` covers the new decision.
+**Test.** `tests/storage/etcd/test_member.py::test_a_member_that_no_peer_can_reach_holds_up_no_cold_start` and
+`tests/storage/etcd/test_member.py::test_members_that_cannot_reach_each_other_say_so_and_go_on_when_they_can`. `test_every_interleaving.py` covers the new decision.
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

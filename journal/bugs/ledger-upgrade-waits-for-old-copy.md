@@ -13,4 +13,6 @@ A copy that an operator had chosen with `sole-survivor` led to the same wait aft
 **Fix.** A label records that the ledger has gone on with a copy: by an operator's word, after its source was found sound, or under an earlier release.
 Such a copy counts as a source. It does not get a vote by that. Since it may still repeat damage, the returning member first copies its own files aside.
 
-**Test.** `tests/storage/etcd/test_voting.py::test_a_copy_that_the_ledger_went_on_with_is_a_source_after_a_restart`.
+**Test.** `tests/storage/etcd/test_voting.py::test_a_copy_that_the_ledger_went_on_with_is_a_source_for_the_third`.
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

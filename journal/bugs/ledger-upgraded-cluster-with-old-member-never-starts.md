@@ -13,4 +13,6 @@ cannot tell, since its beginning may be gone.
 **Fix.** A member that runs without a quorum records the list that etcd gives on its peer port, and the others then count by
 that.
 
-**Test.** `tests/storage/etcd/test_identity.py::test_members_without_seats_start_though_etcd_has_one_more_than_the_file`.
+**Test.** `tests/storage/etcd/test_generations.py::test_members_of_an_early_release_that_recorded_no_seats_are_upgraded_to_three`.
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

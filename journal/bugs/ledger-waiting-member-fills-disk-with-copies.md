@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** A label says which log the last copy holds, and no second is made of it. A copy that fails leaves nothing behind.
 
-**Test.** `tests/storage/etcd/test_damaged_members.py::test_a_damaged_log_on_which_etcd_keeps_failing_is_copied_once`.
+**Test.** `tests/storage/etcd/test_damaged_members.py::test_a_damaged_log_and_a_lost_disk_need_a_word_and_the_damaged_files_are_kept`.
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

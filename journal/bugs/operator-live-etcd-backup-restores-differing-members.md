@@ -13,6 +13,8 @@ and newly confirmed steps came and went.
 started. Members also [compare their databases](ledger-damage-spreads-to-new-members.md). The cost: some such backups
 need `sole-survivor`, or open only with `--offline`. The guide says to back up stopped nodes.
 
-**Test.** `tests/storage/etcd/test_rejoin.py::test_a_restored_database_that_is_ahead_of_every_log_is_not_started`,
+**Test.** `tests/storage/etcd/test_damaged_members.py::test_a_lone_member_whose_files_are_unreadable_founds_no_empty_ledger`,
 `tests/storage/etcd/test_damaged_members.py::test_a_log_counts_only_as_far_as_its_checksums_hold`,
 `tests/cluster/test_backups.py::test_a_cluster_is_restored_from_a_backup`.
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

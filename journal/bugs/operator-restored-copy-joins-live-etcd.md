@@ -14,5 +14,7 @@ generation.
 nowhere else, unless it is alone. The copy waits and says why. The cost: addresses change only while all coordinators
 are stopped, and this release's members do not talk to an earlier one's.
 
-**Test.** `tests/storage/etcd/test_identity.py::test_a_copy_at_other_addresses_does_not_start_and_says_why`. The test of
+**Test.** `tests/storage/etcd/test_identity.py::test_a_copy_at_other_addresses_goes_on_by_itself_beside_its_original`. The test of
 the peer port's certificates in `test_access.py` now uses the peer key.
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

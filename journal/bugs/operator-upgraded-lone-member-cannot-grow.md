@@ -11,4 +11,6 @@ State: fixed
 **Fix.** If there is no such record and the database lists just one member, that is the list. The log would not do, since etcd
 removes its old segments.
 
-**Test.** `tests/storage/etcd/test_identity.py::test_a_lone_member_without_a_seat_grows_to_three`.
+**Test.** `tests/storage/etcd/test_generations.py::test_members_of_an_early_release_that_recorded_no_seats_are_upgraded_to_three`.
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

@@ -12,4 +12,6 @@ s, and none had a quorum.
 
 **Fix.** A proposal and a join each get 35 s more for every member that is missing.
 
-**Test.** `tests/storage/etcd/test_member.py::test_a_member_is_revived_at_the_first_try_beside_one_that_hangs`.
+**Test.** `tests/storage/etcd/test_member.py::test_a_generation_is_founded_at_the_first_try_beside_a_member_that_hangs`.
+
+**Later.** [Importing into a new generation](../ledger-generations.md) replaced this fix, and the tests named here replaced its own.

@@ -1,0 +1,60 @@
+# Import old folders instead of choosing between them
+
+## Problem
+
+After a start without a quorum, 0.3.0 picked one member's Raft log, went on from it, and set the others aside.
+[That rule](etcd-membership.md) grew a case for each bug: recorded member lists, revived members, turns at starting first, tests for splits.
+Nearly every addition caused the next bug. Three were still open, and two of them lost confirmed steps:
+
+- [A lone snapshot led with its old cluster file](bugs/ledger-lone-snapshot-with-its-cluster-file-leads.md).
+- [A second growth set a restored ledger aside](bugs/ledger-second-growth-onto-old-folders.md).
+- [An undone shrink waited as if it were a split](bugs/ledger-undone-shrink-is-taken-for-a-split.md).
+
+The first two can leave the very same disks, and want opposite winners. So no rule for choosing can be right.
+
+## Decision
+
+Every start without a quorum founds an empty etcd, a *generation*, and imports the old folders into it. The invariant:
+
+> A node gives up a copy of a run only when its own disk holds a ledger that has imported it, and an import replaces a run only by one that contains it.
+
+Power cuts, restores, growth, shrinking, a replaced host, `sole-survivor` and the upgrade from 0.3.0 all take this one path.
+
+| Option | Outcome |
+| --- | --- |
+| The newest log wins, as in 0.3.0 (commit 2b308c98) | Loses steps, as above |
+| The longest history of each run wins, and tombstones cross forks | In a model, it lost steps to a tombstone, and without tombstones to a replan |
+| Import only after a changed cluster file or `sole-survivor` | Cold starts stay quick, but the choice of who starts first stays too, as a second path |
+| Import at every start without a quorum | Chosen, on the condition that 1 GiB takes under two minutes |
+
+@FIGURES@
+
+## What the model had left out
+
+| Matter | Treatment |
+| --- | --- |
+| Unconfirmed ends of logs | The whole of the most up-to-date log is imported, as Raft would have committed it. A longer log of an earlier term counts as covered |
+| Writes during the import | Coordinators outlive a generation, and the next has the same addresses. A `put` is not read back, so a half-filled etcd could acknowledge a page and then be abandoned. So each request carries a comparison with a key that is written last |
+| A leader that outlives its history | An entry's number alone does not show whose successor it is. An append also checks that the generation is the one in which the log was read |
+| A founder that wakes late | Its requests compare with a key that only its own generation has |
+| A first member that restarts empty during the import | It would be a voter that has forgotten. Each supervisor has a ticket that is good for one founding |
+| A crash during the import | The unfinished generation has no record, and so counts as empty. Its sources are still sealed |
+| Damaged bytes | The import compares the copies. A folder that holds anything never counts as position zero, and a damaged one is kept as `superseded` |
+| Most disks empty | The model went on from the last one. We wait for `sole-survivor`, as before, since a wrong `--data-folder` looks the same |
+| Another cluster's folder | The model merged everything. We kept the ledger's identity and its wait, since a merge would start the other cluster's runs |
+| A full disk | Sealing is a rename, and frees etcd's spare 64 MB. The founder needs no member of its own, so room on a majority is enough |
+
+## Wrong guesses
+
+- We meant to hold coordinators back by having members abstain. Only reads ask for votes, and a lone member is never asked.
+- Wrapping each request in an outer transaction looked simplest. As far as we know etcd, it then counts nested reads as writes, and nested puts as free of the quota. We did not try it, and add to the request's own comparisons instead.
+- A ticket was first renewed when its member next stopped. A running member was then invited under a ticket that it dropped on the way in, and two members proposed generations to each other for ever.
+- A member without a ticket did not seal its files, while the founder waited for all seals. The random faults on five members found that.
+- First members trusted the next database that they were sent. One that was paused at once then vouched for a damaged copy.
+
+## What it costs
+
+- A cold start needs room for a second copy of the ledger, and each interrupted one leaves a partial copy until one succeeds.
+- Deletions do not cross a fork, so a deleted run can return with a folder that has gone on by itself.
+- The record keeps about 30 bytes for each generation, for ever.
+- 0.3.0 cannot go on from a folder that this release has started.
