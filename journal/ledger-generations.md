@@ -27,8 +27,6 @@ Power cuts, restores, growth, shrinking, a replaced host, `sole-survivor` and th
 | Import only after a changed cluster file or `sole-survivor` | Cold starts stay quick, but the choice of who starts first stays too, as a second path |
 | Import at every start without a quorum | Chosen, on the condition that 1 GiB takes under two minutes |
 
-@FIGURES@
-
 ## What the model had left out
 
 | Matter | Treatment |

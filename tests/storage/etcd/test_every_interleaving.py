@@ -39,6 +39,7 @@ class Member(NamedTuple):
     serving: bool = False
     ticket: int = 2
     """How many proposals were left when it was drawn."""
+    used_ticket: str = ""
     proposal: object = None
     draft: Files | None = None
     """What it has read as a founder, and is about to write."""
@@ -63,10 +64,10 @@ class World(NamedTuple):
         return self._replace(members=tuple(members))
 
     def stop(self, index):
-        return self.change(index, running=False, ticket=self.proposals)
+        return self.change(index, running=False, used_ticket="")
 
     def crash(self, index):
-        crashed = self.stop(index).change(index, proposal=None, draft=None)
+        crashed = self.stop(index).change(index, proposal=None, draft=None, ticket=self.proposals)
         return crashed._replace(crashes=self.crashes - 1)
 
 
@@ -91,6 +92,7 @@ def status_of(index, member):
         addresses=ADDRESSES,
         sole_survivor=member.word,
         ticket=f"{index}.{member.ticket}",
+        used_ticket=member.used_ticket,
         proposal=member.proposal,
     )
 
@@ -142,6 +144,8 @@ def act(world, me, action, statuses, generation):
     if action is MemberAction.PROPOSE and world.proposals:
         proposal = rejoin.new_proposal(statuses, ADDRESSES, str(world.proposals))
         yield world.change(me, proposal=proposal)._replace(proposals=world.proposals - 1)
+    if action is MemberAction.FOUND:
+        world = world.change(me, ticket=world.proposals, used_ticket=statuses[me].ticket)
     if action in (MemberAction.FOUND, MemberAction.REPLACE):
         sealed = (*mine.sealed, mine.files) if mine.files.position[1] else mine.sealed
         for write in {"sealed": sealed, "files": Files()}, {"files": Files(generation)}:
@@ -192,7 +196,8 @@ def successors(world):
         if world.words and not mine.serving:
             yield world.change(me, word=True)._replace(words=world.words - 1, was_told=True)
         if world.disk_faults and not (mine.running or mine.proposal):
-            faulty = world._replace(disk_faults=world.disk_faults - 1).stop(me)
+            faulty = world._replace(disk_faults=world.disk_faults - 1)
+            faulty = faulty.change(me, ticket=world.proposals)
             yield from (faulty.change(me, files=files, sealed=()) for files in (FIRST, Files()))
     for leader, voter in permutations(EVERYONE, 2) if world.elections else ():
         yield from elect(world, leader, voter)
