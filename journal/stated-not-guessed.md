@@ -53,7 +53,10 @@ The price is the 13 refusals, of files that are the same as sorted ones.
 | Refuse when the source is loaded | It stops `train` and `evaluate`, which need only the Hamiltonian, and stored runs |
 | Refuse when a target is solved for | Chosen. `ISYM=1` is refused only if its two readings give different energies |
 
-PySCF's default numbering, from 0, had the same two readings and gave no warning at all. The number of roots is a field of the molecule and not of its
+PySCF's default numbering, from 0, had the same two readings and gave no warning at all. Refusing its closed shells too went too far: an
+active space of C2's Hartree-Fock file asks for no state, and its lowest singlet is not totally symmetric. So that numbering is refused only for open shells.
+
+The number of roots is a field of the molecule and not of its
 target, since `determinants=cas.ci` replaces the target, and training would then fall to the ground state.
 
 ## The other warnings

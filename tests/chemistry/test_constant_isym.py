@@ -55,3 +55,10 @@ def test_such_a_file_is_refused_until_an_irrep_chooses(as_molpro, irreps, two_st
     for cas, irrep in zip(two_states, irreps, strict=True):
         found = chemistry.exact_energy(qshard.load_molecule(path, irrep=irrep))
         assert found == pytest.approx(cas.e_tot, abs=1e-7)
+
+
+def test_a_closed_shell_in_pyscf_s_numbering_may_have_any_symmetry(tmp_path):
+    system = gto.M(atom="C 0 0 0; C 0 0 1.25", basis="6-31g", symmetry=True, verbose=0)
+    fcidump.from_scf(system.RHF().run(), path := str(tmp_path / "FCIDUMP"))
+    molecule = qshard.load_molecule(path, active_space=(4, 4), multiplicity=1)
+    assert chemistry.exact_energy(molecule) < chemistry.exact_energy(molecule.with_target(irrep=0))
