@@ -1,6 +1,5 @@
 """From a cluster file to its ledger."""
 
-from collections.abc import Callable
 from pathlib import Path
 
 from qshard.errors import InputError
@@ -16,21 +15,17 @@ def require_reachable(cluster: ClusterFile) -> None:
         raise InputError(f"this machine does not have the cluster's ledger, {place.path}")
 
 
-def open_ledger(
-    cluster: ClusterFile, before_reporting: Callable[[], None] = lambda: None
-) -> Ledger:
-    """Does not wait for etcd: it is first reached when a log is used.
-
-    The cluster's own etcd calls `before_reporting` after each read or write of a run's log.
-    """
+def open_ledger(cluster: ClusterFile) -> Ledger:
+    """Open the cluster's ledger. An etcd is first reached when a log is used."""
     choice = cluster.ledger
     if isinstance(choice, SharedDirectory):
         return DirectoryLedger(Path(choice.path))
     # TLS takes long to import, and most runs never need it.
-    from qshard.storage.etcd.access import serving_client, site_client
+    from qshard.storage.etcd.access import site_client
+    from qshard.storage.etcd.gate import GatedClient, serving_key
     from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
     from qshard.storage.etcd.voters import Voters
 
     if isinstance(choice, SiteEtcd):
         return EtcdLedger(site_client(choice, cluster.timeouts.ledger_s), choice.prefix)
-    return EtcdLedger(serving_client(cluster), OWN_PREFIX, before_reporting, Voters(cluster))
+    return EtcdLedger(GatedClient(cluster, serving_key(cluster)), OWN_PREFIX, Voters(cluster))

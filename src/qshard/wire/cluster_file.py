@@ -83,7 +83,7 @@ class Timeouts(_Table, frozen=True):
     ledger_s: Seconds = 30.0
     """For one ledger operation, with all its retries."""
     regroup_s: Seconds = 20.0
-    """After etcd lost its quorum, how long the first members may hang before the rest try."""
+    """How long most of etcd's members may run without a quorum before a new generation begins."""
 
     def __post_init__(self) -> None:
         """Heartbeats come often enough that nobody healthy is taken for silent."""

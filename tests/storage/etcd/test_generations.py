@@ -17,8 +17,9 @@ from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.storage.backends import open_ledger
 from qshard.storage.etcd import bulk_copy
 from qshard.storage.etcd.generation_record import read_record
-from qshard.storage.ledger import UnavailableError
+from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.storage.view import NoSuchRunError, RunView
+from qshard.wire.cluster_file import Timeouts
 from tests.storage.etcd.test_identity import PATIENT, await_voters, change_hosts, new_host
 from tests.storage.etcd.test_member import cut_off_from_peers
 from tests.support.etcd import (
@@ -30,7 +31,7 @@ from tests.support.etcd import (
     saved_steps,
     stored_values,
 )
-from tests.support.runs import begun_run, commit_step, delete_run
+from tests.support.runs import delete_run
 
 MODULES_BY_POINT = {
     "generation.sealed": sealed,
@@ -101,7 +102,7 @@ def test_a_power_cut_during_a_growth_heals(tmp_path, size, point):
 @pytest.mark.parametrize("size", [1, 3])
 def test_a_generation_takes_no_write_and_gives_no_read_until_its_import_is_recorded(tmp_path, size):
     with EtcdCluster(tmp_path, size, **PATIENT) as cluster:
-        run = begun_run(cluster.ledger.run_log("run"))
+        commit_steps(cluster, 1)
         brief = replace(cluster.file, timeouts=replace(cluster.file.timeouts, ledger_s=1))
         with halting_at("generation.recording") as reached, closing(open_ledger(brief)) as ledger:
             restart(cluster)
@@ -109,8 +110,29 @@ def test_a_generation_takes_no_write_and_gives_no_read_until_its_import_is_recor
             for use in ledger.run_logs, lambda: ledger.run_log("early").put("page", b"lost"):
                 with pytest.raises(UnavailableError):
                     use()
-        commit_step(run)
         assert saved_steps(cluster) == 1 and cluster.ledger.run_log("early").get("page") is None
+
+
+def test_a_log_writes_only_to_the_generation_in_which_it_was_read(cluster):
+    log = cluster.ledger.run_log("other")
+    assert log.append(0, b"first") and log.entries() and log.append(1, b"second")
+    log.put("page", b"kept")
+    restart(cluster)
+    assert log.append(1, b"second"), "a repeated try is told that it has landed"
+    assert not log.append(2, b"third")
+    for write in lambda: log.put("page", b"stale"), log.discard_objects:
+        with pytest.raises(FencedError):
+            write()
+    assert log.get("page") == b"kept" and max(log.entries()) == 1 and log.append(2, b"third")
+
+
+def test_no_write_reaches_a_member_that_serves_under_another_cluster_file(tmp_path):
+    with EtcdCluster(tmp_path, size=1) as alone:
+        hosts = *alone.file.coordinators, new_host(), new_host()
+        grown = replace(alone.file, coordinators=hosts, timeouts=Timeouts(ledger_s=1))
+        with closing(open_ledger(grown)) as ledger, pytest.raises(UnavailableError):
+            ledger.run_log("run").put("page", b"stray")
+        assert alone.ledger.run_log("run").get("page") is None
 
 
 def test_a_deletion_holds_though_a_member_that_has_missed_it_returns(cluster):

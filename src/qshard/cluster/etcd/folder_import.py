@@ -16,7 +16,8 @@ from qshard.cluster.etcd.remote_copy import open_remote_copy
 from qshard.cluster.etcd.sources import Folder
 from qshard.errors import QshardError
 from qshard.faults import fault_point
-from qshard.storage.etcd.access import GatedClient, peer_urls
+from qshard.storage.etcd.access import peer_urls
+from qshard.storage.etcd.gate import GatedClient, name_key, serving_key
 from qshard.storage.etcd.generation_record import (
     RECORD_KEY,
     GenerationRecord,
@@ -32,11 +33,6 @@ from qshard.wire.cluster_file import ClusterFile
 
 class ShortfallError(QshardError):
     """Confirmed steps may be in a folder that is missing, or that cannot be read."""
-
-
-def name_key(generation: str) -> bytes:
-    """The key that only this generation's etcd has. Its members write it."""
-    return RECORD_KEY + f"/{generation}".encode()
 
 
 class FolderImport:
@@ -73,7 +69,9 @@ class FolderImport:
                 if old:
                     self._import(group, old, partial(found_ledger, self._client))
         fault_point("generation.recording")
-        update_record(self._client, lambda stored: stored or self._record)
+        update_record(
+            self._client, lambda stored: stored or self._record, serving_key(self._cluster)
+        )
 
     def add(self, group: Sequence[Folder], record: GenerationRecord) -> None:
         """Import one generation's folders while the ledger serves, as far as they can be read."""
@@ -88,7 +86,7 @@ class FolderImport:
             if old and not record.covers(group[0].generation, old.position):
                 self._import(group, old, partial(import_ledger, self._ledger))
                 fault_point("generation.recording")
-                update_record(self._client, merged)
+                update_record(self._client, merged, serving_key(self._cluster))
         if shortfall:
             raise ShortfallError(shortfall)
 

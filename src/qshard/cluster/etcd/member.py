@@ -19,7 +19,6 @@ from qshard.cluster.etcd import advice, launch, maintenance, rejoin, wal
 from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.auditor import Auditor
 from qshard.cluster.etcd.disk_status import status_of
-from qshard.cluster.etcd.folder_import import name_key
 from qshard.cluster.etcd.generation import Generation
 from qshard.cluster.etcd.keeper import FolderKeeper
 from qshard.cluster.etcd.labels import Seat
@@ -39,6 +38,7 @@ from qshard.errors import InputError, QshardError
 from qshard.faults import fault_point
 from qshard.storage.disk import make_folder
 from qshard.storage.etcd.access import own_client, peer_urls
+from qshard.storage.etcd.gate import name_key
 from qshard.storage.etcd.generation_record import member_record
 from qshard.storage.etcd.voters import VoteQuery, VotingRight, supervisor_label
 from qshard.storage.ledger import NOWHERE, UnavailableError

@@ -7,7 +7,6 @@ from typing import Any
 
 from qshard.errors import InputError
 from qshard.storage.etcd.client import EtcdClient, RejectedError
-from qshard.storage.etcd.generation_record import RECORD_KEY
 from qshard.storage.ledger import UnavailableError
 from qshard.wire.certificates import authority_pem, holder_pem
 from qshard.wire.cluster_file import ClusterFile, SiteEtcd
@@ -74,37 +73,6 @@ class SiteClient(EtcdClient):
         return _identity_in(super().call_member(member, "kv/range", probe, timeout_s))
 
 
-class GatedClient(EtcdClient):
-    """Reads and writes the cluster's own etcd only while that has the key `gate`.
-
-    Generations follow each other at the same addresses, so each request checks for itself.
-    """
-
-    def __init__(self, cluster: ClusterFile, gate: bytes) -> None:
-        tls = caller_tls(cluster, cluster.key)
-        super().__init__(_client_urls(cluster), tls, cluster.timeouts.ledger_s)
-        self._is_open = {"key": gate, "target": "VERSION", "result": "GREATER", "version": 0}
-        self._count = {"request_range": {"key": gate, "count_only": True}}
-
-    def call_member(
-        self, member: int, method: str, request: dict[str, Any], timeout_s: float
-    ) -> Any:
-        if method == "kv/range":
-            read = {"success": [{"request_range": request}]}
-            answer = self.call_member(member, "kv/txn", read, timeout_s)
-            return answer["responses"][0]["response_range"] | {"header": answer["header"]}
-        if method != "kv/txn":
-            return super().call_member(member, method, request, timeout_s)
-        gated = request | {
-            "compare": [*request.get("compare", ()), self._is_open],
-            "failure": [*request.get("failure", ()), self._count],
-        }
-        answer = super().call_member(member, method, gated, timeout_s)
-        if "succeeded" in answer or "count" in answer["responses"].pop()["response_range"]:
-            return answer
-        raise UnavailableError(f"{self.endpoints[member]} has not imported the ledger yet")
-
-
 def _identity_in(answer: Any) -> str:
     return str(answer.get("header", {}).get("cluster_id", ""))
 
@@ -131,15 +99,10 @@ def caller_tls(cluster: ClusterFile, key: bytes) -> ssl.SSLContext:
 def own_client(cluster: ClusterFile) -> EtcdClient:
     """A client of the cluster's own etcd, whose member i is coordinator i's."""
     tls = caller_tls(cluster, cluster.key)
-    return EtcdClient(_client_urls(cluster), tls, cluster.timeouts.ledger_s)
+    return EtcdClient(client_urls(cluster), tls, cluster.timeouts.ledger_s)
 
 
-def serving_client(cluster: ClusterFile) -> EtcdClient:
-    """An `own_client` that waits while a new generation imports the ledger."""
-    return GatedClient(cluster, RECORD_KEY)
-
-
-def _client_urls(cluster: ClusterFile) -> list[str]:
+def client_urls(cluster: ClusterFile) -> list[str]:
     return [url(one.host, one.etcd_client_port) for one in cluster.coordinators]
 
 

@@ -4,17 +4,22 @@ A generation is one etcd cluster. Its name has at most 16 ASCII characters, and 
 of its own, so two positions can be compared only within one generation.
 """
 
+from __future__ import annotations
+
 from base64 import b64decode
 from collections.abc import Callable, Mapping
 from functools import partial
+from typing import TYPE_CHECKING
 
 import msgspec
 import xxhash
 from msgspec import Struct, field
 from msgspec.structs import replace
 
-from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.ledger import NOWHERE, Position, UnavailableError
+
+if TYPE_CHECKING:  # Most coordinators need no HTTP client.
+    from qshard.storage.etcd.client import EtcdClient
 
 RECORD_KEY = b"/generation"
 """Written once the first import is complete. Until then the generation serves nobody."""
@@ -52,7 +57,7 @@ class GenerationRecord(Struct, frozen=True):
         former = (end for name, end in self.imported.items() if name.startswith(FORMER_LEDGER))
         return position <= max(former, default=NOWHERE)
 
-    def extended(self, imported: Mapping[str, Position]) -> "GenerationRecord":
+    def extended(self, imported: Mapping[str, Position]) -> GenerationRecord:
         """This record, with these positions wherever they are further on."""
         further = {name: end for name, end in imported.items() if not self.covers(name, end)}
         further.pop(self.generation, None)
@@ -71,16 +76,21 @@ def member_record(client: EtcdClient, member: int, timeout_s: float) -> Generati
 
 
 def update_record(
-    client: EtcdClient, change: Callable[[GenerationRecord | None], GenerationRecord]
+    client: EtcdClient, change: Callable[[GenerationRecord | None], GenerationRecord], gate: bytes
 ) -> GenerationRecord:
-    """Store what `change` makes of the record. It is called again if another writer was first."""
+    """Store what `change` makes of the record. It is called again if another writer was first.
+
+    The same transaction gives the key `gate` the generation's name.
+    """
     while True:
         record, revision = client.in_turn(partial(_ask, client))
         if (changed := change(record)) == record:
             return changed
         is_as_read = {"key": RECORD_KEY, "target": "MOD", "mod_revision": revision}
-        put = {"key": RECORD_KEY, "value": _with_head(msgspec.json.encode(changed))}
-        client.call("kv/txn", {"compare": [is_as_read], "success": [{"request_put": put}]})
+        values = {RECORD_KEY: _with_head(msgspec.json.encode(changed))}
+        values[gate] = changed.generation.encode()
+        puts = [{"request_put": {"key": key, "value": value}} for key, value in values.items()]
+        client.call("kv/txn", {"compare": [is_as_read], "success": puts})
 
 
 def decode_record(value: bytes) -> GenerationRecord:

@@ -15,11 +15,13 @@ from qshard.storage.disk import disk_access
 from qshard.storage.envelope import is_intact
 from qshard.storage.etcd.access import SiteClient
 from qshard.storage.etcd.client import EtcdClient
+from qshard.storage.etcd.gate import GatedClient
 from qshard.storage.etcd.majority import Majority
 from qshard.storage.etcd.voters import Voters
 from qshard.storage.ledger import (
     KEPT_ENTRIES,
     NESTED,
+    FencedError,
     Position,
     UnavailableError,
     checked_name,
@@ -58,19 +60,24 @@ class Keys(Protocol):
 
 
 class EtcdLog:
-    """A `Log` in etcd. `before_reporting` is called before any entry is returned or confirmed."""
+    """A `Log` in etcd.
+
+    With the `gate` of a `GatedClient`, it writes only to the generation whose entries it has read.
+    """
 
     def __init__(
         self,
         client: Keys,
         prefix: str,
         name: str,
-        before_reporting: Callable[[], None] = lambda: None,
+        gate: bytes = b"",
         require_room: Callable[[], None] = lambda: None,
     ) -> None:
         self.damaged_copies: dict[int, str] = {}
         self.require_room = require_room
-        self._client, self._before_reporting = client, before_reporting
+        self._client, self._gate = client, gate
+        self._pin: dict[str, bytes] = {}
+        """Goes into each write, to tie it to the generation in which the log was last read."""
         self._prefix, self._name = prefix, name
         self._next_key = f"{prefix}/next/{name}".encode()
         self._root = f"{prefix}/{name}"
@@ -96,28 +103,16 @@ class EtcdLog:
                     {"request_delete_range": _span(first, kept)},
                     {"request_delete_range": _span(self._parts_of(first), self._parts_of(kept))},
                 ]
-            answer = self._client.call(
-                "kv/txn",
-                {
-                    "compare": [{"key": self._next_key, "result": "EQUAL", **is_next}],
-                    "success": changes,
-                    "failure": [{"request_range": {"key": key.encode()}}],
-                },
-            )
+            is_placed = self._place(key, head, {"result": "EQUAL", **is_next}, changes)
             fault_point("ledger.written", number=number)
-        if not (
-            answer.get("succeeded")
-            or _values(answer["responses"][0]["response_range"]).get(key) == head
-        ):
-            return False
-        self._has_entries = True
-        self._before_reporting()
-        return True
+        self._has_entries |= is_placed
+        return is_placed
 
     def entries(self) -> dict[int, bytes]:
-        found = self._read(self._read_entries, f"{self._root}/log")
+        pin: dict[str, bytes] = {}
+        found = self._read(partial(self._read_entries, pin), f"{self._root}/log")
+        self._pin = pin
         self._has_entries |= bool(found)
-        self._before_reporting()
         return {int(key.rpartition("/")[2]): data for key, data in found.items()}
 
     def put(self, name: str, data: bytes, twice: bool = False) -> None:
@@ -146,7 +141,7 @@ class EtcdLog:
 
     def nested(self, identity: str) -> "EtcdLog":
         name = f"{self._name}/{checked_name(NESTED + identity)}"
-        return EtcdLog(self._client, self._prefix, name, self._before_reporting, self.require_room)
+        return EtcdLog(self._client, self._prefix, name, self._gate, self.require_room)
 
     def nested_identities(self) -> list[str]:
         answer = self._client.call("kv/range", keys_under(self._next_key.decode()))
@@ -164,13 +159,28 @@ class EtcdLog:
             return f"{self._root}/log/{item:012d}"
         return f"{self._root}/objects/{checked_name(item)}"
 
+    def _place(self, key: str, head: bytes, is_next: dict[str, Any], changes: list[Any]) -> bool:
+        """Make the changes if the counter allows. True if `key` then has this head."""
+        compare, read = {"key": self._next_key, **is_next}, {"key": key.encode()}
+        try:
+            answer = self._write([compare], changes, failure=[{"request_range": read}])
+        except FencedError:  # An earlier try may have been committed, and imported.
+            return _values(self._client.call("kv/range", read)).get(key) == head
+        if answer.get("succeeded"):
+            return True
+        return _values(answer["responses"][0]["response_range"]).get(key) == head
+
+    def _write(self, compare: list[Any], success: list[Any], **more: Any) -> Any:
+        request = {"compare": compare, "success": success, **more, **self._pin}
+        return self._client.call("kv/txn", request)
+
     def _put(self, key: str, value: bytes) -> None:
         exists = {"key": self._next_key, "target": "VERSION", "result": "GREATER", "version": 0}
         put = {"request_put": {"key": key.encode(), "value": value}}
-        self._client.call("kv/txn", {"compare": [exists] * self._has_entries, "success": [put]})
+        self._write([exists] * self._has_entries, [put])
 
     def _remove(self, spans: list[dict[str, bytes]]) -> None:
-        self._client.call("kv/txn", {"success": [{"request_delete_range": each} for each in spans]})
+        self._write([], [{"request_delete_range": span} for span in spans])
 
     def _parts_of(self, key: str) -> str:
         return f"{self._root}/parts{key.removeprefix(self._root)}"
@@ -220,11 +230,13 @@ class EtcdLog:
     def _read_object(self, key: str, call: EtcdCall) -> tuple[dict[str, bytes], bool]:
         return self._joined(_values(call("kv/range", {"key": key.encode()})), call)
 
-    def _read_entries(self, call: EtcdCall) -> tuple[dict[str, bytes], bool]:
-        """With the next number, which shows if the newest entry has gone."""
-        spans = {"key": self._next_key}, keys_under(f"{self._root}/log")
+    def _read_entries(self, pin: dict[str, bytes], call: EtcdCall) -> tuple[dict[str, bytes], bool]:
+        """Read the entries, and their generation into `pin`. The counter shows a missing one."""
+        spans = [{"key": self._next_key}, keys_under(f"{self._root}/log")]
+        spans += [{"key": self._gate}] if self._gate else []
         answer = call("kv/txn", {"success": [{"request_range": span} for span in spans]})
-        counter, heads = (_values(each["response_range"]) for each in answer["responses"])
+        counter, heads, *gates = (_values(each["response_range"]) for each in answer["responses"])
+        pin.update(("gate_value", generation) for gate in gates for generation in gate.values())
         text = counter.get(self._next_key.decode(), b"0")
         following = int(text) if text.isdigit() else 0
         kept = set(map(self.locate, range(max(0, following - KEPT_ENTRIES), following)))
@@ -248,7 +260,7 @@ class EtcdLog:
 
 
 class EtcdLedger:
-    """A `Ledger` in etcd. `before_reporting` goes to the logs of its runs.
+    """A `Ledger` in etcd.
 
     With `voters` it is the cluster's own: its endpoints are members, and its quota `QUOTA_BYTES`.
     """
@@ -257,20 +269,19 @@ class EtcdLedger:
         self,
         client: EtcdClient,
         prefix: str,
-        before_reporting: Callable[[], None] = lambda: None,
         voters: Voters | None = None,
     ) -> None:
-        self._client, self._before_reporting = client, before_reporting
-        self._voters = voters
+        self._client, self._voters = client, voters
+        self._gate = client.gate if isinstance(client, GatedClient) else b""
         self._keys = Majority(client, voters) if voters and len(client.endpoints) > 1 else client
         self._prefix = prefix.rstrip("/")
 
     def run_log(self, name: str) -> EtcdLog:
         name = f"runs/{checked_name(name)}"
-        return EtcdLog(self._keys, self._prefix, name, self._before_reporting, self._require_room)
+        return EtcdLog(self._keys, self._prefix, name, self._gate, self._require_room)
 
     def cluster_log(self, name: str) -> EtcdLog:
-        return EtcdLog(self._keys, self._prefix, f"cluster/{checked_name(name)}")
+        return EtcdLog(self._keys, self._prefix, f"cluster/{checked_name(name)}", self._gate)
 
     def run_logs(self) -> dict[str, int]:
         folder = f"{self._prefix}/next/runs"
