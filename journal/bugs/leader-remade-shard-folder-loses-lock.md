@@ -10,4 +10,4 @@ State: fixed
 
 **Fix.** Every `silence_s` a node looks whether the path still names its file, and locks it anew if not.
 
-**Test.** `tests/cluster/test_lost_files.py::test_a_shard_folder_that_was_purged_is_locked_again`
+**Test.** None is left: [owner tokens](../shard-owner.md) have replaced the lock file.

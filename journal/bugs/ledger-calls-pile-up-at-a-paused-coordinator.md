@@ -1,6 +1,6 @@
 # Workers' fresh calls pile up at a paused coordinator
 
-State: open
+State: fixed
 
 **Found by** an independent attempt to break [our fix](ledger-rebooted-member-started-before-workers-testified.md), by a model.
 
@@ -9,6 +9,6 @@ it logged tracebacks under a limit of 4,096 files. It recovered by itself. No re
 
 **Cause.** A worker calls at each heartbeat, also while TCP has accepted its earlier calls.
 
-**Fix.** None was tried. The calls stay, since the bug that they end lost steps.
+**Fix.** The fresh calls are gone. They had to beat the member's start, and [the alarm](../ledger-alarm.md) works however late a witness comes.
 
-**Test.** `tests/cluster/test_reboots.py::test_calls_do_not_pile_up_at_a_paused_coordinator`, which is expected to fail.
+**Test.** `tests/cluster/test_reboots.py::test_calls_do_not_pile_up_at_a_paused_coordinator`.

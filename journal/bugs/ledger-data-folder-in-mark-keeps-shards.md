@@ -1,6 +1,6 @@
 # `delete` leaves amplitudes if the cluster files differ in `data_folder`
 
-State: open
+State: fixed
 
 **Found by** an independent attempt to break our fixes, by a model.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** [The fix for restored copies](operator-restored-etcd-copy-removes-originals-shards.md) put that path into a cluster's mark.
 
-**Fix.** None. That fix stays, since the bug before it removed files that were needed, and this one only leaves some.
+**Fix.** The mark is now [a token that etcd keeps](../shard-owner.md), and no path enters it.
 
-**Test.** `tests/cluster/test_lost_files.py::test_delete_removes_files_that_were_saved_under_another_data_folder`, which is expected to fail.
+**Test.** `tests/cluster/test_shard_owner.py::test_delete_removes_files_that_were_saved_under_another_data_folder`.

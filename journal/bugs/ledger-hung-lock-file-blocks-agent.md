@@ -11,4 +11,4 @@ no real mount that hangs.
 
 **Fix.** One thread does everything with that file, and nothing waits for it.
 
-**Test.** `tests/cluster/test_lost_files.py::test_an_agent_ends_though_the_mount_of_its_lock_file_hangs`.
+**Test.** None is left: [owner tokens](../shard-owner.md) have replaced the lock file.

@@ -1,6 +1,6 @@
 # A lone member that reboots from a snapshot starts before a client can testify
 
-State: open
+State: fixed
 
 **Found by** an independent attempt to break [our fix](ledger-rebooted-member-started-before-workers-testified.md), by a model.
 
@@ -9,6 +9,6 @@ It takes a return within `silence_s`.
 
 **Cause.** A client tells its position only on a new connection, and waits `silence_s` on a dead one. The coordinator listens for 2.5 heartbeats.
 
-**Fix.** None was tried, for lack of time. A client could call afresh as workers do, which would still miss a return within four heartbeats.
+**Fix.** A leader checks a client's position before it answers, and [stops leading](../ledger-alarm.md) if its ledger lacks that. The steps themselves went with their only copy, which promise 5 now says.
 
-**Test.** `tests/cluster/test_reboots.py::test_a_client_testifies_to_a_coordinator_that_has_rebooted`, which is expected to fail.
+**Test.** `tests/cluster/test_reboots.py::test_a_client_that_comes_late_refuses_a_lone_member_that_lacks_its_last_step`.

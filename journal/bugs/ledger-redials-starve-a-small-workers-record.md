@@ -1,6 +1,6 @@
 # Lookups of a dead coordinator's name hold up a small worker's record
 
-State: open
+State: fixed
 
 **Found by** an independent attempt to break [our fix](ledger-rebooted-member-started-before-workers-testified.md), by a model.
 
@@ -9,6 +9,6 @@ to 10 s old. No step was lost. With 32 cores it did not show.
 
 **Cause.** By reading, the ordinary redials' lookups fill the default thread pool, which also writes the record.
 
-**Fix.** None was tried, for lack of time. The record needs a thread of its own.
+**Fix.** The record has a thread of its own, and [no step waits for it](../ledger-alarm.md).
 
-**Test.** `tests/cluster/test_reboots.py::test_the_record_is_written_while_lookups_hang`, which is expected to fail.
+**Test.** `tests/cluster/test_reboots.py::test_the_record_is_written_while_lookups_hang`.

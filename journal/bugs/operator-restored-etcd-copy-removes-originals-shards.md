@@ -1,6 +1,6 @@
 # A restored copy of an etcd cluster removed its original's stored amplitudes
 
-State: partly fixed
+State: fixed
 
 **Found by** independent testing of the operator's tools, by a model.
 
@@ -8,9 +8,6 @@ State: partly fixed
 
 **Cause.** [A cluster's mark](operator-restored-copy-removes-originals-shards.md) covered the coordinators and the ledger's path. The cluster's own etcd has no path, and a copy of several members must keep their addresses.
 
-**Fix.** The cluster file's `data_folder` stands for that path, in the mark and in the places that its file lists. A copy that runs with the original's very cluster file is
-still taken for the original, like a clone of a disk. A node's own `--data-folder` cannot enter the mark, since all nodes must agree on it.
+**Fix.** At first the cluster file's `data_folder` stood for that path. That missed a copy which ran with the original's very file and `--data-folder`, and [left files behind](ledger-data-folder-in-mark-keeps-shards.md). The mark is now [a token that is drawn anew for copied files](../shard-owner.md).
 
-**Cost.** Cluster files that spell `data_folder` differently count as other clusters. A run's files then stay after `delete` while no node has the spelling under which they were saved.
-
-**Test.** `tests/cluster/test_lost_files.py::test_a_restored_copy_spares_the_files_of_an_etcd_at_the_same_addresses`. With the same cluster file it is an expected failure.
+**Test.** `tests/cluster/test_shard_owner.py::test_a_restored_copy_spares_the_files_of_an_etcd_at_the_same_addresses`.
