@@ -4,7 +4,7 @@ import asyncio
 import struct
 import zlib
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from msgspec.structs import replace
@@ -160,3 +160,35 @@ def test_a_client_gets_each_step_after_a_position_that_was_read_after_its_commit
     asyncio.run(answer())
     assert [sent[0].seen.position, sent[1]] == [(2, 51), first]
     assert [sent[2].seen.position, sent[3], type(sent[4])] == [(2, 52), second, calls.Standby]
+
+
+def test_a_client_is_told_no_step_whose_position_cannot_be_read():
+    sent = []
+
+    async def answer():
+        outbox = Outbox(Mock(post=sent.append), Mock(catch_up=AsyncMock(return_value=False)))
+        outbox.post(Mock(Committed))
+        await outbox.flush()
+        outbox.post(calls.Done())
+
+    asyncio.run(answer())
+    assert [*map(type, sent)] == [calls.Standby]
+
+
+def test_a_leader_passes_on_no_position_of_a_ledger_that_went_back_under_it(rig):
+    rig.alarm.check()
+    rig.read_record.return_value = GenerationRecord("next", {"new": (2, 49)})
+
+    async def lead():
+        checking = asyncio.create_task(rig.alarm.keep_checking())
+        waiting = asyncio.create_task(rig.alarm.catch_up())
+        await asyncio.wait([checking, waiting], return_when=asyncio.FIRST_COMPLETED)
+        return checking.done() and checking.exception()
+
+    assert isinstance(asyncio.run(lead()), RolledBackError)
+    assert rig.alarm.testimony.generation == "new"
+
+
+def test_a_damaged_count_of_overrides_holds_nothing_up(rig):
+    rig.ledger.cluster_log("alarm").append(0, b"damaged")
+    assert not sounds(rig.alarm)

@@ -285,7 +285,7 @@ def test_after_the_operators_word_the_missing_member_returns_and_changes_nothing
     train_to(cluster, 10)
     cluster.kill(C)
     roll_back = take_snapshot(cluster, B)
-    train_to(cluster, 30)
+    only_on_a = train_to(cluster, 30)
     cut_power(cluster, A, B)
     roll_back()
     cluster.start(B, C, slots=2)
@@ -297,10 +297,12 @@ def test_after_the_operators_word_the_missing_member_returns_and_changes_nothing
     await_members(cluster)
     with resuming(cluster, 40) as client:
         assert_finishes(cluster, client, 40, confirmed)
+    eventually(lambda: len(cluster.client.cluster_status().runs) == 2)
+    (fork,) = {*cluster.client.cluster_status().runs} - {"a"}
+    assert [step.time for step in steps_in(cluster.client.history(fork))] == only_on_a
     with closing(own_client(cluster.file)) as etcd:
         copies = [stored_values(etcd, member, "/qshard/runs") for member in (A, B, C)]
     assert copies[A] == copies[B] == copies[C]
-    assert list(cluster.folder.glob("nodes/n0/etcd/superseded/member/wal/*.wal"))
 
 
 def test_a_client_whose_run_goes_back_to_an_earlier_end_does_not_report_success(standing, arm):

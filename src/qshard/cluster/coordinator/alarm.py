@@ -22,7 +22,7 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import orders
 from qshard.errors import QshardError
 from qshard.storage.etcd.generation_record import GenerationRecord
-from qshard.storage.ledger import Ledger, Position, UnavailableError
+from qshard.storage.ledger import DamagedError, Ledger, Position, UnavailableError
 from qshard.storage.register import Register
 
 log = logging.getLogger(__name__)
@@ -76,7 +76,7 @@ class Alarm:
             or record.generation != self.record.generation
             or now > self._overrides_read_at + self._timeouts.heartbeat_s
         ):
-            overrides, self._overrides_read_at = self._overrides().load() or 0, now
+            overrides, self._overrides_read_at = self._overrides().value or 0, now
         lacking = {seen for seen in lacking if seen.overrides >= overrides}
         if lacking:
             names = self._witnesses.objection(lambda seen: seen not in lacking)
@@ -92,10 +92,10 @@ class Alarm:
             await self.catch_up()
         return self._holds(seen)
 
-    async def catch_up(self) -> None:
-        """Wait until `testimony` covers all that is committed now, unless the ledger is silent."""
+    async def catch_up(self) -> bool:
+        """Wait until `testimony` covers all that is committed now. False if etcd stays silent."""
         self._is_wanted.set()
-        await _wait(self._next_check, self._timeouts.lease_s)
+        return await _wait(self._next_check, self._timeouts.lease_s)
 
     async def keep_checking(self) -> NoReturn:
         """Check at each heartbeat and on demand, for as long as this coordinator leads."""
@@ -103,10 +103,15 @@ class Alarm:
         while True:
             await _wait(self._is_wanted, self._timeouts.heartbeat_s)
             self._is_wanted.clear()
+            # etcd may go back under a leader, whose followers show nothing until they reconnect.
+            self._witnesses.hear("the leader", self.testimony)
             this_check, self._next_check = self._next_check, asyncio.Event()
-            with suppress(UnavailableError):
-                await loop.run_in_executor(thread, self.check)
-            this_check.set()
+            while not this_check.is_set():
+                try:
+                    await loop.run_in_executor(thread, self.check)
+                    this_check.set()
+                except UnavailableError:
+                    await asyncio.sleep(self._timeouts.heartbeat_s)
 
     async def keep_telling(self, membership: Membership) -> NoReturn:
         """Give the leader's machines the position at each heartbeat. Nothing waits for them."""
@@ -127,7 +132,7 @@ class Alarm:
         if not (word := self._folder / OBEYED_FILE).exists():
             return
         register, reading = self._overrides(), self._read_position()
-        before = register.load() or 0
+        before = register.value or 0
         names = self._witnesses.objection(
             lambda seen: seen.overrides < before or seen.is_covered_by(*reading)
         )
@@ -141,7 +146,11 @@ class Alarm:
         word.unlink()
 
     def _overrides(self) -> Register[int]:
-        return Register(self._ledger.cluster_log("alarm"), int)
+        """Read the count of overrides. A damaged one silences nobody, and the next replaces it."""
+        register = Register(self._ledger.cluster_log("alarm"), int)
+        with suppress(DamagedError):
+            register.load()
+        return register
 
     def _holds(self, seen: Testimony) -> bool:
         record, own = self._checked
@@ -160,7 +169,8 @@ class Alarm:
             generation = record.generation
 
 
-async def _wait(event: asyncio.Event, timeout_s: float) -> None:
+async def _wait(event: asyncio.Event, timeout_s: float) -> bool:
     with suppress(TimeoutError):
         async with asyncio.timeout(timeout_s):
             await event.wait()
+    return event.is_set()

@@ -34,7 +34,9 @@ class Outbox:
 
     async def _send(self, alarm: Alarm) -> None:
         while covered := len(self._waiting):
-            await alarm.catch_up()
+            if not await alarm.catch_up():  # The client hangs up, and repeats its call.
+                self._channel.post(calls.Standby("the ledger does not answer"))
+                return
             for message in orders.KeepAlive(seen=alarm.testimony), *self._waiting[:covered]:
                 self._channel.post(message)
             del self._waiting[:covered]
