@@ -69,7 +69,8 @@ def main() -> NoReturn:
     messages.setLevel(logging.INFO)
     try:
         with showing_progress():
-            code = build_app()(sys.argv[1:] or ["--help"], "qshard", standalone_mode=False)
+            arguments = sys.argv[1:] or ["--help"]
+            code = build_app(arguments[0])(arguments, "qshard", standalone_mode=False)
         sys.stdout.flush()
         sys.exit(code)
     except typer.TyperException as error:
@@ -96,13 +97,18 @@ def main() -> NoReturn:
         _drop_unwritable_output()
 
 
-def build_app() -> typer.Typer:
+def build_app(wanted: str = "") -> typer.Typer:
+    """Return all commands, or only the `wanted` one if there is such, which starts sooner."""
     app = typer.Typer(
         callback=_options,
         add_completion=False,
         pretty_exceptions_enable=False,
         context_settings={"help_option_names": ["-h", "--help"]},
     )
+    by_name = {command.__name__: command for panel in _PANELS.values() for command in panel}
+    if wanted in by_name:
+        app.command()(with_groups(by_name[wanted]))
+        return app
     for panel, commands in _PANELS.items():
         for command in commands:
             app.command(rich_help_panel=panel)(with_groups(command))
