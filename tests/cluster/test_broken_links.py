@@ -11,20 +11,26 @@ from qshard.cluster.coordinator.rank_group import RankGroup
 from qshard.cluster.protocol import orders
 from qshard.wire import clock
 from qshard.wire.cluster_file import Timeouts
+from tests.support.idle_clock import run_on_idle_clock
 
 PATIENT = Timeouts(silence_s=1000)
+
+
+def three_machines(timeouts):
+    membership, channel = Membership(timeouts), SimpleNamespace(post=id, abort=int)
+    for name in "n0", "n1", "n2":
+        hello = orders.Hello(name, "", 0, 1, 1, {}, orders.Heartbeat())
+        membership.machines[name] = Machine(hello, channel)
+    counts = dict.fromkeys(membership.machines.values(), 1)
+    return membership, RankGroup("", counts, None, membership, timeouts)
 
 
 def failure_after(news, has_answered=False):
     """n0 loses its link to n1. `news(membership, n1)` comes after the time for late reports."""
 
     async def play():
-        membership, channel = Membership(PATIENT), SimpleNamespace(post=id, abort=int)
-        for name in "n0", "n1", "n2":
-            hello = orders.Hello(name, "", 0, 1, 1, {}, orders.Heartbeat())
-            membership.machines[name] = Machine(hello, channel)
+        membership, group = three_machines(PATIENT)
         reporter, peer, _ = machines = list(membership.machines.values())
-        group = RankGroup("", dict.fromkeys(machines, 1), None, membership, PATIENT)
         round_ = Round(machines)
         if has_answered:
             round_.hear(peer, orders.Worked(round_.ticket, ()))
@@ -50,6 +56,24 @@ def test_a_death_that_the_leader_hears_of_late_is_not_the_neighbours_fault(has_a
 def test_both_ends_are_suspected_once_the_other_is_heard():
     found = failure_after(lambda _, peer: setattr(peer, "heard_at", clock.now()))
     assert found == ("link", ("n0", "n1"), set())
+
+
+def test_the_report_of_an_end_that_was_held_up_may_follow_its_first_heartbeat():
+    async def play():
+        membership, group = three_machines(Timeouts(heartbeat_s=0.05, silence_s=1000))
+        reporter, peer, _ = machines = list(membership.machines.values())
+        round_ = Round(machines)
+        round_.hear(reporter, orders.Failed(round_.ticket, "link", "reset", (1,)))
+        finishing = asyncio.create_task(group.finish(round_))
+        await asyncio.sleep(0.2)
+        peer.heard_at = clock.now()
+        await asyncio.sleep(0.2)
+        round_.hear(peer, orders.Failed(round_.ticket, "resource", "its disk failed"))
+        await finishing
+
+    with pytest.raises(Failure) as raised:
+        run_on_idle_clock(play())
+    assert (raised.value.cause, raised.value.culprits) == ("resource", ("n1",))
 
 
 def test_an_end_that_stays_silent_is_lost():

@@ -286,11 +286,28 @@ class RankGroup:
         return diagnose([(each.name, report) for each, report in round_.failures], self.name_of)
 
     async def _await_word(self, round_: Round, ends: Container[str]) -> None:
-        """A link is to blame only if both of its ends have outlived it."""
-        since, reporters = clock.now(), {machine for machine, _ in round_.failures}
-        for end in [each for each in self._machines if each.name in ends and each not in reporters]:
-            while not (end.lost or end.heard_at > since or self._membership.is_overdue(end)):
+        """Wait until each end of a broken link has spoken, or is lost.
+
+        The link is to blame only if both ends have outlived it. One that was held up must speak
+        twice, since its overdue heartbeat may overtake its report.
+        """
+        since, membership = clock.now(), self._membership
+
+        async def await_word_of(end: Machine, after: float) -> None:
+            while not (end.lost or end.heard_at > after or membership.is_overdue(end)):
+                if end in dict(round_.failures):
+                    return
                 await asyncio.sleep(_LATE_REPORTS_S)
+
+        silent_since = {
+            machine: machine.heard_at
+            for machine in self._machines
+            if machine.name in ends and machine not in dict(round_.failures)
+        }
+        for end, heard_at in silent_since.items():
+            await await_word_of(end, since)
+            if end.heard_at - heard_at > 2 * self._timeouts.heartbeat_s:
+                await await_word_of(end, end.heard_at)
             if end.lost:  # Perhaps after it had answered.
                 round_.lose(end)
 
