@@ -31,7 +31,7 @@ from qshard.storage.etcd.access import peer_urls
 from qshard.wire import clock
 from qshard.wire.cluster_file import Coordinator, write_cluster_file
 from tests.support import commands
-from tests.support.clusters import QUICK, are_gone, role, steps_in, train
+from tests.support.clusters import QUICK, are_gone, hold, role, steps_in, train
 from tests.support.etcd import EtcdCluster, eventually, free_ports
 
 IMPATIENT = replace(QUICK, ledger_s=4)
@@ -77,7 +77,7 @@ def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
     eventually(lambda: len(cluster.client.cluster_status().nodes) == 2)
     (tmp_path / "nodes/n1/node.lock").unlink()  # As if it were on another machine.
     coordinator = psutil.Process(cluster.client.cluster_status().coordinator.pid)
-    cluster.nodes[0].suspend()
+    hold(cluster.nodes[0])
     coordinator.kill()
     eventually(lambda: are_gone([coordinator]))
     dial, tries = admin.dial, count(0 if first_error else 1)
@@ -105,6 +105,23 @@ def test_cluster_down_waits_for_a_coordinator_that_is_being_restarted(
     cluster.nodes.clear()
 
 
+def test_a_node_that_obeyed_cluster_down_ignores_its_late_signal(standing, arm, monkeypatch):
+    """The nodes on the command's own machine get both the order and SIGTERM."""
+    ended = arm("node.ended", "pause")
+    cluster = standing()
+    cluster.start(0, slots=0)
+    node, terminate = cluster.nodes[0], psutil.Process.terminate
+
+    def terminate_late(process):
+        eventually(lambda: node.status() == psutil.STATUS_STOPPED)
+        terminate(process)
+        node.resume()
+
+    monkeypatch.setattr(psutil.Process, "terminate", terminate_late)
+    cluster_down(cluster.path)
+    assert cluster.nodes.pop(0).wait(60) == 0 and ended.firings
+
+
 @pytest.mark.parametrize(("index", "dies_first"), [(0, True), (0, False), (1, True), (1, False)])
 def test_cluster_down_ends_a_node_whose_agent_is_being_restarted(
     standing, tmp_path, monkeypatch, index, dies_first
@@ -115,8 +132,7 @@ def test_cluster_down_ends_a_node_whose_agent_is_being_restarted(
     eventually(lambda: len(cluster.client.cluster_status().nodes) == 2)
     node, dial = cluster.nodes[index], admin.dial
     victim = role(node, "node.agent")
-    node.suspend()
-    eventually(lambda: node.status() == psutil.STATUS_STOPPED)
+    hold(node)
     victim.kill() if dies_first else victim.suspend()
 
     def dial_and_restart(*arguments):

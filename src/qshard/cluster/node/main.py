@@ -5,8 +5,9 @@ import secrets
 import signal
 import socket
 import sys
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from pathlib import Path
+from typing import NoReturn
 
 from qshard.cluster.node.children import start_logging
 from qshard.cluster.node.identity import choose_coordinator, lock_folder
@@ -14,9 +15,12 @@ from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.supervisor import Supervisor
 from qshard.cluster.protocol.options import MAX_RANKS
 from qshard.errors import InputError, QshardError
+from qshard.faults import fault_point
 from qshard.storage.ledger import checked_name
 from qshard.wire.addresses import exchange_address
 from qshard.wire.cluster_file import OwnEtcd, read_cluster_file
+
+_STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
 
 log = logging.getLogger(__name__)
 
@@ -36,6 +40,7 @@ def run_node(
 
     It is also the coordinator whose host is its name or this machine, or number `coordinator`
     (-1 for none). Its ranks listen from `rank_port` upwards. With no slots it runs no ranks.
+    Both signals stay ignored afterwards, since `cluster_down` also signals a node that obeys it.
     """
     cluster = read_cluster_file(path)
     name = name or socket.gethostname()
@@ -62,11 +67,11 @@ def run_node(
         log.info(
             "starts with %d slots%s", slots, "" if index is None else f", as coordinator {index}"
         )
-        for number in signal.SIGTERM, signal.SIGINT:
-            stack.callback(signal.signal, number, signal.signal(number, signal.default_int_handler))
         # If it is ignored, as some launchers leave it, every child seems to exit with code 0.
         stack.callback(signal.signal, signal.SIGCHLD, signal.signal(signal.SIGCHLD, signal.SIG_DFL))
-        try:
+        with suppress(KeyboardInterrupt):
+            for number in _STOP_SIGNALS:
+                signal.signal(number, _interrupt_once)
             if index is not None and isinstance(cluster.ledger, OwnEtcd):
                 from qshard.cluster.etcd.member import EtcdMember
 
@@ -76,11 +81,9 @@ def run_node(
             supervisor = Supervisor(settings)
             stack.callback(supervisor.stop)
             supervisor.ended.wait()
-        except KeyboardInterrupt:
-            pass
-        for number in signal.SIGTERM, signal.SIGINT:
-            signal.signal(number, signal.SIG_IGN)
+            _ignore_stop_signals()
     log.info("has ended")
+    fault_point("node.ended")
 
 
 def run_detached_node(
@@ -90,6 +93,16 @@ def run_detached_node(
         run_node(Path(path), name, slots, coordinator, cores=cores, memory_bytes=memory_bytes)
     except QshardError as error:
         sys.exit(str(error))
+
+
+def _interrupt_once(*_: object) -> NoReturn:
+    _ignore_stop_signals()
+    raise KeyboardInterrupt
+
+
+def _ignore_stop_signals() -> None:
+    for number in _STOP_SIGNALS:
+        signal.signal(number, signal.SIG_IGN)
 
 
 def _check(
