@@ -128,14 +128,17 @@ def _merge_lease(ledger: Ledger, old: OldLedger, runs: list[ImportedRun]) -> Non
             term = max(term, entry.term)
             if is_unfinished(entry) or (entry.activity.state == "refused" and run.name in places):
                 waiting.append(run.kept_as)
-    has_advanced = any(run.outcome == "advanced" for run in runs)
+    is_news = any(
+        run.outcome == "advanced" or (run.outcome == "copied" and run.kept_as in waiting)
+        for run in runs
+    )
     register = Register(ledger.cluster_log("leader"), Lease)
     while True:
         ours = register.load() or Lease()
         # Drained machines go with the side that has had more requests about them.
         base = theirs if {*theirs.requests} > {*ours.requests} else ours
         queue = tuple(dict.fromkeys([*ours.queue, *waiting]))
-        if base is ours and queue == ours.queue and term <= ours.term and not has_advanced:
+        if base is ours and queue == ours.queue and term <= ours.term and not is_news:
             return
         with suppress(FencedError):
             register.store(replace(base, queue=queue, term=max(term, ours.term), leader=_NO_LEADER))

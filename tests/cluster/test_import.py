@@ -1,0 +1,61 @@
+"""`qshard cluster import`, beside a leader that is at work."""
+
+from contextlib import suppress
+
+import psutil
+
+from tests.cluster.test_backups import bring_down, copy
+from tests.support.clusters import descendant, fingerprint, reference_run, said, train, until_step
+from tests.support.commands import qshard
+from tests.support.etcd import eventually
+
+
+def test_backups_are_imported_while_the_same_run_trains(standing, arm, tmp_path):
+    cluster, node = standing(1, "etcd"), tmp_path / "nodes/n0"
+    client = cluster.client
+
+    def back_up(name, steps):
+        cluster.start(0, slots=4)
+        list(train(client, "a", steps))
+        bring_down(cluster)
+        copy(node, tmp_path / name)
+
+    def import_backup(name):
+        return qshard("cluster", "import", tmp_path / name, "--cluster", cluster.path).stdout
+
+    # The first backup is in the middle of the run, and the second at its end.
+    held = arm("commit.before", "hang", step=4)
+    cluster.start(0, slots=4)
+    until_step(train(client, "a", 70), step=3)
+    eventually(lambda: held.firings)
+    cluster.kill(0)
+    copy(node, tmp_path / "early")
+    cluster.start(0, slots=4)
+    eventually(lambda: client.status("a").state == "done")
+    bring_down(cluster)
+    copy(node, tmp_path / "finished")
+    back_up("longer", 75)
+
+    copy(tmp_path / "early", node)
+    held = arm("commit.before", "pause", step=6)
+    cluster.start(0, slots=4)
+    (firing,) = eventually(lambda: held.firings)
+    assert "a was at step 70: the ledger had only an earlier part" in import_backup("finished")
+    with suppress(psutil.NoSuchProcess):  # Its supervisor may have replaced it by now.
+        descendant(firing.pid).resume()
+    assert said(client.history("a"), "imported")
+    list(train(client, "a", 80))
+    assert fingerprint(client, "a") == reference_run(80)
+
+    assert "is kept stopped as a.fork1" in import_backup("longer")
+    assert "has that already as a.fork1" in import_backup("longer")
+    list(train(client, "a.fork1", 80))
+    assert fingerprint(client, "a.fork1") == reference_run(80)
+    for name in "a", "a.fork1":
+        qshard("verify", name, "--cluster", cluster.path)
+        qshard("delete", name, "--cluster", cluster.path)
+
+    assert "a was at step 3: it was copied" in import_backup("early")
+    eventually(lambda: client.status("a").state == "done")
+    assert fingerprint(client, "a")[0] == reference_run(80)[0][:70]
+    qshard("verify", "a", "--cluster", cluster.path)

@@ -1,0 +1,56 @@
+"""No step or order that a present disk holds is lost, whatever happens to real etcd members.
+
+`--history-seeds FIRST STOP` plays other histories.
+"""
+
+import json
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from tests.compat.clusters import call_in_namespaces
+from tests.storage.histories import chance
+from tests.storage.histories.history import ONE, THREE, History
+
+
+def pytest_generate_tests(metafunc):
+    if "seed" in metafunc.fixturenames:
+        metafunc.parametrize("seed", range(*metafunc.config.getoption("history_seeds")))
+
+
+def test_a_random_history_loses_nothing(seed, tmp_path, record_property):
+    call_in_namespaces(chance.play, seed, tmp_path)
+    record_property("counts", json.loads((tmp_path / "counts.json").read_text()))
+
+
+def fork_by_a_lone_snapshot(folder, weakening):
+    """A snapshot from before the growth replans at step 2, and overtakes the other members."""
+    history = History(Path(folder), ONE, weakening=weakening)
+    history.settle()
+    with history.leading(ONE) as (leader, _):
+        leader.submit("a")
+        leader.train("a", 2)
+    snapshot = history.snapshot(0)
+    history.change_members(THREE)
+    history.settle()
+    with history.leading(THREE) as (leader, _):
+        leader.train("a", 3)
+    history.change_members(ONE)
+    history.machines[0].roll_back(snapshot, looks_original=True)
+    history.settle()
+    with history.leading(ONE) as (leader, _):
+        leader.order("a", "replan")
+        leader.train("a", 5)
+    history.change_members(THREE)
+    assert history.settle() == ["a", "a.fork1"]
+
+
+def test_both_sides_of_a_fork_are_kept(tmp_path):
+    call_in_namespaces(fork_by_a_lone_snapshot, tmp_path, "")
+
+
+def test_the_judge_finds_the_steps_that_a_weakened_import_loses(tmp_path, capfd):
+    with pytest.raises(subprocess.CalledProcessError):
+        call_in_namespaces(fork_by_a_lone_snapshot, tmp_path, "ignore_replans")
+    assert "LOST: <a#1 with 5 steps" in capfd.readouterr().err
