@@ -4,26 +4,21 @@ from contextlib import suppress
 
 import psutil
 
+from qshard.cluster.client import Client
 from tests.cluster.test_backups import bring_down, copy
 from tests.support.clusters import descendant, fingerprint, reference_run, said, train, until_step
 from tests.support.commands import qshard
 from tests.support.etcd import eventually
 
 
-def test_backups_are_imported_while_the_same_run_trains(standing, arm, tmp_path):
+def test_backups_are_imported_while_the_same_run_trains(standing, arm, tmp_path, request):
     cluster, node = standing(1, "etcd"), tmp_path / "nodes/n0"
     client = cluster.client
-
-    def back_up(name, steps):
-        cluster.start(0, slots=4)
-        list(train(client, "a", steps))
-        bring_down(cluster)
-        copy(node, tmp_path / name)
 
     def import_backup(name):
         return qshard("cluster", "import", tmp_path / name, "--cluster", cluster.path).stdout
 
-    # The first backup is in the middle of the run, and the second at its end.
+    # The first backup is in the middle of the run, the second at its end, and the third beyond.
     held = arm("commit.before", "hang", step=4)
     cluster.start(0, slots=4)
     until_step(train(client, "a", 70), step=3)
@@ -34,9 +29,14 @@ def test_backups_are_imported_while_the_same_run_trains(standing, arm, tmp_path)
     eventually(lambda: client.status("a").state == "done")
     bring_down(cluster)
     copy(node, tmp_path / "finished")
-    back_up("longer", 75)
+    cluster.start(0, slots=4)
+    list(train(client, "a", 75))
+    bring_down(cluster)
+    copy(node, tmp_path / "longer")
 
     copy(tmp_path / "early", node)
+    client = Client(cluster.path)  # The first one refuses a ledger that lacks its steps.
+    request.addfinalizer(client.close)
     held = arm("commit.before", "pause", step=6)
     cluster.start(0, slots=4)
     (firing,) = eventually(lambda: held.firings)
@@ -49,7 +49,7 @@ def test_backups_are_imported_while_the_same_run_trains(standing, arm, tmp_path)
 
     assert "is kept stopped as a.fork1" in import_backup("longer")
     assert "has that already as a.fork1" in import_backup("longer")
-    list(train(client, "a.fork1", 80))
+    list(train(cluster.client, "a.fork1", 80))
     assert fingerprint(client, "a.fork1") == reference_run(80)
     for name in "a", "a.fork1":
         qshard("verify", name, "--cluster", cluster.path)

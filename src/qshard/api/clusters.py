@@ -121,7 +121,7 @@ def cluster_import(
     A run replaces the cluster's own only if it has all of that one's steps and orders. The report
     lists the `runs` with their `outcome`, and under `unread` what could not be read.
     """
-    from qshard.cluster.etcd.importing import import_folders
+    from qshard.cluster.admin.backups import import_folders
 
     named = [folders] if isinstance(folders, str | PathLike) else folders
     return import_folders(read_cluster_file(Path(cluster)), [Path(folder) for folder in named])

@@ -7,8 +7,9 @@ import tarfile
 
 import pytest
 
+from qshard.cluster.admin.backups import import_folders
 from qshard.cluster.coordinator.election import Lease
-from qshard.cluster.etcd.importing import found_ledger, import_folders, import_ledger
+from qshard.cluster.etcd.importing import found_ledger, import_ledger
 from qshard.errors import InputError
 from qshard.storage.backends import open_ledger
 from qshard.storage.directory import DirectoryLedger

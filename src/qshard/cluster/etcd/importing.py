@@ -3,20 +3,16 @@
 A run is replaced only by one that contains it. Every function here may be killed and repeated.
 """
 
-from collections.abc import Iterator, Sequence
-from contextlib import ExitStack, closing, suppress
-from pathlib import Path
+from collections.abc import Iterator
+from contextlib import suppress
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from qshard.cluster.coordinator.election import Lease
-from qshard.cluster.etcd.sealed import describe
-from qshard.cluster.etcd.stored_folders import disks_under, in_histories
 from qshard.cluster.protocol.records import is_unfinished
 from qshard.errors import InputError
 from qshard.faults import fault_point
-from qshard.storage.backends import open_ledger, require_reachable
 from qshard.storage.containment import RunCopy
 from qshard.storage.etcd.bulk_copy import copy_into_empty
 from qshard.storage.etcd.client import EtcdClient
@@ -28,7 +24,6 @@ from qshard.storage.names import RunName
 from qshard.storage.register import Register
 from qshard.storage.run_import import ImportedRun, RunImport
 from qshard.storage.view import NoSuchRunError, RunView
-from qshard.wire.cluster_file import ClusterFile
 
 _NO_LEADER = Lease().leader
 
@@ -57,22 +52,6 @@ def found_ledger(client: EtcdClient, old: OldLedger) -> ImportReport:
 def import_ledger(ledger: Ledger, old: OldLedger) -> ImportReport:
     """Add an old ledger's runs to one that may be in use. No deletion of either is applied."""
     return _import_names(ledger, old, old.names())
-
-
-def import_folders(cluster: ClusterFile, folders: Sequence[Path]) -> ImportReport:
-    """Import all members' files that these folders hold, whatever was imported before."""
-    require_reachable(cluster)
-    disks = {disk.data: disk for folder in folders for disk in disks_under(folder)}
-    whole = ImportReport([], {})
-    with closing(open_ledger(cluster)) as ledger:
-        for history in in_histories(list(map(describe, disks.values()))):
-            with ExitStack() as stack:
-                if old := history.open(stack, cluster.timeouts):
-                    report = import_ledger(ledger, old)
-                    whole.runs.extend(report.runs)
-                    whole.unread.update(report.unread)
-            whole.unread.update(history.errors)
-    return whole
 
 
 def readable_copies(old: OldLedger, name: str) -> Iterator[RunCopy]:

@@ -1,0 +1,50 @@
+"""`qshard cluster import`: adding the runs in backups and superseded folders to a cluster."""
+
+from collections.abc import Sequence
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from qshard.cluster.etcd.importing import ImportReport, import_ledger
+from qshard.cluster.etcd.sealed import describe
+from qshard.cluster.etcd.stored_folders import StoredHistory, disks_under, in_histories
+from qshard.storage.backends import open_ledger, require_reachable
+from qshard.storage.etcd.access import serving_client
+from qshard.storage.etcd.generation_record import GenerationRecord, read_record, update_record
+from qshard.storage.etcd.old_ledger import OldLedger
+from qshard.storage.ledger import UnavailableError
+from qshard.wire.cluster_file import ClusterFile, OwnEtcd
+
+
+def import_folders(cluster: ClusterFile, folders: Sequence[Path]) -> ImportReport:
+    """Import all members' files that these folders hold, whatever was imported before."""
+    require_reachable(cluster)
+    disks = {disk.data: disk for folder in folders for disk in disks_under(folder)}
+    whole = ImportReport([], {})
+    for history in in_histories(list(map(describe, disks.values()))):
+        with ExitStack() as stack:
+            if old := history.open(stack, cluster.timeouts):
+                report = _import_history(cluster, history, old)
+                whole.runs.extend(report.runs)
+                whole.unread.update(report.unread)
+        whole.unread.update(history.errors)
+    return whole
+
+
+def _import_history(cluster: ClusterFile, history: StoredHistory, old: OldLedger) -> ImportReport:
+    """Import one generation. The cluster's own etcd records that, for the nodes that miss it."""
+    with closing(open_ledger(cluster)) as ledger:
+        if not isinstance(cluster.ledger, OwnEtcd):
+            return import_ledger(ledger, old)
+        reached = history.record.imported | {history.generation: old.position}
+
+        def extended(record: GenerationRecord | None) -> GenerationRecord:
+            if not (record and before and record.generation == before.generation):
+                raise UnavailableError("etcd was restarted during the import. Import again")
+            return record.extended(reached)
+
+        with closing(serving_client(cluster)) as client:
+            before = read_record(client)
+            report = import_ledger(ledger, old)
+            if not (report.unread or old.disputed or history.errors):
+                update_record(client, extended)
+        return report
