@@ -48,6 +48,14 @@ def pytest_addoption(parser):
         help="other problems for tests/oracle",
     )
     parser.addoption(
+        "--history-seeds",
+        nargs=2,
+        type=int,
+        default=(0, 4),
+        metavar=("FIRST", "STOP"),
+        help="other faults for tests/storage/histories",
+    )
+    parser.addoption(
         "--simulation-seeds",
         nargs=2,
         type=int,

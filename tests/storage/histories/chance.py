@@ -79,12 +79,14 @@ class RandomHistory(History):
             self.interrupt_start: 2,
             self.cut_power_in_training: 1,
             self.partition: 2,
-            self.resize: 3 * bool(self.world.changes[self.members]),
+            self.resize: (12 if self.members == ONE else 2)
+            * bool(self.world.changes[self.members]),
             self.roll_back_some: 4 * has_bad_disks,
             self.empty_some: 1.5 * has_bad_disks,
             self.back_up: 0.5 * has_operator,
             self.restore_a_backup: 1.5 * has_operator,
-            self.go_on_without_one: 2 * (has_operator and len(self.members) > 1),
+            self.go_on_without_one: 3 * (has_operator and len(self.members) > 1),
+            self.split_off_the_first: 3 * (has_operator and bool(self.lone_snapshots())),
         }
 
     def some(self, numbers):
@@ -118,7 +120,7 @@ class RandomHistory(History):
         self.await_quorum(self.members)
         cut = threading.Timer(delay_s, lambda: [machine.kill() for machine in victims])
         cut.start()
-        self.serve_users(least_steps=PAGE_ROWS)
+        self.serve_users(least_steps=PAGE_ROWS // 2)
         cut.join()
         self.start_listed()
 
@@ -167,21 +169,30 @@ class RandomHistory(History):
         self.start_listed()
         self.await_quorum(self.members, has_operator=True)
 
+    def lone_snapshots(self):
+        return [snapshot for snapshot in self.snapshots[0] if snapshot[1] == ONE != self.members]
+
+    def split_off_the_first(self):
+        """It goes back to when it was the only member, and serves beside the others."""
+        self.machines[0].roll_back(self.faults.choice(self.lone_snapshots()), True)
+        self.start_listed()
+
     def serve_users(self, least_steps=1):
         """Make requests of every ledger that serves. After a rollback there may be several."""
         excused = (UnavailableError, FencedError) if self.is_exact else QshardError
         for members in sorted({machine.members for machine in self.machines}):
             try:
                 if self.await_quorum(members, not self.is_exact and self.requests.random() < 0.7):
-                    for _ in range(self.requests.randint(1, 3)):
-                        with self.leading(members) as (leader, names):
-                            self.request(leader, names, least_steps, members)
+                    with self.leading(members) as leader:
+                        for _ in range(self.requests.randint(2, 3)):
+                            self.request(leader, least_steps, members)
             except excused as error:
                 say(f"a request failed: {str(error)[:200]}")
 
-    def request(self, leader, names, least_steps, members):
+    def request(self, leader, least_steps, members):
+        names = leader.names()
         name = self.requests.choice(["a", "a", "b", *names])
-        kinds = {"train": 8 * least_steps, "stop": 1, "length": 1, "replan": 2, "delete": 1}
+        kinds = {"train": 8 * least_steps, "stop": 1, "length": 1, "replan": 2, "delete": 0.6}
         (kind,) = (
             self.requests.choices([*kinds], [*kinds.values()]) if name in names else ["submit"]
         )

@@ -10,7 +10,6 @@ from qshard.cluster.etcd.maintenance import up_to_date_members
 from qshard.cluster.etcd.member_status import ask_member_statuses
 from qshard.errors import QshardError
 from qshard.storage.backends import open_ledger
-from qshard.storage.etcd.access import own_client
 from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
 from tests.storage.histories import judge
 from tests.storage.histories.machines import Machine, Network, cluster_file, say
@@ -83,15 +82,15 @@ class History:
                 leader = judge.Leader(ledger, self.numbers, self.confirmed, self.deleted)
                 if self.is_exact:
                     self._assert_exact(ledger)
-                yield leader, sorted(judge.runs_in(ledger))
+                yield leader
         finally:
             self.note_disks()
 
     def note_disks(self):
         for machine in self.machines:
-            with closing(client_of(machine)) as client, suppress(QshardError):
+            with suppress(QshardError):
                 if is_serving(machine):
-                    facts = judge.facts_in(EtcdLedger(client, OWN_PREFIX))
+                    facts = judge.facts_in(EtcdLedger(machine.client, OWN_PREFIX))
                     machine.held |= facts if is_serving(machine) else set()
 
     def settle(self):
@@ -141,11 +140,6 @@ class History:
         assert not returned, f"deleted runs have come back: {returned}"
 
 
-def client_of(machine):
-    return own_client(cluster_file([machine.number], ledger_s=2))
-
-
 def is_serving(machine):
     """Whether its member holds all that its etcd has committed."""
-    with closing(client_of(machine)) as client:
-        return machine.is_running and bool(up_to_date_members(client, 0))
+    return machine.is_running and bool(up_to_date_members(machine.client, 0))

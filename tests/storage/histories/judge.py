@@ -13,14 +13,12 @@ from msgspec.structs import replace
 from qshard import codec
 from qshard.cluster.coordinator.election import Lease
 from qshard.optimizers.settings import OptimizerSettings
-from qshard.optimizers.state import OptimizerState
-from qshard.storage.history import StepRecord
 from qshard.storage.manifest import Activity, RunSpec
 from qshard.storage.names import RunName
 from qshard.storage.register import Register
 from qshard.storage.run import Run
 from qshard.storage.view import NoSuchRunError, RunView
-from tests.support.runs import make_state
+from tests.support.runs import commit_step, make_state
 
 
 class Version(NamedTuple):
@@ -43,6 +41,13 @@ class Version(NamedTuple):
 
     def __repr__(self):
         return f"<{self.submission} with {len(self.steps)} steps and {self.orders}>"
+
+
+class TracedRun(Run):
+    """Copies the number that stands for a step's bits from its state to its row of history."""
+
+    def commit(self, advance, record):
+        super().commit(advance, replace(record, bytes_sent=int(advance.manifest.state.phase)))
 
 
 def runs_in(ledger):
@@ -87,7 +92,7 @@ def assert_in_force(ledger):
         assert [record.step for record in run.history()] == [*range(1, run.step + 1)]
         assert run.blob(run.spec.plan).decode() == latest["replan"], name
         assert run.activity.total_steps == int(latest["length"]), name
-        assert not run.step or run.manifest.optimizer.point[0] == version.steps[-1], name
+        assert not run.step or run.manifest.state.phase == version.steps[-1], name
         if run.activity.state == "running":
             assert name in queue and orders[-1][0] != "stop", (name, queue, orders)
 
@@ -100,6 +105,9 @@ class Leader:
         self._confirmed, self._deleted = confirmed, deleted
         self._leases, lease = lease_in(ledger)
         self._leases.store(replace(lease, term=lease.term + 1, leader=0))
+
+    def names(self):
+        return sorted(runs_in(self._ledger))
 
     def submit(self, name):
         log, number = self._ledger.run_log(name), next(self._numbers)
@@ -133,21 +141,17 @@ class Leader:
     def train(self, name, steps):
         if self._take(name).activity.state != "running":
             self.order(name, "length")
-        run = self._take(name)
+        return self.commit_steps(self._take(name), steps)
+
+    def commit_steps(self, run, steps):
         version = Version.of(run)
         for _ in range(steps):
-            before = run.manifest.optimizer.point[0] if run.manifest else 0.0
+            before = run.manifest.state.phase if run.manifest else 0.0
             value = zlib.crc32(f"{before} {run.spec.plan}".encode())
-            point = np.full(3, float(value))
-            run.commit(
-                StepRecord(run.step + 1, -1.0, 1.0, 0.1, 0, 3, bytes_sent=value),
-                params=point,
-                state=make_state(),
-                optimizer=OptimizerState(point, np.zeros((1, 3)), ()),
-                optimizer_owners=(0, 3),
-            )
+            commit_step(run, state=replace(make_state(), phase=float(value)))
             self._confirmed.discard(version)
             self._confirmed.add(version := version._replace(steps=(*version.steps, value)))
+        return run
 
     def delete(self, name):
         """Returns the submission. A deletion excuses only the version that it has seen."""
@@ -160,7 +164,7 @@ class Leader:
         return version.submission
 
     def _take(self, name):
-        run = Run(self._ledger.run_log(name))
+        run = TracedRun(self._ledger.run_log(name))
         run.begin_epoch(term=self._leases.value.term)
         return run
 

@@ -19,6 +19,7 @@ from qshard import faults
 from qshard.cluster.etcd import wal
 from qshard.cluster.etcd.member import EtcdMember
 from qshard.storage.disk import file_stamp
+from qshard.storage.etcd.access import own_client
 from qshard.wire.cluster_file import ClusterFile, Coordinator, OwnEtcd, Timeouts
 from tests.storage.histories.weakenings import WEAKENINGS
 from tests.support.etcd import eventually
@@ -95,6 +96,8 @@ class Machine:
         self.held = frozenset()
         """For the judge: all that its member was seen to serve. It goes back with the disk."""
         self._process = None
+        self.client = own_client(cluster_file([number], ledger_s=2))
+        """Asks this machine's member alone."""
 
     @property
     def is_running(self):
@@ -122,6 +125,7 @@ class Machine:
             eventually(lambda: not self._signal(signal.SIGKILL))
         self._process = None
         self.disarm()
+        self.client._drop_idle(0)
 
     def snapshot(self, place):
         """Copy the disk at one instant, with the cluster file. Returns what `roll_back` needs."""

@@ -28,18 +28,18 @@ def fork_by_a_lone_snapshot(folder, weakening):
     """A snapshot from before the growth replans at step 2, and overtakes the other members."""
     history = History(Path(folder), ONE, weakening=weakening)
     history.settle()
-    with history.leading(ONE) as (leader, _):
+    with history.leading(ONE) as leader:
         leader.submit("a")
         leader.train("a", 2)
     snapshot = history.snapshot(0)
     history.change_members(THREE)
     history.settle()
-    with history.leading(THREE) as (leader, _):
+    with history.leading(THREE) as leader:
         leader.train("a", 3)
     history.change_members(ONE)
     history.machines[0].roll_back(snapshot, looks_original=True)
     history.settle()
-    with history.leading(ONE) as (leader, _):
+    with history.leading(ONE) as leader:
         leader.order("a", "replan")
         leader.train("a", 5)
     history.change_members(THREE)
