@@ -17,7 +17,7 @@ Loosely spelled names reordered values, and the widths of a formula's lines deci
 
 ## The rules
 
-- **Units.** A word for another unit is refused whatever the sentence says. Of the 19 titles that the old tests held to be harmless, 16 are now refused, `# benzene_pi` among them.
+- **Units.** A word for another unit is refused whatever the sentence says. Of the 18 titles that the old tests held to be harmless, 15 are now refused, `# benzene_pi` among them.
   What settles it is a line in the file, and not an option, since it then travels with the file to every command and to `read_params`.
   A few forms cannot be a unit and are let through: an input's name, a range such as `[0, 2pi]`, `of degree 3`, and a fraction of π that equals the number beside it.
 - **Names.** Only the exact names move a value. Looser matching remains only to find doubt, and is wider than before: mentions in a long sentence used to be skipped.
