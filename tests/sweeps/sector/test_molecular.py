@@ -54,8 +54,8 @@ from tests.support.sectors import (
 def choose_kernel(monkeypatch, name):
     """For the terms between the spins."""
     monkeypatch.setattr(planner, "_PAULI_FLIP_NS", 1e9)
-    rates = pair_planner.NANOSECONDS | {"pair rows": {"blocks": 1e6, "pairs": -1e6}[name]}
-    monkeypatch.setattr(pair_planner, "NANOSECONDS", rates)
+    rates = pair_planner.PLANNED_RATES | {"pair rows": {"blocks": 1e6, "pairs": -1e6}[name]}
+    monkeypatch.setattr(pair_planner, "PLANNED_RATES", rates)
 
 
 @pytest.fixture(params=["blocks", "pairs"])
@@ -160,7 +160,7 @@ def test_spin_orbit_coupling_on_a_sector_of_the_total_count(seed):
 def test_a_state_with_the_symmetry_of_its_integrals(strays, monkeypatch):
     """Products of zeros are skipped, but not the least amplitude of another symmetry."""
     choose_kernel(monkeypatch, "pairs")
-    monkeypatch.setitem(pair_planner.NANOSECONDS, "pair sources", 0)
+    monkeypatch.setitem(pair_planner.PLANNED_RATES, "pair sources", 0)
     rng, spins = np.random.default_rng(9), ([0, 1, 2, 3], list(range(4, 16)))
     charges, shape = np.arange(16) % 2, sector_shape(spins, [(2, 5)], global_bits=(1, 2))
     operator = random_operator(rng, spins, charges=charges, modulus=2)
