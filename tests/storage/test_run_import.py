@@ -5,8 +5,10 @@ import shutil
 
 import pytest
 
+from qshard.storage.advance import Advance
 from qshard.storage.containment import RunCopy
 from qshard.storage.directory import DirectoryLedger
+from qshard.storage.growth import Growth
 from qshard.storage.history import PAGE_ROWS
 from qshard.storage.ledger import FencedError
 from qshard.storage.manifest import Activity, identity_of
@@ -199,3 +201,16 @@ def test_a_damaged_plan_is_mended_from_an_older_copy(fork):
     run = fork.go_on(fork.live, 3)
     flip_a_bit(run.log, run.spec.plan)
     assert fork.view().verify() and fork.add()[0] == "present" and not fork.view().verify()
+
+
+@pytest.mark.parametrize(("live", "outcome"), [([], "advanced"), (["stop"], "forked")])
+def test_a_growth_without_a_step_is_imported_with_the_plan_before_it(fork, live, outcome):
+    fork.go_on(fork.live, *live)
+    run = fork.go_on(fork.old)
+    for number in 1, 2:
+        growth = Growth(round=number, previous_plan=run.spec.plan)
+        run.commit(Advance(position=number, growth=growth, plan=b"round %d" % number))
+    assert fork.add()[0] == outcome
+    kept = fork.view(fork.names()[-1])
+    assert kept.blob(kept.spec.plan) == b"round 2"
+    assert kept.blob(kept.entry.growth.previous_plan) == b"round 1"

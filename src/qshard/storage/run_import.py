@@ -175,8 +175,9 @@ def _stopped(activity: Activity) -> Activity:
 
 
 def _copy_blobs(old: RunCopy, entry: RunEntry, log: Log) -> None:
-    """Store the entry's problem and plan, if `log` lacks an intact copy and the old run has one."""
-    for content_hash in entry.spec.problem, entry.spec.plan:
+    """Store the entry's problem and plans, where only the old run has an intact copy."""
+    previous_plan = entry.growth.previous_plan if entry.growth else ""
+    for content_hash in filter(None, [entry.spec.problem, entry.spec.plan, previous_plan]):
         with suppress(DamagedError):
             put_blob(log, old.blob(content_hash))
 

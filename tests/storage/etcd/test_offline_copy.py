@@ -14,6 +14,7 @@ from qshard.storage.ledger import UnavailableError
 from qshard.storage.view import RunView
 from tests.storage.etcd.test_damaged_members import BLOCK, await_applied, overwrite
 from tests.support.etcd import EtcdCluster, commit_steps, eventually
+from tests.support.runs import fill_disk
 
 
 def cluster_in_nodes(folder, size):
@@ -121,6 +122,19 @@ def test_a_lost_database_is_not_taken_for_an_empty_ledger(lone_member):
     MemberDisk(folder).database.unlink()
     with pytest.raises(UnavailableError, match="etcd cannot read"):
         read_offline(file)
+
+
+def test_the_lack_of_room_to_apply_a_log_is_named(tmp_path, monkeypatch):
+    with cluster_in_nodes(tmp_path, 3) as cluster:
+        commit_steps(cluster, 2)
+        await_applied(cluster, 0, 1, 2)
+        disk = MemberDisk(cluster.folders[0])
+        eventually(lambda: disk.applied_index() == disk.position()[1])
+    for folder in cluster.folders[1:]:
+        MemberDisk(folder).database.unlink()
+    monkeypatch.setattr(shutil, "copyfile", lambda *_: fill_disk())
+    steps, doubt = read_offline(cluster.file)
+    assert steps == [1, 2] and "No space left" in doubt
 
 
 def test_a_database_outranks_the_logs_that_end_before_it(tmp_path):

@@ -5,13 +5,18 @@
 
 import json
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
+from qshard.errors import QshardError
+from qshard.storage.backends import open_ledger
 from tests.compat.clusters import call_in_namespaces
 from tests.storage.histories import chance
 from tests.storage.histories.history import ONE, THREE, History
+from tests.storage.histories.judge import Leader
+from tests.storage.histories.machines import cluster_file
 
 
 def pytest_generate_tests(metafunc):
@@ -54,3 +59,25 @@ def test_the_judge_finds_the_steps_that_a_weakened_import_loses(tmp_path, capfd)
     with pytest.raises(subprocess.CalledProcessError):
         call_in_namespaces(fork_by_a_lone_snapshot, tmp_path, "ignore_replans")
     assert "LOST: <a#1 with 5 steps" in capfd.readouterr().err
+
+
+def write_late_into_another_history(folder):
+    """A leader is paused, and finds that another history has reached its entry's number."""
+    history = History(Path(folder), ONE)
+    history.settle()
+    paused = Leader(open_ledger(cluster_file(ONE, ledger_s=15)), history.numbers, set(), set())
+    paused.submit("a")
+    snapshot = history.snapshot(0)
+    run = paused.train("a", 2)
+    history.machines[0].roll_back(snapshot, looks_original=True)
+    history.settle()
+    with history.leading(ONE) as leader:
+        leader.order("a", "replan")
+        leader.order("a", "length")
+    with suppress(QshardError):
+        paused.commit_steps(run, 1)
+    history.settle()
+
+
+def test_a_leader_of_an_earlier_generation_overwrites_nothing(tmp_path):
+    call_in_namespaces(write_late_into_another_history, tmp_path)
