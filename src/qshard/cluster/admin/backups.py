@@ -8,7 +8,7 @@ from qshard.cluster.etcd.importing import ImportReport, import_ledger
 from qshard.cluster.etcd.sealed import describe
 from qshard.cluster.etcd.stored_folders import StoredHistory, disks_under, in_histories
 from qshard.storage.backends import open_ledger, require_reachable
-from qshard.storage.etcd.access import serving_client
+from qshard.storage.etcd.gate import GatedClient, serving_key
 from qshard.storage.etcd.generation_record import GenerationRecord, read_record, update_record
 from qshard.storage.etcd.old_ledger import OldLedger
 from qshard.storage.ledger import UnavailableError
@@ -42,9 +42,9 @@ def _import_history(cluster: ClusterFile, history: StoredHistory, old: OldLedger
                 raise UnavailableError("etcd was restarted during the import. Import again")
             return record.extended(reached)
 
-        with closing(serving_client(cluster)) as client:
+        with closing(GatedClient(cluster, serving_key(cluster))) as client:
             before = read_record(client)
             report = import_ledger(ledger, old)
             if not (report.unread or old.disputed or history.errors):
-                update_record(client, extended)
+                update_record(client, extended, client.gate)
         return report

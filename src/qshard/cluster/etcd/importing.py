@@ -111,8 +111,8 @@ def _merge_lease(ledger: Ledger, old: OldLedger, runs: list[ImportedRun]) -> Non
         run.outcome == "advanced" or (run.outcome == "copied" and run.kept_as in waiting)
         for run in runs
     )
-    register = Register(ledger.cluster_log("leader"), Lease)
     while True:
+        register = Register(ledger.cluster_log("leader"), Lease)
         ours = register.load() or Lease()
         # Drained machines go with the side that has had more requests about them.
         base = theirs if {*theirs.requests} > {*ours.requests} else ours
