@@ -26,12 +26,12 @@ class UncutLine(Line):
 
 
 @contextmanager
-def training(folder, monkeypatch, step_s, is_request=False):
-    """Three coordinators with no ranks, and five workers, well into a run or a request."""
-    monkeypatch.setattr(nodes, "Line", UncutLine)
+def training(folder, monkeypatch, step_s, is_request=False, coordinators=3, line=UncutLine):
+    """Coordinators with no ranks, and five workers, well into a run or a request."""
+    monkeypatch.setattr(nodes, "Line", line)
     world = World(0)
     with _isolated(world):
-        cluster = nodes.Cluster(world, str(folder), 3, [0] * 3 + [1] * 5, step_s)
+        cluster = nodes.Cluster(world, str(folder), coordinators, [0] * 3 + [1] * 5, step_s)
         for node in cluster.nodes:
             node.boot()
         user = User(cluster, NO_FAULTS, None, [], 0)
@@ -87,3 +87,18 @@ def test_idle_nodes_do_not_depose_the_leader_of_a_long_request(tmp_path, monkeyp
         host.reconnect()
         let_pass(world, 10)
         assert not said(world, "leads in term")
+
+
+def test_a_leader_that_is_cut_off_does_not_count_that_against_a_machine(tmp_path, monkeypatch):
+    """It loses the ledger too, and is back as soon as it has given up the first machine."""
+    with training(tmp_path, monkeypatch, 0.3, coordinators=1, line=Line) as (world, cluster):
+        leader, machine = cluster.leader, cluster.nodes[3].host
+        health = leader._main._leading[1].scheduler.health
+        machine.is_cut_off = True
+        let_pass(world, 2)
+        leader.host.is_cut_off = True
+        assert world.run_until(lambda: said(world, "n3 is lost: silent"), world.now + 30)
+        for host in leader.host, machine:
+            host.reconnect()
+        assert world.run_until(lambda: said(world, "2 ranks started"), world.now + 100)
+        assert health.strikes("n3") == 0

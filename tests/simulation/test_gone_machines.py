@@ -95,13 +95,14 @@ def test_lifting_an_absent_machine_removes_its_name_and_no_repeat_drains_it(tmp_
         let_pass(cluster.world, 5)
 
         def repeat_first_drain(client):
-            leader = client._backend.leader()
-            assert leader.ask(calls.CountDrains(), calls.DrainCount).count == 4
-            with pytest.raises(QshardError, match="n1 is left as it is"):
-                leader.ask(calls.Drain("n1", after=0), calls.Done)
-            return client.cluster_status().drained
+            try:
+                return client._backend.leader().ask(calls.Drain("n1", after=0), calls.Done)
+            except QshardError as error:
+                return error
 
-        assert command(repeat_first_drain) == ("n2", "n3")
+        assert "n1 is left as it is" in str(command(repeat_first_drain))
+        assert cluster.leader._main._leading[1].scheduler.drain_count == 4
+        assert names_in_lease(cluster) == {"n2", "n3"}
 
 
 def test_two_months_of_spot_machines_take_bounded_room():

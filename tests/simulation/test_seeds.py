@@ -36,12 +36,6 @@ def test_concurrent_changes_all_take_effect(first):
     assert {"change", "clear"} <= sum((each.counts for each in outcomes.values()), Counter()).keys()
 
 
-def test_a_leader_that_is_cut_off_does_not_count_that_against_a_machine():
-    simulation = simulate(9126)
-    assert any("n2 is lost: silent" in line for line in simulation.lines)
-    assert not simulation.problems
-
-
 def test_the_seeds_reach_what_they_are_meant_to():
     wanted = {
         *("adoption", "loan", "displacement", "quarantine", "refusal", "growth", "deletion"),
