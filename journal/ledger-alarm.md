@@ -28,3 +28,14 @@ A node's record can now be a heartbeat old. A client's cannot: its answers wait 
 Our first version sent them anyway if etcd was silent, and did not count the leader as a witness. Then etcd could go back under it, and it would have overwritten its followers' records. We found both by reading.
 
 What is given up: the old ledger serves those who know no better until a witness reconnects, which fresh calls had cut to four heartbeats for workers. A snapshot that includes a running member's memory stays in its generation, and is noticed only while its log is behind the witness.
+
+## Cost
+
+Three etcd members and two workers of one rank each shared three cores of a crowded machine, with the default timeouts. Each trial trained the tests' 10-qubit problem for 200 steps on a fresh cluster, and the two versions took turns.
+
+| Median of each trial, in ms | 0.3.0 | With the alarm |
+| --- | --- | --- |
+| From one committed step to the next | 36.1, 31.1, 25.6 | 17.5, 21.7, 16.7 |
+| From a step's time stamp until the client has it | 35.8, 30.6, 25.2 | 23.1, 30.8, 22.3 |
+
+All six runs had the bits of a twin without etcd, and the same energies and parameters as each other. The newer version also has generations and other changes, so the gain may not all be the alarm's.

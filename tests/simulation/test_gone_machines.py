@@ -2,8 +2,6 @@
 
 from contextlib import contextmanager
 
-import pytest
-
 from qshard.cluster.coordinator import absences, scheduler
 from qshard.cluster.coordinator.absences import MOST_IN_REPAIR, REBOOT_S, REPAIR_S, Absences
 from qshard.cluster.protocol import calls
