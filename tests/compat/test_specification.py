@@ -56,10 +56,11 @@ def keys_and_tags(value):
 
 
 def test_entries_and_objects_have_their_envelopes(run_with_amplitudes):
+    version = {"python": 1, "strict-full": 4}.get(run_with_amplitudes.name, 5)
     for path in *run_with_amplitudes.rglob("log/*"), *run_with_amplitudes.rglob("objects/*"):
         data, is_entry = path.read_bytes(), path.parent.name == "log"
         name = int(path.stem) if is_entry else path.name.removesuffix(".copy")
-        assert data[:8] == b"qshard\x00" + bytes([1 if path.is_relative_to(runs.FOLDERS[1]) else 5])
+        assert data[:8] == b"qshard\x00" + bytes([version])
         assert data[8:40] == hashlib.sha256(data[:8] + f"{name}\n".encode() + data[40:]).digest()
         assert is_entry or name == hashlib.sha256(data[40:]).hexdigest()
     entry = runs.newest_entry(run_with_amplitudes)

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.protocol.options import Options
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.rank.requests import Evaluate
@@ -78,6 +79,22 @@ def test_a_leader_outlasts_a_cut_that_is_shorter_than_its_lease(tmp_path, monkey
             cluster.leader.host.reconnect()
             let_pass(world, 4.03)
         assert not said(world, "leads in term")
+
+
+def test_a_leader_that_misses_most_machines_counts_that_against_none(tmp_path, monkeypatch):
+    """No standby takes over, so the leader loses every worker, one after the other."""
+    counted = []
+    monkeypatch.setattr(NodeHealth, "_strike", lambda _, *strike: counted.append(strike))
+    with training(tmp_path, monkeypatch, 3, coordinators=1) as (world, cluster):
+        host = cluster.leader.host
+        for _ in range(5):
+            world.lines.clear()
+            host.is_cut_off = True
+            let_pass(world, 20)
+            host.reconnect()
+            let_pass(world, 10)
+            assert said(world, "the machine is lost (silent") and said(world, "ranks started")
+            assert not counted
 
 
 def test_idle_nodes_do_not_depose_the_leader_of_a_long_request(tmp_path, monkeypatch):

@@ -62,6 +62,6 @@ def test_a_seed_repeats_exactly_in_another_process(seed):
     assert len(lines) > 50 and without_random_names(printed) == lines
 
 
-@pytest.mark.parametrize("seed", [18479, 19353])
+@pytest.mark.parametrize("seed", [9126, 18479, 19353])
 def test_seeds_that_once_broke_a_promise(seed):
     assert not simulate(seed).problems

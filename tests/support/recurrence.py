@@ -41,6 +41,8 @@ class Recurrence(Procedure):
 
     def actions(self, stops):
         params = self.entry.spec.initial_params
+        if not self.entry.data:
+            yield Commit(Advance(data=codec.encode(Reached())))
         saved = {} if self.files_are_damaged else self.entry.vectors
         start = {name: vector.state for name, vector in saved.items()}
         if not saved:

@@ -23,7 +23,7 @@ CIRCUIT_END = 1 << 31
 
 
 class RunSpec(Struct, frozen=True, eq=False, kw_only=True):
-    """What a run computes. Only its plan ever changes, by `Run.replan` or `Run.grow`."""
+    """What a run computes. Only its plan ever changes, by `Run.replan` or by an `Advance`."""
 
     kind: str = field(name="kind", default="")
     """Names the procedure that advances the run."""

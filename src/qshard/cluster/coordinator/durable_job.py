@@ -79,6 +79,7 @@ class DurableJob(RunJob):
             return Reason.NEW_PLAN
         actions, reports, reason = self.procedure.actions(group.placed.stops), Reports([]), None
         reply: object = None
+        is_timed = False
         while True:
             self.procedure.can_afford_a_save = clock.now() >= self._next_save_at
             match action := next_action(actions, reply):
@@ -91,7 +92,8 @@ class DurableJob(RunJob):
                         self.add_to_result(reports, clock.now() - started)
                     is_timed = not action.is_interlude
                 case Commit():
-                    reason = reason_to_leave() if is_timed else reason
+                    if is_timed:
+                        reason, is_timed = reason_to_leave(), False
                     ahead = 0 if reason else _requests_ahead(group, reports)
                     for ask in islice(action.following, len(self._begun), ahead):
                         self._begin(group, ask)  # It changes nothing that lasts.
@@ -134,8 +136,9 @@ class DurableJob(RunJob):
             raise
 
     async def _commit(self, group: RankGroup, reports: Reports, commit: Commit) -> None:
-        now, outcome, record = clock.now(), reports.outcome, None
+        now, record = clock.now(), None
         if commit.is_step:
+            outcome = reports.outcome
             assert outcome.energy is not None and self.last_commit_at is not None
             record = StepRecord(
                 step=self.step + 1,
