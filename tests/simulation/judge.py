@@ -9,7 +9,7 @@ from qshard.cluster.client.leader import UnreachableError
 from qshard.cluster.protocol.records import goal_of, is_unfinished
 from qshard.storage.etcd.ledger import EtcdLedger
 from qshard.storage.ledger import DamagedError
-from qshard.storage.manifest import RunEntry, identity_of
+from qshard.storage.manifest import RunEntry, identity_of, progress_of
 from qshard.storage.view import NoSuchRunError, RunView
 from tests.simulation.nodes import PREFIX
 from tests.simulation.ranks import energy_of, ranks_that_fit
@@ -197,6 +197,7 @@ class Judge:
         before, now, name = run.entry, entry.activity, run.name
         run.entry, was = entry, before.activity
         self._require(entry.steps.length >= before.steps.length, f"{name} has lost steps")
+        self._require(progress_of(entry) >= progress_of(before), f"{name} has gone backwards")
         if entry.steps.length > before.steps.length:
             step = entry.steps.recent[-1]
             is_right = step.energy == energy_of(run.problem, entry.steps.length - 1)
