@@ -4,21 +4,33 @@ import gc
 import os
 from itertools import islice
 
+import psutil
 import pytest
 
 LONGEST_FIRST = (
     ("faults/test_trials.py", ("soak/", "sharing/", "/machines/", "/overseers/")),
     ("faults/test_trials.py", ("etcd", "/directory/", "no-chunk-checksum", "memory-overbooked")),
+    ("adapters", ("casscf_on_twelve_qubits", "pennylanes_own_suite")),
+    ("storage", ("no_order_of_decisions", "random_history")),
     ("faults/test_trials.py", ("",)),
+    ("examples/test_examples.py", ("snippets", "tutorial", "test_example[")),
+    ("simulation/test_seeds.py", ("",)),
+    ("cluster/test_slow_machines.py", ("",)),
+    ("cluster/test_peak_memory.py", ("",)),
+    ("cluster/test_power_cuts.py", ("",)),
+    ("compat/test_stored_clusters.py", ("",)),
 )
 """Files, and words in the names of their long tests. `--durations` shows what belongs here."""
 
 _WORKERS_PER_CORE = 1.25
 """Most tests of clusters wait for much of their time."""
+_BYTES_PER_WORKER = 2 << 30
+"""With the cluster of a fault trial."""
 
 
 def pytest_xdist_auto_num_workers():
-    return int(_WORKERS_PER_CORE * len(os.sched_getaffinity(0)) + 0.5)
+    by_cores = int(_WORKERS_PER_CORE * len(os.sched_getaffinity(0)) + 0.5)
+    return max(1, min(by_cores, psutil.virtual_memory().total // _BYTES_PER_WORKER))
 
 
 def pytest_configure(config):
