@@ -5,7 +5,9 @@ Format 4 was stored by the commit that added its folder.
 """
 
 import hashlib
+import io
 import json
+from contextlib import redirect_stdout
 from dataclasses import dataclass
 from functools import cache
 from pathlib import Path
@@ -13,7 +15,10 @@ from pathlib import Path
 import msgspec
 
 import qshard
+from qshard import Connection
 from qshard.arithmetic.planner_version import PLANNER_VERSION
+from qshard.cli.output import print_json
+from tests.support.clusters import steps_in
 from tests.support.commands import qshard_json
 
 FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2, 3, 4)}
@@ -230,10 +235,26 @@ def train_in_python(run, steps):
     qshard.train(builder.build(), hamiltonian, [0.4, -0.7], run=run, steps=steps, ranks=2)
 
 
-def outcome(*run):
-    """Everything about a training run that must keep its bits. JSON's floats read back exactly."""
+def read_by_commands(*run):
     (status,) = qshard_json("status", *run)
-    rows = qshard_json("history", *run)
+    return status, qshard_json("history", *run)
+
+
+def read_in_process(folder):
+    """Return what `read_by_commands` would, without starting Python twice."""
+    with Connection() as connection:
+        status, events = (
+            connection.client.status(str(folder)),
+            connection.client.history(str(folder)),
+        )
+    with redirect_stdout(io.StringIO()) as printed:
+        print_json([status, steps_in(events)])
+    return json.loads(printed.getvalue())
+
+
+def outcome(*run, read=read_by_commands):
+    """Everything about a training run that must keep its bits. JSON's floats read back exactly."""
+    status, rows = read(*run)
     manifest = status["manifest"]
     return {
         "history": [
@@ -256,9 +277,9 @@ def expected():
     return {name: each for file in files for name, each in json.loads(file.read_text()).items()}
 
 
-def assert_as_expected(name, moment, *run):
+def assert_as_expected(name, moment, *run, read=read_by_commands):
     """Compares text, in which 0.0 and -0.0 differ. A later release may have more settings."""
-    found, wanted = outcome(*run), expected()[name][moment]
+    found, wanted = outcome(*run, read=read), expected()[name][moment]
     found["settings"] = {key: found["settings"][key] for key in wanted["settings"]}
     for key, value in wanted.items():
         texts = [json.dumps(each, sort_keys=True) for each in (found[key], value)]

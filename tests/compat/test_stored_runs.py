@@ -49,7 +49,7 @@ def test_a_run_resumes_on_another_rank_count(name, tmp_path):
     ranks = training.ranks % 3 + 1
     steps = qshard_json("resume", run, "--steps", training.steps, "--ranks", ranks, "--threads", 2)
     assert steps[0]["step"] == training.stored_steps + 1
-    runs.assert_as_expected(name, "resumed", run)
+    runs.assert_as_expected(name, "resumed", run, read=runs.read_in_process)
 
 
 @each_current_training
@@ -57,7 +57,7 @@ def test_the_command_that_began_a_run_extends_it(name, tmp_path):
     run, training = copy_of(name, tmp_path), runs.TRAININGS[name]
     options = "--run", run, "--steps", training.steps, "--ranks", training.ranks
     runs.train(name, *options)
-    runs.assert_as_expected(name, "resumed", run)
+    runs.assert_as_expected(name, "resumed", run, read=runs.read_in_process)
 
 
 @pytest.mark.parametrize("name", OUTDATED)
@@ -77,7 +77,7 @@ def test_the_program_that_began_a_run_extends_it(tmp_path):
     run = copy_of("python", tmp_path)
     runs.assert_as_expected("python", "stored", run)
     runs.train_in_python(run, steps=4)
-    runs.assert_as_expected("python", "resumed", run)
+    runs.assert_as_expected("python", "resumed", run, read=runs.read_in_process)
 
 
 @pytest.mark.parametrize("by_its_program", [False, True])
@@ -90,7 +90,7 @@ def test_a_run_inside_a_round_lowers_its_start_as_before(name, by_its_program, t
         growing.train(name, run, growing.STEPS)
     else:
         qshard("resume", run, "--steps", growing.STEPS, "--ranks", 1, "--threads", 2)
-    runs.assert_as_expected(name, "resumed", run)
+    runs.assert_as_expected(name, "resumed", run, read=runs.read_in_process)
     assert not before["is_due"] and 0 < before["round"] < runs.newest_entry(run)["growth"]["round"]
 
 
