@@ -36,10 +36,15 @@ so any other path to it raises. Calibrated rates can still change how many ranks
 | Digests of 18 plans, and of the rates | Chosen. About 20 s on one busy core |
 
 The plans hold all 16 kinds of pass, and the test fails if the table gains a kind that they lack. One is 8 electrons in 14 orbitals, where a fifth off the rates of opposite spins changes the pass.
-The digests were made by release 0.3.0. The command that records them does not replace one unless the version has changed.
+The first digests were made by release 0.3.0, and matched. The command that records them does not replace one unless the version has changed.
 
 Their inputs use only `random.random()` and exactly rounded operations. The digests were the same with AVX-512 and with Numba held to AVX2, NumPy and libm to SSE, and another hash seed.
 Only one model of CPU was at hand.
 
 Eighteen problems cannot see every change, so each round also checks that the starting circuit is lowered to the angles and the rounding that its plan has. If not, the run asks for `--replan`.
-That covers [a fix](bugs/compiler-rebuilding-noise-uncounted.md) which changed the lowering only of resynthesised circuits of over about 26,000 gates, and so the version stayed at 3.
+
+## Version 4
+
+[A fix](bugs/compiler-rebuilding-noise-uncounted.md) changed the lowering of resynthesised circuits of over about 26,000 gates. We first kept version 3 and relied on that check.
+But it is no proof: it cannot compare a tapered plan's angles. So the version went up, although the 18 plans differ from those of 0.3.0 in that number alone.
+The stored growing runs of 0.3.0 still test bits, on copies in which the number is rewritten.

@@ -17,14 +17,23 @@ from tests.support.commands import qshard, qshard_json
 
 OUTDATED = [*runs.RETIRED, *filter(runs.needs_new_planner, runs.ADAPTIVE)]
 OUTDATED_IN_A_ROUND = list(filter(runs.needs_new_planner, growing.PROBLEMS))
+PLANNED_ALIKE = "adapt-settling", "adapt-irrep-start", "grown-10"
+"""Growing runs of an earlier planner, whose rounds today's planner would plan the same."""
 each_training = pytest.mark.parametrize("name", runs.TRAININGS)
 each_current_training = pytest.mark.parametrize(
-    "name", [name for name in runs.TRAININGS if name not in OUTDATED]
+    "name", [name for name in runs.TRAININGS if name not in OUTDATED or name in PLANNED_ALIKE]
 )
 
 
 def copy_of(name, tmp_path):
     return shutil.copytree(runs.stored_runs()[name], tmp_path / name)
+
+
+def current_copy_of(name, tmp_path):
+    run = copy_of(name, tmp_path)
+    if name in PLANNED_ALIKE:
+        runs.credit_to_this_planner(run)
+    return run
 
 
 def files_in(run):
@@ -45,7 +54,7 @@ def test_a_run_opens_whole(name, tmp_path):
 
 @each_current_training
 def test_a_run_resumes_on_another_rank_count(name, tmp_path):
-    run, training = copy_of(name, tmp_path), runs.TRAININGS[name]
+    run, training = current_copy_of(name, tmp_path), runs.TRAININGS[name]
     ranks = training.ranks % 3 + 1
     steps = qshard_json("resume", run, "--steps", training.steps, "--ranks", ranks, "--threads", 2)
     assert steps[0]["step"] == training.stored_steps + 1
@@ -54,7 +63,7 @@ def test_a_run_resumes_on_another_rank_count(name, tmp_path):
 
 @each_current_training
 def test_the_command_that_began_a_run_extends_it(name, tmp_path):
-    run, training = copy_of(name, tmp_path), runs.TRAININGS[name]
+    run, training = current_copy_of(name, tmp_path), runs.TRAININGS[name]
     options = "--run", run, "--steps", training.steps, "--ranks", training.ranks
     runs.train(name, *options)
     runs.assert_as_expected(name, "resumed", run, read=runs.read_in_process)
@@ -81,9 +90,9 @@ def test_the_program_that_began_a_run_extends_it(tmp_path):
 
 
 @pytest.mark.parametrize("by_its_program", [False, True])
-@pytest.mark.parametrize("name", sorted(growing.PROBLEMS.keys() - OUTDATED_IN_A_ROUND))
+@pytest.mark.parametrize("name", sorted(growing.PROBLEMS.keys() & PLANNED_ALIKE))
 def test_a_run_inside_a_round_lowers_its_start_as_before(name, by_its_program, tmp_path):
-    run = copy_of(name, tmp_path)
+    run = current_copy_of(name, tmp_path)
     runs.assert_as_expected(name, "stored", run)
     before = runs.newest_entry(run)["growth"]
     if by_its_program:
