@@ -172,7 +172,9 @@ def test_a_run_gets_a_strict_plan_unless_its_next_point_is_known_to_need_none(va
     def plan(gradient, strict):
         return codec.encode(Planner(problem, gradient=gradient, strict=strict).plan(1))
 
-    assert codec.decode(plan_at(np.array([value]), plan, None), Plan).strict == is_strict
+    assert (
+        codec.decode(plan_at("simulate", np.array([value]), plan, None), Plan).strict == is_strict
+    )
 
 
 def gradient_error(circuit, operator, params):
