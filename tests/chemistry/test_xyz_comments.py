@@ -27,6 +27,10 @@ def parsed(comment, count="2", **options):
         *("LiH charge: 0", "charge=0 spin=0", "0 1 from the supporting information", "T1=0.01"),
         *("multireference optimization, see the publication", "no spin-orbit coupling"),
         *("Gaussian - optimized", "energy=-214.5 units=eV", "CCSD(T)-F12 on 2024-01-05"),
+        *("magmom=-0.0", "no charge", "neutral, spin singlet", "spin-restricted", "<S^2> = 0.000"),
+        *("X 1Sigma+", "ZPE = 0.003 a.u.", "Li + H -> LiH", "(R)-(+)-form, conformer-2", "E = -7"),
+        *("[NH3+]CC([O-])=O", "InChI=1S/C4H8/c1-3-4-2/h3-4H,1-2H3/b4-3+", "PBE0+D3", "-----"),
+        " CCSD(T)/AUG-CC-PVTZ  ENERGY=-8.02",
         'Properties=species:S:1:pos:R:3:charge:R:1 energy=-214.5 pbc="F F F"',
     ],
 )
@@ -45,7 +49,9 @@ def test_a_harmless_comment_is_passed_over(comment, caplog):
         *("coordinates and energy in a.u.", "geometry, energy in au", "R=3.0 E=-7.88 (a.u.)"),
         *("E=-7.9 units=au", "box units=bohr", "converted from units=bohr", "units=furlong"),
         *("energy in a.u., like the positions", "coordinates in picometres", "in nm", "R = 160 pm"),
-        *("lih_bohr.log", "LIH IN A.U."),
+        *("lih_bohr.log", "LIH IN A.U.", "atomic length units", "Hartree units", "not in Å"),
+        *("previously units=bohr", "Turbomole used units=bohr; converted here", "old: units=bohr"),
+        *("units=bohr in the original", "velocities units=bohr", "converted (coord, units=bohr)"),
     ],
 )
 def test_prose_of_a_unit_needs_the_unit_stated(comment):
@@ -63,6 +69,10 @@ def test_prose_of_a_unit_needs_the_unit_stated(comment):
         *("with charge 1", "the anion", "dication", "LiH+", "LiH-", "[LiH]2+", "LiH^2-", "LiH(+)"),
         *("LiH²⁺", "LiH 2+", "LiH +2", "doubly charged", "tot_charge=2", "charge=0.5", "an ion"),
         *("1 2 dichloroethane", "1 2", "LiH 1 2", "-1 2 as in the first table"),
+        *("Li has a charge=+1", "lithium charge=+1", "Li1 charge=1", "charge=+1 for lithium"),
+        *("core charge=2", "its parent had step=3 charge=2", "charge=1,5", "charge=0->1", "+1"),
+        *("lih+", "LiH+.", "LiH+/6-31G", "LiH•+", "LiH$^+$", "LiH +", "[LiH-]", "electrons=3"),
+        "one electron removed",
     ],
 )
 def test_prose_of_a_charge_needs_the_charge_stated(comment):
@@ -78,7 +88,8 @@ def test_prose_of_a_charge_needs_the_charge_stated(comment):
         *('charge=0 spin=3 pbc="F F F"', "spin=2", "spin=1", "S=1", "2S=2", "S = 0.5", "magmom=2"),
         *("triplet LiH", "lih_triplet", "high-spin", "mult 3", "multiplicity three", "mult=0"),
         *("two unpaired electrons", "a diradical", "the 3B1 state", "a ³Σ", "spinmult=3"),
-        "0 3 steps of dynamics",
+        *("0 3 steps of dynamics", "geometry from the triplet (mult=3)", "mult=1 or 3", "mult=1,3"),
+        *("<S^2>=2.0", "M=3", "--uhf 2", "nalpha=3 nbeta=1", "tot_magnetization=2", "LiH (0, 3)"),
     ],
 )
 def test_prose_of_a_spin_needs_the_spin_stated(comment):
@@ -99,6 +110,10 @@ def test_prose_of_a_spin_needs_the_spin_stated(comment):
         ("R = 0.53 angstrom, units=bohr, forces in eV/Ang", (lib.param.BOHR, 0, 0)),
         ('energy=-7.8 length_unit="Bohr"', (lib.param.BOHR, 0, 0)),
         ("unit=Angstrom; originally in bohr", (1, 0, 0)),
+        ("lithium hydride cation charge=1 mult=2", (1, 1, 1)),
+        ("Coordinates from ORCA-job x charge=1 mult=2", (1, 1, 1)),
+        ('source=old note="was a test" element=Li charge=1 mult=2', (1, 1, 1)),
+        ("energy: -7.6 charge: 1 uhf: 1", (1, 1, 1)),
         ("units=nm", (10, 0, 0)),
     ],
 )

@@ -1,65 +1,117 @@
 """Refuses a geometry whose comments speak of a unit, a charge or a spin that nothing states.
 
-No pattern here yields a value. A needless match costs the user one option.
+Each check blanks the phrases that are known to be harmless, and then looks for telling ones. No
+pattern here yields a value, so a needless match costs the user one option.
 """
 
 import re
 
 from qshard.errors import InputError
 
-_START, _END = r"(?<![^\W\d_])", r"(?![^\W\d_])"
-"""Of a word, which a digit or an underscore may touch."""
-_ATOMIC_UNITS = r"(?:(?-i:au|AU)|a\. ?u|atomic[ _-]units?)"
-_QUANTITY = r"(?:e|e_?tot|\w*energ\w*|dipoles?(?: moment)?|gradients?|forces?|gap|time)"
-_LENGTHS = r"(?:coord\w*|geometry|positions?|lengths?|distances?|xyz)"
+_LETTER = r"[^\W\d_]"
 
-_UNIT = re.compile(
-    rf"(?i){_START}(?:\w*bohr\w*|{_ATOMIC_UNITS}|(?-i:(?<!\d)a_?[0₀](?!\d| ?=)|nm|pm)"
-    rf"|(?:nano|pico)met\w+|(?:in |units?\W+)[np]m|units?[\"']? ?[=:] ?\S+){_END}(?!\d)"
+
+def _words(listed: str) -> str:
+    """Join a list into a pattern for any of its words, which a digit or an underscore may touch."""
+    return rf"(?<!{_LETTER})(?:{'|'.join(listed.split())})(?!{_LETTER})"
+
+
+def _any_of(*phrases: str) -> re.Pattern[str]:
+    """Compile alternatives in which neither spaces nor case count, but for case in `(?-i:...)`."""
+    return re.compile("|".join(phrases), re.IGNORECASE | re.MULTILINE | re.VERBOSE)
+
+
+_IS = r"""["'\s=:]+"""
+_NUMBER = r"-? [\d.]+ (?:e[+-]?\d+)?"
+_WHOLE = r"(?:\.0*)? (?! [\d./] | ,\d\b | \s?-?> | \s(?:or|to|and)\s[+-]?\d | \s[2-9]\b )"
+"""The end of a whole number that no second choice follows."""
+
+_ATOMIC_UNITS = _words(r"(?-i:au|AU) a\.\s?u (?:atomic|hartree|rydberg)[\s_-](?:length\s)?units?")
+_SMALL_UNITS = _words(r"\w*bohr\w* nanomet\w+ picomet\w+ nm (?-i:pm)")
+_LENGTHS = _words(r"coord\w* geometry positions? lengths? distances? xyz")
+_QUANTITIES = _words(
+    r"e e_?tot \w*energ\w* zpv?e dipoles?(?:\smoment)? gradients? forces? gap time"
 )
-_UNIT_OF_NO_POSITION = re.compile(
-    r"(?i)(?:\b(?:eh|ha|hartrees?|ev|e) ?(?:[/*]|per )) ?(?:bohr|a_?[0₀])|bohr ?(?:\^|\*\*)?-\d"
-    r"|(?<![\d.])\d{3,4}(?:\.\d+)? ?nm\b|(?:\bat \d\d?|\d:\d\d) ?pm\b"
-    r"|units?\W+(?:[aå]ng\w*|å|ev|eh|ha|hartrees?|kcal|kj|debye)\b"
+_ENERGY_UNITS = _words("eh ha hartrees? ev kcal kj")
+_ANGSTROM = _words(r"[aå]ng\w* å")
+
+_UNIT = _any_of(
+    rf"(?: {_SMALL_UNITS} | {_ATOMIC_UNITS} ) (?!\d)",
+    r"(?<![^\W_]) (?-i:a_?[0₀]) (?! [^\W_] | \s?= )",  # "a0", but not the lattice's "a0 = 3.6"
+    r"\b (?: in\s | units?\W+ ) pm \b",
+    rf"""{_words("units?")} ["']? \s? [=:] \s? \S+""",  # a key that was not read
+    rf"\b not \s (?:in\s)? {_ANGSTROM}",
 )
-_ATOMIC_UNITS_OF_QUANTITY = re.compile(
-    rf"(?i)(?:\b{_QUANTITY}(?:\([\w()/-]+\))?(?:[ _]units?)?(?:[ =:]+-?[\d.]+(?:e[+-]?\d+)?)?"
-    rf"|(?<![\w.])-\d+\.\d+)[ =:(\[/]*(?:in )?{_ATOMIC_UNITS}"
+_UNIT_OF_NO_POSITION = _any_of(
+    rf"(?: {_ENERGY_UNITS} | \be ) \s? (?: [/*] | per\s ) \s? (?: bohr | a_?[0₀] )",  # "Eh/bohr"
+    r"bohr \s? (?: \^ | \*\* )? -\d",  # "bohr^-1"
+    r"(?<![\d.]) \d{3,4} (?:\.\d+)? \s? nm \b",  # a wavelength
+    r"(?: \bat\s\d\d? | \d:\d\d ) \s? pm \b",  # a time of day
+    rf"units? \W+ (?: {_ANGSTROM} | {_ENERGY_UNITS} | debye )",
 )
-_SHARED_UNIT = re.compile(
-    rf"(?i)(?:\band|&) (?:the )?{_QUANTITY}\b|\b{_LENGTHS}\W+{_QUANTITY} (?:in |[(\[])"
-    rf"|{_ATOMIC_UNITS}\b.*\b{_LENGTHS}|\b(?:all|both|everything|too|also)\b"
-    r"|\b[rd]\S{0,6} ?= ?[\d.]++(?! ?[aå](?:ng|\b(?!\.u)))"
+_ATOMIC_UNITS_OF_QUANTITY = _any_of(
+    rf"""
+    (?: {_QUANTITIES} (?: \( [\w()/-]+ \) )? (?: [ _]units? )? (?: [ =:]+ {_NUMBER} )?  # E(RHF) = 1
+      | (?<![\w.]) -\d+\.\d+  # A negative number is no length.
+    ) [ =:(\[/]* (?:in\s)? {_ATOMIC_UNITS}
+    """
+)
+_SHARED_UNIT = _any_of(
+    rf"(?: \band | & ) \s (?:the\s)? {_QUANTITIES}",  # "coordinates and energy in a.u."
+    rf"{_LENGTHS} \W+ {_QUANTITIES} \s (?: in\s | [(\[] )",  # "geometry, energy in a.u."
+    rf"{_ATOMIC_UNITS} .* {_LENGTHS}",  # "energy in a.u., like the positions"
+    _words("all both everything too also"),
+    r"\b [rd] \S{0,6} \s?=\s? [\d.]++ (?! \s? [aå] (?: ng | \b(?!\.u) ) )",  # "R=3.0" with no unit
 )
 """Signs that an energy's unit may be that of the positions too."""
 
-_CHARGE = re.compile(
-    rf"(?i){_START}(?:\w*charged?(?![ -](?:transfer|density))|chr?g|q(?:_?tot)? ?[=:]"
-    rf"|(?:mono|di|tri|tetra|poly|carbo?|oxy)?(?:cat|an)ion(?:s|ic)?|ions?|ioni[sz]ed"
-    rf"|(?:de)?protonated|n_?elec\w*){_END}"
-    r"|\bcharges\W+\d+\b(?!\.\d)|\b\d+[ -]electrons?\b"
-    r"|(?<![^\s(=\"])(?-i:[\[(]?[A-Z][A-Za-z\d()\[\]₀-₉]*)"
-    r"(?:[ ^({]{0,2}[\d²³]?[+⁺⁻]+|[\^({]{0,2}\d?[-\N{MINUS SIGN}]+| \d-|[ ^({]{0,2}\+\d|[ ^({]-\d)"
-    r"[)}]?(?![^\s,;\"])"
+_SIGN = r"[-+⁺⁻\N{MINUS SIGN}]"
+_CHARGE = _any_of(
+    _words(r"\w*charged? \w*charg chr?g q_?tot n_?elec\w*"),
+    _words(r"ions? (?:mono|di|tri|tetra|poly|carbo?|oxy)?(?:[ck]at|an)ion(?:s|ic)?"),
+    _words("ioni[sz]ed oxidi[sz]ed protonated deprotonated"),
+    rf"{_words('q nel electrons')} \s? [=:]",
+    r"\b charges \W+ \d+ \b (?!\.\d)",
+    r"\b (?: \d+ | extra | excess ) [ -] electrons? \b",
+    r"\b electrons? \s (?: added | removed | attached | detached | more | less | fewer ) \b",
+    # A sign that ends a word, as in "OH-", "[Fe]2+" and "Li(+)", but not in "6-31+G" or "A->B".
+    rf"(?<=[\w()\]^{{>•·]) {_SIGN}{{1,3}}+ (?! [^\W_] | {_SIGN} | [(\[>*] | \.\d | \)- )",
+    # A signed digit by itself, as in "Fe+2" and "SO4^-2", but not in "conformer-2" or "E = -7".
+    r"(?: \+ | (?<![^\s^({]) (?<![=:]\s) [-\N{MINUS SIGN}] ) [1-9] (?! [\w-] | \.\d )",
+    r"""\w \s \++ (?= $ | [,;"] )""",  # "LiH +"
 )
-_NO_CHARGE = re.compile(r"(?i)(?:charge|chr?g|\bq)[\"' =:]+[+-]?0(?:\.0*)?(?![\d.])|\buncharged\b")
-_SPIN = re.compile(
-    rf"(?i){_START}(?:\w*spin(?![ -](?:orbit|free|density))|\w*mult|\w*multiplicity|multip?"
-    r"|(?:doubl|tripl|quart|quadrupl|quint|quintupl|sext|sept|oct)ets?|\w*radicals?|\w*unpaired"
-    rf"|open[ -]shell|magmom|(?:2?s|s_?z|m_?s2?|uhf|nopen) ?[=:]|2s ?\+ ?1){_END}"
-    r"|(?<![\w.-])(?-i:[Xa]? ?\^?[2-7²³⁴⁵](?:[AB][12₁₂gu'\"][gu]?|Sigma|Pi|Delta|[ΣΠΔ]g?))"
-    r"(?![a-z\d=])"
+_NO_CHARGE = _any_of(
+    rf"(?: charge | chr?g | \bq ) {_IS} [+-]?0 {_WHOLE}",
+    _words(r"uncharged (?:no|zero)\s(?:net\s)?charge charge[\s-](?:transfer|density)"),
+    r"(?<!\S) (?= \S*\+\] ) (?= \S*-\] ) \S+",  # a zwitterion's SMILES, as in QM9
+    r"\b InChI= \S+",
+    rf"(?: sigma | Σ ) [_^{{]* [gu]? [\^{{}}]* {_SIGN}",  # a term symbol's reflection
 )
-_NO_SPIN = re.compile(
-    r"(?i)(?:(?:spin|\b2?s|uhf|unpaired|magmom)[\"' =:]+0|(?:spin.)?mult\w*[\"' =:]+1)"
-    r"(?:\.0*)?(?![\d./])"
+
+_TERM = r"""[AB] _? [12₁₂gu'"] [gu]? | -? (?: Sigma | Pi | Delta ) | [ΣΠΔ] [gu]?"""
+_SPIN = _any_of(
+    _words(r"\w*spins? \w*mult \w*multiplicity multip? 2s\s?\+\s?1"),
+    _words("(?:doubl|tripl|quart|quadrupl|quint|quintupl|sext|hext|sept|oct|non)et[st]?"),
+    _words(r"\w*radicals? \w*unpaired open[\s_-]shell"),
+    _words(r"magmom magneti[sz]ation magnetic\smoment paramagnetic"),
+    rf"{_words('s s_?z m_?s2? uhf nopen n_?alpha n_?beta n_?up n_?down')} \s? [=:]",
+    r"\b s (?: (?:\^|\*\*)? 2 | ² ) >? \s? [=:]",  # "<S^2> = 2"
+    r"\b (?: uhf\s | (?-i:M)\s?=\s? ) [1-9] \b (?![.-])",
+    r"\b T1 \s (?: state | minimum | geometry )",
+    rf"(?<![\w.-]) (?-i: [Xa]? \s? \^? [2-7²³⁴⁵] (?:{_TERM}) ) (?![a-z\d=])",  # "3B1", "X2Pi"
 )
-_TWO_NUMBERS = re.compile(
-    r"^(?!0[ ,]+1\b)[+-]?\d[ ,]+[1-9](?=$|[ ,;]+(?![\d ]*$))"
-    r"|(?<!\d) (?!0,? 1$)[+-]?\d,? [1-9]$",
-    re.MULTILINE,
+_NO_SPIN = _any_of(
+    rf"(?: spin | \b2?s | \bs(?:\^|\*\*)?2>? | uhf | unpaired | magmom ) {_IS} -?0 {_WHOLE}",
+    rf"(?: (?:spin.)? mult\w* | \bm ) {_IS} 1 {_WHOLE}",
+    r"spin [ -] (?: orbit | free | density | restricted | singlet )",
 )
-"""They may be a charge and a multiplicity."""
+
+_TWO_NUMBERS = _any_of(
+    r"^ (?! 0[ ,]+1\b ) [+-]?\d [ ,]+ [1-9] (?= $ | [ ,;]+ (?![\d ]*$) )",  # at a line's start
+    r"(?<!\d) [ ] (?! 0,?[ ]1$ ) [+-]?\d ,? [ ] [1-9] $",  # at its end
+    r"(?<!\S) [(\[] (?! 0[ ,]+1 ) (?: [01] | [+-]\d ) [ ,]+ [1-9] [)\]]",  # "(0, 3)"
+)
+"""They may be a charge and a multiplicity, other than 0 and 1."""
 
 
 def require_no_word_of_unit(prose: str) -> None:

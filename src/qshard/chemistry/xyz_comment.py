@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection
 from typing import NamedTuple
 
+from qshard.chemistry.pyscf_import import single_threaded_pyscf
 from qshard.errors import InputError
 
 STATE = r"([+-]?\d{1,2})(?:\.0*)?[\s,]+([1-9]\d?)(?:\.0*)?"
@@ -23,16 +24,37 @@ _KEYS = {
     "cell": "lattice|pbc|properties",
 }
 _PAIR = re.compile(
-    r"(?i)(?<![\w/-])[\"']?(?P<key>(?:(?:total|net|molecular|spin) )?[\w+]+)[\"']?"
-    r"(?P<sign> ?[=:] ?)(?![\w+]+ ?(?:=|: ))(?P<value>\"[^\"]*\"|'[^']*'|[^\s,;|(){}]+)"
+    r"""
+    (?<![\w/-]) ["']? (?P<key> (?: (?:total|net|molecular|spin) \s )? [\w+]+ ) ["']?
+    (?P<sign> \s? [=:] \s? )
+    (?! [\w+]+ \s? (?: = | :\s ) )  # In "LiH: charge=1", the key is the second word.
+    (?P<value> "[^"]*" | '[^']*' | [^\s,;|(){}]+ (?: ,\d+\b )* )
+    """,
+    re.IGNORECASE | re.VERBOSE,
 )
-_QUALIFIER = re.compile(
-    r"(?i)\b(?:formal|partial|atom\w*|nuclear|effective|point|local|metal|ligand|fragment|mulliken"
-    r"|l[oö]e?wdin|hirshfeld|bader|natural|nbo|r?esp|energy|gradients?|forces?|dipole|box|cell"
-    r"|grid|from|not|was|had|original\w*)\W*$"
+_CLAUSE_END = re.compile(r"(?:[,;|]|\.\s)(?![^(]*\))")
+"""Punctuation outside brackets."""
+
+_OF_ANOTHER_CASE = re.compile(
+    r"""\b(?:
+    was | were | had | used | not | unlike | instead | if | would | or | from\s(?:the|an?|its)
+    | converted | old | earlier | before | former(?:ly)? | previous(?:ly)? | original(?:ly)?
+    | source | parent | formal | partial | mulliken | l[oö]e?wdin | hirshfeld | bader | oxidation
+    )\b""",
+    re.IGNORECASE | re.VERBOSE,
 )
-"""A word that makes the key after it one of something else than the molecule."""
-_OWNER = re.compile(r" \(?(?:(?i:on|per|each)\b|(?:at|of|for) (?:the |atom|[A-Z][a-z]?\d*\b))")
+"""Anywhere in a clause, these show that its pairs may be of another file, state or single atom."""
+_QUALIFIERS = {
+    *("atom", "atoms", "atomic", "nuclear", "nucleus", "core", "metal", "ligand", "fragment"),
+    *("site", "center", "centre", "group", "residue", "monomer", "counterion", "solvent"),
+    *("effective", "point", "local", "natural", "nbo", "npa", "esp", "resp", "cm5", "chelpg"),
+    *("max", "min", "mean", "average", "background", "surface", "box", "cell", "grid", "from"),
+    *("energy", "gradient", "gradients", "force", "forces", "velocity", "velocities", "dipole"),
+    "hessian",
+}
+"""Just before a key, these make it one of something else than the molecule."""
+_LINKS = {"has", "have", "carries", "carry", "bears", "with", "a", "an", "s", "its", "each"}
+"""They may stand between a key and its owner, as in "Fe has a charge=2"."""
 
 
 class Statements(NamedTuple):
@@ -51,18 +73,19 @@ def parse_comment(comment: str, symbols: Collection[str]) -> Statements:
     `symbols` are those of the file's atoms, since "Fe charge=2" speaks of one of them.
     """
     values: dict[str, list[str]] = defaultdict(list)
-    cell, prose, position, previous_end = {}, "", 0, 0
+    cell, prose, position = {}, "", 0
+    owners = _QUALIFIERS | _names_of_atoms(symbols)
     for pair in _PAIR.finditer(comment):
         key, value = pair["key"].lower(), pair["value"].strip("\"'")
         kind = next((kind for kind, keys in _KEYS.items() if re.fullmatch(keys, key)), None)
-        before, previous_end = comment[previous_end : pair.start()], pair.end()
         if kind == "cell":
             cell[key] = value
-        elif kind and _is_field(before, pair, symbols) and _is_value(kind, value, comment):
+        elif kind and _is_value(kind, value, comment) and _stands_alone(pair, owners):
             values[kind].append(value.lower())
         else:
             continue
-        prose, position = f"{prose}{comment[position : pair.start()]} ", pair.end()
+        prose += comment[position : pair.start()] + " "
+        position = pair.end()
     _require_plain_molecule(cell)
     prose = (prose + comment[position:]).strip()
     # Without a sign the numbers may belong to a name, as in "1 2 dichloroethane".
@@ -78,13 +101,42 @@ def parse_comment(comment: str, symbols: Collection[str]) -> Statements:
     )
 
 
-def _is_field(before: str, pair: re.Match[str], symbols: Collection[str]) -> bool:
-    """Tell a pair that stands by itself from a part of a sentence."""
-    last_word = "".join(re.findall(r"\w+", before)[-1:])
-    is_of_atom = len(symbols) > 1 and last_word in symbols
-    if is_of_atom or _QUALIFIER.search(before) or _OWNER.match(pair.string, pair.end()):
+def _names_of_atoms(symbols: Collection[str]) -> set[str]:
+    """Return the words for a part of the molecule, such as "fe", "fe1" and "iron"."""
+    names = {symbol.lower() for symbol in symbols}
+    if len(names) == 1:  # "O2" and "oxygen" are then the whole of it.
+        return names if len(symbols) > 1 else set()
+    with single_threaded_pyscf("a molecule from its geometry") as pyscf:
+        elements = zip(pyscf.data.elements.ELEMENTS, pyscf.data.elements.ATOMIC_NAMES, strict=False)
+    spelled = {name.lower() for symbol, name in elements if symbol.lower() in names}
+    numbered = {f"{name}{number}" for name in names for number in range(len(symbols) + 1)}
+    return names | spelled | numbered
+
+
+def _stands_alone(pair: re.Match[str], owners: set[str]) -> bool:
+    """Tell a pair that describes this molecule from one in a sentence about something else."""
+    before, after = _clause_around(pair)
+    if _OF_ANOTHER_CASE.search(f"{before} {after}"):
         return False
-    return pair["sign"] == "=" or before.strip()[-1:] in ",;:|({#"
+    subject = [word for word in re.findall(r"\w+", before.lower()) if word not in _LINKS]
+    if subject and subject[-1] in owners:
+        return False
+    match re.findall(r"\w+|=", after.lower()):
+        case ["on" | "per" | "each", *_]:
+            return False
+        case ["at" | "of" | "for", owner, *_] if owner in owners or owner == "the":
+            return False
+    follows_word = before.strip()[-1:] not in "=:({#,"
+    return pair["sign"] == "=" or not follows_word
+
+
+def _clause_around(pair: re.Match[str]) -> tuple[str, str]:
+    """Return the prose before and after a pair in its clause. Other pairs become rows of "="."""
+    text = _PAIR.sub(lambda other: "=" * len(other[0]), pair.string)
+    ends = [end.end() for end in _CLAUSE_END.finditer(text)]
+    start = max((end for end in ends if end <= pair.start()), default=0)
+    stop = min((end for end in ends if end > pair.start()), default=len(text))
+    return text[start : pair.start()], text[pair.end() : stop]
 
 
 def _is_value(kind: str, value: str, comment: str) -> bool:
