@@ -127,3 +127,10 @@ def test_the_commands_give_the_dipole_and_the_orbitals(tmp_path):
     expected = scf.hf.dip_moment(gto.M(atom=atoms, unit="bohr", charge=1), density, "au", verbose=0)
     assert solution["dipole_au"] == close_to(expected)
     assert analysis["dipole_au"] == close_to(expected)
+
+
+def test_unrestricted_orbitals_that_are_alike_have_no_spin_axis():
+    field = gto.M(atom=LITHIUM_HYDRIDE, verbose=0).RHF().run()
+    molecule = qshard.load_molecule(field.to_uhf(), active_space=(2, 3))
+    assert molecule.restricted
+    assert molecule.orbital_basis.mo_coeff == close_to(field.mo_coeff[:, :4])

@@ -7,6 +7,7 @@ from pyscf.tools import fcidump
 
 import qshard
 from qshard import chemistry
+from qshard.cli.molecules import MoleculeOptions
 
 WATER = "O 0 0 0; H 0 0.76 0.59; H 0 -0.76 0.59"
 NITROGEN, CARBON = "N 0 0 0; N 0 0 1.1", "C 0 0 0; C 0 0 1.25"
@@ -143,3 +144,32 @@ def test_a_few_sorted_orbitals_are_refused_too(are_filled_first, tmp_path):
     fcidump.from_mo(field.mol, str(tmp_path / "FCIDUMP"), orbitals[:, order])
     with pytest.raises(qshard.InputError, match="--orbitals"):
         qshard.load_molecule(tmp_path / "FCIDUMP", active_space=(4, 4))
+
+
+def test_a_core_that_only_a_search_suggests_must_be_stated(tmp_path):
+    field, orbitals = orbitals_of("kohn-sham", "N 0 0 0; N 0 0 2", symmetry="D2h")
+    irreps = symm.label_orb_symm(field.mol, field.mol.irrep_id, field.mol.symm_orb, orbitals)
+    order = np.argsort(irreps, kind="stable")
+    fcidump.from_mo(field.mol, path := str(tmp_path / "FCIDUMP"), orbitals[:, order])
+    core, active, _ = np.split(np.argsort(order), [6, 8])
+    with pytest.raises(qshard.InputError, match="--frozen"):
+        qshard.load_molecule(path, orbitals=active)
+    lists = {"orbitals": ",".join(map(str, active)), "frozen": ",".join(map(str, core))}
+    found = chemistry.exact_energy(MoleculeOptions(path, **lists).load())
+    assert found == pytest.approx(casci_energy(field, orbitals, (2, 2)), abs=1e-7)
+
+
+@pytest.mark.parametrize(
+    ("source", "orbitals", "frozen", "cause"),
+    [
+        ("lih", [1, 2], [1], "inactive"),
+        ("lih", [1, 2], [0, 0], "different"),
+        ("lih", [1], [], "do not fit"),
+        ("lih", [1], [0, 2, 3], "do not fit"),
+        ("lih", None, [0], "needs --orbitals"),
+        (WATER, [4, 5], [0, 1, 2, 3], "FCIDUMP"),
+    ],
+)
+def test_a_core_that_cannot_be_is_refused(source, orbitals, frozen, cause):
+    with pytest.raises(qshard.InputError, match=cause):
+        qshard.load_molecule(source, orbitals=orbitals, frozen=frozen)

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 from openfermion import MolecularData
-from pyscf import gto, mcscf
+from pyscf import ao2mo, gto, mcscf
 
 import qshard
 from qshard import InputError, chemistry
@@ -45,3 +45,16 @@ def test_molecular_data_that_has_miscounted_needs_its_electrons(geometry, multip
         qshard.load_molecule(data)
     found = chemistry.exact_energy(qshard.load_molecule(data, electrons=(1, 1)))
     assert found == pytest.approx(-1.5, abs=1e-10)
+
+
+def test_molecular_data_that_counts_its_frozen_core_needs_its_electrons():
+    atoms = [("Li", (0, 0, 0)), ("H", (0, 0, 1.6))]
+    cas = mcscf.CASCI(gto.M(atom=atoms, verbose=0).RHF().run(), 5, 2).run()
+    data = MolecularData(atoms, "sto-3g", 1, filename="unused")
+    data.one_body_integrals, data.nuclear_repulsion = cas.get_h1eff()
+    data.two_body_integrals = ao2mo.restore(1, cas.get_h2eff(), 5).transpose(0, 2, 3, 1)
+    data.hf_energy = cas._scf.e_tot
+    with pytest.raises(InputError, match=r"electrons=\(1, 1\)"):
+        qshard.load_molecule(data)
+    found = chemistry.exact_energy(qshard.load_molecule(data, electrons=(1, 1)))
+    assert found == pytest.approx(cas.e_tot, abs=1e-8)

@@ -20,7 +20,7 @@ from qshard.chemistry.states.survey import lowest_levels
 from qshard.errors import InputError
 from qshard.formats.fcidump import fcidump_molecule, is_fcidump
 from qshard.formats.text import read_text
-from qshard.model.numbers import whole_number, whole_pair
+from qshard.model.numbers import whole_number, whole_numbers, whole_pair
 from qshard.paths import FilePath
 
 _ALREADY_CHOSEN = (
@@ -37,6 +37,7 @@ def load_molecule(
     unit: str | None = None,
     active_space: tuple[int, int] | None = None,
     orbitals: Iterable[int] | None = None,
+    frozen: Iterable[int] | None = None,
     avas: str | Iterable[str] | Avas | None = None,
     electrons: tuple[int, int] | None = None,
     occupied: tuple[Iterable[int], Iterable[int]] | None = None,
@@ -53,6 +54,7 @@ def load_molecule(
 
     One of three keywords chooses an active space: `active_space` is (electrons, orbitals) around
     the Fermi level, `orbitals` lists them from 0, and `avas` names atomic ones, such as "N 2p".
+    Beside `orbitals`, `frozen` lists the filled others, for a source that has only integrals.
     `occupied` gives the active orbitals that the reference fills, with up and with down spins.
     `spin` counts unpaired electrons. It and `charge` are 0 unless an XYZ file states them.
     Any other source has its own, which these must not contradict. `unit` is that of a geometry's
@@ -78,13 +80,16 @@ def load_molecule(
         raise InputError("a unit is that of a geometry's positions, and this source is no geometry")
     elif basis or charge not in (None, own_charge):
         raise InputError(_ALREADY_CHOSEN)
+    core = None if frozen is None else whole_numbers(frozen, "the frozen orbitals")
+    if core is not None and (orbitals is None or not isinstance(found, Molecule)):
+        raise InputError("--frozen (frozen=) needs --orbitals, and integrals such as an FCIDUMP")
 
     def loaded(cylindrical: bool) -> Molecule:
         if isinstance(found, str):
             choices = basis or "sto-3g", charge, spin, selection, irrep is not None, cylindrical
             molecule = chemistry.molecule_from_geometry(found, *choices, unit)
         elif isinstance(found, Molecule):
-            molecule = active_part(found, selection) if selection else found
+            molecule = active_part(found, selection, core) if selection else found
         else:
             molecule = chemistry.molecule_from_pyscf(found, selection, cylindrical)
         if spin not in (None, molecule.electrons[0] - molecule.electrons[1]):

@@ -13,7 +13,7 @@ from qshard.arrays import Floats, Ints, Numbers
 from qshard.chemistry.basis_sets import minimal_basis
 from qshard.chemistry.molecule import Molecule, Occupation, check_size, log
 from qshard.chemistry.occupation import fock_operators
-from qshard.chemistry.orbital_order import orbital_order
+from qshard.chemistry.orbital_order import orbital_order, require_clear_core
 from qshard.errors import InputError
 from qshard.model.numbers import whole_numbers
 
@@ -109,10 +109,13 @@ def checked_numbers(orbitals: OrbitalList, available: int) -> Ints:
     return np.array(orbitals.numbers, np.int64)
 
 
-def active_part(molecule: Molecule, selection: OrbitalChoice) -> Molecule:
-    """From integrals alone, whose orbitals are ranked as `orbital_order` says.
+def active_part(
+    molecule: Molecule, selection: OrbitalChoice, stated_core: tuple[int, ...] | None = None
+) -> Molecule:
+    """Take an active space from integrals alone, whose orbitals are ranked by `orbital_order`.
 
     Restricted orbitals stay so: both spins get the same core and the same active orbitals.
+    `stated_core` gives the frozen orbitals that go with a list of active ones.
     """
     if molecule.spinors:
         raise InputError("choose the active spinors from their mean field, not from integrals")
@@ -121,6 +124,12 @@ def active_part(molecule: Molecule, selection: OrbitalChoice) -> Molecule:
         start, size = frozen_and_active_counts(molecule.electrons, molecule.orbitals, selection)
         window = range(start, start + size)
     order, is_estimate = orbital_order(molecule, window)
+    if isinstance(selection, OrbitalList):
+        listed = checked_numbers(selection, molecule.orbitals)
+        if stated_core is not None:
+            order = _with_core_first(order, stated_core, listed, molecule.electrons)
+        elif is_estimate and molecule.occupied is None:
+            require_clear_core(molecule, order, listed)
     core, active, occupied = partition(order, molecule.electrons, selection)
     if is_estimate and window and len(window) < molecule.orbitals:
         raise InputError(
@@ -152,6 +161,22 @@ def active_part(molecule: Molecule, selection: OrbitalChoice) -> Molecule:
     if group and irrep is not None and group.irrep_of(*occupied) != irrep % 10:
         return part
     return part.with_reference(*occupied)
+
+
+def _with_core_first(
+    order: Ints, core: tuple[int, ...], active: Ints, electrons: tuple[int, int]
+) -> Ints:
+    """Put the core before the active orbitals, and those before the rest."""
+    inactive = set(range(order.shape[1])) - set(active.tolist())
+    if len(inactive.intersection(core)) != len(core):
+        raise InputError(f"the frozen orbitals {list(core)} are not different, inactive orbitals")
+    if not all(0 <= count - len(core) <= len(active) for count in electrons):
+        raise InputError(
+            f"{electrons[0]}+{electrons[1]} electrons do not fit {len(core)} frozen and "
+            f"{len(active)} active orbitals"
+        )
+    parts = np.select([np.isin(order, core), np.isin(order, active)], [0, 1], 2)
+    return np.take_along_axis(order, np.argsort(parts, kind="stable"), axis=1)
 
 
 def _with_avas_orbitals(mean_field: Any, choice: Avas) -> tuple[Any, OrbitalList]:

@@ -7,10 +7,12 @@ from collections.abc import Iterator
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard.chemistry.energy_unit import energy_unit
 from qshard.chemistry.mapping import LadderTerm, from_ladder_terms
 from qshard.chemistry.molecule import Molecule, SpinOrder, electron_counts, qubit_map
+from qshard.chemistry.occupation import reference_energy
 from qshard.chemistry.spinors import molecule_from_spinors
 from qshard.errors import InputError
 from qshard.model.pauli import PauliSum
@@ -19,6 +21,7 @@ _NUMBERED_OPERATORS = {
     *("openfermion.FermionOperator", "openfermion.InteractionOperator"),
     *("pennylane.FermiWord", "pennylane.FermiSentence", "qiskit_nature.FermionicOp"),
 }
+_SAME_ENERGY = 1e-6
 _ACTIONS = {"+": 1, "-": 0}
 
 
@@ -37,9 +40,12 @@ def molecule_from_foreign(source: Any, electrons: tuple[int, int] | None) -> Mol
     if kind == "openfermion.MolecularData":
         if source.one_body_integrals is None:
             raise InputError("the MolecularData has no integrals; load or compute them first")
-        electrons = electrons or _counted_electrons(source)
         one, two = source.one_body_integrals, source.two_body_integrals.transpose(0, 3, 1, 2)
-        return Molecule.from_integrals(source.nuclear_repulsion, one, two, electrons)
+        counts = electrons or _counted_electrons(source)
+        molecule = Molecule.from_integrals(source.nuclear_repulsion, one, two, counts)
+        if electrons is None and source.hf_energy:
+            _refuse_a_counted_core(molecule, float(source.hf_energy))
+        return molecule
     if not (kind.startswith("ffsim.") and "Hamiltonian" in kind):
         raise InputError(
             f"a {kind} is not a molecule; give a MolecularData or ffsim's Hamiltonians"
@@ -81,6 +87,20 @@ def _counted_electrons(data: Any) -> tuple[int, int]:
             f"{unpaired + 1}; correct that or its charge, or give electrons=(alpha, beta)"
         )
     return (total + unpaired) // 2, (total - unpaired) // 2
+
+
+def _refuse_a_counted_core(molecule: Molecule, hartree_fock: float) -> None:
+    """Refuse a count of electrons if fewer of them give the source's Hartree-Fock energy."""
+    for core in range(1, min(molecule.electrons) + 1):
+        alpha, beta = (count - core for count in molecule.electrons)
+        valence = replace(molecule, electrons=(alpha, beta))
+        energy = reference_energy(valence.with_occupation(range(alpha), range(beta)))
+        if abs(energy - hartree_fock) < _SAME_ENERGY:
+            raise InputError(
+                f"the MolecularData counts {sum(molecule.electrons)} electrons, but its hf_energy "
+                f"is that of {alpha + beta}, as with a frozen core or a core potential; give "
+                f"electrons=({alpha}, {beta}), or the numbers that you mean"
+            )
 
 
 def foreign_geometry(source: Any) -> tuple[str, str | None] | None:

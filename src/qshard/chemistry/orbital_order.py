@@ -7,7 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from qshard.arrays import Floats, Ints, Numbers
-from qshard.chemistry.molecule import LARGEST_ROUNDING, Molecule
+from qshard.chemistry.determinant_search import filling_energy
+from qshard.chemistry.molecule import LARGEST_ROUNDING, Molecule, diagonal_energies
 from qshard.chemistry.occupation import (
     UNCONVERGED,
     filling,
@@ -16,11 +17,14 @@ from qshard.chemistry.occupation import (
     reference_energy,
     restricted_filling,
 )
+from qshard.errors import InputError
 
 _NEARLY_CANONICAL = 5e-3
 """Off the Fock matrix's diagonal, in hartree. Density fitting leaves less, a functional more."""
 _LOW = 0.5
 """Above the lowest determinant, in hartree. Those of a stretched bond lie closer."""
+_RIVAL_CORE = 0.25
+"""Hartree. A writer's determinant was seen up to 0.16 above that of the search."""
 
 
 class OrbitalOrder(NamedTuple):
@@ -58,6 +62,26 @@ def orbital_order(molecule: Molecule, window: range | None = None) -> OrbitalOrd
     if (levels := _stated_levels(molecule, same_irrep)) is not None:
         return OrbitalOrder(_ranked(molecule, levels, filled * (molecule.occupied is not None)))
     return OrbitalOrder(order, is_estimate=True)
+
+
+def require_clear_core(molecule: Molecule, order: Ints, active: Ints) -> None:
+    """Refuse an estimated order if a determinant with other frozen orbitals is nearly as low."""
+    filled = np.take_along_axis(first_filling(molecule), np.argsort(order), axis=1)
+    counts, is_active = filled.sum(axis=0), np.isin(range(molecule.orbitals), active)
+    single, pair = diagonal_energies(molecule)
+    limit = filling_energy(single, pair, filled.ravel()) + _RIVAL_CORE * molecule.energy_unit
+    changes_core = (counts[:, None] > counts) & ~(is_active[:, None] & is_active)
+    for fuller, emptier in np.argwhere(changes_core):
+        rival = filled.copy()
+        rival[:, [fuller, emptier]] = filled[:, [emptier, fuller]]
+        has_closed_core = (rival[0] == rival[1])[~is_active].all()
+        if has_closed_core and filling_energy(single, pair, rival.ravel()) < limit:
+            core = ",".join(map(str, np.flatnonzero((counts == 2) & ~is_active)))
+            raise InputError(
+                "these are not Hartree-Fock's orbitals, and they seem to have been sorted, so "
+                f"nothing tells whether {fuller} or {emptier} is filled; list the filled orbitals "
+                f"outside --orbitals with --frozen (frozen=). A search suggests '{core}'"
+            )
 
 
 def suits_symmetric_state(molecule: Molecule) -> bool:

@@ -44,8 +44,8 @@ def molecule_from_mean_field(pyscf: Any, mean_field: Any, space: ActiveSpace) ->
     if is_hartree_fock := has_no_functional(pyscf, mean_field):
         constant += mean_field.get_dispersion() if mean_field.do_disp() else 0.0
     molecule = without_noise(constant, one_body, two_body, space.electrons)
-    basis = orbital_basis(mean_field, space.core, space.active)
-    molecule = replace(molecule, orbital_basis=basis).with_occupation(*space.occupied)
+    molecule = _with_basis(molecule, mean_field, space.core, space.active)
+    molecule = molecule.with_occupation(*space.occupied)
     if is_hartree_fock:
         _check_energy(mean_field, space, molecule)
     return labelled(pyscf, molecule, mean_field, space.active)
@@ -78,10 +78,17 @@ def molecule_from_cas(pyscf: Any, cas: Any) -> Molecule:
     elif hasattr(cas._scf, "with_solvent"):
         log.warning("warning: the mean field has a solvent, but its CAS object is in vacuum.")
     molecule = without_noise(constant, one_body, two_body, electrons)
-    molecule = replace(molecule, orbital_basis=orbital_basis(cas._scf, core, active))
+    molecule = _with_basis(molecule, cas._scf, core, active)
     if len(one_body) == 2:
         return molecule
     return with_target_of_cas(labelled(pyscf, molecule, cas._scf, active), cas)
+
+
+def _with_basis(molecule: Molecule, mean_field: Any, core: Numbers, active: Numbers) -> Molecule:
+    """Record the orbitals. Like the density matrices, they have a spin axis only if it matters."""
+    if molecule.restricted:
+        core, active = core[:1], active[:1]
+    return replace(molecule, orbital_basis=orbital_basis(mean_field, core, active))
 
 
 def _core_and_active(coefficients: Floats, ncore: Any, count: int) -> tuple[Floats, Floats]:

@@ -76,6 +76,9 @@ class MoleculeOptions:
     orbitals: Annotated[
         str | None, _about("Molecule", "Or the active orbitals, from 0.", metavar="I,J,...")
     ] = None
+    frozen: Annotated[
+        str | None, _about("Molecule", "An FCIDUMP's other filled ones.", metavar="I,J,...")
+    ] = None
     avas: Annotated[
         str | None, _about("Molecule", "Or atomic ones, like 'Fe 3d,O 2p'.", metavar="LABELS")
     ] = None
@@ -98,6 +101,7 @@ class MoleculeOptions:
             unit=self.unit,
             active_space=pair(self.active_space, "--active-space"),
             orbitals=integers(self.orbitals, "--orbitals"),
+            frozen=integers(self.frozen, "--frozen"),
             avas=None if self.avas is None else [each.strip() for each in self.avas.split(",")],
             occupied=occupied,
             multiplicity=self.multiplicity,
