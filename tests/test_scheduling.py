@@ -22,10 +22,10 @@ def test_each_test_is_dealt_once(workers, long, short):
     assert sorted(dealt(items, workers)) == sorted(items)
 
 
-def test_each_worker_begins_with_its_longest_test():
+def test_most_workers_begin_with_their_longest_test():
     trials = items_of("faults/test_trials.py", ["guard/a", "soak/a", "guard/b", "soak/b"])
-    names = [item.name for item in dealt(items_of("wire/test_a.py", "wxyz") + trials, 2)]
-    assert names == ["soak/b", "guard/b", "w", "x", "soak/a", "guard/a", "y", "z"]
+    names = [item.name for item in dealt(items_of("wire/test_a.py", "vwxyz") + trials, 3)]
+    assert names == ["soak/a", "guard/a", "v", "soak/b", "guard/b", "w", "x", "y", "z"]
 
 
 def test_the_files_of_the_long_tests_exist(pytestconfig):

@@ -1,8 +1,9 @@
 """A pytest plugin that spreads the tests over workers, the longest first."""
 
 import gc
+import math
 import os
-from itertools import islice
+from itertools import chain, islice, zip_longest
 
 import psutil
 import pytest
@@ -26,6 +27,8 @@ _WORKERS_PER_CORE = 1.25
 """Most tests of clusters wait for much of their time."""
 _BYTES_PER_WORKER = 2 << 30
 """With the cluster of a fault trial."""
+_SHARE_FOR_LONG_TESTS = 0.65
+"""Of the workers. A trial keeps two cores busy, so it runs best beside tests that mostly wait."""
 
 
 def pytest_xdist_auto_num_workers():
@@ -61,20 +64,21 @@ def pytest_collection_modifyitems(config, items):
 
 
 def dealt(items, workers):
-    """Order the tests so that each worker begins with its share of the long ones.
+    """Order the tests so that most workers begin with a share of the long ones.
 
     xdist gives each worker an equal slice, and idle workers steal from the ends of the slices.
     Short tests keep their order, so that neighbours share their fixtures.
     """
-    is_long = {item: _length_class(item) < len(LONGEST_FIRST) for item in items}
-    long_tests = sorted((item for item in items if is_long[item]), key=_length_class)
-    short_tests = (item for item in items if not is_long[item])
+    by_length = sorted(items, key=_length_class)
+    long_tests = [item for item in by_length if _length_class(item) < len(LONGEST_FIRST)]
+    sizes = [(len(items) + worker) // workers for worker in range(workers)]
+    takers = math.ceil(_SHARE_FOR_LONG_TESTS * workers)
+    shares = [long_tests[worker::takers][: sizes[worker]] for worker in range(takers)]
+    taken = set(chain.from_iterable(shares))
+    others = (item for item in items if item not in taken)
     ordered = []
-    for workers_left in range(workers, 0, -1):
-        size = (len(items) - len(ordered)) // workers_left
-        share = long_tests[workers_left - 1 :: workers]
-        ordered += [*share, *islice(short_tests, size - len(share))]
-    assert len(ordered) == len(items)
+    for size, share in zip_longest(sizes, shares, fillvalue=()):
+        ordered += [*share, *islice(others, size - len(share))]
     return ordered
 
 
