@@ -1,0 +1,72 @@
+# Where CI's time goes
+
+CI took 42 minutes with 12 workers. With 28 workers the tests took 20 minutes and 494 core-minutes, so more workers alone could not bring all of CI under 20. Processor time had to fall.
+
+All figures are processor-seconds, children included, on 7 virtual cores of a busy 32-core machine. They vary by a third with the neighbours' load, so compare only within a row.
+
+## The profile
+
+Starting Python was most of it. A trial on one machine (`files/shards/local`) cost 76 s:
+
+| Processes | Count | Seconds |
+| --- | --- | --- |
+| Fork servers | 9 | 24 |
+| Commands | 28 | 29 |
+| Coordinators and agents | 18 | 10 |
+| Ranks and job servers | 40 | 3 |
+
+A trial on a cluster (`script/ranks/etcd/tcp`) is different. Of its 182 s, about 60 were starts. The rest went to ranks (29), etcd (22), coordinators (19), etcd's supervisors (18) and agents (9),
+which commit steps as fast as they can until the last fault has struck. That is the trial's workload, so it stays.
+
+## What each change gains
+
+| Change | Measured on | Before | After |
+| --- | --- | --- | --- |
+| Bytecode is compiled by `./run`, even where Python keeps none | `status` | 0.93 | 0.60 |
+| | a two-qubit `evaluate` | 8.1 | 4.7 |
+| Stored kernels load without importing Numba's array code, which imports SciPy | each process that loads one | 0.25 | 0 |
+| That, and their bitcode is parsed only when a new caller is compiled | loading all 78 entries | 1.16 | 0.35 |
+| No garbage collection during a child's imports | the fork server's | 0.98 | 0.87 |
+| Objects are frozen before Python exits (timed without the one collection that we keep) | the exit of `status` | 0.14 | 0.01 |
+| Only the named command is described to Typer | `status`, under the profiler | 0.11 | not timed |
+| OpenBLAS's idle threads sleep sooner (tests have one thread, so this is for users) | importing NumPy | 0.28 | 0.18 |
+| Bytecode, loading and garbage collection together | a two-qubit `evaluate` | 8.1 | 3.2 |
+| Trials do not run `compile_kernels` in a whole run | each call | 1.7, and a private cluster | 0 |
+| User 1000 gets links to the usual kernels | the first such test | a whole compilation | 11 |
+| AVX2 has one spelling, not four, and is compiled beforehand | the three dearest AVX2 tests | 109, 64, 61 | 33, 13, 3 |
+| One call of pip, not three | each later call | 15 to 19 of wall time | not timed |
+
+## An empty cache
+
+Compiling cost 868 s in a fresh clone that ran 9 trials and 14 other tests on 9 workers. Kernels for the two processors were 714 s of that, and the largest one 25 s.
+They are compiled once, on all cores, while the workers collect. So is the planner, for the first trials' workloads.
+What is left for several processes to compile at once was 47 functions and 72 s. Before, the first two commands of a cold trial spent 25 s on that, in every worker.
+
+A lock for each function would remove the rest. I left it out: a job server that waits for a lock looks stuck to its agent, and a paused process could hold one.
+
+## Workers starved
+
+Linux shares processors between sessions first, and each process of a cluster leads a session. All pytest workers shared one, and with them every node's supervisor that a test started.
+Beside running clusters, a collection in that session got 30 s of processor time in 253 s. That is where many stalls came from that looked like bad luck. Each worker now has its own session.
+
+A worker's collection cost about 30 s. The garbage collector is off meanwhile, and never walks the imported libraries again. That gain was not timed by itself.
+
+## Order
+
+xdist's work stealing gives each worker a slice of the list, so a list that is sorted by length would give all trials to the first worker. `tests/support/scheduling.py` deals the long tests to the heads of the slices.
+Handing tests out one by one would also do, but every worker would then build every module's fixtures.
+
+My first version dealt trials to all workers. But a trial costs more the longer it lasts, since its run, heartbeats and polling go on: the trial above cost 246 s when crowding stretched it from 81 s to 225 s.
+So a third of the workers begin with short tests. Neither that share nor the 1.25 workers for each core has been tuned on 32 cores.
+
+## Luck
+
+Under a load of several times the cores, `tests/cluster` failed 4 of 751 tests, and a later run a fifth. Two were races in the product
+([one](bugs/cluster-down-kills-a-node-that-obeyed.md), [two](bugs/heartbeat-overtakes-a-late-report.md)). Two counted fallbacks on the real clock, and now use a clock that runs only while their event loop is idle.
+In `test_a_slow_machine_is_named_and_a_spare_takes_its_place`, a rank that should have been ten times slower than the other was 1.8 times slower, and was not replaced. That test still judges by speed.
+
+## Wrong guesses, and what was left
+
+- BLAS pools cost the tests nothing, since they had one thread already. Reference runs cannot be shared, since each has the length that its trial happened to reach.
+- Stored-run tests spend little on reading, and most on `resume`, which they test. Only the reading after a resume moved into the test's process.
+- A fork server still needs 0.45 s to import Numba and 0.55 s for 495 modules of qshard. Typer imports Pydantic.
