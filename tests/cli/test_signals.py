@@ -20,7 +20,7 @@ def command(*_, **__):
         time.sleep(3 * app._REPEAT_S)
         print("cleaned up")
 
-app.build_app, app._REPEAT_S = lambda: command, 0.1
+app.build_app, app._REPEAT_S = lambda _: command, 0.1
 app.main()
 """
 
