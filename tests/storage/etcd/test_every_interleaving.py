@@ -84,8 +84,8 @@ def status_of(index, member):
     in_use = [folder_of(index, files, is_sealed=False)] if files.position[1] else []
     return MemberStatus(
         member.running,
-        files.generation,
-        files.position,
+        generation=files.generation,
+        position=files.position,
         has_served=files.imported is not None,
         is_intact=bool(in_use),
         folders=(*in_use, *(folder_of(index, sealed) for sealed in member.sealed)),

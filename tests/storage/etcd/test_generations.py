@@ -4,6 +4,7 @@ import errno
 import json
 import os
 import shutil
+import signal
 from contextlib import closing, contextmanager
 from threading import Event
 
@@ -185,6 +186,29 @@ def test_a_cold_start_on_full_disks_loses_nothing_and_needs_room_on_a_majority(
             assert saved_steps(cluster) == 3
     cluster.await_serving(0, 1, 2)
     assert saved_steps(cluster) == 3
+
+
+@pytest.mark.parametrize("fault", [errno.ENOSPC, errno.EROFS])
+def test_a_member_whose_disk_takes_no_writes_holds_up_no_cold_start(cluster, monkeypatch, fault):
+    def refusing(write):
+        def refuse(disk, *arguments):
+            if disk.folder == cluster.folders[0]:
+                raise OSError(fault, os.strerror(fault))
+            write(disk, *arguments)
+
+        return refuse
+
+    with monkeypatch.context() as patch:
+        patch.setattr(MemberDisk, "adopt", refusing(MemberDisk.adopt))
+        if fault == errno.EROFS:
+            patch.setattr(MemberDisk, "move_to", refusing(MemberDisk.move_to))
+        os.kill(cluster.members[0].pid, signal.SIGKILL)
+        await_news(cluster, "0 (has a full disk|could not start)")
+        commit_steps(cluster, 1)
+        cluster.stop(1, 2)
+        cluster.start(1, 2)
+        assert saved_steps(cluster) == 4
+    cluster.await_serving(0)
 
 
 def test_the_owner_lasts_through_cold_starts_and_changes_with_a_restore(cluster):

@@ -25,6 +25,7 @@ from qshard.wire.cluster_file import ClusterFile
 _POLL_S = 0.1
 _LOOK_S = 0.5
 _RETRY_S = 2.0
+_REREAD_S = 15.0
 _LONGEST_RETRY_S = 300.0
 _LONG_IMPORT_S = 10.0
 """After this, clients are told what they wait for."""
@@ -91,7 +92,6 @@ class FolderKeeper:
             importing.cancel()
 
     async def _import_all(self, proposal: Proposal) -> None:
-        pause_s = _RETRY_S
         while True:
             try:
                 statuses = await self._await_seals(proposal)
@@ -101,8 +101,7 @@ class FolderKeeper:
                 return
             except ShortfallError as error:
                 self.waiting = self._say(advice.describe_shortfall(str(error), self._folder))
-                pause_s = min(2 * pause_s, _LONGEST_RETRY_S)
-                await self._await_change(statuses, pause_s)
+                await self._await_change(statuses)
             except Exception as error:  # Nothing else would take up this duty.
                 self.waiting = self._say(f"could not import the ledger, and tries again: {error}")
                 await asyncio.sleep(_RETRY_S)
@@ -118,10 +117,10 @@ class FolderKeeper:
                 return statuses
             await asyncio.sleep(_POLL_S)
 
-    async def _await_change(self, before: Statuses, timeout_s: float) -> None:
+    async def _await_change(self, before: Statuses) -> None:
         """Wait for an operator's word or other folders, since reading them all again is costly."""
         with suppress(OSError):
-            async with asyncio.timeout(timeout_s):
+            async with asyncio.timeout(_REREAD_S):
                 statuses = before
                 while _sealed_in(statuses) == _sealed_in(before) and not rejoin.has_word(statuses):
                     await asyncio.sleep(_LOOK_S)

@@ -188,7 +188,7 @@ class EtcdMember:
         is_whole = is_whole and self._disk.highest != NOWHERE and self._disk.is_original()
         if self._aborts >= self._most_aborts and await self._quorum(await self._statuses()):
             self._exits, self._most_aborts = _USELESS_AFTER_EXITS, 2 * (self._aborts + 1)
-        elif self._was_interrupted and is_whole:
+        elif self._was_interrupted and is_whole and not await self._is_left_behind():
             self._say(MemberAction.RESTART.value)
             return {}
         self._was_interrupted = False
@@ -196,6 +196,14 @@ class EtcdMember:
             return await self._follow_decisions()
         finally:
             self._waiting = ""
+
+    async def _is_left_behind(self) -> bool:
+        """Whether the others have turned to another generation while this member kept failing."""
+        if not self._failures:
+            return False
+        statuses = await self._statuses()
+        wanted = rejoin.generation_to_run(statuses, self._size, await self._quorum(statuses))
+        return wanted not in (None, statuses[self._index].generation)
 
     async def _follow_decisions(self) -> dict[str, str]:
         self._used_ticket = ""
@@ -441,6 +449,7 @@ class EtcdMember:
         return replace(
             found,
             is_serving=time.monotonic() < (self._served_at or -math.inf) + _NO_QUORUM_S,
+            is_restarting=self._was_interrupted,
             is_intact=found.is_intact and not is_rejected,
             addresses=self._addresses,
             is_trusted=is_trusted,

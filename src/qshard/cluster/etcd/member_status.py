@@ -41,6 +41,8 @@ class MemberStatus(Struct, frozen=True):
     """What a supervisor says of its member."""
 
     running: bool = False
+    is_restarting: bool = False
+    """Its etcd has ended, and its supervisor starts it again without making a decision."""
     generation: Generation = Generation()
     position: Position = NOWHERE
     """Both are those of the files in use."""

@@ -53,8 +53,8 @@ def decide(
     if obstacle := obstacle_to_founding(statuses, size):
         return obstacle
     regrouping = sum(status.running and status.has_served for status in statuses.values())
-    speaker = min(member for member, status in statuses.items() if not status.running)
-    if me != speaker or (is_patient and regrouping >= majority(size)):
+    deciding = (m for m, status in statuses.items() if not (status.running or status.is_restarting))
+    if me != min(deciding) or (is_patient and regrouping >= majority(size)):
         return MemberAction.AWAIT_QUORUM
     return MemberAction.PROPOSE
 

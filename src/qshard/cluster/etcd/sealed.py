@@ -75,6 +75,8 @@ class SealedFolders:
     def __init__(self, member_folder: Path) -> None:
         self._folder = member_folder
         self._described: dict[Path, Folder] = {}
+        self._is_stuck = False
+        """The files in use could not be renamed, as on a disk that has turned read-only."""
         self._lock = threading.RLock()
         """A listing must not miss a folder that is being renamed."""
 
@@ -83,6 +85,8 @@ class SealedFolders:
         with self._lock:
             is_blank = not disk.has_history() if is_running else disk.is_blank()
             in_use = [] if is_blank else [describe(disk, is_at_rest=False)]
+            if in_use and self._is_stuck and not is_running:
+                in_use = [replace(describe(disk), is_sealed=True)]
             return in_use + self.listed()
 
     def listed(self) -> list[Folder]:
@@ -90,14 +94,16 @@ class SealedFolders:
             return list(map(self._describe, sorted(self._folder.glob(f"{SEALED}*"))))
 
     def seal(self, disk: MemberDisk) -> None:
-        """Seal the files in use. Blank ones are removed."""
+        """Seal the files in use. Blank ones are removed, and stuck ones are read in place."""
         with self._lock:
             if disk.is_blank():
                 disk.set_aside()
                 return
+            self._is_stuck = True
             for reserve in disk.data.glob("member/wal/*.tmp"):
                 reserve.unlink()
             disk.move_to(self._folder / (SEALED + secrets.token_hex(4)))
+            self._is_stuck = False
         fault_point("generation.sealed")
 
     def make_room(self, disk: MemberDisk, record: GenerationRecord, is_spare: bool) -> Path | None:
