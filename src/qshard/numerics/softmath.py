@@ -53,7 +53,7 @@ def _horner(coefficients: tuple[float, ...], x: float) -> float:
 
 
 @inlined
-def _two_sum(a: float, b: float) -> tuple[float, float]:
+def two_sum(a: float, b: float) -> tuple[float, float]:
     """The rounded sum and its exact error."""
     total = a + b
     part = total - a
@@ -61,7 +61,7 @@ def _two_sum(a: float, b: float) -> tuple[float, float]:
 
 
 @inlined
-def _two_product(a: float, b: float) -> tuple[float, float]:
+def two_product(a: float, b: float) -> tuple[float, float]:
     """The rounded product and its exact error."""
     a_high, b_high = a * 134217729.0, b * 134217729.0
     a_high, b_high = a_high - (a_high - a), b_high - (b_high - b)
@@ -85,10 +85,10 @@ def _reduce(x: float) -> tuple[int, float, float]:
             # Digits are signed, so that a fraction just below one cancels exactly.
             digit = (carry + (1 << _DIGIT_BITS - 1) & _DIGIT_MASK) - (1 << _DIGIT_BITS - 1)
             carry = carry - digit >> _DIGIT_BITS
-            high, error = _two_sum(float(digit), high)
+            high, error = two_sum(float(digit), high)
             high, low = high / (1 << _DIGIT_BITS), (low + error) / (1 << _DIGIT_BITS)
-    product, error = _two_product(high, _HALF_PI)
-    high, low = _two_sum(product, error + (high * _HALF_PI_LOW + low * _HALF_PI))
+    product, error = two_product(high, _HALF_PI)
+    high, low = two_sum(product, error + (high * _HALF_PI_LOW + low * _HALF_PI))
     return int(carry & 3), high, low
 
 
@@ -99,7 +99,7 @@ def _sin_and_cos(x: float) -> tuple[float, float]:
     quadrant, high, low = (0, abs(x), 0.0) if abs(x) <= _HALF_PI / 2 else _reduce(abs(x))
     square = high * high
     sine = high + (high * square * _horner(_SIN, square) + low * (1 - square / 2))
-    cosine, error = _two_sum(1.0, -square / 2)
+    cosine, error = two_sum(1.0, -square / 2)
     cosine += error + (square * square * _horner(_COS, square) - high * low)
     if quadrant & 1:
         sine, cosine = cosine, -sine
@@ -143,8 +143,8 @@ def _exp(high: float, low: float) -> float:
     if not abs(high) < 800:
         return 0.0 if high < 0 else high + math.inf
     doublings = math.floor(high / _LN2 + 0.5)
-    high, low = _two_sum(high - doublings * _LN2, low - doublings * _LN2_LOW)
-    value, error = _two_sum(1.0, high)
+    high, low = two_sum(high - doublings * _LN2, low - doublings * _LN2_LOW)
+    value, error = two_sum(1.0, high)
     value += error + (high * high * _horner(_EXP, high) + low * value)
     return math.ldexp(value, doublings)
 
@@ -157,14 +157,14 @@ def _log(x: float) -> tuple[float, float]:
     mantissa, exponent = math.frexp(x)
     if mantissa < 0.7071067811865476:
         mantissa, exponent = 2 * mantissa, exponent - 1
-    divisor, divisor_low = _two_sum(mantissa, 1.0)
+    divisor, divisor_low = two_sum(mantissa, 1.0)
     ratio = (mantissa - 1) / divisor
-    product, error = _two_product(ratio, divisor)
+    product, error = two_product(ratio, divisor)
     ratio_low = (mantissa - 1 - product - error - ratio * divisor_low) / divisor
     square = ratio * ratio
-    high, low = _two_sum(exponent * _LN2, 2 * ratio)
+    high, low = two_sum(exponent * _LN2, 2 * ratio)
     low += exponent * _LN2_LOW + 2 * ratio_low * (1 + square)
-    return _two_sum(high, low + ratio * square * _horner(_ATANH, square))
+    return two_sum(high, low + ratio * square * _horner(_ATANH, square))
 
 
 @entry("f8(f8)")
@@ -188,7 +188,7 @@ def pow(base: float, exponent: float) -> float:
     if base < 0 and exponent % 1 != 0:
         return math.nan
     high, low = _log(abs(base))
-    product, error = _two_product(high, exponent)
+    product, error = two_product(high, exponent)
     magnitude = _exp(product, error + low * exponent) if product != 0 else 1.0
     return -magnitude if base < 0 and exponent % 2 == 1 else magnitude
 

@@ -20,14 +20,25 @@ SHARE = 0.02
 STEEP = 4 / SHARE * parameter(0)
 """An angle that leaves its circuit that share."""
 TINY, X = 9e-16, np.array([[0, 1], [1, 0]])
-CZ = Gate("cz", (0, 1))
+CZ, CX, H = Gate("cz", (0, 1)), Gate("cx", (1, 0)), Gate("h", (0,))
 
 
 def turn(name, angle):
     return Gate(name, (0,) if len(name) < 3 else (0, 1), (angle,))
 
 
+def three_turns(error):
+    """Their product turns about X by `error`, which no angle shows, and no sum about one axis."""
+    return [turn("rx", 0.25), H, turn("rz", 0.125), H, turn("rx", error - 0.375)]
+
+
+FREE = turn("rz", parameter(0))
 NEARLY_CONSERVING = {
+    "three axes": three_turns(8e-16),
+    "three axes in a block": [CZ, *three_turns(2 * TINY), CZ, FREE],
+    "three wide turns": [turn("rxx", 0.25), CX, Gate("rx", (1,), (0.125,)), CX]
+    + [turn("rxx", TINY - 0.375), FREE],
+    "phase": [Gate("p", (1,), (2 * TINY,)), turn("rx", 1e-16)],
     "rx": [turn("rx", TINY)],
     "ry": [turn("ry", -TINY)],
     "rxx": [turn("rxx", TINY), turn("rz", parameter(0))],
@@ -47,8 +58,9 @@ def with_repeats(unit, count):
 @pytest.mark.parametrize("name", NEARLY_CONSERVING)
 def test_many_tiny_errors_stay_within_the_budget(name):
     circuit = with_repeats(NEARLY_CONSERVING[name], 2000)
-    state = run_lowered(lower(circuit), [0.0])
-    assert np.linalg.norm(state - reference.state(circuit, [0.0])) <= SHARE * MOST_ROUNDING
+    states = run_lowered(lower(circuit), [0.0]), reference.state(circuit, [0.0])
+    found, expected = (state / np.linalg.norm(state) for state in states)  # Each H lengthens it.
+    assert np.linalg.norm(found - expected) <= SHARE * MOST_ROUNDING
 
 
 @pytest.mark.parametrize("name", NEARLY_CONSERVING)

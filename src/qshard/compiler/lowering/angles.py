@@ -122,6 +122,8 @@ class AngleTable:
 
     def __init__(self, rules: Rules = USUAL_RULES) -> None:
         self.rules = rules
+        self.noise = 0.0
+        """The total of the errors that rebuilding has made beyond those that are `removed`."""
         self._drift: dict[tuple[Angle, float], float] = {}
         self._bases: list[Angle] = [1.0]
         self._numbers: dict[object, int] = {}

@@ -7,13 +7,14 @@ angle is the same however the gates were spelled, so all that a transpiler inser
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from functools import cache
 from typing import TypeAlias
 
 import numpy as np
 
 from qshard.compiler.lowering.angles import CONSTANT, QUARTER, AngleTable
+from qshard.compiler.lowering.blocks.basis_errors import BasisErrors, Rewriting
 from qshard.compiler.lowering.blocks.cartan import Cartan, cartan
 from qshard.compiler.lowering.blocks.factors import (
     factors_of,
@@ -24,8 +25,8 @@ from qshard.compiler.lowering.blocks.factors import (
 from qshard.compiler.lowering.blocks.rounding import (
     NEGLIGIBLE,
     STEP,
+    charge,
     noise,
-    remove,
     snapped,
     tidied,
 )
@@ -40,6 +41,7 @@ from qshard.compiler.lowering.quaternions import (
 from qshard.model.circuit import Gate
 from qshard.model.expression import Angle
 from qshard.numerics import softmath
+from qshard.numerics.gf2 import restrict
 from qshard.state.layout import members_of
 
 StringRotation: TypeAlias = tuple[int, int, int, float]
@@ -50,6 +52,7 @@ CLIFFORD = -1
 _X, _Y, _Z = range(3)
 _AXES = {(1, 0): _X, (1, 1): _Y, (0, 1): _Z}
 _NOISE = noise(64)
+_IGNORED_PHASE = 2e-13
 _FIRM = 0.3
 """A rotation by less does not fix its axis well enough to correct a basis."""
 
@@ -57,7 +60,8 @@ _FIRM = 0.3
 class AxisFollower:
     """Reads primitive gates from the last to the first. Wires are named as in `SplitCircuit`."""
 
-    def __init__(self, qubits: int, angles: AngleTable) -> None:
+    def __init__(self, qubits: int, angles: AngleTable, measures: bool) -> None:
+        """If it `measures`, all that it drops and does not charge goes to the table's noise."""
         self.wires = list(range(qubits))
         self.phases = [0.0] * qubits
         """What each qubit's 1 at the start gains beside its 0, which the turns leave out."""
@@ -72,6 +76,8 @@ class AxisFollower:
         self._turns: list[StringRotation] = []
         self._single, self._cartan = cache(_single), cache(self._decomposed)
         self._matrices = cache(pair_matrices)
+        self._errors = BasisErrors(qubits) if measures else None
+        self._tiny_phase = 0.0
 
     def turns(self, gates: list[Gate]) -> Iterator[StringRotation]:
         """Undoing them on |0...0>, last first, makes the circuit's state, but for its phase.
@@ -83,20 +89,52 @@ class AxisFollower:
                 for x, z, angle in reversed(factors_of(group[0])):
                     self._rotate(x, z, -angle)
             elif mask & (mask - 1):
-                decompose = self._cartan if _is_hashable(group) else self._decomposed
-                low, high = qubits = members_of(mask)
-                self._interact(decompose(tuple(group), qubits), high, low)
+                self._add_pair(group, members_of(mask))
             else:
                 qubit = mask.bit_length() - 1
                 for gate in group:
                     undone, phase = self._single(gate) if gate.matrix is None else _single(gate)
                     self._bases[qubit] = tidied(times(undone, self._bases[qubit]))
                     self._add_phase(phase)
+                if self._errors:
+                    self._errors.unmeasured[qubit] += group
             yield from self._turns
             self._turns.clear()
         for qubit in range(len(self.wires)):
             self._return_to_zero(qubit)
+        if abs(self._tiny_phase) > self._angles.rules.share * _IGNORED_PHASE:
+            self._angles.add_phase(self._tiny_phase)
+        else:
+            self._angles.noise += abs(self._tiny_phase)
         yield from self._turns
+
+    def _add_pair(self, gates: list[Gate], qubits: tuple[int, ...]) -> None:
+        decompose = self._cartan if _is_hashable(gates) else self._decomposed
+        block, removed = decompose(tuple(gates), qubits), self._angles.removed
+        wires = [1 << self.wires[qubit] for qubit in qubits]
+        low, high = qubits
+        self._interact(block, high, low)
+        self._add_phase(-block.phase)
+        if self._errors:
+            bases, phase = (self._bases[low], self._bases[high]), (0, 0, -2 * block.phase)
+            found = Rewriting(_on_wires(self._turns, wires), block.swaps, bases, phase)
+            self._count(self._errors.measure(qubits, gates, found), removed)
+
+    def _face(self, qubit: int, axis: int, offset: float | None) -> None:
+        """Turn the basis by `offset` about this axis, and align it with the axis."""
+        removed, first = self._angles.removed, len(self._turns)
+        if offset is not None:
+            self._bases[qubit] = times(about(axis, offset), self._bases[qubit])
+        self._align(qubit, axis)
+        if self._errors:
+            rotations = _on_wires(self._turns[first:], [1 << self.wires[qubit]])
+            undone = int(axis != _Z), int(axis != _X), -(offset or 0.0)
+            found = Rewriting(rotations, False, (self._bases[qubit],), undone)
+            self._count(self._errors.measure((qubit,), (), found), removed)
+
+    def _count(self, error: float, removed_before: float) -> None:
+        """Count as noise what the budget was not charged of a step's error."""
+        self._angles.noise += max(error - (self._angles.removed - removed_before), 0.0)
 
     def _decomposed(self, gates: tuple[Gate, ...], qubits: tuple[int, ...]) -> Cartan:
         matrices = self._matrices if _is_hashable(gates) else pair_matrices
@@ -104,12 +142,14 @@ class AxisFollower:
         return cartan(np.ascontiguousarray(factors.conj().transpose(0, 2, 1)))
 
     def _add_phase(self, phase: float) -> None:
-        """Multiples of pi/4 are counted, so that their rounding does not add up."""
+        """Add a global phase. Multiples of pi/4 are counted, so that they stay exact."""
         eighths = round(2 * phase / QUARTER)
         rest = phase - eighths * QUARTER / 2
         self._angles.add_eighths(eighths)
         if abs(rest) > 1e-15:
             self._angles.add_phase(rest)
+        else:
+            self._tiny_phase += rest
 
     def _rotate(self, x: int, z: int, angle: Angle) -> None:
         if not x | z:
@@ -118,16 +158,14 @@ class AxisFollower:
             return
         offset, atoms = self._angles.form(angle)
         axes = {qubit: _AXES[(x >> qubit) & 1, (z >> qubit) & 1] for qubit in members_of(x | z)}
-        if len(axes) == 1:
-            ((qubit, axis),) = axes.items()
-            self._bases[qubit], offset = times(about(axis, offset), self._bases[qubit]), 0.0
         for qubit, axis in axes.items():
-            self._align(qubit, axis)
+            self._face(qubit, axis, offset if len(axes) == 1 else None)
         for atom, coefficient in atoms.items():
             number, product = plain_product(atom)
             scale, base = self._angles.whole(product)
             self._emit(axes, coefficient * number * scale, base)
-        self._emit(axes, offset)
+        if len(axes) > 1:
+            self._emit(axes, offset)
 
     def _interact(self, block: Cartan, *qubits: int) -> None:
         """Where angles are equal, the axes may turn together. They then follow the first basis."""
@@ -137,7 +175,7 @@ class AxisFollower:
         x, y, z = map(abs, block.angles)
         largest, joint = max(x, y, z), UNITS[0]
         if largest - min(x, y, z) <= NEGLIGIBLE:
-            remove(largest - min(x, y, z), self._angles)
+            charge(largest - min(x, y, z), self._angles)
             joint = self._turn_together(bases[first], qubits)
         if largest > NEGLIGIBLE:
             for qubit in qubits:
@@ -147,7 +185,7 @@ class AxisFollower:
             along = axis_before(inverse(bases[first]), axis)
             angle = math.remainder(softmath.atan2(along[_Y], along[_X]), QUARTER)
             if abs(angle * (x - y)) <= NEGLIGIBLE:
-                remove(abs(angle * (x - y)), self._angles)
+                charge(abs(angle * (x - y)), self._angles)
                 joint = times(joint, self._turn_together(about(_Z, angle), qubits))
             for qubit in qubits:
                 self._align(qubit, _X, max(x, y))
@@ -159,7 +197,6 @@ class AxisFollower:
             wires[first], wires[second] = wires[second], wires[first]
         for qubit, after in zip(qubits, block.after, strict=True):
             bases[qubit] = tidied(times(after, times(joint, bases[qubit])))
-        self._add_phase(-block.phase)
 
     def _turn_together(self, joint: Quaternion, qubits: tuple[int, ...]) -> Quaternion:
         for qubit in qubits:
@@ -186,7 +223,7 @@ class AxisFollower:
             self._doubts[wire] -= 1
         self._last_axes[wire] = near
         one, two = direction[near - 2], direction[near - 1]
-        remove(size * math.sqrt(one * one + two * two) / 2, self._angles)
+        charge(size * math.sqrt(one * one + two * two) / 2, self._angles)
         if size == 1 and (one or two):
             tilt = [0.0, 0.0, 0.0]
             tilt[near - 2], tilt[near - 1] = -two / direction[near] / 2, one / direction[near] / 2
@@ -239,6 +276,16 @@ class AxisFollower:
         w, _, _, z = self._bases[qubit]
         self._add_phase(phase := softmath.atan2(z, w))
         self.phases[qubit] = -2 * phase
+
+
+def _on_wires(
+    turns: list[StringRotation], wires: Sequence[int]
+) -> tuple[tuple[int, int, float], ...]:
+    """Give constant turns as (x, z, angle), with a bit for each of these masks of wires."""
+    return tuple(
+        (restrict(x, wires), restrict(z, wires), scale * QUARTER if base == CLIFFORD else scale)
+        for x, z, base, scale in turns
+    )
 
 
 def _nearest(direction: tuple[float, float, float]) -> int:

@@ -1,5 +1,6 @@
 """Small sums of Pauli strings. A sum is an array of rows (x, z), and one of their coefficients."""
 
+import math
 from typing import TypeAlias
 
 import numpy as np
@@ -89,9 +90,15 @@ def conjugated(terms: StringSum, axes: Ints, angles: Floats, zero: float = _ZERO
     return _rotated(*terms, axes, angles, True, zero)
 
 
-def product_of_rotations(axes: Ints, angles: Floats) -> StringSum:
-    """The first acts first."""
-    return _rotated(*terms_of((0, 0, 1)), axes, angles, False, _ZERO)
+def product_of_rotations(axes: Ints, angles: Floats, zero: float = _ZERO) -> StringSum:
+    """Multiply rotations, of which the first acts first."""
+    return _rotated(*terms_of((0, 0, 1)), axes, angles, False, zero)
+
+
+def pruning_error(pruned: StringSum, finer: StringSum) -> float:
+    """Return the length of the difference between the coefficients of two sums."""
+    values = total(finer, (pruned[0], -pruned[1]))[1]
+    return math.sqrt(math.fsum(np.square(values.real) + np.square(values.imag)))
 
 
 def total(one: StringSum, other: StringSum) -> StringSum:

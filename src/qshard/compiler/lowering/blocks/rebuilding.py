@@ -5,6 +5,8 @@ others, which in the end only pick the initial state.
 """
 
 import math
+from collections.abc import Callable
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -12,7 +14,6 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.compiler.lowering.angles import CONSTANT, MOST_ROUNDING, QUARTER, AngleTable
 from qshard.compiler.lowering.blocks import pauli_sums
-from qshard.compiler.lowering.blocks.angle_errors import angle_errors_fit
 from qshard.compiler.lowering.blocks.axes import AxisFollower
 from qshard.compiler.lowering.blocks.excitations import excitations, parts_of
 from qshard.compiler.lowering.blocks.frame import BASE, CliffordFrame, X, Z
@@ -20,7 +21,10 @@ from qshard.compiler.lowering.blocks.output import RotationList
 from qshard.compiler.lowering.blocks.pauli_sums import StringSum
 from qshard.compiler.lowering.blocks.rounding import (
     NEGLIGIBLE,
+    STEP,
     NotConservingError,
+    charge,
+    most_hidden,
     noise,
     remove,
     remove_relative,
@@ -31,6 +35,9 @@ from qshard.compiler.lowering.symbolic import SymbolicOperation, SymbolicRotatio
 from qshard.model.circuit import Gate
 from qshard.numerics.bit_tables import parities
 from qshard.numerics.gf2 import Basis, dot
+
+_FINER_ZERO = 1e-18
+_MOST_PRUNED = noise(pauli_sums.MOST_TERMS)
 
 
 class Rebuilt(NamedTuple):
@@ -55,20 +62,23 @@ def rebuild(
     Return None if they seem not to conserve, or only beyond the budget for rounding.
     Unless they act `on_zeros`, the opening also keeps what is a mere phase on a basis state.
     """
+    allowance, hidden = angles.rules.share * MOST_ROUNDING, most_hidden(gates)
+    measures = hidden > allowance / 3  # What can be removed leaves more than that third.
     try:
-        rebuilt = _Rebuilder(qubits, gates, angles).result(on_zeros)
+        rebuilt = _Rebuilder(qubits, gates, angles, measures).result(on_zeros)
     except NotConservingError:
         return None
-    allowance = angles.rules.share * MOST_ROUNDING - angles.removed
-    return rebuilt if angle_errors_fit(gates, allowance) else None
+    if measures:
+        hidden = min(hidden, angles.noise)
+    return rebuilt if angles.removed + hidden <= allowance else None
 
 
 class _Rebuilder:
     """Lists the rotations of the inverse. Diagonal ones are delayed, since most of them cancel."""
 
-    def __init__(self, qubits: int, gates: list[Gate], angles: AngleTable) -> None:
-        self._qubits, self._angles = qubits, angles
-        self._follower = AxisFollower(qubits, angles)
+    def __init__(self, qubits: int, gates: list[Gate], angles: AngleTable, measures: bool) -> None:
+        self._qubits, self._angles, self._measures = qubits, angles, measures
+        self._follower = AxisFollower(qubits, angles, measures)
         self._frame = CliffordFrame(qubits, self._follower.turns(gates))
         self._output = RotationList(angles)
         self._put_off = self._tries = 0
@@ -158,12 +168,17 @@ class _Rebuilder:
         if not len(angles) and not block.corrections:
             return
         corrections = np.array(block.corrections, np.int64).reshape(-1, 3)
-        product = pauli_sums.product_of_rotations(
+        factors = (
             np.concatenate([axes, corrections[:, :2]]),
             np.concatenate([angles, QUARTER * corrections[:, 2]]),
         )
+        product = pauli_sums.product_of_rotations(*factors)
         found = decomposed(_finished(product))
-        remove(found.error, self._angles, len(angles) + 1)
+        if _are_exact(angles):
+            charge(found.error, self._angles, len(angles) + 1)
+        else:
+            remove(found.error, self._angles, len(angles) + 1)
+            self._count_pruning(product, partial(pauli_sums.product_of_rotations, *factors))
         for x, z, quarters in block.corrections:
             self._frame.absorb(x, z, -quarters)
         for pair in found.swaps:
@@ -191,9 +206,13 @@ class _Rebuilder:
             own = pauli_sums.terms_of((x, z, scale / units[base]))
             if earlier:
                 undone = axes[:earlier][::-1].copy(), -angles[:earlier][::-1]
-                strings, values = _finished(pauli_sums.conjugated(own, *undone))
+                conjugate = partial(pauli_sums.conjugated, own, *undone)
+                strings, values = _finished(conjugate())
                 is_term = np.abs(values.real) > noise(earlier)
                 own = strings[is_term], values[is_term]
+                if not _are_exact(angles[:earlier]):
+                    # At any angle, a rotation moves by no more than the tilt of its axis.
+                    self._count_pruning(own, conjugate, units[base] / abs(scale))
             bases = [each for each, _ in generators]
             place = len(bases) - 1 - bases[::-1].index(base) if base in bases else len(bases)
             passed = [pauli_sums.commutator_size(own, each) for _, each in generators[place:]]
@@ -203,6 +222,16 @@ class _Rebuilder:
             else:
                 generators.append((base, own))
         return generators
+
+    def _count_pruning(
+        self, pruned: StringSum, compute: Callable[[float], StringSum], weight: float = 1.0
+    ) -> None:
+        """Count the terms that a sum has lost, by computing it again with a far smaller zero."""
+        if self._measures:
+            finer = compute(_FINER_ZERO)
+            is_finished = len(finer[1]) <= pauli_sums.MOST_TERMS
+            error = pauli_sums.pruning_error(pruned, finer) if is_finished else _MOST_PRUNED
+            self._angles.noise += weight * error
 
     def _add_generated(self, generator: StringSum, base: int, unit: float, steps: int) -> None:
         """The parts that flip different qubits must commute."""
@@ -224,6 +253,11 @@ class _Rebuilder:
             for each in found:
                 self._output.add_excitation(each._replace(size=unit * each.size), base)
         remove_relative(error / 2, self._angles, steps, unit, base)
+
+
+def _are_exact(angles: Floats) -> bool:
+    """Tell whether all are multiples of `STEP`, whose products have only the arithmetic's noise."""
+    return all(angle == round(angle / STEP) * STEP for angle in angles.tolist())
 
 
 def _finished(terms: StringSum) -> StringSum:

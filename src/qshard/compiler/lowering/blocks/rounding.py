@@ -1,17 +1,23 @@
 """What may be taken for zero while blocks are rebuilt."""
 
 import math
+from collections import Counter
 from functools import cache
 
 from qshard.compiler.lowering.angles import QUARTER, AngleTable
 from qshard.compiler.lowering.quaternions import Quaternion, normalised
+from qshard.model.circuit import Gate
+from qshard.model.expression import linear_form
 from qshard.numerics import softmath
 
 NEGLIGIBLE = 4e-12
 """Smaller angles and coefficients are not followed. They are removed, at the budget's expense."""
 STEP = QUARTER / 16
 """Decompositions of Toffoli gates and the like turn by multiples of this."""
+EXACT_STEPS = 128
+"""Up to 4 pi, the double nearest to a multiple of `STEP` stands for that multiple."""
 _NOISE = 5e-16
+_NORM_PER_ENTRY = 4
 _LARGEST_RELATIVE = 1e-13
 _GRID = 1e6
 
@@ -25,8 +31,35 @@ def noise(steps: int) -> float:
     return _NOISE * math.sqrt(steps)
 
 
+def most_hidden(gates: list[Gate]) -> float:
+    """Bound the change of the state by those errors of primitive gates that can pass for noise.
+
+    An angle next to a multiple of `STEP` shows its error. Each other angle, and each matrix, may
+    hide the noise of its block, which is most if all blocks are equally long.
+    """
+    shown, doubtful = list[float](), 0
+    distinct = {id(gate): gate for gate in gates}  # Equal gates are one object.
+    for key, count in Counter(map(id, gates)).items():
+        gate = distinct[key]
+        angle = linear_form(gate.angles[0])[0] if gate.angles else 0.0
+        steps = round(angle / STEP) if abs(angle) <= EXACT_STEPS * STEP else 0
+        error = abs(angle - steps * STEP) / (1 if gate.name == "gphase" else 2)
+        if gate.matrix is None and error <= _NORM_PER_ENTRY * _NOISE:
+            shown.append(count * error)
+        else:
+            doubtful += count
+    return math.fsum(shown) + _NORM_PER_ENTRY * noise(doubtful * len(gates))
+
+
 def remove(error: float, angles: AngleTable, steps: int = 1) -> None:
-    """Charge the rounding budget for a change of this norm in a product of `steps` gates."""
+    """Count a change of this norm in a product of `steps` gates, as noise or else as removed."""
+    charge(error, angles, steps)
+    if error <= noise(steps):
+        angles.noise += error
+
+
+def charge(error: float, angles: AngleTable, steps: int = 1) -> None:
+    """Charge the rounding budget for a change above the noise. The caller measures smaller ones."""
     if not error <= noise(steps) and not angles.may_round(error):
         raise NotConservingError
 
