@@ -3,8 +3,12 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from qiskit import QuantumCircuit, qasm3, transpile
+from qiskit.circuit import Parameter
+from qiskit.circuit.library import XXPlusYYGate
 
 import qshard
+from qshard.adapters.qiskit import to_circuit
 from qshard.formats import parse_qasm, write_qasm
 from qshard.model.superposition import superposition_gates
 
@@ -145,3 +149,45 @@ def test_a_frozen_givens_rotation_is_named_and_stays_without_the_x_gates():
         qshard.start_from({"20": 0.8, "02": 0.6}, parse_qasm(HEADER + "x q[0:1];" + gates))
     circuit = parse_qasm(HEADER + gates)
     assert qshard.start_from({"20": 0.8, "02": 0.6}, circuit).gates[-5:] == circuit.gates
+
+
+def foreign_start(kind):
+    circuit = QuantumCircuit(6)
+    if kind == "exported":
+        return circuit.compose(qasm3.loads(write_qasm(qshard.start_from(ONE_MOVE, REFERENCE))))
+    if kind == "amplitudes":
+        circuit.prepare_state(0.8 * np.eye(16)[3] + 0.6 * np.eye(16)[12], range(4))
+        return circuit
+    circuit.x([0, 1])
+    if kind == "ry and cx":
+        circuit.ry(0.5, 2)
+        circuit.cx(2, [3, 0, 1])
+    elif kind == "singlet":
+        circuit.h(3)
+        circuit.cx(3, 1)
+    else:
+        circuit.append(XXPlusYYGate(0.5, np.pi / 2), [1, 3])
+    return circuit
+
+
+@pytest.mark.parametrize("level", [None, 0, 1, 2])
+@pytest.mark.parametrize("is_trained", [False, True])
+@pytest.mark.parametrize("kind", ["exported", "amplitudes", "ry and cx", "singlet", "xx+yy"])
+def test_a_start_in_any_gates_is_not_given_another(kind, is_trained, level):
+    circuit = foreign_start(kind)
+    if level is not None:
+        gates = ["cx", "rz", "sx", "x"]
+        circuit = transpile(circuit, basis_gates=gates, optimization_level=level, seed_transpiler=1)
+    if is_trained:
+        circuit.rxx(Parameter("t"), 0, 5)
+    with pytest.raises(qshard.InputError, match="determinants"):
+        qshard.start_from({"200": 0.6, "002": -0.8}, to_circuit(circuit))
+
+
+@pytest.mark.parametrize("kind", ["ry and cx", "singlet"])
+def test_a_start_that_needs_its_reference_is_refused_before_bound_excitations(kind):
+    circuit = foreign_start(kind)
+    for qubit in [*range(5)] * 2:
+        circuit.append(XXPlusYYGate(0.4), [qubit, qubit + 1])
+    with pytest.raises(qshard.InputError, match="other determinants"):
+        qshard.start_from(START, to_circuit(circuit))

@@ -7,7 +7,7 @@ import numpy as np
 
 from qshard.api.inputs import CircuitLike, load_circuit
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
-from qshard.chemistry.determinants import Determinants, reference_flips
+from qshard.chemistry.determinants import Determinants, reference_flips, without_reference
 from qshard.errors import InputError
 from qshard.formats import parse_qasm, write_qasm
 from qshard.formats.determinants import DeterminantsLike, load_determinants
@@ -15,6 +15,11 @@ from qshard.model.circuit import Circuit, Gate
 from qshard.model.gates import GATES
 from qshard.model.pauli import PauliSum
 
+_OTHER_START = (
+    "the circuit begins with a rotation by a fixed angle, which may be a start of other "
+    "determinants. If so, give the circuit without that start. To keep the rotation, leave out the "
+    "X gates, or make its angle an input"
+)
 _ROUNDED_ANGLE = 1e-4
 _GATES_OF_STARTS = "gphase", "p", "cp", "x", "cx", "ry", "cry"
 """As they are made, or read back from OpenQASM."""
@@ -56,11 +61,8 @@ def start_for(
         if _has_this_start(loaded, start):
             return loaded
         if _has_move_of_a_start(loaded.gates):
-            raise InputError(
-                "the circuit's X gates are followed by a Givens rotation by a fixed angle, which "
-                "may be a start of other determinants. If so, give the circuit without that start. "
-                "To keep the rotation, leave out the X gates, or make its angle an input"
-            )
+            raise InputError(_OTHER_START)
+    _refuse_a_prepared_start(loaded)
     if isinstance(hamiltonian, Molecule) and not is_trial:
         from qshard.api.circuit_fit import check_order_without_start  # It needs Numba.
 
@@ -141,6 +143,13 @@ def _refuse_a_hidden_reference(circuit: Circuit, electrons: int) -> None:
             "start, so the determinants cannot take their place. Begin it with one X gate for "
             "each electron, or leave its reference out"
         )
+
+
+def _refuse_a_prepared_start(circuit: Circuit) -> None:
+    from qshard.compiler.prepared_start import prepares_determinants  # It needs Numba.
+
+    if prepares_determinants(circuit, without_reference(circuit)):
+        raise InputError(_OTHER_START)
 
 
 def start_of_system(

@@ -37,7 +37,7 @@ class Reopened(NamedTuple):
 
 def replacements(circuit: Circuit) -> Iterator[Reopened]:
     """With the opening's end told by the later Clifford gates, and then by its state alone."""
-    constant = _constant_gates(circuit)
+    constant = constant_gates(circuit)
     if all(len(qubits_of(circuit.gates[place])) < 2 for place in constant):
         return
     gates, is_constant = list[Gate](), list[bool]()
@@ -54,7 +54,7 @@ def replacements(circuit: Circuit) -> Iterator[Reopened]:
             return
 
 
-def _constant_gates(circuit: Circuit) -> set[int]:
+def constant_gates(circuit: Circuit) -> set[int]:
     """The positions of the gates that follow no parameter on any of their qubits."""
     constant, blocked, every = set(), 0, (1 << circuit.qubits) - 1
     for place, gate in enumerate(circuit.gates):
