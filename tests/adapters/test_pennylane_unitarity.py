@@ -81,6 +81,21 @@ def test_every_kind_of_compiled_gate_must_be_unitary_and_stay_so(jax, gate):
         float(jax.grad(compiled)(0.0))
 
 
+@pytest.mark.parametrize("interface", ["autograd", "jax", "torch"])
+@pytest.mark.parametrize(
+    "gate",
+    [
+        lambda z: qml.evolve(qml.X(0) + qml.Z(0), z),
+        lambda z: qml.evolve(qml.s_prod(z, qml.X(0)), 0.7),
+        lambda z: qml.TrotterProduct(qml.X(0) + qml.Z(0), z),
+    ],
+)
+def test_an_evolution_whose_exponent_turns_complex_is_refused(interface, gate):
+    ours, _ = with_gate(lambda x: gate(0.3 + 1j * x))
+    with refused():
+        derivative(ours, 0.0, interface)
+
+
 def test_an_input_that_is_not_differentiated_may_be_a_matrix(jax):
     ours, theirs = with_gate(lambda x, fixed: qml.QubitUnitary(fixed @ linearised(x), 0))
     compiled = jax.jit(ours)

@@ -307,7 +307,7 @@ def _pauli_exponential(op: Any) -> list[Any]:
         for letters in ("XY", "YZ")
     )
     parts = []
-    if type(op) is qml.ops.Exp and is_trained(op):
+    if is_trained(op) and _has_complex_exponent(op, [weight for _, weight in terms]):
         exponents = sum(time * weight * (1 + np.sin(k) ** 2) for k, (_, weight) in enumerate(terms))
         time = if_stays_unitary(time, exponents, qml.math.imag(exponents), op.name)
     for block in commuting_blocks(x, z) if terms else ():
@@ -321,6 +321,17 @@ def _pauli_exponential(op: Any) -> list[Any]:
         else:
             parts += _block_exponential(own, time, op)
     return parts
+
+
+def _has_complex_exponent(op: Any, weights: list[Any]) -> bool:
+    """Tell whether an exponential has numbers that could take it out of the unitaries."""
+    if type(op) is not qml.ops.Evolution:
+        return True
+    return any(
+        is_differentiated(number) or as_array(number).imag.any()
+        for number in (op.data[0], *weights)
+        if "complex" in qml.math.get_dtype_name(number)
+    )
 
 
 def _block_exponential(terms: dict[Any, Any], time: Any, op: Any) -> list[Any]:
