@@ -13,8 +13,8 @@ import numpy as np
 from qshard.arrays import Floats
 from qshard.errors import InputError
 from qshard.formats.parameter_comments import (
-    has_other_unit,
     refuse_other_units,
+    refuse_units_in_record,
     with_names_uncommented,
 )
 from qshard.formats.parameter_names import ParameterNames, elements, without_repeats
@@ -116,12 +116,7 @@ def _of_object(content: dict[str, Any], names: ParameterNames) -> Any:
     """Names and values, or a record such as `qshard status --json` prints, perhaps with names."""
     if not _is_a_record(list(content), names):
         return content
-    for key in content.keys() & {"unit", "units"}:
-        if has_other_unit(str(content[key])):
-            raise InputError(
-                f"{key!r} is {content[key]}, but values are never converted, and gates take "
-                "radians. Give them as the circuit takes them, without that key"
-            )
+    refuse_units_in_record(content)
     values, lists = content["params"], {key: _strings(each) for key, each in content.items()}
     if isinstance(values, Mapping):
         return values

@@ -70,8 +70,13 @@ def named_or_ordered(values: Any, names: Sequence[str]) -> Any:
     keys = list(values.keys())
     if len(set(keys)) < len(keys):
         raise InputError("the index of the values holds a label twice")
-    is_ordered = not any(isinstance(key, str) for key in keys) and keys == sorted(keys)
-    return values if is_ordered else dict(values.items())
+    is_ordered = not any(map(_is_name, keys)) and keys == sorted(keys)
+    return values if is_ordered else _with_names_as_keys(values)
+
+
+def _is_name(key: Any) -> bool:
+    """Tell whether it is text, or one of Qiskit's parameters."""
+    return isinstance(key, str) or hasattr(key, "name")
 
 
 def _with_names_as_keys(values: Mapping[Any, Any]) -> dict[str, Any]:
@@ -80,6 +85,10 @@ def _with_names_as_keys(values: Mapping[Any, Any]) -> dict[str, Any]:
     for key, value in values.items():
         pairs = [(key, value)]
         if hasattr(key, "params"):
+            if hasattr(value, "keys"):
+                value = named_or_ordered(value, ())
+            if isinstance(value, Mapping) and set(value) == set(map(str, key)):
+                value = [value[str(element)] for element in key]
             numbers = list(value) if np.iterable(value) else [value]
             if len(numbers) != len(key) or isinstance(value, set | frozenset | Mapping):
                 raise InputError(

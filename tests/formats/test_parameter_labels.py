@@ -1,0 +1,56 @@
+"""Labels and units that come with parameter values are obeyed or refused, but never passed over."""
+
+import pytest
+from qiskit.circuit import ParameterVector
+
+from qshard import InputError
+from qshard.formats import read_params
+from qshard.formats.params import parameter_values
+
+
+def read(folder, text):
+    (path := folder / "values.txt").write_text(text, encoding="utf-8")
+    return read_params(path, ["a", "b"]).tolist()
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# anglesInDegrees\n1\n2\n",
+        "angleDeg\n1\n2\n",
+        "# angle/˚\n1\n2\n",
+        "# unit=grad\n1\n2\n",
+        "# Units: cycles\n1\n2\n",
+        '{"params": [1, 2], "Unit": "deg"}',
+        '{"params": [1, 2], "angle_unit": "degrees"}',
+        '{"params": [1, 2], "comment": "in degrees"}',
+        '{"params": [1, 2], "degrees": true}',
+        '{"params": [1, 2], "meta": {"unit": "deg"}}',
+    ],
+)
+def test_another_unit_is_refused_in_any_spelling(tmp_path, text):
+    with pytest.raises(InputError, match="radians"):
+        read(tmp_path, text)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "# grad below 1e-6 after 40 cycles\n1\n2\n",
+        '{"params": [1, 2], "degrees": false, "unit": "rad"}',
+        '{"params": [1, 2], "degree": 3, "run": "runs/pi"}',
+    ],
+)
+def test_words_that_state_no_unit_are_passed_over(tmp_path, text):
+    assert read(tmp_path, text) == [1, 2]
+
+
+def test_a_series_gives_qiskit_parameters_their_values_by_label():
+    series = pytest.importorskip("pandas").Series
+    vector, names = ParameterVector("t", 2), ["t[0]", "t[1]"]
+    by_element = series([2.0, 1.0], [vector[1], vector[0]])
+    for values in by_element, {vector: by_element}, {vector: series([2.0, 1.0], names[::-1])}:
+        assert parameter_values(values, names).tolist() == [1, 2]
+    assert parameter_values({vector: series([1.0, 2.0])}, names).tolist() == [1, 2]
+    with pytest.raises(InputError, match="ParameterVector"):
+        parameter_values({vector: series([2.0, 1.0], [1, 0])}, names)
