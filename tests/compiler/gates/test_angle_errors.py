@@ -9,7 +9,10 @@ from scipy.linalg import expm
 
 from qshard.adapters.qiskit import to_circuit
 from qshard.compiler.lowering.angles import MOST_ROUNDING
+from qshard.compiler.lowering.blocks.basis_errors import BasisErrors, Rewriting
 from qshard.compiler.lowering.lower import lower
+from qshard.compiler.lowering.quaternions import UNITS
+from qshard.compiler.lowering.split_circuit import primitive_gates
 from qshard.model import reference
 from qshard.model.circuit import Circuit, Gate
 from qshard.model.expression import parameter
@@ -36,8 +39,14 @@ FREE = turn("rz", parameter(0))
 NEARLY_CONSERVING = {
     "three axes": three_turns(8e-16),
     "three axes in a block": [CZ, *three_turns(2 * TINY), CZ, FREE],
-    "three wide turns": [turn("rxx", 0.25), CX, Gate("rx", (1,), (0.125,)), CX]
-    + [turn("rxx", TINY - 0.375), FREE],
+    "three wide turns": [
+        turn("rxx", 0.25),
+        CX,
+        Gate("rx", (1,), (0.125,)),
+        CX,
+        turn("rxx", TINY - 0.375),
+        FREE,
+    ],
     "phase": [Gate("p", (1,), (2 * TINY,)), turn("rx", 1e-16)],
     "rx": [turn("rx", TINY)],
     "ry": [turn("ry", -TINY)],
@@ -77,3 +86,22 @@ def test_errors_that_cancel_within_a_block_leave_a_trotter_circuit_its_sector():
     circuit = transpile(circuit, basis_gates=["u", "cz"], optimization_level=2, seed_transpiler=1)
     gates = [*to_circuit(circuit).gates, turn("rz", STEEP)]
     assert lower(Circuit(12, ["a"], gates)).counted_qubits == 12
+
+
+@pytest.mark.parametrize("error", [0.0, 2.0**-54, 2.0**-50])
+def test_an_error_below_the_rounding_of_doubles_is_measured(error):
+    gates = primitive_gates(Circuit(2, [], [CZ, *three_turns(error), CZ]))
+    nothing = Rewriting((), False, (UNITS[0], UNITS[0]), (0, 0, 0.0))
+    found = BasisErrors(2).measure((0, 1), gates[::-1], nothing)
+    assert error / 2 <= found <= 1.07 * error / 2 + 1e-27
+
+
+def test_blocks_of_matrices_are_measured_and_keep_their_sector():
+    exchange = expm(0.3j * np.eye(4)[[0, 2, 1, 3]])
+    tilt = expm(0.2j * X)
+    unit = [
+        Gate("unitary", (0, 1), matrix=np.kron(tilt, tilt) @ exchange),
+        *(Gate("unitary", (qubit,), matrix=tilt.conj().T) for qubit in range(2)),
+        FREE,
+    ]
+    assert lower(with_repeats(unit, 100)).counted_qubits == 2

@@ -168,7 +168,7 @@ class _Rebuilder:
         if not len(angles) and not block.corrections:
             return
         corrections = np.array(block.corrections, np.int64).reshape(-1, 3)
-        factors = (
+        factors: tuple[Ints, Floats] = (
             np.concatenate([axes, corrections[:, :2]]),
             np.concatenate([angles, QUARTER * corrections[:, 2]]),
         )
