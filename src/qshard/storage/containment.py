@@ -1,9 +1,7 @@
 """Whether one copy of a run holds every step and order that another holds."""
 
 from functools import cached_property
-from typing import Any
 
-from qshard.storage.history import Series
 from qshard.storage.ledger import Log
 from qshard.storage.manifest import RunEntry, RunSpec, identity_of, progress_of
 from qshard.storage.view import RunView
@@ -20,16 +18,6 @@ class RunCopy(RunView):
     @property
     def name_log(self) -> Log:
         return self._name_log
-
-    @property
-    def series(self) -> dict[str, Series[Any]]:
-        entry = self.entry
-        return {"steps": entry.steps, "events": entry.events, "receipts": entry.receipts}
-
-    @property
-    def next_epoch(self) -> int:
-        """The first that neither this entry nor a damaged one after it can have begun."""
-        return self.epoch + 1 + self._register.number - max(self._register.kept)
 
     def replace_with(self, entry: RunEntry) -> None:
         """Append an entry. Raises `FencedError` if the run has changed since it was read."""

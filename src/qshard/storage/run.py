@@ -139,8 +139,7 @@ class Run(RunView):
             taken = self._held_epoch is not None and entry.epoch > self._held_epoch
             if (taken and not register.is_ours) or 0 < term < entry.term:
                 break
-            # A damaged entry may have begun an epoch, whose number must not come again.
-            epoch = entry.epoch + 1 + register.number - max(register.kept)
+            epoch = self.next_epoch
             damage = [
                 StoredEvent("damage", f"{message}. Going on from step {self.step}")
                 for message in register.damaged.values()

@@ -132,6 +132,16 @@ class RunView:
         return self.entry.epoch
 
     @property
+    def series(self) -> dict[str, Series[Any]]:
+        entry = self.entry
+        return {"steps": entry.steps, "events": entry.events, "receipts": entry.receipts}
+
+    @property
+    def next_epoch(self) -> int:
+        """The first that neither this entry nor a damaged one after it can have begun."""
+        return self.epoch + 1 + self._register.number - max(self._register.kept)
+
+    @property
     def activity(self) -> Activity:
         return self.entry.activity
 
@@ -194,11 +204,10 @@ class RunView:
 
     def _bad_copies(self) -> dict[str, str]:
         """Of the objects that have just one intact copy."""
-        every: dict[str, Series[Any]] = {
-            name: getattr(self.entry, name) for name in ("steps", "events", "receipts")
-        }
         pages = (
-            page_name(n, each, page) for n, each in every.items() for page in range(each.pages)
+            page_name(name, series, page)
+            for name, series in self.series.items()
+            for page in range(series.pages)
         )
         items = self.spec.problem, self.spec.plan, *pages
         return {item: fault for item in items if (fault := self.log.damaged_copy(item))}

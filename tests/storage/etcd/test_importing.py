@@ -1,22 +1,28 @@
 """Old members' folders are compared, and imported into an empty ledger or one that is in use."""
 
+import mmap
 import os
+import random
 import signal
 import sys
 import tarfile
+from contextlib import ExitStack, suppress
 
 import pytest
 
 from qshard.cluster.admin.backups import import_folders
 from qshard.cluster.coordinator.election import Lease
-from qshard.cluster.etcd.importing import found_ledger, import_ledger
+from qshard.cluster.etcd.database import stored_values
+from qshard.cluster.etcd.folder_copy import open_copy
+from qshard.cluster.etcd.importing import found_ledger, import_ledger, readable_copies
 from qshard.errors import InputError
 from qshard.storage.backends import open_ledger
 from qshard.storage.directory import DirectoryLedger
 from qshard.storage.etcd import bulk_copy
 from qshard.storage.etcd.ledger import PART_BYTES
+from qshard.storage.etcd.old_ledger import OldLedger
 from qshard.storage.history import PAGE_ROWS
-from qshard.storage.ledger import UnavailableError
+from qshard.storage.ledger import KEPT_ENTRIES, UnavailableError
 from qshard.storage.manifest import Activity
 from qshard.storage.names import is_taken
 from qshard.storage.register import Register
@@ -117,6 +123,31 @@ def test_a_member_that_lags_mends_the_newest(source, target, damage):
     spoil(source.disks[0], *DAMAGES[damage])
     found_ledger(target.client, source.old(2, 0))
     assert all_values(target) == source.values
+
+
+def values_of(old):
+    return {key: old.get(key) for key in old.agreed.between(b"/qshard/", b"/qshard0")}
+
+
+def test_no_flipped_bit_in_a_databases_structure_changes_what_is_agreed(source):
+    """The bits are those before each value: its key and revision, and the page's own header."""
+    disk, expected, rng = source.disks[0], values_of(source.old()), random.Random(0)
+    sound = [open_copy(other.data, source, source.file.timeouts) for other in source.disks[1:]]
+    offsets = sorted(
+        {key: offset for key, offset, _ in stored_values(disk.database) if offset}.values()
+    )
+    with disk.database.open("r+b") as file, mmap.mmap(file.fileno(), 0) as stored:
+        for _ in range(150):
+            place, bit = rng.choice(offsets) - rng.randrange(130), 1 << rng.randrange(8)
+            stored[place] ^= bit
+            with ExitStack() as stack, suppress(UnavailableError):
+                damaged = open_copy(disk.data, stack, source.file.timeouts)
+                old = OldLedger([damaged, *sound], 3)
+                assert not {key for key, _ in expected.items() - values_of(old).items()}
+                assert len(RunView(old.agreed.run_log("long")).log.entries()) == KEPT_ENTRIES
+                runs = {name for name in old.names() if any(readable_copies(old, name))}
+                assert runs == {"long"}
+            stored[place] ^= bit
 
 
 def test_a_run_that_the_newest_member_has_lost_comes_from_one_that_lags(source, target):

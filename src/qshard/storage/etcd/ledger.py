@@ -16,6 +16,7 @@ from qshard.storage.envelope import is_intact
 from qshard.storage.etcd.access import SiteClient
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.etcd.gate import GatedClient
+from qshard.storage.etcd.generation_record import RECORD_KEY
 from qshard.storage.etcd.majority import Majority
 from qshard.storage.etcd.voters import Voters
 from qshard.storage.ledger import (
@@ -339,7 +340,7 @@ def is_intact_key(keys: Keys, key: bytes) -> bool:
     text = key.decode(errors="replace")
     if not (found := _ITEM_KEY.match(text)):
         value = _values(keys.call("kv/range", {"key": key})).get(text, b"")
-        return value.startswith(xxhash.xxh3_128_digest(value[_HEAD.size :]))
+        return key == RECORD_KEY and value.startswith(xxhash.xxh3_128_digest(value[_HEAD.size :]))
     log = EtcdLog(keys, OWN_PREFIX, found["log"])
     heads, is_whole = log._read_object(log._root + found["item"], keys.call)
     kind, _, name = found["item"].rpartition("/")

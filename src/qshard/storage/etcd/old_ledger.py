@@ -14,7 +14,7 @@ import xxhash
 from msgspec import Struct
 
 from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLog, is_intact_key, keys_under, run_name_in
-from qshard.storage.ledger import NOWHERE, Position, UnavailableError
+from qshard.storage.ledger import KEPT_ENTRIES, NOWHERE, Position, UnavailableError
 
 _COUNTERS = f"{OWN_PREFIX}/next/".encode()
 
@@ -123,7 +123,7 @@ class OldLedger:
                 chosen = self._choose(key)
             if chosen:
                 holders[key] = next(copy for copy in copies if copy.listing.keys.get(key) == chosen)
-        self.agreed = StoredKeys(holders | _recounted(open_counters, StoredKeys(holders)))
+        self.agreed = StoredKeys(_as_whole_logs(holders, open_counters))
         """The ledger as it last stood, with each copy's damage mended from the others."""
 
     def get(self, key: bytes) -> bytes | None:
@@ -195,16 +195,23 @@ class OldLedger:
         return self._rank(self._ranked[place]) == self._rank(self._ranked[0])
 
 
-def _recounted(counters: list[bytes], chosen: StoredKeys) -> dict[bytes, LedgerCopy]:
-    """Counters that fit the entries that were chosen. A counter has no hash to be judged by."""
-    values = {}
-    for counter in counters:
-        entries = counter.replace(b"/next/", b"/", 1) + b"/log"
-        numbers = [key[-12:] for key in chosen.between(entries + b"/", entries + b"0")]
-        if newest := max(filter(bytes.isdigit, numbers), default=None):
-            values[counter] = b"%d" % (int(newest) + 1)
+def _as_whole_logs(
+    holders: dict[bytes, LedgerCopy], open_counters: list[bytes]
+) -> dict[bytes, LedgerCopy]:
+    """Trim each log to its last entries, and give it a counter that fits them if it has none.
+
+    Its entries may come from several copies, and a counter has no hash to be judged by.
+    """
+    chosen, kept, values = StoredKeys(holders), dict(holders), {}
+    for counter in *open_counters, *(key for key in holders if key.startswith(_COUNTERS)):
+        log = counter.replace(b"/next/", b"/", 1) + b"/log"
+        entries = [key for key in chosen.between(log + b"/", log + b"0") if key[-12:].isdigit()]
+        for dropped in entries[:-KEPT_ENTRIES]:
+            del kept[dropped]
+        if entries and counter not in holders:
+            values[counter] = b"%d" % (int(entries[-1][-12:]) + 1)
     keys = {key: fingerprint_of(value) for key, value in values.items()}
     copy = LedgerCopy(
         Listing("", NOWHERE, 0, False, keys), lambda keys: [*map(values.__getitem__, keys)]
     )
-    return dict.fromkeys(keys, copy)
+    return kept | dict.fromkeys(keys, copy)
