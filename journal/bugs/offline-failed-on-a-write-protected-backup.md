@@ -11,5 +11,5 @@ copy of three, it said that the members differ.
 
 **Fix.** The copy gets modes of its own. If too few copies can be opened, the first error is named. A log that the user may not read still ends the command, with its path.
 
-**Test.** In `tests/storage/etcd/test_old_folders.py`: `test_a_write_protected_backup_is_read_offline_and_leaves_no_copy` and
-`test_offline_reading_names_the_lack_of_room_for_a_second_copy`.
+**Test.** In `tests/storage/etcd/test_old_folders.py`: `test_a_write_protected_backup_is_read_offline_and_leaves_no_copy`.
+Also `tests/storage/etcd/test_offline_copy.py::test_the_lack_of_room_to_apply_a_log_is_named`.

@@ -8,7 +8,9 @@ State: fixed
 
 **Cause.** Every folder under `data_folder` with the cluster's secret counted as a member, and the longest log won. Two folders of one member also had two votes.
 
-**Fix.** Folders are grouped by etcd's identity of the member. One that is alike, or a copy that is behind its original, is left out. Any other pair is refused with
-both names, since nothing in the files says which one the operator means.
+**Fix.** Two folders of one member never vote together. We first refused every differing pair, which [refused plain backups too](offline-refuses-a-protected-folder-beside-its-backup.md).
+Now the restored folder is another generation. If one side's run contains the other's, it is given with both names and exit code 1. Otherwise the read is refused.
 
-**Test.** `tests/storage/etcd/test_old_folders.py::test_offline_reading_does_not_choose_between_a_restored_folder_and_the_old`.
+**Limit.** Folders that 0.3.0 wrote do not show that they went different ways. Of those, the containing run is given without a doubt.
+
+**Test.** `tests/storage/etcd/test_abandoned_folders.py::test_a_restored_folder_and_the_old_one_are_never_taken_for_each_other`.

@@ -9,9 +9,7 @@ After a restore of three, the old folder of the member that had joined anew was 
 
 **Cause.** The longest log won, whether or not its member was still listed. Folders were paired only by etcd's identity of the member, which changes when it joins anew.
 
-**Fix.** Folders are also paired by address. The read is refused if the furthest log is of a member that neither the cluster file nor any member in it lists.
-Leaving that log out would be a guess, since the cluster file and its member may be the ones that were rolled back.
-
-**Cost.** The original folder of a member that was replaced at the same address, under another node name, must now be moved away first.
+**Fix.** We first refused a furthest log whose member nobody listed, and paired folders by address. That [refused plain replacements](offline-refuses-after-a-plain-replacement.md).
+Now only folders of the generation that is read count as its members, so the answer comes with a doubt and exit code 1.
 
 **Test.** The first two in `tests/storage/etcd/test_abandoned_folders.py`.

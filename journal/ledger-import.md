@@ -1,0 +1,64 @@
+# Importing an old ledger
+
+Two histories of one ledger can leave the same disks and want opposite winners, so [generations](ledger-generations.md) keep both. This is how an old folder gets into the ledger in use.
+
+## When one run may replace another
+
+Run A contains B if they began as one run, B's receipts and replans begin A's, B is no further on, A has no later replan before B's last step, and A can still read every step that B can.
+
+| Choice | Why |
+| --- | --- |
+| Receipts are compared by request, not by step | A client may repeat one request on both sides |
+| Replans are compared as notices | Runs of early formats have no receipts |
+| Readable steps count | One rule then covers lost pages. A damaged copy never displaces an intact one, and an intact one heals its damaged twin |
+| A fork gets a new identity, and keeps the first as `origin` | A repeated import must know its own earlier copy. A hash of inputs and creation time needs no field, but two runs can share it |
+| Forks are named `NAME.forkN` | Kin are found by name, with no index to keep |
+| A deleted run returns under a new identity | Orders to remove a deleted run's files are valid for ever, and may arrive late |
+| Pages get a suffix from the entry's hash | Rival imports and the leader never write different bytes under one name, so nothing is locked |
+| The import writes the lease itself | That ends the leader's term, and its successor inherits the queue. A message to the leader would have been a second path, of no use at a cold start |
+
+## Two paths
+
+Run by run, entry numbers start again, tombstones stay behind and unreadable runs cannot be carried. So the first import of a generation copies keys as they are, in
+transactions of 512 KiB. Each checks a token in `/copying`, so a copier that was overtaken writes nothing more.
+
+## Reading members
+
+`--offline` used to run an etcd on a copy of each member, and ask all for each answer. Now the bbolt file is walked directly, and etcd runs only to apply the end of a log. Members exchange a hash
+for each key, and values come from the local copy wherever it has the winning one.
+
+We first took the majority's word on each key. Tests that spoil one of three databases, beside a member that lags, showed four things wrong with that.
+
+| Mistake | Rule now |
+| --- | --- |
+| The laggard and the damaged member both lack the newest entries, and outvoted the sound one | Only the newest copies vote on whether a key exists |
+| A page under a damaged key still matches its value's hash | The envelope is checked too, which covers the name |
+| A damaged key could be of no log at all | Such a key is dropped |
+| A damaged page brought deleted entries back | Each log is trimmed to three, and its counter is worked out from them |
+
+An outvoted copy is still imported by containment, since what passes its checksums is real. After that, 6,000 single flips in keys, revisions and page headers lost no key
+and brought back no run. Those that make a database unreadable count as passed. Some left a key that no name points to.
+
+## Speed
+
+[`measure.py`](ledger-import/measure.py), once, with three members on four cores and one disk of a crowded machine.
+
+| 1,017 MiB in 1,000 runs | Seconds |
+| --- | --- |
+| Opening three copies after a kill | 6.5 |
+| Comparing 12,000 keys | 0.1 |
+| Copying in bulk | 35 |
+| Plain synced writes of as many bytes: a log and a database for each member | 14 |
+
+That is 25 MiB/s in all, against 10 for the first trial, which went key by key. A ledger of three runs takes 0.8 s. We did not profile the rest. etcd's JSON gateway is the suspect,
+and gRPC would be a new dependency.
+
+## Random histories
+
+`tests/storage/histories` judges by what each member was seen to serve, which goes back with its disk. All energies are equal, so that only the rule about replans can save a step.
+
+The first three histories made no fork at all, and would have passed with almost any import. Two composite faults now aim at forks: a lone snapshot that serves beside the others, and
+a majority that goes back while one member is cut off. On eight seeds that had forked, an import that keeps the first ledger lost a step or order in eight, and "longest wins" in five.
+
+No seed has found a loss. The one that we found came from reading: a leader of an earlier generation could append to another history that had reached the same entry number.
+Random histories have no such leader, so that one is scripted.
