@@ -74,7 +74,9 @@ def spoil(disk, old, new):
 def stopped(tmp_path_factory):
     """Three members. The last missed two steps and a deletion."""
     with PlainEtcd(tmp_path_factory.mktemp("old"), 3) as etcd:
-        lease_of(etcd.ledger).store(Lease(term=7, leader=1, queue=("long",)))
+        lease_of(etcd.ledger).store(
+            Lease(term=7, leader=1, queue=("long",), drained=("n1",), requests=("drain",))
+        )
         train(etcd.ledger, "deleted", 1)
         run = train(etcd.ledger, "long", STEPS - 2, "running", plan=PLAN)
         etcd.stop(2)
@@ -178,6 +180,7 @@ def test_a_ledger_in_use_keeps_its_runs_and_gains_the_queue_and_the_term(source,
     assert steps_by_name(target.ledger) == {"deleted": 4, "long": STEPS}
     merged = lease_of(target.ledger)
     assert (merged.value.term, merged.value.queue) == (7, ("deleted", "long"))
+    assert merged.value.drained == ("n1",)
     assert not import_ledger(target.ledger, source.old()).notices
     assert lease_of(target.ledger).number == merged.number
 
