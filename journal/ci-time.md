@@ -36,6 +36,16 @@ which commit steps as fast as they can until the last fault has struck. That is 
 | AVX2 has one spelling, not four, and is compiled beforehand | the three dearest AVX2 tests | 109, 64, 61 | 33, 13, 3 |
 | One call of pip, not three | each later call | 15 to 19 of wall time | not timed |
 
+Whole trials gained less than single commands. The later figures were taken with 9 workers on the 7 cores, and the earlier ones with 3.
+
+| Trial | Before | After |
+| --- | --- | --- |
+| `files/shards/local` | 76 | 51 |
+| `script/ranks/local/auto`, in a sector | 59 | 52 |
+| `script/ranks/etcd/tcp` | 182 | 175 |
+
+About 4 s of each earlier figure was pytest's own start.
+
 ## An empty cache
 
 Compiling cost 868 s in a fresh clone that ran 9 trials and 14 other tests on 9 workers. Kernels for the two processors were 714 s of that, and the largest one 25 s.
@@ -49,14 +59,15 @@ A lock for each function would remove the rest. I left it out: a job server that
 Linux shares processors between sessions first, and each process of a cluster leads a session. All pytest workers shared one, and with them every node's supervisor that a test started.
 Beside running clusters, a collection in that session got 30 s of processor time in 253 s. That is where many stalls came from that looked like bad luck. Each worker now has its own session.
 
-A worker's collection cost about 30 s. The garbage collector is off meanwhile, and never walks the imported libraries again. That gain was not timed by itself.
+A worker's collection cost about 30 s. The garbage collector is off meanwhile. That gain was not timed by itself.
+I first also froze the imported objects. That hid every cache from a test that finds them with `gc.get_objects`, so it could no longer fail. The freeze is gone, and the test now asserts that it sees one.
 
 ## Order
 
 xdist's work stealing gives each worker a slice of the list, so a list that is sorted by length would give all trials to the first worker. `tests/support/scheduling.py` deals the long tests to the heads of the slices.
 Handing tests out one by one would also do, but every worker would then build every module's fixtures.
 
-My first version dealt trials to all workers. But a trial costs more the longer it lasts, since its run, heartbeats and polling go on: the trial above cost 246 s when crowding stretched it from 81 s to 225 s.
+My first version dealt trials to all workers. But a trial costs more the longer it lasts, since its run, heartbeats and polling go on: the trial above cost 246 s, some compiling included, when crowding stretched it from 81 s to 225 s.
 So a third of the workers begin with short tests. Neither that share nor the 1.25 workers for each core has been tuned on 32 cores.
 
 ## Luck

@@ -181,7 +181,8 @@ def test_every_cache_of_tables_that_a_rank_fills_is_sealed(kind, tmp_path):
         program, requests = Program(plan, place(plan, RANKS)), [Evaluate(params, True, True)]
 
     def unsealed():
-        caches = (each for each in gc.get_objects() if type(each) is type(with_copied_partners))
+        caches = [each for each in gc.get_objects() if type(each) is type(with_copied_partners)]
+        assert with_copied_partners in caches, "gc.freeze has hidden the caches"
         for each in caches:
             module = str(each.__module__)
             if module.startswith("qshard.") and module != seals.__name__:

@@ -48,12 +48,11 @@ def pytest_configure(config):
 
 @pytest.hookimpl(wrapper=True)
 def pytest_collection():
-    """Hide the imported libraries from the garbage collector, which would walk them all often."""
+    """Pause the garbage collector, which would walk the imported libraries again and again."""
     gc.disable()
     try:
         return (yield)
     finally:
-        gc.freeze()
         gc.enable()
 
 
