@@ -19,8 +19,6 @@ from qshard.storage.etcd.old_ledger import Fingerprint, LedgerCopy, Listing, fin
 from qshard.storage.ledger import UnavailableError
 from qshard.wire.cluster_file import LOOPBACK, ClusterFile, Coordinator, OwnEtcd, Timeouts
 
-SCRATCH_PREFIX = "qshard-etcd-"
-
 _ALONE = {"force-new-cluster": "true", "heartbeat-interval": "20", "election-timeout": "100"}
 """etcd then drops the other members, and the entries that it does not know to be committed."""
 _POLL_S = 0.05
@@ -28,13 +26,11 @@ _WRITE_S = 1.0
 _PORT_IS_TAKEN = "address already in use"
 
 
-def open_copy(
-    data: Path, stack: ExitStack, timeouts: Timeouts, scratch: Path | None = None
-) -> LedgerCopy:
+def open_copy(data: Path, stack: ExitStack, timeouts: Timeouts) -> LedgerCopy:
     """Open the ledger in `data`, as of the end of its log, until `stack` is closed.
 
     The last entries may never have been confirmed, but one member's files cannot show that. If
-    the database lacks some, they are applied to a copy in `scratch`, or else in `TMPDIR`.
+    the database lacks some, they are applied to a copy in `TMPDIR`.
     """
     disk = MemberDisk(data.parent, data.name)
     with disk_access("read", str(data)):
@@ -43,7 +39,7 @@ def open_copy(
         try:
             with (
                 disk_access("copy", str(data)),
-                tempfile.TemporaryDirectory(prefix=SCRATCH_PREFIX, dir=scratch) as folder,
+                tempfile.TemporaryDirectory(prefix="qshard-etcd-") as folder,
             ):
                 database = _replayed(disk, MemberDisk(Path(folder)), timeouts)
                 return _opened(database, disk, (term, index), stack)
