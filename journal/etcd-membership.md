@@ -1,5 +1,7 @@
 # Members that come back with the wrong disk
 
+What this says of starts without a quorum holds up to 0.3.0. [Importing into a new generation](ledger-generations.md) has replaced it.
+
 ## Problem
 
 Raft assumes that a voter forgets nothing. Say C lags, A and B commit steps, and B comes back with an

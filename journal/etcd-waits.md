@@ -1,5 +1,7 @@
 # What the etcd ledger's safety costs
 
+What this says of starts without a quorum holds up to 0.3.0. [Importing into a new generation](ledger-generations.md) has replaced it.
+
 ## The hourly audit
 
 Three members and their supervisors ran as separate processes on one machine of 32 cores, at a load of 45 to 80. The

@@ -27,13 +27,24 @@ Power cuts, restores, growth, shrinking, a replaced host, `sole-survivor` and th
 | Import only after a changed cluster file or `sole-survivor` | Cold starts stay quick, but the choice of who starts first stays too, as a second path |
 | Import at every start without a quorum | Chosen, on the condition that 1 GiB takes under two minutes |
 
+## Figures
+
+From `ledger-generations/measure.py`, with three members and their supervisors on four cores and one disk of a busy machine. The releases took turns.
+
+| | 0.3.0 | With generations |
+| --- | --- | --- |
+| Median commit of 72 kB, in three rounds | 16.4, 10.1 and 10.2 ms | 11.7, 10.3 and 10.7 ms |
+| Serving after a power cut, with a small ledger | 2.3, 2.3 and 2.5 s | 1.3, 3.0 and 2.0 s |
+| The same with 1 GiB, once | Not measured | 37 s, and the old folders were gone after 73 s |
+| Kinds of waiting in the manual | 15 | 9 |
+
 ## What the model had left out
 
 | Matter | Treatment |
 | --- | --- |
 | Unconfirmed ends of logs | The whole of the most up-to-date log is imported, as Raft would have committed it. A longer log of an earlier term counts as covered |
 | Writes during the import | Coordinators outlive a generation, and the next has the same addresses. A `put` is not read back, so a half-filled etcd could acknowledge a page and then be abandoned. So each request carries a comparison with a key that is written last |
-| A leader that outlives its history | An entry's number alone does not show whose successor it is. An append also checks that the generation is the one in which the log was read |
+| A leader that outlives its history | An entry's number alone does not show whose successor it is. So each write also checks that the generation is the one in which the log was read |
 | A founder that wakes late | Its requests compare with a key that only its own generation has |
 | A first member that restarts empty during the import | It would be a voter that has forgotten. Each supervisor has a ticket that is good for one founding |
 | A crash during the import | The unfinished generation has no record, and so counts as empty. Its sources are still sealed |
@@ -44,10 +55,12 @@ Power cuts, restores, growth, shrinking, a replaced host, `sole-survivor` and th
 
 ## Wrong guesses
 
+- We expected the code to shrink by some 650 lines. With the import, the alarm and the shards' owner, it grew from 3,920 lines to about 5,200. The decisions did shrink, with `rejoin.py` going from 302 lines to 135. But reading, comparing and merging stopped databases took far more than the 400 that we had guessed.
 - We meant to hold coordinators back by having members abstain. Only reads ask for votes, and a lone member is never asked.
 - Wrapping each request in an outer transaction looked simplest. As far as we know etcd, it then counts nested reads as writes, and nested puts as free of the quota. We did not try it, and add to the request's own comparisons instead.
 - A ticket was first renewed when its member next stopped. A running member was then invited under a ticket that it dropped on the way in, and two members proposed generations to each other for ever.
 - A member without a ticket did not seal its files, while the founder waited for all seals. The random faults on five members found that.
+- A member that kept restarting on a full disk never sealed its files, and one on a read-only disk could not. The first now looks at the others after a failure, and the second is read in place.
 - First members trusted the next database that they were sent. One that was paused at once then vouched for a damaged copy.
 
 ## What it costs
