@@ -19,7 +19,7 @@ from qshard.errors import InputError
 _TUNING = {
     *("tol", "tol_residual", "lindep", "max_cycle", "max_space", "max_memory", "level_shift"),
     *("davidson_only", "pspace_size", "link_index", "follow_state", "lessio", "verbose", "envs"),
-    *("dot", "callback", "fill_heff"),
+    *("dot", "callback", "fill_heff", "conv_tol", "conv_tol_residual", "threads"),
 }
 """Keywords that steer PySCF's eigensolver, and not what it solves for."""
 

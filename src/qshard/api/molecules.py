@@ -275,7 +275,7 @@ def solve(
             analysis = _analysis(events.run, resources)
             if basis and codec.encode(basis) != codec.encode(analysis.orbital_basis):
                 analysis = _in_orbitals(basis, analysis, events.run, notes, resources)
-            return solution_from(pending.result(), outcome, analysis, question)
+            return solution_from(pending.result(analysis.variance), outcome, analysis, question)
 
 
 def _as_releases_made_it(

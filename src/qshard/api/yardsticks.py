@@ -13,8 +13,11 @@ from qshard.chemistry.yardsticks import is_exact_usual, yardstick
 from qshard.cluster.client import Client
 from qshard.cluster.protocol.calls import RunRef
 from qshard.errors import QshardError
+from qshard.units import CHEMICAL_ACCURACY
 
 _SAME_ENERGY = 1e-6
+_HOPELESS_VARIANCE = 5 * CHEMICAL_ACCURACY
+"""Hartree squared. The error is usually the variance over 1 to 4 hartree."""
 
 
 class PendingYardstick:
@@ -34,6 +37,9 @@ class PendingYardstick:
     ) -> None:
         self._client, self._run, self._notes = client, run, notes
         self._found: Future[ChemistryNotes] | None = None
+        self._may_be_accurate: Future[bool] = Future()
+        if notes.ansatz.get("name") == "adapt":  # It usually is, so nothing waits for its end.
+            self._may_be_accurate.set_result(True)
         self._is_wanted, self._recording = True, threading.Lock()
         if notes.exact_energy is None:
             is_due = bool(exact or not notes.yardstick)
@@ -46,8 +52,12 @@ class PendingYardstick:
                 target=self._compute, args=(self._found, system, exact), daemon=True
             ).start()
 
-    def result(self) -> ChemistryNotes:
-        """Waits for it. It is sent again, since a job that was ending may not have recorded it."""
+    def result(self, variance: float | None = None) -> ChemistryNotes:
+        """Wait for the yardstick, and send it again, since an ending job may have missed it.
+
+        The trained state's `variance` tells whether it is worth a costly full CI.
+        """
+        self._decide((variance or 0.0) < _HOPELESS_VARIANCE)
         if self._found is None:
             return self._notes
         self._record(notes := self._found.result())
@@ -57,6 +67,11 @@ class PendingYardstick:
         """From now on the thread leaves the client alone."""
         with self._recording:
             self._is_wanted = False
+        self._decide(may_be_accurate=False)
+
+    def _decide(self, may_be_accurate: bool) -> None:
+        if not self._may_be_accurate.done():
+            self._may_be_accurate.set_result(may_be_accurate)
 
     def _compute(
         self, found: Future[ChemistryNotes], system: Molecule | SpinLattice, exact: bool | None
@@ -64,7 +79,8 @@ class PendingYardstick:
         try:
             state = self._notes.state
             ceiling = state.expectation.ceiling if state else math.inf
-            energies, stored = yardstick(system, exact, ceiling), self._notes.exact_energy
+            energies = yardstick(system, exact, ceiling, self._may_be_accurate.result)
+            stored = self._notes.exact_energy
             notes = replace(self._notes, **energies._asdict())
             if stored is not None and (
                 notes.exact_energy is None

@@ -1,6 +1,7 @@
 """Classical energies by which to judge a trained one: full CI where it is cheap, else CCSD(T)."""
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -40,12 +41,15 @@ class Yardstick(NamedTuple):
 
 
 def yardstick(
-    molecule: Molecule | SpinLattice, exact: bool | None = None, ceiling: float = math.inf
+    molecule: Molecule | SpinLattice,
+    exact: bool | None = None,
+    ceiling: float = math.inf,
+    may_be_accurate: Callable[[], bool] = lambda: True,
 ) -> Yardstick:
     """Compute full CI of the target if `exact` or if it is cheap, and else CCSD(T) if it is valid.
 
     The target's energy is known to be at most `ceiling`. Where CCSD(T) is not valid, a larger full
-    CI takes its place, unless `exact` is False.
+    CI takes its place, unless `exact` is False or `may_be_accurate` denies that the state needs it.
 
     Whatever goes wrong here gives a warning, and must not cost the trained result.
     """
@@ -58,7 +62,7 @@ def yardstick(
         try:
             return Yardstick(ccsd_t_energy=_valid_ccsd_t_energy(molecule, ceiling))
         except QshardError:
-            if exact is None and _is_worth_full_ci(molecule):
+            if exact is None and _is_worth_full_ci(molecule) and may_be_accurate():
                 return Yardstick(target_energy(molecule))
             raise
     except Exception as error:
