@@ -28,6 +28,9 @@ comments grew from 8 to 19. Independent tests, by a model, still found these.
 "Fe charge=2", "the metal's charge: 2"), so a pair counts only where it stands by itself. And a pattern for any word that ends in "cation" refused
 "publication". The same check covers `#` remarks and lines after the atoms, which were dropped unread.
 
+An independent test, by a model, then tried about 200 comments. Some 20 sentences still set a value ("previously units=bohr", "lithium charge=+1"), so a
+pair's whole clause is now looked at. Reading keys only from comments with no prose was not chosen: it refuses "hydroxide charge=-1".
+
 What remains: the words are English, and names such as "sulfate" are not known to mean a charge.
 
 ## The order of orbitals
@@ -46,6 +49,21 @@ alone 31 spaces were wrong in silence. Now any order that a sort can have made c
 The price is the 13 refusals, of files that are the same as sorted ones.
 [Better estimates](bugs/chemistry-active-space-of-other-orbitals.md) had failed before.
 
+That was still not the whole kind. Writers sort by an Abelian subgroup, while the integrals show the full group, whose irreps then interleave: σ and δ are both a1.
+Of 268 spaces in B3LYP and natural orbitals (STO-3G, 6-31G and cc-pVDZ):
+
+| An order counts as sorted if | As given: refused | By irrep: wrong | Filled first: wrong |
+| --- | --- | --- | --- |
+| Each irrep is in one piece | 23 | 47 | 114 |
+| Also if some irreps precede all others in the whole file | 34 | 0 | 57 |
+| **They do so in the file, or in both shells** | 56 | 0 | 12 |
+
+Of the 56 refusals, 50 are in STO-3G. The 12 are all of ammonia's natural orbitals, whose degenerate pairs probably mix the irreps that they were sorted by.
+
+`--orbitals` had a guess of its own: a search chose the frozen orbitals. For stretched N2 and C2, 12 of 252 lists got another core than the writer's, up to
+0.32 hartree off. In each, one exchange of two orbitals gave another core within 0.16 hartree. Within 0.25, `--frozen` is now required. That also refuses up to 100 of
+327 right guesses, in a set with many stretched bonds. Requiring it always would have refused them all.
+
 ## ISYM and roots
 
 | Option | Outcome |
@@ -53,8 +71,8 @@ The price is the 13 refusals, of files that are the same as sorted ones.
 | Refuse when the source is loaded | It stops `train` and `evaluate`, which need only the Hamiltonian, and stored runs |
 | Refuse when a target is solved for | Chosen. `ISYM=1` is refused only if its two readings give different energies |
 
-PySCF's default numbering, from 0, had the same two readings and gave no warning at all. Refusing its closed shells too went too far: an
-active space of C2's Hartree-Fock file asks for no state, and its lowest singlet is not totally symmetric. So that numbering is refused only for open shells.
+PySCF's default numbering, from 0, had the same two readings and gave no warning at all. Its closed shells were let through at first, but C2's (4, 4) space
+has a singlet below the totally symmetric one that PySCF solves for. Only `exact_energy` with `MS2=0` and no multiplicity is exempt, as it asks for no spin either.
 
 The number of roots is a field of the molecule and not of its
 target, since `determinants=cas.ci` replaces the target, and training would then fall to the ground state.

@@ -31,6 +31,10 @@ dropped where it lies above a variational bound: the selected CI's energy, or th
 | No `error` | Honest, and what happens above two million determinants |
 | Full CI, if it is nearly cheap | Chosen up to two million. It runs beside the training, and gives that N2 its error of 0.3 mHa within minutes |
 
+Always waiting for it made `uccsd` of N2 at 1.6 Å take 112 to 163 s for 11 to 14 s, only to show that a poor state is poor. Skipping it above the selected CI's
+bound saved nothing, since that bound was too weak. So it is skipped above a variance of 0.008, except with `adapt`, which starts it at once. That took 7.3 and 7.8 s,
+beside 7.3 and 8.4 s for release 0.3.0.
+
 ## The verdict
 
 Ten of the molecules were trained at 1, 1.5 and 2.2 times their lengths, with `uccsd` and `adapt` and without full CI. Each of the 18 errors that were
@@ -38,6 +42,6 @@ reported was within 1.2 mHa of the true one. None of the 18 states that lack che
 
 But most of those were caught by the selected CI, whose bound is far weaker at 38 qubits. All 18 had a variance of at least 0.002 Ha². So with
 no yardstick, the variance must also be below 1.6 mHa times a hartree. By the recorded variances, that doubts up to 4 more of the 42 good states, with errors of 1.1 to 1.5 mHa, beside 3 that
-other tests doubt. The limit was chosen on these runs, and is no bound.
+other tests doubt. The limit was chosen on these runs, and is no bound. Seven further `adapt` runs of stretched molecules, all within 0.3 mHa, stayed below it.
 
 Earlier releases stored CCSD(T) unchecked. The notice therefore has a new name, and the old ones are passed over.

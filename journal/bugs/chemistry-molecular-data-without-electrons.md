@@ -6,8 +6,8 @@ State: fixed
 
 **How it showed.** LiH had the exact energy +0.992 for -7.882.
 
-**Cause.** OpenFermion counts no electrons in a geometry of text. It also rounds one away if the multiplicity does not fit.
+**Cause.** OpenFermion counts no electrons in a geometry of text. It also rounds one away if the multiplicity does not fit, and counts those of a frozen core or a core potential.
 
-**Fix.** Both are refused, unless `electrons=` is given.
+**Fix.** All are refused, unless `electrons=` is given. A counted core is noticed only if `hf_energy` is that of fewer electrons.
 
 **Test.** `tests/chemistry/test_refused_sources.py`

@@ -173,3 +173,15 @@ def test_a_core_that_only_a_search_suggests_must_be_stated(tmp_path):
 def test_a_core_that_cannot_be_is_refused(source, orbitals, frozen, cause):
     with pytest.raises(qshard.InputError, match=cause):
         qshard.load_molecule(source, orbitals=orbitals, frozen=frozen)
+
+
+@pytest.mark.parametrize(
+    ("atoms", "are_filled_first"), [("Be 0 0 0; H 0 0 1.3; H 0 0 -1.3", False), (NITROGEN, True)]
+)
+def test_sorting_by_a_subgroup_loses_the_order_too(atoms, are_filled_first, tmp_path):
+    field, orbitals = orbitals_of("kohn-sham", atoms, symmetry="C2v")
+    irreps = symm.label_orb_symm(field.mol, field.mol.irrep_id, field.mol.symm_orb, orbitals)
+    order = np.lexsort((irreps, (field.mo_occ == 0) * are_filled_first))
+    fcidump.from_mo(field.mol, path := str(tmp_path / "FCIDUMP"), orbitals[:, order])
+    with pytest.raises(qshard.InputError, match="--orbitals"):
+        qshard.load_molecule(path, active_space=(4, 4))

@@ -1,6 +1,5 @@
 """In which order an active space takes orbitals that come with nothing but their integrals."""
 
-from itertools import combinations
 from typing import NamedTuple
 
 import numpy as np
@@ -148,9 +147,7 @@ def _mixing(fock: Numbers, filled: Floats, is_restricted: bool) -> float:
 
 def _coupled(molecule: Molecule) -> NDArray[np.bool_]:
     """Whether one-electron integrals join two orbitals, directly or through others."""
-    joined = abs(molecule.one_body[0]) > LARGEST_ROUNDING * molecule.energy_unit
-    joined |= np.eye(molecule.orbitals, dtype=bool)
-    return np.asarray(np.linalg.matrix_power(joined, molecule.orbitals))
+    return _reachable(abs(molecule.one_body[0]) > LARGEST_ROUNDING * molecule.energy_unit)
 
 
 def _is_aufbau(molecule: Molecule, filled: Floats) -> bool:
@@ -164,11 +161,19 @@ def _is_sorted(same_irrep: NDArray[np.bool_], filled: Floats) -> bool:
     """Tell whether sorting by irrep can have given this order, in all or in each shell.
 
     The shells are the empty and the doubly filled orbitals, since the others are always active. A
-    few orbitals can have such an order by chance, but their file is then that of sorted ones too.
+    writer's group may be a subgroup, whose irreps each join several of the integrals'. So the sign
+    of a sort is any set of irreps that always comes before the rest. A few orbitals can have such
+    an order by chance, but nothing tells their file from that of sorted ones.
     """
-    irreps, fillings = same_irrep.argmax(axis=0), filled.sum(axis=0)
-    if _is_in_pieces(irreps):
-        return bool(irreps.any())
-    shells = (irreps[fillings == count].tolist() for count in (0, 2))
-    before = {(a, b) for shell in shells for a, b in combinations(shell, 2) if a != b}
-    return bool(before) and not any((b, a) in before for a, b in before)
+    fillings, precedes = filled.sum(axis=0), np.triu(np.ones_like(same_irrep), 1)
+    same_shell = (fillings[:, None] == fillings) & (fillings != 1)
+    for before in precedes, precedes & same_shell:
+        leads_back = _reachable(before | same_irrep).T
+        if (before & ~leads_back).any():
+            return True
+    return False
+
+
+def _reachable(steps: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Return at [p, q] whether any number of the `steps` lead from p to q."""
+    return np.asarray(np.linalg.matrix_power(steps | np.eye(len(steps), dtype=bool), len(steps)))
