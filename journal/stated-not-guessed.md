@@ -71,8 +71,9 @@ Of the 56 refusals, 50 are in STO-3G. The 12 are all of ammonia's natural orbita
 | Refuse when the source is loaded | It stops `train` and `evaluate`, which need only the Hamiltonian, and stored runs |
 | Refuse when a target is solved for | Chosen. `ISYM=1` is refused only if its two readings give different energies |
 
-PySCF's default numbering, from 0, had the same two readings and gave no warning at all. Its closed shells were let through at first, but C2's (4, 4) space
-has a singlet below the totally symmetric one that PySCF solves for. Only `exact_energy` with `MS2=0` and no multiplicity is exempt, as it asks for no spin either.
+PySCF's default numbering, from 0, had the same two readings and gave no warning at all. Refusing its closed shells too was tried twice, and undone: an
+active space of C2's Hartree-Fock file asks for no state, and its lowest singlet is not totally symmetric. So that numbering is refused only for open shells, and a
+closed shell means the lowest singlet of any symmetry, even if a CASCI that wrote the same file had kept to the totally symmetric ones.
 
 The number of roots is a field of the molecule and not of its
 target, since `determinants=cas.ci` replaces the target, and training would then fall to the ground state.

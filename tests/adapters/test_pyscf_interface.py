@@ -82,3 +82,10 @@ def test_casscf_and_its_forces_need_no_matrix(cas):
     assert inside.run().e_tot == pytest.approx(own.run().e_tot, abs=1e-6)
     assert not isinstance(inside.ci, np.ndarray)
     assert inside.Gradients().kernel() == pytest.approx(own.Gradients().kernel(), abs=1e-4)
+
+
+def test_the_tuning_attributes_may_be_given_as_keywords(cas):
+    integrals = cas.get_h1eff()[0], cas.get_h2eff(), 2, 2
+    tuning = {"conv_tol": 1e-9, "conv_tol_residual": 1e-5, "threads": 1}
+    expected = OWN().kernel(*integrals, **tuning)[0]
+    assert cas.fcisolver.kernel(*integrals, **tuning)[0] == pytest.approx(expected, abs=1e-6)

@@ -57,14 +57,8 @@ def test_such_a_file_is_refused_until_an_irrep_chooses(as_molpro, irreps, two_st
         assert found == pytest.approx(cas.e_tot, abs=1e-7)
 
 
-def test_a_singlet_in_pyscf_s_numbering_can_have_two_readings_too(tmp_path):
-    field = gto.M(atom="C 0 0 0; C 0 0 1.25", basis="6-31g", symmetry="D2h", verbose=0).RHF().run()
-    cas = mcscf.CASCI(field, 4, 4).run()
-    fcidump.from_mcscf(cas, path := str(tmp_path / "FCIDUMP"))
-    with pytest.raises(qshard.InputError, match="ISYM=1"):
-        aim_at(qshard.load_molecule(path), False, "interleaved")
-    with pytest.raises(qshard.InputError, match="ISYM=1"):
-        chemistry.exact_energy(qshard.load_molecule(path, multiplicity=1))
-    found = chemistry.exact_energy(qshard.load_molecule(path, irrep=0))
-    assert found == pytest.approx(cas.e_tot, abs=1e-7)
-    assert chemistry.exact_energy(qshard.load_molecule(path)) < found - 0.01
+def test_a_closed_shell_in_pyscf_s_numbering_may_have_any_symmetry(tmp_path):
+    system = gto.M(atom="C 0 0 0; C 0 0 1.25", basis="6-31g", symmetry=True, verbose=0)
+    fcidump.from_scf(system.RHF().run(), path := str(tmp_path / "FCIDUMP"))
+    molecule = qshard.load_molecule(path, active_space=(4, 4), multiplicity=1)
+    assert chemistry.exact_energy(molecule) < chemistry.exact_energy(molecule.with_target(irrep=0))

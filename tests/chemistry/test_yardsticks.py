@@ -106,7 +106,7 @@ def test_without_a_yardstick_a_poor_state_has_not_converged(tmp_path, monkeypatc
 
 @pytest.mark.parametrize(
     ("atoms", "space", "is_accurate"),
-    [("N 0 0 0; N 0 0 1.6", (10, 8), False), ("H 0 0 0; H 0 0 2", (2, 4), True)],
+    [("N 0 0 0; N 0 0 1.6", (10, 10), False), ("H 0 0 0; H 0 0 2", (2, 4), True)],
 )
 def test_a_costly_full_ci_is_spared_for_a_state_that_is_known_to_be_poor(
     atoms, space, is_accurate, tmp_path, monkeypatch
@@ -114,4 +114,5 @@ def test_a_costly_full_ci_is_spared_for_a_state_that_is_known_to_be_poor(
     monkeypatch.setattr(fci, "CHEAP_DETERMINANTS", 1)
     molecule = qshard.load_molecule(atoms, basis="6-31g", active_space=space)
     found = qshard.solve(molecule, run=tmp_path / "run", threads=1)
+    assert (found.variance < 0.008) == is_accurate
     assert found.converged == (found.exact_energy is not None) == is_accurate

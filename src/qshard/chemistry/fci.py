@@ -90,8 +90,7 @@ def exact_energy(molecule: Molecule) -> float:
         raise InputError(molecule.unmet_wish)
     is_given = molecule.target.multiplicity or molecule.target.irrep is not None
     energy, state = _lowest_state(molecule if is_given else replace(molecule, target=Target()))
-    is_of_any_spin = not is_given and molecule.electrons[0] == molecule.electrons[1]
-    if molecule.target.ignores_isym and not is_of_any_spin and (group := molecule.point_group):
+    if molecule.target.ignores_isym and (group := molecule.point_group):
         alpha, beta = (strings_of(molecule.orbitals, count) for count in molecule.electrons)
         row, column = divmod(int(abs(state).argmax()), len(beta))
         unpaired = [k for k in range(molecule.orbitals) if (alpha[row] ^ beta[column]) >> k & 1]

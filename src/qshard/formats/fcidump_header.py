@@ -79,9 +79,10 @@ class FcidumpHeader:
         irreps, state = self._integers("ORBSYM"), max(self._integers("ISYM"), default=0)
         if len(irreps) != molecule.orbitals or min(irreps) < 0:
             return molecule
+        is_open = self.electrons[0] != self.electrons[1]
         if not set(irreps) <= set(range(1, 9)):  # PySCF's numbers, beside which ISYM is always 1.
             group = PointGroup.of("ORBSYM from 0", (k % 10 % 8 for k in irreps))
-            target = Target(ignores_isym=state == 1)
+            target = Target(ignores_isym=is_open and state == 1)
             return replace(with_point_group(molecule, group), target=target)
         places = [(irrep, irreps[:orbital].count(irrep)) for orbital, irrep in enumerate(irreps)]
         alpha, beta = (
@@ -93,7 +94,6 @@ class FcidumpHeader:
             molecule = replace(molecule.with_occupation(alpha, beta), target=target)
         if max(irreps) > 1 or state > 1:
             molecule = with_point_group(molecule, PointGroup.of("ORBSYM", (k - 1 for k in irreps)))
-        is_open = self.electrons[0] != self.electrons[1]
         if self._is_from_pyscf and is_open and not suits_symmetric_state(molecule):
             return replace(molecule, target=replace(molecule.target, ignores_isym=True))
         if molecule.point_group and (state > 1 or (state == 1 and molecule.occupied is None)):
