@@ -21,6 +21,9 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [parities-of-full-vectors.md](parities-of-full-vectors.md) | Leaving out a qubit for each parity |
 | | [stored-runs.md](stored-runs.md) | Pinning what a release stored |
 | | [planning-growth.md](planning-growth.md) | Planning time and memory that grow linearly |
+| | [one-planner.md](one-planner.md) | One planner, frozen rates and pinned plans |
+| | [pass-table.md](pass-table.md) | One home for each kind of pass |
+| | [durable-jobs.md](durable-jobs.md) | Every run as a procedure that one loop drives |
 | Inputs | [gate-table.md](gate-table.md) | One table that the engine and the reference check against each other |
 | | [reading-files.md](reading-files.md) | Why OpenQASM and FCIDUMP have readers of their own |
 | | [other-tools-files.md](other-tools-files.md) | Files as other programs write them |
@@ -31,6 +34,10 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [adapt.md](adapt.md) | Growing a circuit inside a durable run, and which generators to add |
 | | [target-states.md](target-states.md) | Reaching the wanted spin and symmetry, and knowing it |
 | | [small-solutions.md](small-solutions.md) | Small active spaces without a plan, and the cost of a round |
+| | [stated-not-guessed.md](stated-not-guessed.md) | Why prose and estimates about a molecule can only refuse it |
+| | [prose-in-inputs.md](prose-in-inputs.md) | The same for parameter files and formulas |
+| | [valid-yardsticks.md](valid-yardsticks.md) | Where CCSD(T) holds, and the verdict without it |
+| | [stored-orbitals.md](stored-orbitals.md) | Keeping a run's orbitals, and measuring its dipole |
 | Circuits | [recognising-gates.md](recognising-gates.md) | Finding rotations in exported and transpiled circuits |
 | | [conserving-blocks.md](conserving-blocks.md) | Keeping the sector whatever a transpiler has done |
 | | [explaining-lost-sectors.md](explaining-lost-sectors.md) | A corpus of transpiled circuits, true causes for a lost sector, and routed Hamiltonians |
@@ -77,6 +84,10 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [etcd-waits.md](etcd-waits.md) | What the audit costs, and each case in which the cluster waits |
 | | [run-identity.md](run-identity.md) | Storage that belongs to one run, and requests that are safe to repeat |
 | | [etcd-membership.md](etcd-membership.md) | Members that return with the wrong disk |
+| | [ledger-generations.md](ledger-generations.md) | Importing old folders instead of choosing between them |
+| | [ledger-import.md](ledger-import.md) | Which copy of a run contains another, the import's speed, and random histories |
+| | [ledger-alarm.md](ledger-alarm.md) | Refusing a ledger that has gone back, without slowing a step |
+| | [shard-owner.md](shard-owner.md) | Which cluster may remove which amplitudes |
 | | [coordination.md](coordination.md) | The processes, and their cost for each step |
 | | [fewer-bytes.md](fewer-bytes.md) | What the saved bytes gain in timed steps, and the targets that they miss |
 | | [busy-links.md](busy-links.md) | Why limited links idled, and what keeps them busy |
@@ -93,6 +104,7 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [adapters.md](adapters.md) | PennyLane and Qiskit |
 | | [small-calls.md](small-calls.md) | The fixed cost of a new circuit, and of shots |
 | | [host-parity.md](host-parity.md) | Giving the answers that the host framework's own simulator gives |
+| | [unitarity-checks.md](unitarity-checks.md) | Checking a trained matrix on every route of differentiation |
 | | [clients.md](clients.md) | One client for private and standing clusters |
 | | [state-overlaps.md](state-overlaps.md) | The overlap of two states in the sector of one, and planning a single pass |
 | | [reading-amplitudes.md](reading-amplitudes.md) | Bringing a CI matrix or a whole state to the client |
@@ -108,4 +120,5 @@ Start with the first two. Each bug has a file of its own in [bugs](bugs/README.m
 | | [forecast.md](forecast.md) | Predicting the time and memory of a step, probing a cluster, dealing shards after a loss, and progress |
 | | [release-0.1-figures.md](release-0.1-figures.md) | Speeds before sector storage, and the gain over the first working version |
 | | [manual.md](manual.md) | The manual's structure, and the tool that builds it |
+| | [ci-time.md](ci-time.md) | Where the tests' time goes, and what each cut gained |
 | | [benchmarking.md](benchmarking.md) | How the comparisons are made |

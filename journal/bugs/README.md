@@ -5,35 +5,17 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Open
 
-- [Workers' fresh calls pile up at a paused coordinator](ledger-calls-pile-up-at-a-paused-coordinator.md)
-- [`delete` leaves amplitudes if the cluster files differ in `data_folder`](ledger-data-folder-in-mark-keeps-shards.md)
-- [A lone member that reboots from a snapshot starts before a client can testify](ledger-rebooted-member-starts-before-a-client-testifies.md)
-- [Lookups of a dead coordinator's name hold up a small worker's record](ledger-redials-starve-a-small-workers-record.md)
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Coordinators that run while a site's etcd is restored wait for the old one](ledger-running-standby-stays-with-lost-etcd.md)
-- [A growth that is undone by a restore, and made again, discards the steps since the restore](ledger-second-growth-onto-old-folders.md)
-- [Going back to five members after a shrink can be taken for a split, and waits](ledger-undone-shrink-is-taken-for-a-split.md)
-- [`--offline` refuses a write-protected node folder that has an older backup beside it](offline-refuses-a-protected-folder-beside-its-backup.md)
-- [`--offline` refuses a data folder that still has a replaced member's folder](offline-refuses-after-a-plain-replacement.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
 
 ## Partly fixed
 
-- [Determinants were refused for an ansatz whose first rotation is fixed](chem-determinants-refused-if-first-rotation-is-fixed.md)
-- [Parameters in degrees were taken as radians](chem-params-in-degrees-taken-as-radians.md)
-- [The active space of an FCIDUMP in Kohn-Sham or natural orbitals was not its writer's](chemistry-active-space-of-other-orbitals.md)
-- [PySCF's ISYM=1 was ignored, also where it was meant](chemistry-pyscf-isym-1-dropped-in-silence.md)
-- [Determinants were put in front of a start that the circuit prepares itself](clients-determinants-put-before-another-start.md)
 - [A rank's death was missing from the history if the leader died with it](cluster-failure-beside-the-leaders-is-not-recorded.md)
 - [Trials that judge by speed fail on a crowded machine](cluster-timing-trials-fail-under-load.md)
-- [Tiny differences that rebuilding removes count against no budget](compiler-rebuilding-noise-uncounted.md)
-- [A matrix that is unitary only at the point got a projected gradient](connectors-k6-projected-matrix-gradient.md)
 - [A sign that flipped in memory while the circuit was applied was missed unless a gradient followed](exchange-K12-sign-flip-returned.md)
 - [`delete` fails on a site's etcd that is full](ledger-full-etcd-cannot-delete.md)
-- [A machine that returns from a snapshot of its lone time, with its cluster file, leads beside the real cluster](ledger-lone-snapshot-with-its-cluster-file-leads.md)
 - [Nodes and clients of different releases were not refused](operator-mixed-releases-are-not-refused.md)
-- [A restored copy of a cluster removes the original's amplitudes from a common shard folder](operator-restored-copy-removes-originals-shards.md)
-- [A restored copy of an etcd cluster removed its original's stored amplitudes](operator-restored-etcd-copy-removes-originals-shards.md)
 - [A simulation began again although its saved state was intact](ranks-simulation-restarts-from-zero.md)
 - [Raising `silence_s` did not carry short steps through an outage](silence-s-did-not-apply-to-links.md)
 - [With two faulty machines, or one that failed at random, a sound one was set aside (K20)](two-faulty-machines-frame-a-sound-one.md)
@@ -63,22 +45,31 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 ## Fixed
 
+- [A batch of one crashed in a rotation with two controls](adapters-batch-of-one-through-two-controls.md)
 - [A power or exponential of a matrix plus `qml.I()` had a wrong value](adapters-constant-on-no-wires-in-a-matrix.md)
 - [`convert` added lists of angles where the QNode joins them](adapters-convert-adds-lists.md)
 - [`convert` froze `qml.cond` on a trained parameter](adapters-convert-freezes-cond-on-a-parameter.md)
 - [`convert` refused `theta /= 2` in a loop](adapters-convert-refuses-float-updated-in-place.md)
 - [`convert` refused a QNode that read `weights.shape`](adapters-convert-refuses-shape-of-weights.md)
 - [`convert` took the other branch of `isinstance(x, float)`](adapters-convert-takes-branch-on-type-of-float.md)
+- [An evolution whose time turns complex had the gradient of its real part](adapters-evolution-turns-complex.md)
 - [A unitary matrix in single precision was refused at some angles](adapters-float32-unitary-refused-at-some-angles.md)
+- [Under jit, a matrix that is not unitary was called not finite](adapters-matrix-not-unitary-under-jit.md)
 - [`MultiplexerStatePreparation` of a positive state lost the gradient of its phases](adapters-multiplexer-loses-phase-gradient.md)
 - [Gradients were NaN at zero amplitudes and equal singular values](adapters-nan-gradient-at-zero-amplitudes.md)
+- [Values for a whole ParameterVector were refused for a false cause](adapters-parameter-vector-as-a-key.md)
 - [Brackets in Qiskit's angles were multiplied out](adapters-qiskit-bracket-multiplied-out.md)
 - [A reversed controlled gate whose parts nearly commute ran in its old order](adapters-reversed-gate-with-small-angles.md)
 - [With shots, a scaled sum with `qml.I()` failed](adapters-sampled-sum-with-identity-crashes.md)
+- [A labelled Series for a ParameterVector was taken by position](adapters-series-for-a-parameter-vector.md)
 - [The check that a matrix stays unitary disturbed PyTorch's graph](adapters-torch-unitarity-probe-pollutes-grad.md)
 - [The coordination benchmarks committed no step](benchmark-stand-ins-report-no-hashes.md)
+- [Calibrating the forecast changed plans, and so the bits of growing runs](calibration-changes-plans.md)
 - [Determinants hid that a circuit has the other spin order](chem-determinants-hide-other-spin-order.md)
+- [Determinants were refused for an ansatz whose first rotation is fixed](chem-determinants-refused-if-first-rotation-is-fixed.md)
 - [Names in comments were missed if they had a capital, a unit or a tag](chem-params-capital-names-above-each-value.md)
+- [Parameters in degrees were taken as radians](chem-params-in-degrees-taken-as-radians.md)
+- [Some parameter files that state another unit were read as radians](chem-unit-in-camel-case-or-another-key.md)
 - [A blocked circuit of pair excitations met an interleaved Hamiltonian](chem-warm-start-of-paired-circuit-drops-spin-order.md)
 - [An XYZ file in atomic units was read in ångström if it named a basis or a charge](chem-xyz-in-atomic-units-beside-basis-name.md)
 - [A CAS object's `fcisolver.spin` was dropped](chemist-cas-spin-dropped.md)
@@ -100,17 +91,27 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`sweep` called converged what `solve` did not](chemist-sweep-says-converged.md)
 - [An XYZ file in ångström was read in bohr](chemist-xyz-angstrom-read-as-bohr.md)
 - [`--spin 0` and `--charge 0` were dropped](chemist-zero-spin-option-ignored.md)
+- [The active space of an FCIDUMP in Kohn-Sham or natural orbitals was not its writer's](chemistry-active-space-of-other-orbitals.md)
+- [A collapsed CCSD(T) condemned a good state](chemistry-collapsed-ccsdt-judged-state.md)
+- [Density matrices came without their orbitals](chemistry-density-without-orbitals.md)
+- [A CAS object's excited root gave the ground state](chemistry-excited-root-gave-ground-state.md)
+- [A list of active orbitals got another core than its writer's](chemistry-frozen-orbitals-from-a-search.md)
 - [k-points that were no mesh, or in another order, gave a wrong Hamiltonian](chemistry-irregular-k-points.md)
+- [OpenFermion's molecule had no electrons](chemistry-molecular-data-without-electrons.md)
 - [`multiplicity=` dropped the source's `ISYM` or `wfnsym`](chemistry-multiplicity-drops-irrep.md)
 - [A minus before a bracketed pair reached only the real part](chemistry-negated-pair-coefficient.md)
+- [Orbitals sorted by a subgroup's irreps were taken in their given order](chemistry-orbitals-sorted-by-a-subgroup.md)
 - [The two components of a Π state had different energies](chemistry-pi-components-differ.md)
+- [PySCF's ISYM=1 was ignored, also where it was meant](chemistry-pyscf-isym-1-dropped-in-silence.md)
 - [`solve` refused an earlier release's run of PySCF's open-shell FCIDUMP](chemistry-released-open-shell-fcidump-run-refused.md)
 - [A run from determinants was judged by the ground state when they were not given again](chemistry-resumed-determinants-judged-by-ground-state.md)
 - [`solve` could not store a run's damaged problem again](chemistry-solve-cannot-mend-its-problem.md)
+- [`FciSolver` ignored `max_memory` and PySCF's argument names](chemistry-solver-differs-from-pyscf.md)
 - [The survey of states passed over all symmetries but 32](chemistry-survey-stops-at-32-symmetries.md)
 - [A sweep gave a singlet's run to the triplet of the same integrals](chemistry-sweep-gives-run-to-other-spin-state.md)
 - [`train --warm-start` did not take the run's spin order](chemistry-warm-start-forgets-spin-order.md)
 - [A warm start gave its spin order to a circuit of the other order](chemistry-warm-start-inherits-other-order.md)
+- [Prose in an XYZ comment changed the unit or the charge](chemistry-xyz-prose-changed-values.md)
 - [Connections without the secret took memory and descriptors without bound](client-K25-idle-connections.md)
 - [The cache of compiled kernels ran code that another user had put there](client-K26-cache-runs-planted-code.md)
 - [No computation started beside an old backport of a standard module](client-backport-shadows-stdlib.md)
@@ -139,7 +140,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A batch through MultiRZ or IQPEmbedding gave a wrong loss and gradient](clients-batch-through-multirz-expanded-twice.md)
 - [A circuit's extra qubits were taken for orbitals of the molecule](clients-ci-matrix-counts-ancillas-as-orbitals.md)
 - [`convert` trained PyTorch's fixed tensors, and failed on its trained ones](clients-convert-trains-fixed-torch-tensor.md)
+- [Determinants were put before a start that was written in other gates](clients-determinants-before-a-start-in-other-gates.md)
 - [A file of determinants lost the function around a coefficient](clients-determinants-drop-numpy-function.md)
+- [Determinants were put in front of a start that the circuit prepares itself](clients-determinants-put-before-another-start.md)
 - [A batch of coefficients in `qml.evolve`, and trained fractional powers, crashed](clients-exponentials-and-powers-crash.md)
 - [`export` wrote the Hamiltonian with the penalties of training](clients-export-includes-automatic-penalty.md)
 - [An FCIDUMP of over 31 orbitals could not be given an active space](clients-fcidump-over-31-orbitals-no-active-space.md)
@@ -162,9 +165,11 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [An XYZ file "in atomic units" was read in ångström](clients-xyz-in-atomic-units-read-as-angstrom.md)
 - [A repeated drain or lift took effect twice after 256 others (K30)](cluster-K30-late-drain-applied-twice.md)
 - [A run without `--ranks` stayed on one rank after its machines had returned](cluster-auto-ranks-never-grow-back.md)
+- [`cluster down` could kill a node that had just obeyed it](cluster-down-kills-a-node-that-obeyed.md)
 - [`cluster down` left a node running whose agent was just being restarted](cluster-down-misses-a-restarting-agent.md)
 - [`cluster down` left a cluster running whose coordinator was just being restarted](cluster-down-misses-a-restarting-coordinator.md)
 - [`cluster down` exited 0 though it had told no node on another machine](cluster-down-succeeds-with-nobody-told.md)
+- [Machines that were drained and withdrawn stayed in the lease for ever](cluster-drained-names-grow-the-lease.md)
 - [`setup_s` could end a run whose set-up was only slow](cluster-setup-s-ends-work-that-gets-on.md)
 - [A command could ignore its first SIGTERM or Ctrl-C](command-ignores-first-signal.md)
 - [A small angle written as w (f - f0) lost digits](compiler-bracket-multiplied-out.md)
@@ -174,7 +179,9 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Amplitudes missed 1e-10 at 1,200 ordinary angles](compiler-global-phase-drifts.md)
 - [A large factor on a parameter multiplied removed rounding in the gradient](compiler-large-factor-multiplies-removed-rounding.md)
 - [A circuit that nearly conserves was made to conserve, with an error that grew without limit](compiler-leak-dropped-at-large-angle.md)
+- [An old plan with a miscompiled constant term could pass the check for it](compiler-miscompiled-plan-passed-its-check.md)
 - [A molecule's plan for 256 ranks could not be cut finer, and its test had been loosened](compiler-plan-for-256-ranks-cannot-be-cut-finer.md)
+- [Tiny differences that rebuilding removes count against no budget](compiler-rebuilding-noise-uncounted.md)
 - [A weighted sum with one very small weight was refused as not finite](compiler-tiny-weight-refused.md)
 - [The gradient of qshard's `param_shift` of a variance was wrong](connectors-adjoint-of-squared-moment.md)
 - [The gradient through a trained `BasisRotation` was zero](connectors-basis-rotation-gradient-zero.md)
@@ -197,6 +204,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [The Hessian of a least-squares loss was zero at a good fit](connectors-hessian-zero-at-a-fit.md)
 - [Qiskit's `initialize` on used qubits was inexact, or crashed](connectors-initialize-on-used-qubits-inexact.md)
 - [`convert` froze a branch on a parameter](connectors-k5-convert-freezes-if.md)
+- [A matrix that is unitary only at the point got a projected gradient](connectors-k6-projected-matrix-gradient.md)
 - [The PennyLane device refused a `layout` if a wire was idle](connectors-layout-refused-with-idle-wires.md)
 - [A second derivative by a weight outside the QNode was zero](connectors-mixed-second-derivative-is-zero.md)
 - [An observable that was built once kept its first coefficients](connectors-observable-keeps-old-coefficient.md)
@@ -228,6 +236,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A full disk was kept full by qshard's own uncommitted shard files](exchange-full-disk-keeps-attempt.md)
 - [A node's hung disk held up the retry for `setup_s`](exchange-hung-disk-holds-the-retry.md)
 - [With very few descriptors, commands showed tracebacks and the wrong exit code](few-descriptors-gave-tracebacks.md)
+- [A heartbeat overtook a machine's report, and a sound link was blamed](heartbeat-overtakes-a-late-report.md)
+- [An import dropped the plan before an ADAPT run's last growth](import-dropped-the-plan-before-a-growth.md)
 - [`jax.grad` of a `BasisRotation` is wrong at a zero pivot that is no entry](inputs-basis-rotation-wrong-gradient-at-hidden-pivots.md)
 - [Under `jax.jit`, a real `BasisRotation` has a wrong value](inputs-basis-rotation-wrong-value-under-jit.md)
 - [One flipped bit in OpenFermion's binary file crashed Python](inputs-binary-operator-segfault.md)
@@ -257,6 +267,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Files that the last release read rightly were refused](inputs-sound-files-refused.md)
 - [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
 - [An XYZ file in ångström was read in bohr if its comment gave another length in bohr](inputs-xyz-angstrom-file-now-read-as-bohr.md)
+- [Compiled code stayed in use after an edit to a module that it imports](kernel-cache-misses-imported-modules.md)
 - [A command whose run was swapped for a backup could end without an error, or go on in the backup](late-watcher-was-told-of-a-backup.md)
 - [`delete` held up other runs' commands while it waited for a hung node](leader-delete-waits-for-hung-writer-under-lock.md)
 - [A displaced run kept the search for a faulty machine, so the next run failed](leader-displaced-run-keeps-fault-search.md)
@@ -272,10 +283,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One flipped bit in a run's plan or problem ended its bit-identical life](ledger-K3-one-copy-of-plan.md)
 - [A generation that never had a quorum outranked the logs that had gone on](ledger-abandoned-generation-wins.md)
 - [An etcd that aborted while another member was away stopped the ledger](ledger-aborted-member-waits-for-the-missing.md)
+- [Workers' fresh calls pile up at a paused coordinator](ledger-calls-pile-up-at-a-paused-coordinator.md)
 - [A coordinator led a restored copy of a site's etcd](ledger-copy-of-site-etcd-is-led.md)
 - [A power cut while etcd grew from one member stopped it for good](ledger-crash-while-growing-wedges-etcd.md)
 - [A folder ledger's leader that lost only the network handed over late, and recorded a false loss](ledger-cut-off-folder-leader-hands-over-late.md)
 - [A damaged etcd database was copied to the members that replaced the others](ledger-damage-spreads-to-new-members.md)
+- [`delete` leaves amplitudes if the cluster files differ in `data_folder`](ledger-data-folder-in-mark-keeps-shards.md)
 - [A dead coordinator's objection kept a new one from leading the right ledger](ledger-dead-coordinators-objection-stays.md)
 - [A bad sector under an old entry, a page or the plan stopped a run, or a whole cluster](ledger-eio-is-not-damage.md)
 - [Growing etcd stopped it for good if the first newcomer failed to start](ledger-failed-growth-wedges-etcd-for-good.md)
@@ -287,6 +300,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Idle nodes deposed a leader after a brief cut, and a long request began again](ledger-idle-nodes-depose-leader-of-long-request.md)
 - [A lone coordinator confirmed steps on an empty mount point](ledger-lone-coordinator-leads-empty-folder.md)
 - [After a power cut, a snapshot from before etcd grew led alone, and then displaced the real ledger](ledger-lone-snapshot-displaced-the-grown-ledger.md)
+- [A machine that returns from a snapshot of its lone time, with its cluster file, leads beside the real cluster](ledger-lone-snapshot-with-its-cluster-file-leads.md)
 - [A lost page of notices hid a `--replan`, and the run then blamed a CPU](ledger-lost-page-hides-replan.md)
 - [A waiting member went on reporting a folder that had been moved away](ledger-moved-away-folder-still-reported.md)
 - [A new member never joined a large ledger while runs trained](ledger-new-member-never-joins-while-runs-train.md)
@@ -298,10 +312,13 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
 - [A rebooted etcd member started from an old or empty disk before the workers could testify](ledger-rebooted-member-started-before-workers-testified.md)
+- [A lone member that reboots from a snapshot starts before a client can testify](ledger-rebooted-member-starts-before-a-client-testifies.md)
+- [Lookups of a dead coordinator's name hold up a small worker's record](ledger-redials-starve-a-small-workers-record.md)
 - [A replacement coordinator led a ledger that the other two rejected](ledger-replaced-coordinator-leads-wrong-site-etcd.md)
 - [A replaced host stayed a member of etcd, so one more loss stopped the ledger](ledger-replaced-host-stays-a-member.md)
 - [A member that was rolled back to when it was alone passed for the quorum](ledger-rolled-back-lone-member-takes-over.md)
 - [`delete` left what a cluster's run had saved as a folder](ledger-run-resumed-as-folder-leaves-shards.md)
+- [A growth that is undone by a restore, and made again, discards the steps since the restore](ledger-second-growth-onto-old-folders.md)
 - [Asking every endpoint of a site's etcd chose a dead one, and met typing mistakes](ledger-site-endpoint-probe-regressions.md)
 - [Restarted coordinators led a snapshot of a site's etcd](ledger-site-etcd-identity-forgotten-at-restart.md)
 - [A lone member with a damaged log asked for a file that did nothing](ledger-sole-survivor-ignored-after-damaged-log.md)
@@ -311,6 +328,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A moment without threads ended a node's etcd supervisor for good](ledger-supervisor-dies-node-lives.md)
 - [One member that its peers could not reach kept the other two from a quorum](ledger-third-member-never-tries.md)
 - [Two replacement coordinators led another ledger than the third had](ledger-two-new-coordinators-lead-another-ledger.md)
+- [Going back to five members after a shrink can be taken for a split, and waits](ledger-undone-shrink-is-taken-for-a-split.md)
 - [A member whose log gave a read error never joined anew](ledger-unreadable-log-member-never-rejoins.md)
 - [After an upgrade, three sound etcd members waited for an operator](ledger-upgrade-waits-for-old-copy.md)
 - [An upgraded cluster in which a host had been replaced could fail to start](ledger-upgraded-cluster-with-old-member-never-starts.md)
@@ -321,6 +339,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`--offline` could not read a write-protected backup, and left its copy behind](offline-failed-on-a-write-protected-backup.md)
 - [After a restore, `--offline` read the node folder that had been set aside](offline-read-the-folder-set-aside-at-a-restore.md)
 - [After a restore undid a growth, `--offline` read the abandoned members](offline-read-the-members-of-an-undone-growth.md)
+- [`--offline` refuses a write-protected node folder that has an older backup beside it](offline-refuses-a-protected-folder-beside-its-backup.md)
+- [`--offline` refuses a data folder that still has a replaced member's folder](offline-refuses-after-a-plain-replacement.md)
 - [`cluster clear` left out a queued run whose disk reported errors](operator-clear-misses-run-with-passing-eio.md)
 - [`cluster down` ended another cluster's node](operator-cluster-down-kills-other-cluster.md)
 - [`cluster down` of a copy ended the original](operator-copy-of-live-cluster-kills-original.md)
@@ -354,6 +374,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A replaced host stayed a member of etcd, so one more loss stopped the ledger](operator-replaced-coordinator-leaves-ghost-member.md)
 - [A `--replan` that a process limit refused had replaced the run's plan](operator-replan-refused-by-limit-replaces-plan.md)
 - [A restored backup joined the live etcd cluster](operator-restored-copy-joins-live-etcd.md)
+- [A restored copy of a cluster removes the original's amplitudes from a common shard folder](operator-restored-copy-removes-originals-shards.md)
+- [A restored copy of an etcd cluster removed its original's stored amplitudes](operator-restored-etcd-copy-removes-originals-shards.md)
 - [A run that was moved to a younger cluster could never be resumed](operator-restored-run-hangs-on-younger-cluster.md)
 - [`--offline` read another cluster's run](operator-shared-data-folder-offline-reads-other-cluster.md)
 - [The SLURM script replaced a standing cluster's file](operator-slurm-script-overwrites-cluster-file.md)
