@@ -126,7 +126,9 @@ class Adapt(Training):
         count = len(optimizer.point)
 
         def padded(point: HasParams) -> HasParams:
-            return replace(point, params=np.pad(point.params, (0, count - len(point.params))))
+            return replace(
+                point, params=np.append(point.params, np.zeros(count - len(point.params)))
+            )
 
         message = (
             f"{found}. Round {growth.round + 1} adds {counted(len(grown.generators), 'angle')}, "

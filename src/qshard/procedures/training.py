@@ -65,6 +65,7 @@ class Training(Procedure):
             result = before.result
         if before and not (outcome.accepted and outcome.energy < before.best.energy):
             best = before.best
+        blocks = answer.optimizer_blocks
         manifest = Manifest(
             step=step,
             epoch=entry.epoch,
@@ -73,8 +74,8 @@ class Training(Procedure):
             params=params,
             energy=outcome.energy,
             state=state,
-            optimizer=join_blocks(answer.optimizer_blocks),
-            optimizer_owners=even_bounds(len(params), len(answer.optimizer_blocks)),
+            optimizer=join_blocks(blocks) if len(blocks) > 1 else blocks[0],
+            optimizer_owners=even_bounds(len(params), len(blocks)),
             converged=outcome.converged and has_ended,
             result=result,
             best=best,

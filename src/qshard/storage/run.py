@@ -205,7 +205,8 @@ class Run(RunView):
         """
         self._require_epoch()
         started, fields = time.perf_counter(), advance.fields_for(self.entry)
-        for attempt in replace(self.entry, **fields).attempts - self.entry.attempts:
+        attempts = {saved.state.attempt or "" for saved in (advance.vectors or {}).values()}
+        for attempt in attempts - self.entry.attempts:
             if not (order := attempt_order(attempt)) or order < self.retention().first_live:
                 raise ValueError(f"attempt {attempt} is not a live one")
         change, rows, labels = "grow" if advance.growth else "save", [], {}

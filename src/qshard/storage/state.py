@@ -32,8 +32,8 @@ class ShardRecord(Struct, frozen=True, array_like=True):
     @classmethod
     def of(cls, ownership: Ownership, shard: int, digest: int) -> "ShardRecord":
         """Without a file."""
-        start, stop = ownership.format.start(shard), ownership.format.start(shard + 1)
-        prefix = ownership.format.prefix(shard)
+        shards = ownership.format
+        start, stop, prefix = shards.start(shard), shards.start(shard + 1), shards.prefix(shard)
         return cls(shard, ownership.owner_of(shard), start, stop, digest, prefix=prefix)
 
 
@@ -92,11 +92,12 @@ class StoredState(Struct, frozen=True):
         return sum(map(self._digest_of, range(self.shards))) % 2**64
 
     def record(self, shard: int) -> ShardRecord:
+        record = ShardRecord.of(self.ownership, shard, self._digest_of(shard))
+        if not self.attempt:
+            return record
         file_hash = self.file_hashes[shard * _FILE_HASH_BYTES : (shard + 1) * _FILE_HASH_BYTES]
         return replace(
-            ShardRecord.of(self.ownership, shard, self._digest_of(shard)),
-            file=self.attempt and file_name(self.attempt, shard),
-            file_hash=file_hash.hex() or None,
+            record, file=file_name(self.attempt, shard), file_hash=file_hash.hex() or None
         )
 
     def records(self) -> list[ShardRecord]:

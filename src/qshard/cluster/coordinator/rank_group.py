@@ -3,9 +3,10 @@
 import asyncio
 import math
 from bisect import bisect_right
-from collections import Counter, deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Container, Iterable, Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from itertools import accumulate
 from typing import Any
 
@@ -52,12 +53,13 @@ class Reports:
     def bytes_sent(self) -> int:
         return sum(report.bytes_sent for report in self.by_rank)
 
-    @property
+    @cached_property
     def phase_seconds(self) -> dict[str, float]:
         """The mean over ranks, so that the phases add up to the whole."""
-        totals: Counter[str] = Counter()
+        totals: defaultdict[str, float] = defaultdict(float)
         for report in self.by_rank:
-            totals.update(report.seconds)
+            for phase, seconds in report.seconds.items():
+                totals[phase] += seconds
         return {phase: total / len(self.by_rank) for phase, total in totals.items()}
 
 
