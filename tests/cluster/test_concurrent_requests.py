@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from qshard import codec
 from qshard.cluster.coordinator.call_handler import CallHandler
+from qshard.cluster.coordinator.durable_job import DurableJob
 from qshard.cluster.coordinator.election import Election
 from qshard.cluster.coordinator.failure import Failure, NotYetError
 from qshard.cluster.coordinator.membership import Membership
@@ -250,6 +251,47 @@ def test_a_stop_that_was_recorded_is_not_undone_when_its_call_fails(play, monkey
         assert (states, leader.entry.activity.state) == (["running"], "stopped")
 
     monkeypatch.setattr("qshard.cluster.coordinator.run_job.may_be_miscompiled", lambda _: False)
+    play(story, work)
+
+
+def inherit_simulation(leader, folder):
+    """Start the job that a new leader makes of a simulation. Return its client's call."""
+    run = create_run(DirectoryLedger(folder).run_log("s"), kind="simulate")
+    job = DurableJob("s", calls.Goal(0, "final", DEFAULTS), run, leader.handler._runs.context)
+    leader.scheduler.start(job)
+    return calls.Simulate(calls.RunRef("s", run.identity), calls.Creation(run.spec), DEFAULTS, ())
+
+
+def test_a_simulation_that_the_last_leader_stopped_is_not_recorded_as_done(play, tmp_path):
+    async def work(job):
+        assert not await job.prepare()
+
+    async def story(leader):
+        inherit_simulation(leader, tmp_path)
+        log = DirectoryLedger(tmp_path).run_log("s")
+        Run(log).begin_epoch(Activity(state="stopped"))
+        await leader.scheduler.job_of("s").ended.wait()
+        assert RunView(log).entry.activity.state == "stopped"
+
+    play(story, work)
+
+
+def test_a_watch_goes_on_when_a_client_takes_its_inherited_simulation_back(play, tmp_path):
+    async def work(job):
+        if job.has_client:
+            raise QshardError("the end of the client's job")
+        await asyncio.Event().wait()
+
+    async def story(leader):
+        call = inherit_simulation(leader, tmp_path)
+        watching = asyncio.create_task(leader.ask(calls.Watch(call.run, 0, 0)))
+        inherited = leader.scheduler.job_of("s")
+        while not inherited.listeners:
+            await asyncio.sleep(0)
+        for answer in leader.ask(call), watching:
+            with pytest.raises(QshardError, match="the end of the client's job"):
+                await answer
+
     play(story, work)
 
 

@@ -27,8 +27,11 @@ from qshard.storage.state import ShardRecord, StoredState
 from qshard.storage.view import RunView
 
 
-def create_run(log, problem=b"problem", plan=b"plan", parameters=5, grows=False, **settings):
+def create_run(
+    log, problem=b"problem", plan=b"plan", parameters=5, grows=False, kind="", **settings
+):
     spec = RunSpec(
+        kind=kind,
         problem=codec.content_hash(problem),
         plan=codec.content_hash(plan),
         arithmetic=1,

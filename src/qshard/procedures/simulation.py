@@ -14,6 +14,10 @@ class StagedSimulation(Procedure):
     command = "simulate"
     needs_client = loads_vectors = True
 
+    @property
+    def is_complete(self) -> bool:
+        return self.entry.position == CIRCUIT_END
+
     def actions(self, stops: Sequence[int]) -> Actions:
         params, end = self.entry.spec.initial_params, stops[-1]
         done, start = 0, None

@@ -185,6 +185,16 @@ def test_a_ledger_in_use_keeps_its_runs_and_gains_the_queue_and_the_term(source,
     assert lease_of(target.ledger).number == merged.number
 
 
+def test_a_simulation_that_its_client_has_left_is_not_queued(target, tmp_path):
+    for name in "left", "awaited":
+        begun_run(target.ledger.run_log(name), kind="simulate").note(Activity(state="running"))
+    lease_of(target.ledger).store(Lease(term=2, leader=0, queue=("awaited",)))
+    target.stop(0)
+    import_ledger(ledger := DirectoryLedger(tmp_path / "ledger"), target.old())
+    assert steps_by_name(ledger) == {"left": 0, "awaited": 0}
+    assert lease_of(ledger).value.queue == ("awaited",)
+
+
 def test_a_repeat_queues_the_runs_that_a_killed_import_has_copied(source, tmp_path, monkeypatch):
     ledger = DirectoryLedger(tmp_path)
     with monkeypatch.context() as patch, pytest.raises(SystemExit):

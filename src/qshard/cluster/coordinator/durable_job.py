@@ -13,7 +13,7 @@ from qshard.cluster.coordinator.run_job import RunContext, RunJob
 from qshard.cluster.protocol import orders, records
 from qshard.cluster.protocol.calls import Goal
 from qshard.procedures.procedure import Ask, Commit, Read, next_action
-from qshard.rank.requests import Request, saving_as
+from qshard.rank.requests import saving_as
 from qshard.storage.history import StepRecord
 from qshard.storage.ledger import DamagedError
 from qshard.storage.run import Run
@@ -42,7 +42,7 @@ class DurableJob(RunJob):
 
     def __init__(self, name: str, goal: Goal, run: Run, context: RunContext) -> None:
         super().__init__(name, goal, run, context)
-        self._begun: deque[tuple[Request, Round]] = deque()
+        self._begun: deque[tuple[Ask, Round]] = deque()
         """What the ranks have been sent, and have not been heard on."""
         self._next_save_at = 0.0
         self._proven: set[str] = set()
@@ -109,8 +109,10 @@ class DurableJob(RunJob):
                     return Reason.DONE
 
     async def _ask(self, group: RankGroup, ask: Ask) -> Reports:
-        if self._begun and self._begun[0][0] != ask.request:
-            await self._drain(group)
+        if self._begun:
+            sent, _ = self._begun[0]
+            if (sent.request, sent.saves) != (ask.request, ask.saves):
+                await self._drain(group)
         if not self._begun:
             self._begin(group, ask)
         if not ask.is_interlude:
@@ -119,7 +121,7 @@ class DurableJob(RunJob):
 
     def _begin(self, group: RankGroup, ask: Ask) -> None:
         attempts = {name: self.new_attempt() for name in ask.saves}
-        self._begun.append((ask.request, group.begin(saving_as(ask.request, attempts))))
+        self._begun.append((ask, group.begin(saving_as(ask.request, attempts))))
 
     async def _drain(self, group: RankGroup) -> None:
         """Wait for the requests that were sent ahead, and are not wanted after all.

@@ -75,16 +75,18 @@ class RunChanges:
                 receipts = await asyncio.to_thread(run.receipts)
                 if has_receipt(receipts[:-1], call.request) and run.activity.state == "stopped":
                     raise QshardError(f"{name} was stopped")
-                if (other := self._scheduler.job_of(name)) is None:
+                other = self._scheduler.job_of(name)
+                if other is None or not (other.has_client or other.is_ending):
                     job = DurableJob(name, calls.Goal(0, "final", call.options), run, self._context)
                     job.queries = job.procedure.queries = call.queries
+                    if other:
+                        other.successor = job
+                        await self._scheduler.drop(other)
                     new_plan = call.new_plan
                     if new_plan and codec.content_hash(new_plan[1]) == run.spec.plan:
                         new_plan = None
                     await job.accept(call.request, new_plan, run.spec.plan)
                     break
-                if not (other.has_client or other.is_ending):
-                    await self._scheduler.drop(other)
             await other.ended.wait()
         return await self._runs.result_of(job, tell)
 

@@ -13,13 +13,14 @@ from qshard.cluster.coordinator.election import Lease
 from qshard.cluster.protocol.records import is_unfinished
 from qshard.errors import InputError
 from qshard.faults import fault_point
+from qshard.procedures.kinds import procedure_of
 from qshard.storage.containment import RunCopy
 from qshard.storage.etcd.bulk_copy import copy_into_empty
 from qshard.storage.etcd.client import EtcdClient
 from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
 from qshard.storage.etcd.old_ledger import OldLedger
 from qshard.storage.ledger import DamagedError, FencedError, Ledger
-from qshard.storage.manifest import identity_of
+from qshard.storage.manifest import RunEntry, identity_of
 from qshard.storage.names import RunName
 from qshard.storage.register import Register
 from qshard.storage.run_import import ImportedRun, RunImport
@@ -90,6 +91,13 @@ def _damage_of(old: OldLedger, name: str) -> str:
     return ""
 
 
+def _was_waiting(entry: RunEntry, was_in_queue: bool) -> bool:
+    """Tell whether a run was meant to go on. A simulation that its client has left was not."""
+    if was_in_queue:
+        return is_unfinished(entry) or entry.activity.state == "refused"
+    return is_unfinished(entry) and not procedure_of(entry.spec.kind).needs_client
+
+
 def _merge_lease(ledger: Ledger, old: OldLedger, runs: list[ImportedRun]) -> None:
     """Queue the imported runs that were waiting, and go on from the later of the two terms.
 
@@ -105,7 +113,7 @@ def _merge_lease(ledger: Ledger, old: OldLedger, runs: list[ImportedRun]) -> Non
         with suppress(DamagedError, InputError):
             entry = RunView(ledger.run_log(run.kept_as)).entry
             term = max(term, entry.term)
-            if is_unfinished(entry) or (entry.activity.state == "refused" and run.name in places):
+            if _was_waiting(entry, was_in_queue=run.name in places):
                 waiting.append(run.kept_as)
     is_news = any(
         run.outcome == "advanced" or (run.outcome == "copied" and run.kept_as in waiting)

@@ -1,0 +1,32 @@
+"""A request that was sent ahead answers only the very ask that was expected."""
+
+import asyncio
+
+import pytest
+
+from qshard.cluster.coordinator.durable_job import DurableJob
+from qshard.cluster.protocol.calls import Goal
+from qshard.cluster.protocol.options import DEFAULTS
+from qshard.procedures.procedure import Ask
+from qshard.rank.requests import Operate
+from qshard.storage.directory import DirectoryLedger
+from tests.support.runs import begun_run
+
+
+class EchoingRanks:
+    def begin(self, request):
+        return request
+
+    async def finish(self, request):
+        return request
+
+
+@pytest.mark.parametrize(("expected", "asked"), [((), ("psi",)), (("psi",), ())])
+def test_an_ask_that_saves_other_vectors_is_sent_again(tmp_path, expected, asked):
+    run = begun_run(DirectoryLedger(tmp_path).run_log("a"))
+    job, ranks = DurableJob("a", Goal(9, "final", DEFAULTS), run, None), EchoingRanks()
+    job.new_attempt = run.new_attempt
+    request = Operate("any", 1, b"", ("psi",))
+    job._begin(ranks, Ask(request, expected))
+    answered = asyncio.run(job._ask(ranks, Ask(request, asked)))
+    assert tuple(answered.save_as) == asked
