@@ -155,3 +155,9 @@ def test_majorities_are_of_the_old_generations_members_that_still_have_sound_fil
     assert not is_enough(lagging, members=FIVE) and not is_enough(mine)
     for change in {"is_damaged": True}, {"has_served": False}, {"address": "d"}:
         assert not is_enough(replace(lagging, **change))
+
+
+def test_a_ledger_keeps_its_identity_if_it_ends_before_a_member_has_seen_it_serve():
+    unnoted = Folder("data", "first", (2, 16), ledger="ours", has_served=False)
+    statuses = with_tickets(MemberStatus(folders=(unnoted,)))
+    assert rejoin.new_proposal(statuses, THREE, "new").generation.ledger == "ours"

@@ -71,10 +71,12 @@ def obstacle_to_founding(statuses: Statuses, size: int) -> MemberAction | None:
 def new_proposal(statuses: Statuses, addresses: tuple[str, ...], token: str) -> Proposal:
     """A generation of the members' ledger, or of a new one if they hold none."""
     folders = folders_of(statuses)
+    # A first generation may have served for a moment, before any member noted that.
+    ledgers = ledgers_in(folders) or {folder.ledger for folder in folders if not folder.has_served}
     generation = Generation(
         number=max((folder.number + 1 for folder in folders), default=0),
         token=token,
-        ledger=min(ledgers_in(folders), default=token),
+        ledger=min(ledgers, default=token),
         addresses=addresses,
     )
     return Proposal(generation, tuple(status.ticket for status in statuses.values()))
