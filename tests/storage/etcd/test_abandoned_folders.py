@@ -29,7 +29,7 @@ def linked(file, folder, *members):
     return replace(file, data_folder=str(folder))
 
 
-def test_members_whose_growth_was_undone_are_not_read_in_place_of_the_restored_one(tmp_path):
+def test_members_whose_growth_was_undone_are_read_only_with_a_doubt(tmp_path):
     with cluster_in_nodes(tmp_path, 1) as cluster:
         commit_steps(cluster, 2)
         await_seats(cluster)
@@ -40,8 +40,8 @@ def test_members_whose_growth_was_undone_are_not_read_in_place_of_the_restored_o
         await_voters(cluster, 3)
         commit_steps(cluster, 3)
         await_seats(cluster)
-    _, doubt = read_offline(linked(alone, tmp_path / "restored", backup, *cluster.folders[1:]))
-    assert "only 2 of etcd's 3 members" in doubt
+    steps, doubt = read_offline(linked(alone, tmp_path / "restored", backup, *cluster.folders[1:]))
+    assert steps == [1, 2, 3, 4, 5] and "only 2 of etcd's 3 members" in doubt
     assert read_offline(linked(alone, tmp_path / "tidied", backup)) == ([1, 2], "")
     # An old cluster file alone is no reason to refuse.
     assert read_offline(linked(alone, tmp_path / "grown", *cluster.folders)) == (

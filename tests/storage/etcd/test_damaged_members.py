@@ -338,6 +338,8 @@ def test_a_copy_of_a_damaged_database_misleads_neither_offline_reading_nor_the_r
         cluster.start(*(index for index in cluster.everyone if index not in cluster.members))
         eventually(lambda: are_alike(cluster))
         assert saved_steps(cluster) == 62
+        commit_steps(cluster, 1)  # The members of a new generation would share a wrong counter.
+        assert saved_steps(cluster) == 63
 
 
 def test_a_sound_database_is_not_given_up_for_a_damaged_one_and_its_copy(tmp_path, monkeypatch):

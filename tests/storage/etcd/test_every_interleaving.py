@@ -55,6 +55,8 @@ class World(NamedTuple):
     members: tuple = (Member(),) * 3
     confirmed: frozenset = FIRST.steps
     was_told: bool = False
+    excused: frozenset = frozenset()
+    """The steps that only missing members held when an operator's word was obeyed."""
 
     def change(self, index, **fields):
         members = list(self.members)
@@ -136,6 +138,9 @@ def supervise(world, me, others):
         sealed = [folder for folder in folders_of(statuses) if folder.is_sealed]
         if rejoin.have_all_followed(statuses, mine.proposal):
             draft = with_imports(Files(generation), sealed, not rejoin.has_word(statuses))
+            if rejoin.has_word(statuses):
+                held = (folder.path.steps for folder in folders_of(statuses))
+                world = world._replace(excused=world.excused | world.confirmed.difference(*held))
             yield world.change(me, draft=draft)
 
 
@@ -176,14 +181,14 @@ def elect(world, leader, voter):
         voter, files=second.files._replace(term=term)
     )
     yield world
-    assert world.was_told or world.confirmed <= steps, f"a confirmed step is hidden: {world}"
+    assert world.confirmed - world.excused <= steps, f"a confirmed step is hidden: {world}"
     for index in leader, voter:
         old = [folder_of(index, sealed) for sealed in world.members[index].sealed]
         groups = sources.uncovered(old, record_of(written))
         kept = tuple(folder.path for group in groups for folder in group)
         world = world.change(index, files=written, sealed=kept, serving=True)
         world = world.change(index, proposal=None, draft=None, word=False)
-    yield world._replace(confirmed=world.confirmed | steps)
+    yield world._replace(confirmed=world.confirmed | steps, excused=world.excused - steps)
 
 
 def successors(world):
@@ -230,11 +235,10 @@ def explore(start):
 @pytest.mark.parametrize(
     "budget",
     [
-        pytest.param(World(2, 2, words=0, disk_faults=1, proposals=1), id="old or empty disk"),
+        pytest.param(World(crashes=2, elections=2, words=0, disk_faults=1), id="old or empty disk"),
         pytest.param(World(crashes=1, elections=1, words=1, disk_faults=0), id="word"),
-        pytest.param(World(2, 2, 0, 1), id="disk and two proposals", marks=pytest.mark.slow),
-        pytest.param(World(1, 2, 1, 0, 1), id="word and two terms", marks=pytest.mark.slow),
-        pytest.param(World(1, 1, 1, 1, 1), id="word and disk", marks=pytest.mark.slow),
+        pytest.param(World(1, 2, 1, 0, 1), id="word and two terms"),
+        pytest.param(World(1, 1, 1, 1, 1), id="word and disk"),
     ],
 )
 def test_no_order_of_decisions_and_crashes_loses_a_confirmed_entry(budget):

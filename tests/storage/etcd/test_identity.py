@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from qshard.cluster.coordinator.sharing import SharingProof, UnsharedLedgerError
 from qshard.cluster.etcd.advice import SOLE_SURVIVOR_FILE
+from qshard.cluster.etcd.folder_import import FolderImport
 from qshard.cluster.etcd.maintenance import up_to_date_members
 from qshard.cluster.etcd.member import EtcdMember
 from qshard.cluster.etcd.member_disk import MemberDisk
@@ -141,10 +142,16 @@ def test_a_changed_cluster_serves_only_once_it_can_lose_a_member(
         assert member._index < kept + added - 1 or may_enter.wait(600)
         enter(member, *arguments, **options)
 
+    def found_noting(*arguments):
+        was_early.append(not may_enter.is_set())
+        found(*arguments)
+
     enter, may_enter = EtcdMember._enter, Event()
+    found, was_early = FolderImport.found, []
     with EtcdCluster(tmp_path, before, **PATIENT) as cluster:
         commit_steps(cluster, 3)
         monkeypatch.setattr(EtcdMember, "_enter", enter_last)
+        monkeypatch.setattr(FolderImport, "found", found_noting)
         change_hosts(cluster, kept, *(new_host() for _ in range(added)))
         try:
             assert read_record(cluster.client) is None
@@ -153,6 +160,7 @@ def test_a_changed_cluster_serves_only_once_it_can_lose_a_member(
         finally:
             may_enter.set()
         assert saved_steps(cluster) == 3
+        assert set(was_early) == {False}, "only a slow import kept the ledger from serving"
         cluster.stop(*range(len(cluster.everyone) // 2))
         commit_steps(cluster, 2)
         assert saved_steps(cluster) == 5

@@ -290,6 +290,7 @@ def test_a_member_that_was_left_out_brings_its_steps_but_never_serves_its_log(tm
         (cluster.folders[1] / SOLE_SURVIVOR_FILE).touch()
         commit_steps(cluster, 3)
         assert saved_steps(cluster) == 5
+        commit_step(begun_run(cluster.ledger.run_log("made-without-it")))
         if comeback == "restarts with the others":
             cluster.stop(1, 2)
             cluster.start(1, 2)
@@ -303,6 +304,7 @@ def test_a_member_that_was_left_out_brings_its_steps_but_never_serves_its_log(tm
         cluster.await_serving(0, 1, 2)
         await_no_old_folders(cluster)
         assert saved_steps(cluster) == 32
+        assert RunView(cluster.ledger.run_log("made-without-it")).step == 1
         first, *others = (stored_values(cluster.client, member, "/qshard") for member in range(3))
         assert others == [first, first]
 
