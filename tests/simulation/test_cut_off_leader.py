@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from qshard.cluster.coordinator.membership import Membership
 from qshard.cluster.coordinator.node_health import NodeHealth
 from qshard.cluster.protocol.options import Options
 from qshard.optimizers.settings import OptimizerSettings
@@ -81,11 +82,16 @@ def test_a_leader_outlasts_a_cut_that_is_shorter_than_its_lease(tmp_path, monkey
         assert not said(world, "leads in term")
 
 
-def test_a_leader_that_misses_most_machines_counts_that_against_none(tmp_path, monkeypatch):
-    """No standby takes over, so the leader loses every worker, one after the other."""
-    counted = []
+@pytest.mark.parametrize("sign", ["most machines", "the ledger"])
+def test_a_leader_that_is_cut_off_does_not_count_that_against_a_machine(
+    tmp_path, monkeypatch, sign
+):
+    """No standby takes over, so the leader loses every worker. Missing `sign` must excuse them."""
+    counted, line = [], Line if sign == "the ledger" else UncutLine
+    if sign == "the ledger":
+        monkeypatch.setattr(Membership, "_are_most_overdue", lambda _, but: False)
     monkeypatch.setattr(NodeHealth, "_strike", lambda _, *strike: counted.append(strike))
-    with training(tmp_path, monkeypatch, 3, coordinators=1) as (world, cluster):
+    with training(tmp_path, monkeypatch, 3, coordinators=1, line=line) as (world, cluster):
         host = cluster.leader.host
         for _ in range(5):
             world.lines.clear()
@@ -104,18 +110,3 @@ def test_idle_nodes_do_not_depose_the_leader_of_a_long_request(tmp_path, monkeyp
         host.reconnect()
         let_pass(world, 10)
         assert not said(world, "leads in term")
-
-
-def test_a_leader_that_is_cut_off_does_not_count_that_against_a_machine(tmp_path, monkeypatch):
-    """It loses the ledger too, and is back as soon as it has given up the first machine."""
-    with training(tmp_path, monkeypatch, 0.3, coordinators=1, line=Line) as (world, cluster):
-        leader, machine = cluster.leader, cluster.nodes[3].host
-        health = leader._main._leading[1].scheduler.health
-        machine.is_cut_off = True
-        let_pass(world, 2)
-        leader.host.is_cut_off = True
-        assert world.run_until(lambda: said(world, "n3 is lost: silent"), world.now + 30)
-        for host in leader.host, machine:
-            host.reconnect()
-        assert world.run_until(lambda: said(world, "2 ranks started"), world.now + 100)
-        assert health.strikes("n3") == 0
