@@ -26,7 +26,9 @@ def pytest_generate_tests(metafunc):
 
 def test_a_random_history_loses_nothing(seed, tmp_path, record_property):
     call_in_namespaces(chance.play, seed, tmp_path)
-    record_property("counts", json.loads((tmp_path / "counts.json").read_text()))
+    counts = json.loads((tmp_path / "counts.json").read_text())
+    record_property("counts", counts)
+    assert counts.get("steps"), "every request failed, so there was nothing to lose"
 
 
 def fork_by_a_lone_snapshot(folder, weakening):
