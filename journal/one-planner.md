@@ -18,6 +18,7 @@ The run is refused before its next step, and not at its next round, which may be
 The leader refuses too, for a run that was queued when its cluster was upgraded. A run in its last round is never planned again, and keeps its bits.
 
 The cost to users is small but not nil. Three stored runs were planned anew at step 6. L-BFGS amplified the new rounding to 1e-9 at steps 20 to 25, and to 5e-6 at most by step 30.
+The tests compare all steps bit for bit with what release 0.3.0 gets after the same `--replan`.
 
 `miscompiled.py` stays, since an old plan that is wrong would otherwise run as it is. It used the old lowering, and testing its replacement [showed a gap](bugs/compiler-miscompiled-plan-passed-its-check.md).
 

@@ -87,8 +87,10 @@ def start_and_check(number, file):
 def _replan(name, cluster):
     """Check that a growing run of an earlier planner has waited, and then goes on closely."""
     runs.assert_as_expected(name, "stored", name, *cluster)
-    qshard("resume", name, "--replan", "--steps", runs.TRAININGS[name].steps, *cluster)
+    options = "--steps", runs.TRAININGS[name].steps, "--ranks", runs.TRAININGS[name].ranks
+    qshard("resume", name, "--replan", *options, *cluster)
     found, wanted = runs.outcome(name, *cluster), runs.expected()[name]["resumed"]
+    runs.assert_as_replanned(name, found)
     assert len(found["history"]) == len(wanted["history"])
     assert abs(found["energy"] - wanted["energy"]) < 1e-9
 

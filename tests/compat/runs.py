@@ -22,6 +22,8 @@ from tests.support.clusters import steps_in
 from tests.support.commands import qshard_json
 
 FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2, 3, 4)}
+REPLANNED_FILE = FOLDERS[4] / "replanned.json"
+"""The `digests_of` each growing run, once release 0.3.0 had replanned it on its own rank count."""
 ENVELOPE_BYTES = 40
 
 
@@ -284,6 +286,20 @@ def assert_as_expected(name, moment, *run, read=read_by_commands):
     for key, value in wanted.items():
         texts = [json.dumps(each, sort_keys=True) for each in (found[key], value)]
         assert texts[0] == texts[1], f"{key} of {name}: {texts[0]} instead of {texts[1]}"
+
+
+def digests_of(found):
+    """Hash each part of an outcome but its settings, of which a later release may have more."""
+    texts = {key: json.dumps(found[key], sort_keys=True) for key in found if key != "settings"}
+    return {key: hashlib.sha256(text.encode()).hexdigest()[:16] for key, text in texts.items()}
+
+
+def assert_as_replanned(name, found):
+    """Check for the bits that release 0.3.0 got after the same `resume --replan`.
+
+    This holds while today's planner plans as that release's did.
+    """
+    assert digests_of(found) == json.loads(REPLANNED_FILE.read_text())[name]
 
 
 def simulation_key(number):

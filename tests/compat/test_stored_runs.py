@@ -1,6 +1,7 @@
 """Runs that a release stored open whole, and go on with the bits that it would have got.
 
 Those with retired passes, and growing ones of earlier planners, go on closely once planned anew.
+The growing ones then have the bits that release 0.3.0 gets if it plans them anew.
 """
 
 import shutil
@@ -77,9 +78,12 @@ def test_an_outdated_run_asks_for_a_new_plan_and_loses_nothing(name, tmp_path):
         refusal = qshard(*command, "--steps", training.steps, cwd=inputs, expect=2)
         assert "resume --replan" in refusal.stderr
         assert files_in(run) == files_in(runs.stored_runs()[name])
-    steps = qshard_json("resume", run, "--replan", "--steps", training.steps)
+    options = "--steps", training.steps, *["--ranks", training.ranks] * (name not in runs.RETIRED)
+    steps = qshard_json("resume", run, "--replan", *options)
     last = len(runs.expected()[name]["resumed"]["history"])
     assert [row["step"] for row in steps] == [*range(training.stored_steps + 1, last + 1)]
+    if name not in runs.RETIRED:
+        runs.assert_as_replanned(name, runs.outcome(run, read=runs.read_in_process))
 
 
 def test_the_program_that_began_a_run_extends_it(tmp_path):
@@ -111,11 +115,12 @@ def test_a_run_inside_a_round_of_an_earlier_planner_grows_after_a_replan(name, t
     assert files_in(run) == files_in(runs.stored_runs()[name])
     runs.assert_as_expected(name, "stored", run)
     before = runs.newest_entry(run)["growth"]
-    qshard("resume", run, "--replan", "--steps", growing.STORED_STEPS + 1)
+    qshard("resume", run, "--replan", "--steps", growing.STORED_STEPS + 1, "--ranks", 2)
     growing.train(name, run, growing.STEPS)
     assert "replanned" in {row["kind"] for row in qshard_json("history", run, "--notices")}
     assert before["round"] < runs.newest_entry(run)["growth"]["round"]
     found = runs.outcome(run)
+    runs.assert_as_replanned(name, found)
     history = found["history"]
     assert history[: growing.STORED_STEPS] == expected["stored"]["history"]
     # The optimizer amplifies a change of rounding, to 1e-9 by step 20.
