@@ -10,6 +10,7 @@ import socket
 import subprocess
 import sys
 import time
+from base64 import b64decode
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from threading import Event, Thread
@@ -352,12 +353,21 @@ def test_a_member_whose_files_are_damaged_is_replaced(cluster):
 def test_an_entry_that_is_damaged_on_the_members_that_answer_waits_for_the_other(cluster):
     """etcd has no checksums in its database, so only the reader can notice."""
     log, marker = cluster.ledger.run_log("run"), b"only in the newest entry"
+    # A first audit between the two flips would outvote the member that is damaged first.
+    eventually(lambda: all(member._auditor.due_at for member in cluster.members.values()))
     assert log.append(0, b"older") and log.append(1, marker)
     cluster.await_serving(0, 1, 2)
     databases = [folder / "data/member/snap/db" for folder in cluster.folders[:2]]
 
     def await_on_disk(text):
         eventually(lambda: all(text in path.read_bytes() for path in databases))
+
+    def serve_the_damage():
+        """etcd may answer from memory, which further writes renew."""
+        log.put("later", b"")
+        entry = {"key": log.locate(1).encode()}
+        answers = (cluster.client.call_member(index, "kv/range", entry, 30) for index in (0, 1))
+        return not any(marker in b64decode(answer["kvs"][0]["value"]) for answer in answers)
 
     await_on_disk(marker)
     log.put("later", later := b"this write drives the entry out of etcd's caches")
@@ -366,6 +376,7 @@ def test_an_entry_that_is_damaged_on_the_members_that_answer_waits_for_the_other
         with path.open("r+b") as file, mmap.mmap(file.fileno(), 0) as data:
             for start in [found.start() for found in re.finditer(marker, data)]:
                 data[start] ^= 1
+    eventually(serve_the_damage)
     assert log.entries()[1] == marker
     cluster.stop(2)
     with pytest.raises(UnavailableError, match="may hold an intact copy"):
