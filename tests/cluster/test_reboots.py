@@ -16,10 +16,12 @@ from msgspec.structs import replace
 
 from qshard.cluster.client import Client
 from qshard.cluster.client.leader import Leader
+from qshard.cluster.coordinator import main
 from qshard.cluster.etcd import witness
 from qshard.cluster.node.agent import Agent
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.protocol import calls, orders
+from qshard.wire.channel import listen
 from qshard.wire.cluster_file import Coordinator, as_toml
 from tests.cluster.test_rollback import (
     await_record,
@@ -165,6 +167,42 @@ def worker_of(file, folder):
         cluster=file, name="n1", instance="", slots=0, coordinator=None, folder=str(folder)
     )
     return Agent(settings)
+
+
+@pytest.mark.parametrize("caller", ["worker", "client"])
+def test_a_caller_on_a_dead_connection_testifies_to_the_rebooted_coordinator(
+    standing, tmp_path, caller
+):
+    """A reboot leaves the first connection open and silent. The caller must leave it by itself."""
+    file, callers, heard = standing(1, "etcd", QUICK).file, [], asyncio.Queue()
+    leader, (line, supervisor) = Leader(file, is_starting=True), socketpair()
+    leader._seen = SEEN
+
+    async def serve(channel):
+        callers.append(channel)
+        first = await channel.receive(60)
+        if channel is not callers[0]:
+            heard.put_nowait(first.seen if caller == "worker" else first)
+            channel.post(orders.KeepAlive() if caller == "worker" else calls.Done())
+        await asyncio.Event().wait()
+
+    async def hear_later_caller():
+        where = {"key": file.key, "label": orders.LABEL, "kind": main._INCOMING, "timeout_s": 60}
+        server = await listen(serve, "127.0.0.1", file.coordinators[0].port, **where)
+        if caller == "worker":
+            call = worker_of(file, tmp_path).run(line)
+        else:
+            call = asyncio.to_thread(leader.ask, calls.ListQueue(), calls.Done)
+        with closing(server), closing(leader):
+            calling = asyncio.create_task(call)
+            try:
+                return await asyncio.wait_for(heard.get(), 60)
+            finally:
+                calling.cancel()
+
+    with line, supervisor:
+        told = asyncio.run(hear_later_caller())
+    assert (told.position, told.generation) == (SEEN.position, SEEN.generation)
 
 
 def test_calls_do_not_pile_up_at_a_paused_coordinator(standing, tmp_path):
