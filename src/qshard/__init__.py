@@ -6,7 +6,8 @@ quick commands load no more than they need.
 
 import lazy_loader
 
-import qshard.fork_guard  # noqa: F401
+import qshard.fork_guard
+import qshard.import_time  # noqa: F401
 
 __version__ = "0.4.0.dev0"
 __getattr__, __dir__, __all__ = lazy_loader.attach_stub(__name__, __file__)

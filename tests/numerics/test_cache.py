@@ -96,7 +96,8 @@ def test_the_sources_of_compiled_code_are_those_that_a_parser_finds():
         imported = {module, jit, "qshard.numerics.cache", *graph.find_upstream_modules(module)}
         found, wanted = sources_of(file_of(module)), set(map(file_of, imported))
         assert found >= wanted, module
-        assert {path.name for path in found - wanted} <= {"__init__.py", "fork_guard.py"}, module
+        always_imported = {"__init__.py", "fork_guard.py", "import_time.py"}
+        assert {path.name for path in found - wanted} <= always_imported, module
         lazy = [name for name in imported if file_of(name).with_suffix(".pyi").exists()]
         assert not lazy, f"{module} takes names from {lazy}, which hides where they come from"
 
@@ -183,3 +184,20 @@ def test_stored_code_loads_without_the_compiler_and_links_into_a_new_caller(run,
     [caller] = (tmp_path / "cache").rglob("*.doubled-*")
     caller.unlink()
     assert run() == "6 False 12"
+
+
+UPGRADED_MEANWHILE = """
+import pathlib, time, constants, qshard
+file = pathlib.Path(constants.__file__)
+imported_at = time.time()
+while file.stat().st_ctime <= imported_at:  # The files' clock is coarse.
+    file.write_text("FACTOR = 4")
+"""
+
+
+def test_code_of_a_module_that_was_replaced_after_its_import_is_not_stored(run, tmp_path):
+    (tmp_path / "late.py").write_text(MODULE)
+    (tmp_path / "program.py").write_text("import os\nexec(os.environ['BEFORE'])\nimport late")
+    assert run(BEFORE=UPGRADED_MEANWHILE) == "6 0.75 0"
+    assert run(BEFORE="") == "8 1.0 0"
+    assert run(BEFORE="") == "8 1.0 2"

@@ -15,6 +15,7 @@ import re
 import secrets
 import sys
 import tempfile
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from functools import cache, partial
@@ -27,6 +28,7 @@ from numba.core import caching, compiler, environment, serialize
 from numba.core.runtime import rtsys
 
 from qshard.errors import InputError
+from qshard.import_time import IMPORTED_AT
 
 PACKAGE = Path(__file__).parent.parent
 _DIGEST_BYTES = 16
@@ -71,6 +73,8 @@ class CodeCache(caching.Cache):  # type: ignore[misc]
         name = self._file(signature, result.codegen)
         data = serialize.dumps((symbols, *result._reduce()))
         with suppress(OSError):
+            if any(map(_may_differ_in_memory, sources_of(Path(inspect.getfile(self._py_func))))):
+                return
             cache_root().mkdir(0o700, parents=True, exist_ok=True)  # It may have been deleted.
             with _private(cache_root()) as root:
                 (path := root / name).parent.mkdir(exist_ok=True)
@@ -167,6 +171,14 @@ def sources_of(file: Path) -> set[Path]:
         found |= waiting
         waiting = set().union(*(_scan(path).imports for path in waiting)) - found
     return found
+
+
+def _may_differ_in_memory(file: Path) -> bool:
+    """Tell whether a source file has changed since this process may have imported it.
+
+    A date in the future comes from a file server's clock, and must not turn the cache off.
+    """
+    return IMPORTED_AT < file.stat().st_ctime <= time.time()
 
 
 @cache
