@@ -60,5 +60,6 @@ and gRPC would be a new dependency.
 The first three histories made no fork at all, and would have passed with almost any import. Two composite faults now aim at forks: a lone snapshot that serves beside the others, and
 a majority that goes back while one member is cut off. On eight seeds that had forked, an import that keeps the first ledger lost a step or order in eight, and "longest wins" in five.
 
-No seed has found a loss. The one that we found came from reading: a leader of an earlier generation could append to another history that had reached the same entry number.
+153 seeds passed, with 1,836 drawn events, 4,281 requests and 29,572 steps, and 56 of them ended with a fork. On a starved machine, five more were cut off after 420 s, and
+[one did not start](bugs/ledger-starved-members-found-no-generation.md). No seed has found a loss. The one that we found came from reading: a leader of an earlier generation could append to another history that had reached the same entry number.
 Random histories have no such leader, so that one is scripted.
