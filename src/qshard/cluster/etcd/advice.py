@@ -32,7 +32,8 @@ def way_out(action: MemberAction, cluster: ClusterFile, statuses: Statuses, fold
         if index not in statuses
     )
     return (
-        f". Start {missing}, empty if the disk is lost. To go on without what others may hold, "
+        f". Start {missing}, empty if the disk is lost. If it runs, give it this release and "
+        f"secret, and open its supervisor port. To go on without what others may hold, "
         f"{_give_word(folder)}"
     )
 

@@ -11,7 +11,7 @@ from pathlib import Path
 from qshard.cluster.etcd.database import applied_index, stored_values
 from qshard.cluster.etcd.launch import launch
 from qshard.cluster.etcd.member_disk import MemberDisk
-from qshard.cluster.etcd.program import find_etcd
+from qshard.cluster.etcd.program import FULL_DISK, find_etcd
 from qshard.storage.disk import disk_access
 from qshard.storage.etcd.access import own_client
 from qshard.storage.etcd.bulk_copy import COPIER_KEY
@@ -43,8 +43,12 @@ def open_copy(data: Path, stack: ExitStack, timeouts: Timeouts) -> LedgerCopy:
             ):
                 database = _replayed(disk, MemberDisk(Path(folder)), timeouts)
                 return _opened(database, disk, (term, index), stack)
-        except _RefusedFilesError:
-            if not applied:  # Otherwise the database can be read without log and snapshots.
+        except UnavailableError as error:
+            if FULL_DISK.search(str(error)):
+                advice = f"Make room in {tempfile.gettempdir()}, or set TMPDIR to another folder"
+                raise UnavailableError(f"{error}. {advice}") from error
+            # A database can be read without its log and snapshots.
+            if not (applied and isinstance(error, _RefusedFilesError)):
                 raise
     return _opened(disk.database, disk, (term, applied), stack)
 

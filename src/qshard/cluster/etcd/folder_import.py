@@ -53,20 +53,21 @@ class FolderImport:
     def found(self, folders: Sequence[Folder], has_word: bool) -> None:
         """Import all folders, and then let the generation serve.
 
-        Only an operator's word lets it go on past a `ShortfallError`.
+        Only an operator's word lets it go on past a `ShortfallError`. None is needed for a
+        generation that the ledger has already gone on without.
         """
         for group in sources.uncovered(folders, self._record):
             if not sources.uncovered(group, self._record):
                 continue
             with ExitStack() as stack:
-                old, shortfall = self._open(group, stack)
-                if old and not shortfall and _has_served(group, old):
-                    shortfall = self._lack_of_majority(group, folders)
-                if shortfall and not has_word:
-                    raise ShortfallError(shortfall)
-                if shortfall:
+                name = group[0].generation
+                is_waived = name in self._record.incomplete
+                old, shortfall = self._open(group, stack, among=folders)
+                if shortfall and not is_waived:
+                    if not has_word:
+                        raise ShortfallError(shortfall)
                     self._say(f"goes on as it was told, though {shortfall}")
-                if old:
+                if old and not self._record.covers(name, old.position):
                     self._import(group, old, partial(found_ledger, self._client))
         fault_point("generation.recording")
         update_record(
@@ -78,21 +79,25 @@ class FolderImport:
 
         def merged(stored: GenerationRecord | None) -> GenerationRecord:
             base = (stored or record).extended(self._record.imported)
-            incomplete = dict.fromkeys((*base.incomplete, *self._record.incomplete))
-            return replace(base, incomplete=tuple(incomplete))
+            return base.lacking(*self._record.incomplete)
 
         with ExitStack() as stack:
             old, shortfall = self._open(group, stack)
             if old and not record.covers(group[0].generation, old.position):
                 self._import(group, old, partial(import_ledger, self._ledger))
                 fault_point("generation.recording")
-                update_record(self._client, merged, serving_key(self._cluster))
+        update_record(self._client, merged, serving_key(self._cluster))
         if shortfall:
             raise ShortfallError(shortfall)
 
-    def _open(self, group: Sequence[Folder], stack: ExitStack) -> tuple[OldLedger | None, str]:
-        """The copies that can be read, and why they fall short of the longest log, if they do."""
-        errors = []
+    def _open(
+        self, group: Sequence[Folder], stack: ExitStack, among: Sequence[Folder] = ()
+    ) -> tuple[OldLedger | None, str]:
+        """Open the copies that can be read, and say why they may lack something, if they may.
+
+        `among` are all members' folders, if a majority of those must be sound.
+        """
+        errors: dict[tuple[int, str], str] = {}
 
         def try_to_open(folder: Folder) -> LedgerCopy | None:
             try:
@@ -100,7 +105,7 @@ class FolderImport:
                     return open_copy(Path(folder.path), stack, self._cluster.timeouts)
                 return open_remote_copy(self._cluster, folder, stack)
             except QshardError as error:
-                errors.append(f" ({error})")
+                errors[folder.holder, folder.path] = f" ({error})"
                 return None
 
         nearest_first = sorted(group, key=lambda folder: folder.holder != self._index)
@@ -108,18 +113,30 @@ class FolderImport:
             copies = list(filter(None, readers.map(try_to_open, nearest_first)))
         members = len(group[0].members or self._cluster.coordinators)
         old, longest = OldLedger(copies, members) if copies else None, sources.furthest(group)
+        cause = next(iter(errors.values()), "")
         if old and old.disputed:
             names = " and ".join(map(self._name, group))
             return old, f"the databases in {names} differ, and nothing shows which is right"
-        if old and old.position >= longest.position:
-            return old, ""
-        return old, f"{self._name(longest)} cannot be read to its end{''.join(errors[:1])}"
+        if not old or old.position < longest.position:
+            self._note_incomplete(group)
+            return old, f"{self._name(longest)} cannot be read to its end{cause}"
+        readable = [folder for folder in among if (folder.holder, folder.path) not in errors]
+        if among and _has_served(group, old) and (lack := self._lack_of_majority(group, readable)):
+            if errors:
+                self._note_incomplete(group)
+            return old, lack + cause
+        return old, ""
 
-    def _lack_of_majority(self, group: Sequence[Folder], folders: Sequence[Folder]) -> str:
-        if sources.has_majority(group, folders, peer_urls(self._cluster)):
+    def _note_incomplete(self, group: Sequence[Folder]) -> None:
+        self._record = self._record.lacking(group[0].generation)
+
+    def _lack_of_majority(self, group: Sequence[Folder], readable: Sequence[Folder]) -> str:
+        if sources.has_majority(group, readable, peer_urls(self._cluster)):
             return ""
         held = (
-            self._name(folder) + ", whose log is damaged" * folder.is_damaged for folder in group
+            self._name(folder) + ", whose log is damaged" * folder.is_damaged
+            for folder in group
+            if folder in readable
         )
         return f"too few members have their files, of which there are only {' and '.join(held)}"
 
@@ -133,12 +150,13 @@ class FolderImport:
             for notice in report.notices:
                 self._say(f"reports that {notice}")
             if report.unread or old.disputed:
-                self._record = replace(self._record, incomplete=(*self._record.incomplete, name))
+                self._note_incomplete(group)
             if self._is_first and 2 * sum(folder.is_original for folder in group) > len(group):
                 owner, has_mark = theirs.owner or self._record.owner, theirs.has_former_mark
                 self._record = replace(self._record, owner=owner, has_former_mark=has_mark)
             self._is_first = False
-        self._record = self._record.extended(theirs.imported | {name: old.position})
+        reached = theirs.imported | {name: old.position}
+        self._record = self._record.extended(reached).lacking(*theirs.incomplete)
 
     def _name(self, folder: Folder) -> str:
         return f"{folder.path} on {self._cluster.coordinators[folder.holder].host}"
@@ -150,11 +168,12 @@ def _has_served(group: Sequence[Folder], old: OldLedger) -> bool:
 
 
 def _record_in(group: Sequence[Folder], old: OldLedger) -> GenerationRecord:
-    """What the old generation had imported. If that cannot be read, it counts as nothing."""
+    """Find what the old generation had imported: in its database, or else on its folder's label."""
     longest = sources.furthest(group)
     if not longest.keeps_record:
         reached = {name: min(end, old.position) for name, end in longest.imported.items()}
         return GenerationRecord(longest.generation, reached, has_former_mark=True)
     with suppress(UnavailableError):
         return decode_record(old.get(RECORD_KEY) or b"")
-    return GenerationRecord(longest.generation)
+    is_whole = old.position >= longest.position
+    return GenerationRecord(longest.generation, longest.imported if is_whole else {})

@@ -3,7 +3,6 @@
 import asyncio
 import logging
 import math
-import re
 import secrets
 import threading
 import time
@@ -29,8 +28,9 @@ from qshard.cluster.etcd.member_status import (
     Statuses,
     StatusQuery,
     ask_member_statuses,
+    folders_of,
 )
-from qshard.cluster.etcd.program import EtcdProcess, find_etcd
+from qshard.cluster.etcd.program import FULL_DISK, EtcdProcess, find_etcd
 from qshard.cluster.etcd.rejoin import DEADLOCKS, MemberAction, Quorum
 from qshard.cluster.etcd.remote_copy import ListingQuery, ValuesQuery, serve_copy
 from qshard.cluster.etcd.voting import MemberVote
@@ -55,7 +55,6 @@ _USELESS_AFTER_EXITS = 2
 _MOST_DOUBLINGS = 4
 _NO_QUORUM_S = 10.0
 """After this, members that run and serve nothing say so."""
-_FULL_DISK = re.compile("no space left on device|disk quota exceeded", re.IGNORECASE)
 _LONGEST_RETRY_S = 3.0
 """Between looks at a full disk or a port in use."""
 
@@ -234,7 +233,8 @@ class EtcdMember:
                 generation = rejoin.generation_to_run(statuses, self._size, quorum)
                 assert generation
                 if statuses[self._index].generation != generation:
-                    await asyncio.to_thread(self._keeper.sealed.seal, self._disk)
+                    retire = self._keeper.sealed.retire
+                    await asyncio.to_thread(retire, self._disk, folders_of(statuses))
                 if action is MemberAction.FOUND:
                     self._ticket, self._used_ticket = secrets.token_hex(8), self._ticket
                     await asyncio.to_thread(self._enter, generation, is_newcomer=False)
@@ -327,7 +327,7 @@ class EtcdMember:
             self._say(f"exited with code {process.returncode}")
             return
         error = await asyncio.to_thread(process.last_error)
-        if _FULL_DISK.search(error):
+        if FULL_DISK.search(error):
             self._was_interrupted, self._can_start = True, False
         else:
             self._exits += 1
@@ -475,7 +475,7 @@ class EtcdMember:
 
     def _fail(self, reason: str, error: str) -> None:
         self._failures += 1
-        if full := _FULL_DISK.search(error):
+        if full := FULL_DISK.search(error):
             self._failure = self._say(
                 f"has a full disk ({full[0].lower()}). Make room for {self._disk.folder}"
             )

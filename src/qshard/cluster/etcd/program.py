@@ -14,6 +14,8 @@ from typing import NamedTuple
 
 from qshard.errors import InputError
 
+FULL_DISK = re.compile("no space left on device|disk quota exceeded", re.IGNORECASE)
+
 _OLDEST_VERSION = (3, 4)
 _HOW_TO_INSTALL = (
     "Install etcd 3.4 to 3.7 on each coordinator's machine: apt install etcd-server, or without "

@@ -6,18 +6,21 @@ A folder is sealed by a rename, and no etcd runs on it again.
 import os
 import secrets
 import threading
+from collections.abc import Sequence
 from pathlib import Path
 
 import xxhash
 from msgspec.structs import replace
 
-from qshard.cluster.etcd.database import lone_member
+from qshard.cluster.etcd.database import lone_member, stored_values
 from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.member_disk import IN_USE, SEALED, MemberDisk
 from qshard.cluster.etcd.sources import Folder, uncovered
 from qshard.faults import fault_point
 from qshard.storage.disk import sync_folder
-from qshard.storage.etcd.generation_record import FORMER_LEDGER, GenerationRecord
+from qshard.storage.etcd.gate import SERVING_PREFIX
+from qshard.storage.etcd.generation_record import FORMER_LEDGER, RECORD_KEY, GenerationRecord
+from qshard.storage.ledger import UnavailableError
 
 
 def held_folders(member_folder: Path) -> list[Path]:
@@ -41,6 +44,7 @@ def describe(disk: MemberDisk, is_at_rest: bool = True) -> Folder:
         address=seat.address,
         members=generation.addresses or seat.voters,
         imported=record.imported if record else {},
+        incomplete=record.incomplete if record else (),
         is_sealed=disk.data.name != IN_USE,
         has_served=record is not None,
         is_damaged=is_damaged,
@@ -67,6 +71,19 @@ def describe(disk: MemberDisk, is_at_rest: bool = True) -> Folder:
 def _seat_of_early_release(disk: MemberDisk) -> Seat:
     lone = lone_member(disk.database)
     return Seat("".join(lone), lone)
+
+
+def _may_hold_record(disk: MemberDisk) -> bool:
+    """False only if sound files show that the end of their first import never reached them."""
+    if disk.log.is_broken() or disk.log.copied_index:
+        return True
+    try:
+        segments = disk.data.glob("member/wal/*.wal")
+        is_in_log = any(SERVING_PREFIX in segment.read_bytes() for segment in segments)
+        keys = (key for key, _, _ in stored_values(disk.database))
+        return is_in_log or any(key == RECORD_KEY or SERVING_PREFIX in key for key in keys)
+    except (OSError, UnavailableError):
+        return True
 
 
 class SealedFolders:
@@ -105,6 +122,21 @@ class SealedFolders:
             disk.move_to(self._folder / (SEALED + secrets.token_hex(4)))
             self._is_stuck = False
         fault_point("generation.sealed")
+
+    def retire(self, disk: MemberDisk, folders: Sequence[Folder]) -> None:
+        """Seal the files in use, or remove them if they hold only an import that never ended.
+
+        Otherwise each interrupted start would leave one more copy. `folders` are all nodes'.
+        """
+        with self._lock:
+            mine = describe(disk)
+            kin = (folder for folder in (mine, *folders) if folder.generation == mine.generation)
+            if any(folder.has_served for folder in kin) or _may_hold_record(disk):
+                self.seal(disk)
+            else:
+                self._is_stuck = True
+                disk.set_aside(is_spare=True)
+                self._is_stuck = False
 
     def make_room(self, disk: MemberDisk, record: GenerationRecord, is_spare: bool) -> Path | None:
         """Seal the files in use, or set them aside if the quorum that has `record` covers them."""

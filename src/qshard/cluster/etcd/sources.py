@@ -24,6 +24,8 @@ class Folder(Struct, frozen=True):
     """The peer URLs of its generation's members. Empty like `address`."""
     imported: dict[str, Position] = {}
     """It holds at least this much of other generations."""
+    incomplete: tuple[str, ...] = ()
+    """The generations that it has gone on from without reading them whole."""
     is_sealed: bool = True
     """False for the files on which its node runs etcd."""
     has_served: bool = True
@@ -88,4 +90,4 @@ def has_majority(
 
 
 def _ancestors(folders: Iterable[Folder]) -> set[str]:
-    return {name for folder in folders for name in folder.imported}
+    return {name for folder in folders for name in (*folder.imported, *folder.incomplete)}

@@ -15,6 +15,9 @@ from qshard.storage.etcd.generation_record import RECORD_KEY
 from qshard.storage.ledger import FencedError, UnavailableError
 from qshard.wire.cluster_file import ClusterFile
 
+SERVING_PREFIX = RECORD_KEY + b"/serving/"
+"""Of the key that is written together with the record."""
+
 
 def name_key(generation: str) -> bytes:
     """The key that only this generation's etcd has. Its members write it before any import."""
@@ -24,7 +27,7 @@ def name_key(generation: str) -> bytes:
 def serving_key(cluster: ClusterFile) -> bytes:
     """The key with the name of a generation that has these members, and has imported the ledger."""
     members = xxhash.xxh3_64_hexdigest(" ".join(sorted(peer_urls(cluster))).encode())
-    return RECORD_KEY + f"/serving/{members}".encode()
+    return SERVING_PREFIX + members.encode()
 
 
 class GatedClient(EtcdClient):

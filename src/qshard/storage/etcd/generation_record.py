@@ -63,6 +63,11 @@ class GenerationRecord(Struct, frozen=True):
         further.pop(self.generation, None)
         return replace(self, imported=self.imported | further)
 
+    def lacking(self, *generations: str) -> GenerationRecord:
+        """This record, with these generations among the `incomplete`."""
+        others = {*self.incomplete, *generations} - {self.generation}
+        return replace(self, incomplete=tuple(sorted(others)))
+
 
 def read_record(client: EtcdClient) -> GenerationRecord | None:
     """Read the record from any up-to-date member. None until the generation serves."""

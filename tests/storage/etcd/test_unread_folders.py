@@ -1,0 +1,174 @@
+"""Cold starts with old folders that cannot be read whole, or that never held a ledger."""
+
+import errno
+import re
+import shutil
+from contextlib import ExitStack
+
+import pytest
+
+from qshard.cluster.etcd import folder_copy, folder_import, remote_copy
+from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
+from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.storage.etcd.generation_record import read_record
+from qshard.storage.ledger import UnavailableError
+from qshard.storage.names import is_taken
+from qshard.storage.view import RunView
+from tests.storage.etcd.test_damaged_members import await_applied
+from tests.storage.etcd.test_generations import halting_at, restart
+from tests.storage.etcd.test_identity import PATIENT
+from tests.storage.etcd.test_importing import spoil
+from tests.support.etcd import (
+    EtcdCluster,
+    await_news,
+    await_no_old_folders,
+    commit_steps,
+    eventually,
+    saved_steps,
+)
+from tests.support.runs import begun_run, delete_run
+
+
+@pytest.fixture
+def alone(tmp_path):
+    with EtcdCluster(tmp_path, size=1, **PATIENT) as cluster:
+        commit_steps(cluster, 3)
+        await_applied(cluster, 0)
+        yield cluster
+
+
+def serves_without_a_word(cluster):
+    """Make a cold start, and see whether it ends in a ledger or in a wait."""
+
+    def waits():
+        return any(
+            re.search("what can be read|different ledgers", line) for line in cluster.news[since:]
+        )
+
+    def serves():
+        return disk.record not in (None, before)
+
+    cluster.stop(*cluster.members)
+    disk, since = MemberDisk(cluster.folders[0]), len(cluster.news)
+    before = disk.record
+    restart(cluster)
+    eventually(lambda: waits() or serves())
+    return not waits()
+
+
+def give_word(cluster):
+    (cluster.folders[0] / SOLE_SURVIVOR_FILE).touch()
+    eventually((cluster.folders[0] / OBEYED_FILE).exists)
+
+
+def test_a_folder_that_the_ledger_went_on_without_holds_up_no_later_start(alone):
+    alone.stop(0)
+    for path in alone.folders[0].glob("data/member/*/*"):
+        path.write_bytes(b"\xff" * 9999)
+    assert not serves_without_a_word(alone)
+    give_word(alone)
+    commit_steps(alone, 1)
+    assert serves_without_a_word(alone) and saved_steps(alone) == 1
+    assert any(
+        path.read_bytes() == b"\xff" * 9999 for path in alone.folders[0].glob("*/member/snap/db")
+    )
+
+
+def test_a_folder_that_was_read_in_part_brings_no_deleted_run_back(alone, monkeypatch):
+    def refuse_the_first(original, *arguments):
+        if original.generation.token == first:
+            raise folder_copy._RefusedFilesError("its snapshots are damaged")
+        return replayed(original, *arguments)
+
+    first, replayed = read_record(alone.client).generation, folder_copy._replayed
+    database = MemberDisk(alone.folders[0]).database
+    earlier = database.read_bytes()
+    commit_steps(alone, 1)
+    alone.stop(0)
+    database.write_bytes(earlier)
+    monkeypatch.setattr(folder_copy, "_replayed", refuse_the_first)
+    assert not serves_without_a_word(alone)
+    give_word(alone)
+    assert saved_steps(alone) == 3
+    delete_run(alone.ledger.run_log("run"))
+    alone.stop(0)
+    (alone.folders[0] / SOLE_SURVIVOR_FILE).touch()
+    restart(alone)
+    assert not is_taken(alone.ledger.run_log("run"))
+
+
+def test_a_damaged_copy_is_not_imported_alone_while_the_others_cannot_be_opened(
+    tmp_path, monkeypatch
+):
+    def open_only_the_first(data, *arguments):
+        if data.parent != cluster.folders[0]:
+            raise UnavailableError("there is no room in TMPDIR")
+        return folder_copy.open_copy(data, *arguments)
+
+    with EtcdCluster(tmp_path, **PATIENT) as cluster:
+        begun_run(cluster.ledger.run_log("run"), plan=b"the sound plan")
+        await_applied(cluster, 0, 1, 2)
+        cluster.stop(2, 1, 0)
+        spoil(MemberDisk(cluster.folders[0]), b"the sound plan", b"the sounc plan")
+        with monkeypatch.context() as patch:
+            for module in folder_import, remote_copy:
+                patch.setattr(module, "open_copy", open_only_the_first)
+            assert not serves_without_a_word(cluster)
+            await_news(cluster, "waits: .*no room in TMPDIR")
+        restart(cluster)
+        assert not RunView(cluster.ledger.run_log("run")).verify()
+
+
+def test_a_full_tmpdir_does_not_pass_for_a_damaged_log(alone, monkeypatch):
+    disk = MemberDisk(alone.folders[0])
+    earlier = disk.database.read_bytes()
+    commit_steps(alone, 1)
+    alone.stop(0)
+    disk.database.write_bytes(earlier)
+    monkeypatch.setattr(folder_copy, "_run_alone", lambda *_: "write: no space left on device")
+    with ExitStack() as stack, pytest.raises(UnavailableError, match=r"Make room in .*TMPDIR"):
+        folder_copy.open_copy(disk.data, stack, alone.file.timeouts)
+
+    def fill_disk(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    monkeypatch.setattr(shutil, "copyfile", fill_disk)
+    with ExitStack() as stack, pytest.raises(UnavailableError, match=r"Make room in .*TMPDIR"):
+        folder_copy.open_copy(disk.data, stack, alone.file.timeouts)
+
+
+def test_a_folder_with_an_unread_run_is_kept_through_a_second_cold_start(alone, monkeypatch):
+    def with_an_unread_run(*arguments):
+        return found_ledger(*arguments)._replace(unread={"newer": "it has a later format"})
+
+    found_ledger, first = folder_import.found_ledger, read_record(alone.client).generation
+    with monkeypatch.context() as patch, halting_at("generation.dropping") as reached:
+        patch.setattr(folder_import, "found_ledger", with_an_unread_run)
+        restart(alone)
+        assert reached.wait(90)
+        alone.stop(0)
+    assert serves_without_a_word(alone)
+    await_no_old_folders(alone)
+    assert MemberDisk(alone.folders[0], "superseded").generation.token == first
+
+
+def test_a_damaged_record_is_taken_from_its_label(alone):
+    first = read_record(alone.client)
+    assert serves_without_a_word(alone)
+    await_no_old_folders(alone)
+    await_applied(alone, 0)
+    alone.stop(0)
+    spoil(MemberDisk(alone.folders[0]), b'"imported"', b'"importee"')
+    assert serves_without_a_word(alone)
+    assert first.generation in read_record(alone.client).imported
+
+
+def test_interrupted_imports_do_not_pile_up(alone):
+    for _ in range(3):
+        with halting_at("generation.recording") as reached:
+            restart(alone)
+            assert reached.wait(90)
+            alone.stop(0)
+        assert len([*alone.folders[0].glob("sealed.*")]) == 1
+    restart(alone)
+    assert saved_steps(alone) == 3
