@@ -21,7 +21,7 @@ A position names its generation. A bare Raft position would not do: a member tha
 | --- | --- | --- |
 | What does `sole-survivor` silence? | The positions heard so far: each worker that was away would stop the cluster again. Every unknown generation: that would hide the next rollback | A count of overrides, in the ledger and in each record. It goes above the highest one heard, since a restored backup has forgotten the later ones |
 | Who is refused? | Only the witness: others would go on getting old steps | All. The term ends, and the next process does not lead |
-| A node's folder once served another cluster | Heeding it: one new worker could stop a sound cluster | A record has eight digits derived from the secret. Those of 0.3.0 have none, and are heeded |
+| A node's folder once served another cluster | Heeding it: one new worker could stop a sound cluster | A record has eight digits derived from the secret. Those of 0.3.0 have none, and are heeded unless the folder's lock file shows another secret |
 | A client's file lists other members | Always refusing: a `train` would not outlast a resize, as it does in 0.3.0 | It is served if it shows a position that the ledger covers. A node is not, since its record may be as old as the snapshot |
 
 A node's record can now be a heartbeat old. A client's cannot: its answers wait for a position that was read after their commit, while the run goes on.

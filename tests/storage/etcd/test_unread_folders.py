@@ -172,3 +172,21 @@ def test_interrupted_imports_do_not_pile_up(alone):
         assert len([*alone.folders[0].glob("sealed.*")]) == 1
     restart(alone)
     assert saved_steps(alone) == 3
+
+
+@pytest.mark.parametrize("is_only_in_log", [False, True])
+def test_files_that_have_served_are_not_taken_for_an_interrupted_import(alone, is_only_in_log):
+    with halting_at("generation.recording") as reached:
+        restart(alone)
+        assert reached.wait(90)
+        disk = MemberDisk(alone.folders[0])
+        eventually(lambda: disk.applied_index() >= disk.position()[1])
+        unserved = disk.database.read_bytes()
+    commit_steps(alone, 1)
+    alone.stop(0)
+    for label in disk.data.glob("record*"):
+        label.unlink()
+    if is_only_in_log:
+        disk.database.write_bytes(unserved)
+    restart(alone)
+    assert saved_steps(alone) == 4

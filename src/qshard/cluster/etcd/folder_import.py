@@ -176,4 +176,5 @@ def _record_in(group: Sequence[Folder], old: OldLedger) -> GenerationRecord:
     with suppress(UnavailableError):
         return decode_record(old.get(RECORD_KEY) or b"")
     is_whole = old.position >= longest.position
-    return GenerationRecord(longest.generation, longest.imported if is_whole else {})
+    reached = longest.imported if is_whole else {}
+    return GenerationRecord(longest.generation, reached, incomplete=longest.incomplete)

@@ -24,8 +24,6 @@ class Folder(Struct, frozen=True):
     """The peer URLs of its generation's members. Empty like `address`."""
     imported: dict[str, Position] = {}
     """It holds at least this much of other generations."""
-    incomplete: tuple[str, ...] = ()
-    """The generations that it has gone on from without reading them whole."""
     is_sealed: bool = True
     """False for the files on which its node runs etcd."""
     has_served: bool = True
@@ -38,6 +36,8 @@ class Folder(Struct, frozen=True):
     """False for files that were put back from a copy."""
     holder: int = 0
     """The coordinator whose node has it."""
+    incomplete: tuple[str, ...] = ()
+    """The generations that it has gone on from without reading them whole."""
 
 
 def uncovered(folders: Sequence[Folder], record: GenerationRecord) -> list[list[Folder]]:
