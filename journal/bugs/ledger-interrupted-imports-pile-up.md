@@ -8,6 +8,6 @@ State: fixed
 
 **Cause.** The files of a generation that never served were sealed like any others, and went only once a later one served.
 
-**Fix.** They are removed at the next founding if no node has seen that generation serve, and their own log and database are sound and lack its record. The label alone would not do, since it lags behind confirmed steps.
+**Fix.** They are removed at the next founding if no node has seen that generation serve, and their own log and database are sound and lack its record. The label alone would not do, since it lags behind confirmed steps. A kill while a log was being applied left a copy in `TMPDIR` too. The next such copy now removes those that no process has locked.
 
 **Test.** `tests/storage/etcd/test_unread_folders.py::test_interrupted_imports_do_not_pile_up`.

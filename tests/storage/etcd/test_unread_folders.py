@@ -3,6 +3,7 @@
 import errno
 import re
 import shutil
+import tempfile
 from contextlib import ExitStack
 
 import pytest
@@ -10,6 +11,7 @@ import pytest
 from qshard.cluster.etcd import folder_copy, folder_import, remote_copy
 from qshard.cluster.etcd.advice import OBEYED_FILE, SOLE_SURVIVOR_FILE
 from qshard.cluster.etcd.member_disk import MemberDisk
+from qshard.cluster.etcd.scratch import scratch_folder
 from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.names import is_taken
@@ -133,7 +135,7 @@ def test_a_full_tmpdir_does_not_pass_for_a_damaged_log(alone, monkeypatch):
         raise OSError(errno.ENOSPC, "No space left on device")
 
     monkeypatch.setattr(shutil, "copyfile", fill_disk)
-    with ExitStack() as stack, pytest.raises(UnavailableError, match=r"Make room in .*TMPDIR"):
+    with ExitStack() as stack, pytest.raises(UnavailableError, match=r"^[^[]*device\. Make room"):
         folder_copy.open_copy(disk.data, stack, alone.file.timeouts)
 
 
@@ -190,3 +192,12 @@ def test_files_that_have_served_are_not_taken_for_an_interrupted_import(alone, i
         disk.database.write_bytes(unserved)
     restart(alone)
     assert saved_steps(alone) == 4
+
+
+def test_a_copy_in_tmpdir_is_removed_once_its_process_is_gone(tmp_path, monkeypatch):
+    monkeypatch.setattr(tempfile, "tempdir", str(tmp_path))
+    with scratch_folder() as in_use:
+        (in_use / "data").mkdir()
+        left = shutil.copytree(in_use, in_use.with_name(f"{in_use.name}2"))
+        with scratch_folder():
+            assert (in_use / "data").exists() and not left.exists()

@@ -12,6 +12,7 @@ from qshard.cluster.etcd.database import applied_index, stored_values
 from qshard.cluster.etcd.launch import launch
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.program import FULL_DISK, find_etcd
+from qshard.cluster.etcd.scratch import scratch_folder
 from qshard.storage.disk import disk_access
 from qshard.storage.etcd.access import own_client
 from qshard.storage.etcd.bulk_copy import COPIER_KEY
@@ -37,11 +38,8 @@ def open_copy(data: Path, stack: ExitStack, timeouts: Timeouts) -> LedgerCopy:
         (term, index), applied = disk.position(), disk.applied_index()
     if index > applied:
         try:
-            with (
-                disk_access("copy", str(data)),
-                tempfile.TemporaryDirectory(prefix="qshard-etcd-") as folder,
-            ):
-                database = _replayed(disk, MemberDisk(Path(folder)), timeouts)
+            with disk_access("copy", str(data)), scratch_folder() as folder:
+                database = _replayed(disk, MemberDisk(folder), timeouts)
                 return _opened(database, disk, (term, index), stack)
         except UnavailableError as error:
             if FULL_DISK.search(str(error)):
@@ -86,7 +84,7 @@ def _replayed(original: MemberDisk, disk: MemberDisk, timeouts: Timeouts) -> Pat
     """Copy a member to `disk`, and have a lone etcd apply all its log. Returns the database."""
     try:
         drafts = shutil.ignore_patterns("*.tmp")
-        shutil.copytree(original.data, disk.data, ignore=drafts, copy_function=shutil.copyfile)
+        shutil.copytree(original.data, disk.data, ignore=drafts, copy_function=_copy_or_stop)
     finally:
         for folder, _, _ in os.walk(disk.data):  # A backup may be write-protected.
             Path(folder).chmod(0o700)
@@ -96,6 +94,12 @@ def _replayed(original: MemberDisk, disk: MemberDisk, timeouts: Timeouts) -> Pat
         if _PORT_IS_TAKEN not in error:
             raise _RefusedFilesError(f"etcd cannot read {original.data}: {error}")
     return disk.database
+
+
+def _copy_or_stop(source: str, target: str) -> None:
+    """Copy a file. After an `OSError`, `copytree` would go on, and list every file in its error."""
+    with disk_access("copy", source):
+        shutil.copyfile(source, target)
 
 
 def _run_alone(disk: MemberDisk, last_index: int, timeouts: Timeouts) -> str | None:
