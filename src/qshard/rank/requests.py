@@ -1,18 +1,20 @@
 """What ranks are asked to do, and what they report. Every rank gets the same request."""
 
-from typing import TypeAlias
+from typing import TYPE_CHECKING, TypeAlias
 
 from msgspec import Struct
 from msgspec.structs import replace
 
 from qshard.arrays import Floats, Ints
-from qshard.optimizers.method import Move
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 from qshard.rank.queries import Answer, Query
 from qshard.state.layout import Layout
 from qshard.storage.manifest import PSI
 from qshard.storage.state import ShardRecord, StoredState
+
+if TYPE_CHECKING:  # It loads Numba, which no leader or client needs.
+    from qshard.optimizers.method import Move
 
 
 class Step(Struct, frozen=True, tag=True):
@@ -139,7 +141,7 @@ class Outcome(Struct, frozen=True):
     data: bytes = b""
     """The rest of the answer to `Operate`."""
 
-    def after(self, move: Move) -> "Outcome":
+    def after(self, move: "Move") -> "Outcome":
         """Add the optimizer's verdict on the evaluated point."""
         return replace(self, accepted=move.accepted, converged=move.converged, stalled=move.stalled)
 
