@@ -39,3 +39,8 @@ Three etcd members and two workers of one rank each shared three cores of a crow
 | From a step's time stamp until the client has it | 35.8, 30.6, 25.2 | 23.1, 30.8, 22.3 |
 
 All six runs had the bits of a twin without etcd, and the same energies and parameters as each other. The newer version also has generations and other changes, so the gain may not all be the alarm's.
+
+## A node that has just joined
+
+At first a node learned the position only at a heartbeat. One that joined, did ten quick steps and lost power within that second had no record at all.
+An older bug's script showed it, since it found no `ledger.position` to damage. The leader now also sends the position when it admits a node.

@@ -323,3 +323,9 @@ def test_a_client_whose_run_goes_back_to_an_earlier_end_does_not_report_success(
         output, errors = client.communicate(timeout=300)
     assert client.returncode == 1 and "Done" not in output
     assert "at step 35, short of the 40" in errors
+
+
+def test_a_node_is_a_witness_before_its_first_heartbeat(standing):
+    cluster = standing(1, "etcd", replace(TIMEOUTS, heartbeat_s=600, lease_s=1200, silence_s=1800))
+    cluster.start(A, slots=0)
+    eventually(lambda: recall(cluster.folder / f"nodes/n{A}/ledger.position").generation)

@@ -257,6 +257,8 @@ class CoordinatorProcess:
                 await self._leave_out(message, channel)
             elif self._leading and isinstance(message, orders.Hello):
                 if await self._admits(f"node {message.name}", message.seen):
+                    if self._alarm:  # It is then a witness before it does any work.
+                        channel.post(orders.Record(self._alarm.testimony))
                     await self._leading[0].serve_agent(message, channel)
             elif isinstance(message, orders.Leaving):
                 self._roll_call.note_end(self._agents[channel].name)
