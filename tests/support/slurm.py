@@ -10,6 +10,8 @@ from contextlib import ExitStack, suppress
 
 import psutil
 
+from tests.support.etcd import free_ports
+
 
 def wait_until(condition, timeout_s=300):
     """SLURM can only be polled."""
@@ -82,7 +84,7 @@ class Slurm(ExitStack):
 
     def _configuration(self):
         folder, host, user = self.folder, socket.gethostname(), getpass.getuser()
-        controller, *ports = _free_ports(1 + len(self.names))
+        controller, *ports = free_ports(1 + len(self.names))
         nodes = (
             f"NodeName={name} NodeHostname={host} NodeAddr=127.0.0.1 Port={port} CPUs=1"
             for name, port in zip(self.names, ports, strict=True)
@@ -102,9 +104,3 @@ class Slurm(ExitStack):
 def _end(process):
     with suppress(psutil.NoSuchProcess):
         process.terminate()
-
-
-def _free_ports(count):
-    with ExitStack() as held:
-        servers = [held.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
-        return [server.getsockname()[1] for server in servers]

@@ -2,6 +2,7 @@
 
 import socket
 from collections.abc import Sequence
+from contextlib import ExitStack
 from ipaddress import ip_address, ip_network
 
 import psutil
@@ -12,6 +13,17 @@ from qshard.wire.cluster_file import LOOPBACK
 EVERY_ADDRESS = "::"
 """Of both families. "0.0.0.0" is every IPv4 address."""
 _IPV6_LOOPBACK = "::1"
+
+
+def reserve_port(stack: ExitStack) -> int:
+    """Pick a free port on loopback, which no other process is given until `stack` is closed.
+
+    The port is bound but not listened on, so servers that name it can use it, one after another.
+    """
+    holder = stack.enter_context(socket.socket())
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    holder.bind((LOOPBACK, 0))
+    return int(holder.getsockname()[1])
 
 
 def listen_address(hosts: Sequence[str], chosen: str | None = None) -> str:

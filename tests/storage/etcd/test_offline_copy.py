@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import socket
 from contextlib import ExitStack
 
 import pytest
@@ -167,3 +168,21 @@ def test_the_folders_of_removed_members_do_not_stand_in_for_missing_ones(tmp_pat
         shutil.rmtree(folder)
     steps, doubt = read_offline(cluster.file)
     assert steps == [1, 2] and "only 1 of etcd's 3 members" in doubt
+
+
+def test_the_ports_of_the_etcd_that_applies_a_log_are_never_free(tmp_path, monkeypatch):
+    """A private cluster could be given a free one, and would then meet this etcd on it."""
+    with cluster_in_nodes(tmp_path, 1) as cluster:
+        commit_steps(cluster, 2)
+    MemberDisk(cluster.folders[0]).database.unlink()
+    held_ports = []
+
+    def launch_if_held(program, alone, *rest):
+        for port in alone.coordinators[0].etcd_client_port, alone.coordinators[0].etcd_peer_port:
+            with socket.socket() as rival, pytest.raises(OSError, match="already in use"):
+                rival.bind(("127.0.0.1", port))
+            held_ports.append(port)
+        return launch.launch(program, alone, *rest)
+
+    monkeypatch.setattr("qshard.cluster.etcd.folder_copy.launch", launch_if_held)
+    assert read_offline(cluster.file)[0] == [1, 2] and held_ports

@@ -34,6 +34,7 @@ from qshard.storage.ledger import UnavailableError
 from qshard.storage.names import RunName
 from qshard.storage.run import Run
 from qshard.storage.shard_files import verify_shards
+from qshard.wire.addresses import reserve_port
 from qshard.wire.cluster_file import LOOPBACK, ClusterFile, Coordinator, SharedDirectory, Timeouts
 
 R = TypeVar("R")
@@ -189,13 +190,9 @@ class PrivateCluster:
     def __init__(self, timeouts: Timeouts) -> None:
         self._cleanup, self._descriptors = ExitStack(), ExitStack()
         self.close = weakref.finalize(self, _end, os.getpid(), self._cleanup, self._descriptors)
-        # Bound but not listening, which keeps the port for each coordinator in turn.
-        port_holder = self._descriptors.enter_context(socket.socket())
-        port_holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        port_holder.bind((LOOPBACK, 0))
         self._cluster = ClusterFile(
             data_folder="",
-            coordinators=(Coordinator(host=LOOPBACK, port=port_holder.getsockname()[1]),),
+            coordinators=(Coordinator(host=LOOPBACK, port=reserve_port(self._descriptors)),),
             ledger=SharedDirectory(path=""),
             timeouts=timeouts,
         )

@@ -2,7 +2,6 @@
 
 import os
 import shutil
-import socket
 import tempfile
 import time
 from contextlib import ExitStack, closing, suppress
@@ -18,13 +17,13 @@ from qshard.storage.etcd.access import own_client
 from qshard.storage.etcd.bulk_copy import COPIER_KEY
 from qshard.storage.etcd.old_ledger import Fingerprint, LedgerCopy, Listing, fingerprint_of
 from qshard.storage.ledger import UnavailableError
+from qshard.wire.addresses import reserve_port
 from qshard.wire.cluster_file import LOOPBACK, ClusterFile, Coordinator, OwnEtcd, Timeouts
 
 _ALONE = {"force-new-cluster": "true", "heartbeat-interval": "20", "election-timeout": "100"}
 """etcd then drops the other members, and the entries that it does not know to be committed."""
 _POLL_S = 0.05
 _WRITE_S = 1.0
-_PORT_IS_TAKEN = "address already in use"
 
 
 def open_copy(data: Path, stack: ExitStack, timeouts: Timeouts) -> LedgerCopy:
@@ -90,9 +89,8 @@ def _replayed(original: MemberDisk, disk: MemberDisk, timeouts: Timeouts) -> Pat
             Path(folder).chmod(0o700)
     disk.log.finish(commits_all=True)
     last_index = disk.position()[1]
-    while (error := _run_alone(disk, last_index, timeouts)) is not None:
-        if _PORT_IS_TAKEN not in error:
-            raise _RefusedFilesError(f"etcd cannot read {original.data}: {error}")
+    if (error := _run_alone(disk, last_index, timeouts)) is not None:
+        raise _RefusedFilesError(f"etcd cannot read {original.data}: {error}")
     return disk.database
 
 
@@ -107,11 +105,11 @@ def _run_alone(disk: MemberDisk, last_index: int, timeouts: Timeouts) -> str | N
 
     It has a secret of its own, so neither it nor the real members would accept the other.
     """
-    coordinators = (Coordinator(LOOPBACK, *_free_ports(4)),)
-    alone = ClusterFile(data_folder=str(disk.folder), coordinators=coordinators, ledger=OwnEtcd())
     deadline = time.monotonic() + timeouts.setup_s
-    process = launch(find_etcd(), alone, 0, disk, _ALONE)
     with ExitStack() as stack:
+        member = Coordinator(LOOPBACK, *(reserve_port(stack) for _ in range(4)))
+        alone = ClusterFile(data_folder=str(disk.folder), coordinators=(member,), ledger=OwnEtcd())
+        process = launch(find_etcd(), alone, 0, disk, _ALONE)
         stack.callback(process.wait)
         stack.callback(process.kill)
         client = stack.enter_context(closing(own_client(alone)))
@@ -124,9 +122,3 @@ def _run_alone(disk: MemberDisk, last_index: int, timeouts: Timeouts) -> str | N
                 client.call_member(0, "kv/put", {"key": b"replayed"}, _WRITE_S)
             time.sleep(_POLL_S)
     return None
-
-
-def _free_ports(count: int) -> list[int]:
-    with ExitStack() as held:
-        servers = [held.enter_context(socket.create_server((LOOPBACK, 0))) for _ in range(count)]
-        return [server.getsockname()[1] for server in servers]
