@@ -31,7 +31,7 @@ def train(cluster, run):
 
 def change_lease(cluster, **fields):
     """While no coordinator runs. It returns the lease as it was."""
-    register = Register(open_ledger(cluster.file, lambda: None).cluster_log("leader"), Lease)
+    register = Register(open_ledger(cluster.file).cluster_log("leader"), Lease)
     lease = register.load()
     register.store(replace(lease, **fields))
     return lease
