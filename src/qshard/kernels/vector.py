@@ -88,6 +88,29 @@ def lane_flags(builder: Any, mask: Any) -> Any:
     return builder.bitcast(builder.trunc(mask, ir.IntType(LANES)), flags)
 
 
+def masked_store(builder: Any, pointer: Any, mask: Any, value: Any) -> None:
+    flags = lane_flags(builder, mask)
+    call_llvm(builder, "llvm.masked.store.v8f64.p0", ir.VoidType(), value, pointer, _I32(8), flags)
+
+
+def prefetch_address(builder: Any, address: Any, locality: int, to_write: bool = False) -> None:
+    pointer = builder.bitcast(address, cgutils.voidptr_t)
+    hints = _I32(int(to_write)), _I32(locality), _I32(1)
+    call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, *hints)
+
+
+def transposed_rows(builder: Any, rows: list[Any]) -> list[Any]:
+    """Emit the shuffles that turn lane j of vector i into lane i of vector j."""
+    for step in 1, 2, 4:
+        low = [lane - step + LANES if lane & step else lane for lane in range(LANES)]
+        orders = [ir.VectorType(_I32, LANES)([k + more for k in low]) for more in (0, step)]
+        rows = [
+            builder.shuffle_vector(rows[row & ~step], rows[row | step], orders[bool(row & step)])
+            for row in range(LANES)
+        ]
+    return rows
+
+
 @instruction(vector, ARRAY, types.intp)
 def load(builder: Any, data: Any, index: Any) -> Any:
     return builder.load(vector_pointer(builder, data, index), align=8)
@@ -98,11 +121,16 @@ def store(builder: Any, data: Any, index: Any, value: Any) -> None:
     builder.store(value, vector_pointer(builder, data, index), align=8)
 
 
+@instruction(types.void, ARRAY, types.intp, vector, types.int64)
+def store_lanes(builder: Any, data: Any, index: Any, value: Any, mask: Any) -> None:
+    """Store the lanes in the mask, and leave the other doubles alone."""
+    masked_store(builder, vector_pointer(builder, data, index), mask, value)
+
+
 @instruction(types.void, ARRAY, types.intp)
 def prefetch(builder: Any, data: Any, index: Any) -> None:
     """Ask for the cache line in L2. An index out of range is harmless."""
-    address = builder.bitcast(builder.gep(data, [index]), cgutils.voidptr_t)
-    call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), address, _I32(0), _I32(2), _I32(1))
+    prefetch_address(builder, builder.gep(data, [index]), 2)
 
 
 @instruction(vector, types.float64)

@@ -11,7 +11,8 @@ import numpy as np
 
 from qshard.arrays import Floats, Ints
 from qshard.compiler.diagnosis.rotations import PauliRotations
-from qshard.kernels.bits import bit_count, parity
+from qshard.compiler.lowering.blocks.pauli_sums import product_power
+from qshard.kernels.bits import parity
 from qshard.numerics.jit import compiled, inlined
 
 X, Z, AGE, ORIGIN = range(4)
@@ -80,9 +81,7 @@ def propagate(
 @inlined
 def _sign(px: int, pz: int, x: int, z: int) -> int:
     """i P Q is this times a Pauli string, if the two anticommute."""
-    turns: int = bit_count(px & pz) + bit_count(x & z) + 2 * bit_count(pz & x)
-    rest: int = bit_count((px ^ x) & (pz ^ z))
-    return 1 - ((1 + turns - rest) & 2)
+    return 1 - ((1 + product_power(px, pz, x, z)) & 2)
 
 
 @inlined

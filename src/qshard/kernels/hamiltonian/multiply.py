@@ -15,7 +15,7 @@ from numba.core import cgutils
 
 from qshard.kernels import vector
 from qshard.kernels.registers import WIDE
-from qshard.kernels.vector import ARRAY, DOUBLES, LANES, call_llvm, vector_pointer
+from qshard.kernels.vector import ARRAY, DOUBLES, LANES, call_llvm, prefetch_address, vector_pointer
 
 ROW = 2 * LANES
 MAX_SOURCES = 14
@@ -25,11 +25,6 @@ PANEL_STRIDE = 1592
 _MOST_SOURCES_FOR_TWO = 10
 _ROWS_AHEAD = 2
 _I32, _I64 = ir.IntType(32), ir.IntType(64)
-
-
-def prefetch_address(builder: Any, address: Any, locality: int) -> None:
-    operands = builder.bitcast(address, cgutils.voidptr_t), _I32(0), _I32(locality), _I32(1)
-    call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), *operands)
 
 
 class _MultiplyEmitter:

@@ -22,6 +22,8 @@ from qshard.kernels.vector import (
     call_llvm,
     instruction,
     lane_flags,
+    prefetch_address,
+    transposed_rows,
     vector,
 )
 
@@ -50,10 +52,6 @@ def _store(builder: Any, value: Any, pointer: Any) -> None:
 def _store_non_temporal(builder: Any, value: Any, pointer: Any) -> None:
     store = builder.store(value, builder.bitcast(pointer, DOUBLES.as_pointer()), align=64)
     store.set_metadata("nontemporal", builder.module.add_metadata([_I32(1)]))
-
-
-def _shuffle(builder: Any, a: Any, b: Any, lanes: list[int]) -> Any:
-    return builder.shuffle_vector(a, b, ir.VectorType(_I32, LANES)(lanes))
 
 
 @instruction(_int, _int)
@@ -109,8 +107,7 @@ def scatter(builder: Any, value: Any, address: Any, strides: Any) -> None:
 
 @instruction(types.void, _int)
 def prefetch_line(builder: Any, address: Any) -> None:
-    pointer = _pointer(builder, address, _I8)
-    call_llvm(builder, "llvm.prefetch.p0", ir.VoidType(), pointer, _I32(0), _I32(2), _I32(1))
+    prefetch_address(builder, _pointer(builder, address, _I8), 2)
 
 
 @instruction(_int, vector, _int)
@@ -202,13 +199,7 @@ def transpose(
         builder.load(builder.bitcast(pointer, DOUBLES.as_pointer()), align=8)
         for pointer in _lane_pointers(builder, source, loads)
     ]
-    for bit in 1, 2, 4:
-        low = [lane ^ bit | LANES if lane & bit else lane for lane in range(LANES)]
-        high = [lane | LANES if lane & bit else lane | bit for lane in range(LANES)]
-        rows = [
-            _shuffle(builder, rows[row & ~bit], rows[row | bit], high if row & bit else low)
-            for row in range(LANES)
-        ]
+    rows = transposed_rows(builder, rows)
     pointers = _lane_pointers(builder, target, stores)
     with builder.if_else(non_temporal) as branches:
         for branch, store in zip(branches, (_store_non_temporal, _store), strict=True):

@@ -14,7 +14,6 @@ from qshard.kernels.vector import (
     broadcast,
     call_llvm,
     instruction,
-    lane_flags,
     vector,
     vector_pointer,
 )
@@ -65,11 +64,3 @@ def load_permuted(builder: Any, data: Any, index: Any, choices: Any, at: Any) ->
         chosen = builder.gep(window, [builder.extract_element(order, lane)])
         value = builder.insert_element(value, builder.load(chosen), lane)
     return value
-
-
-@instruction(types.void, ARRAY, types.intp, vector, _int)
-def store_lanes(builder: Any, data: Any, index: Any, value: Any, lanes: Any) -> None:
-    """Store the chosen lanes, and leave the other doubles alone."""
-    pointer, flags = vector_pointer(builder, data, index), lane_flags(builder, lanes)
-    name = "llvm.masked.store.v8f64.p0"
-    call_llvm(builder, name, ir.VoidType(), value, pointer, ir.IntType(32)(8), flags)

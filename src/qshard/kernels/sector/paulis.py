@@ -22,11 +22,20 @@ from qshard.kernels.sector.pauli_lanes import (
     lanes_with_count,
     load_permuted,
     signed_by_parity,
-    store_lanes,
 )
 from qshard.kernels.strings.numbers import count_of, list_strings, number_of
 from qshard.kernels.team import fetch_add, finish, take
-from qshard.kernels.vector import LANES, Vector, fma, lane_sum, load, select, splat, store
+from qshard.kernels.vector import (
+    LANES,
+    Vector,
+    fma,
+    lane_sum,
+    load,
+    select,
+    splat,
+    store,
+    store_lanes,
+)
 from qshard.numerics.exact import LIMBS, accumulate
 from qshard.numerics.jit import entry, inlined, kernel
 

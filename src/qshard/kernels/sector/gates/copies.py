@@ -11,12 +11,10 @@ import numpy as np
 from qshard.arrays import Floats, Ints
 from qshard.kernels.sector.gates import tables as t
 from qshard.kernels.sector.gates.instructions import (
-    entry_at,
     prefetch_to_write,
-    store_lanes,
     transposed,
 )
-from qshard.kernels.vector import LANES, load, prefetch, splat, store
+from qshard.kernels.vector import LANES, load, prefetch, splat, store, store_lanes, word
 from qshard.numerics.jit import inlined, kernel
 
 _LINES_AHEAD = 24
@@ -45,18 +43,18 @@ def _copy_square(
             )
         )
         for each in range(LANES - 1, -1, -1):
-            store(line, entry_at(slots, min(each, count - 1)), square[each])
+            store(line, word(slots, min(each, count - 1)), square[each])
         return
     square = transposed(
         (
-            load(line, entry_at(slots, 0)),
-            load(line, entry_at(slots, min(1, count - 1))),
-            load(line, entry_at(slots, min(2, count - 1))),
-            load(line, entry_at(slots, min(3, count - 1))),
-            load(line, entry_at(slots, min(4, count - 1))),
-            load(line, entry_at(slots, min(5, count - 1))),
-            load(line, entry_at(slots, min(6, count - 1))),
-            load(line, entry_at(slots, min(7, count - 1))),
+            load(line, word(slots, 0)),
+            load(line, word(slots, min(1, count - 1))),
+            load(line, word(slots, min(2, count - 1))),
+            load(line, word(slots, min(3, count - 1))),
+            load(line, word(slots, min(4, count - 1))),
+            load(line, word(slots, min(5, count - 1))),
+            load(line, word(slots, min(6, count - 1))),
+            load(line, word(slots, min(7, count - 1))),
         )
     )
     # Unused lanes have the places of lane 0, which is therefore written last.
@@ -72,14 +70,14 @@ def _copy_square(
 @inlined
 def _of_lanes(starts: Ints, runs: Ints, run: int) -> Any:
     return (
-        entry_at(starts, 0) + entry_at(runs, run),
-        entry_at(starts, 1) + entry_at(runs, run + 1),
-        entry_at(starts, 2) + entry_at(runs, run + 2),
-        entry_at(starts, 3) + entry_at(runs, run + 3),
-        entry_at(starts, 4) + entry_at(runs, run + 4),
-        entry_at(starts, 5) + entry_at(runs, run + 5),
-        entry_at(starts, 6) + entry_at(runs, run + 6),
-        entry_at(starts, 7) + entry_at(runs, run + 7),
+        word(starts, 0) + word(runs, run),
+        word(starts, 1) + word(runs, run + 1),
+        word(starts, 2) + word(runs, run + 2),
+        word(starts, 3) + word(runs, run + 3),
+        word(starts, 4) + word(runs, run + 4),
+        word(starts, 5) + word(runs, run + 5),
+        word(starts, 6) + word(runs, run + 6),
+        word(starts, 7) + word(runs, run + 7),
     )
 
 
@@ -99,7 +97,7 @@ def _copy_by_squares(
     """One row, while a `later` one is prefetched."""
     for run in range(0, len(runs), t.RUN_WORDS):
         at, coming = _of_lanes(own, runs, run), _of_lanes(later, runs, run)
-        first, length = entry_at(runs, run + LANES), entry_at(runs, run + LANES + 1)
+        first, length = word(runs, run + LANES), word(runs, run + LANES + 1)
         _prefetch_lanes(state, coming, length - 1, reading)
         if length < LANES:
             _prefetch_lanes(state, coming, 0, reading)
@@ -122,13 +120,13 @@ def _copy_by_lines(
     ahead = min(height - 1, 2 + _LINES_AHEAD // blocks)
     for each in range(-ahead, height):
         if each + ahead < height:
-            place = entry_at(starts, each + ahead)
+            place = word(starts, each + ahead)
             for block in range(blocks):
                 prefetch(state, place + LANES * block)
                 prefetch(lines, (each + ahead) * stride + block * block_doubles)
             prefetch(state, place + LANES * blocks - 1)
         for block in range(blocks if each >= 0 else 0):
-            place, element = entry_at(starts, each), each * stride + block * block_doubles
+            place, element = word(starts, each), each * stride + block * block_doubles
             if reading:
                 store(lines, element, load(state, place + LANES * block))
             else:
@@ -142,11 +140,11 @@ def _copy_lane(
     """An amplitude at a time."""
     starts, height, stride = rows
     for run in range(0, len(runs), t.RUN_WORDS):
-        first, slot = entry_at(runs, run + lane), entry_at(runs, run + LANES)
-        for column in range(entry_at(runs, run + LANES + 1)):
-            element = entry_at(slots, slot + column) + lane
+        first, slot = word(runs, run + lane), word(runs, run + LANES)
+        for column in range(word(runs, run + LANES + 1)):
+            element = word(slots, slot + column) + lane
             for each in range(height):
-                place = _unsigned(entry_at(starts, LANES * each + lane) + first + column)
+                place = _unsigned(word(starts, LANES * each + lane) + first + column)
                 if reading:
                     lines[_unsigned(element)] = state[place]
                 else:

@@ -3,10 +3,10 @@
 from qshard.arrays import Ints
 from qshard.kernels.bits import bit_count
 from qshard.kernels.sector.gates import tables as t
-from qshard.kernels.sector.gates.instructions import entry_at, set_entry
+from qshard.kernels.sector.gates.instructions import set_entry
 from qshard.kernels.sector.gates.patterns import label_at, run_bits_of
 from qshard.kernels.strings.numbers import count_below, number_after, number_of
-from qshard.kernels.vector import LANE_BITS, LANES
+from qshard.kernels.vector import LANE_BITS, LANES, word
 from qshard.numerics.jit import inlined, kernel
 
 PlaceTables = tuple[Ints, Ints, Ints]
@@ -20,7 +20,7 @@ def _list_runs(sizes: Ints, row: Ints, kind: int, words: Ints, runs: Ints) -> in
     ones, label = kind >> sizes[t.LABEL_BITS], kind & ((1 << sizes[t.LABEL_BITS]) - 1)
     length, slot = 0, words[t.FIRST_SLOTS + kind]
     for number in range(1 << (bit_count(row[t.TILE_COLUMNS]) - run_bits)):
-        upper = entry_at(words, sizes[t.UPPER_STRINGS] + number)
+        upper = word(words, sizes[t.UPPER_STRINGS] + number)
         low_ones, low_label = ones - bit_count(upper), label ^ label_at(sizes, row, upper)
         columns = count_below(counts, run_bits, low_ones, low_label)
         if columns:
@@ -66,10 +66,10 @@ def _list_rows(
             runs[run] -= runs[lane]
         spectators, own = words[t.LANE_ROWS + lane], starts[lane:]
         for each in range(height):
-            number = number_of(table, spectators | entry_at(strings, each))
+            number = number_of(table, spectators | word(strings, each))
             set_entry(own, each * step, origin + stride * number)
         for each in range(height * (sizes[t.PLANES] - 1)):
-            start = entry_at(own, each * step) + words[t.LANE_PLANES + lane]
+            start = word(own, each * step) + words[t.LANE_PLANES + lane]
             set_entry(own, (height + each) * step, start)
 
 
@@ -116,7 +116,7 @@ def list_offsets(
         )
         for run in range(0, length, t.RUN_WORDS):
             for column in range(runs[run + LANES + 1]):
-                position = entry_at(slots, runs[run + LANES] + column) >> (
+                position = word(slots, runs[run + LANES] + column) >> (
                     LANE_BITS + sizes[t.VECTORS] - 1
                 )
                 set_entry(words, start + position, runs[run] + column)

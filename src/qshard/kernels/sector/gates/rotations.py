@@ -7,8 +7,8 @@ constants, so that each case gets loops of its own.
 
 from qshard.arrays import Floats, Ints
 from qshard.kernels.sector.gates import tables as t
-from qshard.kernels.sector.gates.instructions import entry_at, load_one, odd_lanes, store_one
-from qshard.kernels.vector import LANES, Vector, fma, load, negate_lanes, select, splat, store
+from qshard.kernels.sector.gates.instructions import load_one, odd_lanes, store_one
+from qshard.kernels.vector import LANES, Vector, fma, load, negate_lanes, select, splat, store, word
 from qshard.numerics.jit import inlined
 
 _ALL_LANES = (1 << LANES) - 1
@@ -45,9 +45,9 @@ def _write(block: Block, at: int, value: Vector, variant: Variant) -> None:
 def _pair_at(
     block: Block, pairs: Ints, pair: int, steps: _Both, starts: _Both, variant: Variant
 ) -> _Both:
-    first, second = entry_at(pairs, 2 * pair), entry_at(pairs, 2 * pair + 1)
+    first, second = word(pairs, 2 * pair), word(pairs, 2 * pair + 1)
     if variant[1]:
-        first, second = entry_at(block[2], steps[0] + first), entry_at(block[2], steps[1] + second)
+        first, second = word(block[2], steps[0] + first), word(block[2], steps[1] + second)
         return starts[0] + first, starts[1] + second
     return starts[0] + first * steps[0], starts[1] + second * steps[1]
 
@@ -160,16 +160,16 @@ def _rotate_buckets(
     if variant[1]:
         column_steps, row_steps = starts, (starts[0] + widths[0], starts[1] + widths[1])
         planes, starts = (
-            (entry_at(block[2], starts[0] - 1), entry_at(block[2], starts[1] - 1)),
+            (word(block[2], starts[0] - 1), word(block[2], starts[1] - 1)),
             (0, 0),
         )
     else:
         column_steps, row_steps = (element, element), (element * widths[0], element * widths[1])
         planes = row_steps[0] * heights[0], row_steps[1] * heights[1]
     for row_sign in range(2):
-        first_row, end_row = entry_at(down, row_sign), entry_at(down, row_sign + 1)
+        first_row, end_row = word(down, row_sign), word(down, row_sign + 1)
         for column_sign in range(2 if first_row < end_row else 0):
-            first, end = entry_at(across, column_sign), entry_at(across, column_sign + 1)
+            first, end = word(across, column_sign), word(across, column_sign + 1)
             if first == end:
                 continue
             outer, inner = ((first_row, end_row), row_steps), ((first, end), column_steps)
@@ -206,14 +206,14 @@ def rotate_block(
     cosines, sines = splat(factors[t.COS]), negate_lanes(negative, splat(factors[t.SIN]))
     axis = splat(factors[t.AXIS_REAL]), splat(factors[t.AXIS_IMAGINARY])
     for number in range(0, len(submatrices), t.SUBMATRIX_WORDS):
-        row_kind, start = entry_at(submatrices, number), entry_at(submatrices, number + t.START)
-        column_kind = entry_at(submatrices, number + t.COLUMN_KIND)
+        row_kind, start = word(submatrices, number), word(submatrices, number + t.START)
+        column_kind = word(submatrices, number + t.COLUMN_KIND)
         rows, columns = rotation[t.ROW_GROUPS] + row_kind, rotation[t.COLUMN_GROUPS] + column_kind
-        for row_bucket in range(entry_at(groups, rows), entry_at(groups, rows + 1)):
-            for column_bucket in range(entry_at(groups, columns), entry_at(groups, columns + 1)):
+        for row_bucket in range(word(groups, rows), word(groups, rows + 1)):
+            for column_bucket in range(word(groups, columns), word(groups, columns + 1)):
                 down, across = buckets[row_bucket], buckets[column_bucket]
                 other = down[t.OTHER_KIND] * t.MOST_ONES + (across[t.OTHER_KIND] >> label_bits)
-                starts, active = (start, entry_at(places, other)), 1 if variant[1] else _ALL_LANES
+                starts, active = (start, word(places, other)), 1 if variant[1] else _ALL_LANES
                 parities = down[t.PARITIES] ^ across[t.PARITIES]
                 for each in range(rotation[t.FIRST_CONDITION], rotation[t.END_CONDITION]):
                     odd = odd_lanes(words, t.LANE_AXES, conditions[each, 0])
@@ -227,8 +227,8 @@ def rotate_block(
                     starts,
                     down,
                     across,
-                    (entry_at(heights, row_kind), entry_at(heights, down[t.OTHER_KIND])),
-                    (entry_at(widths, column_kind), entry_at(widths, across[t.OTHER_KIND])),
+                    (word(heights, row_kind), word(heights, down[t.OTHER_KIND])),
+                    (word(widths, column_kind), word(widths, across[t.OTHER_KIND])),
                     select(active, cosines, splat(1.0)),
                     select(active, sines, splat(0.0)),
                     axis,

@@ -11,27 +11,16 @@ from qshard.kernels.bits import trailing_zeros
 from qshard.kernels.vector import (
     ARRAY,
     LANES,
-    call_llvm,
     instruction,
     lane_flags,
-    vector,
+    masked_store,
+    transposed_rows,
     vector_pointer,
 )
 from qshard.numerics.exact import accumulate
 from qshard.numerics.jit import inlined, kernel
 
-_I32, _I64 = ir.IntType(32), ir.IntType(64)
-
-
-def _transposed(builder: Any, rows: list[Any]) -> list[Any]:
-    for step in 1, 2, 4:
-        low = [lane - step + LANES if lane & step else lane for lane in range(LANES)]
-        orders = [ir.VectorType(_I32, LANES)([k + more for k in low]) for more in (0, step)]
-        rows = [
-            builder.shuffle_vector(rows[row & ~step], rows[row | step], orders[bool(row & step)])
-            for row in range(LANES)
-        ]
-    return rows
+_I64 = ir.IntType(64)
 
 
 def _runs(builder: Any, data: Any, starts: Any, column: Any) -> list[Any]:
@@ -47,17 +36,6 @@ def _rows(builder: Any, data: Any, first: Any, stride: Any) -> list[Any]:
     return [vector_pointer(builder, first, builder.mul(stride, _I64(k))) for k in range(LANES)]
 
 
-def _store_some(builder: Any, pointer: Any, mask: Any, value: Any) -> None:
-    flags = lane_flags(builder, mask)
-    call_llvm(builder, "llvm.masked.store.v8f64.p0", ir.VoidType(), value, pointer, _I32(8), flags)
-
-
-@instruction(types.void, ARRAY, types.intp, types.int64, vector)
-def store_some(builder: Any, data: Any, index: Any, mask: Any, value: Any) -> None:
-    """Stores only the lanes in the mask."""
-    _store_some(builder, vector_pointer(builder, data, index), mask, value)
-
-
 @instruction(types.void, ARRAY, ARRAY, types.intp, ARRAY, types.intp, types.intp)
 def gather_square(
     builder: Any, source: Any, starts: Any, column: Any, rows: Any, first: Any, stride: Any
@@ -65,7 +43,7 @@ def gather_square(
     """rows[first + k * stride + lane] = source[starts[lane] + column + k], for 8 by 8."""
     values = [builder.load(run, align=8) for run in _runs(builder, source, starts, column)]
     places = _rows(builder, rows, first, stride)
-    for value, place in zip(_transposed(builder, values), places, strict=True):
+    for value, place in zip(transposed_rows(builder, values), places, strict=True):
         builder.store(value, place, align=8)
 
 
@@ -86,11 +64,11 @@ def _scatter_square(
 ) -> None:
     """The reverse of `gather_square`, for the first `lanes` and the mask `columns`."""
     values = [builder.load(place, align=8) for place in _rows(builder, rows, first, stride)]
-    values, runs = _transposed(builder, values), _runs(builder, target, starts, column)
+    values, runs = transposed_rows(builder, values), _runs(builder, target, starts, column)
     for lane, (value, run) in enumerate(zip(values, runs, strict=True)):
         with builder.if_then(builder.icmp_signed("<", _I64(lane), lanes), likely=True):
             total = builder.fadd(builder.load(run, align=8), value)
-            _store_some(builder, run, columns, builder.select(adds, total, value))
+            masked_store(builder, run, columns, builder.select(adds, total, value))
 
 
 def _signed(builder: Any, values: list[Any], odd: Any, also: Any, shift: Any) -> list[Any]:
@@ -120,7 +98,7 @@ def gather_signed(
 ) -> None:
     """As `gather_square`, but row k is negated in the lanes (odd[k] ^ also) >> shift."""
     values = [builder.load(run, align=8) for run in _runs(builder, source, starts, column)]
-    values = _signed(builder, _transposed(builder, values), odd, also, shift)
+    values = _signed(builder, transposed_rows(builder, values), odd, also, shift)
     for value, place in zip(values, _rows(builder, rows, first, stride), strict=True):
         builder.store(value, place, align=8)
 
@@ -140,7 +118,7 @@ def add_signed(
 ) -> None:
     """The reverse of `gather_signed`. It adds to the target."""
     values = [builder.load(place, align=8) for place in _rows(builder, rows, first, stride)]
-    values = _transposed(builder, _signed(builder, values, odd, also, shift))
+    values = transposed_rows(builder, _signed(builder, values, odd, also, shift))
     for value, run in zip(values, _runs(builder, target, starts, column), strict=True):
         builder.store(builder.fadd(builder.load(run, align=8), value), run, align=8)
 

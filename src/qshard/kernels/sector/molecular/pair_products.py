@@ -12,7 +12,6 @@ from llvmlite import ir
 from numba import types
 from numba.core import cgutils
 
-from qshard.kernels.hamiltonian.multiply import prefetch_address
 from qshard.kernels.registers import WIDE
 from qshard.kernels.vector import (
     ARRAY,
@@ -21,6 +20,7 @@ from qshard.kernels.vector import (
     broadcast,
     call_llvm,
     instruction,
+    prefetch_address,
     vector_pointer,
 )
 

@@ -13,11 +13,10 @@ from qshard.kernels.sector.molecular.lanes import (
     gather_square,
     note_signs,
     scatter_runs,
-    store_some,
 )
 from qshard.kernels.sector.molecular.pair_products import PANEL_ROW
 from qshard.kernels.sector.molecular.same_tables import SameSpinTables
-from qshard.kernels.vector import LANES, load, negate_lanes, prefetch, splat, store
+from qshard.kernels.vector import LANES, load, negate_lanes, prefetch, splat, store, store_lanes
 from qshard.numerics.jit import inlined, kernel
 
 _BYTE_SIGNS = 3 * PANEL_ROW
@@ -198,7 +197,7 @@ def scatter_piece(
                 value = load(rows, PANEL_ROW * row)
                 place, lanes = start + numbers[lane], (1 << (live - singly)) - 1
                 prefetch(lam, later + numbers[lane] + LANES - 1)
-                store_some(lam, place, lanes, load(lam, place) + value if adds else value)
+                store_lanes(lam, place, load(lam, place) + value if adds else value, lanes)
                 for each in range(singly):
                     place, single = start + numbers[lane + each], rows[PANEL_ROW * row + each]
                     lam[place] = lam[place] + single if adds else single
