@@ -92,7 +92,7 @@ def _begins_with_superposition(gates: list[Gate]) -> bool:
 
 def _has_move_of_a_start(gates: list[Gate]) -> bool:
     """Tell whether the first fixed gates hold a rotation like those of `superposition_gates`."""
-    gates = list(takewhile(lambda x: x.name in _GATES_OF_STARTS and _is_fixed(x), gates))
+    gates = list(takewhile(lambda x: x.name in _GATES_OF_STARTS and x.is_constant, gates))
     wires = [(*dict(gate.controls), *gate.qubits) for gate in gates]
     flips = [each if g.name in ("x", "cx") else () for g, each in zip(gates, wires, strict=True)]
     for place, gate in enumerate(gates):
@@ -104,10 +104,6 @@ def _has_move_of_a_start(gates: list[Gate]) -> bool:
     return False
 
 
-def _is_fixed(gate: Gate) -> bool:
-    return all(isinstance(angle, float) for angle in gate.angles)
-
-
 def _flipped_qubits(circuit: Circuit) -> int:
     """How many are turned to 1 by the fixed one-qubit gates with which they begin."""
     states = dict.fromkeys(range(circuit.qubits), np.array([1, 0], complex))
@@ -116,7 +112,7 @@ def _flipped_qubits(circuit: Circuit) -> int:
         if not states:
             break
         is_single = len(gate.qubits) == 1 and not gate.controls
-        if is_single and gate.qubits[0] in states and _is_fixed(gate):
+        if is_single and gate.qubits[0] in states and gate.is_constant:
             matrix = GATES[gate.name].matrix(gate, cast(tuple[float, ...], gate.angles))
             state = (matrix.conj().T if gate.inverse else matrix) @ states.pop(gate.qubits[0])
             if abs(state[0]) < _ROUNDED_ANGLE:

@@ -27,7 +27,7 @@ from qshard.chemistry.orbital_matching import (
 )
 from qshard.cluster.protocol.options import Options
 from qshard.errors import InputError
-from qshard.model.circuit import Circuit, Gate
+from qshard.model.circuit import Circuit
 from qshard.model.problem import Problem
 from qshard.paths import FilePath
 from qshard.rank.requests import Evaluate
@@ -80,7 +80,7 @@ def inherited_order(
     old, new = earlier.circuit, circuit_in(order)
     before, now = ({gate.qubits[0] for gate in reference_flips(each)} for each in (old, new))
     before_gates, gates = (
-        [(gate.name, gate.qubits) for gate in dropwhile(_is_constant, each.gates)]
+        [(gate.name, gate.qubits) for gate in dropwhile(lambda gate: gate.is_constant, each.gates)]
         for each in (old, new)
     )
     has_its_gates = before_gates == gates[: len(before_gates)]
@@ -164,7 +164,7 @@ def continued_circuit(
     if earlier.circuit.qubits != problem.circuit.qubits:
         raise InputError(f"adapt goes on from the circuit of {run}, which has other qubits")
     if start:
-        grown = dropwhile(_is_constant, earlier.circuit.gates)
+        grown = dropwhile(lambda gate: gate.is_constant, earlier.circuit.gates)
         gates = [*reference_flips(problem.circuit), *grown]
         earlier = replace(earlier, circuit=replace(earlier.circuit, gates=gates))
     old = MolecularCircuit(earlier.circuit, now.spin_order)
@@ -190,10 +190,6 @@ def continued_circuit(
             "The reference is used instead."
         )
     return candidates[best]
-
-
-def _is_constant(gate: Gate) -> bool:
-    return all(isinstance(angle, float) for angle in gate.angles)
 
 
 def is_among(start: Floats, others: list[Floats]) -> bool:

@@ -66,10 +66,6 @@ class Phase(Struct, frozen=True):
     def streamed_vectors(self) -> int:
         return self.vectors if self.kind == "adjoint" else 1
 
-    @property
-    def trips(self) -> int:
-        return self.vectors * len(self.passes)
-
 
 class Screening(Struct, frozen=True, omit_defaults=True):
     """How the plan of a circuit that grows measures its pool's gradient."""

@@ -9,6 +9,7 @@ from qshard.arrays import Floats, Ints
 from qshard.exchange.primitive import addresses_of
 from qshard.kernels.movement.tiles import permute_tiles
 from qshard.kernels.team import Team
+from qshard.numerics.bit_tables import subset_table
 from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import Layout, members_of
 from qshard.state.slices import WHOLE, Slice
@@ -49,7 +50,7 @@ def shuffle(
     assert before[shard_bits:] == after[shard_bits:], "a shuffle cannot move global axes"
     moves = tuple(after.index(axis) for axis in before[:shard_bits])
     if shard_bits < _FEWEST_TILE_BITS:
-        targets = _offsets([1 << bit for bit in moves])
+        targets = subset_table([1 << bit for bit in moves], np.add)
         for vector in vectors:
             rows = vector.reshape(-1, len(targets))
             rows[:, targets] = rows.copy()
@@ -118,11 +119,5 @@ def _tile_move(moves: Moves, fixed: int) -> _TileMove:
 
 def _walk(*columns: list[int]) -> Ints:
     strides = [[1 << bit for bit in bits] for bits in columns]
-    return np.column_stack([np.concatenate([each[:3], _offsets(each[3:])]) for each in strides])
-
-
-def _offsets(strides: Sequence[int]) -> Ints:
-    offsets = np.zeros(1, np.int64)
-    for stride in strides:
-        offsets = np.concatenate([offsets, offsets + stride])
-    return offsets
+    walks = [np.concatenate([steps[:3], subset_table(steps[3:], np.add)]) for steps in strides]
+    return np.column_stack(walks)

@@ -22,6 +22,11 @@ class Gate(Struct, frozen=True, array_like=True, omit_defaults=True):
     matrix: Complexes | None = None
     """For "unitary": `qubits[k]` is bit k of a row or column number."""
 
+    @property
+    def is_constant(self) -> bool:
+        """Say whether none of its angles depends on a parameter."""
+        return all(isinstance(angle, float) for angle in self.angles)
+
 
 LineFinder = Callable[[int, Gate], str | None]
 """Names the file and line of the gate at a position, or None if the file has another there."""

@@ -24,6 +24,7 @@ from qshard.errors import QshardError
 from qshard.storage.etcd.generation_record import GenerationRecord
 from qshard.storage.ledger import DamagedError, Ledger, Position, UnavailableError
 from qshard.storage.register import Register
+from qshard.wire import clock
 
 log = logging.getLogger(__name__)
 
@@ -95,13 +96,13 @@ class Alarm:
     async def catch_up(self) -> bool:
         """Wait until `testimony` covers all that is committed now. False if etcd stays silent."""
         self._is_wanted.set()
-        return await _wait(self._next_check, self._timeouts.lease_s)
+        return await clock.wait_for(self._next_check, self._timeouts.lease_s)
 
     async def keep_checking(self) -> NoReturn:
         """Check at each heartbeat and on demand, for as long as this coordinator leads."""
         thread, loop = ThreadPoolExecutor(1), asyncio.get_running_loop()
         while True:
-            await _wait(self._is_wanted, self._timeouts.heartbeat_s)
+            await clock.wait_for(self._is_wanted, self._timeouts.heartbeat_s)
             self._is_wanted.clear()
             # etcd may go back under a leader, whose followers show nothing until they reconnect.
             self._witnesses.hear("the leader", self.testimony)
@@ -167,10 +168,3 @@ class Alarm:
             if record.generation == generation:
                 return record, position
             generation = record.generation
-
-
-async def _wait(event: asyncio.Event, timeout_s: float) -> bool:
-    with suppress(TimeoutError):
-        async with asyncio.timeout(timeout_s):
-            await event.wait()
-    return event.is_set()

@@ -7,7 +7,6 @@ import re
 import secrets
 from collections import defaultdict
 from collections.abc import Callable, Container, Iterable, Mapping
-from contextlib import suppress
 from functools import lru_cache
 from typing import Any, NoReturn
 from weakref import WeakValueDictionary
@@ -93,10 +92,7 @@ class Round:
         self.hear(machine, orders.Failed(self.ticket, "crash", machine.lost))
 
     async def wait(self, timeout_s: float) -> bool:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                await self.settled.wait()
-        return self.settled.is_set()
+        return await clock.wait_for(self.settled, timeout_s)
 
 
 class Membership:
@@ -208,9 +204,7 @@ class Membership:
             self.large_orders.forget(job)
 
     async def await_change(self, timeout_s: float) -> None:
-        with suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                await self._changed.wait()
+        await clock.wait_for(self._changed, timeout_s)
 
     async def await_quiet(self) -> None:
         started = clock.now()

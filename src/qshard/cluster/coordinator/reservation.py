@@ -3,7 +3,6 @@
 import asyncio
 from collections import Counter
 from collections.abc import Callable
-from contextlib import suppress
 
 from qshard.cluster.coordinator.allocator import Allocator
 from qshard.cluster.coordinator.claim import Claim, ClaimState, Demand
@@ -191,9 +190,7 @@ class Reservation:
         self._updated.clear()
         if is_changed:
             self._allocator.update_soon()
-        with suppress(TimeoutError):
-            async with asyncio.timeout(self._timeouts.heartbeat_s):
-                await self._updated.wait()
+        await clock.wait_for(self._updated, self._timeouts.heartbeat_s)
 
     def _hear(self) -> None:
         self._updated.set()

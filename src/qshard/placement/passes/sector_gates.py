@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 from itertools import accumulate
-from math import comb
 from operator import mul
 from typing import Any
 
@@ -34,10 +33,6 @@ _MOST_DIRECT_ROUNDS = 512
 _CLASSES_A_SPECTATOR = 1.5
 """Those of one label that hold most amplitudes."""
 _MOST_BITS = 32
-BINOMIALS = np.array(
-    [[comb(n, k) for k in range(2 * _MOST_BITS)] for n in range(_MOST_BITS)], float
-)
-"""A negative k reads a zero from the end of its row."""
 
 
 def largest_block(each: Pass, setting: PassSetting) -> int:

@@ -59,7 +59,7 @@ def constant_gates(circuit: Circuit) -> set[int]:
     constant, blocked, every = set(), 0, (1 << circuit.qubits) - 1
     for place, gate in enumerate(circuit.gates):
         qubits = mask_of((*qubits_of(gate), *string_qubits(gate)))
-        if qubits & blocked or not all(isinstance(angle, float) for angle in gate.angles):
+        if qubits & blocked or not gate.is_constant:
             blocked |= qubits
             if blocked == every:
                 break
