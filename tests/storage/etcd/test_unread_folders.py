@@ -1,8 +1,10 @@
 """Cold starts with old folders that cannot be read whole, or that never held a ledger."""
 
 import errno
+import os
 import re
 import shutil
+import signal
 import tempfile
 from contextlib import ExitStack
 
@@ -201,3 +203,18 @@ def test_a_copy_in_tmpdir_is_removed_once_its_process_is_gone(tmp_path, monkeypa
         left = shutil.copytree(in_use, in_use.with_name(f"{in_use.name}2"))
         with scratch_folder():
             assert (in_use / "data").exists() and not left.exists()
+
+
+def test_a_database_that_is_read_without_its_log_claims_no_later_term(alone, monkeypatch):
+    disk = MemberDisk(alone.folders[0])
+    earlier = disk.database.read_bytes()
+    commit_steps(alone, 1)
+    end_of_first_term = disk.position()
+    os.kill(alone.members[0].pid, signal.SIGKILL)
+    eventually(lambda: disk.position()[0] > end_of_first_term[0])
+    alone.stop(0)
+    disk.database.write_bytes(earlier)
+    monkeypatch.setattr(folder_copy, "_run_alone", lambda *_: "its snapshots are damaged")
+    with ExitStack() as stack:
+        copy = folder_copy.open_copy(disk.data, stack, alone.file.timeouts)
+    assert copy.listing.position == (end_of_first_term[0], disk.applied_index()) < end_of_first_term

@@ -47,6 +47,7 @@ def open_copy(data: Path, stack: ExitStack, timeouts: Timeouts) -> LedgerCopy:
             # A database can be read without its log and snapshots.
             if not (applied and isinstance(error, _RefusedFilesError)):
                 raise
+            term = disk.log.term_at(applied)
     return _opened(disk.database, disk, (term, applied), stack)
 
 

@@ -35,6 +35,7 @@ class WriteAheadLog:
         self._segment: Path | None = None
         self._offset = self._crc = self._last_index = self._term = self._commit = 0
         self._position = self.snapshot = NOWHERE
+        self._first_index_by_term: dict[int, int] = {}
         self.member_id = 0
         self.copied_index = 0
         """Of the last snapshot that came from another member, whose database it brought."""
@@ -53,6 +54,12 @@ class WriteAheadLog:
                     raise
                 self.read_error = str(error)
         return self._position
+
+    def term_at(self, index: int) -> int:
+        """Find an entry's term. For one that the log no longer has, give the lowest there is."""
+        self.position()
+        begun = (term for term, first in self._first_index_by_term.items() if first <= index)
+        return max(begun, default=0)
 
     def is_broken(self) -> bool:
         """Whether records lie beyond a bad one. A power cut tears only the last."""
@@ -122,8 +129,10 @@ class WriteAheadLog:
             if 0 < self._last_index < index - 1:
                 return False
             self._position, self._last_index = max(self._position, (term, index)), index
+            self._first_index_by_term.setdefault(term, index)
         elif kind == _SNAPSHOT:
             self.snapshot = fields.get(2, 0), fields.get(1, 0)
+            self._first_index_by_term.setdefault(*self.snapshot)
             if self.snapshot[1] > self._last_index or self.snapshot > self._position:
                 self.copied_index = self._last_index = self.snapshot[1]
         elif kind == _METADATA:
