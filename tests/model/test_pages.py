@@ -1,5 +1,7 @@
 import re
 import runpy
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -15,6 +17,8 @@ def test_the_gate_page_is_current():
 @pytest.mark.parametrize(
     "name", ["reference/gates.md", "reference/inputs.md", "guide/chemistry.md"]
 )
-def test_examples_run(name):
-    (example,) = re.findall(r"```python\n(.*?)```", (DOCS / name).read_text("utf-8"), re.DOTALL)
-    exec(example, {})
+def test_examples_run(name, tmp_path):
+    examples = re.findall(r"```python\n(.*?)```", (DOCS / name).read_text("utf-8"), re.DOTALL)
+    assert examples
+    for example in examples:
+        subprocess.run([sys.executable, "-c", example], cwd=tmp_path, check=True)
