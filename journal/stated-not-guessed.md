@@ -60,6 +60,39 @@ Of 268 spaces in B3LYP and natural orbitals (STO-3G, 6-31G and cc-pVDZ):
 
 Of the 56 refusals, 50 are in STO-3G. The 12 are all of ammonia's natural orbitals, whose degenerate pairs probably mix the irreps that they were sorted by.
 
+So seeing no sort is no longer enough: a ranking from the integrals must confirm the given order at both ends of the space. The rules were compared on
+12 molecules in three bases, with B3LYP, PBE, natural, CASSCF and localised orbitals: 1,465 spaces as given, and each in two sorted and two random orders.
+
+| The given order holds if | As given: refused | Reordered: wrong |
+| --- | --- | --- |
+| No sort is seen | 216 | 1,300 |
+| Fock energies or MP2 occupations agree | 411 | 186 |
+| Both agree | 1,059 | 19 |
+| The one whose matrix is nearer to diagonal agrees | 467 | 67 |
+| That, and no sort is seen | 631 | 9 |
+| **That, by a gap that grows with the matrix's distance from diagonal** | 707 | 0 |
+
+The hope that rankings could replace the search for a sort was wrong: with few orbitals, a sort often is the order of both rankings. Three more gaps
+showed, and were closed. Equal levels passed for degenerate partners, which are now known by their one-electron energies. A matrix far from
+diagonal confirmed a shuffle. And the CASSCF of stretched N2 in STO-3G passed for density-fitted Hartree-Fock, since symmetry leaves it little to mix.
+
+No ranking knows a CASSCF's own space. [A fit of its density](stated-not-guessed/casscf_fit.py) was built to recognise it, and dropped: with it 21 of 50 such spaces were accepted, but
+32 others were wrong, probably because degenerate orbitals repeat its equations. The refusal prints the list for `--orbitals` instead.
+
+[The survey](stated-not-guessed/survey.py) of the final code has six more molecules:
+
+| Orbitals | As given: right | Refused | Reordered: right | Refused | Wrong |
+| --- | --- | --- | --- | --- | --- |
+| Hartree-Fock | 437 | 0 | 1,748 | 0 | 0 |
+| With density fitting | 437 | 0 | 1,668 | 80 | 0 |
+| Kohn-Sham | 630 | 244 | 2 | 3,494 | 0 |
+| MP2 natural | 389 | 48 | 16 | 1,732 | 0 |
+| CASSCF, its own space | 6 | 44 | 0 | 200 | 0 |
+| CASSCF, other spaces | 90 | 291 | 0 | 1,524 | 0 |
+| Localised | 1 | 436 | 1 | 1,747 | 0 |
+
+This is evidence and no proof. A file that was shuffled into just the order of a clear ranking is the same as one that was written so.
+
 `--orbitals` had a guess of its own: a search chose the frozen orbitals. For stretched N2 and C2, 12 of 252 lists got another core than the writer's, up to
 0.32 hartree off. In each, one exchange of two orbitals gave another core within 0.16 hartree. Within 0.25, `--frozen` is now required. That also refuses up to 100 of
 327 right guesses, in a set with many stretched bonds. Requiring it always would have refused them all.
@@ -72,8 +105,8 @@ Of the 56 refusals, 50 are in STO-3G. The 12 are all of ammonia's natural orbita
 | Refuse when a target is solved for | Chosen. `ISYM=1` is refused only if its two readings give different energies |
 
 PySCF's default numbering, from 0, had the same two readings and gave no warning at all. Refusing its closed shells too was tried twice, and undone: an
-active space of C2's Hartree-Fock file asks for no state, and its lowest singlet is not totally symmetric. So that numbering is refused only for open shells, and a
-closed shell means the lowest singlet of any symmetry, even if a CASCI that wrote the same file had kept to the totally symmetric ones.
+active space of C2's Hartree-Fock file asks for no state, and its lowest singlet is not totally symmetric. The two cases can be told apart, though. A file that is solved whole may be a
+symmetric CASCI's, and is refused if its readings differ. No writer solved a smaller space that is cut from it, so for a closed shell that means the lowest state.
 
 The number of roots is a field of the molecule and not of its
 target, since `determinants=cas.ci` replaces the target, and training would then fall to the ground state.

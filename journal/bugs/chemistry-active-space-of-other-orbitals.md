@@ -17,6 +17,9 @@ determinant. Now all 535 are CASCI's own. A file that is sorted by irrep is rank
 file, and the energies or occupations that ranked them do not follow from the integrals. The Fock energies are often right, as in earlier
 releases, so release 0.3.0 kept them, with a warning. Such a file is now [refused](../stated-not-guessed.md) until `--orbitals` chooses.
 
+Ammonia's sorted natural orbitals, and shuffled ones, still passed for unsorted. The given order now also needs a ranking that confirms it, so some of
+the 535 are refused.
+
 Other estimates were tried on closed shells whose true order is known, ranking the filled and the empty orbitals apart. None is reliable, and
 the file does not say which kind of orbitals it has. Wrong spaces:
 

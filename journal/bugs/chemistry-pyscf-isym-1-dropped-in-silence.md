@@ -14,6 +14,7 @@ determinant whose Fock matrix is diagonal failed, since with three or four orbit
 
 **What no fix can reach.** A CASCI with `wfnsym="A1"` on the orbitals of the ²B1 ground state writes the same file as one without, so no
 reading is right for both. Release 0.3.0 gave the lowest state with a warning. Such a file is now [refused](../stated-not-guessed.md) until `--irrep` chooses.
+So is a closed shell numbered from 0, such as C2's (4, 4), whose lowest singlet is not totally symmetric.
 
 **Test.** `tests/chemistry/test_constant_isym.py`, which shows that the two files are the same.
 `tests/chemistry/test_wanted_state.py::test_a_constant_isym_is_refused_where_it_would_choose_another_state`

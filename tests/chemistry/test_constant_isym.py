@@ -62,3 +62,17 @@ def test_a_closed_shell_in_pyscf_s_numbering_may_have_any_symmetry(tmp_path):
     fcidump.from_scf(system.RHF().run(), path := str(tmp_path / "FCIDUMP"))
     molecule = qshard.load_molecule(path, active_space=(4, 4), multiplicity=1)
     assert chemistry.exact_energy(molecule) < chemistry.exact_energy(molecule.with_target(irrep=0))
+
+
+def test_a_closed_shell_that_is_solved_whole_is_refused_if_its_readings_differ(tmp_path):
+    system = gto.M(atom="C 0 0 0; C 0 0 1.25", basis="6-31g", symmetry="D2h", verbose=0)
+    cas = mcscf.CASCI(system.RHF().run(), 4, 4).fix_spin_(ss=0).run()
+    fcidump.from_mcscf(cas, path := str(tmp_path / "FCIDUMP"))
+    for options in {}, {"active_space": (4, 4)}:
+        molecule = qshard.load_molecule(path, multiplicity=1, **options)
+        with pytest.raises(qshard.InputError, match=r"ISYM=1.*--irrep 0"):
+            chemistry.exact_energy(molecule)
+        with pytest.raises(qshard.InputError, match=r"ISYM=1.*--irrep 0"):
+            aim_at(molecule, False, "interleaved")
+    found = chemistry.exact_energy(qshard.load_molecule(path, multiplicity=1, irrep=0))
+    assert found == pytest.approx(cas.e_tot, abs=1e-7)

@@ -33,27 +33,34 @@ def casci_energy(field, orbitals, size):
     return core + np.linalg.eigvalsh(matrix)[0]
 
 
+def as_advised(source, size):
+    with pytest.raises(qshard.InputError, match="--orbitals") as refusal:
+        qshard.load_molecule(source, active_space=size)
+    return {"orbitals": [int(word) for word in str(refusal.value).split()[-1].split(",")]}
+
+
 @pytest.mark.parametrize(
-    ("kind", "atoms", "options"),
+    ("kind", "atoms", "options", "unconfirmed"),
     [
-        ("natural", WATER, {}),
-        ("natural", NITROGEN, {"symmetry": True}),
-        ("natural", CARBON, {}),
-        ("casscf", WATER, {"symmetry": True}),
-        ("kohn-sham", NITROGEN, {}),
-        ("kohn-sham", "Be 0 0 0; O 0 0 1.33", {"symmetry": True}),
-        ("kohn-sham", "C 0 0 0; N 0 0 1.17", {"spin": 1}),
+        ("natural", WATER, {}, []),
+        ("natural", NITROGEN, {"symmetry": True}, []),
+        ("natural", CARBON, {}, []),
+        ("casscf", WATER, {"symmetry": True}, [2, 4, 6]),
+        ("kohn-sham", NITROGEN, {}, [2, 4]),
+        ("kohn-sham", "Be 0 0 0; O 0 0 1.33", {"symmetry": True}, []),
+        ("kohn-sham", "C 0 0 0; N 0 0 1.17", {"spin": 1}, []),
     ],
 )
 def test_orbitals_that_are_not_canonical_keep_the_order_of_their_file(
-    kind, atoms, options, tmp_path
+    kind, atoms, options, unconfirmed, tmp_path
 ):
     field, orbitals = orbitals_of(kind, atoms, **options)
     fcidump.from_mo(field.mol, str(tmp_path / "FCIDUMP"), orbitals, ms=field.mol.spin)
     whole = qshard.load_molecule(tmp_path / "FCIDUMP")
     for count in 2, 4, 6:
         size = count - field.mol.spin, count
-        found = chemistry.exact_energy(qshard.load_molecule(whole, active_space=size))
+        choice = as_advised(whole, size) if count in unconfirmed else {"active_space": size}
+        found = chemistry.exact_energy(qshard.load_molecule(whole, **choice))
         assert found == pytest.approx(casci_energy(field, orbitals, size), abs=1e-7), size
 
 
@@ -102,21 +109,21 @@ def test_rohf_orbitals_that_diagonalise_one_spin_s_matrix_are_canonical(tmp_path
         ("O 0 0 0; O 0 0 1.2", 2, (4, 4)),
     ],
 )
-def test_few_orbitals_whose_irreps_follow_each_other_by_chance_keep_their_order(
-    atoms, spin, size, tmp_path
-):
+def test_a_refusal_lists_the_space_of_unrestricted_natural_orbitals(atoms, spin, size, tmp_path):
     field = gto.M(atom=atoms, spin=spin, symmetry=True, verbose=0).UHF().run()
     orbitals = np.array(mcscf.make_natural_orbitals(field)[1])
     fcidump.from_mo(field.mol, str(tmp_path / "FCIDUMP"), orbitals, ms=spin)
-    found = chemistry.exact_energy(qshard.load_molecule(tmp_path / "FCIDUMP", active_space=size))
+    choice = as_advised(tmp_path / "FCIDUMP", size)
+    found = chemistry.exact_energy(qshard.load_molecule(tmp_path / "FCIDUMP", **choice))
     assert found == pytest.approx(casci_energy(field, orbitals, size), abs=1e-7)
 
 
-def test_the_orbitals_of_a_casscf_keep_their_space_in_any_order_within_it(tmp_path, caplog):
+def test_a_refusal_lists_the_space_of_a_casscf_in_any_order_within_it(tmp_path, caplog):
     field, orbitals = orbitals_of("casscf", WATER)
     orbitals[:, 3:7] = orbitals[:, 6:2:-1]
     fcidump.from_mo(field.mol, str(tmp_path / "FCIDUMP"), orbitals)
-    found = chemistry.exact_energy(qshard.load_molecule(tmp_path / "FCIDUMP", active_space=(4, 4)))
+    choice = as_advised(tmp_path / "FCIDUMP", (4, 4))
+    found = chemistry.exact_energy(qshard.load_molecule(tmp_path / "FCIDUMP", **choice))
     assert found == pytest.approx(casci_energy(field, orbitals, (4, 4)), abs=1e-7)
     assert "--orbitals" not in caplog.text
 
@@ -183,5 +190,16 @@ def test_sorting_by_a_subgroup_loses_the_order_too(atoms, are_filled_first, tmp_
     irreps = symm.label_orb_symm(field.mol, field.mol.irrep_id, field.mol.symm_orb, orbitals)
     order = np.lexsort((irreps, (field.mo_occ == 0) * are_filled_first))
     fcidump.from_mo(field.mol, path := str(tmp_path / "FCIDUMP"), orbitals[:, order])
+    with pytest.raises(qshard.InputError, match="--orbitals"):
+        qshard.load_molecule(path, active_space=(4, 4))
+
+
+@pytest.mark.parametrize("kind", ["natural", "kohn-sham", "casscf"])
+@pytest.mark.parametrize("pair", [[1, 4], [6, 12]])
+def test_an_exchange_is_refused_where_no_symmetry_shows_it(kind, pair, tmp_path):
+    ammonia = "N 0 0 0; H 0.99 0 -0.38; H -0.47 0.81 -0.38; H -0.45 -0.75 -0.36"
+    field, orbitals = orbitals_of(kind, ammonia)
+    orbitals[:, pair] = orbitals[:, pair[::-1]]
+    fcidump.from_mo(field.mol, path := str(tmp_path / "FCIDUMP"), orbitals)
     with pytest.raises(qshard.InputError, match="--orbitals"):
         qshard.load_molecule(path, active_space=(4, 4))

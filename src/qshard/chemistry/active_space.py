@@ -133,10 +133,9 @@ def active_part(
     core, active, occupied = partition(order, molecule.electrons, selection)
     if is_estimate and window and len(window) < molecule.orbitals:
         raise InputError(
-            "these are not Hartree-Fock's orbitals, and they seem to have been sorted, so nothing "
-            "tells which lie around the Fermi level; list the active ones with --orbitals "
-            f"(orbitals=). Their Fock energies suggest {','.join(map(str, active[0].tolist()))}, "
-            "which need not be their writer's choice"
+            "these are not Hartree-Fock's orbitals, and their integrals do not confirm that they "
+            "are in order, so nothing tells which lie around the Fermi level; list the active ones "
+            f"with --orbitals (orbitals=). In the given order they are {','.join(map(str, window))}"
         )
     if molecule.restricted and any({*up} != {*down} for up, down in (core, active)):
         raise InputError("the active orbitals must include all that are singly occupied")
@@ -155,7 +154,10 @@ def active_part(
         molecule.point_group and molecule.point_group.among(a.tolist()),
         molecule.target.irrep,
     )
-    part = replace(part, point_group=group, target=molecule.target, roots=molecule.roots)
+    target = molecule.target
+    if part.orbitals < molecule.orbitals and part.electrons[0] == part.electrons[1]:
+        target = replace(target, ignores_isym=False)  # The file's writer never solved this space.
+    part = replace(part, point_group=group, target=target, roots=molecule.roots)
     if molecule.orbital_basis:
         part = replace(part, orbital_basis=molecule.orbital_basis.narrowed(core, active))
     if group and irrep is not None and group.irrep_of(*occupied) != irrep % 10:

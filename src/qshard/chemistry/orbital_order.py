@@ -16,10 +16,13 @@ from qshard.chemistry.occupation import (
     reference_energy,
     restricted_filling,
 )
+from qshard.chemistry.order_evidence import ranking_confirms, separates
 from qshard.errors import InputError
 
 _NEARLY_CANONICAL = 5e-3
 """Off the Fock matrix's diagonal, in hartree. Density fitting leaves less, a functional more."""
+_MIXING_PER_PAIR = 2e-4
+"""Where symmetry lets few pairs of orbitals mix, a nearly diagonal matrix proves less."""
 _LOW = 0.5
 """Above the lowest determinant, in hartree. Those of a stretched bond lie closer."""
 _RIVAL_CORE = 0.25
@@ -30,14 +33,14 @@ class OrbitalOrder(NamedTuple):
     fullest_first: Ints
     """[spin, place]"""
     is_estimate: bool = False
-    """Whether Fock energies had to rank orbitals that are not Hartree-Fock's."""
+    """Whether the writer of the orbitals may have had another order."""
 
 
 def orbital_order(molecule: Molecule, window: range | None = None) -> OrbitalOrder:
-    """Hartree-Fock's orbitals have that of their energies, however they were sorted since.
+    """Rank the orbitals, for an active space at the places `window`.
 
-    The Fock matrix does not rank Kohn-Sham or natural orbitals. They keep their given order, unless
-    that is one by irrep, or leaves no low determinant to the active space at the places `window`.
+    Hartree-Fock's have the order of their energies, however they were sorted since. Others keep
+    their given order, which is an estimate unless the integrals confirm it at the window's ends.
     """
     is_searched = molecule.restricted and molecule.occupied is None
     filled = restricted_filling(molecule) if is_searched else filling(molecule)
@@ -47,19 +50,21 @@ def orbital_order(molecule: Molecule, window: range | None = None) -> OrbitalOrd
     if molecule.on_sites or mixing < UNCONVERGED:
         return OrbitalOrder(order)
     same_irrep, first = _coupled(molecule), first_filling(molecule)
-    is_as_given = not _is_sorted(same_irrep, first)
-    is_as_given &= molecule.occupied is None or bool((filled == first).all())
-    if is_as_given and _is_aufbau(molecule, first):
-        return OrbitalOrder(np.tile(np.arange(molecule.orbitals), (2, 1)))
-    if mixing < _NEARLY_CANONICAL:
+    given, stated = (
+        np.tile(np.arange(molecule.orbitals), (2, 1)),
+        _stated_levels(molecule, same_irrep),
+    )
+    fills_first = molecule.occupied is None or bool((filled == first).all())
+    is_as_given = fills_first and not _is_sorted(same_irrep, first)
+    is_plausible = is_as_given and _is_aufbau(molecule, first)
+    if is_plausible and (not window or _is_confirmed(molecule, window, stated)):
+        return OrbitalOrder(given)
+    if mixing < min(_NEARLY_CANONICAL, _MIXING_PER_PAIR * np.triu(same_irrep, 1).sum()):
         return OrbitalOrder(order)
-    if is_as_given and window:
-        parts = np.digitize(order, [window.start, window.stop])
-        kept = np.take_along_axis(order, np.argsort(parts, kind="stable"), axis=1)
-        if _is_as_low(molecule, kept, order):
-            return OrbitalOrder(kept)
-    if (levels := _stated_levels(molecule, same_irrep)) is not None:
-        return OrbitalOrder(_ranked(molecule, levels, filled * (molecule.occupied is not None)))
+    if is_plausible:
+        return OrbitalOrder(given, is_estimate=True)
+    if stated is not None:
+        return OrbitalOrder(_ranked(molecule, stated, filled * (molecule.occupied is not None)))
     return OrbitalOrder(order, is_estimate=True)
 
 
@@ -96,6 +101,13 @@ def suits_symmetric_state(molecule: Molecule) -> bool:
         return True
     given = np.tile(np.arange(molecule.orbitals), (2, 1))
     return not _is_in_pieces(np.array(group.orbitals)) and _is_as_low(molecule, given, found)
+
+
+def _is_confirmed(molecule: Molecule, window: range, stated: Floats | None) -> bool:
+    """Tell whether the given order holds. Orbitals with a basis have not been through a file."""
+    if molecule.orbital_basis or (stated is not None and separates(molecule, stated[0], window)):
+        return True
+    return ranking_confirms(molecule, window)
 
 
 def _ranked(molecule: Molecule, levels: Floats, filled: Floats) -> Ints:

@@ -82,7 +82,7 @@ class FcidumpHeader:
         is_open = self.electrons[0] != self.electrons[1]
         if not set(irreps) <= set(range(1, 9)):  # PySCF's numbers, beside which ISYM is always 1.
             group = PointGroup.of("ORBSYM from 0", (k % 10 % 8 for k in irreps))
-            target = Target(ignores_isym=is_open and state == 1)
+            target = Target(ignores_isym=state == 1)
             return replace(with_point_group(molecule, group), target=target)
         places = [(irrep, irreps[:orbital].count(irrep)) for orbital, irrep in enumerate(irreps)]
         alpha, beta = (
