@@ -7,6 +7,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Coordinators that run while a site's etcd is restored wait for the old one](ledger-running-standby-stays-with-lost-etcd.md)
+- [Five members that were starved of processor time founded no generation](ledger-starved-members-found-no-generation.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
 
 ## Partly fixed
@@ -238,6 +239,8 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [With very few descriptors, commands showed tracebacks and the wrong exit code](few-descriptors-gave-tracebacks.md)
 - [A heartbeat overtook a machine's report, and a sound link was blamed](heartbeat-overtakes-a-late-report.md)
 - [An import dropped the plan before an ADAPT run's last growth](import-dropped-the-plan-before-a-growth.md)
+- [The etcd that applies an old log could take a private cluster's port](import-took-a-private-clusters-port.md)
+- [A simulation that a new leader inherited got a wrong state, or came back unasked](inherited-simulations.md)
 - [`jax.grad` of a `BasisRotation` is wrong at a zero pivot that is no entry](inputs-basis-rotation-wrong-gradient-at-hidden-pivots.md)
 - [Under `jax.jit`, a real `BasisRotation` has a wrong value](inputs-basis-rotation-wrong-value-under-jit.md)
 - [One flipped bit in OpenFermion's binary file crashed Python](inputs-binary-operator-segfault.md)
@@ -267,6 +270,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [Files that the last release read rightly were refused](inputs-sound-files-refused.md)
 - [`write_qasm` wrote another circuit than `evaluate` computed](inputs-writers-skip-the-check.md)
 - [An XYZ file in ångström was read in bohr if its comment gave another length in bohr](inputs-xyz-angstrom-file-now-read-as-bohr.md)
+- [A process that outlived an upgrade could store old code under the new sources' key](kernel-cache-filled-by-an-old-process.md)
 - [Compiled code stayed in use after an edit to a module that it imports](kernel-cache-misses-imported-modules.md)
 - [A command whose run was swapped for a backup could end without an error, or go on in the backup](late-watcher-was-told-of-a-backup.md)
 - [`delete` held up other runs' commands while it waited for a hung node](leader-delete-waits-for-hung-writer-under-lock.md)
@@ -295,9 +299,12 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A site's etcd was read through its first endpoint, though that led to a restored copy](ledger-first-endpoint-of-site-etcd-is-believed.md)
 - [One flipped bit in a position kept an intact cluster from starting](ledger-flipped-term-blocks-start.md)
 - [A waiting member of another ledger made the sound ones stop](ledger-foreign-member-stops-sound-quorum.md)
+- [A worker that had served another cluster under 0.3.0 would stop a sound one](ledger-foreign-old-position-stops-a-cluster.md)
 - [A member that had just been sent a damaged database voted with it](ledger-fresh-copy-votes-in-reads.md)
 - [A lock file on a hung mount kept an agent from ending](ledger-hung-lock-file-blocks-agent.md)
+- [A ledger got a new identity if its first generation ended within a second](ledger-identity-changed-after-a-short-first-generation.md)
 - [Idle nodes deposed a leader after a brief cut, and a long request began again](ledger-idle-nodes-depose-leader-of-long-request.md)
+- [Each interrupted cold start left one more copy of the ledger](ledger-interrupted-imports-pile-up.md)
 - [A lone coordinator confirmed steps on an empty mount point](ledger-lone-coordinator-leads-empty-folder.md)
 - [After a power cut, a snapshot from before etcd grew led alone, and then displaced the real ledger](ledger-lone-snapshot-displaced-the-grown-ledger.md)
 - [A machine that returns from a snapshot of its lone time, with its cluster file, leads beside the real cluster](ledger-lone-snapshot-with-its-cluster-file-leads.md)
@@ -310,6 +317,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [`--offline` could not read an intact database beside a damaged old log](ledger-offline-fails-on-damaged-old-log.md)
 - [One flipped bit on one member made every read fail with a KeyError](ledger-one-bit-keyerror-stops-cluster.md)
 - [One flipped bit on one of three etcd members turned the ledger back](ledger-one-bit-turns-ledger-back.md)
+- [One damaged copy was imported alone, in place of two sound ones](ledger-one-damaged-copy-imported-alone.md)
 - [One etcd member hid a page of history, or a run's plan](ledger-one-member-hides-object.md)
 - [A rebooted etcd member started from an old or empty disk before the workers could testify](ledger-rebooted-member-started-before-workers-testified.md)
 - [A lone member that reboots from a snapshot starts before a client can testify](ledger-rebooted-member-starts-before-a-client-testifies.md)
@@ -329,6 +337,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [One member that its peers could not reach kept the other two from a quorum](ledger-third-member-never-tries.md)
 - [Two replacement coordinators led another ledger than the third had](ledger-two-new-coordinators-lead-another-ledger.md)
 - [Going back to five members after a shrink can be taken for a split, and waits](ledger-undone-shrink-is-taken-for-a-split.md)
+- [The next generation forgot which folders had not been read whole](ledger-unread-folder-forgotten-by-next-generation.md)
 - [A member whose log gave a read error never joined anew](ledger-unreadable-log-member-never-rejoins.md)
 - [After an upgrade, three sound etcd members waited for an operator](ledger-upgrade-waits-for-old-copy.md)
 - [An upgraded cluster in which a host had been replaced could fail to start](ledger-upgraded-cluster-with-old-member-never-starts.md)
