@@ -512,3 +512,22 @@ No trial ran twice on one commit, and an empty cell was not run. No fix lies bet
 
 Not checked: promises 3, 14 and 16, the real memory of ranks, 20,000 steps, a full ledger disk, more than five nodes or 18 ranks, states over 134 MB, and whole remaps chosen by the product's own rule.
 The virtual machines ran only the first commit, and their shard files were decoded only for the small runs.
+
+## Sixth audit: generations and durable jobs
+
+Five nodes ran in network namespaces, each on an ext4 image, so that a power cut dropped all that was not synced. Up to eight clients trained, grew circuits, simulated, evaluated and gave orders.
+A checker that shares no code with `faultlab` compared their record with undisturbed twins, bit for bit, and with NumPy. It caught nine of nine doctored records.
+
+| Commit | Ledger | Records | Faults | Requests | Step reports |
+| --- | --- | --- | --- | --- | --- |
+| b4d5218e | etcd | 3 | 63 | 2,195 | 6,542 |
+| b4d5218e | directory | 1 | 19 | 1,801 | 6,227 |
+| 62883a5b | etcd | 2 | 22 | 513 | 1,599 |
+| 9594fdda | etcd | 2 | 28 | 927 | 481 |
+
+The faults were kills, pauses, cuts (17 one-way), power cuts (19 during the start after another), and old or empty disks. No value was wrong and no step was lost.
+The last row is thin, since kernels were compiled for much of it. No signal hit a single rank: ranks died only with their parents or nodes.
+A script also rolled back all three members and let the ledger fork. The alarm, an import under kills, a restore at other ports, the owner token and `cluster import` did as documented.
+
+One promise broke at 9594fdda, without harm to a result: a node printed a traceback from `Channel.__init__`, which asked a closed TLS transport for its address.
+Not checked: damaged data, full disks, `sole-survivor`, resizing, five members and `--offline`.
