@@ -7,7 +7,6 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 
 - [`resume --replan` leaves the plan that it replaces in the ledger](ledger-replan-keeps-old-plans.md)
 - [Coordinators that run while a site's etcd is restored wait for the old one](ledger-running-standby-stays-with-lost-etcd.md)
-- [Five members that were starved of processor time founded no generation](ledger-starved-members-found-no-generation.md)
 - [A sound machine was set aside on a network that loses packets](sound-lossy-link-judged-slow.md)
 
 ## Partly fixed
@@ -332,6 +331,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A lone member with a damaged log asked for a file that did nothing](ledger-sole-survivor-ignored-after-damaged-log.md)
 - [`sole-survivor` gave no quorum if a start took over 30 s](ledger-sole-survivor-lapses-before-revival.md)
 - [Nodes on one host that started in another order never formed a quorum](ledger-start-order-swaps-members.md)
+- [Five members that were starved of processor time founded no generation](ledger-starved-members-found-no-generation.md)
 - [`cluster status` called the ledger healthy while a member held nothing](ledger-status-healthy-with-empty-member.md)
 - [A moment without threads ended a node's etcd supervisor for good](ledger-supervisor-dies-node-lives.md)
 - [One member that its peers could not reach kept the other two from a quorum](ledger-third-member-never-tries.md)

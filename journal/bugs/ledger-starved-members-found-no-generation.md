@@ -1,14 +1,16 @@
 # Five members that were starved of processor time founded no generation
 
-State: open
+State: fixed
 
 **Found by** seed 159 of `tests/storage/histories`, with eight histories on four cores of a machine whose load was near 190 on 32.
 
 **How it showed.** The members did not serve within the test's 150 s. Each kept calling others missing, and offered `sole-survivor`.
 
-**Cause.** Probably that a supervisor counts as missing when it takes over `ASK_S`, 2 s, to answer, while a founding needs all to answer at once. This was not isolated.
-The log also has `AttributeError`s from `wire/channel.py`, where a connection had closed before it was accepted.
+**Cause.** Both ends gave up a handshake between supervisors after 2 s, while a founding needs all to answer in one round. So proposals lapsed, and each new one restarted every member.
+The log also had `AttributeError`s from `wire/channel.py`. A connection had been closed twice before it was accepted, and asyncio then forgets its addresses.
 
-**Fix.** None. A time limit that grows while no founding succeeds was not tried.
+**Fix.** A supervisor waits four times as long as that peer's recent handshakes took, from 2 to 12 s, and goes back to 2 s once it serves. After a timeout, one background call measures the peer.
+Doubling the limit at each timeout would be simpler, but would slow every round beside a paused member. A listener skips a connection that is already closed.
 
-**Test.** None.
+**Test.** `test_members_whose_every_handshake_is_late_still_found_a_generation`, `test_a_member_that_never_answers_earns_no_patience` and `test_a_caller_that_is_dropped_as_its_handshake_ends_logs_no_error`.
+The original load was not repeated, and the probes of etcd itself keep their fixed 1 s.

@@ -252,3 +252,22 @@ def test_the_oldest_caller_is_dropped_when_descriptors_run_short(monkeypatch):
 
     monkeypatch.setattr("resource.getrlimit", lambda _: (8, 8))
     with_server(test, timeout_s=600)
+
+
+def test_a_caller_that_is_dropped_as_its_handshake_ends_logs_no_error(monkeypatch, caplog):
+    connection_made = asyncio.StreamReaderProtocol.connection_made
+
+    def drop(protocol, transport):
+        connection_made(protocol, transport)
+        if transport.get_extra_info("ssl_object").server_side:
+            transport.close()
+            transport.close()  # The second makes asyncio forget the connection's addresses.
+
+    async def call(port):
+        channel = await connect(HOST, port, **SETTINGS)
+        with contextlib.closing(channel), contextlib.suppress(OSError):
+            await channel.receive(30)
+
+    monkeypatch.setattr(asyncio.StreamReaderProtocol, "connection_made", drop)
+    assert with_server(call) == []
+    assert "AttributeError" not in caplog.text

@@ -130,6 +130,8 @@ async def listen(
     """
 
     async def accept(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        if writer.is_closing():  # The caller's time ran out just as its handshake ended.
+            return
         channel: Channel[Any] = Channel(reader, writer, Frames(kind))
         try:
             await serve(channel)

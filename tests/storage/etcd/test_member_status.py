@@ -6,14 +6,18 @@ import os
 import signal
 from contextlib import closing
 
-from qshard.cluster.etcd import member
+from qshard.cluster.etcd import member, member_status
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.member_status import (
+    ASK_S,
+    LONGEST_ASK_S,
+    PatientDialer,
     StatusQuery,
     ask_member_statuses,
     connect_to_supervisor,
 )
 from qshard.cluster.etcd.wal import WriteAheadLog
+from qshard.wire import gate
 from tests.storage.etcd.test_damaged_members import log_file
 from tests.storage.etcd.test_member import cut_off_from_peers
 from tests.support.etcd import EtcdCluster, await_news, commit_steps, eventually, saved_steps
@@ -90,3 +94,37 @@ def test_a_waiting_member_notices_a_log_that_is_restored_in_place(tmp_path):
         assert status(cluster, 0).position > position
         log_file(folder).write_bytes(backup)
         eventually(lambda: status(cluster, 0).position == position)
+
+
+def test_members_whose_every_handshake_is_late_still_found_a_generation(tmp_path, monkeypatch):
+    readable = gate._readable
+
+    async def starved(line):
+        await asyncio.sleep(1.05 * ASK_S)
+        await readable(line)
+
+    with EtcdCluster(tmp_path) as cluster:
+        commit_steps(cluster, 2)
+        cluster.stop(0, 1, 2)
+        monkeypatch.setattr(gate, "_readable", starved)
+        cluster.start(0, 1, 2)
+        cluster.await_serving(0)
+        assert saved_steps(cluster) == 2
+
+
+def test_a_member_that_never_answers_earns_no_patience(monkeypatch):
+    timeouts_s = []
+
+    async def paused(cluster, index, timeout_s):
+        timeouts_s.append(timeout_s)
+        if timeout_s == LONGEST_ASK_S:
+            await asyncio.Event().wait()
+        raise TimeoutError
+
+    async def ask_thrice():
+        dialer = PatientDialer()
+        return [await ask_member_statuses(None, [1], dialer=dialer) for _ in range(3)]
+
+    monkeypatch.setattr(member_status, "connect_to_supervisor", paused)
+    assert asyncio.run(ask_thrice()) == [{}, {}, {}]
+    assert timeouts_s == [ASK_S, LONGEST_ASK_S, ASK_S, ASK_S]

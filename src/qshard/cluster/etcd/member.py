@@ -24,7 +24,9 @@ from qshard.cluster.etcd.labels import Seat
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.member_status import (
     ASK_S,
+    LONGEST_ASK_S,
     MemberStatus,
+    PatientDialer,
     Statuses,
     StatusQuery,
     ask_member_statuses,
@@ -85,6 +87,7 @@ class EtcdMember:
         wal.crc32c(b"")  # Compiling it later would keep the others waiting for a status.
         self._disk = MemberDisk(folder)
         self._client = own_client(cluster)
+        self._dialer = PatientDialer()
         self._process: EtcdProcess | None = None
         self._exits = 0
         """How often in a row etcd has given up without serving, though its disk had room."""
@@ -141,7 +144,7 @@ class EtcdMember:
                 key=cluster.key,
                 label=supervisor_label(self._index),
                 kind=_Query,
-                timeout_s=ASK_S,
+                timeout_s=LONGEST_ASK_S,
             )
         except OSError as error:
             problem = InputError(f"cannot listen on {cluster.listen}:{port}: {error.strerror}")
@@ -398,6 +401,7 @@ class EtcdMember:
     async def _note_serving(self) -> None:
         self._hang_s, self._failures, self._failure = self._cluster.timeouts.ledger_s, 0, ""
         self._keeper.withdraw()
+        self._dialer.reset()
         with suppress(OSError):
             (self._disk.folder / SOLE_SURVIVOR_FILE).replace(self._disk.folder / OBEYED_FILE)
             self._vote.trust_next_copy(True)
@@ -409,7 +413,7 @@ class EtcdMember:
         return bool(quorum) or not answers
 
     async def _statuses(self) -> Statuses:
-        found = await ask_member_statuses(self._cluster, self._others)
+        found = await ask_member_statuses(self._cluster, self._others, dialer=self._dialer)
         self._strangers = [m for m, one in found.items() if one.addresses != self._addresses]
         kin = {member: one for member, one in found.items() if member not in self._strangers}
         return kin | {self._index: await self._status()}

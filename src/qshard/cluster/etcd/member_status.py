@@ -1,6 +1,7 @@
 """What supervisors say of their members, and asking them for it on their own ports."""
 
 import asyncio
+import time
 from collections.abc import Mapping
 from contextlib import closing, suppress
 from typing import TypeAlias
@@ -16,6 +17,10 @@ from qshard.wire.channel import Channel, connect
 from qshard.wire.cluster_file import ClusterFile
 
 ASK_S = 2.0
+LONGEST_ASK_S = 12.0
+"""For a handshake between supervisors that are short of processor time."""
+_MARGIN = 4
+_DECAY = 0.9
 
 
 class StatusQuery(Struct, frozen=True, tag=True):
@@ -97,7 +102,9 @@ def folders_of(statuses: Statuses) -> list[Folder]:
     ]
 
 
-async def connect_to_supervisor(cluster: ClusterFile, member: int) -> Channel[MemberStatus]:
+async def connect_to_supervisor(
+    cluster: ClusterFile, member: int, timeout_s: float = ASK_S
+) -> Channel[MemberStatus]:
     """Open a channel on which each `StatusQuery` is answered."""
     coordinator = cluster.coordinators[member]
     return await connect(
@@ -106,18 +113,60 @@ async def connect_to_supervisor(cluster: ClusterFile, member: int) -> Channel[Me
         key=cluster.key,
         label=supervisor_label(member),
         kind=MemberStatus,
-        timeout_s=ASK_S,
+        timeout_s=timeout_s,
     )
 
 
+class PatientDialer:
+    """Connects to supervisors, and waits longer for those that have lately been slow.
+
+    Only a finished handshake earns more time, so a dead or paused member earns none.
+    """
+
+    def __init__(self) -> None:
+        self._timeouts_s: dict[int, float] = {}
+        self._probes: dict[int, asyncio.Task[None]] = {}
+
+    async def connect(self, cluster: ClusterFile, member: int) -> Channel[MemberStatus]:
+        """Open a channel. After a timeout, find out in the background whether it is only slow."""
+        self._timeouts_s[member] = max(ASK_S, _DECAY * self._timeouts_s.get(member, 0.0))
+        try:
+            return await self._timed_connect(cluster, member, self._timeouts_s[member])
+        except TimeoutError:
+            if member not in self._probes or self._probes[member].done():
+                self._probes[member] = asyncio.create_task(self._probe(cluster, member))
+            raise
+
+    def reset(self) -> None:
+        """Go back to the shortest timeout for every member."""
+        self._timeouts_s.clear()
+
+    async def _probe(self, cluster: ClusterFile, member: int) -> None:
+        with suppress(OSError):
+            (await self._timed_connect(cluster, member, LONGEST_ASK_S)).close()
+
+    async def _timed_connect(
+        self, cluster: ClusterFile, member: int, timeout_s: float
+    ) -> Channel[MemberStatus]:
+        began = time.monotonic()
+        channel = await connect_to_supervisor(cluster, member, timeout_s)
+        earned_s = min(_MARGIN * (time.monotonic() - began), LONGEST_ASK_S)
+        self._timeouts_s[member] = max(earned_s, self._timeouts_s.get(member, 0.0))
+        return channel
+
+
 async def ask_member_statuses(
-    cluster: ClusterFile, members: list[int], wants_audit: bool = False
+    cluster: ClusterFile,
+    members: list[int],
+    wants_audit: bool = False,
+    dialer: PatientDialer | None = None,
 ) -> dict[int, MemberStatus]:
     """The statuses of those that answer. Neither silence nor a closed port shows a stop."""
     statuses: dict[int, MemberStatus] = {}
+    dial = dialer.connect if dialer else connect_to_supervisor
 
     async def ask(member: int) -> None:
-        with suppress(OSError), closing(await connect_to_supervisor(cluster, member)) as channel:
+        with suppress(OSError), closing(await dial(cluster, member)) as channel:
             channel.post(StatusQuery(wants_audit))
             if (status := await channel.receive(cluster.timeouts.connect_s)).is_known:
                 statuses[member] = status
