@@ -93,12 +93,16 @@ def leader_of(cluster):
     return next(index for index in cluster.members if cluster.identity(index) == leader)
 
 
-def lengthen_log(cluster, index):
-    """Stops all members. This one's log then has an entry that no other has."""
+def hand_leadership_to(cluster, index):
     while (leader := leader_of(cluster)) != index:
         with suppress(UnavailableError):
             target = {"targetID": cluster.identity(index)}
             cluster.client.call_member(leader, "maintenance/transfer-leadership", target, 5)
+
+
+def lengthen_log(cluster, index):
+    """Stops all members. This one's log then has an entry that no other has."""
+    hand_leadership_to(cluster, index)
     others = [member for member in cluster.everyone if member != index]
     for member in others:
         os.kill(cluster.members[member].pid, signal.SIGSTOP)

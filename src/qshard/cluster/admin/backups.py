@@ -9,7 +9,12 @@ from qshard.cluster.etcd.sealed import describe
 from qshard.cluster.etcd.stored_folders import StoredHistory, disks_under, in_histories
 from qshard.storage.backends import open_ledger, require_reachable
 from qshard.storage.etcd.gate import GatedClient, serving_key
-from qshard.storage.etcd.generation_record import GenerationRecord, read_record, update_record
+from qshard.storage.etcd.generation_record import (
+    GenerationRecord,
+    imported_as,
+    read_record,
+    update_record,
+)
 from qshard.storage.etcd.old_ledger import OldLedger
 from qshard.storage.ledger import UnavailableError
 from qshard.wire.cluster_file import ClusterFile, OwnEtcd
@@ -35,12 +40,12 @@ def _import_history(cluster: ClusterFile, history: StoredHistory, old: OldLedger
     with closing(open_ledger(cluster)) as ledger:
         if not isinstance(cluster.ledger, OwnEtcd):
             return import_ledger(ledger, old)
-        reached = history.record.imported | {history.generation: old.position}
+        reached = imported_as(history.generation, old.position, old.proven)
 
         def extended(record: GenerationRecord | None) -> GenerationRecord:
             if not (record and before and record.generation == before.generation):
                 raise UnavailableError("etcd was restarted during the import. Import again")
-            return record.extended(reached)
+            return record.extended(history.record.imported | reached)
 
         with closing(GatedClient(cluster, serving_key(cluster))) as client:
             before = read_record(client)

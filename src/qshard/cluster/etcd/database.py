@@ -47,6 +47,13 @@ def applied_index(path: Path) -> int:
     return 0
 
 
+def last_revision(path: Path) -> int:
+    """Count the ledger's writes, which all members number alike. 0 if the file is unreadable."""
+    with suppress(*_UNREADABLE), _bucket(path, b"key") as (node, page):
+        return max(int.from_bytes(revision[:8]) for revision, _ in _leaves(node, page, set()))
+    return 0
+
+
 def lone_member(path: Path) -> tuple[str, ...]:
     """Its peer URL, if the database lists just one member."""
     with suppress(*_UNREADABLE), _bucket(path, b"members") as (node, page):

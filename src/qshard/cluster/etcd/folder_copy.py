@@ -7,7 +7,7 @@ import time
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
-from qshard.cluster.etcd.database import applied_index, stored_values
+from qshard.cluster.etcd.database import applied_index, last_revision, stored_values
 from qshard.cluster.etcd.launch import launch
 from qshard.cluster.etcd.member_disk import MemberDisk
 from qshard.cluster.etcd.program import FULL_DISK, find_etcd
@@ -75,9 +75,19 @@ def _opened(
             return [os.pread(descriptor, keys[key].size, offsets[key]) for key in wanted]
 
     is_echo = disk.unchecked_copy() > 0
-    return LedgerCopy(
-        Listing(str(disk.data), position, disk.applied_index(), is_echo, keys), values
+    # A log that is lost or visibly broken explains why its database is further on.
+    log_end = disk.position()
+    is_unexplained = 0 < log_end[1] < position[1] and not disk.log.is_broken()
+    listing = Listing(
+        str(disk.data),
+        position,
+        disk.applied_index(),
+        is_echo,
+        keys,
+        revision=last_revision(database),
+        short_log=log_end if is_unexplained else None,
     )
+    return LedgerCopy(listing, values)
 
 
 def _replayed(original: MemberDisk, disk: MemberDisk, timeouts: Timeouts) -> Path:

@@ -22,12 +22,13 @@ from qshard.storage.etcd.generation_record import (
     RECORD_KEY,
     GenerationRecord,
     decode_record,
+    imported_as,
     update_record,
 )
 from qshard.storage.etcd.ledger import OWN_PREFIX, EtcdLedger
 from qshard.storage.etcd.old_ledger import LedgerCopy, OldLedger
 from qshard.storage.etcd.voters import Voters
-from qshard.storage.ledger import UnavailableError
+from qshard.storage.ledger import NOWHERE, UnavailableError
 from qshard.wire.cluster_file import ClusterFile
 
 
@@ -67,7 +68,7 @@ class FolderImport:
                     if not has_word:
                         raise ShortfallError(shortfall)
                     self._say(f"goes on as it was told, though {shortfall}")
-                if old and not self._record.covers(name, old.position):
+                if old and not self._record.holds_files(name, old.position, old.proven):
                     self._import(group, old, partial(found_ledger, self._client))
         fault_point("generation.recording")
         update_record(
@@ -83,7 +84,7 @@ class FolderImport:
 
         with ExitStack() as stack:
             old, shortfall = self._open(group, stack)
-            if old and not record.covers(group[0].generation, old.position):
+            if old and not record.holds_files(group[0].generation, old.position, old.proven):
                 self._import(group, old, partial(import_ledger, self._ledger))
                 fault_point("generation.recording")
         update_record(self._client, merged, serving_key(self._cluster))
@@ -117,7 +118,8 @@ class FolderImport:
         if old and old.disputed:
             names = " and ".join(map(self._name, group))
             return old, f"the databases in {names} differ, and nothing shows which is right"
-        if not old or old.position < longest.position:
+        sound = max((folder.position for folder in group if not folder.is_damaged), default=NOWHERE)
+        if not old or old.position < longest.position or old.proven < sound:
             self._note_incomplete(group)
             return old, f"{self._name(longest)} cannot be read to its end{cause}"
         readable = [folder for folder in among if (folder.holder, folder.path) not in errors]
@@ -155,7 +157,7 @@ class FolderImport:
                 owner, has_mark = theirs.owner or self._record.owner, theirs.has_former_mark
                 self._record = replace(self._record, owner=owner, has_former_mark=has_mark)
             self._is_first = False
-        reached = theirs.imported | {name: old.position}
+        reached = theirs.imported | imported_as(name, old.position, old.proven)
         self._record = self._record.extended(reached).lacking(*theirs.incomplete)
 
     def _name(self, folder: Folder) -> str:

@@ -149,7 +149,8 @@ class SealedFolders:
     def covered(self, disk: MemberDisk, record: GenerationRecord) -> list[Folder]:
         """The sealed folders of which the files in use hold everything."""
         own = disk.position()
-        return [old for old in self.listed() if record.covers(old.generation, old.position, own)]
+        held = (old for old in self.listed() if old.is_held_by(record))
+        return [old for old in held if record.covers(old.generation, old.position, own)]
 
     def give_up(self, folder: Folder, disk: MemberDisk, is_kept: bool) -> Path | None:
         """Remove a folder that `disk` covers, or supersede it and return its new place."""

@@ -39,6 +39,11 @@ class Folder(Struct, frozen=True):
     incomplete: tuple[str, ...] = ()
     """The generations that it has gone on from without reading them whole."""
 
+    def is_held_by(self, record: GenerationRecord) -> bool:
+        """Whether it is of `record`'s own generation, or has been imported there."""
+        proven = NOWHERE if self.is_damaged else self.position
+        return record.holds_files(self.generation, self.position, proven)
+
 
 def uncovered(folders: Sequence[Folder], record: GenerationRecord) -> list[list[Folder]]:
     """The folders of other generations that `record` lacks, by generation, in the order to import.
@@ -48,7 +53,7 @@ def uncovered(folders: Sequence[Folder], record: GenerationRecord) -> list[list[
     """
     groups: defaultdict[str, list[Folder]] = defaultdict(list)
     for folder in folders:
-        if not record.covers(folder.generation, folder.position, own_position=folder.position):
+        if not folder.is_held_by(record):
             groups[folder.generation].append(folder)
     ancestors = _ancestors(folders)
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from qshard.cluster.etcd.folder_copy import open_copy
 from qshard.cluster.etcd.member_disk import MemberDisk
-from qshard.cluster.etcd.sources import Folder, furthest
+from qshard.cluster.etcd.sources import Folder
 from qshard.errors import InputError
 from qshard.storage.etcd.generation_record import RECORD_KEY, GenerationRecord, decode_record
 from qshard.storage.etcd.old_ledger import OldLedger
@@ -30,8 +30,8 @@ class StoredHistory:
 
     def has_imported(self, other: "StoredHistory") -> bool:
         """Whether this history, once it is open, holds all of another generation's."""
-        end = self.record.imported.get(other.generation)
-        return end is not None and end >= furthest(other.folders).position
+        is_named = other.generation in self.record.imported
+        return is_named and all(folder.is_held_by(self.record) for folder in other.folders)
 
     def open(self, stack: ExitStack, timeouts: Timeouts) -> OldLedger | None:
         """Open the folders. None if all are unreadable, or their generation never served."""

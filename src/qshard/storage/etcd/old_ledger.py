@@ -40,6 +40,16 @@ class Listing(Struct, frozen=True):
     is_echo: bool
     """Its database came from another member, and was never found like the others'."""
     keys: dict[bytes, Fingerprint]
+    revision: int = 0
+    """etcd's number of the last write that it holds."""
+    short_log: Position | None = None
+    """The end of its log, if that looks whole and yet ends before `applied_index`."""
+
+    def is_refuted_by(self, other: "Listing") -> bool:
+        """Whether it claims entries beyond its log, and `other` holds more with no more entries."""
+        if not self.short_log or other.short_log or other.position[1] > self.applied_index:
+            return False
+        return (other.revision, self.applied_index) > (self.revision, other.position[1])
 
 
 class LedgerCopy(NamedTuple):
@@ -100,11 +110,17 @@ class OldLedger:
 
     def __init__(self, copies: Sequence[LedgerCopy], members: int) -> None:
         self._members = members
-        self._committed = max(copy.listing.applied_index for copy in copies)
+        self._listings = listings = [copy.listing for copy in copies]
+        believed = (listing for listing in listings if not self._is_refuted(listing))
+        self._committed = max(listing.applied_index for listing in believed)
         self._ranked = sorted(copies, key=self._rank, reverse=True)
         self.folder = self._ranked[0].listing.folder
-        self.position = self._ranked[0].listing.position
-        """The newest copy's folder, and how far that copy goes."""
+        claims = self._ranked[0].listing, *filter(self._is_refuted, listings)
+        self.position = max(listing.position for listing in claims)
+        """The newest copy's folder, and how far that copy goes or an older one claims to go."""
+        ends = (listing.short_log or listing.position for listing in listings)
+        self.proven = min(self.position, max(ends))
+        """How much of `position` is sure. An applied index has no checksum."""
         self.disputed: list[bytes] = []
         """The keys whose values differ, where neither a majority nor a hash shows the right one."""
         self._alone = [StoredKeys(dict.fromkeys(copy.listing.keys, copy)) for copy in self._ranked]
@@ -155,7 +171,12 @@ class OldLedger:
 
     def _rank(self, copy: LedgerCopy) -> tuple[bool, Position]:
         """A database may have applied more than is left of any log."""
+        if self._is_refuted(copy.listing):
+            return False, NOWHERE
         return copy.listing.position[1] >= self._committed, copy.listing.position
+
+    def _is_refuted(self, listing: Listing) -> bool:
+        return any(map(listing.is_refuted_by, self._listings))
 
     def _is_unanimous(self, key: bytes) -> bool:
         return len({copy.fingerprint(key) for copy in self._alone}) == 1
