@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** Only opened copies count. If an operator overrides that, all folders are kept. A full `TMPDIR` is named.
 
-**Test.** `tests/storage/etcd/test_unread_folders.py::test_a_damaged_copy_is_not_imported_alone_while_the_others_cannot_be_opened` and `tests/storage/etcd/test_unread_folders.py::test_a_full_tmpdir_does_not_pass_for_a_damaged_log`.
+That was not enough: a lagging copy made a majority with the damaged one, and the only sound folder was removed unread. An unopened folder is now kept unless two opened copies go as far, and the start waits if a value is known to be damaged.
+
+**Test.** `tests/storage/etcd/test_unread_folders.py::test_a_lagging_copy_does_not_stand_in_for_the_one_that_could_mend_a_value`, `tests/storage/etcd/test_unread_folders.py::test_a_damaged_copy_is_not_imported_alone_while_the_others_cannot_be_opened` and `tests/storage/etcd/test_unread_folders.py::test_a_full_tmpdir_does_not_pass_for_a_damaged_log`.

@@ -18,7 +18,7 @@ from qshard.storage.etcd.generation_record import read_record
 from qshard.storage.ledger import UnavailableError
 from qshard.storage.names import is_taken
 from qshard.storage.view import RunView
-from tests.storage.etcd.test_damaged_members import await_applied
+from tests.storage.etcd.test_damaged_members import await_applied, log_file, overwrite
 from tests.storage.etcd.test_generations import halting_at, restart
 from tests.storage.etcd.test_identity import PATIENT
 from tests.storage.etcd.test_importing import spoil
@@ -218,3 +218,47 @@ def test_a_database_that_is_read_without_its_log_claims_no_later_term(alone, mon
     with ExitStack() as stack:
         copy = folder_copy.open_copy(disk.data, stack, alone.file.timeouts)
     assert copy.listing.position == (end_of_first_term[0], disk.applied_index()) < end_of_first_term
+
+
+def test_a_label_does_not_vouch_for_an_import_that_a_damaged_log_has_lost(alone, monkeypatch):
+    def keep_database(*arguments):
+        eventually(disk.applied_index)
+        unfilled.append(disk.database.read_bytes())
+        return found_ledger(*arguments)
+
+    disk, found_ledger, unfilled = MemberDisk(alone.folders[0]), folder_import.found_ledger, []
+    with monkeypatch.context() as patch, halting_at("generation.dropping") as reached:
+        patch.setattr(folder_import, "found_ledger", keep_database)
+        restart(alone)
+        assert reached.wait(90)
+        alone.stop(0)
+    disk.database.write_bytes(unfilled[-1])
+    with (path := log_file(alone.folders[0])).open("rb") as file:
+        overwrite(path, file.read(1 << 20).index(b"/qshard/runs/"), lambda _: b".")
+    (alone.folders[0] / SOLE_SURVIVOR_FILE).touch()
+    restart(alone)
+    assert saved_steps(alone) == 3
+
+
+def test_a_lagging_copy_does_not_stand_in_for_the_one_that_could_mend_a_value(
+    tmp_path, monkeypatch
+):
+    def open_all_but_the_sound(data, *arguments):
+        if data.parent == cluster.folders[1]:
+            raise UnavailableError("there is no room in TMPDIR")
+        return folder_copy.open_copy(data, *arguments)
+
+    with EtcdCluster(tmp_path, **PATIENT) as cluster:
+        await_applied(cluster, 0, 1, 2)
+        cluster.stop(2)
+        begun_run(cluster.ledger.run_log("run"), plan=b"the sound plan")
+        await_applied(cluster, 0, 1)
+        cluster.stop(1, 0)
+        spoil(MemberDisk(cluster.folders[0]), b"the sound plan", b"the sounc plan")
+        for module in folder_import, remote_copy:
+            monkeypatch.setattr(module, "open_copy", open_all_but_the_sound)
+        assert not serves_without_a_word(cluster)
+        give_word(cluster)
+        await_no_old_folders(cluster)
+        kept = MemberDisk(cluster.folders[1], "superseded")
+        assert b"the sound plan" in kept.database.read_bytes()

@@ -122,6 +122,12 @@ class FolderImport:
         if not old or old.position < longest.position or old.proven < sound:
             self._note_incomplete(group)
             return old, f"{self._name(longest)} cannot be read to its end{cause}"
+        for folder in group:  # One that was not opened may be all that could mend another.
+            peers = sum(copy.listing.position >= folder.position for copy in copies)
+            if (error := errors.get((folder.holder, folder.path))) and peers < 2:
+                self._note_incomplete(group)
+                if old.unmended:
+                    return old, f"a run is damaged, and {self._name(folder)} cannot be read{error}"
         readable = [folder for folder in among if (folder.holder, folder.path) not in errors]
         if among and _has_served(group, old) and (lack := self._lack_of_majority(group, readable)):
             if errors:
@@ -177,6 +183,6 @@ def _record_in(group: Sequence[Folder], old: OldLedger) -> GenerationRecord:
         return GenerationRecord(longest.generation, reached, has_former_mark=True)
     with suppress(UnavailableError):
         return decode_record(old.get(RECORD_KEY) or b"")
-    is_whole = old.position >= longest.position
+    is_whole = old.position >= longest.position and not longest.is_damaged
     reached = longest.imported if is_whole else {}
     return GenerationRecord(longest.generation, reached, incomplete=longest.incomplete)

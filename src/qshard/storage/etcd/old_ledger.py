@@ -123,6 +123,8 @@ class OldLedger:
         """How much of `position` is sure. An applied index has no checksum."""
         self.disputed: list[bytes] = []
         """The keys whose values differ, where neither a majority nor a hash shows the right one."""
+        self.unmended: list[bytes] = []
+        """The runs' keys that some copy lacks or has otherwise, and that no copy has intact."""
         self._alone = [StoredKeys(dict.fromkeys(copy.listing.keys, copy)) for copy in self._ranked]
         self._keys_of_name: defaultdict[str, list[bytes]] = defaultdict(list)
         holders, open_counters = {}, []
@@ -196,6 +198,8 @@ class OldLedger:
         for value in candidates:
             if is_intact_key(self._alone[found.index(value)], key):
                 return value
+        if run_name_in(key):
+            self.unmended.append(key)
         if not majority and None in newest:  # The key itself may be what is damaged.
             return None
         if not majority and len(candidates) > 1:
