@@ -27,7 +27,7 @@ _WORKERS_PER_CORE = 1.25
 """Most tests of clusters wait for much of their time."""
 _BYTES_PER_WORKER = 2 << 30
 """With the cluster of a fault trial."""
-_SHARE_FOR_LONG_TESTS = 0.65
+_SHARE_FOR_LONG_TESTS = 0.45
 """Of the workers. A trial keeps two cores busy, so it runs best beside tests that mostly wait."""
 
 

@@ -111,4 +111,5 @@ def run_on_state(function, plan, placement, psi, lam=None, threads=2):
                 put(doubles, vector, placement.ownership, mesh.rank, state.layout)
         return function(state)
 
-    return run_on_mesh(serve, [placement.ownership.ranks], threads=threads)
+    # With tiny buffers, ranks and threads meet very often, and each meeting waits for a free core.
+    return run_on_mesh(serve, [placement.ownership.ranks], threads=threads, deadline_s=900)

@@ -116,6 +116,7 @@ def test_all_pairs_take_few_layouts_and_leave_room_for_twice_the_ranks():
     assert most_ranks(plan) >= 16
 
 
+@pytest.mark.timeout(1800)
 @pytest.mark.parametrize("widest", [0, 3, 99, None])
 @pytest.mark.parametrize("seed", range(12))
 def test_the_square_outside_the_sector(seed, widest, monkeypatch):
