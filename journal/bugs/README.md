@@ -296,6 +296,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A bad sector under an old entry, a page or the plan stopped a run, or a whole cluster](ledger-eio-is-not-damage.md)
 - [Growing etcd stopped it for good if the first newcomer failed to start](ledger-failed-growth-wedges-etcd-for-good.md)
 - [A site's etcd was read through its first endpoint, though that led to a restored copy](ledger-first-endpoint-of-site-etcd-is-believed.md)
+- [A flipped applied index made a lagging copy the newest](ledger-flipped-applied-index.md)
 - [One flipped bit in a position kept an intact cluster from starting](ledger-flipped-term-blocks-start.md)
 - [A waiting member of another ledger made the sound ones stop](ledger-foreign-member-stops-sound-quorum.md)
 - [A worker that had served another cluster under 0.3.0 would stop a sound one](ledger-foreign-old-position-stops-a-cluster.md)
@@ -304,6 +305,7 @@ One file for each: who found it, how it showed, its cause, the fix and the test.
 - [A ledger got a new identity if its first generation ended within a second](ledger-identity-changed-after-a-short-first-generation.md)
 - [Idle nodes deposed a leader after a brief cut, and a long request began again](ledger-idle-nodes-depose-leader-of-long-request.md)
 - [Each interrupted cold start left one more copy of the ledger](ledger-interrupted-imports-pile-up.md)
+- [A label vouched for an import that a damaged log had lost](ledger-label-vouches-for-lost-import.md)
 - [A lone coordinator confirmed steps on an empty mount point](ledger-lone-coordinator-leads-empty-folder.md)
 - [After a power cut, a snapshot from before etcd grew led alone, and then displaced the real ledger](ledger-lone-snapshot-displaced-the-grown-ledger.md)
 - [A machine that returns from a snapshot of its lone time, with its cluster file, leads beside the real cluster](ledger-lone-snapshot-with-its-cluster-file-leads.md)
