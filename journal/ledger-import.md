@@ -63,3 +63,14 @@ a majority that goes back while one member is cut off. On eight seeds that had f
 153 seeds passed, with 1,836 drawn events, 4,281 requests and 29,572 steps, and 56 of them ended with a fork. On a starved machine, five more were cut off after 420 s, and
 [one did not start](bugs/ledger-starved-members-found-no-generation.md). No seed has found a loss. The one that we found came from reading: a leader of an earlier generation could append to another history that had reached the same entry number.
 Random histories have no such leader, so that one is scripted.
+
+## What is not settled
+
+Two independent tests, by models, found eleven bugs in the new code, most of them where damaged bytes meet an import. The random histories damage no bytes, so they found none of those.
+These leads are left. Each needs damage, and all but the last a second fault too. Only the first was seen. The others come from reading, and have no test.
+
+- A member with a damaged log counts as sound while it still has the sealed folder of the generation before, so no operator is asked.
+- A late import takes the first copy that returns. If its plan is damaged, a sound copy that returns later may be removed unread.
+- The alarm trusts a claimed applied index, so a flip in it could hide a rollback of all other members in the same term.
+- `term_at` overstates if entries were overwritten by ones of an earlier term.
+- A lone member's applied index that flips to a value inside its log makes etcd skip or repeat entries.
