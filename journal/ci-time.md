@@ -68,7 +68,20 @@ xdist's work stealing gives each worker a slice of the list, so a list that is s
 Handing tests out one by one would also do, but every worker would then build every module's fixtures.
 
 My first version dealt trials to all workers. But a trial costs more the longer it lasts, since its run, heartbeats and polling go on: the trial above cost 246 s, some compiling included, when crowding stretched it from 81 s to 225 s.
-So a third of the workers begin with short tests. Neither that share nor the 1.25 workers for each core has been tuned on 32 cores.
+So over half of the workers begin with short tests. Neither that share nor the 1.25 workers for each core has been compared with others on a steady machine.
+
+## Whole runs
+
+Each was `.ci/run` in a fresh clone with an empty kernel cache, on 32 virtual cores. The machine became slower after the first: installing and linting took twice as long, and up to 20% of the cores' time was stolen.
+
+| Commit | Workers that begin with trials | Installing | Lint | All | Result |
+| --- | --- | --- | --- | --- | --- |
+| d44d5896 | 26, beside other work | 71 s | 42 s | 19 minutes, 384 core-minutes | 4 failures, one of them [a race for a port](bugs/import-took-a-private-clusters-port.md) |
+| 9594fdda | 26, beside other work | 119 s | 81 s | Ended after 16 minutes | The load reached 400, and two cases of `test_the_square_outside_the_sector` failed |
+| 6cc4f142 | 18 | 136 s | 95 s | 31 minutes, 665 core-minutes | Passed |
+
+The two failures' traces were lost. Those cases make ranks meet very often, and took 260 s in the third run, so they probably met their guard of 300 s against hangs. It is now 900 s.
+I first suspected that kernels were no longer being cached. They were. A passing run within 20 minutes has not been shown.
 
 ## Luck
 
