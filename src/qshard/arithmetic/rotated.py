@@ -1,0 +1,80 @@
+"""The stored passes that apply real one- and two-electron terms through rotated orbital bases.
+
+A state is a matrix of row strings by column strings. Each side's *orbitals* are its axes in
+ascending order, numbered from 0, whether they are local or global. Axes are Jordan-Wigner modes in
+ascending order, and p+, p and n_p are their fermionic operators.
+
+A *layer* is an array of disjoint pairs (p, q) of one side's orbitals, with p < q. It leads from one
+basis to another, whose orbital p is (p + q) / sqrt(2), and whose orbital q is (q - p) / sqrt(2).
+
+Every table of weights spans all orbitals of its sides, and is symmetric in its last two indices.
+Only the entries [..., r, s] with r >= s are read.
+"""
+
+from msgspec import Struct, field
+
+from qshard.arrays import Floats, Ints
+from qshard.state.layout import Pass
+
+
+class Basis(Struct, frozen=True, kw_only=True):
+    """An orbital basis of one side, and the terms that are applied in it."""
+
+    layers: tuple[Ints, ...] = field(name="layers", default=())
+    """In order, they lead here from the basis before, or for the first one from the plain basis."""
+    between: Floats | None = field(name="between", default=None)
+    """The sum of between[i, r, s] n_i r+ s, for row orbitals i of this basis and plain column
+    orbitals r and s."""
+    within: Floats | None = field(name="within", default=None)
+    """The sum of within[i, r, s] r+ n_i s, where all three are orbitals of this basis."""
+    one_body: Floats | None = field(name="one_body", default=None)
+    """The sum of one_body[r, s] r+ s in this basis. It is given only beside `within`."""
+
+
+class Block(Struct, frozen=True, kw_only=True):
+    """Terms within one side that move electrons only among some of its orbitals.
+
+    They are applied to a copy of psi, one string of the other orbitals at a time.
+    """
+
+    orbitals: int = field(name="orbitals")
+    """A mask. Layers pair only these, and weights are read only where r and s are among them.
+    The orbital i of a weight may be any."""
+    bases: tuple[Basis, ...] = field(name="bases")
+    """Each has `within`, and none has `between`."""
+
+
+class RotatedTerms(Struct, frozen=True, kw_only=True):
+    """The terms of one stop of a tour: the sum of a constant, all bases and all blocks.
+
+    All column orbitals must be local, and so must the row orbitals that a layer pairs. If one of
+    `row_bases` has `within`, all row orbitals must be.
+
+    psi is turned to the last of `row_bases` in place, and back. That changes its last bits, in the
+    same way with and without lam, and leaves rounding noise where it was exactly zero.
+    """
+
+    constant: float = field(name="constant", default=0.0)
+    row_bases: tuple[Basis, ...] = field(name="row_bases", default=())
+    column_blocks: tuple[Block, ...] = field(name="column_blocks", default=())
+
+
+class RotatedPass(Pass, frozen=True, kw_only=True, tag="RotatedPass"):
+    """One stop of a tour on a sector without labels. Its tile is the axes that must be local.
+
+    They may lie in any order. If it is `transposed`, its rows are the sector's column axes.
+    """
+
+    terms: RotatedTerms = field(name="terms")
+    overwrites: bool = field(name="overwrites", default=False)
+    """Set on an operator's first pass, before which lam holds garbage."""
+
+
+class RotatedRowsPass(Pass, frozen=True, kw_only=True, tag="RotatedRowsPass"):
+    """Terms within the rows of a sector without labels. It leaves psi as it is.
+
+    It needs no axis local: it borrows the same panels as a `SameSpinPass` on the rows.
+    """
+
+    blocks: tuple[Block, ...] = field(name="blocks")
+    overwrites: bool = field(name="overwrites", default=False)
