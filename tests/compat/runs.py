@@ -13,17 +13,21 @@ from functools import cache
 from pathlib import Path
 
 import msgspec
+import numpy as np
 
 import qshard
 from qshard import Connection
 from qshard.arithmetic.planner_version import PLANNER_VERSION
 from qshard.cli.output import print_json
+from qshard.model.expression import linear_form
 from tests.support.clusters import steps_in
 from tests.support.commands import qshard_json
 
 FOLDERS = {number: Path(__file__).parent / f"format-{number}" for number in (1, 2, 3, 4)}
 REPLANNED_FILE = FOLDERS[4] / "replanned.json"
-"""The `digests_of` each growing run, once release 0.3.0 had replanned it on its own rank count."""
+"""The generators and energies of each growing run, once release 0.3.0 had replanned it."""
+_TIED = "adapt-full"
+"""Symmetry ties this run's Pauli strings, so rounding decides which of them are chosen."""
 ENVELOPE_BYTES = 40
 
 
@@ -288,18 +292,36 @@ def assert_as_expected(name, moment, *run, read=read_by_commands):
         assert texts[0] == texts[1], f"{key} of {name}: {texts[0]} instead of {texts[1]}"
 
 
-def digests_of(found):
-    """Hash each part of an outcome but its settings, of which a later release may have more."""
-    texts = {key: json.dumps(found[key], sort_keys=True) for key in found if key != "settings"}
-    return {key: hashlib.sha256(text.encode()).hexdigest()[:16] for key, text in texts.items()}
+def assert_energies_as_released(name, found):
+    """Check a growing run's stored steps bit for bit, and its later ones to rounding.
 
-
-def assert_as_replanned(name, found):
-    """Check for the bits that release 0.3.0 got after the same `resume --replan`.
-
-    This holds while today's planner plans as that release's did.
+    Today's planner made the later plans. On the long runs of `growing`, the optimizer amplifies a
+    change of rounding to 1e-7 by step 30.
     """
-    assert digests_of(found) == json.loads(REPLANNED_FILE.read_text())[name]
+    stored = expected()[name]["stored"]["history"]
+    assert json.dumps(found["history"][: len(stored)]) == json.dumps(stored)
+    energies = [energy for _, energy, *_ in found["history"]]
+    wanted = json.loads(REPLANNED_FILE.read_text())[name]["energies"]
+    close = len(wanted) if name in TRAININGS else 12
+    np.testing.assert_allclose(energies[:close], wanted[:close], rtol=0, atol=1e-10)
+    np.testing.assert_allclose(energies, wanted, rtol=0, atol=1e-5)
+
+
+def assert_grown_as_released(name, run):
+    """Check the energies, and that the circuit has the generators and order of release 0.3.0."""
+    assert_energies_as_released(name, outcome(run, read=read_in_process))
+    chosen, wanted = _chosen(run), json.loads(REPLANNED_FILE.read_text())[name]["chosen"]
+    certain = len(_chosen(stored_runs()[name]) if name == _TIED else wanted)
+    assert len(chosen) == len(wanted) and chosen[:certain] == wanted[:certain]
+    circuit, _ = qshard.trained_circuit(run)
+    start_gates = len(stored_object(run, "problem")["circuit"]["gates"])
+    atoms = (atom for gate in circuit.gates[start_gates:] for atom in linear_form(*gate.angles)[1])
+    numbers = [atom.index for atom in atoms]
+    assert len(set(numbers)) == len(chosen) and numbers == sorted(numbers), "they are appended"
+
+
+def _chosen(run):
+    return np.frombuffer(newest_entry(run)["growth"]["chosen"][-1], "<i8").tolist()
 
 
 def simulation_key(number):

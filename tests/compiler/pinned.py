@@ -1,8 +1,10 @@
 """Problems whose plans are pinned. Their numbers need neither BLAS nor libm, so no CPU alters them.
 
 `python -m tests.compiler.pinned` records their plans for a new `PLANNER_VERSION`, or a new problem.
+With `--anew` it replaces those of the present version, which is right only until that is released.
 """
 
+import argparse
 import json
 from functools import cache
 from itertools import combinations, product
@@ -153,10 +155,10 @@ def digest_of_prices():
     return digest_of((PLANNED_RATES, PLANNED))
 
 
-def record():
-    """Add the digests that are missing. Only a new version replaces those that are there."""
-    stored = json.loads(RECORD.read_text())
-    kept = stored["digests"] if stored["planner_version"] == PLANNER_VERSION else {}
+def record(anew):
+    """Add the digests that are missing. A new version, or `anew`, replaces those that are there."""
+    stored = json.loads(RECORD.read_text()) if not anew else {}
+    kept = stored["digests"] if stored.get("planner_version") == PLANNER_VERSION else {}
     digests = {name: kept.get(name) or digest_of(plan_of(name)) for name in PROBLEMS}
     digests["prices"] = kept.get("prices") or digest_of_prices()
     text = json.dumps({"planner_version": PLANNER_VERSION, "digests": digests}, indent=2)
@@ -164,4 +166,6 @@ def record():
 
 
 if __name__ == "__main__":
-    record()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--anew", action="store_true")
+    record(parser.parse_args().anew)

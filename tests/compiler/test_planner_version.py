@@ -15,7 +15,7 @@ from qshard.placement.rates import NANOSECONDS
 from tests.compiler import pinned
 
 RECORDED = json.loads(pinned.RECORD.read_text())
-ADVICE = "Raise PLANNER_VERSION, and run python -m tests.compiler.pinned"
+ADVICE = "Raise PLANNER_VERSION if it is released, and run python -m tests.compiler.pinned --anew"
 
 
 def test_the_plans_are_those_of_this_version():
