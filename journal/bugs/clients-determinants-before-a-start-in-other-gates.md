@@ -9,7 +9,12 @@ State: fixed
 **Cause.** A start was recognised only by qshard's own spelling.
 
 **Fix.** The fixed gates before the parameters are lowered, and refused if they make a superposition of determinants (`compiler/prepared_start.py`).
-Every bound ansatz does that too, and is documented to stay. So a circuit without parameters is refused only if each rotation adds one determinant, or if it conserves electrons only from its own reference.
-A conserving start in foreign gates that a bound ansatz follows is one bound ansatz by any test, and stays as one.
 
-**Test.** `tests/api/test_two_starts.py::test_a_start_in_any_gates_is_not_given_another`
+We first spared circuits without parameters, unless each rotation added one determinant. A start with a bound ansatz behind it then passed for one bound ansatz. No test can tell those apart, so both are refused now.
+An ansatz that conserves nothing also hid a start, even a trained one once it was transpiled. One-qubit gates cannot undo the entanglement of determinants, so fixed gates that leave any qubits entangled are refused too, as are those that entangle and then undo it.
+Looking for determinants after each gate would miss a start whose end a transpiler has merged with the next layer.
+Of 150 circuits (five starts, five ansätze, bound or not, three levels of transpiling), five are still taken. In each, the ansatz begins on the start's own two qubits, and an optimising transpiler has fused the two, so that no gates of the file make the start.
+
+The price is that a bound ansatz must leave out its X gates, or be bound after it gets its start. The message names the ways out.
+
+**Test.** `tests/api/test_two_starts.py::test_a_start_in_any_gates_is_not_given_another` and `tests/api/test_two_starts.py::test_no_ansatz_hides_the_start_before_it`

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from qiskit import QuantumCircuit, qasm3, transpile
 from qiskit.circuit import Parameter
 from qiskit.circuit.library import XXPlusYYGate
+from qiskit.quantum_info import Statevector
 
 import qshard
 from qshard.adapters.qiskit import to_circuit
@@ -51,7 +52,7 @@ def bound(circuit):
 
 
 @pytest.mark.parametrize("form", [lambda circuit: circuit, exported])
-@pytest.mark.parametrize("rest", [REFERENCE, bound(PLAIN)])
+@pytest.mark.parametrize("rest", [REFERENCE, PLAIN])
 @pytest.mark.parametrize(
     "start",
     [
@@ -63,7 +64,7 @@ def bound(circuit):
     ],
 )
 def test_a_start_without_parameters_is_not_given_another(start, rest, form):
-    once = form(qshard.start_from(start, rest))
+    once = form(bound(qshard.start_from(start, rest)))
     assert qshard.start_from(start, once).gates == once.gates
     with pytest.raises(qshard.InputError, match="other determinants"):
         qshard.start_from({"200": 0.8, "020": 0.6}, once)
@@ -71,14 +72,13 @@ def test_a_start_without_parameters_is_not_given_another(start, rest, form):
 
 @pytest.mark.parametrize("order", ["interleaved", "blocked"])
 @pytest.mark.parametrize("name", ["uccsd", "kupccgsd", "givens", "lucj"])
-def test_bound_excitations_stay_behind_the_start(name, order):
+def test_bound_excitations_stay_behind_the_start_only_without_x_gates(name, order):
     molecule = qshard.load_molecule("lih", active_space=(2, 3))
     circuit = exported(bound(qshard.build_ansatz(name, molecule, spin_order=order).circuit))
     rest = circuit.gates[2:]
-    if (name, order) == ("givens", "blocked"):  # Its first rotation has the gates of a start.
-        with pytest.raises(qshard.InputError, match="leave out the X gates"):
-            qshard.start_from(START, circuit, order)
-        circuit = replace(circuit, gates=rest)
+    with pytest.raises(qshard.InputError, match="leave out the X gates"):
+        qshard.start_from(START, circuit, order)
+    circuit = replace(circuit, gates=rest)
     assert qshard.start_from(START, circuit, order).gates[-len(rest) :] == rest
 
 
@@ -170,24 +170,71 @@ def foreign_start(kind):
     return circuit
 
 
+def transpiled(circuit, level):
+    if level is None:
+        return circuit
+    gates = ["cx", "rz", "sx", "x"]
+    return transpile(circuit, basis_gates=gates, optimization_level=level, seed_transpiler=1)
+
+
 @pytest.mark.parametrize("level", [None, 0, 1, 2])
 @pytest.mark.parametrize("is_trained", [False, True])
 @pytest.mark.parametrize("kind", ["exported", "amplitudes", "ry and cx", "singlet", "xx+yy"])
 def test_a_start_in_any_gates_is_not_given_another(kind, is_trained, level):
-    circuit = foreign_start(kind)
-    if level is not None:
-        gates = ["cx", "rz", "sx", "x"]
-        circuit = transpile(circuit, basis_gates=gates, optimization_level=level, seed_transpiler=1)
+    circuit = transpiled(foreign_start(kind), level)
     if is_trained:
         circuit.rxx(Parameter("t"), 0, 5)
     with pytest.raises(qshard.InputError, match="determinants"):
         qshard.start_from({"200": 0.6, "002": -0.8}, to_circuit(circuit))
 
 
-@pytest.mark.parametrize("kind", ["ry and cx", "singlet"])
-def test_a_start_that_needs_its_reference_is_refused_before_bound_excitations(kind):
-    circuit = foreign_start(kind)
-    for qubit in [*range(5)] * 2:
-        circuit.append(XXPlusYYGate(0.4), [qubit, qubit + 1])
-    with pytest.raises(qshard.InputError, match="other determinants"):
+def ansatz_in_qiskit(kind):
+    circuit = QuantumCircuit(6)
+    if kind == "bound excitations":
+        for qubit in [*range(5)] * 2:
+            circuit.append(XXPlusYYGate(0.4), [qubit, qubit + 1])
+        return circuit
+    if kind == "hadamards and trained layers":
+        circuit.h(range(6))
+    for layer in "st":
+        circuit.ry(0.4 if kind == "bound layers" else Parameter(layer), range(6))
+        circuit.cz(range(5), range(1, 6))
+    return circuit
+
+
+@pytest.mark.parametrize("level", [None, 2])
+@pytest.mark.parametrize(
+    "ansatz",
+    ["bound excitations", "bound layers", "trained layers", "hadamards and trained layers"],
+)
+@pytest.mark.parametrize("kind", ["exported", "amplitudes", "ry and cx", "singlet", "xx+yy"])
+def test_no_ansatz_hides_the_start_before_it(kind, ansatz, level):
+    circuit = transpiled(foreign_start(kind).compose(ansatz_in_qiskit(ansatz)), level)
+    with pytest.raises(qshard.InputError, match="determinants"):
         qshard.start_from(START, to_circuit(circuit))
+
+
+@pytest.mark.parametrize("kind", ["singlet", "xx+yy"])
+def test_a_start_is_found_though_the_next_gate_disentangles_it(kind):
+    circuit = foreign_start(kind)
+    circuit.cx(3, 1)
+    with pytest.raises(qshard.InputError, match="other determinants"):
+        qshard.start_from(START, to_circuit(circuit.compose(ansatz_in_qiskit("bound layers"))))
+
+
+def test_the_clifford_gates_around_a_trained_rotation_are_no_start():
+    gates = "x q[0:1]; h q[3]; cx q[3], q[2]; rz(t) q[2]; cx q[3], q[2]; h q[3];"
+    circuit = parse_qasm(HEADER + gates)
+    assert qshard.start_from({"20": 0.8, "02": 0.6}, circuit).gates[-5:] == circuit.gates[2:]
+
+
+def test_the_ways_out_that_the_refusal_names_give_one_state():
+    def state(circuit):
+        found = qshard.simulate(circuit, amplitudes=range(64), ranks=1).amplitudes
+        return [found[index] for index in range(64)]
+
+    start, layers = qshard.start_from(START, qshard.Circuit(6)), ansatz_in_qiskit("bound layers")
+    expected = Statevector(state(start)).evolve(layers).data
+    unbound = qshard.start_from(START, to_circuit(ansatz_in_qiskit("trained layers")))
+    for circuit in unbound.bind([0.4, 0.4]), start.compose(to_circuit(layers)):
+        np.testing.assert_allclose(state(circuit), expected, atol=1e-12, rtol=0)

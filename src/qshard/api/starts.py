@@ -7,7 +7,7 @@ import numpy as np
 
 from qshard.api.inputs import CircuitLike, load_circuit
 from qshard.chemistry import Molecule, SpinLattice, SpinOrder
-from qshard.chemistry.determinants import Determinants, reference_flips, without_reference
+from qshard.chemistry.determinants import Determinants, reference_flips
 from qshard.errors import InputError
 from qshard.formats import parse_qasm, write_qasm
 from qshard.formats.determinants import DeterminantsLike, load_determinants
@@ -16,9 +16,10 @@ from qshard.model.gates import GATES
 from qshard.model.pauli import PauliSum
 
 _OTHER_START = (
-    "the circuit begins with a rotation by a fixed angle, which may be a start of other "
-    "determinants. If so, give the circuit without that start. To keep the rotation, leave out the "
-    "X gates, or make its angle an input"
+    "the circuit begins with a rotation by a fixed angle, or with other fixed gates, which may be "
+    "a start of other determinants. If so, give the circuit without that start. To keep the gates, "
+    "make their angles inputs, or, if they conserve electrons, leave out the X gates. In Python, "
+    "start_from(determinants, Circuit(qubits)).compose(gates) keeps any gates"
 )
 _ROUNDED_ANGLE = 1e-4
 _GATES_OF_STARTS = "gphase", "p", "cp", "x", "cx", "ry", "cry"
@@ -142,9 +143,9 @@ def _refuse_a_hidden_reference(circuit: Circuit, electrons: int) -> None:
 
 
 def _refuse_a_prepared_start(circuit: Circuit) -> None:
-    from qshard.compiler.prepared_start import prepares_determinants  # It needs Numba.
+    from qshard.compiler.prepared_start import may_prepare_determinants  # It needs Numba.
 
-    if prepares_determinants(circuit, without_reference(circuit)):
+    if may_prepare_determinants(circuit):
         raise InputError(_OTHER_START)
 
 

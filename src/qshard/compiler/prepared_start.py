@@ -1,67 +1,77 @@
-"""Recognises a start of several determinants by the state that it makes, in whatever gates."""
+"""Recognises what may be a start of several determinants by its state, in whatever gates."""
+
+from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from qshard.arithmetic.operations import LoweredCircuit, Operation, Rotation
+from qshard.arithmetic.operations import LoweredCircuit, Rotation
 from qshard.compiler.lowering.lower import lower
+from qshard.compiler.lowering.split_circuit import primitive_gates
 from qshard.compiler.lowering.starts.opening import constant_gates
-from qshard.compiler.lowering.starts.pair_gates import of_operation
-from qshard.compiler.lowering.starts.product_state import NEGLIGIBLE
+from qshard.compiler.lowering.starts.pair_gates import PairGate, of_gate, of_operation
+from qshard.compiler.lowering.starts.product_state import NEGLIGIBLE, NotSparseError, ProductState
 from qshard.compiler.lowering.starts.sparse_state import SparseState
 from qshard.compiler.lowering.symbolic import support
-from qshard.model.circuit import Circuit
+from qshard.model.circuit import Circuit, Gate
 
 _CLASSICAL_GATES = "x", "cx", "ccx", "swap", "z", "cz", "p", "cp", "rz", "gphase", "id"
 """They take each basis state to a single one."""
 
 
-def prepares_determinants(circuit: Circuit, without_reference: Circuit) -> bool:
-    """Tell whether the gates before its parameters make a superposition of determinants.
+def may_prepare_determinants(circuit: Circuit) -> bool:
+    """Tell whether the gates before a circuit's parameters may hold a start of determinants.
 
-    So does any ansatz whose parameters are bound. A circuit without parameters therefore counts
-    only if each rotation adds one determinant, or if it conserves electrons only from its own
-    reference. `without_reference` is the circuit without the X gates that make that one.
+    Nothing shows where a start ends and a bound ansatz begins, so both count. Fixed gates that
+    conserve nothing can hide a start's determinants, but not that they are entangled.
     """
     fixed = [circuit.gates[place] for place in sorted(constant_gates(circuit))]
     if all(gate.name in _CLASSICAL_GATES for gate in fixed):
         return False
-    opening = lower(replace(circuit, gates=fixed))
-    if len(fixed) < len(circuit.gates):
-        # A transpiler may have merged the opening's end with the first trained block.
-        return _superposes(opening) or _superposes(lower(circuit))
-    if not _superposes(opening):
-        return False
-    return _adds_one_at_a_time(opening) or _fills_qubits(lower(without_reference))
+    if len(fixed) < len(circuit.gates) and _superposes(lower(replace(circuit, gates=fixed))):
+        return True
+    # A transpiler may have merged the opening's end with the first trained block.
+    whole = lower(circuit)
+    if whole.counted_qubits == whole.qubits:
+        return _superposes(whole)
+    state = ProductState.of(whole.qubits, SparseState.basis(whole.initial))
+    return _entangles(state, _untrained_gates(whole)) or _disentangles(circuit.qubits, fixed)
 
 
 def _superposes(lowered: LoweredCircuit) -> bool:
     """Tell whether it conserves electrons, and leaves its determinant before any parameter."""
     if lowered.counted_qubits < lowered.qubits:
         return False
-    state, trained = SparseState.basis(lowered.initial), 0
-    for op in lowered.operations:
-        is_trained = isinstance(op, Rotation) and not isinstance(lowered.angles[op.angle], float)
-        if is_trained or support(op) & trained:
-            trained |= support(op)
-        elif (state := _after(state, op, lowered)).size > 1:
+    state = SparseState.basis(lowered.initial)
+    for gate in _untrained_gates(lowered):
+        state, _ = state.after(gate, NEGLIGIBLE)
+        if state.size > 1:
             return True
     return False
 
 
-def _adds_one_at_a_time(lowered: LoweredCircuit) -> bool:
-    state = SparseState.basis(lowered.initial)
+def _disentangles(qubits: int, fixed: list[Gate]) -> bool:
+    """Tell whether these gates entangle qubits and undo that, as an ansatz's first CX may."""
+    gates = [part for gate in primitive_gates(Circuit(qubits, [], fixed)) for part in of_gate(gate)]
+    if _entangles(ProductState(qubits), gates):
+        return False
+    state = ProductState(qubits)
+    return any(_entangles(state, [gate]) for gate in gates)
+
+
+def _entangles(state: ProductState, gates: Iterable[PairGate]) -> bool:
+    """Apply the gates to a state, and tell whether any of its qubits are then entangled."""
+    try:
+        state.apply(gates)
+        return any(qubits.bit_count() > 1 for qubits, _ in state.factors())
+    except NotSparseError:
+        return True
+
+
+def _untrained_gates(lowered: LoweredCircuit) -> Iterator[PairGate]:
+    trained = 0
     for op in lowered.operations:
-        size, state = state.size, _after(state, op, lowered)
-        if isinstance(op, Rotation) and op.x and state.size != size + 1:
-            return False
-    return True
-
-
-def _fills_qubits(lowered: LoweredCircuit) -> bool:
-    return lowered.counted_qubits < lowered.qubits or lowered.initial != 0
-
-
-def _after(state: SparseState, op: Operation, lowered: LoweredCircuit) -> SparseState:
-    for gate in of_operation(op, lowered.angles):
-        state, _ = state.after(gate, NEGLIGIBLE)
-    return state
+        is_trained = isinstance(op, Rotation) and not isinstance(lowered.angles[op.angle], float)
+        if is_trained or support(op) & trained:
+            trained |= support(op)
+        else:
+            yield from of_operation(op, lowered.angles)
