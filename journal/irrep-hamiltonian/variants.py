@@ -17,9 +17,9 @@ from msgspec.structs import replace
 from benchmarks.shard_time import LoneRank, problem_in
 from qshard.arithmetic.plan import Phase
 from qshard.arithmetic.terms import terms_of
+from qshard.compiler.operators.integrals import integrals_of
 from qshard.compiler.planner import make_plan
 from qshard.compiler.sector.molecular import blocks, pairs
-from qshard.compiler.sector.molecular.integrals import integrals_of
 from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
 from qshard.placement.moves import PassRange
 from qshard.state.strings import labels_of

@@ -4,7 +4,7 @@ import numpy as np
 
 from qshard.arithmetic.terms import terms_of
 from qshard.chemistry.molecule import SYMMETRY_TOLERANCE, SpinOrder, qubit_map
-from qshard.compiler.sector.molecular.integrals import integrals_of
+from qshard.compiler.operators.integrals import integrals_of
 from qshard.model.pauli import PauliSum
 from qshard.state.layout import Shape
 

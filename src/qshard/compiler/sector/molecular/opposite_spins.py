@@ -7,8 +7,8 @@ import numpy as np
 
 from qshard.arithmetic.sector_molecular import OppositeSpinPass, multiplied_share
 from qshard.arrays import Floats, Ints
+from qshard.compiler.operators.integrals import Integrals
 from qshard.compiler.sector.molecular.blocks import BlockPair
-from qshard.compiler.sector.molecular.integrals import Integrals
 from qshard.numerics.gf2 import union
 from qshard.state.layout import Shape, members_of
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from qshard.arithmetic.pair_cores import CoreClass, core_classes
 from qshard.arithmetic.sector_molecular import PairPass
 from qshard.arrays import Floats, Ints
-from qshard.compiler.sector.molecular.integrals import Integrals, spread_over_pairs
+from qshard.compiler.operators.integrals import Integrals, spread_over_pairs
 from qshard.model.symmetry import kept_parities
 from qshard.placement.costs import PLANNED
 from qshard.placement.planned_rates import PLANNED_RATES

@@ -11,10 +11,10 @@ from msgspec.structs import replace
 from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.sector_molecular import MolecularPass, PairPass
 from qshard.arithmetic.terms import Terms
+from qshard.compiler.operators.integrals import Integrals, integrals_of
 from qshard.compiler.recent import remembered
 from qshard.compiler.sector.molecular.block_planner import tour_passes
 from qshard.compiler.sector.molecular.costs import typical_electrons
-from qshard.compiler.sector.molecular.integrals import Integrals, integrals_of
 from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
 from qshard.compiler.sector.molecular.pairs import (
     all_pairs,

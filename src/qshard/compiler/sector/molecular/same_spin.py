@@ -7,7 +7,7 @@ import numpy as np
 
 from qshard.arithmetic.sector_molecular import LocalSpinPass, SameSpinPass
 from qshard.arrays import Floats, Ints
-from qshard.compiler.sector.molecular.integrals import Integrals, spread_over_pairs
+from qshard.compiler.operators.integrals import Integrals, spread_over_pairs
 from qshard.kernels.sector.molecular.same_tables import MOST_SOURCES
 from qshard.numerics.components import connected_classes
 from qshard.state.layout import Shape, members_of

@@ -7,6 +7,7 @@ import numpy as np
 from qshard.arithmetic.terms import PAIR_PATTERNS, Doubles, Hops, Terms
 from qshard.arrays import Floats, Ints
 from qshard.compiler.operators.excitations import (
+    Excitations,
     find_excitations,
     lowest_members,
     without_residue,
@@ -32,7 +33,11 @@ class Integrals(NamedTuple):
 
 def integrals_of(terms: Terms, shape: Shape, spin_up: int, unit: float = 1.0) -> Integrals:
     """Takes the terms that move at most two electrons, and keep the total and that of `spin_up`."""
-    found = find_excitations(terms, shape, [spin_up], unit)
+    return integrals_in(find_excitations(terms, shape, [spin_up], unit), shape, unit)
+
+
+def integrals_in(found: Excitations, shape: Shape, unit: float) -> Integrals:
+    """Convert all the excitations, and the other terms that have just one or two Z."""
     parts, rest = found.parts, found.rest
     is_diagonal = (rest.x == 0) & (rest.z != 0) & (bit_counts(rest.z) <= 2)
     diagonal, rest = rest[is_diagonal], rest[~is_diagonal]
