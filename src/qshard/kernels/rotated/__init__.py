@@ -1,0 +1,1 @@
+"""Kernels that apply one- and two-electron terms through rotated orbital bases."""

@@ -1,0 +1,65 @@
+"""Runs the steps that work on panels, wherever their amplitudes came from."""
+
+from qshard.arrays import Ints
+from qshard.kernels.hamiltonian.totals import TOTALS_DOUBLES
+from qshard.kernels.rotated import panels
+from qshard.kernels.rotated import tables as at
+from qshard.kernels.rotated.addresses import address_of, double_at
+from qshard.kernels.rotated.balance import bits_of_panel
+from qshard.kernels.rotated.hops import hop, weigh_lanes
+from qshard.kernels.rotated.turns import turn
+from qshard.kernels.vector import splat
+from qshard.numerics.jit import inlined
+
+SLOTS_AT = TOTALS_DOUBLES
+"""A thread's scratch memory starts with its two exact sums. The slots' addresses follow."""
+_SPARE_AT = at.OWN_DOUBLES - at.SPARE_DOUBLES
+
+
+@inlined
+def open_scratch(own: Ints) -> None:
+    """Clear the sums in a thread's scratch memory, and give X and Y half of the rest each."""
+    for word in range(_SPARE_AT):
+        own[word] = 0
+    own[SLOTS_AT + at.X] = address_of(own) + 8 * at.OWN_DOUBLES
+    own[SLOTS_AT + at.Y] = own[SLOTS_AT + at.X] + 4 * (len(own) - at.OWN_DOUBLES)
+
+
+@inlined
+def spare_of(own: Ints) -> int:
+    return int(address_of(own)) + 8 * _SPARE_AT
+
+
+@inlined
+def run_panel_step(step: Ints, own: Ints, first_lane: int, piece_starts: int, live: int) -> int:
+    """Run one step on the panels that the slots name, and return the balance.
+
+    `first_lane` finds the lanes' strings in the table of a step that weighs them. `piece_starts`
+    is an address, and is read only for borrowed panels. So many `live` lanes count for the energy.
+    """
+    kind, count, table = step[at.KIND], step[at.COUNT], step[at.TABLE]
+    weights, detail = step[at.WEIGHTS], step[at.DETAIL]
+    source, target = own[SLOTS_AT + step[at.SOURCE]], own[SLOTS_AT + step[at.TARGET]]
+    spare, balance = spare_of(own), 0
+    if kind == at.HOP:
+        balance = hop(table, source, target, weights, detail, spare)
+    elif kind == at.TURN:
+        balance = turn(target, weights, count, table, detail, spare)
+    elif kind == at.WEIGH_LANES:
+        weigh_lanes(weights, detail, count, table + 8 * first_lane, spare)
+    elif kind == at.MOVE:
+        panels.move(source, target, count)
+    elif kind == at.CLEAR:
+        panels.clear(target, count)
+    elif kind == at.DISCARD:
+        balance = -bits_of_panel(source, count)
+    elif kind == at.GATHER:
+        balance = panels.gather(source, target, count, table, detail, piece_starts)
+    elif kind == at.SCATTER:
+        factor = double_at(weights, 0)
+        balance = panels.scatter(source, target, count, table, detail, piece_starts, factor)
+    elif kind == at.OVERLAP:
+        panels.add_each_lane(
+            own, panels.overlap(source, target, count) * splat(detail), spare, live
+        )
+    return balance

@@ -1,0 +1,70 @@
+"""The formats of a program and of its tables. Addresses and offsets count bytes.
+
+A *panel* has one vector for each string of one side, sorted by electron count and then by value.
+Its lanes are 8 strings of the other side. While a program runs, each 8 rows of a matrix are
+stored as such a panel, which is called a *band*.
+
+A program is a list of *trips*. A trip runs the same *steps* on each of its *items*, which are
+bands, or sets of 8 columns, or borrowed panels. Threads share out the items.
+"""
+
+FIRST_STEP, END_STEP, ITEMS, ITEMS_A_TICKET, DESCENDS, WAITS, TRIP_WORDS = range(7)
+"""The columns of the table of trips. One that waits starts after all earlier ones have ended."""
+
+KIND, SOURCE, TARGET, COUNT, TABLE, WEIGHTS, DETAIL = range(7)
+"""The columns of the table of steps. The source and the target are slots."""
+
+PSI, LAM, X, Y = range(4)
+"""The slots: the item's part of each vector, and a thread's two panels of scratch memory."""
+
+(
+    LOAD_ROWS,
+    STORE_ROWS,
+    LOAD_COLUMNS,
+    STORE_COLUMNS,
+    AWAIT_NEIGHBOUR,
+    MOVE,
+    CLEAR,
+    DISCARD,
+    GATHER,
+    SCATTER,
+    OVERLAP,
+    TURN,
+    WEIGH_LANES,
+    HOP,
+) = range(14)
+"""The kinds of step."""
+
+PSI_ROWS, LAM_ROWS, HEIGHT, WIDTH, SIGN_MASKS, COLUMN_STRINGS = range(6)
+"""The words that describe a matrix."""
+
+PIECE_STARTS, LIVE_LANES = 2, 3
+"""The table of items has the rows `PSI` and `LAM` of addresses. Borrowed panels also need these."""
+
+RUN_BITS, RUN_ORBITS, RUN_ENTRIES, RUN_HALVINGS, RUN_WORDS = range(5)
+"""A turn is a list of runs of equal butterflies. A run scales by sqrt(1/2) for each halving."""
+MOST_BUTTERFLY_BITS = 4
+SIGN_BEFORE, SIGN_AFTER = 8, 16
+"""An entry is a vector's offset in a panel plus these flags. A gather has only the first."""
+
+MEMBERS, START, PAIR_BYTES, CHUNK_COUNT, CHUNKS, OFFSETS, PLACES, LOW_CORES, OPENED = range(9)
+"""The words that describe the cores of one electron count. Its strings begin at `START`."""
+HIGH, FIRST_CORE, FIRST_LOW, CORES, END_OPENED, END_CLOSED, CHUNK_WORDS = range(7)
+"""A chunk has the cores that differ only in the low orbitals. `HIGH` is all of its first one."""
+LOW_ORBITALS = 8
+MOST_UNROLLED = 12
+"""Cores with more members share one loop."""
+SHORT_LIST, LONG_LIST = 16, 32
+"""The length to which the members of a core are padded, if it is unrolled and if not."""
+FETCHES = 3
+"""A hop between the spins prefetches so many strings for each core."""
+
+MOST_ORBITALS = LONG_LIST - 1
+MOST_PAIRS = 512
+LIST_BYTES = 8 * LONG_LIST
+CORE_BYTES = LIST_BYTES + 8 * MOST_PAIRS + 1024
+"""A core's list of members and its weights. The rest keeps two of them from sharing cache sets."""
+SPARE_DOUBLES = 2 * CORE_BYTES // 8 + 8 * MOST_PAIRS
+"""A thread has room for two cores, and for a vector of weights for each pair of orbitals."""
+OWN_DOUBLES = 32 + SPARE_DOUBLES
+"""A thread's scratch memory before its panels: its sums, its slots and that room."""

@@ -1,0 +1,29 @@
+"""The scratch memory of passes through rotated bases. Sweeps and the forecast both read it."""
+
+from collections.abc import Sequence
+from math import comb
+
+from qshard.arithmetic.rotated import Block
+from qshard.kernels.rotated.tables import OWN_DOUBLES
+from qshard.kernels.vector import LANES
+
+
+def thread_doubles(strings: int) -> int:
+    """Return what one thread needs for two panels of so many strings."""
+    return OWN_DOUBLES + 2 * LANES * (strings + -strings % LANES)
+
+
+def borrower_doubles(blocks: Sequence[Block], orbitals: int, electrons: int) -> int:
+    """Return what one thread needs, beside the borrowed panels, for the blocks' largest part."""
+    sizes = [block.orbitals.bit_count() for block in blocks]
+    parts = (
+        comb(size, electrons - outside)
+        for size in sizes
+        for outside in range(min(electrons, orbitals - size) + 1)
+    )
+    return thread_doubles(max(parts, default=0))
+
+
+def stop_doubles(threads: int, height: int, width: int) -> int:
+    """Return what all threads need for a matrix. They share a spare band for each vector."""
+    return threads * thread_doubles(max(height, width)) + 2 * LANES * width

@@ -1,0 +1,1 @@
+"""Tables and programs that apply terms through rotated bases, on either storage."""

@@ -1,0 +1,157 @@
+"""The order of a stop's trips through a matrix.
+
+The first trip makes bands. One trip by columns then turns the vectors to the last row basis. On the
+way back each basis takes a trip by bands for the terms between the spins, and one by columns for
+the rows' own terms and the turn. The last trip applies the columns' own terms, and restores rows.
+
+With two vectors, the energy is the change of their overlap. With one, each hop gives its own.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arithmetic.rotated import RotatedTerms
+from qshard.arrays import Floats, Ints
+from qshard.kernels.rotated import tables as at
+from qshard.sweeps.rotated.blocks import block_steps
+from qshard.sweeps.rotated.fetches import fetches_of
+from qshard.sweeps.rotated.orders import Entries, padded, sort_for_panel
+from qshard.sweeps.rotated.program import Trip
+from qshard.sweeps.rotated.steps import Step, energy_steps, groups_of, hop_step, turn_steps
+from qshard.sweeps.rotated.weights import triangles, weights_within
+
+
+class _RowBasis(NamedTuple):
+    """A basis with its weights in the kernel's format."""
+
+    layers: tuple[Ints, ...]
+    between: Floats | None
+    within: Floats | None
+
+
+class _Rows(NamedTuple):
+    """A matrix's row strings: as they lie, as a panel has them, and each one's offset there."""
+
+    placed: Ints
+    panel: Ints
+    entries: Entries
+
+    def load(self, vector: int, slot: int) -> Step:
+        return Step(at.LOAD_COLUMNS, vector, slot, table=self.entries)
+
+    def store(self, slot: int, vector: int) -> Step:
+        return Step(at.STORE_COLUMNS, slot, vector, table=self.entries)
+
+
+class Itinerary:
+    """Lists the trips of a stop for any rows. It holds the tables that all matrices share."""
+
+    def __init__(
+        self, terms: RotatedTerms, row_orbitals: int, column_orbitals: int, column_strings: Ints
+    ) -> None:
+        panel, self._entries = sort_for_panel(column_strings)
+        self._row_orbitals, self._column_orbitals = row_orbitals, column_orbitals
+        self._width, self._groups = len(panel), groups_of(panel, column_orbitals)
+        self._fetches = (
+            fetches_of(column_orbitals, self._groups, len(panel)) if self._groups else []
+        )
+        self._constant = np.array([terms.constant], float)
+        self._blocks = [
+            list(block_steps(terms.column_blocks, panel, column_orbitals, has_lam))
+            for has_lam in (False, True)
+        ]
+        self._bases = [
+            _RowBasis(
+                basis.layers,
+                None if basis.between is None else triangles(basis.between, range(column_orbitals)),
+                None if basis.within is None else weights_within(basis, range(row_orbitals), ()),
+            )
+            for basis in terms.row_bases
+        ]
+
+    def trips(self, row_strings: Ints, has_lam: bool, overwrites: bool) -> list[Trip]:
+        """Return the trips. Neighbours that have the same items are joined."""
+        rows = _Rows(padded(row_strings), *sort_for_panel(row_strings))
+        after = [at.PSI, at.LAM] if has_lam else [at.PSI]
+        before = [at.PSI] if overwrites else after
+        parts = [Trip(list(self._way_out(rows, before)), by_columns=True)]
+        for basis in reversed(self._bases):
+            parts.append(Trip(self._between(rows, basis, has_lam)))
+            parts.append(Trip(list(self._way_back(rows, basis, after)), by_columns=True))
+        parts.append(Trip([*self._own_terms(has_lam), *self._leave(after)]))
+        trips: list[Trip] = []
+        for part in parts:
+            if trips and trips[-1].by_columns == part.by_columns:
+                trips[-1].steps.extend(part.steps)
+            elif part.steps:
+                trips.append(part)
+        return [Trip(list(self._enter(before, has_lam)), descends=True), *trips]
+
+    def _enter(self, vectors: list[int], has_lam: bool) -> Iterator[Step]:
+        width = self._width
+        for vector in vectors:
+            yield Step(at.LOAD_ROWS, vector, at.X, table=self._entries)
+            yield Step(at.AWAIT_NEIGHBOUR, detail=1)
+            yield Step(at.MOVE, at.X, vector, width)
+        if at.LAM in vectors:
+            yield Step(at.OVERLAP, at.PSI, at.LAM, width, detail=-1)
+        elif has_lam:
+            yield Step(at.CLEAR, target=at.LAM, length=width)
+
+    def _own_terms(self, has_lam: bool) -> Iterator[Step]:
+        """Apply the constant and the terms within the columns."""
+        width = self._width
+        if self._constant[0]:
+            target = at.LAM if has_lam else at.Y
+            scaled = [
+                Step(at.SCATTER, at.PSI, target, width, np.sort(self._entries), self._constant)
+            ]
+            yield from scaled if has_lam else energy_steps(scaled, at.PSI, width)
+        yield from self._blocks[has_lam]
+
+    def _leave(self, vectors: list[int]) -> Iterator[Step]:
+        if at.LAM in vectors:
+            yield Step(at.OVERLAP, at.PSI, at.LAM, self._width, detail=1)
+        for vector in vectors:
+            yield Step(at.MOVE, vector, at.X, self._width)
+            yield Step(at.AWAIT_NEIGHBOUR, detail=-1)
+            yield Step(at.STORE_ROWS, at.X, vector, table=self._entries)
+
+    def _way_out(self, rows: _Rows, vectors: list[int]) -> Iterator[Step]:
+        turns = [
+            step
+            for basis in self._bases
+            for step in turn_steps(at.X, rows.panel, basis.layers, goes_back=False)
+        ]
+        for vector in vectors if turns else []:
+            yield from (rows.load(vector, at.X), *turns, rows.store(at.X, vector))
+
+    def _between(self, rows: _Rows, basis: _RowBasis, has_lam: bool) -> list[Step]:
+        if basis.between is None:
+            return []
+        orbitals, pairs = basis.between.shape
+        slots = at.PSI, at.LAM if has_lam else at.Y
+        steps = [Step(at.WEIGH_LANES, *slots, pairs, rows.placed, basis.between, orbitals)]
+        for group, fetches in zip(self._groups, self._fetches, strict=True):
+            steps.append(hop_step(slots, self._column_orbitals, group, None, fetches))
+        return steps if has_lam else energy_steps(steps, at.PSI, self._width)
+
+    def _way_back(self, rows: _Rows, basis: _RowBasis, vectors: list[int]) -> Iterator[Step]:
+        """Apply the rows' own terms of a basis, and turn to the basis before it."""
+        if basis.within is None:
+            turns = turn_steps(at.X, rows.panel, basis.layers, goes_back=True)
+            for vector in vectors if turns else []:
+                yield from (rows.load(vector, at.X), *turns, rows.store(at.X, vector))
+            return
+        held = list(zip(vectors, (at.X, at.Y), strict=False))
+        hops = [
+            hop_step((at.X, at.Y), self._row_orbitals, group, basis.within)
+            for group in groups_of(rows.panel, self._row_orbitals)
+        ]
+        yield from (rows.load(vector, slot) for vector, slot in held)
+        yield from hops if at.LAM in vectors else energy_steps(hops, at.X, len(rows.panel))
+        for vector, slot in held:
+            yield from turn_steps(slot, rows.panel, basis.layers, goes_back=True)
+            yield rows.store(slot, vector)

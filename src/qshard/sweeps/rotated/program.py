@@ -1,0 +1,66 @@
+"""Packs trips into the kernel's tables, and runs them."""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.rotated import tables as at
+from qshard.kernels.rotated.trips import run_trips
+from qshard.kernels.vector import LANES
+from qshard.numerics.seals import Seal
+from qshard.sweeps.rotated.steps import Step, Word
+from qshard.sweeps.workspace import Workspace
+
+_DOUBLES_FOR_A_THREAD = 1 << 13
+_TICKETS_A_THREAD = 16
+_MOST_ITEMS_A_TICKET = 8
+"""Neighbouring items go to one thread, since each prefetches for the next."""
+
+
+class Trip(NamedTuple):
+    steps: list[Step]
+    by_columns: bool = False
+    descends: bool = False
+    waits: bool = True
+
+
+class Program:
+    """Trips in the kernel's format, and the tables whose addresses they hold."""
+
+    def __init__(self, trips: Sequence[Trip]) -> None:
+        self._tables: dict[int, NDArray[Any]] = {}
+        rows = [list(map(self._word, step)) for trip in trips for step in trip.steps]
+        self._steps = np.array(rows, np.int64).reshape(-1, len(Step._fields))
+        self._trips = list(trips)
+
+    def run(
+        self, work: Workspace, scratches: Floats, matrix: Ints, items: Ints, doubles: int
+    ) -> None:
+        """Run all trips on items that have so many doubles in all."""
+        threads = min(work.team.size, 1 + doubles // _DOUBLES_FOR_A_THREAD)
+        bands, squares = items.shape[1], -(-int(matrix[at.WIDTH]) // LANES)
+        trips, first = np.empty((len(self._trips), at.TRIP_WORDS), np.int64), 0
+        for row, trip in zip(trips, self._trips, strict=True):
+            count, end = squares if trip.by_columns else bands, first + len(trip.steps)
+            share = min(_MOST_ITEMS_A_TICKET, 1 + count // (_TICKETS_A_THREAD * threads))
+            is_single = at.AWAIT_NEIGHBOUR in self._steps[first:end, at.KIND]
+            row[:] = first, end, count, 1 if is_single else share, trip.descends, trip.waits
+            first = end
+        seal = Seal("tables of a pass", [trips, matrix, items])
+        tables = trips, self._steps, matrix, items, np.zeros(bands, np.int64)
+        sums = work.energy_sum, work.lam_sum, work.checksum, work.copies
+        work.team.run(run_trips, scratches, *tables, *sums, threads=threads)
+        seal.check()
+
+    def _word(self, value: Word) -> int:
+        if isinstance(value, int):
+            return value
+        if id(value) not in self._tables:
+            is_record = isinstance(value, tuple)
+            table = np.array(list(map(self._word, value))) if is_record else np.asarray(value)
+            assert table.flags.c_contiguous
+            self._tables[id(value)] = table
+        return self._tables[id(value)].ctypes.data

@@ -1,0 +1,69 @@
+"""The steps of a program, and the lists of them that turn a panel or apply a hop."""
+
+from collections.abc import Sequence
+from typing import Any, NamedTuple, TypeAlias
+
+import numpy as np
+from numpy.typing import NDArray
+
+from qshard.arrays import Floats, Ints
+from qshard.kernels.rotated import tables as at
+from qshard.numerics.bit_tables import bit_counts
+from qshard.state.strings import BINOMIALS
+from qshard.sweeps.rotated.cores import cores_of
+from qshard.sweeps.rotated.turns import turn_of
+from qshard.sweeps.rotated.weights import pair_doubles
+
+Word: TypeAlias = "int | NDArray[Any] | tuple[Word, ...]"
+"""The kernel gets the address of an array, and for a tuple that of an array of its words."""
+
+
+class Step(NamedTuple):
+    """A row of the table of steps. `kernels.rotated.trips` shows what each kind reads."""
+
+    kind: int
+    source: int = at.X
+    target: int = at.X
+    length: int = 0
+    table: Word = 0
+    weights: Word = 0
+    detail: Word = 0
+
+
+def turn_steps(slot: int, strings: Ints, layers: Sequence[Ints], goes_back: bool) -> list[Step]:
+    if not layers:
+        return []
+    runs, entries = turn_of(strings, layers)
+    return [Step(at.TURN, slot, slot, len(runs), entries, runs, goes_back)]
+
+
+def groups_of(strings: Ints, orbitals: int) -> tuple[tuple[int, int], ...]:
+    """Return each number of electrons above 0 in a panel, and where its strings start."""
+    counts, starts, sizes = np.unique(bit_counts(strings), return_index=True, return_counts=True)
+    assert orbitals <= at.MOST_ORBITALS
+    assert np.array_equal(sizes, BINOMIALS[orbitals, counts]), "a hop needs its whole side local"
+    return tuple(zip(counts[counts > 0].tolist(), starts[counts > 0].tolist(), strict=True))
+
+
+def hop_step(
+    slots: tuple[int, int],
+    orbitals: int,
+    group: tuple[int, int],
+    within: Floats | None,
+    detail: Word = 0,
+) -> Step:
+    """Return the step that adds a hop of the first slot to the second."""
+    cores = cores_of(orbitals, *group)
+    sizes = cores.members, group[1], 8 * pair_doubles(orbitals), len(cores.chunks)
+    tables = cores.chunks, cores.offsets, cores.places, cores.low_cores, cores.opened
+    return Step(at.HOP, *slots, 0, sizes + tables, 0 if within is None else within, detail)
+
+
+def energy_steps(hops: Sequence[Step], source: int, length: int) -> list[Step]:
+    """Surround hops into the slot Y with the steps that add up only their energy."""
+    return [
+        Step(at.CLEAR, target=at.Y, length=length),
+        *hops,
+        Step(at.OVERLAP, source, at.Y, length, detail=1),
+        Step(at.DISCARD, at.Y, length=length),
+    ]

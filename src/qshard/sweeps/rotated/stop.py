@@ -1,0 +1,79 @@
+"""Applies the terms of one stop of a tour to matrices of row strings by column strings."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+import numpy as np
+
+from qshard.arithmetic.rotated import RotatedTerms
+from qshard.arrays import Floats, Ints
+from qshard.kernels.rotated import tables as at
+from qshard.kernels.rotated.addresses import LINE
+from qshard.kernels.vector import LANES
+from qshard.numerics.seals import sealed_cache, unchanged
+from qshard.placement.rotated_scratch import thread_doubles
+from qshard.sweeps.rotated.itinerary import Itinerary
+from qshard.sweeps.rotated.orders import padded
+from qshard.sweeps.rotated.orders import sign_masks as sign_masks
+from qshard.sweeps.rotated.program import Program
+from qshard.sweeps.sector.borrowing import team_memory
+from qshard.sweeps.workspace import Workspace
+
+
+class StringMatrix(NamedTuple):
+    """Real amplitudes that lie row after row, from the same offset in both vectors."""
+
+    offset: int
+    row_strings: Ints
+    """Masks of orbitals, global ones included, in any order. Layers must keep them among them."""
+    sign_masks: Ints
+    """For each row, the column orbitals whose electrons each change an amplitude's sign when all
+    row modes are put before the column modes."""
+
+
+class Stop:
+    """The terms of a stop, for columns in any order that hold all strings of some counts."""
+
+    def __init__(
+        self, terms: RotatedTerms, row_orbitals: int, column_orbitals: int, column_strings: Ints
+    ) -> None:
+        self._itinerary = Itinerary(terms, row_orbitals, column_orbitals, column_strings)
+        self._width, self._columns = len(column_strings), padded(column_strings)
+        self._program = sealed_cache()(self._make_program)
+        self.scratch_doubles = thread_doubles(self._width)
+        """A run takes more if a matrix is higher than wide: see `placement.rotated_scratch`."""
+
+    def run(self, work: Workspace, matrices: Iterable[StringMatrix], overwrites: bool) -> None:
+        """Add the terms times psi to lam, if there is one, and keep up all sums and checksums."""
+        for matrix in matrices:
+            if len(matrix.row_strings) and self._width:
+                self._run_matrix(work, matrix, overwrites)
+
+    def _make_program(self, rows: bytes, has_lam: bool, overwrites: bool) -> Program:
+        return Program(self._itinerary.trips(np.frombuffer(rows, np.int64), has_lam, overwrites))
+
+    def _run_matrix(self, work: Workspace, matrix: StringMatrix, overwrites: bool) -> None:
+        height, width = len(matrix.row_strings), self._width
+        program = self._program(matrix.row_strings.tobytes(), work.lam is not None, overwrites)
+        memory = team_memory(work.team, thread_doubles(max(height, width)), 2, LANES * width)
+        items = np.zeros((2, -(-height // LANES)), np.int64)
+        with unchanged("signs of a pass", padded(matrix.sign_masks)) as masks:
+            words = np.array([0, 0, height, width, masks.ctypes.data, self._columns.ctypes.data])
+            for slot, vector in (at.PSI, work.psi), (at.LAM, work.lam):
+                if vector is not None:
+                    rows = vector[matrix.offset :][: height * width].reshape(height, width)
+                    words[slot] = rows.ctypes.data
+                    items[slot] = _band_addresses(rows, memory.buffers[slot])
+            program.run(work, memory.scratches, words, items, height * width)
+
+
+def _band_addresses(rows: Floats, spare_band: Floats) -> Ints:
+    """Place each band over its own rows, but the last, which may lack some, in spare memory.
+
+    That leaves room to start the others on a cache line. Each then reaches into the next rows.
+    """
+    start, width = rows.ctypes.data, rows.shape[1]
+    shift = -start % LINE if width >= LANES else 0
+    addresses: Ints = start + shift + 8 * width * np.arange(0, len(rows), LANES)
+    addresses[-1] = spare_band.ctypes.data
+    return addresses
