@@ -1,0 +1,132 @@
+"""Chooses the rows' bases for the stops of a tour.
+
+The number operators of all bases together must span the real one-electron operators. A basis that
+turns m orbitals adds at most m - 1 dimensions. The search takes one basis at a time: of many random
+ones, that which adds the most dimensions and the largest volume. Its seeds are fixed.
+"""
+
+import math
+from functools import lru_cache
+from typing import NamedTuple, TypeAlias
+
+import numpy as np
+
+from qshard.arithmetic.rotated import Basis
+from qshard.arrays import Floats, Ints
+from qshard.bases.algebra import inner, orthonormalised, product, pseudoinverse
+from qshard.bases.layers import (
+    number_operators,
+    pair_lengths,
+    pairs_within,
+    random_rings,
+    step_along,
+)
+
+Chain: TypeAlias = tuple[Basis, ...]
+
+_DRAWS, _LAST_DRAWS = 12, 96
+_SEEDS = 4
+_GOOD_AMPLIFICATION, _MOST_AMPLIFICATION = 30.0, 100.0
+
+
+@lru_cache(64)
+def spanning_chains(size: int, stops: tuple[int, ...], nested: bool = False) -> tuple[Chain, ...]:
+    """Return a chain without weights for each stop, which is a mask of the orbitals it may turn.
+
+    They span p+ q + q+ p for every two of the `size` orbitals that share a stop. If `nested`, so do
+    the first few alone, for their own stops. The first chain begins with the plain basis.
+    """
+    found = []
+    for seed in range(_SEEDS):
+        search = _Search(size, stops, seed)
+        for last in range(0 if nested else len(stops) - 1, len(stops)):
+            search.span(range(last if nested else 0, last + 1))
+        growth = search.amplification()
+        found.append((growth > _MOST_AMPLIFICATION, search.cost, growth, seed, search.chains))
+        if growth <= _GOOD_AMPLIFICATION and not search.has_wasted_a_basis:
+            break
+    return tuple(map(tuple, min(found)[-1]))
+
+
+class _Candidate(NamedTuple):
+    dimensions: int
+    volume: float
+    depth: int
+    ring: Ints
+    orbitals: Floats
+    directions: Floats
+    """Those that it adds, in the coordinates of the missing ones."""
+
+
+class _Search:
+    def __init__(self, size: int, stops: tuple[int, ...], seed: int) -> None:
+        self._size, self._stops, self._random = size, stops, np.random.PCG64(seed)
+        self._lengths = pair_lengths(size)
+        self._missing = np.zeros((0, len(self._lengths)))
+        """An orthonormal basis of the operators that are not spanned yet."""
+        self._ends, self._orbitals = [np.eye(size)] * len(stops), [np.eye(size)]
+        self._unused_dimensions = 0
+        self.chains: list[list[Basis]] = [[Basis()], *([] for _ in stops[1:])]
+
+    def span(self, stops: range) -> None:
+        """Add bases at these stops, for the pairs of orbitals that no earlier stop holds."""
+        held = np.array([pairs_within(stop, self._size) for stop in self._stops], float)
+        is_new = held[stops].any(axis=0) & ~held[: stops.start].any(axis=0) & (self._lengths > 1)
+        self._missing = np.eye(len(is_new))[is_new]
+        shares = held[stops] / np.maximum(held[stops].sum(axis=0), 1)
+        while len(self._missing):
+            missing = product(np.ones((1, len(self._missing))), self._missing * self._missing)
+            self._extend(stops.start + np.argsort(-product(missing, shares.T)[0], kind="stable"))
+
+    @property
+    def cost(self) -> tuple[int, int]:
+        bases = [basis for chain in self.chains for basis in chain]
+        return len(bases), sum(len(basis.layers) for basis in bases)
+
+    @property
+    def has_wasted_a_basis(self) -> bool:
+        return self._unused_dimensions >= max(map(int.bit_count, self._stops)) - 1
+
+    def amplification(self) -> float:
+        """Return how many times as long as random integrals their weights are."""
+        inverse = pseudoinverse((number_operators(np.vstack(self._orbitals)) * self._lengths).T)
+        return math.sqrt(inner(inverse, inverse) / len(self._lengths))
+
+    def _extend(self, neediest: Ints) -> None:
+        """Add a basis to the first stop at which it adds all that it could, or else to the best."""
+        options = []
+        for stop in neediest.tolist():
+            turned = self._stops[stop].bit_count()
+            for depth in (1, 2) if len(self._missing) <= turned // 2 else (2,):
+                options.append((self._best_of_many(stop, depth), stop))
+                if options[-1][0].dimensions >= max(1, min(turned - 1, len(self._missing))):
+                    return self._take(*options[-1])
+        return self._take(*max(options, key=lambda option: option[0][:2]))
+
+    def _take(self, chosen: _Candidate, stop: int) -> None:
+        self.chains[stop].append(step_along(chosen.ring, chosen.depth))
+        self._ends[stop] = chosen.orbitals
+        self._orbitals.append(chosen.orbitals)
+        self._unused_dimensions += self._stops[stop].bit_count() - 1 - chosen.dimensions
+        others = np.eye(len(self._missing)) - product(chosen.directions.T, chosen.directions)
+        self._missing = product(orthonormalised(others)[0], self._missing)
+
+    def _best_of_many(self, stop: int, depth: int) -> _Candidate:
+        """The last bases decide the amplification, and are the quickest to judge."""
+        turned, size = self._stops[stop].bit_count(), self._size
+        draws = _LAST_DRAWS if len(self._missing) < turned else _DRAWS
+        rings = random_rings(self._stops[stop], draws, self._random)
+        orbitals, draw = np.tile(self._ends[stop], (draws, 1, 1)), np.arange(draws)[:, None]
+        for shift in range(depth):
+            order = np.roll(rings, -shift, axis=1)[:, : turned // 2 * 2]
+            p, q = np.sort(order.reshape(draws, -1, 2)).transpose(2, 0, 1)
+            lower, upper = orbitals[draw, p] * math.sqrt(0.5), orbitals[draw, q] * math.sqrt(0.5)
+            orbitals[draw, p], orbitals[draw, q] = lower + upper, upper - lower
+        operators = number_operators(orbitals.reshape(-1, size))
+        added = product(operators, (self._missing * self._lengths).T).reshape(draws, size, -1)
+        judged = zip(rings, orbitals, map(orthonormalised, added), strict=True)
+        candidates = (
+            _Candidate(len(directions), volume, depth, ring, turned, directions)
+            for ring, turned, (directions, volume) in judged
+        )
+        return max(candidates, key=lambda candidate: candidate[:2])

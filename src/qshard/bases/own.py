@@ -1,0 +1,69 @@
+"""Chooses the bases for the terms within one spin. `fit_within` gives them their weights."""
+
+from collections.abc import Sequence
+from itertools import count
+from math import comb
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.arithmetic.rotated import Basis, Block
+from qshard.bases.chains import Chain
+from qshard.bases.layers import random_rings, step_along
+
+_UNFITTED = np.zeros(0)
+_SPARE_UNKNOWNS = 1.02
+"""With fewer for each equation, the weights grow long and the solver takes thousands of rounds."""
+_PIECES = 5
+"""A term moves at most four orbitals, so it avoids one of five disjoint sets."""
+
+
+def own_blocks(size: int, in_pieces: bool = False) -> tuple[Block, ...]:
+    """Return one block of all orbitals, or five that each leave out a fifth of them."""
+    random, every = np.random.PCG64(0), (1 << size) - 1
+    if not in_pieces:
+        return (random_block(every, [0] + [4] * (fewest_bases(size) - 1), random),)
+    bases = 2 if size <= 20 else 3 if size <= 29 else 4
+    return tuple(random_block(mask, [4] * bases, random) for mask in piece_masks(size))
+
+
+def on_chain(chain: Chain, size: int) -> Block:
+    """Mark a few bases of a chain that turns all orbitals, as far apart as they can be."""
+    steps = fewest_bases(size) - 1
+    marked = {(2 * step * (len(chain) - 1) + steps) // (2 * steps) for step in range(steps + 1)}
+    bases = (
+        replace(basis, within=_UNFITTED) if at in marked else basis
+        for at, basis in enumerate(chain)
+    )
+    return Block(orbitals=(1 << size) - 1, bases=tuple(bases))
+
+
+def fewest_bases(size: int) -> int:
+    """Count the generic bases whose weights have more effects than there are integrals.
+
+    Exchanging two number operators has no effect, and neither has a weight with r = i.
+    """
+    pairs = comb(size + 1, 2)
+
+    def is_enough(bases: int) -> bool:
+        spanned = 1 + bases * (size - 1)
+        effects = spanned * pairs - comb(spanned, 2) - bases * size * size
+        return spanned >= pairs or effects >= _SPARE_UNKNOWNS * (size**4 - size**2) / 12
+
+    return next(filter(is_enough, count(2)))
+
+
+def piece_masks(size: int) -> list[int]:
+    """Each leaves out a run of neighbours."""
+    bounds = [size * piece // _PIECES for piece in range(_PIECES + 1)]
+    return [(1 << size) - 1 - (1 << bounds[k + 1]) + (1 << bounds[k]) for k in range(_PIECES)]
+
+
+def random_block(orbitals: int, depths: Sequence[int], random: np.random.PCG64) -> Block:
+    """Make a chain whose bases lie so many layers apart."""
+    bases = []
+    for depth in depths:
+        steps = map(step_along, random_rings(orbitals, (depth + 1) // 2, random))
+        layers = [layer for step in steps for layer in step.layers]
+        bases.append(Basis(layers=tuple(layers[:depth]), within=_UNFITTED))
+    return Block(orbitals=orbitals, bases=tuple(bases))
