@@ -45,7 +45,7 @@ _BYTES_AHEAD = 8 * LINE
 
 
 @instruction(vector, vector, types.int64, types.int64)
-def _signed(builder: Any, values: Any, mask: Any, strings: Any) -> Any:
+def with_signs(builder: Any, values: Any, mask: Any, strings: Any) -> Any:
     """Negate the lanes whose string has an odd number of the mask's orbitals."""
     common = builder.and_(emit_load(builder, WORDS, strings), broadcast(builder, mask))
     counts = call_llvm(builder, "llvm.ctpop.v8i64", WORDS, common)
@@ -81,7 +81,7 @@ def load_rows(
             prefetch_at(place + _BYTES_AHEAD)
             value = load_at(place) if left >= LANES else _load_lanes(place, (1 << left) - 1)
             words, total = add_words(words, value), total + value
-            value = _signed(value, word_at(masks, row), strings + 8 * first)
+            value = with_signs(value, word_at(masks, row), strings + 8 * first)
             written = add_bits(written, value)
             store_at(spare + LINE * row, value)
         square_to_panel(spare, panel, entries + 4 * first)
@@ -105,7 +105,9 @@ def store_rows(
         for row in range(rows):
             place = start + 8 * (width * row + first)
             prefetch_at(place + _BYTES_AHEAD)
-            value = _signed(load_at(spare + LINE * row), word_at(masks, row), strings + 8 * first)
+            value = with_signs(
+                load_at(spare + LINE * row), word_at(masks, row), strings + 8 * first
+            )
             words, total = add_words(words, value), total + value
             if left >= LANES:
                 store_at(place, value)

@@ -32,7 +32,8 @@ PSI, LAM, X, Y = range(4)
     TURN,
     WEIGH_LANES,
     HOP,
-) = range(14)
+    SORT_BAND,
+) = range(15)
 """The kinds of step."""
 
 PSI_ROWS, LAM_ROWS, HEIGHT, WIDTH, SIGN_MASKS, COLUMN_STRINGS = range(6)

@@ -9,6 +9,7 @@ from qshard.kernels.rotated.addresses import address_of
 from qshard.kernels.rotated.columns import load_columns, store_columns
 from qshard.kernels.rotated.panels import add_each_lane
 from qshard.kernels.rotated.rows import load_rows, store_rows
+from qshard.kernels.rotated.sorting import sort_band
 from qshard.kernels.rotated.steps import SLOTS_AT, open_scratch, run_panel_step, spare_of
 from qshard.kernels.team import fetch_add, finish, take, wait_for, wait_until
 from qshard.kernels.vector import LANES, splat
@@ -73,8 +74,11 @@ def _run_step(step: Ints, item: int, own: Ints, matrix: Ints, items: Ints, arriv
     elif kind == at.STORE_COLUMNS:
         bands, width = address_of(items[step[at.TARGET]]), matrix[at.WIDTH]
         balance = store_columns(bands, items.shape[1], first, width, source, table, spare)
-    elif kind in (at.LOAD_ROWS, at.STORE_ROWS):
-        if kind == at.LOAD_ROWS:
+    elif kind in (at.LOAD_ROWS, at.STORE_ROWS, at.SORT_BAND):
+        if kind == at.SORT_BAND:
+            slot, sign, masks = step[at.SOURCE], 2 * detail - 1, step[at.WEIGHTS] + 8 * first
+            balance, words, total = sort_band(source, step[at.COUNT], table, masks, detail)
+        elif kind == at.LOAD_ROWS:
             slot, sign = step[at.SOURCE], -1
             balance, words, total = load_rows(matrix, slot, item, target, table, spare)
         else:
