@@ -10,6 +10,7 @@ from msgspec import Struct, field
 from qshard.arithmetic.angle_combinations import Combination
 from qshard.arithmetic.drift import Drift
 from qshard.arithmetic.gate_passes import DropPass, GatePass
+from qshard.arithmetic.integrals import LastSingles
 from qshard.arithmetic.operations import Superposition
 from qshard.arithmetic.operator_passes import DensityPass, HamiltonianPass
 from qshard.arithmetic.sector_density import SectorDensityPass
@@ -23,8 +24,9 @@ from qshard.state.layout import Layout, Shape
 ARITHMETIC_VERSION = 1
 """Goes up with any change that could alter a bit of what a stored plan computes."""
 
-STEP_PHASES = ("forward", "basis", "hamiltonian", "backward")
-"""`basis` takes the state to the basis in which the Hamiltonian is quickest. Often it is empty."""
+STEP_PHASES = ("forward", "basis", "singles", "hamiltonian", "backward")
+"""`basis` takes the state to the basis in which the Hamiltonian is quickest. Often it is empty.
+Only half storage has `singles`, which measures what the last singles' derivatives follow from."""
 BRANCH_POINTS = (None, "forward", "hamiltonian")
 """For each of a plan's `chains`, the phase that it follows."""
 
@@ -116,6 +118,11 @@ class Plan(Struct, frozen=True):
     """If what was removed is harmless only while some angles, or their slopes, are small."""
     strict: bool = field(name="strict", default=False)
     """Whether the circuit was lowered so as to have no drift."""
+    last_singles: LastSingles | None = field(name="last_singles", default=None)
+    """With half storage. The weights in the Hamiltonian's passes then only mark their places."""
+    whole: "Plan | None" = field(name="whole", default=None)
+    """With half storage, the plan by which the whole circuit's state is made, to be read or saved.
+    Its one vector takes the place of this plan's, on the same split."""
 
     @property
     def chains(self) -> tuple[tuple[str, ...], ...]:
@@ -125,13 +132,14 @@ class Plan(Struct, frozen=True):
 
     @property
     def tiles(self) -> set[int]:
-        """A transposed pass needs as much room as its mirror image does in `shape`."""
+        """The axes that each pass needs local. A transposed pass counts as its mirror image."""
         sector = self.shape.sector
-        return {
+        own = {
             sector.mirrored(each.tile) if sector and each.transposed else each.tile
             for phase in self.phases.values()
             for each in phase.passes
         }
+        return own | self.whole.tiles if self.whole else own
 
     @property
     def vectors(self) -> int:

@@ -2,7 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
-from itertools import combinations_with_replacement
+from itertools import combinations_with_replacement, starmap
 from typing import TypeAlias
 
 import numpy as np
@@ -24,15 +24,26 @@ LadderTerm: TypeAlias = tuple[complex, Sequence[tuple[int, int]]]
 
 def jordan_wigner(molecule: Molecule, spin_order: SpinOrder = "interleaved") -> PauliSum:
     """The molecule's Hamiltonian, constant included. Nothing is cut."""
+    qubit, constant = qubit_map(molecule.orbitals, spin_order), molecule.constant
+    if molecule.spinors:
+        qubit, molecule = qubit.reshape(1, -1), with_one_spin(0.0, *molecule.spinors, 0)
+    spins = combinations_with_replacement(range(len(qubit)), 2)
+    return integrals_as_paulis(molecule.one_body, starmap(molecule.coulomb, spins), qubit, constant)
+
+
+def integrals_as_paulis(
+    one_body: Iterable[Numbers], two_body: Iterable[Numbers], qubit: Ints, constant: float = 0.0
+) -> PauliSum:
+    """Map the integrals of each spin, and of each pair of spins, to the `qubit` of each orbital."""
     strings = []
-    for modes, coefficients in _molecular_products(molecule, spin_order):
+    for modes, coefficients in _molecular_products(one_body, two_body, qubit):
         modes, coefficients = modes[:, coefficients != 0], coefficients[coefficients != 0]
         actions = [1] * (len(modes) // 2) + [0] * (len(modes) // 2)
         x, z, weight, imaginary = _expand(modes, actions)
         values = weight * np.where(imaginary, -coefficients.imag, coefficients.real)
         strings.append((x[values != 0], z[values != 0], values[values != 0]))
     x, z, values = map(np.concatenate, zip(*strings, strict=True))
-    return PauliSum.from_masks(x, z, values, molecule.constant)
+    return PauliSum.from_masks(x, z, values, constant)
 
 
 def from_ladder_terms(terms: Iterable[LadderTerm]) -> PauliSum:
@@ -121,24 +132,22 @@ class _PartialSums:
 
 
 def _molecular_products(
-    molecule: Molecule, spin_order: SpinOrder
+    one_body: Iterable[Numbers], two_body: Iterable[Numbers], qubit: Ints
 ) -> Iterator[tuple[Ints, Numbers]]:
     """Normal-ordered products whose Hermitian part is the Hamiltonian.
 
     Direct and exchange integrals stay apart, so that they meet only in the exact sum.
     """
-    qubit = qubit_map(molecule.orbitals, spin_order)
-    if molecule.spinors:
-        qubit, molecule = qubit.reshape(1, -1), with_one_spin(0.0, *molecule.spinors, 0)
-    p, q = np.indices((molecule.orbitals,) * 2).reshape(2, -1)
-    for spin in range(len(qubit)):
-        yield qubit[spin][np.array([p, q])], molecule.one_body[spin][p, q]
-    for first, second in combinations_with_replacement(range(len(qubit)), 2):
+    p, q = np.indices((qubit.shape[1],) * 2).reshape(2, -1)
+    for own_qubit, integrals in zip(qubit, one_body, strict=False):
+        yield own_qubit[np.array([p, q])], integrals[p, q]
+    spins = combinations_with_replacement(range(len(qubit)), 2)
+    for (first, second), integrals in zip(spins, two_body, strict=True):
         pairs = np.array([p, q])[:, p < q] if first == second else np.array([p, q])
         created, removed = np.triu_indices(pairs.shape[1])
         (a, b), (i, j) = pairs[:, created], pairs[:, removed]
         modes = np.array([qubit[first][a], qubit[second][b], qubit[second][j], qubit[first][i]])
-        integrals, weight = molecule.coulomb(first, second), 2.0 - (created == removed)
+        weight = 2.0 - (created == removed)
         yield modes, weight * integrals[a, i, b, j]
         if first == second:
             yield modes, -weight * integrals[a, j, b, i]

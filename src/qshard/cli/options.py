@@ -66,8 +66,11 @@ LayoutOption: TypeAlias = Annotated[
     _resource("The qubit at each index bit at the start, lowest first.", metavar="Q0,Q1,..."),
 ]
 StorageOption: TypeAlias = Annotated[
-    Literal["auto", "full", "sector", "irrep"] | None,
-    _resource("All amplitudes, a sector of conserved counts, or one irrep.", show_default="auto"),
+    Literal["auto", "full", "sector", "irrep", "half"] | None,
+    _resource(
+        "All amplitudes, a sector of conserved counts, one irrep, or half of either.",
+        show_default="auto",
+    ),
 ]
 
 

@@ -15,6 +15,7 @@ from qshard.arithmetic.planner_version import PLANNER_VERSION, require_planner
 from qshard.arithmetic.terms import is_real
 from qshard.compiler.closing import lower_problem
 from qshard.compiler.full_planner import with_full_phases, with_largest_tiles
+from qshard.compiler.halving import Halving
 from qshard.compiler.lowering.angles import MOST_ROUNDING, Rules, curved_angles, steepest_slope
 from qshard.compiler.lowering.lower import lower, lower_whole
 from qshard.compiler.lowering.starts.loading import with_loaded_start, with_normalised_start
@@ -73,7 +74,9 @@ class Planner:
         strict: bool = False,
     ) -> None:
         _check(problem, layout)
-        self.storage, self._hasty = storage, hasty
+        is_only_read = storage == "half" and problem.hamiltonian is None
+        self.storage: Storage = "auto" if is_only_read else storage
+        self._hasty = hasty
         self._rules = Rules(strict=strict)
         if hasty:
             self.problem, self._flipped = problem, 0
@@ -96,13 +99,19 @@ class Planner:
         if not self.loaded.start:
             other._own = other.loaded
         other._plan = cache(other._make_plan)
-        vars(other).pop("_tapering", None)
+        for derived in "_tapering", "halving":
+            vars(other).pop(derived, None)
         return other
 
     @cached_property
     def loaded(self) -> LoweredCircuit:
         """The circuit as the plan of a sector takes it, without the pool."""
         return with_loaded_start(self._own) if self._own.conserved else self._own
+
+    @cached_property
+    def halving(self) -> Halving:
+        """The circuit as half storage takes it. Raises `CannotHalveError` if there is no way."""
+        return Halving(self.problem, self._own, self.full_shape(1))
 
     def full_shape(self, ranks: int) -> Shape:
         if ranks < 1:
@@ -114,6 +123,8 @@ class Planner:
     def shapes(self, ranks: int) -> list[Shape]:
         """The splits that could be planned. The first stores the fewest amplitudes."""
         full = self.full_shape(ranks)
+        if self.storage == "half":
+            return self.halving.shapes(self.loaded, ranks)
         is_asked_for = self.storage == "irrep" and not worthwhile_sector(
             self.problem, self.circuit, full.qubits
         )
@@ -165,6 +176,8 @@ class Planner:
             pool, negated = tapered_pool(circuit, pool, shape.tapering) if pool else ([], ())
             circuit = tapered_circuit(circuit, shape.tapering)
         layout = None if self._layout is None else _start_layout(self._layout, circuit, shape)
+        if shape.is_half:
+            return self._half_plan(shape, layout)
         plan = _plan_for(problem, circuit, shape, layout, self._gradient, self._rules, self._hasty)
         if not (problem.adaptation and problem.hamiltonian):
             return plan
@@ -172,6 +185,17 @@ class Planner:
         parameters = len(problem.circuit.parameters)
         screening = Screening((), len(self._pool), circuit.conserved, bound, negated, parameters)
         return _with_screening(plan, screening, plan_pool(problem.adaptation.pool, pool, shape))
+
+    def _half_plan(self, shape: Shape, layout: Layout | None) -> Plan:
+        problem, halving, rules = self.problem, self.halving, self._rules
+        half = _plan_for(
+            problem, halving.body, shape, layout, self._gradient, rules, halving=halving
+        )
+        whole_shape = replace(shape, sector=halving.whole_sector, is_half=False)
+        reading = replace(problem, hamiltonian=None)
+        return replace(
+            half, whole=_plan_for(reading, self.loaded, whole_shape, layout, False, rules)
+        )
 
 
 def is_tiny(problem: Problem) -> bool:
@@ -232,6 +256,7 @@ def _plan_for(
     gradient: bool,
     rules: Rules,
     hasty: bool = False,
+    halving: Halving | None = None,
 ) -> Plan:
     allowance = MOST_ROUNDING * (2 if problem.bra else 1) - circuit.rounding
     if circuit.start:
@@ -252,6 +277,8 @@ def _plan_for(
     )
     if shape.tapering:
         plan = _with_tapered_phases(plan, problem, circuit, gradient)
+    elif halving:
+        plan = halving.with_phases(plan, circuit, gradient)
     elif shape.sector:
         plan = with_sector_phases(plan, problem, circuit, gradient)
     else:

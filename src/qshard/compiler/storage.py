@@ -29,7 +29,7 @@ _FEWEST_QUBITS_FOR_SPEED = 18
 """From here on it is also taken if its gates are quicker."""
 _MOST_SMALL_QUBITS = 26
 """Up to here the full vector is a fair price for giving work to every rank that was asked for."""
-_LEAST_GAIN_OF_A_PARITY = 1.4
+LEAST_GAIN_OF_A_PARITY = 1.4
 """In memory. Each one also halves the kernels' runs. journal/finding-symmetry.md has the times."""
 _FEWEST_STATES, _FEWEST_DILUTE_STATES = 1 << 18, 1 << 27
 _DILUTE = 0.22
@@ -40,10 +40,10 @@ def sector_of(problem: Problem, circuit: LoweredCircuit, qubits: int) -> Sector 
     """The one that suits the problem's operators best, if the circuit conserves any count."""
     order = problem.density_matrices
     spin_up = mask_of(qubit_map(circuit.qubits // 2, order)[0].tolist()) if order else None
-    return find_sector(circuit, qubits, _measured_flips(problem), spin_up)
+    return find_sector(circuit, qubits, measured_flips(problem), spin_up)
 
 
-def _measured_flips(problem: Problem) -> Ints:
+def measured_flips(problem: Problem) -> Ints:
     flips = np.concatenate([[0], *(each.x for each in problem.operators)])
     return np.unique(flips).astype(np.int64)
 
@@ -54,9 +54,9 @@ def with_group(
     """The counts alone for "sector", the whole group for "irrep", and else the part that pays."""
     if storage == "sector" or (storage == "auto" and _is_small(sector)):
         return sector
-    for smaller in subgroups(sector, circuit, _measured_flips(problem)):
+    for smaller in subgroups(sector, circuit, measured_flips(problem)):
         gain = padded_size(sector) / padded_size(smaller)
-        if storage == "auto" and gain < _LEAST_GAIN_OF_A_PARITY:
+        if storage == "auto" and gain < LEAST_GAIN_OF_A_PARITY:
             break
         sector = smaller
     return sector
@@ -133,10 +133,15 @@ def sector_shapes(
             "of particles. Use --storage auto"
         )
     fewest = LOCAL_ORBITALS if problem.density_matrices else _FEWEST_LOCAL_QUBITS
-    tiles |= {mask_of(members_of(side)[:fewest]) for side in (sector.row_axes, sector.column_axes)}
     for each in dict.fromkeys((labelled, sector)):
-        shapes = candidate_splits(replace(full, sector=each, global_bits=0), tiles, ranks)
+        shapes = splits_of(replace(full, sector=each), tiles, fewest, ranks)
         idles_ranks = max(map(most_shards, shapes)) < min(ranks, 1 << full.global_bits)
         if not (storage == "auto" and idles_ranks and full.qubits <= _MOST_SMALL_QUBITS):
             return shapes
     return []
+
+
+def splits_of(shape: Shape, tiles: set[int], fewest: int, ranks: int) -> list[Shape]:
+    """List a sector's splits that hold the tiles, and leave `fewest` qubits of each side local."""
+    least = {mask_of(members_of(side.axes)[:fewest]) for side in shape.sides}
+    return candidate_splits(replace(shape, global_bits=0), tiles | least, ranks)

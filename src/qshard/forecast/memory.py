@@ -7,6 +7,7 @@ from typing import NamedTuple
 from qshard.arithmetic.plan import Plan
 from qshard.placement.passes.row import PassSetting
 from qshard.placement.passes.table import row_of
+from qshard.placement.placement import place_whole
 from qshard.state.layout import Pass
 from qshard.state.ownership import Ownership
 
@@ -50,6 +51,9 @@ class Memory:
         ]
         """Each one's own."""
         self._shared_bytes = MACHINE_BYTES + _string_bytes(ownership)
+        if plan.whole:
+            whole = Memory(plan.whole, place_whole(plan.whole, ownership).ownership, threads)
+            self.by_rank = list(map(max, self.by_rank, whole.by_rank))
 
     def fullest_machine(self, together: int) -> int:
         """If the ranks fill the machines in order, so many `together` on each."""

@@ -126,10 +126,13 @@ class Team:
 
     def _serve(self) -> None:
         while True:
-            kernel, arguments = self._calls.get()
-            try:
-                kernel(*arguments)
-            except BaseException as error:
-                self._returns.put(error)
-            else:
-                self._returns.put(None)
+            self._returns.put(self._serve_call())
+
+    def _serve_call(self) -> BaseException | None:
+        """Run the next call. An idle thread must not keep its vectors in memory."""
+        kernel, arguments = self._calls.get()
+        try:
+            kernel(*arguments)
+        except BaseException as error:
+            return error
+        return None

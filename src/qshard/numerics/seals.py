@@ -59,6 +59,15 @@ def arrays_in(*roots: object) -> list[NDArray[Any]]:
     return [each for each in seen.values() if isinstance(each, np.ndarray)]
 
 
+def made_twice(what: str, make: Callable[[], T]) -> tuple[T, Seal]:
+    """Return what `make` gives, sealed. A second call vouches for the values in between."""
+    made = make()
+    seal = Seal(what, arrays := arrays_in(made))
+    if hash_of(arrays_in(make())) != hash_of(arrays):
+        raise CorruptionError(f"the {what} are damaged in memory")
+    return made, seal
+
+
 @contextmanager
 def unchanged(what: str, values: NDArray[Any]) -> Iterator[NDArray[Any]]:
     seal = Seal(what, [values])

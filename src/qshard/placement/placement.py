@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from qshard.arithmetic.plan import BRANCH_POINTS, Plan
 from qshard.placement.costs import PLANNED, Costs, Rates
-from qshard.placement.dealing import finest_split, most_shards, sector_ownerships
+from qshard.placement.dealing import finest_split, most_shards, sector_ownerships, split
 from qshard.placement.moves import Shuffle
 from qshard.placement.rates import NANOSECONDS
 from qshard.placement.sector_walk import SectorWalk
@@ -20,6 +20,7 @@ from qshard.placement.traffic import Traffic
 from qshard.placement.walk import PlacedPhase, full_walk
 from qshard.state.layout import MIN_SHARD_QUBITS, Layout
 from qshard.state.ownership import Ownership, even_bounds
+from qshard.state.sector_format import SectorFormat
 
 _MAX_EXTRA_GLOBAL_BITS = 3
 _MOST_GIVEN_UP = 1.1
@@ -76,6 +77,16 @@ def place(
     if len(fitting) == 1:
         return fitting[0]
     return fitting[quickest([(plan, each) for each in fitting], ranks_per_machine, rates)]
+
+
+def place_whole(whole: Plan, half: Ownership) -> Placement:
+    """Place a half plan's `whole` plan, so that each rank has the shards that it has in `half`."""
+    assert half.sector
+    shape = split(whole.shape, half.sector.global_row_bits, half.sector.global_column_bits)
+    stored = replace(SectorFormat.of(shape), prefixes=half.sector.prefixes)
+    placement = _place(whole, replace(half, sector=stored), 0)
+    assert placement
+    return placement
 
 
 def quickest(

@@ -45,7 +45,7 @@ class Workload:
         """For each action, with the part of a step to which ranks charge its time."""
         yield "other", [("plain trips", _PLAIN_TRIPS[self._plan.vectors] * self._doubles)]
         for name in self._plan.chains[0]:
-            part = "hamiltonian" if name == "basis" else name
+            part = "hamiltonian" if name in ("basis", "singles") else name
             for action in phases[name].actions:
                 work = self.of_action(action, self._plan.phases[name])
                 yield "exchange" if isinstance(action, Remap) else part, work

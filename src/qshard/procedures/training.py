@@ -8,7 +8,7 @@ from qshard.arrays import Floats
 from qshard.optimizers.retired import ended_without_evidence
 from qshard.optimizers.state import join_blocks
 from qshard.procedures.procedure import Actions, Ask, Commit, JointAnswer, Procedure
-from qshard.rank.requests import Grow, Prepare, Step
+from qshard.rank.requests import WHOLE, Grow, Prepare, Step
 from qshard.state.ownership import even_bounds
 from qshard.storage.advance import Advance
 from qshard.storage.history import StoredEvent
@@ -46,7 +46,8 @@ class Training(Procedure):
         self._ranks_hold_optimizer = False
         if self.files_are_damaged and (saved := self.entry.saved):
             message = f"the state of step {saved.step} was computed and saved again"
-            yield from self._store(saved.step, saved.params, saved.state.digest, message)
+            name = WHOLE if self._stores_half else PSI
+            yield from self._store(saved.step, saved.params, saved.state.digest, message, name)
         while self.has_steps_left:
             yield from self._advance()
         if result := self._unsaved_result:
@@ -57,8 +58,9 @@ class Training(Procedure):
         entry, step = self.entry, self.step + 1
         outcome, state, before = answer.outcome, answer.vectors[PSI], entry.manifest
         has_ended = (outcome.converged or outcome.stalled) and self._is_circuit_final
+        saved = answer.vectors.get(WHOLE, state)
         if (has_ended or step >= self.steps) and not outcome.accepted:
-            state = replace(state, attempt=None, file_hashes=b"", nodes=())
+            saved = state = replace(state, attempt=None, file_hashes=b"", nodes=())
         assert outcome.energy is not None
         result = best = Point(step, params, outcome.energy, state.digest)
         if before and not outcome.accepted:
@@ -80,7 +82,7 @@ class Training(Procedure):
             result=result,
             best=best,
         )
-        vectors = {PSI: SavedState(step, params, state)} if state.attempt else None
+        vectors = {PSI: SavedState(step, params, saved)} if saved.attempt else None
         following = () if has_ended else map(self._ask_step, range(step + 1, self.steps + 1))
         return Commit(Advance(manifest=manifest, vectors=vectors), True, following)
 
@@ -88,6 +90,11 @@ class Training(Procedure):
     def _is_circuit_final(self) -> bool:
         """Whether the end of the optimizer's search is the end of the run."""
         return True
+
+    @property
+    def _stores_half(self) -> bool:
+        """Whether the last step's digest is of the state before the circuit's last singles."""
+        return bool(self.entry.manifest and self.entry.manifest.state.shape.is_half)
 
     @property
     def _plan_step(self) -> int:
@@ -120,14 +127,17 @@ class Training(Procedure):
         request = replace(Step(step, self.entry.spec.optimizer), **start)
         return Ask(request, saves=(PSI,) if self.saves_at(step) else ())
 
-    def _again(self, request: Prepare | Grow, step: int, digest: int) -> Ask:
+    def _again(self, request: Prepare | Grow, step: int, digest: int, name: str = PSI) -> Ask:
         """Ask for a committed step's state, which must have its digest if this plan computed it."""
-        digests = {PSI: digest} if step > self._plan_step else {}
+        digests = {name: digest} if step > self._plan_step else {}
         return Ask(request, digests=digests, subject=f"step {step}'s state", is_interlude=True)
 
-    def _store(self, step: int, params: Floats, digest: int, repair: str = "") -> Actions:
-        ask = self._again(Prepare(params), step, digest)
+    def _store(
+        self, step: int, params: Floats, digest: int, repair: str = "", name: str = PSI
+    ) -> Actions:
+        """Save a committed step's state. The `digest` is that of the vector with this `name`."""
+        ask = self._again(Prepare(params), step, digest, name)
         answer: JointAnswer = yield ask._replace(saves=(PSI,))
-        saved = SavedState(step, params, answer.vectors[PSI])
+        saved = SavedState(step, params, answer.vectors.get(WHOLE, answer.vectors[PSI]))
         events = (StoredEvent("repaired", repair),) if repair else ()
         yield Commit(Advance(vectors={PSI: saved}, events=events))

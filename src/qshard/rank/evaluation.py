@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from qshard.arithmetic.terms import Terms
 from qshard.arrays import Floats, Ints
 from qshard.errors import CorruptionError
 from qshard.faults import fault_context
@@ -19,6 +20,7 @@ from qshard.numerics.exact import (
 from qshard.numerics.seals import Seal
 from qshard.optimizers.scale import energy_factor
 from qshard.rank.health import Discrepancy, expect
+from qshard.rank.last_singles import add_singles_derivatives, turned_leaving_terms
 from qshard.rank.outside_parities import square_of_other_parities
 from qshard.rank.outside_sector import Images, exact_square, square_outside
 from qshard.rank.padding import check_padding
@@ -55,6 +57,7 @@ def evaluate_energy(state: LocalState, prepared: Digest) -> CheckedEvaluation:
     With no adjoint sweep to reveal damage, psi's digest is compared before and after.
     """
     digest = _change_basis(state, prepared)
+    state.skip("singles")
     state.run("hamiltonian")
     check_padding(state)
     state.check_unchanged(digest, "measured")
@@ -89,16 +92,22 @@ def evaluate_gradient(
     plan, work = state.program.plan, state.work
     assert work.lam is not None
     factor = _variance_factor(state) if variance else 1.0
-    unstored = square_of_other_parities if plan.shape.tapering else square_outside
-    checks, outside, of_images = state.program.checks, None, tuple[Discrepancy, ...]()
+    checks, outside, of_images = state.program.checks, zero_sums(), tuple[Discrepancy, ...]()
     if variance:
-        outside = unstored(state, images := Images(), factor)
-        added, held, square = map(to_float, total(state, images.sums))
-        of_images = checks.sum_outside(held, added, math.sqrt(square), factor)
+        outside, of_images = _unstored_square(state, plan.phases["hamiltonian"].leaving, factor)
     state.run("basis", "hamiltonian")
+    if variance and state.integrals:
+        leaving, seal = turned_leaving_terms(state)
+        outside, of_images = _unstored_square(state, leaving, factor)
+        seal.check()
+    by_densities = None
+    if plan.last_singles and params is not None:
+        by_densities = add_singles_derivatives(state, norm)
+    else:
+        state.skip("singles")
     state.run("hamiltonian")
     whole = 0.0
-    if outside is not None:
+    if variance:
         if factor > 1:  # Squares in a tiny unit would fall below the exact sums. This is exact.
             work.lam *= factor
         whole = to_float(total(state, outside + exact_square(state, work.lam))) / factor**2
@@ -123,6 +132,7 @@ def evaluate_gradient(
         *checks.overlap(returned, expectation, length),
         *checks.sum(held, added, length),
         *of_images,
+        *(() if by_densities is None else checks.densities(by_densities, expectation, length)),
     )
 
     mean = expectation / norm
@@ -132,6 +142,19 @@ def evaluate_gradient(
         gradient=None if params is None else _own_gradient(state, params) * (2 / norm),
         discrepancies=discrepancies,
     )
+
+
+def _unstored_square(
+    state: LocalState, leaving: Terms | None, factor: float
+) -> tuple[Ints, tuple[Discrepancy, ...]]:
+    """Return this rank's share of the square of H psi outside the storage, and how it checked."""
+    if not leaving:
+        return zero_sums(), ()
+    measure = square_of_other_parities if state.program.plan.shape.tapering else square_outside
+    outside = measure(state, leaving, images := Images(), factor)
+    added, held, square = map(to_float, total(state, images.sums))
+    checks = state.program.checks
+    return outside, checks.sum_outside(leaving, held, added, math.sqrt(square), factor)
 
 
 def _variance_factor(state: LocalState) -> float:

@@ -16,6 +16,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from qshard.arithmetic.plan import Plan
+from qshard.arithmetic.terms import Terms
 from qshard.arrays import Floats
 from qshard.errors import CorruptionError
 
@@ -25,6 +26,7 @@ _UNIT_ROUNDOFF = 2.0**-53
 _LONGEST_CHAIN = 1 << 15
 """Of floating-point additions in one lane, before a kernel hands its sum to an exact one."""
 _EXACT_SUM_RESOLUTION = 2.0**-144
+_DENSITY_GRID = 2.0**-49
 
 
 class Discrepancy(NamedTuple):
@@ -96,14 +98,12 @@ class HamiltonianChecks:
         return expect(self._plan, "the sum of H psi", held, added, self._spread * length, rounding)
 
     def sum_outside(
-        self, held: float, added: float, length: float, factor: float
+        self, terms: Terms, held: float, added: float, length: float, factor: float
     ) -> tuple[Discrepancy, ...]:
         """Likewise for the parts of `factor` times H psi that the storage leaves out.
 
         Each term takes psi to a vector with as many entries, and is applied at most three times.
         """
-        if not (terms := self._plan.phases["hamiltonian"].leaving):
-            return ()
         weight = 3 * factor * math.fsum(np.abs(terms.coefficients).tolist())
         rounding = 4 * _UNIT_ROUNDOFF * (len(terms) + _LONGEST_CHAIN) * weight
         rounding = rounding * math.sqrt(self._entries) + self._truncation * len(terms)
@@ -113,6 +113,12 @@ class HamiltonianChecks:
     def overlap(self, after: float, before: float, length: float) -> tuple[Discrepancy, ...]:
         what = "the overlap of psi and H psi after the adjoint"
         return expect(self._plan, what, after, before, length, self._rounding)
+
+    def densities(self, found: float, wanted: float, length: float) -> tuple[Discrepancy, ...]:
+        """Compare the energy by the density matrices, whose products are rounded to a grid."""
+        rounding = self._rounding + _DENSITY_GRID * math.sqrt(self._entries) * self.weight
+        what = "the energy by its density matrices"
+        return expect(self._plan, what, found, wanted, length, rounding)
 
     def square(self, sweep: str, after: float, before: float) -> tuple[Discrepancy, ...]:
         """Both are sums over the finished lam, so terms that cancel play no part."""

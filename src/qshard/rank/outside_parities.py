@@ -20,15 +20,15 @@ from qshard.sweeps.hamiltonian.paulis import PauliSweep
 _MOST_TILE_BITS = 12
 
 
-def square_of_other_parities(state: LocalState, images: Images, factor: float = 1.0) -> Ints:
+def square_of_other_parities(
+    state: LocalState, terms: Terms, images: Images, factor: float = 1.0
+) -> Ints:
     """This rank's share of its squared length, as an exact sum. It overwrites lam.
 
-    H is multiplied by `factor`.
+    The `terms` of H that change a parity are multiplied by `factor`.
     The tile follows from the plan alone, so the bits do not depend on the placement.
     """
     plan, square = state.program.plan, zero_sums()
-    if not (terms := plan.phases["hamiltonian"].leaving):
-        return square
     shape, layout, shard_bits = plan.shape, state.layout, state.ownership.shard_bits
     size = min(max(MIN_SHARD_QUBITS, *map(int.bit_count, plan.tiles)), _MOST_TILE_BITS)
     lowest = (*members_of(shape.imaginary_mask), *range(size))[:size]

@@ -34,18 +34,17 @@ class Images:
         return square
 
 
-def square_outside(state: LocalState, images: Images, factor: float = 1.0) -> Ints:
+def square_outside(state: LocalState, terms: Terms, images: Images, factor: float = 1.0) -> Ints:
     """This rank's share of that part's squared length, as an exact sum. It clears lam.
 
-    H is multiplied by `factor`.
+    The `terms` of H that leave the sector are multiplied by `factor`.
     Terms of different labels lead to different irreps. Within a label, the narrow terms N are
     applied to psi. What the wide terms W add is the mean of (N + W)^2 - N^2, less what that counts
     inside the sector.
     """
     plan, square = state.program.plan, zero_sums()
-    terms, sector = plan.phases["hamiltonian"].leaving, plan.shape.sector
-    if not (terms and sector):
-        return square
+    sector = plan.shape.sector
+    assert sector
     terms = Terms(terms.x, terms.z, factor * terms.coefficients)
     binding = Binding(state.layout, plan.shape, state.ownership, is_adjoint=False)
     square_on = partial(_square_on, state, images, binding)

@@ -5,6 +5,7 @@ from itertools import accumulate
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from qshard import codec
 from qshard.arithmetic.angle_combinations import AngleCombinations
@@ -14,7 +15,7 @@ from qshard.compiler.sector.density import for_one_shard
 from qshard.model.tape import AngleTape
 from qshard.numerics.seals import Seal, arrays_in
 from qshard.placement.moves import PassRange
-from qshard.placement.placement import Placement
+from qshard.placement.placement import Placement, place_whole
 from qshard.rank.health import HamiltonianChecks
 from qshard.state.layout import Layout
 from qshard.sweeps.binding import Binding
@@ -52,7 +53,13 @@ class Program:
             self.layouts_after[name] = [each for run in runs for each in _layouts_after(phase, run)]
         start = plan.start and (plan.start.states, plan.start.amplitudes)
         tables = self.tape, self.combinations, self.global_phase, self.constants, self.sweeps, start
-        self.seal: Seal = Seal("plan's tables", arrays_in(*tables))
+        self.whole: Program | None = None
+        """With half storage, the program that makes the whole circuit's state."""
+        if plan.whole:
+            placed_whole = place_whole(plan.whole, placement.ownership)
+            self.whole = Program(plan.whole, replace(placed_whole, costs=placement.costs))
+        singles = plan.last_singles and (plan.last_singles.gates, plan.last_singles.integrals)
+        self.seal: Seal = Seal("plan's tables", arrays_in(*tables, singles))
 
     @property
     def scratch_doubles(self) -> int:

@@ -159,7 +159,10 @@ class ProgressEstimator:
             has_adjoint = request.gradient or request.variance
         else:
             return []
-        return ["forward", *saves, "basis", "hamiltonian", *["backward"] * has_adjoint]
+        has_gradient = request.gradient if isinstance(request, Evaluate) else has_adjoint
+        singles = ["singles"] if has_gradient and plan.last_singles else []
+        measuring = ["basis", *singles, "hamiltonian", *(["backward"] if has_adjoint else [])]
+        return ["forward", *measuring, *saves] if plan.whole else ["forward", *saves, *measuring]
 
     def _forward_span(self, request: Request) -> tuple[float, float]:
         """A simulation that saves its stages is many requests, which count as one."""

@@ -1,6 +1,6 @@
 """What ranks are asked to do, and what they report. Every rank gets the same request."""
 
-from typing import TYPE_CHECKING, TypeAlias
+from typing import TYPE_CHECKING, NamedTuple, TypeAlias
 
 from msgspec import Struct
 from msgspec.structs import replace
@@ -9,7 +9,8 @@ from qshard.arrays import Floats, Ints
 from qshard.optimizers.settings import OptimizerSettings
 from qshard.optimizers.state import OptimizerState
 from qshard.rank.queries import Answer, Query
-from qshard.state.layout import Layout
+from qshard.state.layout import Layout, Shape
+from qshard.state.ownership import Ownership
 from qshard.storage.manifest import PSI
 from qshard.storage.state import ShardRecord, StoredState
 
@@ -116,6 +117,19 @@ class Grown(Struct, frozen=True, eq=False):
     """What the pool had to promise."""
 
 
+WHOLE = "whole"
+"""With half storage, the name under which ranks report the whole circuit's state as they saved it.
+`PSI` is then the state before the last singles, and has no files."""
+
+
+class StateOutline(NamedTuple):
+    """How a vector lies on the ranks."""
+
+    shape: Shape
+    layout: Layout
+    ownership: Ownership
+
+
 class Outcome(Struct, frozen=True):
     """What all ranks agree on. Rank 0 reports it."""
 
@@ -140,6 +154,8 @@ class Outcome(Struct, frozen=True):
     parts: tuple["Outcome", ...] = ()
     data: bytes = b""
     """The rest of the answer to `Operate`."""
+    whole: StateOutline | None = None
+    """Of the vector named `WHOLE`."""
 
     def after(self, move: "Move") -> "Outcome":
         """Add the optimizer's verdict on the evaluated point."""
@@ -162,7 +178,7 @@ class Report(Struct, frozen=True):
     optimizer_hash: int = 0
     """Of `optimizer`, taken as soon as it was computed."""
     vectors: dict[str, tuple[ShardRecord, ...]] = {}
-    """In place of `shards`, those of each vector that an `Operate` named."""
+    """In place of `shards`, those of each vector that an `Operate` named. See also `WHOLE`."""
 
 
 def saving_as(request: Request, attempts: dict[str, str]) -> Request:

@@ -5,10 +5,11 @@ from contextlib import contextmanager
 from functools import cache, cached_property
 from hashlib import sha256
 from itertools import groupby
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 
+from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arrays import Floats, Ints
 from qshard.errors import CorruptionError, InputError
 from qshard.exchange.column_shuffle import shuffle_columns
@@ -27,20 +28,21 @@ from qshard.kernels.state.sums import add_moments, clear
 from qshard.kernels.team import Team
 from qshard.numerics.bit_tables import extract_bits
 from qshard.numerics.exact import zero_sums
-from qshard.numerics.seals import Seal, sealed_cache
+from qshard.numerics.seals import Seal, made_twice, sealed_cache
 from qshard.placement.costs import MOST_CORE_SHARE
 from qshard.placement.direct_runs import Travelling
 from qshard.placement.moves import Action, PassRange, Remap, Shuffle
 from qshard.placement.overlap import Instruction, overlapped
 from qshard.placement.pipeline import ComputeSlice, PipelinedRemap, Wait
 from qshard.rank.background import BackgroundPasses
+from qshard.rank.orbital_rotation import SinglesRotation, turned
 from qshard.rank.program import Program
 from qshard.rank.progress import Timeline
 from qshard.rank.stopwatch import Stopwatch
 from qshard.state.layout import Layout, bits_of
 from qshard.state.shard_format import Grid
 from qshard.state.slices import WHOLE, Piece, Slice
-from qshard.sweeps.workspace import Workspace
+from qshard.sweeps.workspace import Refillable, Sweep, Workspace
 
 _DOUBLES_PER_THREAD = 1 << 17
 """A plain trip through fewer than this is over before another thread could start."""
@@ -65,18 +67,23 @@ class LocalState:
     """`threads` is their number, or a team that has served an earlier program."""
 
     def __init__(self, program: Program, mesh: Mesh, threads: int | Team) -> None:
-        self.program = program
         self.mesh = mesh
-        self.ownership = program.placement.ownership
-        self.layout = program.placement.start_layout
         self._phase = np.zeros(1)
-        self.seal = Seal("angles", ())
+        self._seals: list[Seal] = []
         self.file_progress = 0
         self.stopwatch = Stopwatch()
         self.timeline = Timeline(
             mesh.rank, lambda: (self.stopwatch.total("exchange"), mesh.bytes_sent)
         )
         self.team = threads if isinstance(threads, Team) else Team(threads)
+        self._set_up(program)
+
+    def _set_up(self, program: Program) -> None:
+        mesh, self.program, self._sweeps = self.mesh, program, program.sweeps
+        self.ownership = program.placement.ownership
+        self.layout = program.placement.start_layout
+        self.integrals: SpinIntegrals | None = None
+        """The Hamiltonian's at this point, if they depend on it."""
         self.team.scratch(program.scratch_doubles)
         self._instructions = cache(self._arrange)
         self._compare_pieces_once = cache(self._compare_pieces)
@@ -102,6 +109,23 @@ class LocalState:
             else None,
         )
 
+    @contextmanager
+    def running(self, program: Program) -> Iterator[None]:
+        """Give the vectors' memory to another program for a while. Their amplitudes are lost."""
+        own, timeline = self.program, self.timeline
+        self.timeline = Timeline(self.mesh.rank, lambda: (0.0, 0))
+        self._change_to(program)
+        yield
+        program.seal.check()
+        self._change_to(own)
+        self.timeline = timeline
+
+    def _change_to(self, program: Program) -> None:
+        self.check_seals()
+        self.check_copies()  # It waits for all ranks, whose new vectors may lie over others' old.
+        del self.work, self._vectors
+        self._set_up(program)
+
     @property
     def progress(self) -> int:
         """A number that changes for as long as this rank gets work done. For any thread."""
@@ -121,11 +145,32 @@ class LocalState:
         """Take a new point. The amplitudes stay as they are."""
         angles, phase = self.program.tape.values(params), self.program.global_phase.values(params)
         self.take_angles(angles, phase, with_lam)
+        if last := self.program.plan.last_singles:
+            self.take_integrals(
+                lambda: turned(last.integrals, SinglesRotation(last, self.work.angles).matrices)
+            )
+
+    def take_integrals(self, compute: Callable[[], SpinIntegrals]) -> None:
+        """Refill the Hamiltonian's tables for the point whose angles were just taken."""
+        planned = cast(Refillable, self.program.sweeps["hamiltonian"])
+
+        def refill() -> tuple[SpinIntegrals, Sweep]:
+            integrals = compute()
+            return integrals, planned.refilled(integrals)
+
+        (self.integrals, sweep), seal = made_twice("step's integrals", refill)
+        self._sweeps = self.program.sweeps | {"hamiltonian": sweep}
+        self._seals.append(seal)
+
+    def check_seals(self) -> None:
+        """Check the point's angles and integrals, after their last use."""
+        for seal in self._seals:
+            seal.check()
 
     def take_angles(self, angles: Floats, phase: Floats, with_lam: bool) -> None:
         """They need not be those of any point."""
         self.work.angles, self._phase = self.program.combinations.after(angles), phase
-        self.seal = Seal("angles", (self.work.angles, self._phase))
+        self._seals = [Seal("angles", (self.work.angles, self._phase))]
         self.work.lam = self._vectors[1] if with_lam else None
         work = self.work
         for sums in work.angle_sums, work.energy_sum, work.lam_sum, work.dropped_squares:
@@ -172,6 +217,12 @@ class LocalState:
         with self.stopwatch.timing(label or phase):
             instructions = self._instructions(phase, part.start, part.stop)
             self.execute(self._overlapping_if_it_pays(instructions), phase)
+
+    def skip(self, phase: str) -> None:
+        """Make only the moves of a phase that just measures, if the plan has it."""
+        if placed := self.program.placement.phases.get(phase):
+            moves = (action for action in placed.actions if not isinstance(action, PassRange))
+            self.execute(moves, phase)
 
     def _overlapping_if_it_pays(self, instructions: Iterable[Instruction]) -> Iterator[Instruction]:
         """It looks when each is due, since any remap may time the network anew."""
@@ -260,7 +311,7 @@ class LocalState:
     ) -> Callable[[], None]:
         if isinstance(exchange, Remap):
             return self._start(exchange, piece, is_middle)
-        return self._background.start(self.program.sweeps[phase], self.work, exchange, piece)
+        return self._background.start(self._sweeps[phase], self.work, exchange, piece)
 
     def _start(self, remap: Remap, piece: Piece, is_middle: bool) -> Callable[[], None]:
         vectors = self._live[: remap.vectors]
@@ -289,7 +340,7 @@ class LocalState:
                     self._run_passes(phase, start, stop, part)
 
     def _run_passes(self, phase: str, start: int, stop: int, part: Slice) -> None:
-        sweep = self.program.sweeps[phase]
+        sweep = self._sweeps[phase]
         if not self.work.overflow:
             sweep.run(self.work, slice(start, stop), part)
             return

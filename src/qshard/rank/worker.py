@@ -27,6 +27,7 @@ from qshard.rank.probe import probe
 from qshard.rank.program import Program
 from qshard.rank.queries import AmplitudeBlock, Largest, States, Values
 from qshard.rank.requests import (
+    WHOLE,
     Evaluate,
     Grow,
     Operate,
@@ -36,6 +37,7 @@ from qshard.rank.requests import (
     Report,
     Request,
     RequestSeries,
+    StateOutline,
     Step,
     points_of,
 )
@@ -43,6 +45,7 @@ from qshard.rank.saving import load_state, run_forward_between, shard_records
 from qshard.rank.screening import screen
 from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
+from qshard.storage.manifest import PSI
 from qshard.storage.state import ShardRecord
 
 
@@ -119,6 +122,13 @@ class Worker:
         held, operands = self._held, self._operands
         self._held, self._operands, self._shards, self._vectors = None, [], (), {}
         match request:
+            case Step(save_as=str()) if self._plan.whole:
+                point, outcome = self._point, self._step(replace(request, save_as=None))
+                point = point if outcome.point is None else outcome.point
+                outcome = self._with_whole_state(outcome, Prepare(point, request.save_as))
+            case Prepare() if self._plan.whole and (request.save_as or request.queries):
+                half = self._forward(request.params, False) if request.save_as else Outcome()
+                outcome = self._with_whole_state(half, request)
             case Step():
                 outcome = self._step(request)
             case Evaluate():
@@ -133,7 +143,7 @@ class Worker:
                 angles = np.ones(len(self._plan.angles))  # The circuit's own may not be finite.
                 self._state.take_angles(angles, np.zeros(1), self._plan.vectors > 1)
                 outcome = Outcome(answers=(Values(probe(self._state, request)),))
-        self._state.seal.check()
+        self._state.check_seals()
         self._state.check_copies()
         return outcome
 
@@ -225,6 +235,21 @@ class Worker:
             check_padding(state)
             state.check_unchanged(self._prepared, "measured")
         return replace(outcome, answers=answers)
+
+    def _with_whole_state(self, half: Outcome, request: Prepare) -> Outcome:
+        """Save or read the whole circuit's state, in the memory that half storage uses."""
+        state, half_shards = self._state, self._shards
+        assert state.program.whole
+        self.timeline.enter("save" if request.save_as else "forward")
+        with state.running(state.program.whole):
+            whole = self._prepare(request, None)
+            outline = StateOutline(state.program.plan.shape, whole.layout, state.ownership)
+        if request.save_as:
+            self._vectors = {PSI: half_shards, WHOLE: self._shards}
+        self._held, self._shards = None, half_shards
+        return replace(
+            half, phase=whole.phase, norm=whole.norm, answers=whole.answers, whole=outline
+        )
 
     def _grow(self, request: Grow) -> Outcome:
         state, given = self._state, Seal("optimizer's moments", arrays_of(request.state))

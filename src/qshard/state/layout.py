@@ -48,6 +48,8 @@ class Shape(Struct, frozen=True, omit_defaults=True):
     """The qubits that a full vector leaves out. `qubits` counts the others."""
     flipped: int = field(name="flipped", default=0)
     """The mask of the user's qubits on which a last X gate is not executed."""
+    is_half: bool = field(name="half", default=False)
+    """Whether this is the state before the circuit's last singles."""
 
     @property
     def axes(self) -> int:

@@ -12,8 +12,9 @@ from qshard.kernels.strings.tables import Labels, string_counts
 from qshard.numerics.gf2 import units
 from qshard.state.strings import label_of, order_of
 
-Storage = Literal["auto", "full", "sector", "irrep"]
-"""Whether a plan stores all amplitudes, only those of a sector, or only one irrep of those."""
+Storage = Literal["auto", "full", "sector", "irrep", "half"]
+"""Whether a plan stores all amplitudes, those of a sector, one irrep of those, or only what the
+gates before the circuit's last singles reach."""
 
 Counts = tuple[tuple[int, int], ...]
 """Pairs of a number of ones among the row qubits and a number among the column qubits."""
@@ -67,9 +68,19 @@ class Sector(Struct, frozen=True, omit_defaults=True):
     @property
     def is_square(self) -> bool:
         """Whether it is one matrix whose rows and columns have the same strings."""
-        (k, m), *others = self.counts
-        as_long = self.row_axes.bit_count() == self.column_axes.bit_count()
-        return not others and not self.labels and k == m and as_long
+        k, m = self.counts[0]
+        return self.has_two_spins and not self.labels and k == m
+
+    @property
+    def has_two_spins(self) -> bool:
+        """Whether it is one matrix whose sides have equally many qubits."""
+        return len(self.counts) == 1 and self.row_axes.bit_count() == self.column_axes.bit_count()
+
+    @property
+    def spin_axes(self) -> Ints:
+        """The axis of each orbital of the rows, and of the columns, if it `has_two_spins`."""
+        sides = self.row_axes, self.column_axes
+        return np.array([[unit.bit_length() - 1 for unit in units(side)] for side in sides])
 
     def mirrored(self, axes: int) -> int:
         """Of a square sector: each row axis becomes the column axis of its rank, and back."""

@@ -3,9 +3,11 @@
 from bisect import bisect_left, bisect_right
 from collections.abc import Iterable
 from itertools import accumulate
+from typing import cast
 
+from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.state.slices import WHOLE, Slice
-from qshard.sweeps.workspace import ALL_PASSES, Sweep, Workspace
+from qshard.sweeps.workspace import ALL_PASSES, Refillable, Sweep, Workspace
 
 
 class Chain:
@@ -22,3 +24,6 @@ class Chain:
         for index in range(bisect_right(self._starts, start) - 1, bisect_left(self._starts, stop)):
             first = self._starts[index]
             self._sweeps[index].run(work, slice(max(start - first, 0), stop - first), part)
+
+    def refilled(self, integrals: SpinIntegrals) -> Sweep:
+        return Chain(cast(Refillable, sweep).refilled(integrals) for sweep in self._sweeps)

@@ -1,12 +1,11 @@
 """Zeroes lam, on either storage."""
 
-from qshard.arithmetic.operator_passes import (
-    ClearPass,
-)
+from qshard.arithmetic.integrals import SpinIntegrals
+from qshard.arithmetic.operator_passes import ClearPass
 from qshard.kernels.state.sums import clear
 from qshard.state.slices import WHOLE, Slice
 from qshard.sweeps.binding import Binding
-from qshard.sweeps.workspace import ALL_PASSES, Workspace
+from qshard.sweeps.workspace import ALL_PASSES, Sweep, Workspace
 
 
 class ClearSweep:
@@ -22,3 +21,6 @@ class ClearSweep:
         """Until now lam was not in use, so the first slice can clear it for all."""
         if work.lam is not None and part.value == 0:
             work.team.run(clear, work.lam, threads=1 + (len(work.lam) >> 19))
+
+    def refilled(self, integrals: SpinIntegrals) -> Sweep:
+        return self

@@ -6,6 +6,7 @@ from typing import Protocol
 
 import numpy as np
 
+from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arrays import Floats, Ints
 from qshard.kernels.state.digest import add_checksum
 from qshard.kernels.state.sums import TICKET_DOUBLES
@@ -137,4 +138,14 @@ class Sweep(Protocol):
         """Run some passes on a slice whose bits they leave alone; see `placement.overlap`.
 
         A slice must get every pass in order. Only after the last is it sure to be in the layout.
+        """
+
+
+class Refillable(Sweep, Protocol):
+    """A sweep of an operator whose integrals may change from step to step."""
+
+    def refilled(self, integrals: SpinIntegrals) -> Sweep:
+        """Return a sweep with the weights of these integrals, which shares all other tables.
+
+        Of the integrals that keep the irrep, those that have no weight in the plan must be zero.
         """

@@ -121,7 +121,8 @@ def test_all_pairs_take_few_layouts_and_leave_room_for_twice_the_ranks():
 @pytest.mark.parametrize("seed", range(12))
 def test_the_square_outside_the_sector(seed, widest, monkeypatch):
     def square_outside(state):
-        square = outside_sector.square_outside(state, images := outside_sector.Images())
+        terms = state.program.plan.phases["hamiltonian"].leaving
+        square = outside_sector.square_outside(state, terms, images := outside_sector.Images())
         added, held, _ = map(to_float, state.mesh.all_reduce(images.sums))
         assert abs(added - held) < 1e-10
         return square

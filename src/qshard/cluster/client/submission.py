@@ -132,6 +132,7 @@ def require_storage(entry: RunEntry | None, given: Options) -> None:
     if known := entry.saved if kind.loads_vectors else latest:
         shape = known.state.shape
         planned = "irrep" if given.storage == "irrep" and shape.group_order > 1 else shape.storage
+        planned = "half" if shape.is_half else planned
     if planned != given.storage:
         remedy = f"Use resume --replan --storage {given.storage}"
         raise InputError(

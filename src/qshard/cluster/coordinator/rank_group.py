@@ -22,7 +22,7 @@ from qshard.cluster.protocol.options import JobOptions
 from qshard.numerics.seals import hash_of
 from qshard.optimizers.state import arrays_of
 from qshard.procedures.procedure import Ask, JointAnswer
-from qshard.rank.requests import Outcome, Report, Request, Step, points_of
+from qshard.rank.requests import WHOLE, Outcome, Report, Request, StateOutline, Step, points_of
 from qshard.storage.manifest import PSI
 from qshard.storage.state import StoredState
 from qshard.wire import clock
@@ -233,12 +233,12 @@ class RankGroup:
         self.check(reports, points_of(ask.request) if ask.held_point is None else [ask.held_point])
         by_rank = [report.vectors or {PSI: report.shards} for report in reports.by_rank]
         placed, outcome, vectors = self.placed, reports.outcome, {}
+        planned = StateOutline(placed.shape, outcome.layout, placed.ownership)
         for name in by_rank[0]:
             records = [record for own in by_rank for record in own[name]]
             nodes = map(self.name_of, range(self.ranks)) if records[0].file else ()
-            vectors[name] = StoredState.from_records(
-                placed.shape, outcome.layout, placed.ownership, records, nodes, outcome.phase
-            )
+            outline = outcome.whole if outcome.whole and name == WHOLE else planned
+            vectors[name] = StoredState.from_records(*outline, records, nodes, outcome.phase)
         for name, digest in ask.digests.items():
             if vectors[name].digest != digest:
                 raise DigestMismatchError(

@@ -17,7 +17,8 @@ LARGE_KERNELS = (*_OF_PASSES.values(), *_BETWEEN_RANKS)
 
 
 def unused_kernels(plan: Plan, ranks: int) -> list[object]:
-    passes = (each for phase in plan.phases.values() for each in phase.passes)
+    phases = [*plan.phases.values(), *(plan.whole.phases.values() if plan.whole else ())]
+    passes = (each for phase in phases for each in phase.passes)
     used = {name for each in passes for name in row_of(each).kernels}
     unused = [kernel for name, kernel in _OF_PASSES.items() if name not in used]
     return unused if ranks > 1 else [*unused, *_BETWEEN_RANKS]

@@ -91,7 +91,7 @@ class Options(Struct, frozen=True):
             raise InputError(f"--transport is {self.transport!r}, but must be auto or tcp")
         if self.storage not in (None, *get_args(Storage)):
             raise InputError(
-                f"--storage is {self.storage!r}, but must be auto, full, sector or irrep"
+                f"--storage is {self.storage!r}, but must be auto, full, sector, irrep or half"
             )
         if self.layout is not None and not _is_auto(self.layout):
             force_setattr(self, "layout", tuple(whole_number("layout", q, 0) for q in self.layout))

@@ -33,8 +33,7 @@ def with_sector_phases(
     plan: Plan, problem: Problem, circuit: LoweredCircuit, gradient: bool
 ) -> Plan:
     """`plan` has everything but its phases."""
-    shape, order = plan.shape, plan.start_layout
-    start = None if order is None else mask_of(sector_layout(shape, order)[shape.shard_bits :])
+    shape, start = plan.shape, start_global_mask(plan)
     gates = plan_gates(circuit, shape, start, is_trained=problem.hamiltonian is not None)
     assert shape.sector
     assert not any(map(shape.sector.label_of, _flips(gates, problem))), "a gate leaves the irrep"
@@ -101,6 +100,12 @@ def with_sector_phases(
         analysis["density"] = Phase("density", passes, spin_order=spins)
     plan = replace(plan, combinations=gates.combinations, start=gates.start)
     return replace(plan, phases=step | analysis, analysis=tuple(analysis), cleanup=cleanup)
+
+
+def start_global_mask(plan: Plan) -> int | None:
+    """Return the axes that the user's layout makes global, if there is one."""
+    shape, order = plan.shape, plan.start_layout
+    return None if order is None else mask_of(sector_layout(shape, order)[shape.shard_bits :])
 
 
 def _flips(gates: GatePlan, problem: Problem) -> Iterator[int]:

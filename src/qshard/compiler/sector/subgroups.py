@@ -26,7 +26,9 @@ _COST_OF_LEAVING = 1.2
 """Of a parity that an operator changes, since its variance then needs the other irreps."""
 
 
-def subgroups(sector: Sector, circuit: LoweredCircuit, flips: Ints) -> Iterator[Sector]:
+def subgroups(
+    sector: Sector, circuit: LoweredCircuit, flips: Ints, most: int = MOST_PARITIES
+) -> Iterator[Sector]:
     """The `sector` with one parity more each time: that which then leaves the least to store.
 
     `flips` are the distinct X masks of the operators to be measured.
@@ -39,7 +41,7 @@ def subgroups(sector: Sector, circuit: LoweredCircuit, flips: Ints) -> Iterator[
     shared = Basis(known).extend(intersection([*known, *kept], measured.vectors))
     options = sorted({_without(each, known) for each in (*sums_of(shared), *sums_of(kept))})
     chosen: list[int] = []
-    while len(chosen) < MOST_PARITIES:
+    while len(chosen) < most:
         wider = {each: _labelled(sector, [*chosen, each], circuit.initial) for each in options}
         options = [each for each in options if wider[each].size < sector.size]
         if not options:

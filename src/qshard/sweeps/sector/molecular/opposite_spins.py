@@ -1,13 +1,16 @@
 """The kernel calls that apply products of an excitation of each spin."""
 
+import copy
 from collections.abc import Sequence
 from functools import cache
 
 import numpy as np
 
+from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arithmetic.sector_molecular import OppositeSpinPass
 from qshard.arrays import Ints
 from qshard.kernels.sector.molecular.opposite_spins import apply_opposite_spins
+from qshard.kernels.sector.molecular.opposite_tables import OppositeSpinTables
 from qshard.kernels.strings.tables import string_table
 from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import bits_of, mask_of, members_of
@@ -15,8 +18,8 @@ from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import label_of
 from qshard.sweeps.binding import Binding
 from qshard.sweeps.sector.molecular.opposite_tables import OppositeTableBuilder
-from qshard.sweeps.tables import GrowingTable
-from qshard.sweeps.workspace import ALL_PASSES, Workspace
+from qshard.sweeps.tables import GrowingTable, aligned
+from qshard.sweeps.workspace import ALL_PASSES, Sweep, Workspace
 
 WORK_FOR_A_THREAD = 1 << 21
 """Fewer multiply-adds than this are done before another thread could start."""
@@ -37,6 +40,15 @@ class OppositeSpinSweep:
         self._spectators = sealed_cache()(self._list_spectators)
         self.length = len(passes)
         self.scratch_doubles = builder.scratch_doubles
+        self._class_weights = builder.class_weights
+
+    def refilled(self, integrals: SpinIntegrals) -> Sweep:
+        sweep, tables = copy.copy(self), OppositeSpinTables._make(self._tables)
+        weights = aligned(tables.weights)
+        for class_weights in self._class_weights:
+            class_weights.refill(weights, integrals)
+        sweep._tables = tuple(tables._replace(weights=weights))
+        return sweep
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
         by_pass = [int(each * (len(work.psi) >> part.bits)) for each in self._work[passes]]

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arithmetic.sector_molecular import OppositeSpinPass
 from qshard.arrays import Floats, Ints
 from qshard.kernels.hamiltonian.multiply import ROW
@@ -61,6 +62,23 @@ def _links(side: _Strings, full: Ints, empty: Ints) -> _Links:
     return _Links(string, excitation, other, parities(values & between[excitation]))
 
 
+class ClassWeights(NamedTuple):
+    """Where a class has its part of the table of weights, and what that is made of."""
+
+    first: int
+    row_excitations: Ints
+    column_excitations: Ints
+    """Both are in orbitals of their side."""
+    on_columns: Ints
+    """The latter in bits of the tile."""
+    columns: _Strings
+
+    def refill(self, weights: Floats, integrals: SpinIntegrals) -> None:
+        own = integrals.between_spins(self.row_excitations, self.column_excitations)
+        table, _ = _weight_table(own[None], self.on_columns, self.columns)
+        weights[self.first :][: table.size] = table.ravel()
+
+
 class OppositeTableBuilder:
     def __init__(self, binding: Binding) -> None:
         self._binding, self._labelling = binding, binding.format.labelling(binding.layout)
@@ -77,6 +95,7 @@ class OppositeTableBuilder:
         self._most_lines = self._block_rows = 0
         self.work: list[float] = []
         """For each pass, the multiply-adds for each stored double, roughly."""
+        self.class_weights: list[ClassWeights] = []
 
     @property
     def scratch_doubles(self) -> int:
@@ -106,7 +125,17 @@ class OppositeTableBuilder:
         labels = np.bitwise_xor.reduce(np.array(row_labels)[on_rows], axis=1)
         work = np.zeros((len(row_axes) + 1, len(column_axes) + 1, order), np.int64)
         row[at.FIRST_CLASS] = self._classes.length
+        column_side, row_side = (members_of(side.axes) for side in binding.shape.sides)
         for own_rows, own_columns in _classes_of(each.weights, on_rows, on_columns):
+            self.class_weights.append(
+                ClassWeights(
+                    self._weights.length,
+                    np.searchsorted(row_side, each.row_excitations[own_rows]),
+                    np.searchsorted(column_side, each.column_excitations[own_columns]),
+                    on_columns[own_columns],
+                    columns,
+                )
+            )
             weights, label = each.weights[:, own_rows[:, None], own_columns], labels[own_rows[0]]
             work += self._add_class(
                 weights, label, rows, on_rows[own_rows], columns, on_columns[own_columns]
@@ -152,7 +181,7 @@ class OppositeTableBuilder:
     ) -> Ints:
         """Returns the rows of multiply-adds in a block, by its electron counts and its label."""
         is_diagonal, order = on_columns[:, 0] == on_columns[:, 1], self._order
-        table, signed = _weight_table(weights, is_diagonal, on_columns[is_diagonal, 0], columns)
+        table, signed = _weight_table(weights, on_columns, columns)
         first_weight = self._weights.add(table)
 
         sources = _links(rows, on_rows[:, 0], on_rows[:, 1])
@@ -239,11 +268,10 @@ def _classes_of(weights: Floats, on_rows: Ints, on_columns: Ints) -> list[tuple[
     ]
 
 
-def _weight_table(
-    weights: Floats, is_diagonal: NDArray[np.bool_], diagonal: Ints, columns: _Strings
-) -> tuple[Floats, int]:
-    """A row for each row excitation, and the length of its signed part."""
-    moving = weights[:, :, ~is_diagonal]
+def _weight_table(weights: Floats, on_columns: Ints, columns: _Strings) -> tuple[Floats, int]:
+    """Return a row for each row excitation, and the length of its signed part."""
+    is_diagonal = on_columns[:, 0] == on_columns[:, 1]
+    moving, diagonal = weights[:, :, ~is_diagonal], on_columns[is_diagonal, 0]
     signed = -(-2 * moving.shape[2] // LANES) * LANES
     by_string = (-(-len(columns.values) // LANES) + 1) * LANES if len(diagonal) else 0
     table = np.zeros((*weights.shape[:2], signed + by_string))

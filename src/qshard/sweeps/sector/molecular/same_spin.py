@@ -1,11 +1,13 @@
 """The kernel calls and exchanges that apply all terms within one spin."""
 
+import copy
 from collections.abc import Iterator
 from math import ceil, comb
 
 import numpy as np
 from numpy.typing import NDArray
 
+from qshard.arithmetic.integrals import SpinIntegrals
 from qshard.arithmetic.sector_molecular import LocalSpinPass, SameSpinPass
 from qshard.arrays import Ints
 from qshard.kernels.sector.molecular import same_tables as at
@@ -28,6 +30,7 @@ from qshard.sweeps.sector.molecular.same_tables import (
     local_weights_of,
     order_cores,
     order_cores_beside,
+    refilled_weights,
     weights_of,
 )
 from qshard.sweeps.sector.molecular.sides import bound_sides, string_numbers
@@ -47,7 +50,7 @@ def bind_same_spin(each: SameSpinPass, binding: Binding) -> Sweep:
         dealer = PanelDealer(binding, each.on_rows, electrons)
         order = order_cores(len(side.local_axes + side.global_axes), electrons, side.order)
         weights = weights_of(each, electrons, side)
-        products.append(_Product(header, tables, order, weights, uses, dealer))
+        products.append(_Product(header, tables, order, weights, uses, dealer, electrons))
     return SameSpinSweep(products, each.on_rows, binding)
 
 
@@ -65,7 +68,19 @@ class SameSpinSweep:
 
     def __init__(self, products: list["_Product"], on_rows: bool, binding: Binding) -> None:
         self._other_shift = 0 if on_rows else binding.format.column_bits
-        self._products = products
+        self._products, self._on_rows = products, on_rows
+
+    def refilled(self, integrals: SpinIntegrals) -> Sweep:
+        sweep, spin = copy.copy(self), int(not self._on_rows)
+        terms = SameSpinPass(
+            tile=0,
+            on_rows=self._on_rows,
+            constant=0.0 if self._on_rows else float(integrals.constant[0]),
+            one_body=integrals.one_body[spin, None],
+            two_body=integrals.between_pairs(spin)[None],
+        )
+        sweep._products = [product.refilled(terms) for product in self._products]
+        return sweep
 
     def run(self, work: Workspace, passes: slice = ALL_PASSES, part: Slice = WHOLE) -> None:
         lanes = Slice(part.fixed >> self._other_shift, part.value >> self._other_shift)
@@ -113,7 +128,7 @@ def _local_products(each: LocalSpinPass, binding: Binding, electrons: int) -> It
         dealer = PanelDealer(binding, each.on_rows, electrons, prefix)
         is_shared = is_shared_panel(dealer.panel_doubles)
         order = order_cores_beside(tile, spectators | top, electrons, side.order, is_shared)
-        yield _Product(header, tables, order, weights, products, dealer)
+        yield _Product(header, tables, order, weights, products, dealer, electrons)
 
 
 class _Product:
@@ -127,21 +142,21 @@ class _Product:
         weights: Weights,
         products: float,
         dealer: PanelDealer,
+        electrons: int,
     ) -> None:
         """Each weight takes so many `products` for each amplitude."""
         self._header, self._order, self._dealer = header.copy(), order, dealer
         self._header[at.CHUNKS] = max(1, -(-dealer.longest_piece // at.STRINGS_A_TICKET))
-        self._tables = (
-            *tables[:2],
-            dealer.strings,
-            *tables[2:],
-            order.groups,
-            order.earlier,
-            *weights,
-        )
+        self._tables = (*tables[:2], dealer.strings, *tables[2:], order.groups, order.earlier)
+        self._weights, self._electrons = weights, electrons
         self._schedule = sealed_cache()(dealer.schedule)
         each = 40 + products * weights.products
         self._panel_work = int(dealer.panel_doubles * each)
+
+    def refilled(self, terms: SameSpinPass) -> "_Product":
+        product = copy.copy(self)
+        product._weights = refilled_weights(self._weights, terms, self._electrons)
+        return product
 
     def run(self, work: Workspace, part: Slice) -> None:
         size, panel_doubles = work.team.size, self._dealer.panel_doubles
@@ -212,7 +227,7 @@ class _Product:
         work.team.run(
             apply_same_spin,
             memory.scratches,
-            (self._header, *self._tables, *schedule[:4]),
+            (self._header, *self._tables, *self._weights, *schedule[:4]),
             memory.buffers,
             results,
             np.zeros((panels, len(self._order.groups)), np.int64),

@@ -42,16 +42,33 @@ class Weights(NamedTuple):
 
 
 def weights_of(each: SameSpinPass, electrons: int, side: BoundSide) -> Weights:
-    """With fewer than two electrons the weights are the whole matrix, and there is one core."""
-    parts, orbitals, _ = each.one_body.shape
-    if electrons < 2:
-        values = each.one_body.copy() if electrons else np.zeros((parts, 1, 1))
-        values[0] += np.eye(values.shape[1]) * each.constant
-    else:
-        values = pair_weights_of(each, electrons)
+    values, orbitals = _values_of(each, electrons), each.one_body.shape[1]
     classes, _ = connected_classes(values.any(axis=0) | np.eye(values.shape[1], dtype=bool))
     joined = np.eye(classes.max() + 1, dtype=bool)
     return _weights(strings(orbitals, min(2, electrons)), classes, joined, values, side)
+
+
+def refilled_weights(weights: Weights, terms: SameSpinPass, electrons: int) -> Weights:
+    """Take each weight that is not zero from other `terms` of the same side."""
+    pairs = weights.pairs[weights.pairs >= 0]
+    places = strings(terms.one_body.shape[1], min(2, electrons)).searchsorted(pairs)
+    values = _signed(_values_of(terms, electrons), places, pairs)
+    return weights._replace(values=np.where(weights.values != 0, values, 0.0))
+
+
+def _values_of(terms: SameSpinPass, electrons: int) -> Floats:
+    """Return the weights between pairs, or with fewer than two electrons the whole matrix."""
+    if electrons >= 2:
+        return pair_weights_of(terms, electrons)
+    values = terms.one_body.copy() if electrons else np.zeros((len(terms.one_body), 1, 1))
+    values[0] += np.eye(values.shape[1]) * terms.constant
+    return values
+
+
+def _signed(values: Floats, places: Ints, pairs: Ints) -> Floats:
+    """Pick the values between the `pairs`, which lie at these `places`, with the pairs' signs."""
+    signs = 1 - 2 * _is_odd(pairs, 0)
+    return np.ascontiguousarray(values[:, places[:, None], places] * np.outer(signs, signs))
 
 
 def local_weights_of(each: LocalSpinPass, side: BoundSide) -> Weights:
@@ -72,7 +89,7 @@ def _weights(
     by_label = np.argsort(labels, kind="stable")
     classes, joined = np.argsort(by_label)[classes], joined[by_label[:, None], by_label]
     order, sizes = np.argsort(classes, kind="stable"), np.bincount(classes)
-    pairs, signs = pairs[order], 1 - 2 * _is_odd(pairs[order], 0)
+    pairs = pairs[order]
     firsts = [
         end - size + k
         for size, end in zip(sizes, sizes.cumsum(), strict=True)
@@ -90,7 +107,7 @@ def _weights(
         np.cumsum([0, *-(-sizes // 64)]),
         np.searchsorted(labels[by_label], np.arange(side.order + 1)),
         np.column_stack([counts, listed]),
-        np.ascontiguousarray(values[:, order[:, None], order] * np.outer(signs, signs)),
+        _signed(values, order, pairs),
     )
 
 

@@ -1,0 +1,140 @@
+"""Half storage: the state before a circuit's last singles, which has one parity more.
+
+Double excitations keep the parity of the excitation level. If the singles that break it come last,
+they can turn the integrals instead, and the parity becomes a label. See journal/last-singles.md.
+"""
+
+from functools import cached_property
+
+import numpy as np
+from msgspec.structs import replace
+
+from qshard.arithmetic.integrals import LastSingles
+from qshard.arithmetic.operations import LoweredCircuit
+from qshard.arithmetic.plan import Phase, Plan
+from qshard.arithmetic.terms import terms_of
+from qshard.compiler.gates.footprints import flipped_qubits
+from qshard.compiler.lowering.angles import operator_share
+from qshard.compiler.lowering.starts.loading import with_loaded_start
+from qshard.compiler.operators.excitations import noise_unit
+from qshard.compiler.parities import flips_of
+from qshard.compiler.sector.density import LOCAL_ORBITALS, plan_density
+from qshard.compiler.sector.gates import plan_gates, sign_passes
+from qshard.compiler.sector.last_singles import split_last_singles
+from qshard.compiler.sector.mode_order import conjugated, exchanged_modes
+from qshard.compiler.sector.molecular.integrals import integrals_of
+from qshard.compiler.sector.molecular.turned import by_spin, mixed_orbitals, plan_turned
+from qshard.compiler.sector.planner import start_global_mask
+from qshard.compiler.sector.subgroups import MOST_PARITIES, padded_size, subgroups
+from qshard.compiler.sector.symmetry_noise import without_symmetry_noise
+from qshard.compiler.storage import (
+    LEAST_GAIN_OF_A_PARITY,
+    MOST_FLIPPED_QUBITS,
+    measured_flips,
+    sector_of,
+    splits_of,
+    with_group,
+)
+from qshard.errors import InputError
+from qshard.model.problem import Problem
+from qshard.state.layout import Shape
+from qshard.state.sector import Sector
+
+
+class CannotHalveError(InputError):
+    """The problem does not allow half storage."""
+
+    def __init__(self, reason: str) -> None:
+        super().__init__(f"this circuit cannot use half storage: {reason}. Use --storage auto")
+
+
+class Halving:
+    """A problem's circuit without its last singles, and the sectors before and after them."""
+
+    def __init__(self, problem: Problem, circuit: LoweredCircuit, full: Shape) -> None:
+        if problem.hamiltonian is None:
+            raise CannotHalveError("there is no Hamiltonian for its last singles to act on")
+        if problem.adaptation:
+            raise CannotHalveError("ADAPT-VQE adds gates to it")
+        if not full.real:
+            raise CannotHalveError("its state or its Hamiltonian is complex")
+        counted = sector_of(problem, circuit, full.qubits)
+        if not (counted and counted.has_two_spins and full.qubits == circuit.qubits):
+            raise CannotHalveError("it does not keep each spin's electrons in 3 or more orbitals")
+        self._full, self._operator = full, problem.hamiltonian
+        self._terms = terms_of(problem.hamiltonian, full)
+        self._exchanged = exchanged_modes(self._terms, full)
+        self._flips = {flip for operation in circuit.operations for flip in flips_of(operation)}
+        self._body, self.singles = split_last_singles(circuit, counted, self._exchanged)
+        if not self.singles:
+            raise CannotHalveError("it does not end with fermionic single excitations")
+        self.sector = self._find_sector(counted, problem)
+        self.whole_sector = with_group(counted, problem, circuit, "auto")
+
+    @cached_property
+    def body(self) -> LoweredCircuit:
+        """The operations that the sweeps apply. It keeps the angles of the singles."""
+        return with_loaded_start(self._body)
+
+    @property
+    def saving(self) -> float:
+        """How many times less is stored than for the whole circuit's state."""
+        return padded_size(self.whole_sector) / padded_size(self.sector)
+
+    def shapes(self, whole: LoweredCircuit, ranks: int) -> list[Shape]:
+        """List the splits that are worth planning. Each also holds the gates of the `whole`."""
+        tiles = set(map(flipped_qubits, (*whole.operations, *self.body.operations)))
+        if max(map(int.bit_count, tiles), default=0) > MOST_FLIPPED_QUBITS:
+            raise CannotHalveError(f"one of its gates flips over {MOST_FLIPPED_QUBITS} qubits")
+        shape = replace(self._full, sector=self.sector, is_half=True)
+        return splits_of(shape, tiles, LOCAL_ORBITALS, ranks)
+
+    def with_phases(self, plan: Plan, circuit: LoweredCircuit, gradient: bool) -> Plan:
+        """Add a step's phases to a plan that has everything else."""
+        shape, unit, vectors = plan.shape, noise_unit(self._operator), 1 + gradient
+        terms = without_symmetry_noise(self._terms, shape, self._flips, unit)
+        terms, unit = conjugated(terms, self._exchanged), unit * operator_share(plan, gradient)
+        over_axes = integrals_of(terms, shape, self.sector.row_axes, unit)
+        if len(over_axes.rest):
+            raise CannotHalveError(
+                "its Hamiltonian has terms that move over two electrons, or change their spins"
+            )
+        integrals = by_spin(over_axes, self.sector)
+        gates = plan_gates(circuit, shape, start_global_mask(plan))
+        home, orbitals = gates.last_global_mask, shape.qubits // 2
+        signs = sign_passes(self._exchanged, shape, home)
+        passes = plan_turned(
+            integrals, mixed_orbitals(self.singles, orbitals), shape, home, vectors
+        )
+        phases = {
+            "forward": Phase("gates", gates.forward, basis_state=circuit.initial),
+            "basis": Phase("gates", signs),
+            "hamiltonian": Phase("operator", passes, vectors, constant=self._operator.constant),
+        }
+        if gradient:
+            adjoint = *signs, *gates.adjoint
+            phases["singles"] = Phase("density", plan_density(orbitals, shape, home))
+            phases["backward"] = Phase("adjoint", adjoint, 2, basis_state=circuit.initial)
+        return replace(
+            plan,
+            phases=phases,
+            combinations=gates.combinations,
+            start=gates.start,
+            cleanup=over_axes.cleanup,
+            last_singles=LastSingles(np.array(self.singles), integrals),
+        )
+
+    def _find_sector(self, counted: Sector, problem: Problem) -> Sector:
+        """Take the body's parities while they pay, and until the singles break one of them."""
+        sector = counted
+        for smaller in subgroups(counted, self._body, measured_flips(problem), MOST_PARITIES + 1):
+            pays = padded_size(sector) >= LEAST_GAIN_OF_A_PARITY * padded_size(smaller)
+            if not pays and self._leaves(sector):
+                break
+            sector = smaller
+        if not self._leaves(sector):
+            raise CannotHalveError("the gates before its last singles keep no further parity")
+        return sector
+
+    def _leaves(self, sector: Sector) -> bool:
+        return any(map(sector.label_of, self._flips))

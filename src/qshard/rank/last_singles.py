@@ -1,0 +1,57 @@
+"""What a step of half storage measures for the singles that its sweeps leave out."""
+
+import numpy as np
+
+from qshard.arithmetic.terms import Terms, terms_of
+from qshard.arrays import Floats, Ints
+from qshard.chemistry.mapping import integrals_as_paulis
+from qshard.compiler.sector.leaving import leaving_terms
+from qshard.numerics.exact import accumulate_all, zero_sums
+from qshard.numerics.seals import Seal, made_twice
+from qshard.rank.orbital_rotation import SinglesRotation, energy_from, orbital_gradients
+from qshard.rank.sector_density import measure_densities
+from qshard.rank.state import LocalState
+
+
+def add_singles_derivatives(state: LocalState, norm: float) -> float:
+    """Measure the density matrices, and add the last singles' derivatives to the angles' sums.
+
+    Return the Hamiltonian's expectation by those matrices, which H psi must confirm.
+    """
+    last, integrals, work = state.program.plan.last_singles, state.integrals, state.work
+    assert last and integrals
+    densities = measure_densities(state, "singles")
+    measured = Seal("density matrices", densities)
+
+    def find_sums() -> Ints:
+        rotation = SinglesRotation(last, work.angles)
+        derivatives = rotation.derivatives(orbital_gradients(integrals, *densities))
+        sums = zero_sums(len(work.angle_sums))
+        for single, derivative in zip(last.singles, derivatives, strict=True):
+            accumulate_all(sums[single.angle], np.array([derivative / 2]))  # As the adjoint does.
+        return sums
+
+    if state.mesh.rank == 0:
+        sums, _ = made_twice("last singles' derivatives", find_sums)
+        work.angle_sums += sums
+    expectation = energy_from(integrals, *densities, norm)
+    measured.check()
+    return expectation
+
+
+def turned_leaving_terms(state: LocalState) -> tuple[Terms, Seal]:
+    """Return the terms of this step's integrals that leave the stored half, for the variance."""
+    shape, integrals = state.program.plan.shape, state.integrals
+    sector = shape.sector
+    assert sector and integrals
+
+    def find_columns() -> tuple[Ints, Ints, Floats]:
+        operator = integrals_as_paulis(integrals.one_body, integrals.two_body, sector.spin_axes)
+        terms = terms_of(operator, shape)
+        return terms.x, terms.z, terms.coefficients
+
+    columns, seal = made_twice("Hamiltonian's terms", find_columns)
+    leaving = leaving_terms(Terms(*columns), sector)
+    own_seal = Seal("Hamiltonian's terms", (leaving.x, leaving.z, leaving.coefficients))
+    seal.check()
+    return leaving, own_seal
