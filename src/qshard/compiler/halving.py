@@ -17,12 +17,12 @@ from qshard.compiler.gates.footprints import flipped_qubits
 from qshard.compiler.lowering.angles import operator_share
 from qshard.compiler.lowering.starts.loading import with_loaded_start
 from qshard.compiler.operators.excitations import noise_unit
+from qshard.compiler.operators.integrals import integrals_of
 from qshard.compiler.parities import flips_of
 from qshard.compiler.sector.density import LOCAL_ORBITALS, plan_density
 from qshard.compiler.sector.gates import plan_gates, sign_passes
 from qshard.compiler.sector.last_singles import split_last_singles
 from qshard.compiler.sector.mode_order import conjugated, exchanged_modes
-from qshard.compiler.sector.molecular.integrals import integrals_of
 from qshard.compiler.sector.molecular.turned import by_spin, mixed_orbitals, plan_turned
 from qshard.compiler.sector.planner import start_global_mask
 from qshard.compiler.sector.subgroups import MOST_PARITIES, padded_size, subgroups

@@ -16,8 +16,8 @@ from qshard.arithmetic.operator_passes import ClearPass
 from qshard.arithmetic.sector_molecular import MolecularPass
 from qshard.arithmetic.terms import Terms
 from qshard.arrays import Floats, Ints
+from qshard.compiler.operators.integrals import Integrals
 from qshard.compiler.sector.molecular.block_planner import tour_passes
-from qshard.compiler.sector.molecular.integrals import Integrals
 from qshard.compiler.sector.molecular.opposite_spins import OppositeTerms
 from qshard.compiler.sector.molecular.same_spin import same_spin_pass
 from qshard.state.layout import Shape
