@@ -73,6 +73,8 @@ end_cluster() {
     # The client, if it still runs, only watches.
     kill "${client:-}" 2>/dev/null || true
     scancel --signal=TERM "$SLURM_JOB_ID" || true
+    # After a second signal, a node does not wait for its step.
+    scancel --signal=INT "$SLURM_JOB_ID" 2>/dev/null || true
     # A dead or hung node never reports its end. SLURM kills what is left when the job ends.
     local deadline=$((SECONDS + 30))
     while ((SECONDS < deadline)) && kill -0 "$nodes" 2>/dev/null; do sleep 0.2; done

@@ -90,7 +90,7 @@ def cluster_drain(
 ) -> None:
     """Keep jobs off a node until `cluster_lift`. Returns when their ranks have left it.
 
-    Each job first finishes its step. The node stays drained if that takes over `timeout` seconds.
+    They leave within the node's notice. It stays drained if that takes over `timeout` seconds.
     """
     deadline = time.monotonic() + (math.inf if timeout is None else timeout)
     with connected(cluster) as connection:

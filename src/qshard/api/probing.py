@@ -54,7 +54,11 @@ def probe(cluster: FilePath, *, seconds: float = 40) -> SiteProbe:
         raise InputError(f"--seconds must be above 0 and at most {_LONGEST_S}, not {seconds}")
     with Connection(cluster) as connection:
         nodes = connection.client.cluster_status(settled=True).nodes
-        nodes = tuple(each for each in nodes if each.slots and not (each.drained or each.set_aside))
+        nodes = tuple(
+            node
+            for node in nodes
+            if node.slots and not (node.drained or node.leaving or node.set_aside)
+        )
         if not nodes:
             raise RefusedError("refused: no node of the cluster has a usable slot to probe")
         ranks, together = sum(node.slots for node in nodes), max(node.slots for node in nodes)

@@ -12,6 +12,7 @@ import qshard
 from qshard.cli.options import Json
 from qshard.cli.output import print_json, print_table, say
 from qshard.cli.planning import describe_machine
+from qshard.cluster.protocol.options import DEFAULT_NOTICE_S
 from qshard.errors import QshardError, RefusedError
 from qshard.units import counted, duration, size
 
@@ -131,7 +132,7 @@ def drain(
         float | None, Option(min=0, help="Seconds to wait for its jobs, before exit code 3.")
     ] = None,
 ) -> None:
-    """Keep jobs off a node, and wait until those on it have finished their step and left."""
+    """Keep jobs off a node, and wait until those on it have left, within its notice."""
     qshard.cluster_drain(node, cluster, timeout=timeout)
     say(f"{node} is drained, until you give: qshard cluster lift {shlex.quote(node)}")
 
@@ -187,12 +188,17 @@ def node(
     memory_gib: Annotated[
         float | None, Option(min=0, max=1e9, help="By default, what machine and cgroup allow.")
     ] = None,
+    notice: Annotated[
+        float, Option(min=0, help="Seconds in which jobs leave it, after SIGTERM or a drain.")
+    ] = DEFAULT_NOTICE_S,
 ) -> None:
     """Be one node of a standing cluster. Run it on each machine."""
     from qshard.cluster.admin.standing import run_node
 
     memory = None if memory_gib is None else int(memory_gib * (1 << 30))
-    run_node(cluster, name, slots, coordinator, data_folder, advertise, rank_port, cores, memory)
+    run_node(
+        cluster, name, slots, coordinator, data_folder, advertise, rank_port, cores, memory, notice
+    )
 
 
 def _show(cluster: "ClusterStatus", as_json: bool, every_run: bool = False) -> None:
@@ -248,7 +254,7 @@ def _node_row(node: "NodeStatus") -> tuple[object, ...]:
     trouble = (
         f"set aside: {node.set_aside}" if node.set_aside else node.slow and f"slow: {node.slow}"
     )
-    notes = "drained" * node.drained, trouble
+    notes = "drained" * node.drained, "leaving" * node.leaving, trouble
     note = "; ".join(filter(None, notes))
     return node.name, node.address, node.pid, ranks, node.cores, memory, *speeds, note
 

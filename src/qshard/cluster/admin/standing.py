@@ -2,6 +2,7 @@
 
 import ipaddress
 import random
+import signal
 import socket
 import ssl
 import subprocess
@@ -205,6 +206,7 @@ def _end_processes(cluster: ClusterFile, here: list[psutil.Process]) -> None:
     for process in here:
         with suppress(psutil.NoSuchProcess):
             process.terminate()
+            process.send_signal(signal.SIGINT)  # A second signal ends the notice.
     deadline = time.monotonic() + 3 * cluster.timeouts.silence_s
     while (here := list(filter(_is_alive, here))) and time.monotonic() < deadline:
         time.sleep(0.02)

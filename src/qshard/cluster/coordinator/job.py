@@ -34,7 +34,7 @@ class Reason(Enum):
     NEW_PLAN = "it has another plan"
     ROOM_WANTED = "another job needs its room"
     MACHINE_LEFT_OUT = "a machine is slow or suspect"
-    MACHINE_DRAINED = "a machine is drained"
+    MACHINE_LEAVES = "a machine is drained, or its node ends"
     MORE_RANKS = "it can have more ranks"
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable, Set
 from functools import partial
@@ -38,6 +39,8 @@ _MAX_LIMITS = 2
 """After so many have met a process limit (ulimit), the next one ends the job."""
 _SCALE_UP_SETTLES = 30
 """A few more ranks are taken on once the rank group is this many times `settle_s` old."""
+_LAST_HEARTBEATS = 1.5
+"""A step is given up so long before a notice ends, so that the machine is not lost in it."""
 
 log = logging.getLogger(__name__)
 
@@ -87,7 +90,7 @@ class JobRunner:
 
     @property
     def has_usable_ranks(self) -> bool:
-        return self.group is not None and not self._is_outdated and not self._is_drained
+        return self.group is not None and not self._is_outdated and self._deadline == math.inf
 
     async def run_to_end(self, job: Job) -> None:
         """Launch ranks for the job to work on, and again after each failure or change of ranks."""
@@ -139,8 +142,10 @@ class JobRunner:
         self._health.forget(self.key)
 
     @property
-    def _is_drained(self) -> bool:
-        return not self._membership.drained.isdisjoint(self.reservation.claim.counts)
+    def _deadline(self) -> float:
+        """When the first notice of the group's machines ends."""
+        assert self.group
+        return min(map(self._membership.deadline_of, self.group.counts))
 
     def _suits(self, job: Job) -> bool:
         """Ranks that were kept may have no room reserved for a larger answer."""
@@ -166,7 +171,7 @@ class JobRunner:
         elif self._should_scale_up(job):
             reason = Reason.MORE_RANKS
         self._is_outdated = reason is not None
-        return Reason.MACHINE_DRAINED if self._is_drained else reason
+        return Reason.MACHINE_LEAVES if self._deadline < math.inf else reason
 
     def _should_scale_up(self, job: Job) -> bool:
         gather_s = _SCALE_UP_SETTLES * self._timeouts.settle_s
@@ -178,6 +183,10 @@ class JobRunner:
         No work is given up for a machine whose quarantine has merely ended.
         """
         assert self.group
+        if self._deadline - clock.now() < _LAST_HEARTBEATS * self._timeouts.heartbeat_s:
+            name = min(self.group.counts, key=self._membership.deadline_of).name
+            job.announce("leaving", f"the notice of {name} is over, so the step starts again")
+            return True
         if self._stragglers.should_restart(job, self.group):
             return True
         possible = self._possible_ranks(job, self._quarantined_at_launch)

@@ -41,7 +41,9 @@ class Machine:
         """The hash of the plan of each job that has a server there."""
         self.kept_ranks = dict(hello.kept_ranks)
         """Until they are adopted or halted."""
-        self.joined_at = self.heard_at = self.heartbeat_at = clock.now()
+        self.joined_at = self.heard_at = self.heartbeat_at = self.drained_at = clock.now()
+        self.ends_at = clock.now() + hello.heartbeat.leaves_in_s
+        """Finite once its node has had SIGTERM."""
         self.lost = ""
         """The reason, once it is lost."""
         self.rounds: WeakValueDictionary[int, Round] = WeakValueDictionary()
@@ -151,9 +153,15 @@ class Membership:
         rounds = (r for r in self.in_flight.values() if machine is None or machine in r.answers)
         return max((moment - each.began_at for each in rounds), default=0.0)
 
+    def deadline_of(self, machine: Machine) -> float:
+        """Return when jobs must have left the machine, or infinity if they may stay."""
+        if machine.name in self.drained:
+            return min(machine.ends_at, machine.drained_at + machine.hello.notice_s)
+        return machine.ends_at
+
     def having(self, readiness: orders.Readiness) -> list[Machine]:
-        """Machines with slots that are not drained, in the natural order of their names."""
-        machines = (each for each in self.machines.values() if each.name not in self.drained)
+        """List the machines with slots that jobs may stay on, in the order of their names."""
+        machines = (each for each in self.machines.values() if self.deadline_of(each) == math.inf)
         return [
             each for each in machines if each.hello.slots and each.heartbeat.readiness == readiness
         ]
@@ -261,7 +269,7 @@ class Membership:
         if self.machines.get(machine.name) is machine:
             log.warning("%s is lost: %s", machine.name, reason)
             del self.machines[machine.name]
-            self.note_change(may_return_soon)
+            self.note_change(may_return_soon and machine.ends_at == math.inf)
 
     def evict_overdue(self, machines: Iterable[Machine]) -> None:
         """The neighbours of a silent machine may notice it first."""
@@ -332,6 +340,10 @@ class Membership:
                     round_.hear(machine, orders.Failed(round_.ticket, "stall", orders.STUCK))
             if message.readiness != before.readiness:
                 self.note_change(message.readiness != "ready")
+            if message.leaves_in_s < before.leaves_in_s == math.inf:
+                log.info("%s leaves within %.0f s", machine.name, message.leaves_in_s)
+                machine.ends_at = machine.heard_at + message.leaves_in_s
+                self.note_change(unsettling=False)
         elif isinstance(message, orders.Leaving):
             self.on_leaving(machine.name)
         elif isinstance(message, orders.NodeAnswer) and (

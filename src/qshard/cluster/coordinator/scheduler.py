@@ -157,7 +157,7 @@ class Scheduler:
         return max([lease.forgotten_number, *lease.drain_numbers.values()])
 
     async def set_drained(self, call: calls.Drain | calls.Lift) -> None:
-        """Jobs leave a drained machine after their step. Lifting also ends a quarantine."""
+        """Make jobs leave a machine within its notice, or end its drain and its quarantine."""
         name = call.node
         if name not in self._membership.machines:
             await self._membership.await_quiet()  # It may not have joined this leader yet.
@@ -176,6 +176,8 @@ class Scheduler:
         if name not in {*membership.machines, *membership.drained, *self.health.quarantined(now)}:
             raise InputError(f"the cluster has no node {name}. See: qshard cluster status")
         if isinstance(call, calls.Drain):
+            if name in membership.machines and name not in membership.drained:
+                membership.machines[name].drained_at = now
             membership.drained.add(name)
         else:
             membership.drained.discard(name)

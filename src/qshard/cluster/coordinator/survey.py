@@ -1,6 +1,7 @@
 """The leader's answer to `cluster status`."""
 
 import asyncio
+import math
 import os
 import shutil
 from collections import Counter, defaultdict
@@ -163,6 +164,7 @@ class Surveyor:
                 link_speed=link_speeds.get(each.name),
                 slow=slow.get(each.name, ""),
                 drained=each.name in self._membership.drained,
+                leaving=each.ends_at < math.inf,
             )
             for each in self._membership.machines.values()
         )

@@ -3,6 +3,7 @@
 import asyncio
 import ipaddress
 import logging
+import math
 import os
 import socket
 from collections import deque
@@ -41,6 +42,7 @@ T = TypeVar("T")
 _FOLDER_THREADS = 32
 _FIRST_REDIAL_S = 0.02
 _LONGEST_REDIAL_S = 0.5
+_LEAVING_POLL_S = 0.05
 
 log = logging.getLogger(__name__)
 
@@ -73,7 +75,7 @@ class Agent:
         self._has_seen_more = asyncio.Event()
         self._read_runs: deque[str] = deque()
         """For each block of a stored file that was checked since the last heartbeat, its run."""
-        self._shutdown = asyncio.Event()
+        self._shutdown, self._leaves_at = asyncio.Event(), math.inf
         self._background: set[asyncio.Task[None]] = set()
         self._folder_locks: WeakValueDictionary[str, asyncio.Lock] = WeakValueDictionary()
         self._folder_threads = ThreadPoolExecutor(_FOLDER_THREADS)
@@ -90,7 +92,7 @@ class Agent:
             self._call_silent_leader(),
             self._keep_recording(),
             self._shutdown.wait(),
-            keep_alive_until_hangup(supervisor, self._timeouts.heartbeat_s),
+            keep_alive_until_hangup(supervisor, self._timeouts.heartbeat_s, self.take_notice),
         ]
         tasks: list[asyncio.Task[Any]] = [asyncio.create_task(job) for job in jobs]
         done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -104,6 +106,22 @@ class Agent:
         for task in done:
             task.result()
         return 0
+
+    def take_notice(self, leaves_at: float) -> None:
+        """Tell the leader that the node ends by that time, and end it once no job needs it."""
+        self._leaves_at = leaves_at
+        log.info("leaves within %.0f s", leaves_at - clock.now())
+        self._tell_leader(self._fork_server.heartbeat())
+        self._in_background(self._end_when_idle())
+
+    async def _end_when_idle(self) -> None:
+        """Wait for the jobs to leave, unless no coordinator is left that could use their work."""
+        while self._fork_server.is_needed and self._channels and clock.now() < self._leaves_at:
+            await asyncio.sleep(_LEAVING_POLL_S)
+        self._shutdown.set()
+
+    def _with_notice(self, heartbeat: orders.Heartbeat) -> orders.Heartbeat:
+        return replace(heartbeat, leaves_in_s=self._leaves_at - clock.now())
 
     async def _follow(self, coordinator: Coordinator) -> None:
         redial_s, complaint, led_term = _FIRST_REDIAL_S, "", 0
@@ -231,13 +249,14 @@ class Agent:
             slots=node.slots,
             cores=servers.cores,
             plans=servers.plans,
-            heartbeat=servers.heartbeat(),
+            heartbeat=self._with_notice(servers.heartbeat()),
             is_coordinator=node.coordinator is not None,
             kept_ranks=kept_ranks,
             relay=(address, self._relay.port) if self._relay.port else None,
             release=__version__,
             failures=servers.failures,
             seen=self._seen,
+            notice_s=node.notice_s,
         )
         channel.post(hello)
         log.info("follows the leader of term %d at %s", term, channel.peer_host)
@@ -340,7 +359,7 @@ class Agent:
                 fetching = dict.fromkeys(self._relay.jobs_that_wait, orders.JobActivity(busy=True))
                 checking = dict.fromkeys(read, orders.JobActivity(is_setting_up=True))
                 jobs, silences = heartbeat.jobs | fetching | checking, self._standby_silences
-                self._leader.post(replace(heartbeat, jobs=jobs, standby_silences=silences))
+                self._tell_leader(replace(heartbeat, jobs=jobs, standby_silences=silences))
             elif clock.now() - self._heard_leader_at > LONGEST_TIMEOUT_S:
                 for job in self._fork_server.kept_ranks:
                     self._fork_server.order(orders.Halt(job=job))
@@ -394,5 +413,7 @@ class Agent:
     def _tell_leader(self, message: orders.NodeAnswer | orders.Heartbeat) -> None:
         if isinstance(message, orders.Failed):
             log.warning("reports a failure (%s): %s", message.cause, message.message)
+        elif isinstance(message, orders.Heartbeat):
+            message = self._with_notice(message)
         if self._leader:
             self._leader.post(message)

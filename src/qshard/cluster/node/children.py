@@ -6,6 +6,7 @@ import os
 import signal
 import site
 import socket
+import struct
 import subprocess
 import sys
 from collections.abc import Callable
@@ -23,6 +24,8 @@ from qshard.wire.channel import Channel
 from qshard.wire.frames import Incoming
 from qshard.wire.timeouts import BUSY_PATIENCE
 
+DEADLINE = struct.Struct("d")
+"""From a supervisor to its agent: when the node must end, on the machine's monotonic clock."""
 _LENGTH_BYTES = 4
 
 
@@ -76,7 +79,9 @@ def start_logging(settings: NodeSettings) -> None:
     )
 
 
-async def keep_alive_until_hangup(parent: socket.socket, interval_s: float) -> None:
+async def keep_alive_until_hangup(
+    parent: socket.socket, interval_s: float, on_notice: Callable[[float], None] = lambda _: None
+) -> None:
     """Show the supervisor that the event loop turns. Returns when it hangs up."""
     loop = asyncio.get_running_loop()
     parent.setblocking(False)
@@ -85,8 +90,10 @@ async def keep_alive_until_hangup(parent: socket.socket, interval_s: float) -> N
             await loop.sock_sendall(parent, b".")
             with suppress(TimeoutError):
                 async with asyncio.timeout(interval_s):
-                    await loop.sock_recv(parent, 1)
-                return
+                    deadline = await loop.sock_recv(parent, DEADLINE.size)
+                if not deadline:
+                    return
+                on_notice(*DEADLINE.unpack(deadline))
 
 
 def thread_states(pid: int) -> set[str]:

@@ -66,6 +66,10 @@ class ForkServerMonitor:
     def failures(self) -> dict[str, tuple[int, orders.Failed]]:
         return {job: each.failure for job, each in self._jobs.items() if each.failure}
 
+    @property
+    def is_needed(self) -> bool:
+        return any(monitor.is_needed for monitor in self._jobs.values())
+
     def kept_ranks_at(self, heard_leader_at: float) -> dict[str, orders.KeptRanks]:
         return {
             job: replace(kept, awaited_s=self._jobs[job].work_before(heard_leader_at))

@@ -74,6 +74,11 @@ class JobServerMonitor:
         idle_s = clock.now() - self._answered_at
         return bool(self._unanswered) or idle_s < self._settings.cluster.timeouts.heartbeat_s
 
+    @property
+    def is_needed(self) -> bool:
+        """Whether the job would lose work if the node ended now."""
+        return bool(self._unanswered or (self._launch and self._launch.run))
+
     def work_before(self, moment: float) -> float:
         """Since the last order. Other machines may still be at it when this one has answered."""
         return max(0.0, moment - self._ordered_at) if self._ordered_at else 0.0

@@ -24,7 +24,7 @@ class LaunchRecord:
     """The last training steps that the ranks of one launch were given, with their answers."""
 
     def __init__(self, launch: orders.Launch) -> None:
-        self._launch, self.epoch = launch, launch.epoch
+        self._launch, self.run, self.epoch = launch, launch.run, launch.epoch
         self._pids: tuple[int, ...] = ()
         self._steps: dict[int, _StepOrder] = {}
         """By ticket, the oldest first. Any other request ends the series."""

@@ -6,6 +6,7 @@ import signal
 import socket
 import sys
 from contextlib import ExitStack, suppress
+from functools import partial
 from pathlib import Path
 from typing import NoReturn
 
@@ -13,7 +14,7 @@ from qshard.cluster.node.children import start_logging
 from qshard.cluster.node.identity import choose_coordinator, lock_folder
 from qshard.cluster.node.settings import NodeSettings
 from qshard.cluster.node.supervisor import Supervisor
-from qshard.cluster.protocol.options import MAX_RANKS
+from qshard.cluster.protocol.options import DEFAULT_NOTICE_S, MAX_RANKS
 from qshard.errors import InputError, QshardError
 from qshard.faults import fault_point
 from qshard.storage.ledger import checked_name
@@ -21,6 +22,7 @@ from qshard.wire.addresses import exchange_address
 from qshard.wire.cluster_file import OwnEtcd, read_cluster_file
 
 _STOP_SIGNALS = signal.SIGTERM, signal.SIGINT
+_LONGEST_NOTICE_S = 1_000_000
 
 log = logging.getLogger(__name__)
 
@@ -35,16 +37,18 @@ def run_node(
     rank_port: int | None = None,
     cores: int | None = None,
     memory_bytes: int | None = None,
+    notice_s: float = DEFAULT_NOTICE_S,
 ) -> None:
     """Be one node until SIGTERM, SIGINT or `cluster_down`. Call it from the main thread.
 
     It is also the coordinator whose host is its name or this machine, or number `coordinator`
     (-1 for none). Its ranks listen from `rank_port` upwards. With no slots it runs no ranks.
+    After a first SIGTERM its jobs have `notice_s` to leave it. Any other signal ends it at once.
     Both signals stay ignored afterwards, since `cluster_down` also signals a node that obeys it.
     """
     cluster = read_cluster_file(path)
     name = name or socket.gethostname()
-    _check(name, slots, rank_port, cores, memory_bytes)
+    _check(name, slots, rank_port, cores, memory_bytes, notice_s)
     if slots and cluster.exchange_network and not advertise:
         advertise = exchange_address(cluster.exchange_network, cluster.listen)
     folder = Path(data_folder or cluster.data_folder, name).absolute()
@@ -62,6 +66,7 @@ def run_node(
             rank_port=rank_port,
             cores=cores,
             memory_bytes=memory_bytes,
+            notice_s=notice_s,
         )
         start_logging(settings)
         log.info(
@@ -80,6 +85,7 @@ def run_node(
                 stack.callback(member.stop)
             supervisor = Supervisor(settings)
             stack.callback(supervisor.stop)
+            signal.signal(signal.SIGTERM, partial(_give_notice, supervisor))
             supervisor.ended.wait()
             _ignore_stop_signals()
     log.info("has ended")
@@ -95,6 +101,11 @@ def run_detached_node(
         sys.exit(str(error))
 
 
+def _give_notice(supervisor: Supervisor, *_: object) -> None:
+    signal.signal(signal.SIGTERM, _interrupt_once)
+    supervisor.give_notice()
+
+
 def _interrupt_once(*_: object) -> NoReturn:
     _ignore_stop_signals()
     raise KeyboardInterrupt
@@ -106,7 +117,12 @@ def _ignore_stop_signals() -> None:
 
 
 def _check(
-    name: str, slots: int, rank_port: int | None, cores: int | None, memory_bytes: int | None
+    name: str,
+    slots: int,
+    rank_port: int | None,
+    cores: int | None,
+    memory_bytes: int | None,
+    notice_s: float,
 ) -> None:
     try:
         checked_name(name)
@@ -117,6 +133,7 @@ def _check(
         ("rank port", rank_port, 1, 65535),
         ("number of cores", cores, 1, 1 << 16),
         ("memory", memory_bytes, 1, 1 << 62),
+        ("notice", notice_s, 0, _LONGEST_NOTICE_S),
     )
     for what, value, least, most in limits:
         if value is not None and not least <= value <= most:

@@ -7,6 +7,7 @@ from pathlib import Path
 from msgspec import Struct
 
 from qshard.cluster.etcd.labels import MEMBER_FOLDER
+from qshard.cluster.protocol.options import DEFAULT_NOTICE_S
 from qshard.storage.directory import require_same_run
 from qshard.storage.disk import held_open
 from qshard.wire.cluster_file import ClusterFile
@@ -31,6 +32,8 @@ class NodeSettings(Struct, frozen=True, kw_only=True):
     rank_port: int | None = None
     cores: int | None = None
     memory_bytes: int | None = None
+    notice_s: float = DEFAULT_NOTICE_S
+    """How long jobs may stay after the node gets SIGTERM, or is drained."""
 
     @property
     def etcd_folder(self) -> Path:

@@ -1,17 +1,21 @@
 """Keeps a node's agent and coordinator running. It does nothing else, so it has no way to fail."""
 
 import logging
+import math
 import socket
 import subprocess
 import threading
 import time
 from contextlib import suppress
 
-from qshard.cluster.node.children import describe_exit, is_working, spawn
+from qshard.cluster.node.children import DEADLINE, describe_exit, is_working, spawn
 from qshard.cluster.node.limits import lasting_cause
 from qshard.cluster.node.settings import NodeSettings
 from qshard.errors import QshardError, RefusedError
 
+_AGENT = "node.agent"
+_ENDING_SHARE, _LONGEST_ENDING_S = 0.1, 2.0
+"""This much of a notice is kept for ending the node's processes."""
 _LONGEST_BACKOFF_S = 5.0
 _UNCAUGHT_ERROR = 1
 """Python's exit code for one."""
@@ -32,7 +36,8 @@ class Supervisor:
         """Set if a private node has ended because its processes cannot start."""
         self._settings = settings
         self._lines: dict[str, socket.socket] = {}
-        patience_s = {"node.agent": settings.cluster.timeouts.silence_s}
+        self._leaves_at = math.inf
+        patience_s = {_AGENT: settings.cluster.timeouts.silence_s}
         if settings.coordinator is not None:
             factor = 1 if len(settings.cluster.coordinators) == 1 else _STANDBY_PATIENCE
             patience_s["coordinator.main"] = factor * settings.cluster.timeouts.silence_s
@@ -47,6 +52,16 @@ class Supervisor:
                 del self._threads[count:]
                 self.stop()
                 raise RefusedError(f"refused: {error}. {lasting_cause(error)}") from error
+
+    def give_notice(self) -> None:
+        """End the node as soon as no job needs it, and in any case within its notice."""
+        notice_s = self._settings.notice_s
+        ending_s = min(_ENDING_SHARE * notice_s, _LONGEST_ENDING_S)
+        self._leaves_at = time.monotonic() + notice_s - ending_s
+        try:
+            self._lines[_AGENT].sendall(DEADLINE.pack(self._leaves_at))
+        except (KeyError, OSError):  # Without an agent there are no ranks.
+            self._leaves_at = 0.0
 
     def stop(self) -> None:
         """Returns when every process of the node has been reaped."""
@@ -76,6 +91,8 @@ class Supervisor:
                     self.ended.set()
                 elif not self.ended.is_set():
                     log.warning("%s %s, and is started again", module, describe_exit(code))
+            if module == _AGENT and self._leaves_at < math.inf:
+                self.ended.set()
             is_false_start = code == _UNCAUGHT_ERROR and time.monotonic() - started < patience_s
             false_starts = false_starts + 1 if is_false_start else 0
             if self._settings.private and false_starts == _MOST_FALSE_STARTS:
@@ -91,7 +108,8 @@ class Supervisor:
             if not self._listen(process.pid, line, patience_s):
                 process.kill()
         with suppress(subprocess.TimeoutExpired):
-            return process.wait(patience_s)
+            left_s = self._leaves_at + _LONGEST_ENDING_S / 2 - time.monotonic()
+            return process.wait(min(patience_s, left_s))
         process.kill()
         return process.wait()
 
@@ -101,6 +119,8 @@ class Supervisor:
         line.settimeout(tick_s)
         silent_s = 0.0
         while silent_s < patience_s:
+            if time.monotonic() >= self._leaves_at:
+                self._end()
             try:
                 if self.ended.is_set() or not line.recv(4096):
                     return True

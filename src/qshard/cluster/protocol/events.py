@@ -22,6 +22,7 @@ NoticeKind: TypeAlias = Literal[
     "spares",  # the state is too small for all the ranks, or more would not help
     "refused",  # too few ranks or too little memory; the run waits for more
     "adopted",  # a new leader goes on with the last one's ranks
+    "leaving",  # a machine is drained, or its node has had SIGTERM
     "slow",  # a machine holds the others up
     "set_aside",  # a machine that keeps failing, or is slow, is no longer used
     "damaged",  # a stored file is missing or wrong

@@ -4,6 +4,7 @@ An answer repeats its order's random `ticket`, so a late one is never taken for 
 Plans, placements and addresses are opaque here: only job servers decode them.
 """
 
+import math
 from typing import Literal, TypeAlias
 
 from msgspec import Struct
@@ -11,7 +12,7 @@ from msgspec import Struct
 from qshard.cluster.etcd.witness import Testimony
 from qshard.cluster.protocol.events import NoticeKind
 from qshard.cluster.protocol.gauge import Gauge
-from qshard.cluster.protocol.options import Transport
+from qshard.cluster.protocol.options import DEFAULT_NOTICE_S, Transport
 from qshard.forecast.measured import Speeds
 from qshard.progress import Progress
 from qshard.rank.requests import Report, Request
@@ -282,6 +283,8 @@ class Heartbeat(_NodeMessage, frozen=True):
     standby_silences: dict[str, float] = {}
     """What this machine's standby has said since the last heartbeat. See `KeepAlive`."""
     is_compiling: bool = False
+    leaves_in_s: float = math.inf
+    """What is left of its notice, once its node has had SIGTERM."""
 
 
 class BegunStep(Struct, frozen=True):
@@ -330,6 +333,8 @@ class Hello(_NodeMessage, frozen=True):
     failures: dict[str, tuple[int, "Failed"]] = {}
     """By job, the last epoch whose ranks failed here, and why. No leader may have recorded it."""
     seen: Testimony = Testimony()
+    notice_s: float = DEFAULT_NOTICE_S
+    """How long jobs may stay once it is drained."""
 
 
 class Placed(_NodeMessage, frozen=True):

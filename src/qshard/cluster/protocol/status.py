@@ -30,6 +30,8 @@ class NodeStatus(Struct, frozen=True):
     slow: str = ""
     """The reason, while it holds a job up."""
     drained: bool = False
+    leaving: bool = False
+    """Whether it has had SIGTERM, and waits for its jobs to leave."""
 
 
 class JobStatus(Struct, frozen=True):
