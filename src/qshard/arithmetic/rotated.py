@@ -57,6 +57,8 @@ class RotatedTerms(Struct, frozen=True, kw_only=True):
     constant: float = field(name="constant", default=0.0)
     row_bases: tuple[Basis, ...] = field(name="row_bases", default=())
     column_blocks: tuple[Block, ...] = field(name="column_blocks", default=())
+    weight: float = field(name="weight", default=0.0)
+    """All stops' weights add up to the sizes of the integrals that their bases stand for."""
 
 
 class RotatedPass(Pass, frozen=True, kw_only=True, tag="RotatedPass"):
@@ -69,6 +71,10 @@ class RotatedPass(Pass, frozen=True, kw_only=True, tag="RotatedPass"):
     overwrites: bool = field(name="overwrites", default=False)
     """Set on an operator's first pass, before which lam holds garbage."""
 
+    @property
+    def turns_psi(self) -> bool:
+        return True
+
 
 class RotatedRowsPass(Pass, frozen=True, kw_only=True, tag="RotatedRowsPass"):
     """Terms within the rows of a sector without labels. It leaves psi as it is.
@@ -78,3 +84,7 @@ class RotatedRowsPass(Pass, frozen=True, kw_only=True, tag="RotatedRowsPass"):
 
     blocks: tuple[Block, ...] = field(name="blocks")
     overwrites: bool = field(name="overwrites", default=False)
+
+    @property
+    def on_rows(self) -> bool:
+        return True

@@ -16,15 +16,42 @@ _SPARE_UNKNOWNS = 1.02
 """With fewer for each equation, the weights grow long and the solver takes thousands of rounds."""
 _PIECES = 5
 """A term moves at most four orbitals, so it avoids one of five disjoint sets."""
+_SEARCHED = {
+    8: ("022", 22),
+    9: ("023", 20),
+    10: ("033", 17),
+    11: ("0222", 6),
+    12: ("0222", 22),
+    13: ("0232", 13),
+    14: ("0332", 17),
+    15: ("0333", 23),
+    16: ("02222", 6),
+    17: ("03222", 23),
+    18: ("03223", 6),
+    19: ("03333", 20),
+    20: ("022222", 9),
+    21: ("023232", 12),
+}
+_SEARCHED_PIECES = {
+    size: ("22,22,22,22,22", seed)
+    for size, seed in {15: 8, 16: 4, 17: 9, 18: 7, 19: 23, 20: 8}.items()
+}
+"""By size, the depths and the seed of the shortest chains that `benchmarks.own_bases` has found."""
 
 
 def own_blocks(size: int, in_pieces: bool = False) -> tuple[Block, ...]:
     """Return one block of all orbitals, or five that each leave out a fifth of them."""
-    random, every = np.random.PCG64(0), (1 << size) - 1
-    if not in_pieces:
-        return (random_block(every, [0] + [4] * (fewest_bases(size) - 1), random),)
-    bases = 2 if size <= 20 else 3 if size <= 29 else 4
-    return tuple(random_block(mask, [4] * bases, random) for mask in piece_masks(size))
+    if in_pieces:
+        generic = ",".join(["4" * (2 if size <= 20 else 3 if size <= 29 else 4)] * _PIECES)
+        return random_blocks(size, *_SEARCHED_PIECES.get(size, (generic, 0)))
+    return random_blocks(size, *_SEARCHED.get(size, ("0".ljust(fewest_bases(size), "4"), 0)))
+
+
+def random_blocks(size: int, depths: str, seed: int) -> tuple[Block, ...]:
+    """Make one block, or five if `depths` has commas. A digit counts the layers before a basis."""
+    random, masks = np.random.PCG64(seed), piece_masks(size) if "," in depths else [(1 << size) - 1]
+    pieces = zip(masks, depths.split(","), strict=True)
+    return tuple(random_block(mask, list(map(int, digits)), random) for mask, digits in pieces)
 
 
 def on_chain(chain: Chain, size: int) -> Block:

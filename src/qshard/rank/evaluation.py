@@ -21,9 +21,9 @@ from qshard.numerics.seals import Seal
 from qshard.optimizers.scale import energy_factor
 from qshard.rank.health import Discrepancy, expect
 from qshard.rank.last_singles import add_singles_derivatives, turned_leaving_terms
+from qshard.rank.measuring import measuring
 from qshard.rank.outside_parities import square_of_other_parities
 from qshard.rank.outside_sector import Images, exact_square, square_outside
-from qshard.rank.padding import check_padding
 from qshard.rank.state import Digest, LocalState
 from qshard.state.ownership import even_bounds
 
@@ -52,15 +52,14 @@ def total(state: LocalState, rows: Ints) -> Ints:
 
 
 def evaluate_energy(state: LocalState, prepared: Digest) -> CheckedEvaluation:
-    """The energy, from psi alone, which the forward sweep left with the digest `prepared`.
+    """Measure the energy from psi alone, which the forward sweep left with the digest `prepared`.
 
-    With no adjoint sweep to reveal damage, psi's digest is compared before and after.
+    With no adjoint sweep to reveal damage, psi is compared before and after.
     """
     digest = _change_basis(state, prepared)
     state.skip("singles")
-    state.run("hamiltonian")
-    check_padding(state)
-    state.check_unchanged(digest, "measured")
+    with measuring(state, digest, ["hamiltonian"]):
+        state.run("hamiltonian")
     expectation = to_float(total(state, state.work.energy_sum))
     return CheckedEvaluation(state.program.mean_of("hamiltonian", expectation, prepared.norm))
 

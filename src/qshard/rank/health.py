@@ -8,7 +8,7 @@ Rounding then gives the same bits again, and damage does not.
 """
 
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from typing import NamedTuple, Protocol, TypeVar
 
 import numpy as np
@@ -16,6 +16,7 @@ from msgspec import Struct
 from msgspec.structs import astuple
 
 from qshard.arithmetic.plan import Plan
+from qshard.arithmetic.rotated import Basis
 from qshard.arithmetic.terms import Terms
 from qshard.arrays import Floats
 from qshard.errors import CorruptionError
@@ -77,9 +78,10 @@ class HamiltonianChecks:
 
     def __init__(self, plan: Plan) -> None:
         phase = plan.phases.get("hamiltonian")
-        tables = [each[each != 0] for each in _weights_in(phase.passes if phase else ())]
-        self.weight = math.fsum(math.fsum(np.abs(each).tolist()) for each in tables)
-        """The sizes of H's terms together, without its constant. It bounds every partial sum."""
+        passes = phase.passes if phase else ()
+        self.weight = _total_size(_weights_in(passes, skipped=Basis))
+        """The sizes of H's terms together, without its constant."""
+        tables = [table[table != 0] for table in _weights_in(passes)]
         shape = plan.shape
         self._plan, self._spread = plan, max(1, (1 << (shape.axes // 2)) >> 16)
         self._entries = 2 * shape.sector.size if shape.sector else 1 << shape.axes
@@ -87,7 +89,7 @@ class HamiltonianChecks:
         # Both sides of a check round, and a stored weight may stand for a term and its adjoint.
         additions = sum(map(len, tables)) + min(self._entries, _LONGEST_CHAIN)
         self._truncation = _EXACT_SUM_RESOLUTION * self._entries * (1 + len(tables))
-        self._rounding = 4 * _UNIT_ROUNDOFF * additions * self.weight + self._truncation
+        self._rounding = 4 * _UNIT_ROUNDOFF * additions * _total_size(tables) + self._truncation
 
     def sum(self, held: float, added: float, length: float) -> tuple[Discrepancy, ...]:
         """Compare the sum of lam's entries in memory with what the kernels added to it.
@@ -126,10 +128,14 @@ class HamiltonianChecks:
         return expect(self._plan, what, after, before, before, self._truncation)
 
 
-def _weights_in(part: object) -> Iterator[Floats]:
-    """Every real number in an operator's pass is the weight of a term."""
-    if isinstance(part, Struct | tuple):
-        for each in astuple(part) if isinstance(part, Struct) else part:
-            yield from _weights_in(each)
+def _total_size(tables: Iterable[Floats]) -> float:
+    return math.fsum(math.fsum(np.abs(table[table != 0]).tolist()) for table in tables)
+
+
+def _weights_in(part: object, skipped: type | None = None) -> Iterator[Floats]:
+    """Yield the real numbers in an operator's passes. Their sizes bound every partial sum."""
+    if isinstance(part, Struct | tuple) and type(part) is not skipped:
+        for member in astuple(part) if isinstance(part, Struct) else part:
+            yield from _weights_in(member, skipped)
     elif isinstance(part, float) or (isinstance(part, np.ndarray) and part.dtype.kind == "f"):
         yield np.ravel(part)

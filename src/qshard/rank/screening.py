@@ -14,6 +14,7 @@ from qshard.model.gates import IMAGINARY
 from qshard.numerics.exact import to_float, to_floats, zero_sums
 from qshard.rank.evaluation import total
 from qshard.rank.health import Discrepancy
+from qshard.rank.measuring import measuring
 from qshard.rank.sector_density import SpinDensities, measure_densities
 from qshard.rank.state import Digest, LocalState
 from qshard.state.layout import Shape, members_of
@@ -37,16 +38,16 @@ def screen(state: LocalState, prepared: Digest) -> Screened:
     """After the forward sweep. Damage would change what is chosen, so both vectors are checked."""
     plan, work = state.program.plan, state.work
     assert plan.screening and work.lam is not None
-    state.run("basis", "hamiltonian")
-    state.run("hamiltonian")
-    lam_before = state.moments(work.lam)
-    *earlier, last = plan.screening.phases
-    for name in earlier:
-        state.run(name, "hamiltonian")
-    measured = _measure(state, last)
+    with measuring(state, prepared, ["hamiltonian"]):
+        state.run("basis", "hamiltonian")
+        state.run("hamiltonian")
+        lam_before = state.moments(work.lam)
+        *earlier, last = plan.screening.phases
+        for name in earlier:
+            state.run(name, "hamiltonian")
+        measured = _measure(state, last)
     rows = np.stack([work.energy_sum, work.lam_sum, *lam_before, state.moments(work.lam)[1]])
     expectation, added, held, square, square_after = map(to_float, total(state, rows))
-    state.check_unchanged(prepared, "measured")
     checks = state.program.checks
     discrepancies = (
         *checks.square("the pool", square_after, square),

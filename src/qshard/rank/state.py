@@ -88,7 +88,7 @@ class LocalState:
         self._instructions = cache(self._arrange)
         self._compare_pieces_once = cache(self._compare_pieces)
         self._offsets = sealed_cache()(self._find_offsets)
-        self._digest_keys = sealed_cache(2)(self._make_digest_keys)
+        self.digest_keys = sealed_cache(2)(self._make_digest_keys)
         self._vectors = mesh.allocate(self.ownership, program.plan.vectors, self.team)
         home, *overflow = self.ownership.ranges_of(mesh.rank)
         shard_bits = self.ownership.shard_bits
@@ -415,7 +415,7 @@ class LocalState:
         shards = self.ownership.shards_of(self.mesh.rank)
         sums = np.zeros((len(shards), 5), np.int64)
         sums_of = dict(zip(shards, sums, strict=True))
-        for shard, (starts, *keys) in self._digest_keys(self.layout):
+        for shard, (starts, *keys) in self.digest_keys(self.layout):
             threads = -(-len(keys[0]) * len(keys[1]) // _DOUBLES_PER_THREAD)
             keys = keys if by_place else [np.zeros_like(each) for each in keys]
             self.scan(digest_grid, self.work.psi, starts, *keys, sums_of[shard], threads=threads)

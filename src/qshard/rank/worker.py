@@ -21,11 +21,19 @@ from qshard.rank.answers import answer_all
 from qshard.rank.evaluation import CheckedEvaluation, evaluate_energy, evaluate_gradient, total
 from qshard.rank.growing import grow
 from qshard.rank.health import confirmed, expect
+from qshard.rank.measuring import measuring
 from qshard.rank.padding import check_padding
 from qshard.rank.pool_model import LARGEST_AMPLITUDES
 from qshard.rank.probe import probe
 from qshard.rank.program import Program
-from qshard.rank.queries import AmplitudeBlock, Largest, States, Values
+from qshard.rank.queries import (
+    AmplitudeBlock,
+    DensityMatrices,
+    Expectations,
+    Largest,
+    States,
+    Values,
+)
 from qshard.rank.requests import (
     WHOLE,
     Evaluate,
@@ -230,11 +238,11 @@ class Worker:
             outcome = self._record(request.save_as)
         if {*map(type, request.queries)} == {AmplitudeBlock}:
             self._held = request.params
-        answers = answer_all(state, outcome.norm, request.queries)
-        if answers:
-            check_padding(state)
-            state.check_unchanged(self._prepared, "measured")
-        return replace(outcome, answers=answers)
+        if not request.queries:
+            return outcome
+        is_analysed = {*map(type, request.queries)} & {Expectations, DensityMatrices}
+        with measuring(state, self._prepared, state.program.plan.analysis if is_analysed else ()):
+            return replace(outcome, answers=answer_all(state, outcome.norm, request.queries))
 
     def _with_whole_state(self, half: Outcome, request: Prepare) -> Outcome:
         """Save or read the whole circuit's state, in the memory that half storage uses."""

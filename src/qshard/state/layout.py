@@ -148,6 +148,11 @@ class Pass(Struct, frozen=True, kw_only=True, tag_field="type"):
         return True
 
     @property
+    def turns_psi(self) -> bool:
+        """Whether an operator's pass changes psi's last bits, and makes noise of its zeros."""
+        return False
+
+    @property
     def start_state(self) -> int | None:
         """The basis state that the pass needs the forward sweep to start from, if it needs one."""
         return None
