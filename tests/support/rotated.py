@@ -3,7 +3,7 @@
 import numpy as np
 from scipy import sparse
 
-from qshard.arithmetic.rotated import Basis, Block, RotatedTerms
+from qshard.arithmetic.rotated import RotatedBasis, RotatedTerms, SpinBlock
 from qshard.state.layout import mask_of
 
 
@@ -21,14 +21,14 @@ def symmetric(rng, *shape):
 def random_block(rng, count, moved, depths=(1, 2)):
     inside = np.outer(*[np.isin(range(count), moved)] * 2)
     bases = (
-        Basis(
+        RotatedBasis(
             layers=random_layers(rng, moved, depth),
             within=symmetric(rng, count, count, count) * inside,
             one_body=None if number else symmetric(rng, count, count) * inside,
         )
         for number, depth in enumerate(depths)
     )
-    return Block(orbitals=mask_of(map(int, moved)), bases=tuple(bases))
+    return SpinBlock(orbitals=mask_of(map(int, moved)), bases=tuple(bases))
 
 
 def random_blocks(rng, count):
@@ -41,7 +41,7 @@ def random_terms(rng, rows, columns, turned=None):
     bases = []
     for depth, is_between, is_within in (0, 1, 1), (2, 1, 0), (1, 0, 1), (2, 1, 1):
         is_within = is_within and turned is None
-        basis = Basis(
+        basis = RotatedBasis(
             layers=random_layers(rng, range(rows) if turned is None else turned, depth),
             between=symmetric(rng, rows, columns, columns) if is_between else None,
             within=symmetric(rng, rows, rows, rows) if is_within else None,

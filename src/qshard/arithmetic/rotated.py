@@ -17,7 +17,7 @@ from qshard.arrays import Floats, Ints
 from qshard.state.layout import Pass
 
 
-class Basis(Struct, frozen=True, kw_only=True):
+class RotatedBasis(Struct, frozen=True, kw_only=True):
     """An orbital basis of one side, and the terms that are applied in it."""
 
     layers: tuple[Ints, ...] = field(name="layers", default=())
@@ -31,7 +31,7 @@ class Basis(Struct, frozen=True, kw_only=True):
     """The sum of one_body[r, s] r+ s in this basis. It is given only beside `within`."""
 
 
-class Block(Struct, frozen=True, kw_only=True):
+class SpinBlock(Struct, frozen=True, kw_only=True):
     """Terms within one side that move electrons only among some of its orbitals.
 
     They are applied to a copy of psi, one string of the other orbitals at a time.
@@ -40,7 +40,7 @@ class Block(Struct, frozen=True, kw_only=True):
     orbitals: int = field(name="orbitals")
     """A mask. Layers pair only these, and weights are read only where r and s are among them.
     The orbital i of a weight may be any."""
-    bases: tuple[Basis, ...] = field(name="bases")
+    bases: tuple[RotatedBasis, ...] = field(name="bases")
     """Each has `within`, and none has `between`."""
 
 
@@ -55,8 +55,8 @@ class RotatedTerms(Struct, frozen=True, kw_only=True):
     """
 
     constant: float = field(name="constant", default=0.0)
-    row_bases: tuple[Basis, ...] = field(name="row_bases", default=())
-    column_blocks: tuple[Block, ...] = field(name="column_blocks", default=())
+    row_bases: tuple[RotatedBasis, ...] = field(name="row_bases", default=())
+    column_blocks: tuple[SpinBlock, ...] = field(name="column_blocks", default=())
     weight: float = field(name="weight", default=0.0)
     """All stops' weights add up to the sizes of the integrals that their bases stand for."""
 
@@ -82,9 +82,13 @@ class RotatedRowsPass(Pass, frozen=True, kw_only=True, tag="RotatedRowsPass"):
     It needs no axis local: it borrows the same panels as a `SameSpinPass` on the rows.
     """
 
-    blocks: tuple[Block, ...] = field(name="blocks")
+    blocks: tuple[SpinBlock, ...] = field(name="blocks")
     overwrites: bool = field(name="overwrites", default=False)
 
     @property
     def on_rows(self) -> bool:
         return True
+
+
+Basis = RotatedBasis
+Block = SpinBlock

@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from math import comb
 
-from qshard.arithmetic.rotated import Block
+from qshard.arithmetic.rotated import SpinBlock
 from qshard.kernels.rotated.tables import OWN_DOUBLES
 from qshard.kernels.vector import LANES
 
@@ -13,7 +13,7 @@ def thread_doubles(strings: int) -> int:
     return OWN_DOUBLES + 2 * LANES * (strings + -strings % LANES)
 
 
-def borrower_doubles(blocks: Sequence[Block], orbitals: int, electrons: int) -> int:
+def borrower_doubles(blocks: Sequence[SpinBlock], orbitals: int, electrons: int) -> int:
     """Return what one thread needs, beside the borrowed panels, for the blocks' largest part."""
     sizes = [block.orbitals.bit_count() for block in blocks]
     parts = (

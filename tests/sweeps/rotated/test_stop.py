@@ -8,7 +8,7 @@ import pytest
 from qshard.kernels.team import Team, allocate
 from qshard.numerics.exact import to_float, zero_sums
 from qshard.state.layout import mask_of
-from qshard.sweeps.rotated.stop import Stop, StringMatrix
+from qshard.sweeps.rotated.stop import RotatedStop, StringMatrix
 from qshard.sweeps.workspace import Workspace
 from tests.support.rotated import Modes, image_of, random_terms
 
@@ -33,7 +33,7 @@ class Case:
         self.matrix = StringMatrix(offset, self.rows, masks)
         self.inside = slice(offset, offset + self.signs.size)
         self.vectors = rng.normal(size=(2, self.inside.stop + MARGIN)) / np.sqrt(self.signs.size)
-        self.stop = Stop(self.terms, rows, columns, self.columns)
+        self.stop = RotatedStop(self.terms, rows, columns, self.columns)
 
     def image(self):
         sides = map(Modes, (self.rows, self.columns), self.orbitals)

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from qshard.arithmetic.rotated import Block
+from qshard.arithmetic.rotated import SpinBlock
 from qshard.arrays import Ints
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.addresses import LINE
@@ -14,7 +14,7 @@ from qshard.numerics.seals import sealed_cache
 from qshard.state.layout import members_of
 from qshard.state.strings import strings
 from qshard.sweeps.rotated.orders import Entries, reordering_signs
-from qshard.sweeps.rotated.steps import Step, energy_steps, hop_step, turn_steps
+from qshard.sweeps.rotated.steps import PanelStep, energy_steps, hop_step, turn_steps
 from qshard.sweeps.rotated.weights import weights_within
 
 
@@ -28,8 +28,8 @@ class _Part(NamedTuple):
 
 
 def block_steps(
-    blocks: Sequence[Block], panel: Ints, orbitals: int, has_lam: bool
-) -> Iterator[Step]:
+    blocks: Sequence[SpinBlock], panel: Ints, orbitals: int, has_lam: bool
+) -> Iterator[PanelStep]:
     """Yield the steps that add the terms of the slot PSI to LAM, or without lam to the energy."""
     for block in blocks:
         for steps in steps_by_part(block, panel, orbitals, has_lam):
@@ -37,8 +37,8 @@ def block_steps(
 
 
 def steps_by_part(
-    block: Block, panel: Ints, orbitals: int, has_lam: bool, places: Ints | None = None
-) -> Iterator[list[Step]]:
+    block: SpinBlock, panel: Ints, orbitals: int, has_lam: bool, places: Ints | None = None
+) -> Iterator[list[PanelStep]]:
     """Yield the steps for each part of a panel of these strings. Parts can run side by side.
 
     `places` finds the strings of a borrowed panel, whose energy is added also if there is a lam.
@@ -46,7 +46,7 @@ def steps_by_part(
     moved, others = members_of(block.orbitals), members_of((1 << orbitals) - 1 - block.orbitals)
     weights = [weights_within(basis, moved, others) for basis in block.bases]
     layers = [[np.searchsorted(moved, pairs) for pairs in basis.layers] for basis in block.bases]
-    found, chains = 0 if places is None else places, dict[int, list[Step]]()
+    found, chains = 0 if places is None else places, dict[int, list[PanelStep]]()
     for electrons, spectators, entries in _parts(panel.tobytes(), moved, others):
         if electrons not in chains:
             part = strings(len(moved), electrons)
@@ -55,38 +55,42 @@ def steps_by_part(
                 chains[electrons] = list(_chain(part, layers, hops, places is not None))
             else:
                 chains[electrons] = list(_chain_for_energy(part, layers, hops))
-        steps = [Step(at.GATHER, at.PSI, at.X, len(entries), entries, detail=found)]
+        steps = [PanelStep(at.GATHER, at.PSI, at.X, len(entries), entries, detail=found)]
         for step in chains[electrons]:
             steps.append(step._replace(detail=spectators) if step.kind == at.HOP else step)
         if has_lam:
-            steps.append(Step(at.SCATTER, at.Y, at.LAM, len(entries), entries, np.ones(1), found))
-            steps.append(Step(at.DISCARD, at.Y, length=len(entries)))
+            steps.append(
+                PanelStep(at.SCATTER, at.Y, at.LAM, len(entries), entries, np.ones(1), found)
+            )
+            steps.append(PanelStep(at.DISCARD, at.Y, length=len(entries)))
         yield steps
 
 
 def _chain(
-    part: Ints, layers: list[list[Ints]], hops: list[Step], adds_energy: bool
-) -> Iterator[Step]:
+    part: Ints, layers: list[list[Ints]], hops: list[PanelStep], adds_energy: bool
+) -> Iterator[PanelStep]:
     """Turn X to the last basis, and collect the hops in Y on the way back."""
     for own in layers:
         yield from turn_steps(at.X, part, own, goes_back=False)
-    yield Step(at.CLEAR, target=at.Y, length=len(part))
+    yield PanelStep(at.CLEAR, target=at.Y, length=len(part))
     for number in reversed(range(len(hops))):
         yield hops[number]
         if number:
             yield from turn_steps(at.X, part, layers[number], goes_back=True)
         else:
             if adds_energy:
-                yield Step(at.OVERLAP, at.X, at.Y, len(part), detail=1)
-            yield Step(at.DISCARD, at.X, length=len(part))
+                yield PanelStep(at.OVERLAP, at.X, at.Y, len(part), detail=1)
+            yield PanelStep(at.DISCARD, at.X, length=len(part))
         yield from turn_steps(at.Y, part, layers[number], goes_back=True)
 
 
-def _chain_for_energy(part: Ints, layers: list[list[Ints]], hops: list[Step]) -> Iterator[Step]:
+def _chain_for_energy(
+    part: Ints, layers: list[list[Ints]], hops: list[PanelStep]
+) -> Iterator[PanelStep]:
     for own, hop in zip(layers, hops, strict=True):
         yield from turn_steps(at.X, part, own, goes_back=False)
         yield from energy_steps([hop], at.X, len(part))
-    yield Step(at.DISCARD, at.X, length=len(part))
+    yield PanelStep(at.DISCARD, at.X, length=len(part))
 
 
 @sealed_cache(64)

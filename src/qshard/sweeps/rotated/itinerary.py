@@ -19,7 +19,7 @@ from qshard.sweeps.rotated.blocks import block_steps
 from qshard.sweeps.rotated.fetches import fetches_of
 from qshard.sweeps.rotated.orders import Entries, padded, sort_for_panel
 from qshard.sweeps.rotated.program import Trip
-from qshard.sweeps.rotated.steps import Step, energy_steps, groups_of, hop_step, turn_steps
+from qshard.sweeps.rotated.steps import PanelStep, energy_steps, groups_of, hop_step, turn_steps
 from qshard.sweeps.rotated.weights import triangles, weights_within
 
 
@@ -31,18 +31,18 @@ class _RowBasis(NamedTuple):
     within: Floats | None
 
 
-class _Rows(NamedTuple):
+class _MatrixRows(NamedTuple):
     """A matrix's row strings: as they lie, as a panel has them, and each one's offset there."""
 
     placed: Ints
     panel: Ints
     entries: Entries
 
-    def load(self, vector: int, slot: int) -> Step:
-        return Step(at.LOAD_COLUMNS, vector, slot, table=self.entries)
+    def load(self, vector: int, slot: int) -> PanelStep:
+        return PanelStep(at.LOAD_COLUMNS, vector, slot, table=self.entries)
 
-    def store(self, slot: int, vector: int) -> Step:
-        return Step(at.STORE_COLUMNS, slot, vector, table=self.entries)
+    def store(self, slot: int, vector: int) -> PanelStep:
+        return PanelStep(at.STORE_COLUMNS, slot, vector, table=self.entries)
 
 
 class Itinerary:
@@ -73,7 +73,7 @@ class Itinerary:
 
     def trips(self, row_strings: Ints, has_lam: bool, overwrites: bool) -> list[Trip]:
         """Return the trips. Neighbours that have the same items are joined."""
-        rows = _Rows(padded(row_strings), *sort_for_panel(row_strings))
+        rows = _MatrixRows(padded(row_strings), *sort_for_panel(row_strings))
         after = [at.PSI, at.LAM] if has_lam else [at.PSI]
         before = [at.PSI] if overwrites else after
         parts = [Trip(list(self._way_out(rows, before)), by_columns=True)]
@@ -89,37 +89,37 @@ class Itinerary:
                 trips.append(part)
         return [Trip(list(self._enter(before, has_lam)), descends=True), *trips]
 
-    def _enter(self, vectors: list[int], has_lam: bool) -> Iterator[Step]:
+    def _enter(self, vectors: list[int], has_lam: bool) -> Iterator[PanelStep]:
         width = self._width
         for vector in vectors:
-            yield Step(at.LOAD_ROWS, vector, at.X, table=self._entries)
-            yield Step(at.AWAIT_NEIGHBOUR, detail=1)
-            yield Step(at.MOVE, at.X, vector, width)
+            yield PanelStep(at.LOAD_ROWS, vector, at.X, table=self._entries)
+            yield PanelStep(at.AWAIT_NEIGHBOUR, detail=1)
+            yield PanelStep(at.MOVE, at.X, vector, width)
         if at.LAM in vectors:
-            yield Step(at.OVERLAP, at.PSI, at.LAM, width, detail=-1)
+            yield PanelStep(at.OVERLAP, at.PSI, at.LAM, width, detail=-1)
         elif has_lam:
-            yield Step(at.CLEAR, target=at.LAM, length=width)
+            yield PanelStep(at.CLEAR, target=at.LAM, length=width)
 
-    def _own_terms(self, has_lam: bool) -> Iterator[Step]:
+    def _own_terms(self, has_lam: bool) -> Iterator[PanelStep]:
         """Apply the constant and the terms within the columns."""
         width = self._width
         if self._constant[0]:
             target = at.LAM if has_lam else at.Y
             scaled = [
-                Step(at.SCATTER, at.PSI, target, width, np.sort(self._entries), self._constant)
+                PanelStep(at.SCATTER, at.PSI, target, width, np.sort(self._entries), self._constant)
             ]
             yield from scaled if has_lam else energy_steps(scaled, at.PSI, width)
         yield from self._blocks[has_lam]
 
-    def _leave(self, vectors: list[int]) -> Iterator[Step]:
+    def _leave(self, vectors: list[int]) -> Iterator[PanelStep]:
         if at.LAM in vectors:
-            yield Step(at.OVERLAP, at.PSI, at.LAM, self._width, detail=1)
+            yield PanelStep(at.OVERLAP, at.PSI, at.LAM, self._width, detail=1)
         for vector in vectors:
-            yield Step(at.MOVE, vector, at.X, self._width)
-            yield Step(at.AWAIT_NEIGHBOUR, detail=-1)
-            yield Step(at.STORE_ROWS, at.X, vector, table=self._entries)
+            yield PanelStep(at.MOVE, vector, at.X, self._width)
+            yield PanelStep(at.AWAIT_NEIGHBOUR, detail=-1)
+            yield PanelStep(at.STORE_ROWS, at.X, vector, table=self._entries)
 
-    def _way_out(self, rows: _Rows, vectors: list[int]) -> Iterator[Step]:
+    def _way_out(self, rows: _MatrixRows, vectors: list[int]) -> Iterator[PanelStep]:
         turns = [
             step
             for basis in self._bases
@@ -128,17 +128,19 @@ class Itinerary:
         for vector in vectors if turns else []:
             yield from (rows.load(vector, at.X), *turns, rows.store(at.X, vector))
 
-    def _between(self, rows: _Rows, basis: _RowBasis, has_lam: bool) -> list[Step]:
+    def _between(self, rows: _MatrixRows, basis: _RowBasis, has_lam: bool) -> list[PanelStep]:
         if basis.between is None:
             return []
         orbitals, pairs = basis.between.shape
         slots = at.PSI, at.LAM if has_lam else at.Y
-        steps = [Step(at.WEIGH_LANES, *slots, pairs, rows.placed, basis.between, orbitals)]
+        steps = [PanelStep(at.WEIGH_LANES, *slots, pairs, rows.placed, basis.between, orbitals)]
         for group, fetches in zip(self._groups, self._fetches, strict=True):
             steps.append(hop_step(slots, self._column_orbitals, group, None, fetches))
         return steps if has_lam else energy_steps(steps, at.PSI, self._width)
 
-    def _way_back(self, rows: _Rows, basis: _RowBasis, vectors: list[int]) -> Iterator[Step]:
+    def _way_back(
+        self, rows: _MatrixRows, basis: _RowBasis, vectors: list[int]
+    ) -> Iterator[PanelStep]:
         """Apply the rows' own terms of a basis, and turn to the basis before it."""
         if basis.within is None:
             turns = turn_steps(at.X, rows.panel, basis.layers, goes_back=True)

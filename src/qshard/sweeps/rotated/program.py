@@ -11,7 +11,7 @@ from qshard.kernels.rotated import tables as at
 from qshard.kernels.rotated.trips import run_trips
 from qshard.kernels.vector import LANES
 from qshard.numerics.seals import Seal
-from qshard.sweeps.rotated.steps import Step, Word
+from qshard.sweeps.rotated.steps import PanelStep, Word
 from qshard.sweeps.workspace import Workspace
 
 _DOUBLES_FOR_A_THREAD = 1 << 13
@@ -21,19 +21,19 @@ _MOST_ITEMS_A_TICKET = 8
 
 
 class Trip(NamedTuple):
-    steps: list[Step]
+    steps: list[PanelStep]
     by_columns: bool = False
     descends: bool = False
     waits: bool = True
 
 
-class Program:
+class TripProgram:
     """Trips in the kernel's format, and the tables whose addresses they hold."""
 
     def __init__(self, trips: Sequence[Trip]) -> None:
         self._tables: dict[int, NDArray[Any]] = {}
         rows = [list(map(self._word, step)) for trip in trips for step in trip.steps]
-        self._steps = np.array(rows, np.int64).reshape(-1, len(Step._fields))
+        self._steps = np.array(rows, np.int64).reshape(-1, len(PanelStep._fields))
         self._trips = list(trips)
 
     def run(

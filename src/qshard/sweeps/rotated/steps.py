@@ -18,7 +18,7 @@ Word: TypeAlias = "int | NDArray[Any] | tuple[Word, ...]"
 """The kernel gets the address of an array, and for a tuple that of an array of its words."""
 
 
-class Step(NamedTuple):
+class PanelStep(NamedTuple):
     """A row of the table of steps. `kernels.rotated.trips` shows what each kind reads."""
 
     kind: int
@@ -30,11 +30,13 @@ class Step(NamedTuple):
     detail: Word = 0
 
 
-def turn_steps(slot: int, strings: Ints, layers: Sequence[Ints], goes_back: bool) -> list[Step]:
+def turn_steps(
+    slot: int, strings: Ints, layers: Sequence[Ints], goes_back: bool
+) -> list[PanelStep]:
     if not layers:
         return []
     runs, entries = turn_of(strings, layers)
-    return [Step(at.TURN, slot, slot, len(runs), entries, runs, goes_back)]
+    return [PanelStep(at.TURN, slot, slot, len(runs), entries, runs, goes_back)]
 
 
 def groups_of(strings: Ints, orbitals: int) -> tuple[tuple[int, int], ...]:
@@ -51,19 +53,19 @@ def hop_step(
     group: tuple[int, int],
     within: Floats | None,
     detail: Word = 0,
-) -> Step:
+) -> PanelStep:
     """Return the step that adds a hop of the first slot to the second."""
     cores = cores_of(orbitals, *group)
     sizes = cores.members, group[1], 8 * pair_doubles(orbitals), len(cores.chunks)
     tables = cores.chunks, cores.offsets, cores.places, cores.low_cores, cores.opened
-    return Step(at.HOP, *slots, 0, sizes + tables, 0 if within is None else within, detail)
+    return PanelStep(at.HOP, *slots, 0, sizes + tables, 0 if within is None else within, detail)
 
 
-def energy_steps(hops: Sequence[Step], source: int, length: int) -> list[Step]:
+def energy_steps(hops: Sequence[PanelStep], source: int, length: int) -> list[PanelStep]:
     """Surround hops into the slot Y with the steps that add up only their energy."""
     return [
-        Step(at.CLEAR, target=at.Y, length=length),
+        PanelStep(at.CLEAR, target=at.Y, length=length),
         *hops,
-        Step(at.OVERLAP, source, at.Y, length, detail=1),
-        Step(at.DISCARD, at.Y, length=length),
+        PanelStep(at.OVERLAP, source, at.Y, length, detail=1),
+        PanelStep(at.DISCARD, at.Y, length=length),
     ]

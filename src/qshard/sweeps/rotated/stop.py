@@ -15,7 +15,7 @@ from qshard.placement.rotated_scratch import thread_doubles
 from qshard.sweeps.rotated.itinerary import Itinerary
 from qshard.sweeps.rotated.orders import padded
 from qshard.sweeps.rotated.orders import sign_masks as sign_masks
-from qshard.sweeps.rotated.program import Program
+from qshard.sweeps.rotated.program import TripProgram
 from qshard.sweeps.sector.borrowing import team_memory
 from qshard.sweeps.workspace import Workspace
 
@@ -31,7 +31,7 @@ class StringMatrix(NamedTuple):
     row modes are put before the column modes."""
 
 
-class Stop:
+class RotatedStop:
     """The terms of a stop, for columns in any order that hold all strings of some counts."""
 
     def __init__(
@@ -49,8 +49,10 @@ class Stop:
             if len(matrix.row_strings) and self._width:
                 self._run_matrix(work, matrix, overwrites)
 
-    def _make_program(self, rows: bytes, has_lam: bool, overwrites: bool) -> Program:
-        return Program(self._itinerary.trips(np.frombuffer(rows, np.int64), has_lam, overwrites))
+    def _make_program(self, rows: bytes, has_lam: bool, overwrites: bool) -> TripProgram:
+        return TripProgram(
+            self._itinerary.trips(np.frombuffer(rows, np.int64), has_lam, overwrites)
+        )
 
     def _run_matrix(self, work: Workspace, matrix: StringMatrix, overwrites: bool) -> None:
         height, width = len(matrix.row_strings), self._width

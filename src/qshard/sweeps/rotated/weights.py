@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from qshard.arithmetic.rotated import Basis
+from qshard.arithmetic.rotated import RotatedBasis
 from qshard.arrays import Floats
 from qshard.kernels.rotated import tables as at
 from qshard.kernels.vector import LANES
@@ -28,7 +28,7 @@ def triangles(matrices: Floats, orbitals: Sequence[int]) -> Floats:
     return np.ascontiguousarray(signed)
 
 
-def weights_within(basis: Basis, moved: Sequence[int], spectators: Sequence[int]) -> Floats:
+def weights_within(basis: RotatedBasis, moved: Sequence[int], spectators: Sequence[int]) -> Floats:
     """Return the rows for the steps between cores, for the one-body terms and for each orbital."""
     assert basis.within is not None
     by_orbital = triangles(basis.within, moved)[[*moved, *spectators]]

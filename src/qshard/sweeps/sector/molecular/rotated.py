@@ -9,7 +9,7 @@ from qshard.numerics.seals import sealed_cache
 from qshard.state.slices import WHOLE, Slice
 from qshard.state.strings import strings
 from qshard.sweeps.binding import Binding
-from qshard.sweeps.rotated.stop import Stop, StringMatrix, sign_masks
+from qshard.sweeps.rotated.stop import RotatedStop, StringMatrix, sign_masks
 from qshard.sweeps.sector.molecular.sides import bound_sides
 from qshard.sweeps.workspace import ALL_PASSES, Workspace
 
@@ -26,7 +26,7 @@ class RotatedSweep:
         self._row_axes, self._column_axes = rows.local_axes + rows.global_axes, columns.local_axes
         orbitals = len(self._row_axes), len(self._column_axes)
         self._stops = {
-            ones: Stop(
+            ones: RotatedStop(
                 stored.terms, *orbitals, _occupied(strings(orbitals[1], ones), self._column_axes)
             )
             for ones in sorted({ones for _, ones in binding.format.counts})

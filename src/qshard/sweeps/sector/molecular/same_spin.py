@@ -1,7 +1,7 @@
 """The kernel calls and exchanges that apply all terms within one spin."""
 
 import copy
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from math import ceil, comb
 
 import numpy as np
@@ -46,11 +46,11 @@ def bind_same_spin(each: SameSpinPass, binding: Binding) -> Sweep:
     """Build one product for each count of the side's electrons."""
     side, products = bound_sides(binding)[each.on_rows], []
     for electrons in _electron_counts(each.on_rows, binding):
-        header, tables, uses = _side_tables(each, binding, electrons)
+        header, tables, uses = side_tables(each.on_rows, each.overwrites, binding, electrons)
         dealer = PanelDealer(binding, each.on_rows, electrons)
         order = order_cores(len(side.local_axes + side.global_axes), electrons, side.order)
         weights = weights_of(each, electrons, side)
-        products.append(_Product(header, tables, order, weights, uses, dealer, electrons))
+        products.append(PanelProduct(header, tables, order, weights, uses, dealer, electrons))
     return SameSpinSweep(products, each.on_rows, binding)
 
 
@@ -66,7 +66,7 @@ class SameSpinSweep:
     length = 1
     scratch_doubles = SCRATCH_DOUBLES
 
-    def __init__(self, products: list["_Product"], on_rows: bool, binding: Binding) -> None:
+    def __init__(self, products: Sequence["PanelProduct"], on_rows: bool, binding: Binding) -> None:
         self._other_shift = 0 if on_rows else binding.format.column_bits
         self._products, self._on_rows = products, on_rows
 
@@ -92,15 +92,15 @@ def _electron_counts(on_rows: bool, binding: Binding) -> list[int]:
     return sorted({pair[not on_rows] for pair in binding.format.counts})
 
 
-def _side_tables(
-    each: SameSpinPass | LocalSpinPass, binding: Binding, electrons: int
+def side_tables(
+    on_rows: bool, overwrites: bool, binding: Binding, electrons: int
 ) -> tuple[Ints, tuple[NDArray[np.integer], ...], float]:
     """Return the kernel's header and tables, and a weight's products for each amplitude."""
-    side, other = bound_sides(binding)[:: -1 if each.on_rows else 1]
+    side, other = bound_sides(binding)[:: -1 if on_rows else 1]
     axes, header = sorted(side.local_axes + side.global_axes), np.zeros(at.FORMAT_WORDS, np.int64)
-    header[at.ON_ROWS], header[at.PLANES] = each.on_rows, binding.format.planes
+    header[at.ON_ROWS], header[at.PLANES] = on_rows, binding.format.planes
     header[at.BITS], header[at.LOW_BITS] = len(side.local_axes), len(axes) // 2
-    header[at.OVERWRITES], header[at.TILE] = each.overwrites, (1 << len(axes)) - 1
+    header[at.OVERWRITES], header[at.TILE] = overwrites, (1 << len(axes)) - 1
     tables = (
         np.array(side.local_axes + side.global_axes, np.int64),
         1 << np.array(other.local_axes, np.int64),
@@ -113,11 +113,13 @@ def _side_tables(
     return header, tables, products
 
 
-def _local_products(each: LocalSpinPass, binding: Binding, electrons: int) -> Iterator["_Product"]:
+def _local_products(
+    each: LocalSpinPass, binding: Binding, electrons: int
+) -> Iterator["PanelProduct"]:
     """Yield a product for each prefix of the pass's side, whose axes are all spectators."""
     side = bound_sides(binding)[each.on_rows]
     axes = sorted(side.local_axes + side.global_axes)
-    header, tables, products = _side_tables(each, binding, electrons)
+    header, tables, products = side_tables(each.on_rows, each.overwrites, binding, electrons)
     header[at.TILE] = tile = bits_of(int(np.bitwise_or.reduce(each.pairs)), tuple(axes))
     local = [axes.index(axis) for axis in side.local_axes if not (tile >> axes.index(axis)) & 1]
     counts = range(min(len(local), electrons - 2) + 1)
@@ -128,11 +130,13 @@ def _local_products(each: LocalSpinPass, binding: Binding, electrons: int) -> It
         dealer = PanelDealer(binding, each.on_rows, electrons, prefix)
         is_shared = is_shared_panel(dealer.panel_doubles)
         order = order_cores_beside(tile, spectators | top, electrons, side.order, is_shared)
-        yield _Product(header, tables, order, weights, products, dealer, electrons)
+        yield PanelProduct(header, tables, order, weights, products, dealer, electrons)
 
 
-class _Product:
+class PanelProduct:
     """The pass on the panels of one dealer."""
+
+    scratch_doubles = SCRATCH_DOUBLES
 
     def __init__(
         self,
@@ -153,19 +157,17 @@ class _Product:
         each = 40 + products * weights.products
         self._panel_work = int(dealer.panel_doubles * each)
 
-    def refilled(self, terms: SameSpinPass) -> "_Product":
+    def refilled(self, terms: SameSpinPass) -> "PanelProduct":
         product = copy.copy(self)
         product._weights = refilled_weights(self._weights, terms, self._electrons)
         return product
 
     def run(self, work: Workspace, part: Slice) -> None:
-        size, panel_doubles = work.team.size, self._dealer.panel_doubles
-        together = 0 if size == 1 else ceil(_GROUPS_A_THREAD * size / self._order.parallelism)
         if self._dealer.is_streamed:
             assert part == WHOLE
-            panels = self._dealer.borrowing(work.overlaps).items_a_round
-            self._stream(work, self._schedule(work.rank, panels), together)
+            self._stream(work)
             return
+        size, panel_doubles = work.team.size, self._dealer.panel_doubles
         panels = local_panels(size, panel_doubles)
         is_private = panels == size
         schedule = self._schedule(work.rank, 1 if is_private else panels, part)
@@ -176,40 +178,58 @@ class _Product:
         results = schedule.most_panels * panel_doubles
         memory = team_memory(work.team, SCRATCH_DOUBLES, size if is_private else 1, 2 * results)
         stages = at.GATHER, at.SCATTER
-        self._call(work, schedule, memory, results, 0 if is_private else together, stages)
+        together = 0 if is_private else self._shared_panels(size)
+        self._call(work, schedule, memory, results, together, stages)
 
-    def _stream(self, work: Workspace, schedule: PanelSchedule, together: int) -> None:
-        size, panels = work.team.size, schedule.most_panels
-        if panels >= _LEAST_BUSY * size * ceil(panels / size):
-            together = 0
+    def _shared_panels(self, threads: int) -> int:
+        """Return how many panels so many threads should work on together."""
+        return 0 if threads == 1 else ceil(_GROUPS_A_THREAD * threads / self._order.parallelism)
 
-        def call(each: RoundMemory, stage: int, results: int) -> None:
-            one_round = schedule._replace(rounds=schedule.rounds[each.number : each.number + 1])
-            memory = TeamMemory(each.scratches, each.buffer[None])
-            self._call(work, one_round, memory, results, together, (stage, stage))
+    def _stream(self, work: Workspace) -> None:
+        """Borrow the panels round by round, multiply them, and return the results."""
+        schedule = self._schedule(work.rank, self._dealer.borrowing(work.overlaps).items_a_round)
 
         def multiply(each: RoundMemory) -> None:
             results = each.buffer[each.results :]
             work.team.run(clear, results, threads=1 + (len(results) >> 19))
-            call(each, at.MULTIPLY, each.results)
+            self._multiply_round(work, schedule, each)
             for part in schedule.transfers[each.number].borrowed.values():
                 work.note_copy(each.buffer[part], -1)
                 if work.lam is not None:
                     work.note_copy(results[part], 1)
 
         def take_back(each: RoundMemory) -> None:
-            call(each, at.SCATTER, each.results)
+            self._call_stage(work, schedule, each, at.SCATTER)
             for part in schedule.transfers[each.number].lent.values():
                 work.note_copy(each.buffer[each.results :][part], -1)
 
         borrow(
             work,
             schedule.transfers,
-            SCRATCH_DOUBLES,
-            lambda each: call(each, at.GATHER, 0),
+            self.scratch_doubles,
+            lambda each: self._call_stage(work, schedule, each, at.GATHER),
             multiply,
             Results.APART,
             None if work.lam is None else take_back,
+        )
+
+    def _multiply_round(
+        self, work: Workspace, schedule: PanelSchedule, memory: RoundMemory
+    ) -> None:
+        self._call_stage(work, schedule, memory, at.MULTIPLY)
+
+    def _call_stage(
+        self, work: Workspace, schedule: PanelSchedule, memory: RoundMemory, stage: int
+    ) -> None:
+        size, panels = work.team.size, schedule.most_panels
+        is_busy = panels >= _LEAST_BUSY * size * ceil(panels / size)
+        self._call(
+            work,
+            schedule._replace(rounds=schedule.rounds[memory.number : memory.number + 1]),
+            TeamMemory(memory.scratches, memory.buffer[None]),
+            0 if stage == at.GATHER else memory.results,
+            0 if is_busy else self._shared_panels(size),
+            (stage, stage),
         )
 
     def _call(
